@@ -124,7 +124,7 @@ class User(Client):
         self.read([self.random.choice(["one_brand"] * 5 + ["brands"]), 0, 9999, self.random.randrange(999)])
 
     def slider(self):
-        """One shape with ever new constants, which makes it a cube."""
+        """One shape with ever new constants, which share a plan."""
         shape = self.random.choice(("few_tags", "one_region", "regions", "orphans", "viewed"))
         for step in range(12):
             self.read([shape, self.random.randrange(30), self.random.randrange(30, 400), 1], stay=step > 0, plain=True)

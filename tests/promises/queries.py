@@ -71,7 +71,7 @@ def days(s, t, k):
 
 @query(f"SELECT tag, count(*), sum(amount) FROM sales s WHERE {DAYS} GROUP BY 1 ORDER BY 1")
 def few_tags(s, t, k):
-    """Small enough to become a cube, like the next."""
+    """It has few groups, like the next."""
     return by_text(s.tag, s.amount)
 
 

@@ -11,15 +11,19 @@ namespace varve::sql {
 
 using ParameterValues = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;  // By number, as text.
 
-// A logical plan before optimisation.
+class Workspace;
+
+// A logical plan, before its scans have files.
 struct BoundQuery {
   duckdb::shared_ptr<duckdb::Binder> binder;
   duckdb::unique_ptr<duckdb::LogicalOperator> plan;
   duckdb::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;  // A bare NULL still has the type "NULL".
-  // Both may be empty.
-  std::function<void(duckdb::unique_ptr<duckdb::LogicalOperator>& optimised)> before_pruning;
-  std::function<void(duckdb::LogicalOperator& pruned)> instead_of_shortcuts;
+  std::function<void(duckdb::unique_ptr<duckdb::LogicalOperator>& optimised)> before_pruning;  // May be empty.
+  bool is_optimized = false;
+  // What the plan rests on beside settings and its tables' definitions and rounded bounds. Any thread may ask them for
+  // a later statement, whose BoundTables are in the same slots. They must hold no table or snapshot.
+  std::vector<std::function<bool(Workspace&)>> premises;
 };
 
 // Binds a copy of a SELECT, or of a statement that writes as the query for its rows or changes. Parameters become

@@ -25,7 +25,6 @@
 #include "sql/engine/parameter_values.h"
 #include "sql/parameters/signature.h"
 #include "sql/pg_catalog/pg_catalog.h"
-#include "sql/reuse/plan_cache.h"
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/signature_cache.h"
 #include "sql/run/execution.h"
@@ -44,9 +43,8 @@ constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 b
 
 // What planning keeps for later statements.
 struct Planning {
-  explicit Planning(uint64_t memory_bytes) : plans(memory_bytes / 16), signatures(memory_bytes / 128) {}
+  explicit Planning(uint64_t memory_bytes) : signatures(memory_bytes / 128) {}
 
-  PlanCache plans;
   SignatureCache signatures;
 };
 
@@ -140,14 +138,6 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   return bound;
 }
 
-// All that BindAsDescribed goes by, beside the statement and its values.
-std::string WishesOf(const ParsedQuery& query, const std::optional<Signature>& signature) {
-  std::string wishes = fmt::format("{} {} {}", query.asks_catalogs, query.makes_table, query.column_names);
-  if (!signature) return wishes;
-  for (const LogicalType& type : signature->types) wishes += SerializeNode(type);
-  return wishes;
-}
-
 const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const StatementContext& context) {
   for (const std::string& name : query.parsed->over_own_tables.names) {
     for (const std::string& schema : SearchPathOf(context.settings, context.client)) {
@@ -160,7 +150,7 @@ const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const Stat
 }
 
 std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
-                                std::span<const pgtypes::Parameter> parameters, bool explained = false) {
+                                std::span<const pgtypes::Parameter> parameters) {
   const ParsedQuery& query = *AsMeant(statement, workspace.state().context);
   if (parameters.size() < query.parameter_count)
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
@@ -172,17 +162,12 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
   const auto read_by_pivots = workspace.state().tables_read;
   auto [signature, values] = ReadParameters(kept.signatures, workspace, query, parameters);
   workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
-  const auto bind = [&connection, &query, signature](const duckdb::SQLStatement& syntax, ParameterValues given) {
-    return BindAsDescribed(connection, query, syntax, std::move(given), signature);
+  const auto bind = [&connection, kept = statement.parsed, &query, signature, values] {
+    return BindAsDescribed(connection, query, *query.statement, values, signature);
   };
-  const PlanCache::Request request{.statement = {statement.parsed, query.statement.get()},
-                                   .parameters = std::move(values),
-                                   .wishes = WishesOf(query, signature),
-                                   .bind = bind,
-                                   .explained = explained};
-  if (auto execution = kept.plans.Plan(workspace, request); !workspace.state().stability.shows_bounds) return execution;
-  return std::make_unique<Execution>(
-      workspace, WithLiveBounds(workspace, [request] { return request.bind(*request.statement, request.parameters); }));
+  if (auto execution = std::make_unique<Execution>(workspace, bind); !workspace.state().stability.shows_bounds)
+    return execution;
+  return std::make_unique<Execution>(workspace, WithLiveBounds(workspace, bind));
 }
 
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
@@ -285,7 +270,7 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
   const Instant began = Now();
   const auto workspace = state_->OpenToRun(std::move(context), *explain.query.parsed);
   return workspace->Run([&] {
-    const auto execution = Plan(state_->planning, *workspace, explain.query, parameters, true);
+    const auto execution = Plan(state_->planning, *workspace, explain.query, parameters);
     const Duration planning = Now() - began;
     std::vector<std::string> lines = execution->Explain(explain.analyze);
     if (!explain.analyze) return lines;

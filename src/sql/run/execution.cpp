@@ -68,6 +68,15 @@ bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
   return setting == settings.end() || setting->second == "on";
 }
 
+void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
+  query.is_optimized = true;
+  if (!IsOptimizerOn(workspace.state().context.settings)) return;
+  UnnestInPlace(query.plan);
+  dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
+  if (!query.before_pruning) RewriteForScans(*query.binder, query.plan);
+  query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
+}
+
 struct Execution::Attempt {
   Attempt(Workspace& workspace, duckdb::Binder& binder, Exchange* exchange, bool described)
       : connection(workspace.connection()),
@@ -94,43 +103,23 @@ struct Execution::Attempt {
   bool ended = false;
 };
 
-Execution::Execution(Workspace& workspace, std::function<BoundQuery()> bind, Keep keep)
+Execution::Execution(Workspace& workspace, std::function<BoundQuery()> plan)
     : workspace_(workspace),
-      bind_(std::move(bind)),
-      keep_(std::move(keep)),
+      plan_(std::move(plan)),
       options_(WithSettings(workspace.split(), workspace.state().context.settings)) {
-  Optimize();
+  ChooseFiles();
 }
-
-Execution::Execution(Workspace& workspace, SplitPlan plan, Keep keep, std::function<BoundQuery()> second_choice)
-    : workspace_(workspace),
-      bind_(std::move(second_choice)),
-      keep_(std::move(keep)),
-      query_{duckdb::Binder::CreateBinder(workspace.connection()), std::move(plan.last_step), std::move(plan.names),
-             std::move(plan.types)},
-      kept_stage_(std::move(plan.stage)),
-      options_(WithSettings(workspace.split(), workspace.state().context.settings)),
-      has_second_choice_(bind_ != nullptr) {}
 
 Execution::~Execution() = default;
 
-void Execution::Optimize() {
-  query_ = bind_();
-  if (IsOptimizerOn(workspace_.state().context.settings)) {
-    UnnestInPlace(query_.plan);
-    dialect::CompareMidnightsLocally(workspace_.connection(), *query_.plan);
-    // A plan that may be kept has conditions that are filled in later, and so must stay where they are.
-    if (!query_.before_pruning) RewriteForScans(*query_.binder, query_.plan);
-    query_.plan = duckdb::Optimizer(*query_.binder, workspace_.connection()).Optimize(std::move(query_.plan));
-  }
+// These steps are taken for every run, on a plan that is the run's own.
+void Execution::ChooseFiles() {
+  query_ = plan_();
+  if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
   if (query_.before_pruning) query_.before_pruning(query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
-  if (query_.instead_of_shortcuts) {
-    query_.instead_of_shortcuts(*query_.plan);
-  } else if (options_.pruning) {
-    TakeShortcuts(*query_.binder, query_.plan);
-  }
+  if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
 }
 
 void Execution::Split(Exchange* exchange) {
@@ -147,11 +136,6 @@ void Execution::Split(Exchange* exchange) {
 void Execution::StartAttempt() {
   Exchange* exchange = workspace_.state().context.exchange.get();
   if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
-  if (kept_stage_) {
-    attempt_ = std::make_unique<Attempt>(workspace_, *query_.binder, exchange, false);
-    attempt_->short_input = kept_stage_;
-    return attempt_->steps.Repeat(std::move(kept_stage_));
-  }
   Split(exchange);
   if (std::shared_ptr<Stage> stage = GatheredStage(*query_.plan)) {
     attempt_->result.emplace(workspace_.connection(), std::move(stage));
@@ -169,8 +153,6 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
     if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
       attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);
       attempt.short_input->Close();
-    } else if (has_second_choice_) {
-      throw Error(sqlstate::kLimitExceeded, "the stage gives too much");
     } else {
       attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
     }
@@ -180,9 +162,6 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
   if (chunk) return chunk;
   attempt.ended = true;
   attempt.short_run = nullptr;
-  if (keep_ && attempt.steps.ReleaseOnlyStage()) {
-    keep_({query_.names, query_.types, std::move(attempt.short_input), std::move(query_.plan)});
-  }
   return nullptr;
 }
 
@@ -195,19 +174,14 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
         attempt_.reset();
         // Scans are numbered as before, so that the exchange knows the fragments that it has already run.
         workspace_.ForgetBinding();
-        Optimize();
+        ChooseFiles();
       }
       if (!attempt_) StartAttempt();
       return function();
     } catch (...) {
       workspace_.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
-      if (gave_rows_ || !bind_ || error.code() == sqlstate::kOverloaded) throw;
-      if (std::exchange(has_second_choice_, false)) {
-        keep_ = nullptr;
-      } else if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) {
-        throw;
-      }
+      if (gave_rows_ || error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }
   }
 }

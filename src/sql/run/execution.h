@@ -15,25 +15,15 @@ namespace varve::sql {
 
 bool IsOptimizerOn(const std::map<std::string, std::string>& settings);
 
-// A plan of one stage and a short last step. It can run again once its scans have files.
-struct SplitPlan {
-  duckdb::vector<std::string> names;
-  duckdb::vector<duckdb::LogicalType> types;
-  std::shared_ptr<Stage> stage;
-  OperatorPtr last_step;
-};
+// The steps that are taken once for a plan that is kept. They see open conditions in place of some constants.
+void OptimizeQuery(Workspace& workspace, BoundQuery& query);
 
-// One query from its bound plan to its last row. A workspace runs one at a time, and must outlive it.
+// One query from its optimised plan to its last row. A workspace runs one at a time, and must outlive it.
 class Execution {
  public:
-  // Is given the plan after its last row, if that can run again.
-  using Keep = std::function<void(SplitPlan)>;
-
-  // Binds, optimises and prunes. It binds again if workers lose rows that the plan was built on before any row has
-  // left.
-  Execution(Workspace& workspace, std::function<BoundQuery()> bind, Keep keep = {});
-  // If there is a `second_choice`, that is planned in case `plan` fails or its stage gives too much.
-  Execution(Workspace& workspace, SplitPlan plan, Keep keep, std::function<BoundQuery()> second_choice = {});
+  // Calls `plan` and chooses the files. It does so again if workers lose rows that the plan was built on before any row
+  // has left.
+  Execution(Workspace& workspace, std::function<BoundQuery()> plan);
   ~Execution();
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
@@ -52,7 +42,7 @@ class Execution {
  private:
   struct Attempt;
 
-  void Optimize();
+  void ChooseFiles();
   void Split(Exchange* exchange);
   void StartAttempt();
   duckdb::unique_ptr<duckdb::DataChunk> NextOfAttempt();
@@ -60,14 +50,11 @@ class Execution {
   decltype(auto) WithRestarts(const Function& function);
 
   Workspace& workspace_;
-  std::function<BoundQuery()> bind_;
-  Keep keep_;
+  std::function<BoundQuery()> plan_;
   BoundQuery query_;
-  std::shared_ptr<Stage> kept_stage_;
   SplitOptions options_;
   std::unique_ptr<Attempt> attempt_;
   int restarts_ = 0;
-  bool has_second_choice_ = false;
   bool gave_rows_ = false;
   bool explained_ = false;
 };

@@ -139,14 +139,6 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   }
 }
 
-void Stage::Restart(duckdb::ClientContext& context, Exchange& exchange) {
-  branches_.clear();
-  read_branches_ = 0;
-  started_ = Now();
-  elapsed_.reset();
-  StartBranches(plan_, context, &exchange);
-}
-
 bool Stage::ReadAhead(size_t bytes) {
   for (size_t read = 0; read <= bytes; read += read_ahead_.back().size()) {
     std::optional<std::string> batch = NextOfStreams();

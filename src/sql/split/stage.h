@@ -41,9 +41,6 @@ class Stage {
   // The workers' operators, with the types that they send.
   duckdb::LogicalOperator& plan() const { return *plan_; }
 
-  // Runs it again, over the files that its scans have now.
-  void Restart(duckdb::ClientContext& context, Exchange& exchange);
-
   // Of gathered output.
   std::optional<std::string> NextBatch();
   // Waits for the whole output, unless it takes more than `bytes`. NextBatch gives all of it either way.

@@ -38,17 +38,6 @@ void Steps::AwaitHeldOutputs() {
   }
 }
 
-void Steps::Repeat(std::shared_ptr<Stage> stage) {
-  steps_.emplace_back(stage);
-  stage->Restart(binder_.context, *exchange_);
-}
-
-bool Steps::ReleaseOnlyStage() {
-  if (steps_.size() != 1) return false;
-  steps_.clear();
-  return true;
-}
-
 void Steps::Gather(OperatorPtr& op, Stage::Output output, bool rescanned) {
   op = MakeGatherOperator(StartStage(std::move(op), output), rescanned);
 }

@@ -40,10 +40,6 @@ class Steps {
   // could take back must be complete.
   void AwaitHeldOutputs();
 
-  // For plans that are kept: starts a stage again, and gives it up if there has been no other step.
-  void Repeat(std::shared_ptr<Stage> stage);
-  bool ReleaseOnlyStage();
-
   // For EXPLAIN, if `described`. It also shows what each stage has done so far.
   std::vector<std::string> Describe() const;
 

@@ -5,7 +5,6 @@ import itertools
 import pytest
 
 from tests.support.metrics import count
-from tests.support.reuse import Work, last_work
 from tests.support.sessions import commit, sqlstate
 
 schema_numbers = itertools.count()
@@ -93,28 +92,6 @@ def test_a_kept_plan_needs_the_grant_each_time(cluster, session):
         assert [value(user, TOTAL.format(first)) for first in (100, 99)] == [100, 199]
         session.execute(f"REVOKE READ ON t FROM u{schema}")
         assert sqlstate(user, TOTAL.format(98)) == "42501"
-
-
-def test_a_cube_serves_new_constants_and_scans_a_new_file_once(cluster):
-    query = "SELECT sum(v) FROM cubed WHERE k = {}"
-    with cluster.connect() as session:
-        session.execute("CREATE TABLE cubed AS SELECT i % 50 AS k, 2 AS v FROM range(200000) r(i)")
-        assert [value(session, query.format(k)) for k in range(8)] == [8000] * 8
-        assert (value(session, query.format(20)), last_work(session)) == (8000, Work(scanned=0, reused=1))
-        session.execute("INSERT INTO cubed VALUES (21, 2), (22, 2), (22, 2)")
-        assert (value(session, query.format(21)), last_work(session)) == (8002, Work(scanned=1, reused=1))
-        assert (value(session, query.format(22)), last_work(session)) == (8004, Work(scanned=0, reused=2))
-
-
-def test_a_cube_raises_no_error_for_rows_that_the_query_excludes(cluster):
-    query = "SELECT sum(text::INT) FROM guarded WHERE k = {}"
-    with cluster.connect() as session:
-        rows = "SELECT i % 50 AS k, if(k = 49, 'none', '2') AS text FROM range(200000) r(i)"
-        session.execute(f"CREATE TABLE guarded AS {rows}")
-        before = count(cluster, "cube_queries")
-        assert [value(session, query.format(k)) for k in range(12)] == [8000] * 12
-        assert count(cluster, "cube_queries") == before + 1
-        assert sqlstate(session, query.format(49)) == "22P02"
 
 
 def test_a_list_guards_a_later_cast(session):

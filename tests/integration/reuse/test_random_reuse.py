@@ -56,12 +56,6 @@ CONDITIONS = [
     "region IN ({region}) AND buyer BETWEEN {number} AND {number} AND buyer < 700",
     "day < current_date - {number} AND shop <= {number}",
 ]
-CONDITIONS_OF_FEW_VALUES = [
-    "day BETWEEN {date} AND {date}",
-    "day <= {date} AND region IN ({region}, {region})",
-    "note IN ({note}, {note}) AND {number} > shop AND buyer % 2 = 0",
-    "day > {date} AND note >= {note} AND note < 'n6' AND region = {region}",
-]
 ODD_CONSTANTS = {
     "date": ["NULL", "'infinity'", "'2026-03-05'", "TIMESTAMP '2026-03-04 06:00'", "'no date'", "DATE '1900-01-01'"],
     "number": ["NULL", "-1", "2.5", "3.005", "3e0", "'4'", "5000000000", "4999", "2147483647 + 1", "1 + 2"],
@@ -235,12 +229,3 @@ def test_a_kept_plan_gives_what_a_new_one_does(cluster, seed):
     before = count(cluster, "plans_reused")
     compare_with_new_plans(Scenario(cluster, 1000 + seed), CONDITIONS, KEYS, AGGREGATES[:-1], steps=30)
     assert count(cluster, "plans_reused") - before >= 240, "too few of the 960 queries had a kept plan"
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_cube_gives_what_a_new_plan_does(cluster, seed):
-    before = count(cluster, "cube_queries")
-    scenario = Scenario(cluster, 2000 + seed, file_rows=(30, 20_000, 120_000))
-    keys = ["NULL::INT", "region", "note", "region, day < DATE '2026-03-09'"]
-    compare_with_new_plans(scenario, CONDITIONS_OF_FEW_VALUES, keys, [AGGREGATES[i] for i in (1, 5, 6)], steps=10)
-    assert count(cluster, "cube_queries") - before >= 50, "too few of the 480 queries read a cube"
