@@ -16,7 +16,7 @@ from bench.harness.contest import cores_besides, pinned
 from bench.harness.varve_cluster import Usage, Varve, new_cluster, watch_usage
 from bench.hosts.meters import add_metrics_arguments, meters_of
 from bench.hosts.rig import RemoteCluster
-from bench.retail import events, local, oracle, peer, remote
+from bench.retail import costs, events, local, oracle, peer, remote
 from bench.retail.data import Retailer
 from bench.retail.report import report
 from bench.retail.traffic import Reply, Share
@@ -147,6 +147,7 @@ def measure(cluster: Cluster, retailer: Retailer, portal: Portal, options: argpa
         writes = plan_writes(retailer, {} if options.no_writes else periods, seconds, options.seed, Path(scratch))
         with pinned(cores if options.dsns else cores_besides(cores[: options.cores])):
             replies, usage, start = run(cluster, portal, writes, options)
+        costs.report_costs(costs.recent_costs(cluster, [reply for reply in replies if reply.due >= start]))
         if not (options.peer or options.dsns):
             cluster.down()  # The oracle needs the memory.
         check(retailer, writes, replies, options)

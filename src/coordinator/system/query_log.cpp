@@ -184,6 +184,8 @@ pb::QueryRecord QueryRun::Record() const {
   if (!ended_) record.set_elapsed_us((Now() - started_).count());
   if (!ended_ && ticket_.waiting()) record.set_state("queued");
   record.set_queued_us(ticket_.waited().count());
+  record.set_worker_cpu_us(workers_cpu_us_);
+  record.set_coordinator_cpu_us(own_cpu_us_);
   for (const NamedCounter& counter : kScanCounters) {
     uint64_t total = 0;
     for (const auto& [scan, counters] : scans_) total += counters.*counter.field;

@@ -120,6 +120,8 @@ Rows Queries(const SystemScope& scope) {
                          Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate()), query.pid(),
                          static_cast<double>(query.queued_us()) / 1e3));
       for (const uint64_t counter : query.counters()) rows.back().push_back(ToCell(counter));
+      rows.back().append_range(
+          Row(static_cast<double>(query.worker_cpu_us()) / 1e3, static_cast<double>(query.coordinator_cpu_us()) / 1e3));
     }
   }
   return rows;
@@ -213,6 +215,7 @@ std::vector<Definition> Definitions() {
        {"state", kText}, {"elapsed_ms", "DOUBLE"}, {"coordinator", kText}, {"started_at", kTime}, {"sqlstate", kText},
        {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
   for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
+  for (const char* name : {"worker_cpu_ms", "coordinator_cpu_ms"}) queries.columns.emplace_back(name, "DOUBLE");
   return {
       queries,
       {"history", History,

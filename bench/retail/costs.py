@@ -1,0 +1,41 @@
+"""Where the CPU went, by the coordinators' record of their last statements."""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from psycopg.rows import dict_row
+
+from bench.retail.traffic import Reply
+from bench.retail.users import Query
+from tools.local_cluster import Cluster
+
+DEAREST_SHOWN = 14
+Cost = tuple[Query, float, float]  # In ms, of workers and of the coordinator.
+
+
+def recent_costs(cluster: Cluster, replies: list[Reply]) -> list[Cost]:
+    """Empty for a release that does not record them."""
+    by_text = {reply.query.sql: reply.query for reply in replies}
+    with cluster.connect() as db:
+        records = db.cursor(row_factory=dict_row).execute("SELECT * FROM sys.queries").fetchall()
+    return [
+        (query, record["worker_cpu_ms"], record["coordinator_cpu_ms"])
+        for record in records
+        if "worker_cpu_ms" in record and (query := by_text.get(record["sql"].partition("*/ ")[2]))
+    ]
+
+
+def report_costs(costs: list[Cost]) -> None:
+    def report_by(name_of: Callable[[Query], str]) -> None:
+        groups = defaultdict(list)
+        for cost in costs:
+            groups[name_of(cost[0])].append(cost)
+        sums = [(sum(c[1] for c in own), sum(c[2] for c in own), len(own), name) for name, own in groups.items()]
+        for worker, coordinator, count, name in sorted(sums, reverse=True)[:DEAREST_SHOWN]:
+            print(
+                f"{name:>36}: CPU of workers {worker / count:7.1f} ms, coordinator {coordinator / count:5.1f} ms;"
+                f" {(worker + coordinator) / len(costs):5.2f} ms of the mean query"
+            )
+
+    report_by(lambda query: f"{query.shape}, {query.scope}")
+    report_by(lambda query: query.scope)
