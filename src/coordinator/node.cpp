@@ -5,6 +5,7 @@
 #include "coordinator/scratch_watch.h"
 #include "coordinator/session/session.h"
 #include "coordinator/system/load_monitor.h"
+#include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/checksum_recorder.h"
 #include "coordinator/write/compactor.h"
 #include "pgwire/scram.h"
@@ -66,14 +67,17 @@ struct Node::State : pgwire::Backend {
                  temporary_schemas,
                  spool_folders,
                  export_sweeper,
+                 upkeep,
                  options.copy_locations,
-                 [this] { return SendsClientsAway(); }} {}
+                 [this] { return SendsClientsAway(); }},
+        upkeep(services, store) {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
     signals.SetClients(nullptr);
     clients.reset();
     compactor.reset();
+    upkeep.Stop();
     checksum_recorder.reset();
     loop.Stop();
     queries.Sweep();
@@ -160,6 +164,7 @@ struct Node::State : pgwire::Backend {
   TableHolds table_holds{cluster};
   TemporarySchemas temporary_schemas;
   const Services services;
+  Upkeep upkeep;
 
   placement::pb::Member self;
   std::atomic<uint32_t> current_pid_prefix = 0;
@@ -192,6 +197,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.temporary_schemas.set_incarnation(state.self.incarnation());
   state.file_names.Serve(*state.server, state.self.address());
   state.compactor.emplace(state.services, options.name);
+  state.upkeep.Start();
   state.checksum_recorder.emplace(state.meta, store);
   state.AnnounceIfChanged();
   state.loop.Every(QueryLog::kSweepPeriod, [&state] {

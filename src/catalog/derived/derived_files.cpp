@@ -115,6 +115,14 @@ std::span<const DerivedFiles::Claim> DerivedFiles::ClaimsOf(TableId table) const
   return found == claims_.end() ? std::span<const Claim>() : found->second;
 }
 
+std::vector<TableId> DerivedFiles::ClaimantsOf(DefinitionId definition) const {
+  std::vector<TableId> tables;
+  for (const auto& [table, claims] : claims_) {
+    if (std::ranges::contains(claims, definition, &Claim::definition)) tables.push_back(table);
+  }
+  return tables;
+}
+
 DerivedFiles DerivedFiles::Changed(const pb::DerivedChange& change, FileFates& fates,
                                    const std::function<bool(FileId)>& is_new) const {
   DerivedFiles next = *this;
@@ -181,7 +189,7 @@ void DerivedFiles::Release(TableId table, DefinitionId definition) {
   if (claims == claims_.end() || !sets_.contains(definition)) return;
   std::erase_if(claims->second, [&](const Claim& claim) { return claim.definition == definition; });
   if (claims->second.empty()) claims_.erase(claims);
-  if (std::ranges::contains(claims_ | std::views::values | std::views::join, definition, &Claim::definition)) return;
+  if (!ClaimantsOf(definition).empty()) return;
   for (DerivedSet& set = Editable(definition); !set.parts.empty();) Drop(set, set.parts.begin()->first);
   sets_.erase(definition);
 }

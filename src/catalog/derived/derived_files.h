@@ -83,6 +83,7 @@ class DerivedFiles {
   // Those of this kind that the table has claimed, and that fit its columns.
   std::vector<const DerivedSet*> SetsFor(const TableDefinition& table, pb::DerivedDefinition::Kind kind) const;
   std::span<const Claim> ClaimsOf(TableId table) const;
+  std::vector<TableId> ClaimantsOf(DefinitionId definition) const;
   const std::map<DefinitionId, std::shared_ptr<const DerivedSet>>& sets() const { return sets_; }
   // Grows with each change.
   uint64_t revision() const { return revision_; }

@@ -94,8 +94,8 @@ class Drafter {
     }
     TableChange& change = Existing(operation.table());
     if (!IsPastTemporary(change.definition)) access_.Authorize(operation, change.definition);
-    const bool names_columns =
-        operation.set_comment().column_id() != 0 || operation.set_options().cluster_by() || operation.has_set_key();
+    const bool names_columns = operation.set_comment().column_id() != 0 || operation.set_options().cluster_by() ||
+                               operation.has_set_key() || operation.has_set_derived();
     if (rules_ > 0 && names_columns) RequireSameColumns(change);
     if (operation.has_drop_table()) {
       Drop(change);
@@ -219,6 +219,7 @@ class Drafter {
     if (operation.has_set_options()) SetOptions(change, operation.set_options());
     if (operation.has_set_columns()) AlterColumns(change, operation.set_columns());
     if (operation.has_set_key()) SetKey(change, operation.set_key());
+    if (operation.has_set_derived()) SetDerived(change, operation.set_derived());
     if (operation.has_rewrite()) {
       change.Rewrite(operation.rewrite(), writer_saw_, born,
                      [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
@@ -239,6 +240,7 @@ class Drafter {
       pb::TableOptions options = table.definition().options;
       options.clear_comments();
       options.clear_keys();
+      options.clear_derived();
       return options.SerializeAsString();
     };
     const auto seen = base_.Past(replaced.definition.id, writer_saw_);
@@ -349,6 +351,7 @@ class Drafter {
     definition.columns_changed = 0;
     definition.options.clear_on_commit();
     if (!clone.undrop()) definition.options.clear_keys();  // Their names are taken.
+    if (!clone.undrop()) definition.options.clear_derived();
     TableChange& change = Create(std::move(definition));
     change.Restore(past ? past->files() : FilesAsSeen(*own));
     if (clone.undrop()) {

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/derived/derived_files.h"
 #include "catalog/files/implied_stats.h"
 #include "catalog/limits.h"
 
@@ -96,6 +97,11 @@ void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   };
   auto& declared = *table.options.mutable_keys();
   declared.erase(std::remove_if(declared.begin(), declared.end(), is_void), declared.end());
+  auto& derived = *table.options.mutable_derived();
+  const auto reads_gone = [&](const pb::DerivedDeclaration& each) {
+    return std::ranges::any_of(each.definition().columns(), is_gone, &pb::Column::id);
+  };
+  derived.erase(std::remove_if(derived.begin(), derived.end(), reads_gone), derived.end());
   change.redefined = true;
 }
 
@@ -185,6 +191,22 @@ void SetKey(TableChange& change, const pb::Key& key) {
   CheckKeys(change.definition);
 }
 
+void SetDerived(TableChange& change, const pb::DerivedDeclaration& declaration) {
+  auto& all = *change.definition.options.mutable_derived();
+  const auto old = std::ranges::find(all, declaration.name(), &pb::DerivedDeclaration::name);
+  if (old != all.end()) all.erase(old);
+  change.redefined = true;
+  if (!declaration.has_definition()) return;
+  CheckName("sorted copy or summary", declaration.name());
+  if (!Fits(declaration.definition(), change.definition)) {
+    throw Error(sqlstate::kUndefinedColumn, "\"{}\" reads a column that the table no longer has", declaration.name());
+  }
+  if (all.size() >= kMaxKeys) {
+    throw Error(sqlstate::kLimitExceeded, "a table may have {} sorted copies and summaries", kMaxKeys);
+  }
+  *all.Add() = declaration;
+}
+
 void SetComment(TableChange& change, const pb::Comment& comment) {
   if (comment.text().size() > kMaxCommentBytes) {
     throw Error(sqlstate::kLimitExceeded, "a comment may have at most {} bytes", kMaxCommentBytes);
@@ -211,6 +233,7 @@ void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source)
   *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
   *change.definition.options.mutable_comments() = source.options.comments();
   *change.definition.options.mutable_keys() = source.options.keys();
+  *change.definition.options.mutable_derived() = source.options.derived();
 }
 
 }  // namespace varve::catalog

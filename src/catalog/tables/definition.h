@@ -17,6 +17,7 @@ TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& 
 void SetOptions(TableChange& change, const pb::Operation::SetOptions& set);
 void SetColumns(TableChange& change, const pb::Operation::SetColumns& set);
 void SetKey(TableChange& change, const pb::Key& key);
+void SetDerived(TableChange& change, const pb::DerivedDeclaration& declaration);
 void SetComment(TableChange& change, const pb::Comment& comment);
 void RestoreColumns(TableChange& change, const TableDefinition& source);
 // For after RestoreColumns, if the IDs that the table's own options name now mean other columns.

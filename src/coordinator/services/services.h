@@ -19,6 +19,8 @@
 
 namespace varve::coordinator {
 
+class Upkeep;
+
 // What all sessions of a coordinator share.
 struct Services {
   meta::Client& meta;
@@ -34,6 +36,7 @@ struct Services {
   TemporarySchemas& temporary_schemas;
   ScratchPool& spool_folders;
   ExportSweeper& export_sweeper;
+  Upkeep& upkeep;
   CopyLocations copy_locations;
   // Whether this one's disk has failed, and another's has not.
   std::function<bool()> sends_clients_away;

@@ -89,10 +89,14 @@ class DispatchingExchange : public sql::Exchange {
     }
   }
 
+  bool is_admitted = true;
+  bool gives_way = false;
+
  private:
   schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
     RequireWarehouse(*snapshot_, warehouse_);
-    if (!fragment.files.empty()) run_->Admit(SizeOf(fragment));
+    fragment.is_background |= gives_way;
+    if (is_admitted && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
     request.is_long = run_->ticket().is_long();
     request.is_light = run_->IsLight();
@@ -137,6 +141,17 @@ void RequireWarehouse(catalog::Snapshot& snapshot, const std::string& name) {
 std::shared_ptr<sql::Exchange> WarehouseExchange(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
                                                  const Settings& settings, std::shared_ptr<QueryRun> run) {
   return std::make_shared<DispatchingExchange>(services, std::move(snapshot), settings, std::move(run));
+}
+
+std::shared_ptr<sql::Exchange> UnadmittedExchange(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
+                                                  const std::string& warehouse, std::shared_ptr<QueryRun> run,
+                                                  bool gives_way) {
+  Settings settings(services.engine, "");
+  settings.Set("warehouse", warehouse);
+  auto exchange = std::make_shared<DispatchingExchange>(services, std::move(snapshot), settings, std::move(run));
+  exchange->is_admitted = false;
+  exchange->gives_way = gives_way;
+  return exchange;
 }
 
 }  // namespace varve::coordinator

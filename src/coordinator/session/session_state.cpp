@@ -7,6 +7,7 @@
 #include "coordinator/settings/option_values.h"
 #include "coordinator/settings/setting_defaults.h"
 #include "coordinator/system/system_tables.h"
+#include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/writes.h"
 #include "sql/search_path.h"
 
@@ -177,8 +178,8 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
   const Timestamp now = WallNow();
   return {.snapshot = snapshot,
           .as_of = as_of,
-          .system_tables = SystemTables(
-              {services_.cluster, snapshot, as_of.value_or(snapshot->now()), warehouse, only_user, user_.id}),
+          .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->now()), warehouse,
+                                         only_user, user_.id, &services_.upkeep}),
           .exchange = WarehouseExchange(services_, snapshot, settings(), run),
           .cancel = run->cancel(),
           .client = std::move(client),
@@ -197,7 +198,11 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
           .after_waits = work() ? std::function<void()>() : [snapshot] { snapshot->EndLookups(); },
           .tables_seen = tables_seen_,
           .operator_bytes = [&cluster = services_.cluster,
-                             warehouse] { return LeastOperatorBytes(*cluster.roster(), warehouse); }};
+                             warehouse] { return LeastOperatorBytes(*cluster.roster(), warehouse); },
+          .derived = settings().Show(sql::kDerivedFilesSetting) == "off"
+                         ? nullptr
+                         : std::make_shared<sql::DerivedUse>(services_.upkeep, services_.meta.PinDerived(),
+                                                             std::bind_front(&QueryRun::SetServedBy, run))};
 }
 
 std::map<std::string, std::string> SessionState::StatementSettings() const {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "coordinator/session/statement_kinds.h"
+#include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/compaction.h"
 #include "coordinator/write/early_load.h"
 #include "coordinator/write/writes.h"
@@ -185,6 +186,7 @@ void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
     transaction.Close();
   }
   state_.NoteVersion(Merge(table.name, *exchange, *call.run), *call.run);
+  services_.upkeep.Complete(table.name, state_.settings().warehouse(), *call.run->cancel());
 }
 
 catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {

@@ -71,6 +71,11 @@ void QueryRun::Paced(const std::function<void()>& work) {
   if (Now() - started_ < schedule::kOverdueAfter && workers_cpu_us_ > 0 && IsLight()) paced.NoteLight(1);
 }
 
+void QueryRun::SetServedBy(std::string names) {
+  const std::lock_guard lock(mutex_);
+  record_.set_served_by(std::move(names));
+}
+
 void QueryRun::SetVersion(catalog::Version version) {
   const std::lock_guard lock(mutex_);
   record_.set_version(version);

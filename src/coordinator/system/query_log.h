@@ -63,6 +63,7 @@ class QueryRun {
   // Waits for its turn to scan so much, or throws 53000.
   void Admit(schedule::ScanSize size);
   void SetVersion(catalog::Version version);
+  void SetServedBy(std::string names);
   void SetCounters(uint64_t scan, const sql::ScanCounters& counters);
   void CountReused(const sql::ScanCounters& counters);
   void NoteOutputRead(uint64_t bytes);

@@ -88,6 +88,22 @@ Rows Files(const SystemScope& scope) {
   return rows;
 }
 
+Rows Derived(const SystemScope& scope) {
+  Rows rows;
+  for (const catalog::TableDefinition& table : scope.snapshot->ListTables(scope.version)) {
+    for (const sql::DerivedState& state : scope.derived->List(*scope.snapshot->FindTable(table.name, scope.version))) {
+      // These two may tell of other tables, and of other users' queries.
+      const Cell definition = scope.only_user ? Cell() : state.definition;
+      const Cell error = scope.only_user ? Cell() : NullIfEmpty(state.error);
+      rows.push_back(Row(catalog::DisplayName(table.name), state.name,
+                         state.kind == catalog::pb::DerivedDefinition::SUMMARY ? "summary" : "sorted copy",
+                         !state.is_chosen, definition, state.rows_covered, state.rows, state.files, state.bytes,
+                         error));
+    }
+  }
+  return rows;
+}
+
 Rows Warehouses(const SystemScope& scope) {
   Rows rows;
   for (const auto& warehouse : scope.snapshot->Warehouses()) {
@@ -122,6 +138,7 @@ Rows Queries(const SystemScope& scope) {
       for (const uint64_t counter : query.counters()) rows.back().push_back(ToCell(counter));
       rows.back().append_range(
           Row(static_cast<double>(query.worker_cpu_us()) / 1e3, static_cast<double>(query.coordinator_cpu_us()) / 1e3));
+      rows.back().push_back(NullIfEmpty(query.served_by()));
     }
   }
   return rows;
@@ -216,6 +233,7 @@ std::vector<Definition> Definitions() {
        {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
   for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
   for (const char* name : {"worker_cpu_ms", "coordinator_cpu_ms"}) queries.columns.emplace_back(name, "DOUBLE");
+  queries.columns.emplace_back("served_by", kText);
   return {
       queries,
       {"history", History,
@@ -228,6 +246,10 @@ std::vector<Definition> Definitions() {
       {"files", Files,
        {{"table_name", kText}, {"file_id", kNumber}, {"row_count", kNumber}, {"bytes", kNumber},
         {"added_version", kNumber}, {"owner", kText}, {"row_groups", kNumber}, {"object_key", kText}}},
+      {"derived", Derived,
+       {{"table_name", kText}, {"name", kText}, {"kind", kText}, {"declared", "BOOLEAN"}, {"definition", kText},
+        {"rows_covered", kNumber}, {"row_count", kNumber}, {"file_count", kNumber}, {"bytes", kNumber},
+        {"error", kText}}},
       {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}}},
       {"workers", Workers,
        {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/system/cluster_view.h"
+#include "sql/derived/derived_use.h"
 #include "sql/statement_context.h"
 
 namespace varve::coordinator {
@@ -18,6 +19,7 @@ struct SystemScope {
   std::string warehouse;
   std::optional<std::string> only_user;  // Whose activity may be seen; empty for an administrator.
   uint64_t user_id = 0;
+  sql::DerivedHost* derived = nullptr;
 };
 
 std::vector<sql::SystemTable> SystemTables(SystemScope scope);

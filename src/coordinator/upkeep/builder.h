@@ -10,6 +10,10 @@
 
 namespace varve::coordinator {
 
+// With all rights, no reuse and no exchange. The settings that are left out have their defaults.
+sql::StatementContext ContextOfUpkeep(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
+                                      std::shared_ptr<Cancellation> cancel, sql::SettingValues settings = {});
+
 // One part to build.
 struct BuildJob {
   std::shared_ptr<const catalog::DerivedSet> set;
@@ -44,7 +48,9 @@ class Builder {
 
   // Sources are gathered into a part until it has about so many rows of its own.
   virtual uint64_t RowsOfFullPart() const = 0;
-  // Gives the files, attachments and facts. After an error the job is tried again, ever more seldom.
+  virtual uint64_t MostSourceRows() const { return uint64_t{1} << 24; }
+  // Gives the files, attachments and facts, and the sources unless they are the job's. After an error the job is tried
+  // again, ever more seldom.
   virtual catalog::pb::DerivedPart Build(const BuildJob& job, const BuildTools& tools) = 0;
   // The share of its use, from 0 to 1, that a part has lost to what only its kind can judge: newer masks of its
   // sources, or a changed dimension. `live` are the table's entries of its data files.
@@ -56,5 +62,8 @@ class Builder {
   virtual std::string Describe(const catalog::pb::DerivedDefinition& definition,
                                const catalog::TableDefinition& table) const = 0;
 };
+
+using Builders = std::map<catalog::pb::DerivedDefinition::Kind, std::unique_ptr<Builder>>;
+Builders MakeBuilders();
 
 }  // namespace varve::coordinator

@@ -8,6 +8,7 @@
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/column_changes.h"
+#include "coordinator/write/derived_changes.h"
 #include "coordinator/write/key_changes.h"
 #include "coordinator/write/removals.h"
 #include "coordinator/write/writes.h"
@@ -57,8 +58,9 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
 
 void DefinitionWriter::Stage(const sql::DropIndex& statement) { StageIndexRemoval(transaction_, statement); }
 
-void DefinitionWriter::Stage(const sql::DeclareDerived&) {
-  throw Error(sqlstate::kNotSupported, "sorted copies and summaries cannot be declared yet");
+void DefinitionWriter::Stage(const sql::DeclareDerived& statement) {
+  if (!statement.query) return StageDeclarationRemoval(transaction_, statement);
+  StageDeclaration(transaction_, statement, engine_.NeedsOf(*statement.query, {}, context_()));
 }
 
 void DefinitionWriter::Stage(const sql::Analyze& statement) {

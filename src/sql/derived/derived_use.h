@@ -12,6 +12,19 @@
 
 namespace varve::sql {
 
+// A row of sys.derived.
+struct DerivedState {
+  std::string name;
+  catalog::pb::DerivedDefinition::Kind kind{};
+  bool is_chosen = false;
+  std::string definition;
+  uint64_t rows_covered = 0;  // Of the table.
+  uint64_t rows = 0;
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+  std::string error;
+};
+
 // What a coordinator does for the statements that read derived files. Thread-safe.
 class DerivedHost {
  public:
@@ -20,6 +33,7 @@ class DerivedHost {
   virtual std::string ReadAttachment(const catalog::pb::DataFile& attachment) = 0;
   // Drops the parts that have an object which the error names.
   virtual void DropDamaged(const Error& error) = 0;
+  virtual std::vector<DerivedState> List(const catalog::Table& table) = 0;
 };
 
 // One statement's use of sorted copies and summaries. It keeps their files from collection, so nothing that outlives

@@ -23,6 +23,7 @@
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/results.h"
 #include "sql/engine/parameter_values.h"
+#include "sql/needs/find_needs.h"
 #include "sql/parameters/signature.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/reuse/reuse.h"
@@ -138,6 +139,11 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   return bound;
 }
 
+void RequireParameters(const ParsedQuery& query, std::span<const pgtypes::Parameter> parameters) {
+  if (parameters.size() < query.parameter_count)
+    throw Error("42P02", "there is no parameter ${}", query.parameter_count);
+}
+
 const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const StatementContext& context) {
   for (const std::string& name : query.parsed->over_own_tables.names) {
     for (const std::string& schema : SearchPathOf(context.settings, context.client)) {
@@ -152,8 +158,7 @@ const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const Stat
 std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
                                 std::span<const pgtypes::Parameter> parameters) {
   const ParsedQuery& query = *AsMeant(statement, workspace.state().context);
-  if (parameters.size() < query.parameter_count)
-    throw Error("42P02", "there is no parameter ${}", query.parameter_count);
+  RequireParameters(query, parameters);
   if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
   duckdb::ClientContext& connection = workspace.connection();
   DefinePivotTypes(workspace, query);
@@ -278,6 +283,19 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
     lines.push_back(fmt::format("Planning time: {:.3f} ms", Milliseconds(planning)));
     lines.push_back(fmt::format("Execution time: {:.3f} ms", Milliseconds(running)));
     return lines;
+  });
+}
+
+QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                           StatementContext context) {
+  const ParsedQuery& parsed = *AsMeant(query, context);
+  const auto workspace = state_->Open(std::move(context), parsed);
+  return workspace->Run([&] {
+    RequireParameters(parsed, parameters);
+    auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
+    BoundQuery bound =
+        BindAsDescribed(workspace->connection(), parsed, *parsed.statement, std::move(values), signature);
+    return FindNeeds(*bound.binder, std::move(bound.plan));
   });
 }
 

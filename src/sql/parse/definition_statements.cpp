@@ -213,6 +213,26 @@ DropIndex ParseDropIndex(TokenReader& reader) {
   return drop;
 }
 
+// Reads nothing unless the statement creates or drops a sorted copy or a summary.
+std::optional<Definition> ParseDerived(TokenReader& statement) {
+  using catalog::pb::DerivedDefinition;
+  TokenReader reader = statement;
+  const bool creates = reader.Accept({"create"});
+  if (!creates && !reader.Accept({"drop"})) return std::nullopt;
+  const bool is_summary = reader.Accept({"summary"});
+  if (!is_summary && !reader.Accept({"sorted", "copy"})) return std::nullopt;
+  DeclareDerived derived{is_summary ? DerivedDefinition::SUMMARY : DerivedDefinition::SORTED_COPY,
+                         creates ? reader.Accept({"if", "not", "exists"}) : reader.Accept({"if", "exists"}),
+                         ReadTableName(reader)};
+  if (creates) {
+    reader.Expect({"as"});
+    derived.query = ParseQuery(reader);
+  }
+  statement = reader;
+  return {
+      {fmt::format("{} {}", creates ? "CREATE" : "DROP", is_summary ? "SUMMARY" : "SORTED COPY"), std::move(derived)}};
+}
+
 Analyze ParseAnalyze(TokenReader& reader) {
   if (reader.At({"("})) reader.Skip();
   while (reader.AcceptAnyOf({"analyse", "analyze", "freeze", "full", "verbose"})) {
@@ -243,6 +263,7 @@ std::optional<Definition> ParseDefinition(TokenReader& reader) {
   if (reader.Accept({"comment", "on"})) return {{"COMMENT", ParseComment(reader)}};
   if (reader.Accept({"restore"})) return {{"RESTORE", ParseRestore(reader)}};
   if (reader.Accept({"undrop", "table"})) return {{"UNDROP TABLE", UndropTable{ReadTableName(reader)}}};
+  if (auto derived = ParseDerived(reader)) return derived;
   if (auto clone = ParseClone(reader)) return {{"CREATE TABLE", *std::move(clone)}};
   if (auto view = ParseCreateView(reader)) return {{"CREATE VIEW", *std::move(view)}};
   if (reader.Accept({"drop", "view"})) {

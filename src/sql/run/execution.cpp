@@ -6,6 +6,7 @@
 #include <duckdb/parser/statement/select_statement.hpp>
 
 #include "base/text.h"
+#include "sql/derived/derived_use.h"
 #include "sql/dialect/times/midnights.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/pruning.h"
@@ -181,7 +182,9 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
     } catch (...) {
       workspace_.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
-      if (gave_rows_ || error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
+      if (gave_rows_) throw;
+      if (const auto& derived = workspace_.state().context.derived; derived && derived->GiveUpAfter(error)) continue;
+      if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }
   }
 }
@@ -210,6 +213,7 @@ std::vector<std::string> Execution::Explain(bool analyze) {
   }
   std::vector<std::string> lines = attempt_->last_step;
   lines.append_range(attempt_->steps.Describe());
+  if (const auto& derived = workspace_.state().context.derived) lines.append_range(derived->Describe());
   if (analyze) lines.push_back(fmt::format("Rows: {}", rows));
   return lines;
 }

@@ -1,0 +1,361 @@
+#include "coordinator/upkeep/upkeep.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/in_parallel.h"
+#include "catalog/files/file_bounds.h"
+#include "catalog/files/file_checksums.h"
+#include "catalog/state/state.h"
+#include "coordinator/services/own_tables.h"
+#include "coordinator/services/warehouse_exchange.h"
+#include "coordinator/upkeep/claims.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::pb::DataFile;
+
+constexpr const char* kName = "upkeep";
+constexpr Duration kPeriod = 1s;
+constexpr Duration kSearchPeriod = 3s;
+// No job starts later in a visit, since its plan has aged and other tables wait.
+constexpr Duration kLongestVisit = 5s;
+constexpr double kShareOfCores = 0.1;
+constexpr Duration kMostCredit = 30s;
+// With so much of a table unserved, its queries cost more than building does.
+constexpr double kUrgentShare = 0.02;
+constexpr size_t kThreadsForEachJob = 4;
+constexpr size_t kMostJobsAtOnce = 8;
+constexpr Duration kFirstPause = 1s;
+constexpr Duration kLongestPause = 10min;
+// The first part of a set shows how large the others may be.
+constexpr int kPassesToComplete = 2;
+
+bool IsTime(const catalog::pb::Column& column) {
+  return column.type() == "DATE" || column.type().starts_with("TIMESTAMP");
+}
+
+catalog::FileId DataFileOf(const DataFile& entry) { return entry.has_mask() ? entry.mask().data_id() : entry.id(); }
+
+// So that a window of time meets few parts.
+std::vector<DataFile> FilesByTime(const catalog::Table& table) {
+  auto files = table.Prune({}) | std::views::transform(&catalog::LiveFile::file) | std::ranges::to<std::vector>();
+  const catalog::TableDefinition& definition = table.definition();
+  const auto first = std::ranges::find_if(definition.columns, IsTime);
+  if (first == definition.columns.end()) return files;
+  const catalog::ColumnId period = definition.options.period().column_id();
+  auto bounds = catalog::BoundsOfFiles(table, {}, period != 0 ? period : first->id());
+  std::ranges::stable_sort(files, {}, [&](const DataFile& file) { return bounds[file.id()].max.view(); });
+  return files;
+}
+
+size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) {
+  size_t threads = 0;
+  for (const placement::pb::Member& member : roster.members) {
+    if (member.warehouse() == warehouse) threads += member.threads();
+  }
+  return std::max<size_t>(threads, 1);
+}
+
+Duration WorkOf(const QueryRun& run) {
+  const auto* counter = std::ranges::find(kScanCounters, &sql::ScanCounters::worker_us, &NamedCounter::field);
+  return Duration(run.Record().counters(static_cast<int>(counter - kScanCounters.begin())));
+}
+
+}  // namespace
+
+struct Upkeep::Visit {
+  // Calls `use`, and gives the time that the workers took for it.
+  Duration WithTools(const Upkeep& upkeep, bool gives_way, const std::function<void(const BuildTools&)>& use) const {
+    const Services& services = upkeep.services_;
+    const auto run = services.queries.BeginUnlisted(warehouse);
+    const absl::Cleanup end = [&] { run->End(); };
+    const std::stop_callback on_cancel(
+        cancel.token(), [&] { run->cancel()->Cancel(Error(sqlstate::kShutdown, "the build was stopped")); });
+    const CancelScope scope(run->cancel());
+    const auto upload = services.meta.BeginUpload();
+    const FileNames::Ticket ticket(services.file_names, *upload);
+    use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, gives_way),
+         run->cancel(), *upload, ticket});
+    return WorkOf(*run);
+  }
+
+  std::shared_ptr<catalog::Snapshot> snapshot;
+  std::shared_ptr<const catalog::Table> table;
+  const Cancellation& cancel;
+  std::string warehouse = catalog::kDefaultWarehouse;
+  bool is_complete = false;
+  std::shared_ptr<const catalog::DerivedFiles> registry;
+};
+
+struct Upkeep::Task {
+  JobKey key() const { return {job.set->id, job.sources.front().id()}; }
+
+  BuildJob job;
+  bool is_urgent = false;
+  bool is_declared = false;
+  double unserved_rows = 0;
+};
+
+Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
+    : services_(services), store_(std::move(store)) {}
+
+void Upkeep::Start() { thread_ = std::jthread(std::bind_front(&Upkeep::Work, this)); }
+
+void Upkeep::Work(const std::stop_token& stop) {
+  Cancellation cancel;
+  const std::stop_callback on_stop(stop, [&] { cancel.Cancel(Error(sqlstate::kShutdown, "shutting down")); });
+  const auto attempt = [](const auto& step) {
+    try {
+      step();
+    } catch (...) {
+      spdlog::debug("no upkeep for now: {}", CurrentError().what());
+    }
+  };
+  std::vector<catalog::TableId> tables;
+  Instant next_search;
+  for (bool is_busy = false;;) {
+    if (std::unique_lock lock(mutex_); !std::exchange(is_busy, false))
+      changed_.wait_for(lock, stop, kPeriod, [] { return false; });
+    if (stop.stop_requested()) return;
+    attempt([&] {
+      DropReported(cancel);
+      if (Now() < next_search) return;
+      tables = FindTables();
+      next_search = Now() + kSearchPeriod;
+    });
+    for (const catalog::TableId id : tables) {
+      attempt([&] {
+        const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
+        if (auto table = snapshot->FindTableById(id, snapshot->version()))
+          is_busy |= Tend({snapshot, std::move(table), cancel});
+      });
+    }
+  }
+}
+
+std::vector<catalog::TableId> Upkeep::FindTables() const {
+  const catalog::Catalog catalog = services_.meta.CopyCatalog();
+  std::vector<catalog::TableId> tables;
+  for (const auto& [id, history] : catalog.state().tables.all()) {
+    const auto table = history.At(catalog.version());
+    if (!table || (table->definition().options.derived().empty() && catalog.state().derived->ClaimsOf(id).empty()))
+      continue;
+    if (OwnTables(services_.cluster).Has(id)) tables.push_back(id);
+  }
+  return tables;
+}
+
+void Upkeep::Complete(const catalog::TableName& name, const std::string& warehouse, const Cancellation& cancel) {
+  DropReported(cancel);
+  const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kAllTables, cancel);
+  const auto table = snapshot->FindTable(name, snapshot->version());
+  for (int pass = 0; table && pass < kPassesToComplete && Tend({snapshot, table, cancel, warehouse, true});) ++pass;
+}
+
+bool Upkeep::Tend(Visit visit) {
+  const catalog::TableDefinition& table = visit.table->definition();
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, visit.cancel.token(), [&] { return !visit.is_complete || !tended_.contains(table.id); });
+  visit.cancel.ThrowIfCanceled();
+  if (!tended_.insert(table.id).second) return false;
+  lock.unlock();
+  const absl::Cleanup leave = [&] {
+    const std::lock_guard again(mutex_);
+    tended_.erase(table.id);
+    changed_.notify_all();
+  };
+
+  visit.registry = services_.meta.PinDerived();
+  Commit(ChangeOfClaims(*visit.registry, table.id, DeclaredFor(table), ChosenFor(table, *visit.registry)),
+         visit.cancel);
+  visit.registry = services_.meta.PinDerived();
+  const std::vector<Task> tasks = PlanTasks(visit);
+  const size_t threads = ThreadsOf(*services_.cluster.roster(), visit.warehouse);
+  const bool is_urgent = std::ranges::any_of(tasks, &Task::is_urgent);
+  const size_t at_once = visit.is_complete ? threads / 2 : is_urgent ? threads / kThreadsForEachJob : 1;
+  const Instant deadline = visit.is_complete ? Instant::max() : Now() + kLongestVisit;
+  std::atomic<bool> has_built = false;
+  InParallel(tasks.size(), std::min(at_once, kMostJobsAtOnce), [&](size_t index, size_t) {
+    const Task& task = tasks[index];
+    if (const std::lock_guard due(mutex_); Now() > deadline || (!task.is_urgent && Now() < paid_until_)) return;
+    try {
+      Build(visit, task);
+      has_built = true;
+    } catch (...) {
+      visit.cancel.ThrowIfCanceled();
+      spdlog::warn("cannot build {} just now: {}", sql::NameOfDerived(table, task.job.set->definition->stored),
+                   CurrentError().what());
+      NoteFailure(task.key(), CurrentError());
+      if (visit.is_complete && task.is_declared) throw;
+    }
+  });
+  return has_built;
+}
+
+std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
+  const catalog::TableId table = visit.table->definition().id;
+  if (visit.registry->ClaimsOf(table).empty()) return {};
+  const catalog::Catalog catalog = services_.meta.CopyCatalog();
+  const std::vector<DataFile> files = FilesByTime(*visit.table);
+  std::vector<Task> tasks;
+  catalog::pb::DerivedChange drops;
+  const auto plan_set = [&](const catalog::DerivedFiles::Claim& claim, const BuildTools& tools) {
+    const auto& set = visit.registry->sets().at(claim.definition);
+    Builder& builder = *builders_.at(set->definition->stored.kind());
+    const BuildRules rules{
+        builder.RowsOfFullPart(), builder.MostSourceRows(), visit.is_complete,
+        [&](const catalog::DerivedPart& part, const auto& live) { return builder.Decay(*set, part, live, tools); },
+        [&](const catalog::DerivedPart& part) {
+          return std::ranges::any_of(part.stored.sources(),
+                                     [&](const DataFile& file) { return catalog.MaySweep(DataFileOf(file)); });
+        }};
+    // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
+    std::vector<DataFile> live = files;
+    std::set<catalog::FileId> of_elders;
+    for (const catalog::TableId other : visit.registry->ClaimantsOf(set->id)) {
+      const auto* history = other == table ? nullptr : catalog.state().tables.Find(other);
+      const auto clone = history ? history->At(catalog.version()) : nullptr;
+      for (const catalog::LiveFile& entry : clone ? clone->Prune({}) : std::vector<catalog::LiveFile>()) {
+        live.push_back(entry.file);
+        if (other < table) of_elders.insert(DataFileOf(entry.file));
+      }
+    }
+    std::vector<DataFile> own = files;
+    std::erase_if(own, [&](const DataFile& file) { return of_elders.contains(DataFileOf(file)); });
+    for (const catalog::PartId part : PlanDrops(*set, live, rules)) drops.add_drop_parts(part);
+
+    std::vector<PlannedBuild> builds = PlanBuilds(*set, own, rules);
+    const double unserved =
+        std::ranges::fold_left(builds | std::views::transform(&PlannedBuild::unserved_rows), 0.0, std::plus());
+    const bool is_urgent = visit.is_complete || unserved > kUrgentShare * static_cast<double>(visit.table->row_count());
+    if (set->parts.empty() && !builds.empty()) builds = {std::ranges::max(builds, {}, &PlannedBuild::rows)};
+    for (PlannedBuild& build : builds | std::views::reverse) {
+      BuildJob job{set, std::move(build.sources)};
+      for (const DataFile& source : job.sources) {
+        const auto* part = set->PartOf(source);
+        if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
+      }
+      tasks.push_back({std::move(job), is_urgent, !claim.is_chosen, build.unserved_rows});
+    }
+  };
+  visit.WithTools(*this, true, [&](const BuildTools& tools) {
+    for (const auto& claim : visit.registry->ClaimsOf(table)) {
+      if (builders_.contains(visit.registry->sets().at(claim.definition)->definition->stored.kind()))
+        plan_set(claim, tools);
+    }
+  });
+  Commit(std::move(drops), visit.cancel);
+
+  const std::lock_guard lock(mutex_);
+  std::erase_if(failures_, [](const auto& entry) { return Now() > entry.second.next_try + kLongestPause; });
+  std::erase_if(tasks, [&](const Task& task) {
+    return !visit.is_complete && failures_.contains(task.key()) && Now() < failures_.at(task.key()).next_try;
+  });
+  // Summaries are the cheaper to build.
+  std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
+    return std::tuple(task.is_urgent, task.job.set->definition->stored.kind(), task.is_urgent ? 0 : task.unserved_rows);
+  });
+  return tasks;
+}
+
+void Upkeep::Build(const Visit& visit, const Task& task) {
+  const Instant began = Now();
+  const Duration work = visit.WithTools(*this, !task.is_urgent, [&](const BuildTools& tools) {
+    catalog::pb::DerivedChange change;
+    catalog::pb::DerivedPart& part = *change.add_add_parts();
+    part = builders_.at(task.job.set->definition->stored.kind())->Build(task.job, tools);
+    part.set_definition(task.job.set->id);
+    if (part.sources().empty()) part.mutable_sources()->Assign(task.job.sources.begin(), task.job.sources.end());
+    Commit(std::move(change), visit.cancel);
+  });
+  const double cores = kShareOfCores * static_cast<double>(ThreadsOf(*services_.cluster.roster(), visit.warehouse));
+  const std::lock_guard lock(mutex_);
+  std::erase_if(failures_, [&](const auto& entry) {
+    return entry.first.first == task.job.set->id && (entry.first == task.key() || entry.second.pause == kFirstPause);
+  });
+  if (task.is_urgent) return;
+  paid_until_ = std::max(paid_until_, began - kMostCredit) + std::chrono::duration_cast<Duration>(work / cores);
+}
+
+void Upkeep::NoteFailure(const JobKey& job, const Error& error) {
+  const std::lock_guard lock(mutex_);
+  Failure& failure = failures_[job];
+  failure.message = error.what();
+  failure.pause = std::clamp(2 * failure.pause, kFirstPause, kLongestPause);
+  failure.next_try = Now() + failure.pause;
+}
+
+void Upkeep::Commit(catalog::pb::DerivedChange change, const Cancellation& cancel) {
+  if (change.ByteSizeLong() == 0) return;
+  catalog::pb::Write write;
+  *write.mutable_derived() = std::move(change);
+  services_.meta.Commit(write, cancel);
+}
+
+std::string Upkeep::ReadAttachment(const DataFile& attachment) {
+  std::string bytes =
+      attachment.bytes() == 0 ? "" : store_->GetRange(catalog::DataKey(attachment.id()), {0, attachment.bytes()});
+  if (!catalog::Matches(bytes, attachment.footer_checksum()))
+    throw catalog::Damaged(attachment, "its checksum differs");
+  return bytes;
+}
+
+void Upkeep::DropDamaged(const Error& error) {
+  const std::string_view message = error.what();
+  const auto is_named = [&](const DataFile& file) { return message.contains(catalog::DataKey(file.id())); };
+  if (!message.contains(catalog::kDataPrefix)) return;
+  for (const auto registry = services_.meta.PinDerived(); const auto& set : registry->sets() | std::views::values) {
+    for (const auto& [id, part] : set->parts) {
+      if (std::ranges::none_of(part->stored.files(), is_named, &catalog::pb::NewFile::file) &&
+          std::ranges::none_of(part->stored.attachments(), is_named)) {
+        continue;
+      }
+      const std::lock_guard lock(mutex_);
+      if (damaged_.insert(id).second) spdlog::warn("a derived file will be built again: {}", message);
+    }
+  }
+}
+
+void Upkeep::DropReported(const Cancellation& cancel) {
+  catalog::pb::DerivedChange change;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const catalog::PartId part : std::exchange(damaged_, {})) change.add_drop_parts(part);
+  }
+  Commit(std::move(change), cancel);
+}
+
+std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
+  const catalog::TableDefinition& definition = table.definition();
+  const auto registry = services_.meta.PinDerived();
+  std::map<catalog::DefinitionId, std::pair<catalog::pb::DerivedDefinition, bool>> all;
+  for (const auto& claim : registry->ClaimsOf(definition.id)) {
+    if (claim.is_chosen) all[claim.definition] = {registry->sets().at(claim.definition)->definition->stored, true};
+  }
+  for (const auto& declared : DeclaredFor(definition)) all[catalog::IdOf(declared)] = {declared, false};
+  std::vector<sql::DerivedState> states;
+  for (const auto& [id, entry] : all) {
+    const auto& [derived, is_chosen] = entry;
+    if (!catalog::Fits(derived, definition)) continue;
+    sql::DerivedState& state = states.emplace_back(sql::NameOfDerived(definition, derived), derived.kind(), is_chosen);
+    if (builders_.contains(derived.kind()))
+      state.definition = builders_.at(derived.kind())->Describe(derived, definition);
+    if (!registry->sets().contains(id)) continue;
+    const catalog::DerivedSet& set = *registry->sets().at(id);
+    for (const catalog::LiveFile& live : table.Prune({}))
+      state.rows_covered += set.PartOf(live.file) ? live.file.row_count() : 0;
+    for (const auto& part : set.parts | std::views::values) {
+      state.bytes += catalog::BytesOf(part->stored);
+      state.files += part->stored.files_size();
+      for (const auto& file : part->stored.files()) state.rows += file.file().row_count();
+    }
+    const std::lock_guard lock(mutex_);
+    const auto failure = failures_.lower_bound({id, 0});
+    if (failure != failures_.end() && failure->first.first == id) state.error = failure->second.message;
+  }
+  return states;
+}
+
+}  // namespace varve::coordinator

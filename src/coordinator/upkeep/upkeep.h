@@ -1,0 +1,65 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "coordinator/upkeep/build_plan.h"
+#include "coordinator/upkeep/builder.h"
+#include "sql/derived/derived_use.h"
+
+namespace varve::coordinator {
+
+// Builds and drops the sorted copies and summaries of the tables that hash to this coordinator. If two coordinators
+// disagree about that, they only waste work. Thread-safe.
+class Upkeep : public sql::DerivedHost {
+ public:
+  Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store);
+
+  // The work in the background runs between these two.
+  void Start();
+  void Stop() { thread_ = {}; }
+
+  // For OPTIMIZE: builds all that the table's present files lack, on that warehouse.
+  void Complete(const catalog::TableName& table, const std::string& warehouse, const Cancellation& cancel);
+
+  std::string ReadAttachment(const catalog::pb::DataFile& attachment) override;
+  void DropDamaged(const Error& error) override;
+  std::vector<sql::DerivedState> List(const catalog::Table& table) override;
+
+ private:
+  struct Visit;
+  struct Task;
+  struct Failure {
+    std::string message;
+    Duration pause{};
+    Instant next_try;
+  };
+  using JobKey = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
+
+  void Work(const std::stop_token& stop);
+  std::vector<catalog::TableId> FindTables() const;
+  void DropReported(const Cancellation& cancel);
+  // Returns whether it built anything.
+  bool Tend(Visit visit);
+  std::vector<Task> PlanTasks(const Visit& visit);
+  void Build(const Visit& visit, const Task& task);
+  void NoteFailure(const JobKey& job, const Error& error);
+  void Commit(catalog::pb::DerivedChange change, const Cancellation& cancel);
+
+  const Services& services_;
+  const std::shared_ptr<store::ObjectStore> store_;
+  const Builders builders_ = MakeBuilders();
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::set<catalog::TableId> tended_;  // By some thread, just now.
+  std::set<catalog::PartId> damaged_;
+  std::map<JobKey, Failure> failures_;
+  Instant paid_until_;  // Work that is not urgent waits until then, and so keeps to its share of the cores.
+  std::jthread thread_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "catalog/snapshot.h"
+#include "sql/derived/attribute.pb.h"
+
+namespace varve::sql {
+
+// What one scan asks of its table. These are estimates: they choose layouts, and never decide an answer.
+struct ScanNeed {
+  struct Filter {
+    pb::Attribute attribute;
+    uint32_t values = 0;  // That it lets through, or 0 for a range.
+    double share = 1;     // Of the rows that have those values.
+  };
+
+  std::set<catalog::ColumnId> columns;
+  std::vector<Filter> filters;
+  uint64_t rows = 0;  // In the files that its equalities leave.
+};
+
+struct QueryNeeds {
+  template <typename Need>
+  struct OfTable {
+    std::shared_ptr<const catalog::Table> table;
+    Need need;
+  };
+
+  std::vector<OfTable<ScanNeed>> scans;
+  // The smallest summaries that serve it, and the sorted copy that it spells, if it only selects and sorts.
+  std::vector<OfTable<catalog::pb::DerivedDefinition>> definitions;
+};
+
+}  // namespace varve::sql
