@@ -11,7 +11,14 @@
 // file's owner without knowing what they hold.
 namespace varve::cache {
 
-enum class EntryKind : char { kChunk = 'c', kColumn = 's', kRowOrder = 'o', kBucketRuns = 'b', kBloom = 'n' };
+enum class EntryKind : char {
+  kChunk = 'c',
+  kColumn = 's',
+  kRowOrder = 'o',
+  kBucketRuns = 'b',
+  kBloom = 'n',
+  kPlaces = 'p'
+};
 
 // `part` tells apart the entries of one kind and file.
 inline std::string EntryName(EntryKind kind, catalog::FileId file, std::string_view part) {

@@ -39,6 +39,9 @@ class ColumnSource {
   virtual std::span<const RowRange> Candidates() const = 0;
   // Whether all of those pass the key filter with that number.
   virtual bool Settles(uint32_t join) const = 0;
+  // A bit for each of the unit's rows that is not in the table, such as a deleted one; empty if there is none. The
+  // columns still hold them, so a caller that filters for itself must drop them before it evaluates anything.
+  virtual std::span<const uint64_t> Excluded() const = 0;
   // The next rows that pass all the request's filters, out of at most STANDARD_VECTOR_SIZE; none at the unit's end.
   // Valid until the next call. A caller that filters for itself need not call it.
   virtual Rows NextRows() = 0;

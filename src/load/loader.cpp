@@ -15,6 +15,7 @@
 #include "load/sources/new_columns.h"
 #include "load/support/vector_allowance.h"
 #include "load/values/exact_cast.h"
+#include "load/write/mask_writer.h"
 #include "load/write/splicer.h"
 #include "load/write/table_writer.h"
 
@@ -267,6 +268,10 @@ std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const
     sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
     return writer.Finish();
   });
+}
+
+std::unique_ptr<MaskWriter> Loader::NewMaskWriter() {
+  return std::make_unique<MaskWriter>(state_->resources, state_->scratch.path());
 }
 
 std::vector<catalog::pb::NewFile> Loader::Splice(const RowGroupSource& groups, const WriteTarget& target,

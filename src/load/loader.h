@@ -21,6 +21,7 @@
 
 namespace varve::load {
 
+class MaskWriter;
 struct SplicedRowGroup;
 using RowGroupSource = std::function<std::optional<SplicedRowGroup>()>;
 
@@ -66,6 +67,8 @@ class Loader {
   // At most one file, with these row groups.
   std::vector<catalog::pb::NewFile> Splice(const RowGroupSource& groups, const WriteTarget& target,
                                            const Cancellation& cancel);
+  // The loader must outlive it.
+  std::unique_ptr<MaskWriter> NewMaskWriter();
 
  private:
   struct State;

@@ -92,7 +92,7 @@ void ColumnFilter::FindIntegerCodes() {
   codes_.emplace(*column_, columns::CodesOf(now ? *now : integers_, *column_));
 }
 
-void ColumnFilter::FindDictionaryCodes() {
+void ColumnFilter::FindDictionaryCodes() try {
   const uint32_t entries = column_->strings.count;
   Test& test = entries <= kMostEntriesForOptional ? with_optional_ : required_;
   if (test.empty()) return;
@@ -114,6 +114,9 @@ void ColumnFilter::FindDictionaryCodes() {
     }
   }
   codes_.emplace(*column_, std::move(codes));
+} catch (const duckdb::Exception&) {
+  // Only excluded rows may have the entry that fails.
+  row_test_ = &required_;
 }
 
 void ColumnFilter::Narrow(uint32_t first, uint32_t count, columns::RowBits& bits) {

@@ -48,6 +48,8 @@ bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t ro
 
 void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, const Footer& footer,
                     const columns::Unit& unit, const ScanRequest& request) {
+  const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
+  if (request.only_rows && request.only_rows->Within(group.first_row, group.rows).empty()) return;
   // A request that allows any order is for a column source, which takes fewer rows too.
   const ScanOptions options{.fewer_rows = request.allows_any_order, .any_order = request.allows_any_order};
   if (const auto plan = PlanUnit(columns, footer, unit, bytes, options)) bytes.Prefetch(plan->chunks);
@@ -59,7 +61,10 @@ void ScanRequest::Seal() { sealed = std::make_shared<const std::vector<ScanColum
 
 struct FileScanner::State {
   State(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
-      : chunks(reader), footers(database), reorderer(database, chunks, footers), preparing_connection(database) {}
+      : chunks(reader),
+        footers(database, chunks),
+        reorderer(database, chunks, footers),
+        preparing_connection(database) {}
 
   void PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit);
   void ServeAwaiting(const catalog::pb::DataFile& file, const std::shared_ptr<cache::ReadContext>& reads);
@@ -153,7 +158,7 @@ std::unique_ptr<columns::ColumnSource> FileScanner::NewColumnSource(duckdb::Clie
 }
 
 void FileScanner::Prepare(const catalog::pb::DataFile& file) {
-  if (IsOneChunk(file) || state_->files_to_prepare >= kMaxFilesToPrepare) return;
+  if (file.has_mask() || IsOneChunk(file) || state_->files_to_prepare >= kMaxFilesToPrepare) return;
   ++state_->files_to_prepare;
   state_->preparing_thread.Submit([&state = *state_, file] {
     state.ConvertHotColumns(file);
@@ -168,6 +173,10 @@ FileBytes FileScanner::BytesOf(const catalog::pb::DataFile& file, std::shared_pt
 std::shared_ptr<const Footer> FileScanner::FooterOf(FileBytes& bytes) { return state_->footers.Get(bytes); }
 
 void FileScanner::Prefetch(const ScanRequest& request, const columns::Unit& unit) {
+  state_->footers.masks().Prefetch(unit.file, request.reads);
+  // Two masks differ in few row groups.
+  if (unit.file.has_except()) return;
+  if (unit.file.has_mask()) return Prefetch(request, Unmasked(unit));
   const std::shared_ptr<const Footer> footer = state_->footers.Find(unit.file.id());
   if (footer && SeemsResident(request, *footer, unit.row_group, state_->chunks.cache())) return;
   const auto sealed =

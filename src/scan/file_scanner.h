@@ -14,6 +14,7 @@
 namespace varve::scan {
 
 class FileBytes;
+class Positions;
 struct Footer;
 struct ScanColumn;
 
@@ -37,6 +38,8 @@ struct ScanRequest {
   // settled. They must outlive the source.
   std::vector<const columns::KeyFilter*> key_filters;
   std::shared_ptr<const std::vector<ScanColumn>> sealed;
+  // If set, no other rows of a file are wanted.
+  std::shared_ptr<const Positions> only_rows;
 };
 
 // Reads units for one request, one after another. For one thread. Throws both varve::Error and DuckDB's exceptions.
@@ -65,7 +68,7 @@ class FileScanner {
   // Converts, in the background, those columns of a new file that are hot in the files with its schema.
   void Prepare(const catalog::pb::DataFile& file);
 
-  // For copying parts of a file without decoding them.
+  // For copying parts of a file without decoding them. It must have no mask.
   FileBytes BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads);
   std::shared_ptr<const Footer> FooterOf(FileBytes& bytes);
 

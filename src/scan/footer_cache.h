@@ -5,13 +5,16 @@
 #include "base/bounded_map.h"
 #include "scan/file_bytes.h"
 #include "scan/footer.h"
+#include "scan/masks.h"
 
 namespace varve::scan {
 
 // Parsed footers of the files scanned most recently. Files never change, so none goes stale. Thread-safe.
 class FooterCache {
  public:
-  explicit FooterCache(duckdb::DatabaseInstance& database) : schemas_(database) {}
+  FooterCache(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks) : schemas_(database), masks_(chunks) {}
+
+  Masks& masks() { return masks_; }
 
   // Null if it would have to be read.
   std::shared_ptr<const Footer> Find(catalog::FileId file) { return footers_.Find(file); }
@@ -35,6 +38,7 @@ class FooterCache {
   static constexpr size_t kCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
 
   FileSchemas schemas_;
+  Masks masks_;
   BoundedMap<catalog::FileId, Footer> footers_{kCapacityBytes};
 };
 

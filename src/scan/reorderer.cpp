@@ -56,6 +56,17 @@ void OrderedUnit::MakeBucketRuns() const {
   }
 }
 
+std::vector<uint32_t> OrderedUnit::PlacesOf(std::span<const uint32_t> positions, uint64_t first) const {
+  std::vector<bool> is_sought(rows_.size());
+  for (const uint32_t position : positions) is_sought[position - first] = true;
+  std::vector<uint32_t> places;
+  places.reserve(positions.size());
+  for (const auto [place, row] : std::views::enumerate(rows_)) {
+    if (is_sought[row]) places.push_back(place);
+  }
+  return places;
+}
+
 Reorderer::Reorderer(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks, FooterCache& footers)
     : database_(database), chunks_(chunks), footers_(footers), threads_(std::min(UsableCpus(), kMostThreads)) {}
 

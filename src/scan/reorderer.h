@@ -21,6 +21,8 @@ class OrderedUnit {
   // `whole` is in the file's order. If the cache has that form, the new one supersedes it.
   cache::Chunk Make(const ScanColumn& column, const columns::Column& whole) const;
   void MakeBucketRuns() const;
+  // Where the order has these rows, ascending. The row group's first has the position `first`.
+  std::vector<uint32_t> PlacesOf(std::span<const uint32_t> positions, uint64_t first) const;
 
  private:
   cache::DiskCache& cache_;

@@ -49,7 +49,8 @@ bool RowGroupReader::Next(duckdb::DataChunk& out) {
 }
 
 void RowGroupReader::FilterParquet(uint32_t first, Selection& selection, duckdb::DataChunk& out) {
-  bool leads = std::ranges::none_of(source_.filtered(), [&](size_t at) { return source_.Find(at) != nullptr; });
+  bool leads = selection.count == selection.total &&
+               std::ranges::none_of(source_.filtered(), [&](size_t at) { return source_.Find(at) != nullptr; });
   for (const size_t position : source_.filtered()) {
     const ColumnPlan& plan = source_.plan(position);
     if (!plan.needs_filter || source_.Find(position) != nullptr) continue;

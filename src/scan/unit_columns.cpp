@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "cache/entry_name.h"
 #include "columns/encoder.h"
 #include "scan/candidates.h"
 #include "scan/needles.h"
@@ -19,6 +21,8 @@ columns::RowBits FirstBits(uint32_t count) {
   return bits;
 }
 
+std::string_view AsBytes(auto numbers) { return {reinterpret_cast<const char*>(numbers.data()), numbers.size_bytes()}; }
+
 }  // namespace
 
 UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
@@ -30,6 +34,7 @@ UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chu
       request_(ScanColumnsOf(request)),
       convert_(convert),
       is_last_read_(request.is_last_read),
+      only_rows_(request.only_rows),
       reorderer_(request.allows_any_order ? reorderer : nullptr),
       slots_(request_.size()) {}
 
@@ -42,9 +47,17 @@ void UnitColumns::CountUnread() {
 }
 
 uint32_t UnitColumns::Start(const columns::Unit& unit) {
+  if (!unit.file.has_mask() && !unit.file.has_except()) return StartStored(unit, {.only = only_rows_});
+  LiveRows live = footers_.masks().LiveRowsOf(unit.file, reads_);
+  if (only_rows_) live.only = only_rows_;
+  return StartStored(Unmasked(unit), live);
+}
+
+uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& live) {
   CountUnread();
   plan_ = {};
   ordered_.reset();
+  excluded_.Reset(0);
   for (Slot& slot : slots_) {
     slot.looked_up = slot.filter_started = false;
     slot.column.reset();
@@ -53,16 +66,18 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
   filtered_.clear();
   row_group_ = unit.row_group;
   row_count_ = next_row_ = 0;
-  if (NeedsNoRead(request_, unit)) {
+  if (NeedsNoRead(request_, unit) && !live.dead && !live.only) {
     plan_.columns.resize(request_.size());
     return row_count_ = unit.file.row_count();
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
-  std::optional<UnitPlan> plan =
-      PlanUnit(request_, *footer_, unit, *bytes_,
-               {.fewer_rows = convert_ == Convert::kAlways, .any_order = reorderer_ != nullptr});
+  const RowGroupInfo& group = footer_->row_groups.at(row_group_);
+  const ScanOptions options{.fewer_rows = convert_ == Convert::kAlways,
+                            .any_order = reorderer_ != nullptr && !live.only};
+  std::optional<UnitPlan> plan;
+  if (live.MayBeWithin(group.first_row, group.rows)) plan = PlanUnit(request_, *footer_, unit, *bytes_, options);
   if (plan) plan_ = std::move(*plan);
-  bytes_->Reach(footer_->row_groups[row_group_].range(), plan_.chunks);
+  bytes_->Reach(group.range(), plan_.chunks);
   if (!plan) return 0;
   if (TakesNotes()) {
     notes_.StartUnit(*footer_, plan_, request_);
@@ -82,7 +97,39 @@ uint32_t UnitColumns::Start(const columns::Unit& unit) {
     const std::vector<uint8_t> buckets = plan_.order->keys[key].map->BucketsOf(Get(position));
     KeepBucketRuns(std::span(buckets).first(row_count_), *plan_.order, key, unit, chunks_.cache());
   }
+  Exclude(live);
   return row_count_;
+}
+
+void UnitColumns::Exclude(const LiveRows& live) {
+  excluded_.Reset(row_count_);
+  const RowGroupInfo& group = footer_->row_groups[row_group_];
+  const uint64_t first = group.first_row + plan_.rows.first;
+  if (live.only) excluded_.AddAllBut(live.only->Within(first, row_count_), first);
+  if (!live.dead) return;
+  const std::span<const uint32_t> dead = live.dead->Within(group.first_row, group.rows);
+  if (!plan_.order || dead.empty()) return excluded_.AddAll(dead, first);
+  const cache::Chunk places = PlacesOf(dead);
+  excluded_.AddAll({reinterpret_cast<const uint32_t*>(places.bytes.data()), dead.size()}, plan_.rows.first);
+}
+
+// Named by content, since a file's next mask leaves most row groups as they were.
+cache::Chunk UnitColumns::PlacesOf(std::span<const uint32_t> positions) {
+  const columns::Unit unit{bytes_->file(), row_group_};
+  const std::array<uint64_t, 3> part = {(uint64_t{row_group_} << 32) | positions.size(), plan_.order->id,
+                                        HashBytes(AsBytes(positions))};
+  const std::string name = cache::EntryName(cache::EntryKind::kPlaces, unit.file.id(), AsBytes(std::span(part)));
+  if (std::optional<cache::Chunk> known = chunks_.cache().Get(name)) {
+    chunks_.cache().Touch(name);
+    return *std::move(known);
+  }
+  if (!ordered_) ordered_.emplace(context_, chunks_, footers_, reads_, unit, plan_.order);
+  const memory::WorkingFor shared(memory::kNobody);
+  const auto places = std::make_shared<const std::vector<uint32_t>>(
+      ordered_->PlacesOf(positions, footer_->row_groups[row_group_].first_row));
+  cache::Chunk chunk{AsBytes(std::span(*places)), places};
+  chunks_.cache().KeepInMemory(name, chunk, {.uses = cache::Heat::kHotUses});
+  return chunk;
 }
 
 bool UnitColumns::Settles(uint32_t join) const {
@@ -247,6 +294,11 @@ columns::Rows UnitColumns::NextRows() {
 columns::Rows UnitColumns::Select(uint32_t first, uint32_t count) {
   columns::Rows rows{first, count};
   columns::RowBits bits = FirstBits(count);
+  if (!excluded_.words().empty()) {
+    for (auto [kept, hidden] : std::views::zip(bits, excluded_.words().subspan(first / 64))) kept &= ~hidden;
+    rows.count = columns::CountSetBits(bits.data(), bits.size());
+    if (rows.count == 0) return rows;
+  }
   for (const size_t position : filtered_) {
     ColumnFilter* filter = FilterOf(position);
     if (filter == nullptr) continue;

@@ -9,6 +9,7 @@
 #include "columns/loops.h"
 #include "scan/column_decoder.h"
 #include "scan/column_filter.h"
+#include "scan/excluded_rows.h"
 #include "scan/filter_notes.h"
 #include "scan/footer_cache.h"
 #include "scan/reorderer.h"
@@ -38,6 +39,7 @@ class UnitColumns : public columns::ColumnSource {
   const columns::Column& Get(size_t position) override;
   std::span<const columns::RowRange> Candidates() const override { return plan_.candidates; }
   bool Settles(uint32_t join) const override;
+  std::span<const uint64_t> Excluded() const override { return excluded_.words(); }
   columns::Rows NextRows() override;
   void NoteFilter(size_t position, double passing_share) override;
 
@@ -64,6 +66,12 @@ class UnitColumns : public columns::ColumnSource {
     double rows_passed = 1;
   };
 
+  // `unit` has no mask.
+  uint32_t StartStored(const columns::Unit& unit, const LiveRows& live);
+  // The one place that decides which rows of the unit are hidden.
+  void Exclude(const LiveRows& live);
+  // Where the unit's order has these positions of its row group, as ascending uint32_t.
+  cache::Chunk PlacesOf(std::span<const uint32_t> positions);
   // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
   void CountUnread();
   // Empty if the column stays in Parquet.
@@ -86,6 +94,7 @@ class UnitColumns : public columns::ColumnSource {
   const std::vector<ScanColumn> request_;
   const Convert convert_;
   const bool is_last_read_;
+  const PositionsPtr only_rows_;
   Reorderer* const reorderer_;  // Null unless any order will do.
   FilterNotes notes_;
 
@@ -93,6 +102,7 @@ class UnitColumns : public columns::ColumnSource {
   std::shared_ptr<const Footer> footer_;
   UnitPlan plan_;
   std::optional<OrderedUnit> ordered_;
+  ExcludedRows excluded_;
   uint32_t row_group_ = 0;
   uint32_t row_count_ = 0;
   uint32_t next_row_ = 0;

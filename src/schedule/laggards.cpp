@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/files/masked_file.h"
+
 namespace varve::schedule {
 namespace {
 
@@ -28,7 +30,7 @@ void Laggards::Add(WorkerId worker, const pb::FromWorker::Batch& batch, const Le
   work.units += batch.units_size();
   work.fetched |= batch.bytes_from_peers() + batch.bytes_from_store() > 0;
   for (const UnitId unit : batch.units()) {
-    const catalog::FileId file = ledger.FileOf(unit).id();
+    const catalog::FileId file = catalog::DataId(ledger.FileOf(unit));
     if (work.files.empty() || work.files.back() != file) work.files.push_back(file);
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/files/masked_file.h"
 #include "schedule/batch_size.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
@@ -304,7 +305,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
   };
   auto by_file = units | std::views::chunk_by(same_file) | std::ranges::to<std::vector>();
   const auto lacks_copies = [&](const auto& units_of_file) {
-    return !uses_copies() || balancer_.HoldersOf(ledger_.FileOf(units_of_file.front()).id()).empty();
+    return !uses_copies() || balancer_.HoldersOf(catalog::DataId(ledger_.FileOf(units_of_file.front()))).empty();
   };
   // Files with a choice come last, to even out what the others have made uneven.
   std::ranges::stable_partition(by_file, lacks_copies);
@@ -312,7 +313,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
   Assignments assignments;
   for (const std::span<const UnitId> units_of_file : by_file) {
     const size_t file = ledger_.FileIndex(units_of_file.front());
-    const catalog::FileId id = ledger_.files()[file].id();
+    const catalog::FileId id = catalog::DataId(ledger_.files()[file]);
     const WorkerId owner = partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(id);
     WorkerId holder = chosen == kNobody ? owner : chosen;
     if (chosen == kNobody && owner != kNobody && !lacks_copies(units_of_file))
@@ -336,7 +337,7 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
 WorkerId Scan::LeastLoaded(size_t file, size_t units, WorkerId owner, const Owners& owners,
                            const Assignments& planned) {
   std::vector<WorkerId>& choices = choices_[file] = {owner};
-  for (const WorkerId holder : balancer_.HoldersOf(ledger_.files()[file].id())) {
+  for (const WorkerId holder : balancer_.HoldersOf(catalog::DataId(ledger_.files()[file]))) {
     if (holder != owner && owners.Admits(holder) && workers_.at(holder).warehouse == warehouse_)
       choices.push_back(holder);
   }
@@ -350,7 +351,7 @@ void Scan::NoteHeat(WorkerId worker, const FromWorker::Batch& batch) {
   const auto same_file = [&](UnitId a, UnitId b) { return ledger_.FileIndex(a) == ledger_.FileIndex(b); };
   for (const auto units : batch.units() | std::views::chunk_by(same_file)) {
     const Duration share = Duration(batch.elapsed_us()) * std::ssize(units) / batch.units_size();
-    balancer_.NoteWork(worker, ledger_.FileOf(units.front()).id(), share);
+    balancer_.NoteWork(worker, catalog::DataId(ledger_.FileOf(units.front())), share);
   }
 }
 

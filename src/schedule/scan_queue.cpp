@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/files/masked_file.h"
 #include "schedule/batch_size.h"
 #include "schedule/thresholds.h"
 
@@ -155,7 +156,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
   scan.prefetched_until = 0;
   for (const pb::FileWork& work : assign.work()) {
     scan.attachment->OnWork(work);
-    if (work.is_copy()) copies_.NoteUse(work.file().id(), now);
+    if (work.is_copy()) copies_.NoteUse(catalog::DataId(work.file()), now);
     const auto file = std::make_shared<const catalog::pb::DataFile>(work.file());
     for (const uint32_t row_group : work.row_groups()) {
       scan.unstarted[work.first_unit() + row_group] = {file, row_group, work.group()};

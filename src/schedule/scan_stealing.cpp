@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/files/masked_file.h"
 #include "schedule/scan.h"
 #include "schedule/thresholds.h"
 
@@ -67,7 +68,7 @@ WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant 
   std::vector<UnitId> units = ledger_.HeldBy(victim);
   if (const WorkerId holder = StealCopied(victim, units, thieves)) return holder;
   // The runner-up for the victim's last file is the likeliest to have it.
-  const catalog::FileId last_file = ledger_.FileOf(units.back()).id();
+  const catalog::FileId last_file = catalog::DataId(ledger_.FileOf(units.back()));
   const WorkerId thief =
       std::ranges::max(thieves, {}, [&](WorkerId id) { return placement::Score(last_file, workers_.at(id).seed); });
 
@@ -115,7 +116,7 @@ void Scan::Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units,
   // Within a file it takes the last row groups, which the victim would reach last.
   const placement::WorkerSeed seed = workers_.at(thief).seed;
   const auto with_score = [&](UnitId unit) {
-    return std::pair(placement::Score(ledger_.FileOf(unit).id(), seed), unit);
+    return std::pair(placement::Score(catalog::DataId(ledger_.FileOf(unit)), seed), unit);
   };
   auto ranked = units | std::views::transform(with_score) | std::ranges::to<std::vector>();
   std::ranges::sort(ranked, std::greater());

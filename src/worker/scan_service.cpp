@@ -5,6 +5,7 @@
 #include "base/cancel_scope.h"
 #include "base/memory/budget.h"
 #include "base/thread_priority.h"
+#include "catalog/files/masked_file.h"
 #include "exec/shuffle/waiting.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
@@ -33,7 +34,7 @@ class Owners {
 
   void Set(const schedule::pb::FileWork& work) {
     const std::lock_guard lock(mutex_);
-    owners_[work.file().id()] = {work.owner(), work.cold(), work.is_copy()};
+    owners_[work.file().id()] = owners_[catalog::DataId(work.file())] = {work.owner(), work.cold(), work.is_copy()};
   }
 
   std::optional<Owner> Find(catalog::FileId file) {

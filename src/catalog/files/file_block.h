@@ -21,19 +21,29 @@ struct IndexedFile {
   Version added = 0;
   Version removed = kNever;
   uint64_t footer_checksum = 0;
+  // As in pb::DataFile, and all 0 without one.
+  struct {
+    FileId data_id = 0;
+    uint32_t dead_rows = 0;
+    uint32_t bytes = 0;
+    uint64_t checksum = 0;
+  } mask;
 
   static IndexedFile From(const pb::DataFile& file, Version added);
   pb::DataFile ToDataFile() const;
+  FileId data_id() const { return mask.data_id != 0 ? mask.data_id : id; }
   bool IsLiveAt(Version version) const { return added <= version && version < removed; }
 };
 
 // The files that a change of an index has touched.
 struct FileTally {
   IdList ids;
+  IdList masked_data;  // The data files of the masked ones, which they refer to as well.
   uint64_t rows = 0;
 
   void Add(const IndexedFile& file) {
     ids.Add(file.id);
+    if (file.mask.data_id != 0) masked_data.Add(file.mask.data_id);
     rows += file.row_count;
   }
 };

@@ -38,6 +38,7 @@ FooterParts SplitFooter(const pb::DataFile& file, std::string_view footer) {
 bool IsIntact(const pb::DataFile& file, std::string_view content) {
   if (content.size() != file.bytes()) return false;
   if (file.footer_checksum() == kUnchecked) return true;
+  if (file.footer_bytes() == file.bytes()) return Matches(content, file.footer_checksum());
   const std::string_view footer = content.substr(file.bytes() - file.footer_bytes());
   if (!content.starts_with(kParquetMagic) || !Matches(footer, file.footer_checksum())) return false;
   uint64_t offset = kParquetMagic.size();

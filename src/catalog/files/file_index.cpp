@@ -4,6 +4,7 @@
 #include <optional>
 #include <ranges>
 
+#include "base/error.h"
 #include "catalog/files/implied_stats.h"
 
 namespace varve::catalog {
@@ -204,6 +205,22 @@ struct Difference {
   }
 };
 
+struct Original {
+  Version born = 0;
+  StatsRow stats;
+};
+using Originals = std::map<FileId, Original>;  // By data file.
+
+void FindOriginals(const IndexNode& node, const FileSelection& files, Originals& found) {
+  if (files.Covers(node) == Match::kNone) return;
+  for (const IndexNodePtr& child : node.Children()) FindOriginals(*child, files, found);
+  if (!node.is_segment()) return;
+  IndexEntries entries = IndexEntries::Of(node);
+  for (auto [file, stats] : std::views::zip(entries.files, entries.stats)) {
+    if (files.ids.Has(file.id)) found[file.data_id()] = {file.born, std::move(stats)};
+  }
+}
+
 // Each node is followed by its children.
 void SaveNode(const IndexNode& node, pb::SavedIndex& saved, BlobNumbers& blobs) {
   const auto add = [&](auto... numbers) { (saved.add_nodes(numbers), ...); };
@@ -264,12 +281,19 @@ void FileIndex::Totals::Include(const Totals& other) {
   stats.Include(other.stats);
 }
 
-void FileIndex::Append(std::span<const pb::NewFile* const> files, Version version, Version born, ColumnId last_column) {
+void FileIndex::Append(std::span<const pb::NewFile* const> files, Version version, Version born, ColumnId last_column,
+                       const FileSelection& replaced) {
   if (files.empty()) return;
+  Originals originals;
+  const auto is_masked = [](const pb::NewFile* file) { return file->file().has_mask(); };
+  if (root_ && std::ranges::any_of(files, is_masked)) FindOriginals(*root_, replaced, originals);
   IndexEntries entries;
   for (const pb::NewFile* file : files) {
-    entries.Add(IndexedFile::From(file->file(), version), StatsWithImplied(*file, born, last_column));
-    entries.files.back().born = born;
+    const auto original = originals.extract(file->file().mask().data_id());
+    if (is_masked(file) && !original) throw Error(sqlstate::kInternal, "a mask replaces no entry of its data file");
+    entries.Add(IndexedFile::From(file->file(), version),
+                original ? original.mapped().stats : StatsWithImplied(*file, born, last_column));
+    entries.files.back().born = original ? original.mapped().born : born;
   }
   Totals totals = totals_ ? *totals_ : Totals{.stats = entries.stats.front()};
   for (size_t i = 0; i < files.size(); ++i) totals.Include(*files[i], entries.stats[i]);

@@ -39,9 +39,10 @@ struct Garbage {
 class FileIndex {
  public:
   // Versions must not decrease from one change to the next. Files that are not committed yet are born in version 0.
-  // They have no column with an ID above `last_column`.
+  // They have no column with an ID above `last_column`. A masked one takes its statistics and its birth from the entry
+  // of its data file among `replaced`; XX000 if there is none.
   void Append(std::span<const pb::NewFile* const> files, Version version, Version born,
-              ColumnId last_column = kLoadedVersionColumn);
+              ColumnId last_column = kLoadedVersionColumn, const FileSelection& replaced = {});
   // Adds the files that `source` has at `at`, or the selected ones among them, and returns them. Segments that are
   // taken whole are shared, and not unpacked.
   FileTally Adopt(const FileIndex& source, Version at, const FileSelection* only, Version version);

@@ -89,6 +89,7 @@ IndexNodePtr IndexNode::Child(size_t index) const {
 void IndexNode::AddTo(FileTally& tally) const {
   if (is_segment()) return block_.AddTo(tally);
   tally.ids.AddAll(below_->files.ids);
+  tally.masked_data.AddAll(below_->files.masked_data);
   tally.rows += below_->files.rows;
 }
 

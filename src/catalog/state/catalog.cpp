@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/files/masked_file.h"
 #include "catalog/limits.h"
 #include "catalog/state/commit.h"
 #include "catalog/state/state.h"
@@ -98,6 +99,7 @@ void Collect(State& state) {
   Garbage garbage = state.tables.Collect(holds);
   state.has_more_garbage = garbage.full();
   state.files.Release(std::move(garbage.dead.ids));
+  state.files.Release(std::move(garbage.dead.masked_data));
   CollectDerived(state, holds);
 }
 
@@ -204,7 +206,8 @@ std::vector<pb::DataFile> Catalog::LiveFiles() const {
     const std::shared_ptr<const Table> table = history.At(version());
     if (!table) continue;
     for (LiveFile& live : table->Prune({})) {
-      if (seen.insert(live.file.id()).second) files.push_back(std::move(live.file));
+      if (live.file.has_mask() && seen.insert(live.file.id()).second) files.push_back(MaskObject(live.file));
+      if (seen.insert(DataId(live.file)).second) files.push_back(Unmasked(std::move(live.file)));
     }
   }
   return files;

@@ -46,7 +46,7 @@ void FindUnchecked(const IndexNode& node, Version at, size_t limit, std::vector<
 void VisitUnchecked(const IndexNode& node, const VisitFile& visit) {
   for (const IndexNodePtr& child : node.Children()) VisitUnchecked(*child, visit);
   for (const IndexedFile& file : node.Files()) {
-    if (file.footer_checksum == kUnchecked) visit(file.id, file.bytes);
+    if (file.footer_checksum == kUnchecked) visit(file.data_id(), file.bytes);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/files/removed_files.h"
 #include "catalog/limits.h"
 
@@ -32,7 +33,7 @@ void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_ve
   FileSelection selection = RemovedFilesOf(rewrite);
   selection.or_after = base_version;
   const uint64_t removed = Remove(selection, rewrite.same_rows() ? nullptr : find);
-  const uint64_t added = Add(rewrite.files(), born);
+  const uint64_t added = Add(rewrite.files(), born, selection);
   const uint64_t carried = rewrite.same_rows() ? std::max(added, removed) : rewrite.rows_carried();
   if (carried > std::min(added, removed)) {
     throw Error(sqlstate::kInternal, "a rewrite of {} rows into {} cannot leave {} unchanged", removed, added, carried);
@@ -62,15 +63,17 @@ void TableChange::Restore(const TableFiles& source) {
   changes_rows |= !since.added.ids.empty() || !since.removed.ids.empty();
 }
 
-uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born) {
+uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born,
+                          const FileSelection& replaced) {
   std::vector<const pb::NewFile*> list;
   uint64_t rows = 0;
   for (const pb::NewFile& file : added) {
     list.push_back(&file);
     references.Add(file.file().id());
+    if (file.file().has_mask()) references.Add(DataId(file.file()));
     rows += file.file().row_count();
   }
-  files.index.Append(list, files.at, born, definition.last_column_id);
+  files.index.Append(list, files.at, born, definition.last_column_id, replaced);
   files.row_count += rows;
   files.file_count += list.size();
   return rows;
@@ -79,6 +82,7 @@ uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>&
 uint64_t TableChange::Adopt(const FileIndex& source, Version at, const FileSelection* only) {
   const FileTally adopted = files.index.Adopt(source, at, only, files.at);
   references.AddAll(adopted.ids);
+  references.AddAll(adopted.masked_data);
   files.file_count += adopted.ids.size();
   files.row_count += adopted.rows;
   return adopted.rows;

@@ -40,7 +40,7 @@ struct TableChange {
   std::shared_ptr<const Table> base;  // Null for a table that the write creates.
   TableDefinition definition;
   TableFiles files;
-  IdList references;  // One for each entry that the index has gained.
+  IdList references;  // One for each object of each entry that the index has gained.
   std::vector<std::string> labels;
   std::vector<uint64_t> fingerprints;  // Of the files that were loaded.
   bool redefined = false;
@@ -54,7 +54,8 @@ struct TableChange {
 
  private:
   // Each returns the rows of the files.
-  uint64_t Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born);
+  uint64_t Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born,
+               const FileSelection& replaced = {});
   uint64_t Adopt(const FileIndex& source, Version at, const FileSelection* only);
   uint64_t Remove(const FileSelection& selection, const FindCompaction& find, int depth = 0);
 

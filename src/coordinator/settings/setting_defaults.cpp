@@ -13,7 +13,7 @@ namespace varve::coordinator {
 namespace {
 
 constexpr auto kWithDefaults = std::to_array<std::string_view>(
-    {sql::kDialectSetting, "search_path", "statement_timeout", sql::kTimeZoneSetting, "warehouse"});
+    {sql::kDialectSetting, "masks", "search_path", "statement_timeout", sql::kTimeZoneSetting, "warehouse"});
 
 std::shared_ptr<const catalog::Users> NewestUsers(meta::Client& meta) {
   const auto snapshot = meta.PinEvenUnleased("login", meta::PinScope::kTablesRead, Cancellation());

@@ -35,6 +35,11 @@ std::string ExchangeKind(const std::string& name, const std::string& value) {
   if (kind == "off" || kind == "shuffle" || kind == "broadcast") return kind;
   throw Error(sqlstate::kInvalidParameter, "{} must be off, shuffle or broadcast, not \"{}\"", name, value);
 }
+std::string MaskChoice(const std::string& name, const std::string& value) {
+  std::string choice = Lowercase(value);
+  if (choice == "auto" || choice == "always" || choice == "never") return choice;
+  throw Error(sqlstate::kInvalidParameter, "{} must be auto, always or never, not \"{}\"", name, value);
+}
 std::string DialectName(const std::string& name, const std::string& value) {
   std::string dialect = Lowercase(value);
   if (dialect == sql::NameOf(sql::DialectNamed(dialect))) return dialect;
@@ -80,6 +85,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"as_of", {"", AnyText}},
       {"result_reuse", {"on", Switch}},
       {"derived_files", {"on", Switch}},
+      {"masks", {"auto", MaskChoice}},
       {"fused_kernels", {"on", Switch}},
       {"optimizer", {"on", Switch}},
       {sql::kPruningSetting, {"on", Switch}},

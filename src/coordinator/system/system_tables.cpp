@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "catalog/access/rights.h"
 #include "catalog/access/users.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/names.h"
 #include "catalog/tables/lineage.h"
 #include "placement/rendezvous.h"
@@ -80,9 +81,11 @@ Rows Files(const SystemScope& scope) {
     }
     for (const catalog::LiveFile& live : table->Prune({})) {
       const catalog::pb::DataFile& file = live.file;
-      const Cell owner = names.empty() ? Cell() : names[placement::Owner(file.id(), seeds)];
-      rows.push_back(Row(catalog::DisplayName(definition.name), file.id(), file.row_count(), file.bytes(),
-                         live.added_version, owner, file.row_groups(), catalog::DataKey(file.id())));
+      const catalog::FileId id = catalog::DataId(file);
+      const Cell mask = file.has_mask() ? catalog::DataKey(file.id()) : Cell();
+      const Cell owner = names.empty() ? Cell() : names[placement::Owner(id, seeds)];
+      rows.push_back(Row(catalog::DisplayName(definition.name), id, file.row_count(), file.bytes(), live.added_version,
+                         owner, file.row_groups(), catalog::DataKey(id), file.mask().dead_rows(), mask));
     }
   }
   return rows;
@@ -245,7 +248,8 @@ std::vector<Definition> Definitions() {
         {"retention", kText}, {"file_rows", kNumber}, {"auto_compact", "BOOLEAN"}}},
       {"files", Files,
        {{"table_name", kText}, {"file_id", kNumber}, {"row_count", kNumber}, {"bytes", kNumber},
-        {"added_version", kNumber}, {"owner", kText}, {"row_groups", kNumber}, {"object_key", kText}}},
+        {"added_version", kNumber}, {"owner", kText}, {"row_groups", kNumber}, {"object_key", kText},
+        {"masked_rows", kNumber}, {"mask_key", kText}}},
       {"derived", Derived,
        {{"table_name", kText}, {"name", kText}, {"kind", kText}, {"declared", "BOOLEAN"}, {"definition", kText},
         {"rows_covered", kNumber}, {"row_count", kNumber}, {"file_count", kNumber}, {"bytes", kNumber},
@@ -258,7 +262,7 @@ std::vector<Definition> Definitions() {
       {"grants", Grants, {{"user_name", kText}, {"scope", kText}, {"object_name", kText}, {"level", kText}}},
       {"pins", Pins, {{"query_id", kText}, {"coordinator", kText}, {"version", kNumber}}},
   };
-  // clang-format on
+// clang-format on
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalog/files/masked_file.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
 
@@ -62,7 +63,7 @@ bool Compaction::Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, con
     for (const catalog::LiveFile& live : group) {
       exec::pb::RewriteInput& input = *plan.add_inputs();
       *input.mutable_file() = live.file;
-      input.set_end_row(live.file.row_count());
+      input.set_end_row(catalog::StoredRows(live.file));
     }
     rewrites.Start(plan, [&, merge](const NewFiles& added) {
       catalog::pb::Operation operation = RewriteOperation(definition, asked ? "OPTIMIZE" : "COMPACT", group, added);

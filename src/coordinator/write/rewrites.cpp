@@ -61,6 +61,11 @@ exec::pb::Written ParseWritten(const std::string& batch) {
 }
 
 void Rewrites::Start(const exec::pb::WritePlan& plan, std::function<void(NewFiles)> done) {
+  StartForRows(
+      plan, [done = std::move(done)](const exec::pb::Written& written) { done({std::from_range, written.files()}); });
+}
+
+void Rewrites::StartForRows(const exec::pb::WritePlan& plan, std::function<void(const exec::pb::Written&)> done) {
   while (running_.size() >= most_at_once_ || bytes_ >= kMostPlanBytes) FinishOldest();
   sql::Fragment fragment = FragmentOf(plan);
   const size_t bytes = fragment.plan.size();
@@ -78,8 +83,7 @@ void Rewrites::FinishOldest() {
   bytes_ -= oldest.bytes;
   const std::optional<std::string> batch = oldest.batches->Next();
   VARVE_CHECK(batch);
-  const exec::pb::Written written = ParseWritten(*batch);
-  oldest.done({written.files().begin(), written.files().end()});
+  oldest.done(ParseWritten(*batch));
 }
 
 }  // namespace varve::coordinator

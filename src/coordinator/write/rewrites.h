@@ -35,12 +35,14 @@ class Rewrites {
 
   // May first wait for earlier plans. `done` is called on this thread, in the order of the plans.
   void Start(const exec::pb::WritePlan& plan, std::function<void(NewFiles)> done);
+  // The same, for a plan that may give rows back.
+  void StartForRows(const exec::pb::WritePlan& plan, std::function<void(const exec::pb::Written&)> done);
   void Finish();
 
  private:
   struct Running {
     std::unique_ptr<sql::BatchStream> batches;
-    std::function<void(NewFiles)> done;
+    std::function<void(const exec::pb::Written&)> done;
     size_t bytes = 0;
   };
 

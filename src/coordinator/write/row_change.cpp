@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/crypto.h"
+#include "coordinator/write/masking.h"
 
 namespace varve::coordinator {
 namespace {
@@ -44,9 +45,12 @@ struct RowChange::Pass {
   const std::shared_ptr<sql::ChangeScan> scan = std::make_shared<sql::ChangeScan>(table);
   const FileNames::Ticket ticket;
   std::optional<Rewrites> rewrites;
+  std::optional<Masking> masking;
+  Piece* updated = nullptr;  // The masked files whose updated rows share files.
   // The rewrite that is being put together.
   exec::pb::WritePlan plan;
   Piece piece;
+  uint64_t piece_rows = 0;
 };
 
 uint64_t RowChange::Stage(const sql::Change& statement, Transaction& transaction) {
@@ -149,27 +153,47 @@ void RowChange::Apply(Pass& pass) {
     for (const catalog::pb::NewFile& file : piece.outputs) piece.affected_rows += file.file().row_count();
   }
   pass.rewrites->Finish();
+  const NewFiles updated = pass.masking ? pass.masking->Finish() : NewFiles();
+  if (pass.updated) pass.updated->outputs.append_range(updated);
 }
 
 void RowChange::Add(Pass& pass, exec::FileChanges changes) {
-  const LiveFile& live = pass.scan->scanned.at(changes.input.file().id());
-  if (rebase_ && !place_.Claim(live.file.id())) throw OthersAreAhead();
-  if (changes.deleted == changes.rows()) {
+  const LiveFile& live = pass.scan->scanned.at(catalog::DataId(changes.input.file()));
+  if (rebase_ && !place_.Claim(catalog::DataId(live.file))) throw OthersAreAhead();
+  if (changes.deleted == (changes.covers_file() ? live.file.row_count() : changes.rows())) {
     pieces_.push_back({.inputs = {live}, .affected_rows = changes.deleted});
     return;
   }
+  if (ShouldMask(*pass.table, changes, context_.settings.at(kMasksSetting)))
+    return Mask(pass, live, std::move(changes));
   // A file stores _loaded_version for all its rows or for none, and uncommitted rows have none yet.
-  const bool joins_others = changes.rows() == live.file.row_count() && live.file.birth_version() != 0;
-  const uint64_t rows = pass.piece.affected_rows + pass.piece.carried_rows + changes.rows();
+  const bool joins_others = changes.covers_file() && live.file.birth_version() != 0;
+  const uint64_t rows = pass.piece_rows + changes.rows();
   if (!joins_others || rows > kMostJoinedRows || pass.plan.inputs_size() == kMostInputs) Flush(pass);
   pass.piece.inputs.push_back(live);
   pass.piece.affected_rows += changes.deleted + changes.updated;
-  pass.piece.carried_rows += changes.rows() - changes.deleted - changes.updated;
+  pass.piece_rows += changes.rows();
   *pass.plan.add_inputs() = std::move(changes.input);
   if (!joins_others) Flush(pass);
 }
 
+void RowChange::Mask(Pass& pass, const LiveFile& live, exec::FileChanges changes) {
+  if (!pass.masking) {
+    exec::pb::WritePlan plan = RewritePlan(pass.table->definition(), /*sorted=*/true);
+    *plan.mutable_namer() = pass.ticket.namer();
+    *plan.mutable_shape() = pass.scan->shape;
+    pass.masking.emplace(tools_.services.loader, *pass.rewrites, pass.transaction.upload(), pass.table->definition(),
+                         std::move(plan), *context_.cancel);
+  }
+  if (changes.updated != 0 && !pass.updated) pass.updated = &pieces_.emplace_back();
+  Piece& piece = changes.updated != 0 ? *pass.updated : pieces_.emplace_back();
+  piece.inputs.push_back(live);
+  piece.affected_rows += changes.deleted + changes.updated;
+  pass.masking->Add(std::move(changes), piece.outputs);
+}
+
 void RowChange::Flush(Pass& pass) {
+  pass.piece_rows = 0;
   if (pass.plan.inputs().empty()) return;
   Piece& piece = pieces_.emplace_back(std::exchange(pass.piece, {}));
   const std::string digest = Sha256(pass.plan.SerializeAsString());
@@ -193,12 +217,12 @@ uint64_t RowChange::StagePieces(const Pass& pass) const {
   std::set<catalog::FileId> replaced;
   NewFiles added;
   uint64_t affected_rows = 0;
-  uint64_t carried_rows = 0;
+  uint64_t changed_rows = 0;
   for (const Piece& piece : pieces_) {
     replaced.merge(IdsOf(piece.inputs));
     added.append_range(piece.outputs);
     affected_rows += piece.affected_rows;
-    carried_rows += piece.carried_rows;
+    if (!piece.inputs.empty()) changed_rows += piece.affected_rows;
   }
   // Listed anew, because a file that was removed and restored since an earlier pass has another added_version.
   std::vector<LiveFile> removed = pass.table->Prune(reads_);
@@ -206,7 +230,9 @@ uint64_t RowChange::StagePieces(const Pass& pass) const {
   if (removed.size() != replaced.size()) throw Error(sqlstate::kInternal, "internal error: a changed file is not live");
   const catalog::TableDefinition& table = pass.table->definition();
   catalog::pb::Operation operation = RewriteOperation(table, pass.statement.verb, removed, added);
-  operation.mutable_rewrite()->set_rows_carried(carried_rows);
+  uint64_t removed_rows = 0;
+  for (const LiveFile& live : removed) removed_rows += live.file.row_count();
+  operation.mutable_rewrite()->set_rows_carried(removed_rows - changed_rows);
   pass.transaction.Stage({operation});
   NoteReadsOfWrite(pass.transaction, tables_read_, table.id, reads_);
   return affected_rows;

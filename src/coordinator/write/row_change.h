@@ -13,7 +13,7 @@
 
 namespace varve::coordinator {
 
-// One DELETE, UPDATE or MERGE: finds the affected rows with a query, and has workers rewrite their files.
+// One DELETE, UPDATE or MERGE: finds the affected rows with a query, and masks them or has workers rewrite their files.
 class RowChange {
  public:
   // A statement that is its own transaction may take turns with other writers of its files. It then calls `rebase`, to
@@ -32,7 +32,6 @@ class RowChange {
     std::vector<catalog::LiveFile> inputs;
     NewFiles outputs;
     uint64_t affected_rows = 0;
-    uint64_t carried_rows = 0;
   };
   struct Pass;
 
@@ -44,6 +43,7 @@ class RowChange {
                   const std::vector<catalog::LiveFile>& files) const;
   void Apply(Pass& pass);
   void Add(Pass& pass, exec::FileChanges changes);
+  void Mask(Pass& pass, const catalog::LiveFile& live, exec::FileChanges changes);
   void Flush(Pass& pass);
   uint64_t StagePieces(const Pass& pass) const;
 

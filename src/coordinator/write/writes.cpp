@@ -12,6 +12,7 @@
 #include "coordinator/write/insertion.h"
 #include "coordinator/write/key_changes.h"
 #include "coordinator/write/load_notices.h"
+#include "coordinator/write/masking.h"
 #include "coordinator/write/removals.h"
 #include "coordinator/write/table_options.h"
 #include "sql/engine/clock_defaults.h"
@@ -210,6 +211,8 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
 }
 
 uint64_t StatementWriter::Stage(const sql::Definition& statement) {
+  if (const auto* alter = std::get_if<sql::AlterColumns>(&statement.action))
+    FoldMasksOverNulls(tools_, transaction_, *alter);
   DefinitionWriter(transaction_, tools_.services.engine, tools_.parameters, tools_.new_context).Stage(statement);
   return 0;
 }

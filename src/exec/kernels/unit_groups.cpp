@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/files/masked_file.h"
 #include "exec/kernels/groups/aggregation.h"
 #include "scan/file_bytes.h"
 #include "scan/footer.h"
@@ -123,7 +124,7 @@ std::string GroupUnitByUnit(const TallySetup& setup, scan::FileScanner& scanner,
     if (!unit) break;
     cursor.Start(unit);
     if (std::exchange(file, unit->file.id()) != unit->file.id()) {
-      scan::FileBytes bytes = scanner.BytesOf(unit->file, reads);
+      scan::FileBytes bytes = scanner.BytesOf(catalog::Unmasked(unit->file), reads);
       own = OwnKeysOf(keys, setup.pipeline.outputs.at(keys.group())->return_type, unit->file.id(),
                       *scanner.FooterOf(bytes));
     }

@@ -58,6 +58,7 @@ struct ChangeReader::State {
       }
       untouched_from = numbers[next] + 1;
       ++(scan.shape.actions(actions[next]).deletes() ? changes.deleted : changes.updated);
+      changes.positions.push_back(numbers[next]);
       taken.set_index(count++, next);
     }
     return Select(kRow, taken, count);
@@ -73,7 +74,7 @@ struct ChangeReader::State {
     changes.input.set_changes(batch.Finish());
     changes.input.set_end_row(untouched_from);
     if (File() != file) {
-      changes.input.set_end_row(changes.input.file().row_count());
+      changes.input.set_end_row(catalog::StoredRows(changes.input.file()));
       untouched_from = 0;
     }
     return changes;

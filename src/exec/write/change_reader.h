@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "catalog/files/masked_file.h"
 #include "exec/write/write_plan.pb.h"
 #include "load/loader.h"
 #include "sql/change_scan.h"
@@ -13,10 +14,13 @@ namespace varve::exec {
 // The changes to one file, or to a range of its rows if they are too many for one message.
 struct FileChanges {
   pb::RewriteInput input;
+  std::vector<uint32_t> positions;  // Of the changed rows.
   uint64_t deleted = 0;
   uint64_t updated = 0;
 
+  // With those that a mask has deleted.
   uint64_t rows() const { return input.end_row() - input.begin_row(); }
+  bool covers_file() const { return rows() == catalog::StoredRows(input.file()); }
 };
 
 // Cuts the rows of a DELETE, UPDATE or MERGE into the changes to each file. For one thread.

@@ -1,6 +1,5 @@
 #include "exec/write/fragment_writer.h"
 
-#include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "exec/write/rewritten_rows.h"
 #include "exec/write/spliced_row_groups.h"
@@ -18,6 +17,12 @@ using NewFiles = std::vector<catalog::pb::NewFile>;
 std::string ListFiles(const NewFiles& files) {
   pb::Written written;
   written.mutable_files()->Assign(files.begin(), files.end());
+  return written.SerializeAsString();
+}
+
+std::string HandBack(std::string rows) {
+  pb::Written written;
+  written.set_rows(std::move(rows));
   return written.SerializeAsString();
 }
 
@@ -40,6 +45,15 @@ class RemainingUnits : public columns::UnitSource {
 
 }  // namespace
 
+load::RowSource RowsOfBatch(const pb::WritePlan& plan, std::string_view batch) {
+  const auto chunk = std::make_shared<duckdb::DataChunk>();
+  chunk->Initialize(duckdb::Allocator::DefaultAllocator(), TypesOf(plan));
+  return [chunk, reader = sql::BatchReader(batch)]() mutable {
+    chunk->Reset();
+    return reader.Next(*chunk) ? chunk.get() : nullptr;
+  };
+}
+
 class FragmentWriter::OneTask : public OpenFragment {
  public:
   OneTask(FragmentWriter& writer, pb::WritePlan plan, std::shared_ptr<cache::ReadContext> reads)
@@ -47,6 +61,7 @@ class FragmentWriter::OneTask : public OpenFragment {
 
   std::string Run(columns::UnitSource& units) override {
     if (!units.Next()) return {};
+    if (plan_.only_updated_rows()) return embedded::IntoDuckDb([&] { return GiveUpdatedRows(); });
     const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
     return embedded::IntoDuckDb([&] { return plan_.has_store_input() ? Load() : ListFiles(Rewrite()); });
   }
@@ -60,6 +75,24 @@ class FragmentWriter::OneTask : public OpenFragment {
     return LoadFromStore(plan_.store_input(), *bucket, writer_.options_.loader.scratch_dir, loader,
                          writer_.TargetOf(plan_), reads_->cancel)
         .SerializeAsString();
+  }
+
+  std::string GiveUpdatedRows() {
+    RewrittenRows rows(writer_.database_, writer_.scanner_, plan_, reads_);
+    sql::BatchWriter few(duckdb::Allocator::DefaultAllocator(), TypesOf(plan_));
+    while (few.Measure() < kFewestBytesForFile) {
+      duckdb::DataChunk* chunk = rows.Next();
+      if (chunk == nullptr) return HandBack(few.Finish());
+      few.Append(*chunk);
+    }
+    const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
+    const std::string batch = few.Finish();
+    const load::RowSource first = RowsOfBatch(plan_, batch);
+    const auto next = [&] {
+      duckdb::DataChunk* chunk = first();
+      return chunk != nullptr ? chunk : rows.Next();
+    };
+    return ListFiles(writer_.loader().WriteRows(next, writer_.TargetOf(plan_), reads_->cancel));
   }
 
   NewFiles Rewrite() {
@@ -88,9 +121,7 @@ class FragmentWriter::Insertion : public OpenFragment {
     while (!plan_.by_ranges() && !units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
     if (plan_.by_ranges() || batch.size() >= kFewestBytesForFile)
       return ListFiles(embedded::IntoDuckDb([&] { return Write(batch); }));
-    pb::Written written;
-    written.set_rows(std::move(batch));
-    return written.SerializeAsString();
+    return HandBack(std::move(batch));
   }
 
   void Prefetch(const columns::Unit& unit) override { rows_->Prefetch(unit); }
@@ -98,16 +129,7 @@ class FragmentWriter::Insertion : public OpenFragment {
  private:
   NewFiles Write(std::string_view batch) {
     const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
-    duckdb::vector<duckdb::LogicalType> types;
-    for (const catalog::pb::Column& column : plan_.columns()) types.push_back(embedded::ParseType(column.type()));
-    duckdb::DataChunk chunk;
-    chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
-    sql::BatchReader reader(batch);
-    const auto next = [&] {
-      chunk.Reset();
-      return reader.Next(chunk) ? &chunk : nullptr;
-    };
-    return writer_.loader().WriteRows(next, writer_.TargetOf(plan_), reads_->cancel);
+    return writer_.loader().WriteRows(RowsOfBatch(plan_, batch), writer_.TargetOf(plan_), reads_->cancel);
   }
 
   FragmentWriter& writer_;

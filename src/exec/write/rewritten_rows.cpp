@@ -3,6 +3,7 @@
 #include <duckdb/planner/filter/constant_filter.hpp>
 
 #include "embedded/column_type.h"
+#include "scan/masks.h"
 #include "sql/hidden_columns.h"
 
 namespace varve::exec {
@@ -12,7 +13,7 @@ using duckdb::FlatVector;
 using duckdb::idx_t;
 using duckdb::LogicalType;
 
-constexpr int kPrefetchedUnits = 8;
+constexpr uint32_t kPrefetchedUnits = 8;
 
 enum : uint8_t { kRow, kAction, kFirstValue };
 
@@ -34,7 +35,17 @@ duckdb::vector<LogicalType> ChangeTypes(const pb::WritePlan& plan) {
   return types;
 }
 
+[[noreturn]] void FailOnMissingRow() {
+  throw Error(sqlstate::kInternal, "internal error: a change names a row that its file does not have");
+}
+
 }  // namespace
+
+duckdb::vector<LogicalType> TypesOf(const pb::WritePlan& plan) {
+  duckdb::vector<LogicalType> types;
+  for (const catalog::pb::Column& column : plan.columns()) types.push_back(embedded::ParseType(column.type()));
+  return types;
+}
 
 void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
                    const std::function<void(uint64_t row, const sql::pb::ChangeShape::Action&)>& visit) {
@@ -55,8 +66,7 @@ RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, scan::FileScann
       unread_(std::move(unread)),
       connection_(database),
       request_{.columns = {plan.columns().begin(), plan.columns().end()}, .reads = std::move(reads)} {
-  duckdb::vector<LogicalType> types;
-  for (const catalog::pb::Column& column : plan.columns()) types.push_back(embedded::ParseType(column.type()));
+  duckdb::vector<LogicalType> types = TypesOf(plan);
   result_.InitializeEmpty(types);
   changes_.Initialize(*connection_.context, ChangeTypes(plan));
 
@@ -64,7 +74,23 @@ RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, scan::FileScann
   request_.columns.push_back(sql::HiddenColumn(sql::kRowColumn));
   types.emplace_back(LogicalType::BIGINT);
   read_.Initialize(*connection_.context, types);
-  for (int i = 0; i < kPrefetchedUnits; ++i) PrefetchAhead();
+  if (plan.only_updated_rows()) WantOnlyUpdatedRows();
+  // Few row groups have an updated row, and the others cost nothing.
+  const uint32_t ahead = plan.only_updated_rows() ? plan.inputs(0).file().row_groups() : kPrefetchedUnits;
+  for (uint32_t i = 0; i < ahead; ++i) PrefetchAhead();
+}
+
+void RewrittenRows::WantOnlyUpdatedRows() {
+  std::vector<uint32_t> rows;
+  std::vector<size_t> times_set(plan_.shape().columns_size());
+  ForEachChange(plan_, plan_.inputs(0), [&](uint64_t row, const sql::pb::ChangeShape::Action& action) {
+    if (!action.deletes()) rows.push_back(row);
+    for (const uint32_t value : action.values()) ++times_set[value];
+  });
+  for (const auto [column, times] : std::views::zip(plan_.shape().columns(), times_set)) {
+    if (times == rows.size()) request_.filter_only.push_back(column);
+  }
+  request_.only_rows = std::make_shared<scan::Positions>(std::move(rows));
 }
 
 duckdb::DataChunk* RewrittenRows::Next() {
@@ -97,9 +123,7 @@ scan::ScanRequest RewrittenRows::RequestFor(uint32_t row_group) const {
 bool RewrittenRows::ReadChunk() {
   while (!reader_ || !reader_->Next(read_)) {
     const bool more = Advance(position_);
-    if ((!more || position_.row_group == 0) && FillChanges()) {
-      throw Error(sqlstate::kInternal, "internal error: a change names a row that its file does not have");
-    }
+    if ((!more || position_.row_group == 0) && FillChanges()) FailOnMissingRow();
     if (!more) return false;
     const uint32_t row_group = position_.row_group;
     if (row_group == 0) StartInput();
@@ -131,32 +155,43 @@ void RewrittenRows::StartInput() {
 }
 
 bool RewrittenRows::FillChanges() {
-  if (next_change_ < changes_.size()) return true;
-  changes_.Reset();
-  next_change_ = 0;
-  if (!change_batch_.Next(changes_)) return false;
-  changes_.Flatten();
-  return true;
+  for (;; ++next_change_) {
+    if (next_change_ >= changes_.size()) {
+      changes_.Reset();
+      next_change_ = 0;
+      if (!change_batch_.Next(changes_)) return false;
+      changes_.Flatten();
+    }
+    if (!IsLeftToMask(next_change_)) return true;
+  }
+}
+
+bool RewrittenRows::IsLeftToMask(idx_t change) const {
+  return plan_.only_updated_rows() &&
+         plan_.shape().actions(FlatVector::GetData<int32_t>(changes_.data[kAction])[change]).deletes();
 }
 
 void RewrittenRows::ApplyChanges() {
   const idx_t rows = read_.size();
-  const int64_t first_row = read_.data.back().GetValue(0).GetValue<int64_t>();
+  read_.data.back().Flatten(rows);
+  const std::span positions(FlatVector::GetData<int64_t>(read_.data.back()), rows);
   const sql::pb::ChangeShape& shape = plan_.shape();
   std::vector<bool> deleted(rows);
   std::vector<Overlay> overlays;
-  for (idx_t values = rows; FillChanges();) {
+  for (idx_t values = rows, row = 0; FillChanges();) {
     const auto* numbers = FlatVector::GetData<int64_t>(changes_.data[kRow]);
     const auto* actions = FlatVector::GetData<int32_t>(changes_.data[kAction]);
     const idx_t begin = next_change_;
-    while (next_change_ < changes_.size() && std::cmp_less(numbers[next_change_] - first_row, rows)) ++next_change_;
+    while (next_change_ < changes_.size() && numbers[next_change_] <= positions.back()) ++next_change_;
     if (next_change_ == begin) break;
     for (int i = 0; i < shape.columns_size(); ++i) {
       if (values == rows) overlays.emplace_back(read_.data[shape.columns(i)], rows);
       duckdb::VectorOperations::Copy(changes_.data[kFirstValue + i], overlays[i].values, next_change_, begin, values);
     }
     for (idx_t change = begin; change < next_change_; ++change, ++values) {
-      const idx_t row = numbers[change] - first_row;
+      if (IsLeftToMask(change)) continue;
+      while (positions[row] < numbers[change]) ++row;
+      if (positions[row] != numbers[change]) FailOnMissingRow();
       const sql::pb::ChangeShape::Action& action = shape.actions(actions[change]);
       deleted.at(row) = action.deletes();
       for (const uint32_t value : action.values()) overlays.at(value).choice.set_index(row, values);

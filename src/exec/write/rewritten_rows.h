@@ -12,6 +12,8 @@
 
 namespace varve::exec {
 
+duckdb::vector<duckdb::LogicalType> TypesOf(const pb::WritePlan& plan);
+
 // In the order of their rows.
 void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
                    const std::function<void(uint64_t row, const sql::pb::ChangeShape::Action&)>& visit);
@@ -32,6 +34,7 @@ class RewrittenRows {
   uint32_t row_group() const { return position_.row_group; }
 
  private:
+  void WantOnlyUpdatedRows();
   bool ReadChunk();
   void StartInput();
   scan::ScanRequest RequestFor(uint32_t row_group) const;
@@ -39,6 +42,7 @@ class RewrittenRows {
   void ApplyChanges();
   // Whether there is a change at next_change_.
   bool FillChanges();
+  bool IsLeftToMask(duckdb::idx_t change) const;
 
   const pb::WritePlan& plan_;
   scan::FileScanner& scanner_;

@@ -19,8 +19,8 @@ bool KeepsItsShape(const pb::WritePlan& plan) {
   const pb::RewriteInput& input = plan.inputs(0);
   const catalog::pb::DataFile& file = input.file();
   const uint64_t most_rows = plan.options().file_rows();
-  return !input.changes().empty() && input.begin_row() == 0 && input.end_row() == file.row_count() &&
-         !scan::IsOneChunk(file) && file.bytes() < 2 * load::kFileBytes &&
+  return !file.has_mask() && !input.changes().empty() && input.begin_row() == 0 &&
+         input.end_row() == file.row_count() && !scan::IsOneChunk(file) && file.bytes() < 2 * load::kFileBytes &&
          (most_rows == 0 || file.row_count() <= most_rows);
 }
 

@@ -12,6 +12,9 @@ namespace varve::exec {
 // The plan of a fragment that writes files: the rows of the fragment with `plan`, or without one, `write`'s inputs.
 std::string WithWriting(std::string plan, const pb::WritePlan& write);
 
+// Of a batch that has the plan's columns, and outlives the result.
+load::RowSource RowsOfBatch(const pb::WritePlan& plan, std::string_view batch);
+
 // For the fragments that write files.
 struct WorkerWrites {
   load::LoaderOptions loader;

@@ -1,9 +1,11 @@
 #include "sql/bind/changed_files.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
 
@@ -65,6 +67,20 @@ bool AreAlike(const Reading& before, const Reading& after) {
   });
 }
 
+// Where `others` has the same data file, only the rows that it has masked differ.
+std::vector<catalog::LiveFile> WithoutSharedRows(std::vector<catalog::LiveFile> files,
+                                                 const std::vector<catalog::LiveFile>& others) {
+  std::map<catalog::FileId, const catalog::pb::DataFile*> by_data;
+  for (const catalog::LiveFile& other : others) by_data[catalog::DataId(other.file)] = &other.file;
+  for (catalog::LiveFile& live : files) {
+    if (const auto other = by_data.find(catalog::DataId(live.file)); other != by_data.end())
+      *live.file.mutable_except() = *other->second;
+  }
+  std::erase_if(files,
+                [](const catalog::LiveFile& live) { return live.file.has_except() && !live.file.except().has_mask(); });
+  return files;
+}
+
 class Groups {
  public:
   explicit Groups(const TableDefinition& last) : last_(last) {}
@@ -116,11 +132,12 @@ std::vector<ChangedFiles> GroupChangedFiles(const TableDefinition& last,
   for (const catalog::VersionChange& change : changes | std::views::reverse) {
     const Reading after = read(change.after);
     const Reading before = read(change.before);
-    catalog::FileDiff whole;
     const bool rereads = change.before && change.after && !AreAlike(before, after);
-    if (rereads) whole = {change.after->Prune({}), change.before->Prune({})};
-    const catalog::FileDiff& files = rereads ? whole : change.files;
+    catalog::FileDiff files =
+        rereads ? catalog::FileDiff{change.after->Prune({}), change.before->Prune({})} : change.files;
     const bool rewrites = !files.added.empty() && !files.removed.empty();
+    if (!rereads)
+      files = {WithoutSharedRows(files.added, files.removed), WithoutSharedRows(files.removed, files.added)};
     groups.Add(files.removed, before, rewrites, -static_cast<int64_t>(change.version));
     groups.Add(files.added, after, rewrites, static_cast<int64_t>(change.version));
   }

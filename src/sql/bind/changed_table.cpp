@@ -4,6 +4,7 @@
 #include <duckdb/planner/logical_operator_visitor.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
+#include "catalog/files/masked_file.h"
 #include "sql/aggregates/mobility.h"
 #include "sql/bind/view_sources.h"
 #include "sql/logical/plan_tree.h"
@@ -40,7 +41,7 @@ class WatchedTable final : public catalog::Table {
       if (deletes_every_match && live.match == catalog::Match::kAll) {
         scan_->deleted_unread.emplace(live.file.id(), live);
       } else {
-        scan_->scanned.emplace(live.file.id(), live);
+        scan_->scanned.emplace(catalog::DataId(live.file), live);
         files.push_back(std::move(live));
       }
     }

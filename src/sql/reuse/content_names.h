@@ -12,7 +12,7 @@ namespace varve::sql {
 
 // A commit changes the hidden columns of a file, but not its ID.
 inline std::string ContentName(const catalog::pb::DataFile& file) {
-  return fmt::format("{}/{}/{},", file.id(), file.birth_version(), file.change());
+  return fmt::format("{}/{}/{}/{},", file.id(), file.birth_version(), file.change(), file.except().id());
 }
 
 // After a rollback, another column gets the same ID.

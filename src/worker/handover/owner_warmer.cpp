@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cache/chunk_reader.h"
+#include "catalog/files/masked_file.h"
 #include "placement/warehouse_view.h"
 #include "worker/handover/calls.h"
 #include "worker/handover/plan.h"
@@ -45,7 +46,7 @@ void OwnerWarmer::Warm(load::WrittenFile file) {
   waiting_bytes_ += bytes;
   pool_.Submit([this, bytes, file = std::move(file)] {
     try {
-      Give(file, OwnersOf(file.entry.id()));
+      Give(file, OwnersOf(catalog::DataId(file.entry)));
     } catch (const std::exception& error) {
       spdlog::warn("cannot warm the owners of file {}: {}", file.entry.id(), error.what());
     }

@@ -80,6 +80,18 @@ def test_a_backup_taken_under_writes_restores_one_version(cluster, make_cluster)
         assert rows(ada, "(SELECT count(DISTINCT id), count(*) FROM t)") == [(402, 402)]
 
 
+def test_a_backup_has_the_masks_of_tables_that_share_a_data_file(cluster, make_cluster):
+    with cluster.connect(options="-c masks=always") as db:
+        db.execute("CREATE TABLE masked WITH (auto_compact = false) AS FROM range(10) r(id)")
+        db.execute("DELETE FROM masked WHERE id = 9")
+        db.execute("CREATE TABLE masked_more CLONE masked")
+        db.execute("DELETE FROM masked_more WHERE id = 8")
+    cluster.varve("backup", "--to", "s3://backups/masks")
+    assert restore(cluster, "s3://backups/masks", "s3://restored/masks").returncode == 0
+    restored = make_cluster(workers=1, **Bucket(cluster, "restored").cluster_options("masks"))
+    assert restored.sql("SELECT (SELECT sum(id) FROM masked), (SELECT sum(id) FROM masked_more)") == [(36, 28)]
+
+
 def test_neither_command_overwrites_or_accepts_a_part(cluster):
     cluster.sql("CREATE TABLE kept WITH (file_rows = 1, auto_compact = false) AS FROM range(3)")
     cluster.varve("backup", "--to", "s3://backups/two")

@@ -119,6 +119,7 @@ class Client:
         request = f"{self.number}-{len(self.writes)}"
         self.writes[request] = (statements, None)
         try:
+            connection.execute(f"SET masks = {'never' if len(self.writes) % 3 == 0 else 'always'}")
             connection.execute(f"SET request_id = '{request}'")
             with connection.transaction() if len(statements) > 1 else contextlib.nullcontext():
                 for statement in statements:
@@ -217,6 +218,12 @@ def is_lasting(cluster, table, at):
     return False
 
 
+def count_masked_files(cluster, at):
+    with cluster.connect(options=f"-c as_of={at}") as connection, tolerating({"72000"}):
+        return connection.execute("SELECT count(mask_key) FROM sys.files").fetchone()[0]
+    return 0
+
+
 def replay(cluster, writes):
     """The model of every version, given what sys.history says was committed."""
     model, committed = m.Model(), {}
@@ -270,6 +277,7 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
     reads = [seen for client in clients for seen in client.reads] + follower.result()
     with cluster.connect() as connection:
         reads += [(name, at, read(connection, name, at)) for at in range(model.version + 1) for name in TABLES]
+    masked = sum(count_masked_files(cluster, at) for at in range(0, model.version, 5))
     for table, at, found in reads:
         check(model, table, at, found)
     times = cluster.sql("SELECT epoch(min(committed_at)) FROM sys.history GROUP BY version ORDER BY version")
@@ -278,7 +286,8 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
     seen = collections.Counter(type(statement).__name__ for statements in commits for statement in statements)
     seen["compaction"] = model.version - len(commits)
     seen["expired"] = sum(found == "72000" for _, _, found in reads)
+    seen["masked"] = masked
     seen["lost pin"] = len(pins.losses)
     seen["unknown outcome"] = sum(outcome is None for client in clients for _, outcome in client.writes.values())
     print(f"{model.version} versions, {len(reads)} reads: {dict(seen)}")
-    assert all(seen[kind] for kind in ("Insert", "Delete", "AddColumn", "Restore", "compaction")), seen
+    assert all(seen[kind] for kind in ("Insert", "Delete", "AddColumn", "Restore", "compaction", "masked")), seen

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "catalog/files/masked_file.h"
 #include "columns/decode.h"
 #include "scan/order_advisor.h"
 #include "sql/hidden_columns.h"
@@ -83,6 +84,41 @@ TEST_F(ReorderingTest, EveryEncodingFollowsTheKeyAndOtherReadersKeepTheFilesOrde
   EXPECT_TRUE(ScanAnyOrder({all()[0], all()[kKey], sql::HiddenColumn(sql::kRowColumn)}).lines ==
               Expected("SELECT i, k, i FROM t"));
   EXPECT_EQ(store_->range_reads, reads);
+}
+
+TEST_F(ReorderingTest, AMaskHidesTheSameRowsInEitherOrder) {
+  const auto scan_masked = [&](uint32_t period) {
+    std::vector<uint32_t> dead;
+    for (uint32_t row = 0; row < 30000; row += period) dead.push_back(row);
+    const std::string mask = catalog::EncodeMask(dead);
+    columns::Unit unit = Units().at(0);
+    unit.file = catalog::WithMask(unit.file, 1000 + period, mask, dead.size());
+    store_->Put(catalog::DataKey(unit.file.id()), mask);
+    duckdb::TableFilterSet filters;
+    filters.filters[kKey] = duckdb::make_uniq<duckdb::ConstantFilter>(duckdb::ExpressionType::COMPARE_GREATERTHAN,
+                                                                      duckdb::Value::INTEGER(70000));
+    const scan::ScanRequest request{.columns = {all()[0], all()[kKey]},
+                                    .filters = &filters,
+                                    .reads = std::make_shared<cache::ReadContext>(),
+                                    .allows_any_order = true};
+    const auto source = own_scanner_->NewColumnSource(*oracle_.context, request);
+    source->Start(unit);
+    duckdb::DataChunk chunk;
+    chunk.Initialize(*oracle_.context, {duckdb::LogicalType::BIGINT});
+    Lines lines;
+    for (columns::Rows rows = source->NextRows(); rows.count != 0; rows = source->NextRows()) {
+      chunk.SetCardinality(rows.count);
+      Decode(source->Get(0), rows, chunk.data[0]);
+      AppendLines(chunk, lines);
+    }
+    return lines;
+  };
+  EXPECT_TRUE(scan_masked(7) == Expected("SELECT i FROM t WHERE k > 70000 AND i % 7 > 0"));
+  AwaitOrder();
+  for (const uint32_t period : {7, 7, 3, 29999}) {
+    EXPECT_TRUE(scan_masked(period) ==
+                Expected(fmt::format("SELECT i FROM t WHERE k > 70000 AND i % {} > 0 ORDER BY k, i", period)));
+  }
 }
 
 TEST_F(ReorderingTest, TheOrderOutlivesARestartAndTheLossOfAnyEntry) {

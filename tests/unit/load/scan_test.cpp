@@ -66,7 +66,7 @@ class ScanTest : public LoadFixture {
 
   const catalog::pb::Column& column(size_t position) const { return target_.table.columns.at(position); }
 
-  scan::FooterCache footers_{*database_.instance};
+  scan::FooterCache footers_{*database_.instance, chunks_};
 };
 
 TEST_F(ScanTest, NanIsAboveEveryNumber) {

@@ -42,6 +42,10 @@ void Selector::Start(const columns::ColumnSource* source) {
   } else {
     mask_.Reset(rows, true);
   }
+  if (source != nullptr && !source->Excluded().empty()) {
+    mask_.Remove(source->Excluded());
+    rows = mask_.Count();
+  }
   matched_ = 0;
   left_ = steps_;
   std::ranges::sort(sieves_, {}, &Sieve::rank);

@@ -42,6 +42,22 @@ size_t BytesOf(const Column& piece) {
   return text + (piece.run_ends.empty() ? piece.rows : piece.run_ends.size()) * piece.width;
 }
 
+// The only column of a source that has no filter.
+Column WithoutExcluded(columns::ColumnSource& source, const duckdb::LogicalType& type) {
+  const Column& stored = source.Get(0);
+  const std::span<const uint64_t> excluded = source.Excluded();
+  if (excluded.empty()) return stored;
+  const uint32_t count = stored.rows - simd::CountBits(excluded.data(), excluded.size());
+  if (count == 0) return {};
+  columns::Encoder encoder(type, count);
+  for (columns::Rows rows = source.NextRows(); rows.count != 0; rows = source.NextRows()) {
+    duckdb::Vector values(type);
+    columns::Decode(stored, rows, values);
+    encoder.Append(values, rows.count);
+  }
+  return *columns::View(encoder.Finish());
+}
+
 // For no rows it makes one NULL, so that a row without a partner has something to read.
 WholeColumn Join(std::vector<Column> pieces, const duckdb::LogicalType& type, bool wants_dictionary, const Kept& room) {
   std::erase_if(pieces, [](const Column& piece) { return piece.rows == 0; });
@@ -123,7 +139,7 @@ class Dimensions::Loading {
       reads_->cancel.ThrowIfCanceled();
       if (i + kPrefetchedUnits < units.size()) owner_.scanner_.Prefetch(request, units[i + kPrefetchedUnits]);
       if (!sources[thread]) sources[thread] = owner_.scanner_.NewColumnSource(context_, request);
-      if (sources[thread]->Start(units[i]) != 0) pieces[i] = sources[thread]->Get(0);
+      if (sources[thread]->Start(units[i]) != 0) pieces[i] = WithoutExcluded(*sources[thread], relation_.types[column]);
       owner_.tables_.RequireRoom(bytes += BytesOf(pieces[i]));
     });
     WholeColumn whole = Join(std::move(pieces), relation_.types[column], true, owner_.tables_);

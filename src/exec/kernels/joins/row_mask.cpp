@@ -79,8 +79,8 @@ size_t RowMask::Reset(uint32_t rows, std::span<const columns::RowRange> selected
   return count;
 }
 
-void RowMask::Remove(const RowMask& other) {
-  for (size_t word = 0; word < words_.size(); ++word) words_[word] &= ~other.words_[word];
+void RowMask::Remove(std::span<const uint64_t> words) {
+  for (size_t word = 0; word < words.size(); ++word) words_[word] &= ~words[word];
 }
 
 void RowMask::KeepValid(const Column& column) {

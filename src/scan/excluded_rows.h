@@ -1,0 +1,53 @@
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace varve::scan {
+
+// The rows of a unit that nothing above the scanner may see. They are numbered as its columns have them.
+class ExcludedRows {
+ public:
+  void Reset(uint32_t rows) {
+    rows_ = rows;
+    words_.clear();
+  }
+
+  void Add(uint32_t row) {
+    if (words_.empty()) words_.resize((rows_ + 63) / 64);
+    words_[row / 64] |= uint64_t{1} << (row % 64);
+  }
+
+  // In these two, the unit's first row has the number `first`. This one passes over the rows that the unit lacks.
+  void AddAll(std::span<const uint32_t> numbers, uint64_t first) {
+    for (const uint64_t number : numbers) {
+      if (number - first < rows_) Add(number - first);
+    }
+  }
+
+  void AddAllBut(std::span<const uint32_t> numbers, uint64_t first) {
+    std::vector<uint64_t> others((rows_ + 63) / 64, ~uint64_t{0});
+    if (rows_ % 64 != 0) others.back() >>= 64 - rows_ % 64;
+    for (const uint64_t number : numbers) others[(number - first) / 64] ^= uint64_t{1} << ((number - first) % 64);
+    for (size_t word = 0; word < words_.size(); ++word) others[word] |= words_[word];
+    words_ = std::move(others);
+  }
+
+  // Asks for each row in order.
+  void AddIf(std::predicate<uint32_t> auto is_excluded) {
+    for (uint32_t row = 0; row < rows_; ++row) {
+      if (is_excluded(row)) Add(row);
+    }
+  }
+
+  // A bit for each row. Empty if none is excluded.
+  std::span<const uint64_t> words() const { return words_; }
+
+ private:
+  uint32_t rows_ = 0;
+  std::vector<uint64_t> words_;
+};
+
+}  // namespace varve::scan
