@@ -65,6 +65,7 @@ class MergingFragment : public OpenFragment {
 
   std::string Run(columns::UnitSource& units) override { return rows_->Run(units); }
   void Prefetch(const columns::Unit& unit) override { rows_->Prefetch(unit); }
+  std::vector<uint8_t> FindEmpty(std::span<const columns::Unit> units) override { return rows_->FindEmpty(units); }
   Duration least_work_of_run() const override { return rows_->least_work_of_run(); }
 
   std::unique_ptr<Tally> NewTally() override {

@@ -157,6 +157,17 @@ std::unique_ptr<columns::ColumnSource> FileScanner::NewColumnSource(duckdb::Clie
                                        &state_->reorderer);
 }
 
+std::vector<uint8_t> FileScanner::FindEmpty(const ScanRequest& request, std::span<const columns::Unit> units) {
+  std::vector<uint8_t> flags(units.size());
+  const auto share_file = [](const columns::Unit& a, const columns::Unit& b) { return a.file.id() == b.file.id(); };
+  for (const std::span<const columns::Unit> of_file : units | std::views::chunk_by(share_file)) {
+    const std::shared_ptr<const Footer> footer = state_->footers.Find(of_file.front().file.id());
+    if (footer)
+      FlagEmptyUnits(*request.sealed, *footer, of_file, std::span(flags).subspan(of_file.data() - units.data()));
+  }
+  return flags;
+}
+
 void FileScanner::Prepare(const catalog::pb::DataFile& file) {
   if (file.has_mask() || IsOneChunk(file) || state_->files_to_prepare >= kMaxFilesToPrepare) return;
   ++state_->files_to_prepare;

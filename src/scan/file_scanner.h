@@ -65,6 +65,8 @@ class FileScanner {
   std::unique_ptr<columns::ColumnSource> NewColumnSource(duckdb::ClientContext& context, const ScanRequest& request);
   // Never blocks, and keeps no reference to `request`.
   void Prefetch(const ScanRequest& request, const columns::Unit& unit);
+  // Flags those units that footers at hand show to have no row for a sealed request. Never blocks.
+  std::vector<uint8_t> FindEmpty(const ScanRequest& request, std::span<const columns::Unit> units);
   // Converts, in the background, those columns of a new file that are hot in the files with its schema.
   void Prepare(const catalog::pb::DataFile& file);
 

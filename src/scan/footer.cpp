@@ -70,6 +70,7 @@ Footer ParseFooter(const catalog::pb::DataFile& file, std::string_view bytes, Fi
                 .resident = std::make_unique<ResidentForms>(metadata.row_groups.size()),
                 .order = std::make_unique<FileOrder>(file.id(), metadata.row_groups.size()),
                 .memory_bytes = sizeof(Footer)};
+  footer.integer_bounds = std::make_unique<IntegerBounds>(footer.schema->leaf_count());
   const std::vector<catalog::ChunkChecksum> checksums = catalog::SplitFooter(file, bytes).chunks;
   size_t chunks = 0;
   uint64_t rows = 0;

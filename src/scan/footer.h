@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "catalog/files/file_checksums.h"
 #include "scan/file_schema.h"
+#include "scan/integer_bounds.h"
 #include "scan/resident_forms.h"
 #include "store/object_store.h"
 
@@ -49,6 +50,7 @@ struct Footer {
   std::vector<RowGroupInfo> row_groups;
   std::unique_ptr<ResidentForms> resident;
   std::unique_ptr<FileOrder> order;
+  std::unique_ptr<IntegerBounds> integer_bounds;
   size_t memory_bytes = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "cache/entry_name.h"
+#include "columns/integers.h"
 #include "columns/layout.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
@@ -28,6 +29,36 @@ ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const 
   if (column.filter == nullptr && chunk.bounds->first != chunk.bounds->second) return bounds;
   bounds.range = ValueRange(chunk, schema);
   return bounds;
+}
+
+std::span<const IntegerBounds::Bounds> IntegerBoundsOf(const ScanColumn& column, const FileColumn& source,
+                                                       const Footer& footer) {
+  return footer.integer_bounds->Of(source.first_leaf, [&] {
+    const memory::WorkingFor shared(memory::kNobody);
+    std::vector<IntegerBounds::Bounds> all(footer.row_groups.size());
+    for (auto [group, integers] : std::views::zip(footer.row_groups, all)) {
+      const ColumnBounds bounds = BoundsOf(column, &source, group);
+      integers.may_have_null = bounds.may_have_null;
+      if (!bounds.may_have_value) {
+        std::swap(integers.min, integers.max);
+      } else if (bounds.range) {
+        integers.min = static_cast<int64_t>(columns::ClampedInteger(bounds.range->first));
+        integers.max = static_cast<int64_t>(columns::ClampedInteger(bounds.range->second));
+      }
+    }
+    return all;
+  });
+}
+
+bool HasIntegerBounds(const ScanColumn& column, const FileColumn& source) {
+  using enum duckdb::PhysicalType;
+  return column.passing && source.schema->type == column.type &&
+         std::ranges::contains(std::array{INT8, INT16, INT32, INT64}, column.type.InternalType());
+}
+
+bool MayHave(const IntegerBounds::Bounds& bounds, const columns::IntegerSet& values) {
+  const auto* range = values.From(bounds.min);
+  return (range != nullptr && range->low <= bounds.max) || (values.has_null && bounds.may_have_null);
 }
 
 ColumnBounds Between(int64_t min, int64_t max) {
@@ -176,6 +207,22 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
 
 bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& unit) {
   return unit.file.row_groups() == 1 && std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
+}
+
+void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,
+                    std::span<uint8_t> flags) {
+  for (const ScanColumn& column : columns) {
+    const FileColumn* source = column.filter != nullptr ? footer.schema->Find(column.id) : nullptr;
+    if (source == nullptr) continue;
+    std::span<const IntegerBounds::Bounds> integers;
+    if (HasIntegerBounds(column, *source)) integers = IntegerBoundsOf(column, *source, footer);
+    const auto is_empty = [&](uint32_t row_group) {
+      const RowGroupInfo& group = footer.row_groups.at(row_group);
+      return integers.empty() ? Excludes(*column.filter, BoundsOf(column, source, group))
+                              : !MayHave(integers[row_group], *column.passing);
+    };
+    for (auto [unit, flag] : std::views::zip(units, flags)) flag = flag != 0 || is_empty(unit.row_group);
+  }
 }
 
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,

@@ -66,6 +66,10 @@ struct ScanOptions {
   bool any_order = false;
 };
 
+// Sets the flag of each of a file's `units` in which its statistics show that no row passes the filters.
+void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,
+                    std::span<uint8_t> flags);
+
 // Empty if statistics show that no row passes the filters.
 std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const Footer& footer,
                                  const columns::Unit& unit, const FileBytes& bytes, ScanOptions options);

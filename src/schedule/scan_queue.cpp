@@ -17,6 +17,7 @@ struct ScanQueue::Scan {
     uint32_t row_group = 0;
     uint32_t file_group = 0;
     bool prefetched = false;
+    bool is_empty = false;
   };
 
   Key key;
@@ -47,7 +48,8 @@ struct ScanQueue::Scan {
   Instant first_unit_at;
   size_t units_started = 0;
   // A running mean, or how long the latest has taken so far.
-  Duration unit_time{};
+  std::chrono::nanoseconds unit_time{};
+  size_t empty_units = 0;  // That it counts.
   Instant last_unit_at;
 
   void Report(pb::FromWorker::Status& status, Instant now) const {
@@ -200,7 +202,7 @@ void ScanQueue::Heartbeat(Instant now) {
   copies_.Expire(now);
   for (const auto& [key, scan] : scans_) {
     if (scan->turns > 0 && scan->units_started > 0)
-      scan->unit_time = std::max(scan->unit_time, now - scan->last_unit_at);
+      scan->unit_time = std::max<std::chrono::nanoseconds>(scan->unit_time, now - scan->last_unit_at);
     if (scan->turns > 0 || scan->runnable()) continue;
     if (++scan->idle_heartbeats == kIdleAfter / kHeartbeatPeriod) scan->attachment->OnIdle();
   }
@@ -248,19 +250,33 @@ std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
 std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   Scan& scan = *turn.scan;
   if (const std::optional<Instant> began = std::exchange(turn.unit_began, now)) {
-    scan.unit_time = scan.unit_time == 0s ? now - *began : (3 * scan.unit_time + (now - *began)) / 4;
+    // The time of a few units with rows says little of many without.
+    const size_t weight = scan.unit_time == 0s && scan.empty_units == 0 ? 0 : 3 + scan.empty_units;
+    scan.unit_time = (weight * scan.unit_time + (now - *began)) / (weight + turn.units_of_step);
+    scan.empty_units += turn.units_of_step - 1;
   }
   if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
-  const auto first = scan.unstarted.begin();
+  auto first = scan.unstarted.begin();
   if (!turn.units.empty() && first->second.file_group != turn.group) return std::nullopt;
   if (turn.units.empty()) turn.setup = now - turn.began;
   turn.group = first->second.file_group;
-  Step step{.unit = {*first->second.file, first->second.row_group}};
-  turn.units.push_back(first->first);
-  scan.unstarted.erase(first);
-  ++scan.open_units;
+  if (scan.units_started == 0) scan.first_unit_at = now;
   scan.last_unit_at = now;
-  if (scan.units_started++ == 0) scan.first_unit_at = now;
+  turn.units_of_step = 0;
+  const auto take = [&] {
+    turn.units.push_back(first->first);
+    first = scan.unstarted.erase(first);
+    ++turn.units_of_step;
+    ++scan.open_units;
+    ++scan.units_started;
+  };
+  const auto may_join = [&](auto unit) {
+    return unit != scan.unstarted.end() && unit->second.file_group == turn.group;
+  };
+  while (first->second.is_empty && may_join(std::next(first))) take();
+  Step step{.unit = {*first->second.file, first->second.row_group}};
+  do take();
+  while (may_join(first) && first->second.is_empty);
   step.prefetch = TakePrefetches(turn);
   return step;
 }
@@ -273,13 +289,22 @@ bool ScanQueue::GoesOn(const Turn& turn) const {
 std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
   std::vector<columns::Unit> units;
   Scan& scan = *turn.scan;
+  turn.prefetched.clear();
   for (auto next = scan.unstarted.lower_bound(scan.prefetched_until);
        next != scan.unstarted.end() && next - scan.unstarted.begin() < static_cast<ptrdiff_t>(kPrefetchUnits); ++next) {
     Scan::Waiting& waiting = next->second;
+    if (!waiting.prefetched) turn.prefetched.push_back(next->first);
     if (!std::exchange(waiting.prefetched, true)) units.push_back({*waiting.file, waiting.row_group});
     scan.prefetched_until = next->first + 1;
   }
   return units;
+}
+
+void ScanQueue::NoteEmpty(const Turn& turn, std::span<const uint8_t> flags) {
+  for (const auto [unit, flag] : std::views::zip(turn.prefetched, flags)) {
+    const auto waiting = turn.scan->unstarted.find(unit);
+    if (waiting != turn.scan->unstarted.end()) waiting->second.is_empty = flag != 0;
+  }
 }
 
 bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -75,8 +76,10 @@ class ScanQueue {
     Instant began;
     Duration setup{};  // Until it took its first unit.
     std::optional<Instant> unit_began;
-    std::vector<uint32_t> units;  // It may begin with some that an earlier turn has left open.
-    uint32_t group = 0;           // Of their files.
+    std::vector<uint32_t> units;       // It may begin with some that an earlier turn has left open.
+    uint32_t group = 0;                // Of their files.
+    std::vector<uint32_t> prefetched;  // The units that it was last told to prefetch.
+    size_t units_of_step = 1;          // Its last step covered so many.
     bool stuck = false;
     int64_t booked_bytes = 0;
 
@@ -111,6 +114,8 @@ class ScanQueue {
   bool GoesOn(const Turn& turn) const;
   // The units that come soon, each named once.
   std::vector<columns::Unit> TakePrefetches(Turn& turn);
+  // Flags those of the last prefetched units that have no rows. They join a turn without a step of their own.
+  void NoteEmpty(const Turn& turn, std::span<const uint8_t> flags);
   // It has been in one unit for `time`, and has used `cpu` there. True if its thread should leave its lane: it ends
   // after that unit, and `turn.lane` says whether it keeps its priority. A scan has one such turn for each thread at
   // most.

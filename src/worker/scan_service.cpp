@@ -148,17 +148,29 @@ class ScanService::TurnUnits : public columns::UnitSource {
 
   Duration CpuSinceFirstUnit() const { return cpu_at_first_unit_ ? ThreadCpuTime() - *cpu_at_first_unit_ : 0s; }
 
+  void Prefetch(std::span<const columns::Unit> units) {
+    if (units.empty()) return;
+    are_empty_ = fragment_.FindEmpty(units);
+    are_empty_.resize(units.size());
+    for (const auto [unit, is_empty] : std::views::zip(units, are_empty_)) {
+      if (is_empty == 0) fragment_.Prefetch(unit);
+    }
+  }
+
   std::optional<columns::Unit> Next() override {
     if (!cpu_at_first_unit_) cpu_at_first_unit_ = ThreadCpuTime();
     CpuPacer::GiveWay();
     const memory::WorkingFor shared(memory::kNobody);
     std::unique_lock lock(service_.mutex_);
+    service_.queue_.NoteEmpty(turn_, are_empty_);
+    are_empty_.clear();
     auto step = service_.queue_.NextUnit(turn_, Now());
     service_.WakeThreads();  // The units so far may show that more threads are repaid.
-    if (step) (turn_.lane == schedule::Lane::kShort ? service_.short_units_ : service_.long_units_).Add();
+    if (step)
+      (turn_.lane == schedule::Lane::kShort ? service_.short_units_ : service_.long_units_).Add(turn_.units_of_step);
     lock.unlock();
     if (!step) return std::nullopt;
-    for (const columns::Unit& unit : step->prefetch) fragment_.Prefetch(unit);
+    Prefetch(step->prefetch);
     return std::move(step->unit);
   }
 
@@ -167,6 +179,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
   schedule::ScanQueue::Turn& turn_;
   exec::OpenFragment& fragment_;
   std::optional<Duration> cpu_at_first_unit_;
+  std::vector<uint8_t> are_empty_;  // Of the last prefetched units, until the queue has been told.
 };
 
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
@@ -362,10 +375,12 @@ void ScanService::SetOutput(schedule::ScanQueue::Turn& turn, std::string output,
   }
 }
 
-void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment, TurnPool::Work work,
+void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, std::span<const columns::Unit> ahead, TurnPool::Work work,
                           schedule::pb::FromWorker::Batch& batch) {
   auto& scan = static_cast<OpenScan&>(*turn.attachment);
+  exec::OpenFragment& fragment = scan.Fragment(executor_);
   TurnUnits units(*this, turn, fragment);
+  units.Prefetch(ahead);  // Before the joins are built, so that the two wait for the store together.
   Parking parking(shuffles_.store());
   if (!work.tally) work.tally = fragment.NewTally();
   if (!work.tally) {
@@ -428,12 +443,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     schedule::pb::FromWorker::Batch batch;
     try {
       CpuPacer::Work work(pacer_, [&](Duration) { return thread.is_heavy.load(); });
-      scan.Charging([&] {
-        exec::OpenFragment& fragment = scan.Fragment(executor_);
-        // Before the joins are built, so that the two wait for the store together.
-        for (const columns::Unit& unit : ahead) fragment.Prefetch(unit);
-        RunTurn(*turn, fragment, std::move(earlier), batch);
-      });
+      scan.Charging([&] { RunTurn(*turn, ahead, std::move(earlier), batch); });
       // A stage would hold back the heavy stages of its own query.
       if (is_light && !scan.is_stage()) work.NoteLight(turn_width_);
     } catch (...) {

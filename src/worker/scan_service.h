@@ -63,7 +63,7 @@ class ScanService : schedule::ScanQueue::Effects {
   void WakeThreads();
   void SetOutput(schedule::ScanQueue::Turn& turn, std::string output, Parking& parking,
                  schedule::pb::FromWorker::Batch& batch);
-  void RunTurn(schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment, TurnPool::Work work,
+  void RunTurn(schedule::ScanQueue::Turn& turn, std::span<const columns::Unit> ahead, TurnPool::Work work,
                schedule::pb::FromWorker::Batch& batch);
   void Work(ScanThreads::Thread& thread, const std::stop_token& stop);
 

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "columns/unit.h"
@@ -41,6 +43,8 @@ class OpenFragment {
   virtual std::string RunInPieces(columns::UnitSource& units, sql::Overflow* /*overflow*/) { return Run(units); }
   // Starts fetching what Run will read for `unit`, without blocking.
   virtual void Prefetch(const columns::Unit& unit) = 0;
+  // Flags units that add nothing to a batch, so that it covers them though no run takes them. It may give no flags.
+  virtual std::vector<uint8_t> FindEmpty(std::span<const columns::Unit> /*units*/) { return {}; }
   // In place of Run, if it is worth making one batch out of the units of several runs. Otherwise null.
   virtual std::unique_ptr<Tally> NewTally() { return nullptr; }
   // After that: a further thread with less scanning than this would spend too much of its time on its own tally.

@@ -108,14 +108,26 @@ class Fragment : public OpenFragment {
 
   void Prefetch(const columns::Unit& unit) override {
     embedded::IntoDuckDb([&] {
-      if (reads_partitions()) return;
-      if (joins_first_) JoinOnce();
-      joins_first_ = false;
-      if (!matches_nothing_) setup_.scanner.Prefetch(*request_, unit);
+      if (const scan::ScanRequest* request = RequestAhead()) setup_.scanner.Prefetch(*request, unit);
+    });
+  }
+
+  std::vector<uint8_t> FindEmpty(std::span<const columns::Unit> units) override {
+    return embedded::IntoDuckDb([&] {
+      const scan::ScanRequest* request = RequestAhead();
+      return request ? setup_.scanner.FindEmpty(*request, units) : std::vector<uint8_t>(units.size(), matches_nothing_);
     });
   }
 
  private:
+  // What later units will be asked for, as far as that is known without waiting. Null if nothing.
+  const scan::ScanRequest* RequestAhead() {
+    if (reads_partitions()) return nullptr;
+    if (joins_first_) JoinOnce();
+    joins_first_ = false;
+    return matches_nothing_ ? nullptr : request_.load();
+  }
+
   duckdb::ClientContext& context() const { return *connection_.context; }
 
   bool groups_by_unit() const { return setup_.plan.whole_scan().has_own_keys(); }

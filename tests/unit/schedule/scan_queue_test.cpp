@@ -89,6 +89,20 @@ TEST_F(ScanQueueTest, AFurtherTurnBeginsOnlyIfTheWorkLeftRepaysIt) {
   EXPECT_TRUE(queue.has_runnable(Lane::kShort));
 }
 
+TEST_F(ScanQueueTest, EmptyUnitsAreCoveredWithoutStepsOfTheirOwn) {
+  Assign(1, 8);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  ASSERT_EQ(queue.TakePrefetches(turn).size(), 8);
+  ASSERT_EQ(Steal(1, {4}).size(), 1);
+  queue.NoteEmpty(turn, std::to_array<uint8_t>({1, 1, 0, 1, 1, 0, 1, 1}));
+  std::vector<uint32_t> scanned;
+  while (const auto step = queue.NextUnit(turn, now)) scanned.push_back(step->unit.row_group);
+  EXPECT_EQ(scanned, std::vector<uint32_t>({2, 5}));
+  EXPECT_EQ(turn.units, std::vector<uint32_t>({0, 1, 2, 3, 5, 6, 7}));
+  queue.Finish(turn, {}, now);
+  EXPECT_TRUE(queue.idle(Lane::kShort));
+}
+
 TEST_F(ScanQueueTest, UnitsThatWereLeftOpenGetATurnEvenIfTheRestAreStolen) {
   Assign(1, 2);
   auto first = queue.BeginTurn(Lane::kShort, now).value();
