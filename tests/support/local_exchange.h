@@ -135,12 +135,15 @@ class LocalExchange : public sql::Exchange {
 
       std::optional<columns::Unit> Next() override {
         const std::lock_guard lock(mutex);
-        if (queue.empty() || taken.size() == limit) return std::nullopt;
-        taken.push_back(queue.front());
-        queue.pop_front();
-        return taken.back();
+        while (!queue.empty() && taken.size() < limit) {
+          taken.push_back(queue.front());
+          queue.pop_front();
+          if (!skipping || !std::ranges::contains(skipping->FindEmpty({&taken.back(), 1}), 1)) return taken.back();
+        }
+        return std::nullopt;
       }
 
+      exec::OpenFragment* skipping = nullptr;  // If set, the units that it finds empty are covered, but not given.
       std::mutex& mutex;
       std::deque<columns::Unit>& queue;
       size_t limit;
@@ -149,6 +152,7 @@ class LocalExchange : public sql::Exchange {
 
     // If it can, it shares the units out among a few tallies, and unites those.
     std::string Run(exec::OpenFragment& fragment, Source& source, std::mt19937_64& random) const {
+      if (schedule_.seed % 3 != 0) source.skipping = &fragment;
       const std::unique_ptr<exec::Tally> tally = fragment.NewTally();
       if (!tally) return fragment.Run(source);
       const size_t limit = source.limit;

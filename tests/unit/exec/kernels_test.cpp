@@ -353,6 +353,42 @@ TEST_F(FusedTest, RowsOfAJoinedTableStandForItsTexts) {
   }
 }
 
+TEST_F(FusedTest, ChainsOfJoinsAreGroupedByEachKindOfColumn) {
+  for (const char* first : {"items", "gaps", "shuffled", "twins", "nobody"}) {
+    for (const char* rest : {"JOIN gaps b ON b.id = a.number LEFT JOIN items c ON c.id = b.number",
+                             "LEFT JOIN gaps b ON b.id = a.id JOIN crowd c ON c.id = b.number AND c.number > 99",
+                             "LEFT JOIN items b ON b.name = a.name LEFT JOIN sparse c ON c.id = b.number",
+                             "LEFT JOIN items b ON b.id = a.number AND b.number < 7 LEFT JOIN gaps c ON c.id = b.id",
+                             "LEFT JOIN twins b ON b.id = a.number LEFT JOIN shuffled c ON c.id = b.number"}) {
+      for (const char* keys : {"c.text", "c.name, c.number, flag", "a.name, a.text, b.number"}) {
+        const std::string text = fmt::format(
+            "SELECT {}, count(DISTINCT b.text), count(DISTINCT c.name), sum(price) FROM f {} JOIN {} a ON a.id = {} {} "
+            "GROUP BY ALL",
+            keys, schedule_seed_ % 2 == 0 ? "LEFT" : "", first, schedule_seed_ % 5 == 0 ? "stepped + 1" : "item", rest);
+        ++schedule_seed_;
+        EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+      }
+    }
+  }
+}
+
+TEST_F(FusedTest, ConditionsThatHoldForWholeRowGroupsAgreeWithDuckDb) {
+  for (const char* key : {"same", "late", "null_run", "tiny"}) {
+    for (const char* condition : {"{} = 1", "{} < 70", "{} IS NULL", "{} > 70", "a.number > 2", "a.id IS NULL",
+                                  "{} IN (SELECT number FROM shuffled)", "{0} <> 2 AND (120 + {0} * 4)::TINYINT > 0"}) {
+      const std::string test = fmt::format(fmt::runtime(condition), key);
+      const std::string text = fmt::format(
+          "SELECT flag, sum(CASE WHEN {0} THEN price END), count(DISTINCT CASE WHEN {0} THEN f.id // 5 END), "
+          "min(CASE WHEN flag THEN 5 WHEN NOT ({0}) THEN wide WHEN same = 2 THEN 1 ELSE item END), "
+          "avg(CASE WHEN {0} THEN NULL ELSE weight END) FROM f LEFT JOIN {2} a ON a.id = {1} WHERE coalesce({1}, 0) < "
+          "{3} GROUP BY ALL",
+          test, key, schedule_seed_ % 3 == 0 ? "twins" : "gaps", test.contains("TINYINT") ? 2 : 99);
+      ++schedule_seed_;
+      EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+    }
+  }
+}
+
 // The first query keeps each row's partner, and the others read those for a part of a row group.
 TEST_F(FusedTest, KeptPartnersServeEveryKindOfJoin) {
   warehouse_.Plain(R"(

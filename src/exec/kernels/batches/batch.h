@@ -70,6 +70,9 @@ struct Integers {
   bool ascends = false;  // Strictly. Only said of row numbers.
 };
 
+// Whether these are the flags of a constant NULL, which all are set.
+inline bool AreAllSet(const int64_t* flags) { return flags == Repeated<1>(); }
+
 // Values to hash: integers for a type that always fits them, or else a vector.
 struct Keys {
   const Integers* integers = nullptr;

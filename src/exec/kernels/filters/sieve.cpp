@@ -2,8 +2,6 @@
 
 #include <duckdb/planner/expression/list.hpp>
 
-#include <numeric>
-
 #include "columns/integers.h"
 #include "columns/range_set.h"
 #include "exec/kernels/filters/filter_range.h"
@@ -19,8 +17,6 @@ using sql::kernels::Slot;
 using sql::kernels::Step;
 
 constexpr uint64_t kMaxValueBits = 1 << 24;
-constexpr size_t kAlwaysTriedCodes = 64;
-constexpr size_t kRowsPerTriedCode = 2;
 constexpr size_t kRowsPerTriedGranule = 8;
 // More would not stay in the cache.
 constexpr uint64_t kMaxFlags = 1 << 18;
@@ -95,12 +91,8 @@ std::unique_ptr<Sieve> Sieve::For(const Scan& scan, const Step& step) {
 }
 
 Sieve::Sieve(const Scan& scan, const Step& step, std::optional<uint32_t> column)
-    : scan_(scan), step_(step), column_(column), domain_scan_(scan) {
-  domain_scan_.column = [this](uint32_t) -> const Column& { return domain_; };
-  domain_scan_.origin = nullptr;
-  domain_batch_.ascends = true;
-  domain_batch_.rows[0].relation = scan.relation;
-  fails_ = step.filter && MayGrowWithoutBound(*step.filter);
+    : scan_(scan), step_(step), column_(column) {
+  may_cost_too_much_ = step.filter && MayGrowWithoutBound(*step.filter);
   FindValues();
   if (step.filter && !search_) FindAlternatives();
 }
@@ -350,64 +342,17 @@ bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
 }
 
 std::optional<CodeChoice> Sieve::Tabulate(const Column& column, size_t rows) {
-  const uint64_t meaning = meanings_.Of(column, scan_.unit);
-  const bool is_known = meaning == domain_meaning_ && (column.nulls == 0 || domain_.nulls != 0);
   // The rows that are left will look their partners up again, and that would be most of them.
   const bool repeats_look_ups = step_.kind == Step::Kind::kMatch && column.max_code > kBatchRows &&
                                 scan_.pipeline.relations[step_.relation].join == duckdb::JoinType::INNER &&
                                 scan_.sides[step_.relation]->passing_share() > 0.5;
-  // With only NULLs, the dictionary's one entry is an empty string, which is no valid BIT or BIGNUM.
-  const bool has_no_value = column.encoding == Encoding::kDictionary && column.nulls == column.rows;
-  if (fails_ || repeats_look_ups || has_no_value ||
-      (!is_known && column.max_code > std::max(kAlwaysTriedCodes, rows / kRowsPerTriedCode))) {
-    return std::nullopt;
+  if (repeats_look_ups || may_cost_too_much_) return std::nullopt;
+  if (!trial_) {
+    trial_ = std::make_unique<CodeTrial>(scan_, [this](Terms& terms, const Batch& batch, int64_t* positions) {
+      return ListPassing(terms, step_, batch, positions);
+    });
   }
-  try {
-    if (!is_known) TryEachCode(column);
-  } catch (const duckdb::Exception&) {
-    fails_ = true;
-    return std::nullopt;
-  }
-  domain_meaning_ = meaning;
-  CodeChoice choice = ChooseCodes(codes_);
-  choice.has_null = null_code_passes_;
-  return choice;
-}
-
-void Sieve::TryEachCode(const Column& column) {
-  const size_t codes = column.max_code + 1;
-  const size_t rows = codes + (column.nulls != 0 ? 1 : 0);
-  domain_codes_.assign(rows + columns::kSlackBytes, 0);
-  std::iota(domain_codes_.data(), domain_codes_.data() + codes, 0);
-  domain_validity_.assign(rows / 64 + 2, 0);
-  FillBits(domain_validity_.data(), 0, codes, true);
-  domain_ = {.encoding = column.encoding,
-             .width = sizeof(uint32_t),
-             .rows = static_cast<uint32_t>(rows),
-             .nulls = static_cast<uint32_t>(rows - codes),
-             .data = domain_codes_.data(),
-             .validity = rows > codes ? domain_validity_.data() : nullptr,
-             .base = column.base,
-             .step = column.step,
-             .max_code = column.max_code,
-             .strings = column.strings};
-  domain_scan_.rows = rows;
-
-  std::vector<uint64_t>& bits = tried_bits_;
-  bits.assign(codes / 64 + 1, 0);
-  null_code_passes_ = false;
-  for (size_t first = 0; first < rows; first += kBatchRows) {
-    domain_batch_.Changed(std::min(kBatchRows, rows - first));
-    int64_t* numbers = domain_batch_.rows[0].numbers.get();
-    std::iota(numbers, numbers + domain_batch_.size, static_cast<int64_t>(first));
-    const size_t passing = ListPassing(domain_terms_, step_, domain_batch_, positions_.get());
-    for (size_t i = 0; i < passing; ++i) {
-      const size_t code = first + positions_.get()[i];
-      null_code_passes_ = code == codes;
-      if (code < codes) bits[code / 64] |= uint64_t{1} << (code % 64);
-    }
-  }
-  codes_ = IntegerBits::Of(bits, 0);
+  return trial_->Passing(column, rows);
 }
 
 }  // namespace varve::exec::kernels

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "exec/kernels/terms/column_memo.h"
+#include "exec/kernels/terms/code_trial.h"
 #include "exec/kernels/terms/granule.h"
 #include "exec/kernels/terms/text_search.h"
 
@@ -53,7 +53,6 @@ class Sieve {
   // The entries of a dictionary that have a partner, if their rows in the joined table are known.
   std::optional<CodeChoice> ChooseEntries(const columns::Column& column, size_t rows);
   std::optional<CodeChoice> Tabulate(const columns::Column& column, size_t rows);
-  void TryEachCode(const columns::Column& column);
 
   const Scan& scan_;
   const sql::kernels::Step& step_;
@@ -81,20 +80,8 @@ class Sieve {
   std::vector<uint8_t> entry_flags_;
   std::vector<uint64_t> code_bits_;
 
-  // A made-up unit that has each code of the column once, and then a NULL if the column has one.
-  columns::Column domain_;
-  Meanings meanings_;
-  uint64_t domain_meaning_ = 0;
-  std::vector<uint32_t> domain_codes_;
-  std::vector<uint64_t> domain_validity_;
-  Scan domain_scan_;
-  Terms domain_terms_{domain_scan_, false};
-  Batch domain_batch_;
-  Buffer positions_;
-  std::vector<uint64_t> tried_bits_;
-  IntegerBits codes_;
-  bool null_code_passes_ = false;
-  bool fails_ = false;  // Some value, which perhaps no selected row has, raised an error or may cost too much.
+  std::unique_ptr<CodeTrial> trial_;
+  bool may_cost_too_much_ = false;  // For some value, which perhaps no selected row has.
 };
 
 }  // namespace varve::exec::kernels

@@ -49,6 +49,7 @@ class TakenRows {
     const int64_t* flags = filter_ != nullptr ? filter_->Truth(batch) : Repeated<1>();
     takes_all_ = filter_ == nullptr && nulls == nullptr;
     if (takes_all_) return batch.size;
+    if (AreAllSet(nulls)) return count_ = 0;
     if (nulls != nullptr) simd::Apply(simd::Operation::kAndNot, flags, nulls, batch.size, flags_.get());
     return count_ = simd::ListFlags(nulls != nullptr ? flags_.get() : flags, 1, batch.size, positions_.get());
   }

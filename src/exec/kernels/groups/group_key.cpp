@@ -27,6 +27,11 @@ GroupKey::GroupKey(Terms& terms, const duckdb::Expression& expression, const Num
     : terms_(terms), expression_(expression), term_(terms.Get(expression)) {
   if (sql::kernels::IsSlot(expression)) {
     const Slot slot = Slot::Of(expression);
+    if (wanted != Wanted::kValues) looked_up_ = LookedUpNumbers::For(terms, slot);
+    if (looked_up_) {
+      number_of_null_ = LookedUpNumbers::kNumberOfNull;
+      return;
+    }
     if (slot.relation != terms.scan().relation && !FitsIntegers(expression.return_type)) {
       const columns::Column& column = terms.scan().ColumnAt(slot);
       if (column.encoding == columns::Encoding::kDictionary) dictionary_ = &column;
@@ -111,6 +116,7 @@ void GroupKey::LookUpInVocabulary(const Batch& batch, int64_t* out) {
 }
 
 Integers GroupKey::Get(const Batch& batch) {
+  if (looked_up_) return looked_up_->Get(batch);
   if (dictionary_ != nullptr) {
     return ReadCodes(*dictionary_, terms_.RowsOf(Slot::Of(expression_).relation, batch), batch.size, room_);
   }
@@ -158,7 +164,9 @@ size_t GroupKey::bytes() const {
 }
 
 void GroupKey::Decode(const Integers& keys, size_t count, duckdb::Vector& out) {
-  if (dictionary_ != nullptr) {
+  if (looked_up_ || equal_rows_) {
+    ReadVector(terms_.scan().ColumnAt(Slot::Of(expression_)), RowsOf(keys, count), count, room_, out);
+  } else if (dictionary_ != nullptr) {
     auto* strings = duckdb::FlatVector::GetData<duckdb::string_t>(out);
     for (size_t i = 0; i < count; ++i) {
       const bool is_null = keys.nulls != nullptr && keys.nulls[i] != 0;
@@ -166,8 +174,6 @@ void GroupKey::Decode(const Integers& keys, size_t count, duckdb::Vector& out) {
       strings[i] = duckdb::string_t(text.data(), text.size());
       if (is_null) duckdb::FlatVector::Validity(out).SetInvalid(i);
     }
-  } else if (equal_rows_) {
-    ReadVector(terms_.scan().ColumnAt(Slot::Of(expression_)), keys, count, room_, out);
   } else if (vocabulary_) {
     vocabulary_->Decode(keys.values, count, out);
   } else if (!FitsIntegers(expression_.return_type)) {

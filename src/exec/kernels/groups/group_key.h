@@ -3,13 +3,14 @@
 #include <optional>
 
 #include "exec/kernels/groups/key_table.h"
+#include "exec/kernels/groups/looked_up_numbers.h"
 #include "exec/kernels/terms/column_memo.h"
 #include "exec/kernels/terms/vocabulary.h"
 
 namespace varve::exec::kernels {
 
-// Stands one integer for each value of an expression, the same for a whole run: the value itself, its code in a joined
-// table or its first row there, its number in a vocabulary, or else a number that it gets when it first comes. Values
+// Stands one integer for each value of an expression, the same for a whole run: the value itself, its code, number or
+// first row in a joined table, its number in a vocabulary, or else a number that it gets when it first comes. Values
 // are equal if their bytes are.
 class GroupKey {
  public:
@@ -28,16 +29,20 @@ class GroupKey {
   void UseRows(std::shared_ptr<const EqualRows> equal_rows);
 
   Integers Get(const Batch& batch);
+  // After UseRows: the row of the joined table that each key stands for.
+  Integers RowsOf(const Integers& keys, size_t count) {
+    return looked_up_ ? looked_up_->RowsOf(keys, count, rows_) : keys;
+  }
   // `out` is fresh. Strings point into this object or a joined table.
   void Decode(const Integers& keys, size_t count, duckdb::Vector& out);
 
   // `other` is for the same expression in another run. If it has its own numbers, this gives each one's number here.
   bool CanAbsorb(const GroupKey& other) const {
-    return vocabulary_ == other.vocabulary_ && !equal_rows_ == !other.equal_rows_;
+    return vocabulary_ == other.vocabulary_ && !equal_rows_ == !other.equal_rows_ && !looked_up_ == !other.looked_up_;
   }
   std::vector<int64_t> Absorb(GroupKey& other);
 
-  bool is_value() const { return dictionary_ == nullptr && !equal_rows_ && !vocabulary_ && !by_column_; }
+  bool is_value() const { return !looked_up_ && dictionary_ == nullptr && !equal_rows_ && !vocabulary_ && !by_column_; }
   // Whether the integers count up from 0 as values come, and are never NULL.
   bool is_numbered() const { return by_column_.has_value(); }
   size_t numbers() const { return integers_.size() + texts_.size(); }
@@ -55,6 +60,7 @@ class GroupKey {
   Terms& terms_;
   const duckdb::Expression& expression_;
   Term& term_;
+  std::unique_ptr<LookedUpNumbers> looked_up_;
   const columns::Column* dictionary_ = nullptr;
   std::shared_ptr<const EqualRows> equal_rows_;
 
@@ -66,7 +72,7 @@ class GroupKey {
   KeyTable integers_{1};
   ValueIds texts_;
   std::optional<int64_t> number_of_null_;
-  IntegerRoom room_;
+  IntegerRoom room_, rows_;
   Buffer found_;
 };
 

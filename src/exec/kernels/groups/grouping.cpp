@@ -148,15 +148,16 @@ void Grouping::Decode(const int64_t* groups, size_t count, duckdb::DataChunk& ou
   for (size_t i = 0; i < keys_.size(); ++i) {
     const Integers keys = table_ ? table_->KeyOf(i, groups, count, rooms_[0]) : Integers{groups};
     keys_[i].Decode(keys, count, out.data[positions_[i]]);
-    NoteRowsOfTexts(positions_[i], keys, count);
+    NoteRowsOfTexts(i, keys, count);
   }
   if (!dependent_.empty()) DecodeDependentKeys(count, out);
 }
 
-void Grouping::NoteRowsOfTexts(size_t position, const Integers& keys, size_t count) {
+void Grouping::NoteRowsOfTexts(size_t key, const Integers& texts, size_t count) {
   for (size_t i = 0; i < look_ups_.size(); ++i) {
-    if (!look_ups_[i].distinct || look_ups_[i].keys[0] != position) continue;
-    simd::Choose(keys.nulls != nullptr ? keys.nulls : Repeated<0>(), Repeated<-1>(), keys.values, count,
+    if (!look_ups_[i].distinct || look_ups_[i].keys[0] != positions_[key]) continue;
+    const Integers rows = keys_[key].RowsOf(texts, count);
+    simd::Choose(rows.nulls != nullptr ? rows.nulls : Repeated<0>(), Repeated<-1>(), rows.values, count,
                  late_batch_.rows[i + 1].numbers.get());
   }
 }

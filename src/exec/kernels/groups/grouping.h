@@ -45,7 +45,7 @@ class Grouping {
   // The joined table whose row decides all of several keys, if there is one.
   std::optional<uint32_t> FindDecidingTable() const;
   const int64_t* AssignByKeys(const Batch& batch);
-  void NoteRowsOfTexts(size_t position, const Integers& keys, size_t count);
+  void NoteRowsOfTexts(size_t key, const Integers& texts, size_t count);
   void DecodeDependentKeys(size_t count, duckdb::DataChunk& out);
 
   const std::vector<sql::ExpressionPtr>& expressions_;

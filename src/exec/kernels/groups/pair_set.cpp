@@ -22,6 +22,7 @@ constexpr uint64_t kMostWords = 1 << 22;
 constexpr uint64_t kHysteresis = 4;
 constexpr size_t kUnprefetchedWords = 1 << 15;
 constexpr size_t kPrefetchedRows = 48;
+constexpr int kBatchesBetweenLooks = 15;
 constexpr size_t kFewestSortedEarly = 1 << 22;
 
 uint32_t LowBits(uint64_t pair, int bits) { return pair & ((uint64_t{1} << bits) - 1); }
@@ -95,8 +96,17 @@ void PairSet::Insert(const int64_t* groups, const int64_t* values, size_t count)
 }
 
 void PairSet::Add(const simd::Groups& groups, const int64_t* values, int64_t max_value, size_t count) {
+  const int64_t* ids = groups.ids;
+  // The lines of one order lie together. Where nothing does, it seldom looks.
+  if (batches_until_look_-- == 0) {
+    const size_t all =
+        std::exchange(count, simd::DropRepeats(ids, values, count, groups_left_.get(), values_left_.get()));
+    batches_until_look_ = 4 * count < 3 * all ? 0 : kBatchesBetweenLooks;
+    ids = groups_left_.get();
+    values = values_left_.get();
+  }
   Cover(groups.bounds.max, max_value, count);
-  Insert(groups.ids, values, count);
+  Insert(ids, values, count);
   if (std::visit(std::ranges::size, pairs_) >= std::max(kFewestSortedEarly, 4 * sorted_)) RemoveRepeats();
 }
 

@@ -13,7 +13,7 @@ namespace varve::exec::kernels {
 // when it is read.
 class PairSet {
  public:
-  // The values are at most `max_value`.
+  // The values are at most `max_value`, and there is one at least.
   void Add(const simd::Groups& groups, const int64_t* values, int64_t max_value, size_t count);
   // `numbers` gives the value here of each of the other's, unless it is empty.
   void Absorb(PairSet& other, std::span<const int64_t> groups, std::span<const int64_t> numbers);
@@ -38,6 +38,8 @@ class PairSet {
   size_t groups_ = 0;
   uint64_t limit_ = 0;
   uint64_t added_ = 0;
+  int batches_until_look_ = 0;  // For pairs that repeat their neighbour.
+  Buffer groups_left_, values_left_;
 
   size_t words_ = 0;  // In each bitmap; 0 while it has none.
   std::vector<uint64_t> bitmaps_;

@@ -53,24 +53,21 @@ const int64_t* Sums::Prepare(Total& total, const Batch& batch) {
   total.skipped_rows = skipped;
   if (skipped == nullptr) return values;
   if (total.skipped_cell == 0) total.skipped_cell = AddCell();
-  if (values == nullptr) return nullptr;
+  if (values == nullptr || AreAllSet(skipped)) return nullptr;
   simd::Apply(simd::Operation::kAndNot, values, skipped, batch.size, total.values.get());
   return total.values.get();
 }
 
 void Sums::Add(const Batch& batch, const simd::Groups& groups, size_t all_groups) {
   if (totals_.empty()) return;
-  columns_.resize(1 + 2 * totals_.size());
+  addends_.assign(1, {});
   for (Total& total : totals_) {
-    columns_[total.cell] = Prepare(total, batch);
-    if (total.skipped_cell != 0)
-      columns_[total.skipped_cell] = total.skipped_rows != nullptr ? total.skipped_rows : Repeated<0>();
+    if (const int64_t* values = Prepare(total, batch)) addends_.push_back({values, total.cell});
+    if (total.skipped_rows != nullptr) addends_.push_back({total.skipped_rows, total.skipped_cell});
   }
   Grow(all_groups);
-  for (size_t first = 0; first < stride_; first += simd::kMaxSummed) {
-    simd::AddToGroups(groups, &columns_[first], std::min(simd::kMaxSummed, stride_ - first), batch.size, &cells_[first],
-                      stride_);
-  }
+  for (const auto some : addends_ | std::views::chunk(simd::kMaxSummed))
+    simd::AddToGroups(groups, some.data(), some.size(), batch.size, cells_.data(), stride_);
 }
 
 bool Sums::CanAbsorb(const Sums& other) const {

@@ -43,7 +43,7 @@ class Sums {
     Buffer flags, values;
   };
 
-  // Gives what to add to the total's cell.
+  // Gives what to add to the total's cell, if anything.
   const int64_t* Prepare(Total& total, const Batch& batch);
   // Gives each group a further cell, whose place it returns.
   size_t AddCell();
@@ -52,7 +52,7 @@ class Sums {
   // For each group, its rows and then the totals' cells, which one miss of the cache brings together.
   std::vector<int64_t> cells_;
   size_t stride_ = 1;
-  std::vector<const int64_t*> columns_;
+  std::vector<simd::Addend> addends_;
 };
 
 }  // namespace varve::exec::kernels

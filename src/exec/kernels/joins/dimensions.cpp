@@ -181,7 +181,11 @@ IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& re
                               const std::shared_ptr<cache::ReadContext>& reads) {
   Loading loading(*this, context, relation, reads);
   const std::shared_ptr<const KeyIndex> index = loading.Index();
-  IndexedTable table{.rows = index->rows(), .index = index, .name = loading.names().OfIndex()};
+  IndexedTable table{.rows = index->rows(),
+                     .index = index,
+                     .name = loading.names().OfIndex(),
+                     .derived = &derived_,
+                     .cancel = &reads->cancel};
   for (size_t i = 0; i < relation.columns.size(); ++i) {
     const bool is_read = relation.columns[i].id() != 0 && !IsCountingKey(*index, relation, i);
     table.columns.push_back(is_read ? loading.ColumnAt(i, index->reorders()) : nullptr);
@@ -205,7 +209,7 @@ IndexedTable Dimensions::Load(duckdb::ClientContext& context, const Relation& re
     return IfRoom([&] {
       derived_.RequireRoom(EqualRows::BytesToMake(columns[column]->rows));
       return derived_.Get("equal " + names.OfColumn(column, index->reorders()), reads->cancel,
-                          [&] { return EqualRows(*columns[column]); });
+                          [&] { return EqualRows(*columns[column], index->present()); });
     });
   };
   table.entry_rows = std::bind_front(RowsOfEntries, std::ref(derived_), index);

@@ -24,7 +24,8 @@ size_t SlotsFor(size_t rows) { return std::bit_ceil(rows + rows / 2 + 1); }
 
 size_t EqualRows::BytesToMake(size_t rows) { return rows * sizeof(int32_t) + SlotsFor(rows) * sizeof(Slot); }
 
-EqualRows::EqualRows(const columns::Column& texts) : first_(texts.rows + simd::kPadding) {
+EqualRows::EqualRows(const columns::Column& texts, const std::optional<RowMask>& present)
+    : first_(texts.rows + simd::kPadding) {
   std::vector<Slot> slots(SlotsFor(texts.rows));
   const size_t mask = slots.size() - 1;
   std::array<uint64_t, kPrefetchedRows> hashes{};
@@ -36,7 +37,7 @@ EqualRows::EqualRows(const columns::Column& texts) : first_(texts.rows + simd::k
       __builtin_prefetch(&slots[hashes[row - begin] & mask]);
     }
     for (uint32_t row = begin; row < end; ++row) {
-      if (!texts.IsValid(row)) continue;
+      if (!texts.IsValid(row) || (present && !present->Has(row))) continue;
       const auto tag = static_cast<uint32_t>(hashes[row - begin] >> 32);
       const auto is_other = [&](const Slot& slot) {
         return slot.row >= 0 && (slot.tag != tag || texts.strings[slot.row] != texts.strings[row]);
@@ -50,7 +51,7 @@ EqualRows::EqualRows(const columns::Column& texts) : first_(texts.rows + simd::k
       first_[row] = slots[at].row;
     }
   }
-  if (values == texts.rows) first_ = std::vector<int32_t>();
+  if (values == (present ? present->Count() : texts.rows)) first_ = std::vector<int32_t>();
 }
 
 }  // namespace varve::exec::kernels

@@ -2,14 +2,15 @@
 
 #include <vector>
 
-#include "columns/column.h"
+#include "exec/kernels/joins/row_mask.h"
 
 namespace varve::exec::kernels {
 
 // For each row of a whole column of plain texts, the first that has the same bytes. That row can stand for the text.
 class EqualRows {
  public:
-  explicit EqualRows(const columns::Column& texts);
+  // If there are `present` rows, the others are never asked for.
+  EqualRows(const columns::Column& texts, const std::optional<RowMask>& present);
 
   static size_t BytesToMake(size_t rows);
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/cancel.h"
 #include "columns/column_source.h"
 #include "exec/kernels/joins/equal_rows.h"
 #include "exec/kernels/joins/key_index.h"
@@ -11,6 +12,8 @@
 #include "sql/kernels/pipeline.h"
 
 namespace varve::exec::kernels {
+
+class Kept;
 
 // For each entry of a dictionary, the first row of a table that has it as its key, or -1.
 struct EntryRows {
@@ -60,6 +63,8 @@ struct IndexedTable {
 
   // The rest is only for a table that is kept from query to query.
   std::string name;  // Of its files and key.
+  Kept* derived = nullptr;
+  const Cancellation* cancel = nullptr;
   std::function<const columns::Column&()> counting_key;
   // These give nothing if there is no room, the last two also if they would first have to look all keys up and that
   // is not repaid by `rows`.

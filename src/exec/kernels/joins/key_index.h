@@ -35,6 +35,8 @@ class KeyIndex {
   // Each row's key is first_key() plus its number.
   bool counts_up() const { return is_dense() && rows_by_key_.empty(); }
   int64_t first_key() const { return min_; }
+  // If it is dense, the keys lie among so many integers from the first on.
+  uint64_t span() const { return span_; }
   // The table's columns must be put in the order of RowsByKey.
   bool reorders() const { return reorders_; }
   // With the gaps, if it reorders.

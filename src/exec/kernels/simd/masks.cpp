@@ -314,6 +314,24 @@ size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* ou
   return listed;
 }
 
+size_t DropRepeats(const int64_t* groups, const int64_t* values, size_t count, int64_t* kept_groups,
+                   int64_t* kept_values) {
+  kept_groups[0] = groups[0];
+  kept_values[0] = values[0];
+  size_t kept = 1;
+  for (size_t i = 1; i < count; i += kLanes) {
+    const auto group = hn::LoadU(kWide, groups + i);
+    const auto value = hn::LoadU(kWide, values + i);
+    const auto differs =
+        hn::Or(hn::Ne(group, hn::LoadU(kWide, groups + i - 1)), hn::Ne(value, hn::LoadU(kWide, values + i - 1)));
+    const auto chosen = hn::And(differs, hn::FirstN(kWide, count - i));
+    hn::StoreU(hn::Compress(group, chosen), kWide, kept_groups + kept);
+    hn::StoreU(hn::Compress(value, chosen), kWide, kept_values + kept);
+    kept += hn::CountTrue(kWide, chosen);
+  }
+  return kept;
+}
+
 }  // namespace
 }  // namespace varve::exec::kernels::simd::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -328,6 +346,7 @@ HWY_EXPORT(SpreadBits);
 HWY_EXPORT(CountBits);
 HWY_EXPORT(ListBits);
 HWY_EXPORT(ListFlags);
+HWY_EXPORT(DropRepeats);
 
 void KeepPassing(Codes codes, const CodeTest& test, uint64_t* mask, size_t begin, size_t end) {
   HWY_DYNAMIC_DISPATCH(KeepPassing)(codes, test, mask, begin, end);
@@ -345,6 +364,10 @@ size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, 
 }
 size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out) {
   return HWY_DYNAMIC_DISPATCH(ListFlags)(flags, wanted, count, out);
+}
+size_t DropRepeats(const int64_t* groups, const int64_t* values, size_t count, int64_t* kept_groups,
+                   int64_t* kept_values) {
+  return HWY_DYNAMIC_DISPATCH(DropRepeats)(groups, values, count, kept_groups, kept_values);
 }
 
 }  // namespace varve::exec::kernels::simd

@@ -53,13 +53,12 @@ struct Greatest {
 // With so few groups, updating memory would wait for the last row's update. Each group gets a register for each column
 // instead. Comparing costs more than adding, so columns go in pairs.
 template <typename How, size_t kGroups, size_t kColumns>
-void ReduceInRegisters(const Groups& groups, const int64_t* const* columns, size_t count, int64_t* cells,
-                       size_t stride) {
+void ReduceInRegisters(const Groups& groups, const Addend* columns, size_t count, int64_t* cells, size_t stride) {
   const auto identity = hn::Set(kWide, How::kIdentity);
   const int64_t first = groups.bounds.min;
   const int64_t* ids = groups.ids;
-  const int64_t* left = columns[0];
-  const int64_t* right = columns[kColumns - 1];
+  const int64_t* left = columns[0].values;
+  const int64_t* right = columns[kColumns - 1].values;
   hn::Vec<Wide> results[kGroups * kColumns];
   HWY_UNROLL(16)
   for (auto& result : results) result = identity;
@@ -90,14 +89,14 @@ void ReduceInRegisters(const Groups& groups, const int64_t* const* columns, size
   for (size_t at = 0; at < kGroups * kColumns; ++at) {
     const int64_t id = first + static_cast<int64_t>(at / kColumns);
     if (id > groups.bounds.max) continue;
-    int64_t& cell = cells[id * stride + at % kColumns];
+    int64_t& cell = cells[id * stride + columns[at % kColumns].cell];
     cell = How::CombineOne(cell, How::Total(results[at]));
   }
 }
 
 // Says whether the groups were few enough.
 template <typename How, size_t kColumns>
-bool ReduceFew(const Groups& groups, const int64_t* const* columns, size_t count, int64_t* cells, size_t stride) {
+bool ReduceFew(const Groups& groups, const Addend* columns, size_t count, int64_t* cells, size_t stride) {
   const size_t span = groups.bounds.max - groups.bounds.min + 1;
   if (span > kLanes) return false;
   static constexpr std::array kByPairs = {ReduceInRegisters<How, 2, kColumns>, ReduceInRegisters<How, 4, kColumns>,
@@ -117,7 +116,7 @@ size_t PrefetchingRows(const Groups& groups, size_t count, size_t stride) {
 
 template <typename How>
 void Reduce(const Groups& groups, const int64_t* values, size_t count, int64_t* HWY_RESTRICT cells) {
-  if (ReduceFew<How, 1>(groups, &values, count, cells, 1)) return;
+  if (const Addend column{values}; ReduceFew<How, 1>(groups, &column, count, cells, 1)) return;
   const int64_t* ids = groups.ids;
   const size_t prefetching = PrefetchingRows(groups, count, 1);
   for (size_t i = 0; i < count; ++i) {
@@ -132,10 +131,10 @@ void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* va
 }
 
 template <size_t kColumns, bool kFirstIsOnes>
-void AddInMemory(const Groups& of_rows, const int64_t* const* columns, size_t count, int64_t* HWY_RESTRICT cells,
+void AddInMemory(const Groups& of_rows, const Addend* columns, size_t count, int64_t* HWY_RESTRICT cells,
                  size_t stride) {
   const int64_t* groups = of_rows.ids;
-  std::array<const int64_t*, kColumns> from;
+  std::array<Addend, kColumns> from;
   std::copy_n(columns, kColumns, from.begin());
   const size_t prefetching = PrefetchingRows(of_rows, count, stride);
   for (size_t i = 0; i < count; ++i) {
@@ -143,22 +142,21 @@ void AddInMemory(const Groups& of_rows, const int64_t* const* columns, size_t co
     int64_t* to = cells + groups[i] * stride;
     HWY_UNROLL(4)
     for (size_t column = 0; column < kColumns; ++column)
-      to[column] += kFirstIsOnes && column == 0 ? 1 : from[column][i];
+      to[from[column].cell] += kFirstIsOnes && column == 0 ? 1 : from[column].values[i];
   }
 }
 
-void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+void AddToGroups(const Groups& groups, const Addend* columns, size_t column_count, size_t count, int64_t* cells,
                  size_t stride) {
   size_t done = 0;
-  while (done + 1 < column_count && ReduceFew<IntegerSum, 2>(groups, columns + done, count, cells + done, stride))
-    done += 2;
-  if (done + 1 == column_count && ReduceFew<IntegerSum, 1>(groups, columns + done, count, cells + done, stride)) return;
+  while (done + 1 < column_count && ReduceFew<IntegerSum, 2>(groups, columns + done, count, cells, stride)) done += 2;
+  if (done + 1 == column_count && ReduceFew<IntegerSum, 1>(groups, columns + done, count, cells, stride)) return;
   if (done != 0) return;
   static constexpr std::array kWithOnes = {AddInMemory<1, true>, AddInMemory<2, true>, AddInMemory<3, true>,
                                            AddInMemory<kMaxSummed, true>};
   static constexpr std::array kWithout = {AddInMemory<1, false>, AddInMemory<2, false>, AddInMemory<3, false>,
                                           AddInMemory<kMaxSummed, false>};
-  (columns[0] == nullptr ? kWithOnes : kWithout)[column_count - 1](groups, columns, count, cells, stride);
+  (columns[0].values == nullptr ? kWithOnes : kWithout)[column_count - 1](groups, columns, count, cells, stride);
 }
 
 }  // namespace
@@ -171,7 +169,7 @@ namespace varve::exec::kernels::simd {
 HWY_EXPORT(AddToGroups);
 HWY_EXPORT(ReduceToGroups);
 
-void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+void AddToGroups(const Groups& groups, const Addend* columns, size_t column_count, size_t count, int64_t* cells,
                  size_t stride) {
   HWY_DYNAMIC_DISPATCH(AddToGroups)(groups, columns, column_count, count, cells, stride);
 }

@@ -76,6 +76,9 @@ size_t CountBits(const uint64_t* mask, size_t words);
 size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, size_t capacity);
 // Lists the positions whose flag, 0 or 1, equals `wanted`.
 size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out);
+// Keeps each pair that differs from the one before it, and counts them. `count` is not 0.
+size_t DropRepeats(const int64_t* groups, const int64_t* values, size_t count, int64_t* kept_groups,
+                   int64_t* kept_values);
 
 // Reads no further than `count`.
 void Widen(Codes codes, bool is_signed, size_t count, int64_t* out);
@@ -139,8 +142,13 @@ struct Groups {
 };
 
 inline constexpr size_t kMaxSummed = 4;
-// For each row, adds each of `columns` to the cells from cells[group * stride] on. The first may be null for all ones.
-void AddToGroups(const Groups& groups, const int64_t* const* columns, size_t column_count, size_t count, int64_t* cells,
+struct Addend {
+  const int64_t* values = nullptr;
+  size_t cell = 0;
+};
+// For each row, adds each of `columns` to cells[group * stride + cell]. The first one's values may be null for all
+// ones.
+void AddToGroups(const Groups& groups, const Addend* columns, size_t column_count, size_t count, int64_t* cells,
                  size_t stride);
 
 enum class Reduction : uint8_t { kRealSum, kMin, kMax };

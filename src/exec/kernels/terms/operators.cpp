@@ -2,6 +2,7 @@
 
 #include "columns/integers.h"
 #include "exec/kernels/terms/calculator.h"
+#include "exec/kernels/terms/condition.h"
 #include "exec/kernels/terms/number_functions.h"
 #include "exec/kernels/terms/terms.h"
 #include "sql/dialect/numbers/names.h"
@@ -167,7 +168,7 @@ class Test : public Term {
 class Choice : public Term {
  public:
   struct Branch {
-    Term* condition = nullptr;
+    std::unique_ptr<Condition> condition;
     Term* result = nullptr;
   };
 
@@ -176,11 +177,16 @@ class Choice : public Term {
 
  private:
   std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    const Integers* last = otherwise_.AsIntegers(batch);
+    const auto always = [](bool truth) {
+      return [truth](const Branch& branch) { return branch.condition && branch.condition->OfWholeUnit() == truth; };
+    };
+    const auto certain = std::ranges::find_if(branches_, always(true));
+    const Integers* last = (certain != branches_.end() ? *certain->result : otherwise_).AsIntegers(batch);
     if (last == nullptr) return std::nullopt;
     const auto or_none = [](const int64_t* nulls) { return nulls != nullptr ? nulls : Repeated<0>(); };
     Integers rest = *last;
-    for (const Branch& branch : branches_ | std::views::reverse) {
+    for (const Branch& branch : std::span(branches_.begin(), certain) | std::views::reverse) {
+      if (always(false)(branch)) continue;
       const Integers* result = branch.result->AsIntegers(batch);
       if (result == nullptr) return std::nullopt;
       const int64_t* chosen = scratch_.get();
@@ -374,7 +380,7 @@ std::unique_ptr<Term> NewOperatorTerm(Terms& terms, const Expression& expression
       const auto& choice = expression.Cast<duckdb::BoundCaseExpression>();
       std::vector<Choice::Branch> branches;
       for (const duckdb::BoundCaseCheck& check : choice.case_checks) {
-        branches.push_back({&terms.Get(*check.when_expr), &terms.Get(*check.then_expr)});
+        branches.push_back({std::make_unique<Condition>(terms, *check.when_expr), &terms.Get(*check.then_expr)});
       }
       return std::make_unique<Choice>(terms, expression, std::move(branches), *choice.else_expr);
     }
