@@ -16,3 +16,8 @@ def last_work(connection):
     query = """SELECT files_counted - files_reused, files_reused FROM sys.queries
                WHERE pid = pg_backend_pid() AND state <> 'running' ORDER BY started_at DESC LIMIT 1"""
     return Work(*connection.execute(query).fetchone())
+
+
+def planned_as_written(query):
+    """A form feed is a space too rare for the query to have a shape, so its plan is made with its constants."""
+    return query + "\f"

@@ -25,7 +25,9 @@
 #include "sql/engine/parameter_values.h"
 #include "sql/needs/find_needs.h"
 #include "sql/parameters/signature.h"
+#include "sql/parse/trees.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/plans/plan_cache.h"
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/signature_cache.h"
 #include "sql/run/execution.h"
@@ -44,8 +46,9 @@ constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 b
 
 // What planning keeps for later statements.
 struct Planning {
-  explicit Planning(uint64_t memory_bytes) : signatures(memory_bytes / 128) {}
+  explicit Planning(uint64_t memory_bytes) : plans(memory_bytes / 4), signatures(memory_bytes / 128) {}
 
+  PlanCache plans;
   SignatureCache signatures;
 };
 
@@ -106,8 +109,7 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
 }
 
 bool IsSentInPostgres(const ParsedQuery& query) {
-  return query.dialect == Dialect::kPostgres && !query.makes_table &&
-         query.statement->type == duckdb::StatementType::SELECT_STATEMENT;
+  return query.dialect == Dialect::kPostgres && !query.makes_table && query.is_select();
 }
 
 BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query,
@@ -115,8 +117,7 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
                            const std::optional<Signature>& signature) {
   BoundQuery bound = BindQuery(connection, statement, std::move(values));
   SignalOnlyForResultRows(bound);
-  const bool described =
-      signature && query.statement->type == duckdb::StatementType::SELECT_STATEMENT && signature->names == bound.names;
+  const bool described = signature && query.is_select() && signature->names == bound.names;
   NameColumns(query, bound.names);
   if (IsSentInPostgres(query)) CastResult(bound, dialect::WithRowsAsRecords(*bound.plan, bound.types));
 
@@ -144,6 +145,14 @@ void RequireParameters(const ParsedQuery& query, std::span<const pgtypes::Parame
     throw Error("42P02", "there is no parameter ${}", query.parameter_count);
 }
 
+// All that BindAsDescribed goes by for a query with a shape, beside its text and its values.
+std::string WishesOf(const std::optional<Signature>& signature) {
+  std::string wishes;
+  if (!signature) return wishes;
+  for (const LogicalType& type : signature->types) wishes += SerializeNode(type);
+  return wishes;
+}
+
 const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const StatementContext& context) {
   for (const std::string& name : query.parsed->over_own_tables.names) {
     for (const std::string& schema : SearchPathOf(context.settings, context.client)) {
@@ -157,7 +166,8 @@ const std::shared_ptr<const ParsedQuery>& AsMeant(const Query& query, const Stat
 
 std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Query& statement,
                                 std::span<const pgtypes::Parameter> parameters) {
-  const ParsedQuery& query = *AsMeant(statement, workspace.state().context);
+  const std::shared_ptr<const ParsedQuery>& meant = AsMeant(statement, workspace.state().context);
+  const ParsedQuery& query = *meant;
   RequireParameters(query, parameters);
   if (const auto& before_planning = workspace.state().context.before_planning) before_planning();
   duckdb::ClientContext& connection = workspace.connection();
@@ -167,12 +177,17 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
   const auto read_by_pivots = workspace.state().tables_read;
   auto [signature, values] = ReadParameters(kept.signatures, workspace, query, parameters);
   workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
-  const auto bind = [&connection, kept = statement.parsed, &query, signature, values] {
-    return BindAsDescribed(connection, query, *query.statement, values, signature);
-  };
-  if (auto execution = std::make_unique<Execution>(workspace, bind); !workspace.state().stability.shows_bounds)
-    return execution;
-  return std::make_unique<Execution>(workspace, WithLiveBounds(workspace, bind));
+  const PlanCache::Request request{.query = meant,
+                                   .parameters = values,
+                                   .wishes = WishesOf(signature),
+                                   .bind = [&connection, &query, signature, values](const duckdb::SQLStatement& tree) {
+                                     return BindAsDescribed(connection, query, tree, values, signature);
+                                   }};
+  auto execution = std::make_unique<Execution>(
+      workspace, [&kept, &workspace, request] { return kept.plans.Plan(workspace, request); });
+  if (!workspace.state().stability.shows_bounds) return execution;
+  return std::make_unique<Execution>(
+      workspace, WithLiveBounds(workspace, [request] { return request.bind(*TreeOf(*request.query)); }));
 }
 
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
@@ -237,7 +252,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
       const bool declared = i < parameter_types.size() && pgtypes::TypeOfOid(parameter_types[i]);
       description.parameters.push_back(declared ? parameter_types[i] : signature.parameters[i].oid());
     }
-    if (parsed.statement->type != duckdb::StatementType::SELECT_STATEMENT) return description;
+    if (!parsed.is_select()) return description;
     NameColumns(parsed, signature.names);
     if (IsSentInPostgres(parsed)) dialect::FitResult(parsed.text, signature.names, signature.types);
     description.columns = DescribeColumns(signature.names, signature.types);
@@ -264,7 +279,7 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
   if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
   const ParsedQuery& parsed = *query.parsed;
   auto opened = state_->Open(std::move(context), parsed);
-  const ReuseKey key(opened->state(), parsed.text, parameters);
+  const ReuseKey key(opened->state(), parsed.plain_text(), parameters);
   return state_->reuse.Answer(key, std::move(opened), [&](Workspace& workspace) {
     return Plan(state_->planning, workspace, query, parameters);
   });
@@ -294,7 +309,7 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     RequireParameters(parsed, parameters);
     auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
     BoundQuery bound =
-        BindAsDescribed(workspace->connection(), parsed, *parsed.statement, std::move(values), signature);
+        BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });
 }

@@ -21,6 +21,7 @@
 #include "sql/parameters/first_use.h"
 #include "sql/parameters/text_read_as_bytes.h"
 #include "sql/parse/parameter_uses.h"
+#include "sql/parse/trees.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -264,7 +265,7 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   for (const auto& [number, version] : versions) slots.at(std::stoul(number) - 1).value = version.GetValue();
   const bool has_open_versions = versions.empty() && !query.version_parameters.empty();
   const StatementContext& context = StatementState::Find(connection)->context;
-  const auto statement = query.statement->Copy();
+  const auto statement = TreeOf(query)->Copy();
   Survey(connection, *statement, slots,
          has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt);
 

@@ -97,6 +97,7 @@ Query Share(ParsedQuery query, bool is_select = false, bool may_ask_catalogs = t
   if (query.dialect == Dialect::kDuckDb) RefuseOpenNumericsInJsonStructures(*query.statement);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
+  if (may_scan && may_ask_catalogs && query.pivots.empty()) query.shape = QueryShape::Of(query.text);
   const bool asks_catalogs = query.asks_catalogs;
   return {std::make_shared<const ParsedQuery>(std::move(query)), may_scan, asks_catalogs};
 }

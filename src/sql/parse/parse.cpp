@@ -11,12 +11,13 @@
 #include "sql/parse/grammar.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
+#include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
 namespace {
 
 // Of parsed queries, by an estimate.
-constexpr size_t kRememberedBytes = 32 << 20;
+constexpr size_t kRememberedBytes = 16 << 20;
 constexpr size_t kLargestRemembered = 512 << 10;
 constexpr size_t kBytesPerToken = 200;
 constexpr size_t kCopiesOfText = 5;
@@ -134,6 +135,28 @@ std::vector<Statement> ParseAll(std::string_view text, Dialect dialect, size_t& 
   return statements;
 }
 
+// Queries with the same key differ only in comments and in constants that are compared.
+std::string KeyOf(const QueryShape& shape, Dialect dialect) {
+  QueryShape::ConditionSet closed;
+  for (size_t i = 0; i < shape.conditions().size(); ++i) closed[i] = shape.conditions()[i].has_parameters;
+  return fmt::format("{}:{}", NameOf(dialect), shape.Text(closed));
+}
+
+// What such queries have in common.
+ParsedQuery FactsOf(const ParsedQuery& query) {
+  return {.dialect = query.dialect,
+          .parameter_count = query.parameter_count,
+          .version_parameters = query.version_parameters,
+          .cast_parameters = query.cast_parameters};
+}
+
+Statement Unparsed(std::string_view text, QueryShape shape, const ParsedQuery& alike) {
+  const auto query = std::make_shared<ParsedQuery>(FactsOf(alike));
+  query->text = shape.OwnPartOf(text);
+  query->shape = std::move(shape);
+  return {query->text, Query{.parsed = query, .may_scan = true}, query->dialect};
+}
+
 }  // namespace
 
 catalog::TableName TargetName(const std::string& database, const std::string& schema, std::string name) {
@@ -150,7 +173,13 @@ std::vector<Statement> Parse(std::string_view text, Dialect dialect) {
   if (text.size() > kMaxTextBytes) {
     throw Error(sqlstate::kLimitExceeded, "SQL text of {} bytes is past the limit of {}", text.size(), kMaxTextBytes);
   }
-  // Parsing would be a third of the work for a query whose result is kept.
+  // A query whose plan or result is kept needs no tree.
+  static BoundedMap<std::string, ParsedQuery> shapes(kRememberedBytes);
+  std::optional<QueryShape> shape = QueryShape::Of(text);
+  const std::string shape_key = shape ? KeyOf(*shape, dialect) : "";
+  if (const auto alike = shapes.Find(shape_key); shape && alike) return {Unparsed(text, *std::move(shape), *alike)};
+
+  // Drivers repeat long queries of the catalogs.
   static BoundedMap<std::string, Statement> queries(kRememberedBytes);
   const std::string key = fmt::format("{}:{}", NameOf(dialect), text);
   if (const auto known = queries.Find(key)) return {*known};
@@ -170,8 +199,12 @@ std::vector<Statement> Parse(std::string_view text, Dialect dialect) {
   } else {
     parse();
   }
+  const Query* query = statements.size() == 1 ? std::get_if<Query>(&statements[0].body) : nullptr;
   const size_t bytes = kBytesPerToken * tree_tokens + kCopiesOfText * text.size();
-  if (statements.size() == 1 && std::holds_alternative<Query>(statements[0].body) && bytes <= kLargestRemembered) {
+  if (query && shape && query->parsed->shape) {
+    shapes.Insert(shape_key, std::make_shared<ParsedQuery>(FactsOf(*query->parsed)),
+                  sizeof(ParsedQuery) + 2 * shape_key.size());
+  } else if (query && bytes <= kLargestRemembered) {
     queries.Insert(key, std::make_shared<Statement>(statements[0]), bytes);
   }
   return statements;

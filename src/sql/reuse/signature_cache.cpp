@@ -17,10 +17,10 @@ Signature SignatureCache::Infer(Workspace& workspace, const ParsedQuery& query,
   StatementState& state = workspace.state();
   StatementContext& context = state.context;
   // Other statements are put together from more than their text.
-  if (query.statement->type != duckdb::StatementType::SELECT_STATEMENT || !query.pivots.empty()) {
+  if (!query.is_select() || !query.pivots.empty()) {
     return InferSignature(workspace.connection(), query, declared);
   }
-  const ReuseKey key(state, fmt::format("{} {}", declared, query.text));
+  const ReuseKey key(state, fmt::format("{} {}", declared, query.plain_text()));
   if (const auto known = known_.Find(key.digest()); known && known->reads.HoldAt(*context.snapshot))
     return known->signature;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bounded_map.h"
 #include "base/crypto.h"
 #include "base/error.h"
 #include "catalog/tables/definition.h"
@@ -14,6 +15,8 @@ namespace {
 using catalog::Table;
 using catalog::TableDefinition;
 
+constexpr size_t kSharedDefinitionBytes = 8 << 20;
+
 std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
   std::vector<uint64_t> words;
   for (const catalog::LiveFile& live : files) {
@@ -25,6 +28,17 @@ std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
 bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
   return a.id == b.id && a.view_query == b.view_query && catalog::HaveSameSources(a, b) &&
          std::ranges::equal(a.columns, b.columns, catalog::SameColumn);
+}
+
+// Thousands of plans and results rest on the same few definitions.
+std::shared_ptr<const TableDefinition> Shared(const TableDefinition& definition) {
+  static BoundedMap<catalog::TableId, TableDefinition> latest(kSharedDefinitionBytes);
+  if (auto known = latest.Find(definition.id); known && AreAlike(*known, definition)) return known;
+  const auto copy = std::make_shared<const TableDefinition>(definition);
+  size_t bytes = sizeof(definition) + definition.view_query.size();
+  for (const catalog::pb::Column& column : definition.columns) bytes += column.SpaceUsedLong();
+  latest.Insert(definition.id, copy, bytes);
+  return copy;
 }
 
 // The number of distinct values is only ever an estimate.
@@ -60,18 +74,6 @@ bool TableReads::Lookup::Holds(const Table* table) const {
   return true;
 }
 
-bool TableReads::HoldAt(catalog::Snapshot& snapshot) const {
-  try {
-    return std::ranges::all_of(times_,
-                               [&](const auto& time) { return snapshot.VersionAt(time.first) == time.second; }) &&
-           std::ranges::all_of(lookups_, [&](const Lookup& lookup) {
-             return lookup.Holds(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now())).get());
-           });
-  } catch (const Error&) {
-    return false;  // Running the statement gives the error in its own words.
-  }
-}
-
 bool TableReads::has_tables() const { return std::ranges::any_of(lookups_, &Lookup::is_table); }
 
 std::vector<catalog::TableId> TableReads::TablesAt(catalog::Version version) const {
@@ -85,10 +87,7 @@ std::vector<catalog::TableId> TableReads::TablesAt(catalog::Version version) con
 size_t TableReads::bytes() const {
   size_t bytes = 0;
   for (const Lookup& lookup : lookups_) {
-    bytes += sizeof(lookup) + (lookup.definition ? lookup.definition->view_query.size() : 0);
-    if (lookup.definition) {
-      for (const catalog::pb::Column& column : lookup.definition->columns) bytes += column.SpaceUsedLong();
-    }
+    bytes += sizeof(lookup);
     for (const auto& [column, summary] : lookup.summaries) bytes += summary.SpaceUsedLong();
     for (const Pruning& pruning : lookup.prunings) bytes += sizeof(pruning) + BytesOf(pruning.predicate);
   }
@@ -164,7 +163,7 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
     TableReads::Lookup& lookup = reads->lookups_.emplace_back(name);
     if (as_of_ || at != now()) lookup.at = at;
     if (table) {
-      lookup.definition = table->definition();
+      lookup.definition = Shared(table->definition());
       lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(*table->last_change());
     }
     *reads_ = std::move(reads);
@@ -174,19 +173,19 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
   return found_[key] = table;
 }
 
-std::optional<RecordingSnapshot::Tables> RecordingSnapshot::Confirm(const TableReads& reads) {
-  for (const auto& [time, meant] : reads.times_) {
-    if (VersionAt(time) != meant) return std::nullopt;
+std::optional<std::vector<std::shared_ptr<const Table>>> TableReads::TablesIn(catalog::Snapshot& snapshot) const try {
+  for (const auto& [time, meant] : times_) {
+    if (snapshot.VersionAt(time) != meant) return std::nullopt;
   }
-  Tables tables;
-  for (const TableReads::Lookup& lookup : reads.lookups_) {
-    const std::shared_ptr<const Table> table = FindTable(lookup.name, lookup.at.value_or(now()));
-    const bool holds = table ? dynamic_cast<const RecordingTable&>(*table).Confirm(lookup) : lookup.Holds(nullptr);
-    if (!holds) return std::nullopt;
-    // A scan names its table by the ID alone, so two versions of one would be confused.
-    if (table && !tables.emplace(table->definition().id, table).second) return std::nullopt;
+  std::vector<std::shared_ptr<const Table>> tables;
+  for (const Lookup& lookup : lookups_) {
+    const Table* table = tables.emplace_back(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now()))).get();
+    const auto* recording = dynamic_cast<const RecordingSnapshot::RecordingTable*>(table);
+    if (!(recording ? recording->Confirm(lookup) : lookup.Holds(table))) return std::nullopt;
   }
   return tables;
+} catch (const Error&) {
+  return std::nullopt;  // Running the statement gives the error in its own words.
 }
 
 catalog::Version RecordingSnapshot::VersionAt(Timestamp time) {

@@ -17,7 +17,9 @@ class TableReads {
  public:
   // Asks `snapshot` again, for every table and view. So they do not hold for a user who may not read one, nor at a
   // version that has left retention.
-  bool HoldAt(catalog::Snapshot& snapshot) const;
+  bool HoldAt(catalog::Snapshot& snapshot) const { return TablesIn(snapshot).has_value(); }
+  // If they hold: what each look-up finds there, in the order in which the statement made them.
+  std::optional<std::vector<std::shared_ptr<const catalog::Table>>> TablesIn(catalog::Snapshot& snapshot) const;
   bool has_tables() const;
   // Those that are read at `version`, if that is the version of the snapshot at which they hold.
   std::vector<catalog::TableId> TablesAt(catalog::Version version) const;
@@ -37,8 +39,8 @@ class TableReads {
     bool is_table() const { return definition && definition->kind == catalog::pb::TABLE; }
 
     catalog::TableName name;
-    std::optional<catalog::Version> at;                  // Empty for the snapshot's now().
-    std::optional<catalog::TableDefinition> definition;  // Empty if nothing had the name.
+    std::optional<catalog::Version> at;                          // Empty for the snapshot's now().
+    std::shared_ptr<const catalog::TableDefinition> definition;  // Null if nothing had the name.
     std::map<catalog::ColumnId, catalog::pb::ColumnStats> summaries;
     std::vector<Pruning> prunings;
     // A last change of the table with which all this held.
@@ -58,10 +60,6 @@ class RecordingSnapshot : public catalog::Snapshot {
 
   // So far. Empty if the statement saw uncommitted changes, or asked what cannot be asked again cheaply.
   const std::optional<TableReads>& reads() const { return *reads_; }
-
-  // If `reads`, which are WithoutFiles, hold here: notes them as its own, and gives their tables.
-  using Tables = std::map<catalog::TableId, std::shared_ptr<const catalog::Table>>;
-  std::optional<Tables> Confirm(const TableReads& reads);
 
   catalog::Version version() const override { return snapshot_->version(); }
   catalog::Version now() const override { return snapshot_->now(); }
@@ -100,6 +98,7 @@ class RecordingSnapshot : public catalog::Snapshot {
   }
 
  private:
+  friend class TableReads;
   class RecordingTable;
 
   catalog::Snapshot& Unrecorded() {

@@ -16,6 +16,7 @@
 #include "sql/bind/table_entries.h"
 #include "sql/dialect/reading.h"
 #include "sql/dialect/rewrite.h"
+#include "sql/logical/open_conditions.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/search_path.h"
 #include "sql/split/splitter.h"
@@ -67,6 +68,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   loader.RegisterFunction(TableScanFunction());
   loader.RegisterFunction(SystemScanFunction());
   RegisterTableChanges(loader);
+  RegisterOpenConditions(loader);
   dialect::InstallFunctions(*database_.instance);
 
   duckdb::Connection setup(database_);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/statement.h"
+#include "sql/syntax/query_shape.h"
 
 namespace varve::sql {
 
@@ -27,9 +28,16 @@ struct ParsedQuery {
     Query query;
   };
 
+  bool is_select() const { return !statement || statement->type == duckdb::StatementType::SELECT_STATEMENT; }
+  // Equal for queries that differ only in their comments.
+  const std::string& plain_text() const { return shape ? shape->plain_text() : text; }
+
   std::string text;
+  std::optional<QueryShape> shape;  // Only of a SELECT of users' tables that is all in its text.
   Dialect dialect = Dialect::kDuckDb;
-  duckdb::unique_ptr<duckdb::SQLStatement> statement;  // A SELECT, or a write whose rows or changes are wanted.
+  // A SELECT, or a write whose rows or changes are wanted. Null if its shape was known, and so may have a kept plan:
+  // TreeOf gives it in any case.
+  duckdb::unique_ptr<duckdb::SQLStatement> statement;
   std::vector<PivotColumns> pivots;
   std::vector<std::string> column_names;  // These replace the first columns' own.
   bool makes_table = false;               // It is the query of a CREATE TABLE.

@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from tests.support.metrics import count
+from tests.support.reuse import planned_as_written
 from tests.support.sessions import commit, sqlstate
 
 schema_numbers = itertools.count()
@@ -97,5 +98,5 @@ def test_a_kept_plan_needs_the_grant_each_time(cluster, session):
 def test_a_list_guards_a_later_cast(session):
     session.execute("CREATE TABLE mixed AS SELECT i k, if(i % 5 = 1, 'none', (i % 9)::TEXT) s FROM range(300000) r(i)")
     query = "SELECT sum(k) FROM mixed WHERE k IN ({}, 13) AND s::INT > 5"
-    assert value(session, "WITH unused AS (SELECT 1) " + query.format(7)) == 7
+    assert value(session, planned_as_written(query.format(7))) == 7
     assert [value(session, query.format(k)) for k in (7, 8)] == [7, 8]

@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from tests.support.metrics import count
+from tests.support.reuse import planned_as_written
 from tests.support.sessions import commit
 
 CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
@@ -218,8 +219,7 @@ def compare_with_new_plans(scenario, conditions, keys, aggregates, steps):
             source = f"sales {join} shops USING (shop)" if "region" in groups + condition else "sales"
             where = condition.format_map(Constants(rng))
             query = f"SELECT {groups}, {measures} FROM {source} WHERE {where} GROUP BY ALL {ending}"
-            # A query with WITH is planned with its constants, and its plan is not kept.
-            expected = outcome(scenario.off, f"WITH unused AS (SELECT 1) {query}")
+            expected = outcome(scenario.off, planned_as_written(query))
             assert outcome(scenario.off, query) == expected, query
             assert outcome(scenario.on, query) == expected, query
 

@@ -284,7 +284,7 @@ def test_the_least_recently_used_results_make_room(make_cluster):
         partial = (
             "SELECT max(s) FROM (SELECT min((hash(n + {}), hash(-n), hash(n, n))) AS s FROM wide GROUP BY hash(n))"
         )
-        for query, ending in ((whole, ""), (partial, " -- not the same text")):
+        for query, ending in ((whole, ""), (partial, " LIMIT 1")):
             for number in [*range(1, 60), 59]:
                 session.execute(query.format(number))
             assert last_work(session) == Work(scanned=0, reused=1)

@@ -1,0 +1,146 @@
+#include "sql/plans/filling.h"
+
+#include <duckdb/optimizer/filter_combiner.hpp>
+#include <duckdb/optimizer/join_order/relation_statistics_helper.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/logical/column_replacement.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ExpressionType;
+using duckdb::LogicalOperator;
+using duckdb::LogicalOperatorType;
+
+// x IN (a, b) becomes x = a OR x = b.
+void SpellOutList(ExpressionPtr& form) {
+  const bool is_in = form->GetExpressionType() == ExpressionType::COMPARE_IN;
+  if (!is_in && form->GetExpressionType() != ExpressionType::COMPARE_NOT_IN) return;
+  Expressions& parts = form->Cast<duckdb::BoundOperatorExpression>().children;
+  auto choices = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(is_in ? ExpressionType::CONJUNCTION_OR
+                                                                             : ExpressionType::CONJUNCTION_AND);
+  for (ExpressionPtr& value : parts | std::views::drop(1)) {
+    choices->children.push_back(duckdb::make_uniq<duckdb::BoundComparisonExpression>(
+        is_in ? ExpressionType::COMPARE_EQUAL : ExpressionType::COMPARE_NOTEQUAL, parts[0]->Copy(), std::move(value)));
+  }
+  form = choices->children.size() == 1 ? std::move(choices->children[0]) : ExpressionPtr(std::move(choices));
+}
+
+// Parents name the filter's columns by position, so the scan must give just those.
+void DropEmptyFilter(OperatorPtr& op) {
+  auto& scan = op->children[0]->Cast<duckdb::LogicalGet>();
+  const Bindings bindings = op->GetColumnBindings();
+  scan.projection_ids.clear();
+  for (const duckdb::ColumnBinding& binding : bindings) scan.projection_ids.push_back(binding.column_index);
+  op = OperatorPtr(std::move(op->children[0]));
+}
+
+void Scale(LogicalOperator& op, double factor) {
+  if (!op.has_estimated_cardinality || factor >= 1) return;
+  const double rows = static_cast<double>(op.estimated_cardinality) * factor;
+  op.SetEstimatedCardinality(std::max<duckdb::idx_t>(static_cast<duckdb::idx_t>(rows), 1));
+}
+
+class Filler {
+ public:
+  Filler(duckdb::ClientContext& connection, std::span<const OpenUse> uses, std::span<const ConditionForm> forms)
+      : connection_(connection), uses_(uses), forms_(forms) {}
+
+  // Returns the factor by which the estimate of its rows has changed.
+  double Fill(OperatorPtr& op) {
+    if (op->type == LogicalOperatorType::LOGICAL_FILTER && AsTableScan(*op->children[0])) return FillAboveScan(op);
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(*op, [&](ExpressionPtr* root) { Fill(*root); });
+    double factor = 1;
+    for (OperatorPtr& child : op->children) factor *= Fill(child);
+    const bool shrinks_alike = op->type == LogicalOperatorType::LOGICAL_PROJECTION ||
+                               op->type == LogicalOperatorType::LOGICAL_FILTER ||
+                               op->type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
+    if (!shrinks_alike) return 1;
+    Scale(*op, factor);
+    return factor;
+  }
+
+ private:
+  ExpressionPtr FormOf(const duckdb::Expression& call, const OpenUse& use) const {
+    ExpressionPtr form = forms_[std::ranges::find(uses_, use) - uses_.begin()]->Copy();
+    const duckdb::Expression& column = *call.Cast<duckdb::BoundFunctionExpression>().children[0];
+    ReplaceColumns(form, [&](duckdb::ColumnBinding) { return column.Copy(); });
+    return form;
+  }
+
+  // Returns whether it had an open condition.
+  bool Fill(ExpressionPtr& expression) {
+    if (const std::optional<OpenUse> use = AsOpenUse(*expression)) {
+      expression = FormOf(*expression, *use);
+      SpellOutList(expression);
+      return true;
+    }
+    bool had_any = false;
+    duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& part) { had_any |= Fill(part); });
+    return had_any;
+  }
+
+  // Adds to `left` what the scan cannot test.
+  void PushDown(ExpressionPtr term, duckdb::LogicalGet& scan, Expressions& left) const {
+    Expressions parts = ListOf(std::move(term));
+    duckdb::LogicalFilter::SplitPredicates(parts);
+    for (ExpressionPtr& part : parts) {
+      // One part alone cannot contradict itself.
+      duckdb::FilterCombiner combiner(connection_);
+      VARVE_CHECK(combiner.AddFilter(std::move(part)) == duckdb::FilterResult::SUCCESS);
+      duckdb::vector<duckdb::FilterPushdownResult> outcomes;
+      for (auto& [column, filter] : combiner.GenerateTableScanFilters(scan.GetColumnIds(), outcomes).filters) {
+        scan.table_filters.PushFilter(duckdb::ColumnIndex(column), std::move(filter));
+      }
+      combiner.GenerateFilters([&](ExpressionPtr rest) { left.push_back(std::move(rest)); });
+    }
+  }
+
+  double FillAboveScan(OperatorPtr& filter) {
+    auto& scan = filter->children[0]->Cast<duckdb::LogicalGet>();
+    Expressions guards;  // They come first, since they cannot fail and may guard a term that can.
+    Expressions others;
+    bool had_any = false;
+    for (ExpressionPtr& term : std::exchange(filter->expressions, {})) {
+      if (const std::optional<OpenUse> use = AsOpenUse(*term)) {
+        PushDown(FormOf(*term, *use), scan, guards);
+        had_any = true;
+      } else if (Fill(term) && term->GetExpressionType() == ExpressionType::CONJUNCTION_OR) {
+        PushDown(std::move(term), scan, others);
+      } else {
+        others.push_back(std::move(term));
+      }
+    }
+    std::ranges::for_each(guards, SpellOutList);
+    filter->expressions = std::move(guards);
+    filter->expressions.append_range(others | std::views::as_rvalue);
+    if (!had_any) return 1;
+
+    const auto guessed = static_cast<double>(filter->has_estimated_cardinality ? filter->estimated_cardinality : 0);
+    scan.has_estimated_cardinality = false;
+    const auto rows =
+        static_cast<double>(duckdb::RelationStatisticsHelper::ExtractGetStats(scan, connection_).cardinality);
+    const double factor = rows < guessed ? rows / guessed : 1;
+    Scale(*filter, factor);
+    if (filter->expressions.empty()) DropEmptyFilter(filter);
+    return factor;
+  }
+
+  duckdb::ClientContext& connection_;
+  const std::span<const OpenUse> uses_;
+  const std::span<const ConditionForm> forms_;
+};
+
+}  // namespace
+
+void FillConditions(duckdb::ClientContext& connection, OperatorPtr& plan, std::span<const OpenUse> uses,
+                    std::span<const ConditionForm> forms) {
+  if (!uses.empty()) Filler(connection, uses, forms).Fill(plan);
+}
+
+}  // namespace varve::sql
