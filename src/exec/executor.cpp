@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "embedded/instance.h"
+#include "embedded/key_set_filter.h"
 #include "exec/batch_merger.h"
 #include "exec/fragment/runner.h"
 #include "exec/kernels/kernels.h"
@@ -127,6 +128,7 @@ struct Executor::State {
     duckdb::ExtensionLoader loader(*database.instance, "varve");
     loader.RegisterFunction(TableReaderFunction());
     loader.RegisterFunction(sql::RangeRouteFunction());
+    loader.RegisterFunction(embedded::KeySetFunction());
     sql::dialect::InstallFunctions(*database.instance);
   }
 

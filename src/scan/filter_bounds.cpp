@@ -12,6 +12,8 @@
 #include <mutex>
 
 #include "catalog/predicate.h"
+#include "embedded/integers.h"
+#include "embedded/key_set_filter.h"
 
 namespace varve::scan {
 namespace {
@@ -56,6 +58,16 @@ Match JudgeComparison(ExpressionType comparison, const duckdb::Value& constant, 
   return JudgeRange(comparison, constant, min, max, !bounds.may_have_null);
 }
 
+Match JudgeKeys(const embedded::IntegerSet& keys, const ColumnBounds& bounds) {
+  if (!bounds.may_have_value || keys.ranges.empty()) return Match::kNone;
+  if (!bounds.range) return Match::kSome;
+  const auto min = static_cast<int64_t>(embedded::ClampedInteger(bounds.range->first));
+  const auto max = static_cast<int64_t>(embedded::ClampedInteger(bounds.range->second));
+  const auto* range = keys.From(min);
+  if (range == nullptr) return Match::kNone;
+  return Verdict(range->low > max, !bounds.may_have_null && range->low <= min && max <= range->high);
+}
+
 template <typename Items, typename Function>
 Match JudgeAny(const Items& items, Function judge) {
   Match match = Match::kNone;
@@ -97,7 +109,8 @@ Match Judge(const duckdb::TableFilter& filter, const ColumnBounds& bounds) {
       return data->initialized ? Judge(*data->filter, bounds) : Match::kAll;
     }
     default:
-      return Match::kSome;
+      const embedded::IntegerSet* keys = embedded::KeySetOf(filter);
+      return keys != nullptr ? JudgeKeys(*keys, bounds) : Match::kSome;
   }
 }
 

@@ -1,5 +1,6 @@
 #include "catalog/files/bounds.h"
 
+#include <algorithm>
 #include <bit>
 #include <optional>
 
@@ -89,6 +90,12 @@ Match Bounds::Judge(const Predicate& condition) const {
     return Has(kOnlyNulls) ? Match::kAll : Match::kSome;
   }
   if (Has(kOnlyNulls)) return Match::kNone;
+  if (condition.kind == Predicate::Kind::kOr) {
+    const auto first = std::ranges::partition_point(condition.children, [&](const Predicate& range) {
+      return Has(kHasMin) && range.upper && !Below(min, *range.upper);
+    });
+    return first == condition.children.end() ? Match::kNone : Judge(*first);
+  }
   bool all = Has(kNoNulls);
   if (condition.kind == Predicate::Kind::kRange) {
     if (const auto& lower = condition.lower) {

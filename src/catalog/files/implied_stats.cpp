@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/sorted_ranges.h"
+
 namespace varve::catalog {
 namespace {
 
@@ -42,7 +44,7 @@ StatsRow StatsWithImplied(const pb::NewFile& file, Version born, ColumnId last_c
 
 Predicate WithAbsentColumns(const Predicate& predicate, const Bounds& last_columns) {
   using enum Predicate::Kind;
-  if (predicate.kind == kAnd || predicate.kind == kOr) {
+  if (IsGroup(predicate)) {
     Predicate group{.kind = predicate.kind};
     group.children.reserve(predicate.children.size());
     for (const Predicate& child : predicate.children) group.children.push_back(WithAbsentColumns(child, last_columns));
@@ -55,8 +57,10 @@ Predicate WithAbsentColumns(const Predicate& predicate, const Bounds& last_colum
 
 Predicate WithAbsentValues(Predicate predicate, const std::vector<pb::Column>& columns) {
   using enum Predicate::Kind;
-  for (Predicate& child : predicate.children) child = WithAbsentValues(std::move(child), columns);
-  if (predicate.kind == kAnd || predicate.kind == kOr || predicate.kind == kOpaque) return predicate;
+  if (IsGroup(predicate) || predicate.kind == kOpaque) {
+    for (Predicate& child : predicate.children) child = WithAbsentValues(std::move(child), columns);
+    return predicate;
+  }
   const ColumnId id = predicate.column;
   const auto column = std::ranges::find(columns, id, &pb::Column::id);
   if (column == columns.end() || !column->has_absent_value()) return predicate;

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/sorted_ranges.h"
 
 namespace varve::catalog {
 namespace {
@@ -319,7 +320,7 @@ StatsRow StatsBlock::Summarize() const {
 StatsBlock::Matches StatsBlock::Judge(const Predicate& predicate) const {
   using Kind = Predicate::Kind;
   Matches matches;
-  if (predicate.kind == Kind::kAnd || predicate.kind == Kind::kOr) {
+  if (IsGroup(predicate)) {
     const bool all_of = predicate.kind == Kind::kAnd;
     matches.fill(all_of ? Match::kAll : Match::kNone);
     for (const Predicate& child : predicate.children) {

@@ -23,6 +23,7 @@
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/results.h"
 #include "sql/engine/parameter_values.h"
+#include "sql/keys/small_tables.h"
 #include "sql/needs/find_needs.h"
 #include "sql/parameters/signature.h"
 #include "sql/parse/trees.h"
@@ -198,7 +199,8 @@ struct Engine::State {
   explicit State(const EngineOptions& options)
       : database(std::make_shared<PlanningDatabase>(options)),
         planning(options.memory_bytes),
-        reuse(options.reuse_bytes) {
+        reuse(options.reuse_bytes),
+        small_tables(std::make_shared<SmallTables>(options.memory_bytes / 8)) {
     duckdb::keeps_quoted_columns_text = IsBindingOldView;
     duckdb::quoted_value_reader = [](duckdb::ClientContext& connection, const std::string& text,
                                      const LogicalType& type) {
@@ -208,6 +210,7 @@ struct Engine::State {
   }
 
   std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
+    context.small_tables = small_tables;
     return embedded::IntoDuckDb(
         [&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
   }
@@ -229,6 +232,7 @@ struct Engine::State {
   std::shared_ptr<PlanningDatabase> database;  // Shared with cursors.
   Planning planning;
   Reuse reuse;
+  std::shared_ptr<SmallTables> small_tables;
 };
 
 Engine::Engine(EngineOptions options)

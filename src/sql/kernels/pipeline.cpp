@@ -8,6 +8,7 @@
 
 #include "sql/estimates/estimates.h"
 #include "sql/hidden_columns.h"
+#include "sql/logical/join_sides.h"
 
 namespace varve::sql::kernels {
 namespace {
@@ -46,15 +47,7 @@ ExpressionPtr Reference(Slot slot, const LogicalType& type) {
 }
 
 void StripWidening(ExpressionPtr& key) {
-  while (key->GetExpressionClass() == ExpressionClass::BOUND_CAST) {
-    ExpressionPtr& child = key->Cast<duckdb::BoundCastExpression>().child;
-    const LogicalType& from = child->return_type;
-    const LogicalType& to = key->return_type;
-    const bool widens = from.IsIntegral() && to.IsIntegral() && IsNarrowInteger(from) && IsNarrowInteger(to) &&
-                        to.IsSigned() && GetTypeIdSize(to.InternalType()) > GetTypeIdSize(from.InternalType());
-    if (!widens) return;
-    key = ExpressionPtr(std::move(child));
-  }
+  while (WidensInteger(*key)) key = ExpressionPtr(std::move(key->Cast<duckdb::BoundCastExpression>().child));
 }
 
 bool IsColumnOf(const Expression& expression, uint32_t relation) {

@@ -1,5 +1,6 @@
 #include "sql/logical/join_sides.h"
 
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/operator/logical_any_join.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
@@ -42,6 +43,8 @@ bool TypeDistributesOver(JoinType type, size_t side) {
   }
 }
 
+}  // namespace
+
 duckdb::vector<duckdb::idx_t>* ProjectionMap(LogicalOperator& op, size_t child) {
   if (!op.HasProjectionMap()) return nullptr;
   if (op.type == LogicalOperatorType::LOGICAL_FILTER) return &op.Cast<duckdb::LogicalFilter>().projection_map;
@@ -49,8 +52,6 @@ duckdb::vector<duckdb::idx_t>* ProjectionMap(LogicalOperator& op, size_t child) 
   auto& join = op.Cast<duckdb::LogicalJoin>();
   return child == 0 ? &join.left_projection_map : &join.right_projection_map;
 }
-
-}  // namespace
 
 bool DistributesOver(LogicalOperator& op, size_t side) {
   switch (op.type) {
@@ -87,6 +88,14 @@ bool MayFilter(LogicalOperator& op, size_t side) {
     default:
       return false;
   }
+}
+
+bool WidensInteger(const duckdb::Expression& key) {
+  if (key.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) return false;
+  const duckdb::LogicalType& from = key.Cast<duckdb::BoundCastExpression>().child->return_type;
+  const duckdb::LogicalType& to = key.return_type;
+  return from.IsIntegral() && to.IsIntegral() && to.IsSigned() && to != duckdb::LogicalType::HUGEINT &&
+         GetTypeIdSize(to.InternalType()) > GetTypeIdSize(from.InternalType());
 }
 
 bool IsEquality(const duckdb::JoinCondition& condition) {

@@ -18,6 +18,9 @@ bool DistributesOver(duckdb::LogicalOperator& op, size_t side);
 // Whether `op` is a join that gives the same result without the rows of input `side` that match nothing.
 bool MayFilter(duckdb::LogicalOperator& op, size_t side);
 
+// Whether it is a cast to a larger integer of at most 64 bits.
+bool WidensInteger(const duckdb::Expression& key);
+
 bool IsEquality(const duckdb::JoinCondition& condition);
 // Whether it is true or false for NULL, too.
 bool ComparesNulls(const duckdb::JoinCondition& condition);
@@ -31,6 +34,8 @@ bool NeedsNullWitness(const duckdb::LogicalComparisonJoin& join);
 bool CanSwapSides(const duckdb::LogicalComparisonJoin& join);
 // For those, and for a join that distributes over its right input. It changes the order of the output columns.
 void SwapSides(duckdb::LogicalOperator& join);
+// The positions of the child's columns that `op` shows. Null or empty if it shows all.
+duckdb::vector<duckdb::idx_t>* ProjectionMap(duckdb::LogicalOperator& op, size_t child);
 // Calls `change`, which may move the columns of that child by swapping sides, and mends the positions that `op` shows.
 void KeepingProjection(duckdb::LogicalOperator& op, size_t child, const std::function<void()>& change);
 

@@ -54,6 +54,12 @@ Bindings ColumnsUsedBy(const duckdb::Expression& expression) {
   return used;
 }
 
+void ForgetWording(duckdb::Expression& expression) {
+  expression.ClearAlias();
+  expression.SetQueryLocation({});
+  duckdb::ExpressionIterator::EnumerateChildren(expression, ForgetWording);
+}
+
 Expressions ListOf(ExpressionPtr only) {
   Expressions list;
   list.push_back(std::move(only));

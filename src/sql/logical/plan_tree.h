@@ -42,6 +42,8 @@ void PutProjectionAbove(OperatorPtr& op, duckdb::idx_t table_index, Expressions 
 Expressions ColumnsOf(duckdb::LogicalOperator& op);
 // Without repeats.
 Bindings ColumnsUsedBy(const duckdb::Expression& expression);
+// Of what differs between queries that do the same.
+void ForgetWording(duckdb::Expression& expression);
 Expressions ListOf(ExpressionPtr only);
 // Of one of DuckDB's scalar functions.
 ExpressionPtr Call(duckdb::Binder& binder, const std::string& function, Expressions arguments);

@@ -8,6 +8,8 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "catalog/sorted_ranges.h"
+#include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
 #include "sql/estimates/estimates.h"
 #include "sql/hidden_columns.h"
@@ -25,10 +27,11 @@ using duckdb::ExpressionType;
 using duckdb::Value;
 using Kind = Predicate::Kind;
 
-// A longer IN list prunes by its lowest and highest value alone.
+// A longer IN list of an expression prunes by its lowest and highest value alone.
 constexpr size_t kMaxListedValues = 1024;
-// More of a join's keys are gathered into this many ranges.
-constexpr size_t kMaxKeyRanges = 256;
+// Listing a range costs about as much as judging this many files.
+constexpr uint64_t kFilesPerRange = 4;
+constexpr uint64_t kAlwaysListedRanges = 64;
 // Among fewer files there is little to gain.
 constexpr int kMinClusteredFiles = 4;
 
@@ -36,7 +39,37 @@ Predicate AllOf(std::vector<Predicate> children) { return {.kind = Kind::kAnd, .
 Predicate AnyOf(std::vector<Predicate> children) { return {.kind = Kind::kOr, .children = std::move(children)}; }
 
 // For a condition that the real one implies but does not equal.
-Predicate Loosely(Predicate implied) { return AllOf({std::move(implied), Predicate()}); }
+Predicate Loosely(Predicate implied) {
+  std::vector<Predicate> both(2);
+  both[0] = std::move(implied);
+  return AllOf(std::move(both));
+}
+
+Predicate Between(catalog::ColumnId column, const std::string& lowest, const std::string& highest) {
+  return {
+      .kind = Kind::kRange, .column = column, .lower = Predicate::Bound{lowest}, .upper = Predicate::Bound{highest}};
+}
+
+Predicate AmongKeys(catalog::ColumnId column, std::vector<std::string> keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  std::vector<Predicate> ranges;
+  ranges.reserve(keys.size());
+  for (const std::string& key : keys) ranges.push_back(Between(column, key, key));
+  return catalog::SortedRanges(column, std::move(ranges));
+}
+
+// Neighbours are taken together if there are too many for a table of so many files.
+Predicate AmongIntegers(catalog::ColumnId column, const embedded::IntegerSet& set, uint64_t files) {
+  const size_t together = 1 + set.ranges.size() / (kAlwaysListedRanges + files / kFilesPerRange);
+  const auto key = [](int64_t value) { return embedded::OrderKey(Value::BIGINT(value)); };
+  std::vector<Predicate> ranges;
+  for (const auto part : std::views::chunk(set.ranges, static_cast<ptrdiff_t>(together))) {
+    ranges.push_back(Between(column, key(part.front().low), key(part.back().high)));
+  }
+  Predicate among = catalog::SortedRanges(column, std::move(ranges));
+  return together == 1 ? std::move(among) : Loosely(std::move(among));
+}
 
 const Value* ConstantOf(const Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return nullptr;
@@ -85,6 +118,7 @@ class Translator {
       case ExpressionClass::BOUND_OPERATOR:
         return TranslateOperator(condition.Cast<duckdb::BoundOperatorExpression>());
       case ExpressionClass::BOUND_FUNCTION:
+        if (embedded::KeySetOf(condition)) return TranslateKeySet(condition.Cast<duckdb::BoundFunctionExpression>());
         return TranslatePrefix(condition.Cast<duckdb::BoundFunctionExpression>());
       case ExpressionClass::BOUND_CONSTANT:  // What is left of a filter that a top-N sets while it runs.
         return Value::NotDistinctFrom(*ConstantOf(condition), Value::BOOLEAN(true)) ? AllOf({}) : Predicate();
@@ -202,6 +236,11 @@ class Translator {
       if (value == nullptr || !embedded::HasOrderKeys(value->type())) return {};
       if (!value->IsNull()) values.push_back(value);
     }
+    const auto has_its_type = [&](const Value* value) { return value->type() == input.return_type; };
+    if (const auto column = ColumnOf(input); column && std::ranges::all_of(values, has_its_type)) {
+      const auto key_of = [](const Value* value) { return embedded::OrderKey(*value); };
+      return AmongKeys(*column, {std::from_range, std::views::transform(values, key_of)});
+    }
     if (values.size() > kMaxListedValues) {
       const auto [min, max] =
           std::ranges::minmax(values, {}, [](const Value* value) { return embedded::OrderKey(*value); });
@@ -211,6 +250,12 @@ class Translator {
     choices.reserve(values.size());
     for (const Value* value : values) choices.push_back(Equals(input, *value));
     return AnyOf(std::move(choices));
+  }
+
+  Predicate TranslateKeySet(const duckdb::BoundFunctionExpression& call) const {
+    const auto column = ColumnOf(*call.children[0]);
+    const auto& table = get_.bind_data->Cast<TableScanData>().table;
+    return column && table ? AmongIntegers(*column, *embedded::KeySetOf(call), table->file_count()) : Predicate();
   }
 
   // The optimiser has turned LIKE 'abc%' into prefix().
@@ -265,11 +310,6 @@ struct Pruner {
   bool enabled;
   std::optional<catalog::TableId> changed;
 };
-
-Predicate Between(catalog::ColumnId column, const std::string& lowest, const std::string& highest) {
-  return {
-      .kind = Kind::kRange, .column = column, .lower = Predicate::Bound{lowest}, .upper = Predicate::Bound{highest}};
-}
 
 }  // namespace
 
@@ -327,22 +367,17 @@ bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
 void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const duckdb::ColumnDataCollection& keys,
                  bool null_matches) {
   const catalog::ColumnId id = PrunableColumn(scan, column).value();
-  std::vector<std::string> sorted;
+  std::vector<std::string> values;
   bool has_null = false;
   for (const duckdb::DataChunk& chunk : keys.Chunks()) {
     for (size_t row = 0; row < chunk.size(); ++row) {
       const Value key = chunk.GetValue(0, row);
       has_null |= key.IsNull();
-      if (!key.IsNull()) sorted.push_back(embedded::OrderKey(key));
+      if (!key.IsNull()) values.push_back(embedded::OrderKey(key));
     }
   }
-  std::ranges::sort(sorted);
-  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
-
   std::vector<Predicate> choices;
-  for (const auto range : std::views::chunk(sorted, 1 + sorted.size() / kMaxKeyRanges)) {
-    choices.push_back(Between(id, range.front(), range.back()));
-  }
+  choices.push_back(AmongKeys(id, std::move(values)));
   if (has_null && null_matches) choices.push_back({.kind = Kind::kIsNull, .column = id});
   KeepFiles(scan, FindFiles(scan, AnyOf(std::move(choices))));
 }

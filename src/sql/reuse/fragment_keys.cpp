@@ -6,9 +6,9 @@
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "sql/content_names.h"
 #include "sql/fragment/fragment_plan.h"
 #include "sql/logical/statement_state.h"
-#include "sql/reuse/content_names.h"
 #include "sql/reuse/scan_conditions.h"
 
 namespace varve::sql {

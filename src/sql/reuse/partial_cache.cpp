@@ -22,8 +22,6 @@ constexpr size_t kBatchesWorthRollingUp = 8;
 constexpr size_t kScansThatFit = 16;
 constexpr size_t kLargePartialBytes = 64 << 10;
 constexpr size_t kBulkyBytes = 256 << 10;
-constexpr Duration kLongestTurn = 300ms;
-constexpr int kMostWaits = 3;
 constexpr std::string_view kBulky = "bulky ";    // Of a form whose partials are large.
 constexpr std::string_view kAsked = "asked ";    // Of a file's key.
 constexpr std::string_view kFutile = "futile ";  // Of a roll-up that hardly shrank.
@@ -57,9 +55,9 @@ class PartialStream : public BatchStream {
     std::vector<size_t> missing = TakeKept(files);
     // Queries with many different constants ask for a cube's files at once.
     const auto is_large = [&](size_t i) { return TierOf(files[i]) == 0; };
-    for (int waits = 0; !keys_.has_conditions && waits < kMostWaits && std::ranges::any_of(missing, is_large);
+    for (int waits = 0; !keys_.has_conditions && waits < Turns::kMostWaits && std::ranges::any_of(missing, is_large);
          ++waits) {
-      turn_ = cache_.TakeTurn(keys_.whole, *StatementState::Find(connection_)->context.cancel);
+      turn_ = cache_.turns().Take(keys_.whole, *StatementState::Find(connection_)->context.cancel);
       if (turn_) break;
       missing = TakeKept(files);
     }
@@ -249,24 +247,6 @@ bool PartialCache::Mark(std::string_view kind, const std::string& key) {
   if (IsMarked(kind, key)) return true;
   Keep(std::string(kind) + key, std::make_shared<Partial>());
   return false;
-}
-
-std::shared_ptr<void> PartialCache::TakeTurn(const std::string& key, const Cancellation& cancel) {
-  std::unique_lock lock(mutex_);
-  if (const auto other = turns_.find(key); other != turns_.end() && other->second > Now()) {
-    const Instant end = other->second;
-    turn_ended_.wait_until(lock, cancel.token(), end, [&] { return !turns_.contains(key) || turns_.at(key) != end; });
-    cancel.ThrowIfCanceled();
-    return nullptr;
-  }
-  const memory::WorkingFor shared(memory::kNobody);
-  const Instant end = turns_[key] = Now() + kLongestTurn;
-  lock.unlock();
-  return {this, [this, key, end](void*) {
-            const std::lock_guard ending(mutex_);
-            if (const auto own = turns_.find(key); own != turns_.end() && own->second == end) turns_.erase(own);
-            turn_ended_.notify_all();
-          }};
 }
 
 size_t PartialCache::most_bytes() const { return (small_.capacity_bytes() + large_.capacity_bytes()) / kScansThatFit; }

@@ -2,15 +2,12 @@
 
 #include <duckdb/main/client_context.hpp>
 
-#include <condition_variable>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/bounded_map.h"
-#include "base/cancel.h"
+#include "base/turns.h"
 #include "catalog/ids.h"
 #include "sql/exchange.h"
 #include "sql/reuse/fragment_keys.h"
@@ -37,8 +34,7 @@ class PartialCache {
   // Returns whether it was marked before.
   bool Mark(std::string_view kind, const std::string& key);
 
-  // Lets others who need the same wait, for a moment at most, until the result is destroyed. Null if it has waited.
-  std::shared_ptr<void> TakeTurn(const std::string& key, const Cancellation& cancel);
+  Turns& turns() { return turns_; }
 
   // Of one scan's output.
   size_t most_bytes() const;
@@ -46,9 +42,7 @@ class PartialCache {
  private:
   BoundedMap<std::string, Partial> small_;
   BoundedMap<std::string, Partial> large_;
-  std::mutex mutex_;
-  std::condition_variable_any turn_ended_;
-  std::map<std::string, Instant> turns_;  // With the end of their right.
+  Turns turns_;
 };
 
 // Gives the fragment's batches from `cache` as far as it has them, has `exchange` scan the other files, and keeps what

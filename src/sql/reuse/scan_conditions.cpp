@@ -84,12 +84,6 @@ void ListExpression(LogicalGet& scan, const Expression& expression, Conditions& 
 
 }  // namespace
 
-void ForgetWording(Expression& expression) {
-  expression.ClearAlias();
-  expression.SetQueryLocation({});
-  duckdb::ExpressionIterator::EnumerateChildren(expression, ForgetWording);
-}
-
 Conditions ListScanConditions(LogicalGet& scan, const duckdb::LogicalOperator& parent) {
   Conditions conditions;
   for (const auto& [index, filter] : scan.table_filters.filters) ListFilter(scan, index, *filter, conditions);

@@ -25,9 +25,6 @@ struct ScanCondition {
 // Those of `scan` and, if it is a filter, of its `parent`. Their order does not depend on the query's.
 std::vector<ScanCondition> ListScanConditions(duckdb::LogicalGet& scan, const duckdb::LogicalOperator& parent);
 
-// Of what differs between queries that do the same.
-void ForgetWording(duckdb::Expression& expression);
-
 // Appends each condition's digest to the keys of those `files` that may have a row which fails it.
 void AddUnprovenConditions(const std::vector<ScanCondition>& conditions, const catalog::Table& table,
                            const std::vector<catalog::pb::DataFile>& files, std::vector<std::string>& keys);

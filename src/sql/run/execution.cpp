@@ -8,6 +8,8 @@
 #include "base/text.h"
 #include "sql/derived/derived_use.h"
 #include "sql/dialect/times/midnights.h"
+#include "sql/keys/key_sets.h"
+#include "sql/keys/outer_joins.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
@@ -73,9 +75,13 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   query.is_optimized = true;
   if (!IsOptimizerOn(workspace.state().context.settings)) return;
   UnnestInPlace(query.plan);
+  for (UniqueKey& key : DropUnusedJoins(workspace.connection(), query.plan)) {
+    query.premises.emplace_back([key = std::move(key)](Workspace& later) { return key.Holds(later.connection()); });
+  }
   dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
   if (!query.before_pruning) RewriteForScans(*query.binder, query.plan);
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
+  MakeJoinsInner(*query.plan);
 }
 
 struct Execution::Attempt {
@@ -118,6 +124,7 @@ void Execution::ChooseFiles() {
   query_ = plan_();
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
   if (query_.before_pruning) query_.before_pruning(query_.plan);
+  ApplyKeySets(workspace_.connection(), query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
   if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);

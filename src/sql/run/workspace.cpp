@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/names.h"
+#include "embedded/key_set_filter.h"
 #include "sql/bind/guard.h"
 #include "sql/bind/session_functions.h"
 #include "sql/bind/snapshot_catalog.h"
@@ -67,6 +68,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   duckdb::ExtensionLoader loader(*database_.instance, kDatabaseName);
   loader.RegisterFunction(TableScanFunction());
   loader.RegisterFunction(SystemScanFunction());
+  loader.RegisterFunction(embedded::KeySetFunction());
   RegisterTableChanges(loader);
   RegisterOpenConditions(loader);
   dialect::InstallFunctions(*database_.instance);

@@ -16,6 +16,7 @@
 #include "sql/logical/join_sides.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/placer.h"
+#include "sql/split/small_sides.h"
 
 namespace varve::sql {
 namespace {
@@ -112,7 +113,10 @@ void Placer::PruneByRepeatedSide(LogicalOperator& join, size_t side) {
   LogicalOperator& rows = *join.children[side];
   if (!options_.pruning || !steps_.runs() || rows.estimated_cardinality > kMaxPruningKeys) return;
   ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {
-    if (key.IsVolatile() || !IsClusteredBy(*target.scan, target.column)) return;
+    const std::optional<KeyOrigin> origin = OriginOf(rows, key);
+    const bool has_key_set = origin && !origin->is_filtered_later && comparison == ExpressionType::COMPARE_EQUAL &&
+                             GivesKeySet(*origin, *target.scan) && HoldsSmallTables(context_);
+    if (has_key_set || key.IsVolatile() || !IsClusteredBy(*target.scan, target.column)) return;
     const BoundColumnRefExpression column(key.return_type, target.column);
     if (!DropsRows(rows) && EstimateMatchingShare(context_, *target.scan, column, rows, key) > kMaxKeptShare) return;
     OperatorPtr keys = rows.Copy(context_);

@@ -4,7 +4,7 @@
 
 #include "columns/column_source.h"
 #include "exec/kernels/filters/selector.h"
-#include "sql/reuse/content_names.h"
+#include "sql/content_names.h"
 
 namespace varve::exec::kernels {
 

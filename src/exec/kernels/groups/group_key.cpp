@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "exec/kernels/terms/operators.h"
-#include "sql/reuse/content_names.h"
+#include "sql/content_names.h"
 
 namespace varve::exec::kernels {
 namespace {

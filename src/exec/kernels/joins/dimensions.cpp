@@ -5,7 +5,7 @@
 #include "exec/kernels/batches/in_blocks.h"
 #include "exec/kernels/batches/whole_column.h"
 #include "exec/kernels/joins/kept_partners.h"
-#include "sql/reuse/content_names.h"
+#include "sql/content_names.h"
 
 namespace varve::exec::kernels {
 namespace {

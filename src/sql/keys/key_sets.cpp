@@ -1,0 +1,195 @@
+#include "sql/keys/key_sets.h"
+
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+#include <duckdb/planner/filter/optional_filter.hpp>
+
+#include "base/metrics.h"
+#include "embedded/key_set_filter.h"
+#include "sql/estimates/key_sources.h"
+#include "sql/keys/passing_keys.h"
+#include "sql/keys/unused_parts.h"
+#include "sql/logical/join_sides.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::JoinType;
+using duckdb::LogicalComparisonJoin;
+using duckdb::LogicalGet;
+using duckdb::LogicalOperator;
+
+// Keys that cover more of a column's values skip too little to be worth sending beside their join.
+constexpr double kMostUsefulShare = 0.6;
+// A worker orders its cached rows by the attribute that a join filters on, and so reads few rows for scattered keys
+// too. It needs the join for that.
+constexpr size_t kMostRangesWithoutJoin = 16;
+// Past this, a worker cannot test keys by a bit each.
+constexpr uint64_t kMostSpanWithoutJoin = 1 << 22;
+
+// An equality of a join, by which a small table on one side limits the rows of the other.
+struct Link {
+  const duckdb::Expression& KeyOf(size_t side) const { return side == 0 ? *equality->left : *equality->right; }
+
+  LogicalComparisonJoin* join = nullptr;
+  const duckdb::JoinCondition* equality = nullptr;
+  size_t small_side = 0;
+  KeyOrigin origin;
+  LogicalGet* target = nullptr;
+  duckdb::idx_t column = 0;  // Of the target, by its position among the table's.
+  std::shared_ptr<const KeySet> keys;
+  double share = 1;  // Of the target's rows that are expected to pass.
+  bool replaces_join = false;
+};
+
+void AddLinks(LogicalComparisonJoin& join, size_t side, std::vector<Link>& links) {
+  for (const duckdb::JoinCondition& condition : join.conditions) {
+    if (condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL) continue;
+    Link link{&join, &condition, side};
+    const std::optional<KeyOrigin> origin = OriginOf(*join.children[side], link.KeyOf(side));
+    const auto* key = AsKeyColumn(link.KeyOf(1 - side));
+    if (!origin || !IsSmall(*origin->table()) || key == nullptr) continue;
+    link.origin = *origin;
+    for (const KeySource& source : FindKeySources(join.children[1 - side], *key)) {
+      link.target = source.scan;
+      link.column = source.scan->GetColumnIds()[source.column.column_index].GetPrimaryIndex();
+      if (GivesKeySet(*origin, *source.scan) && !duckdb::IsVirtualColumn(link.column)) links.push_back(link);
+    }
+  }
+}
+
+// The smallest tables go first, so that a snowflake's filters travel inwards.
+void FindKeys(duckdb::ClientContext& connection, SmallTables& held, std::vector<Link>& links) {
+  std::ranges::stable_sort(links, {}, [](const Link& link) { return link.origin.table()->row_count(); });
+  for (Link& link : links) {
+    std::vector<KeyLimit> limits;
+    for (const Link& earlier : links) {
+      if (earlier.target == link.origin.scan && earlier.keys) limits.push_back({earlier.column, earlier.keys});
+    }
+    link.keys = PassingKeys(connection, held, link.origin, limits);
+    if (!link.keys) continue;
+    const TableScanData& data = *AsTableScan(*link.target);
+    const uint64_t known =
+        data.table->Summarize(data.scan.columns(static_cast<int>(link.column)).id()).distinct_count();
+    const uint64_t values = std::max({known, link.origin.table()->row_count(), uint64_t{1}});
+    link.share = static_cast<double>(link.keys->count) / static_cast<double>(values);
+  }
+}
+
+bool OnlyFilters(const Link& link) {
+  const LogicalComparisonJoin& join = *link.join;
+  if (join.conditions.size() != 1 || join.predicate || link.origin.is_joined || link.origin.is_filtered_later) {
+    return false;
+  }
+  if (join.join_type == JoinType::INNER) return link.keys->is_unique;
+  return join.join_type == (link.small_side == 1 ? JoinType::SEMI : JoinType::RIGHT_SEMI);
+}
+
+// Whether its target is a small table that limits another in turn.
+bool LeadsOn(const Link& link, const std::vector<Link>& links) {
+  return std::ranges::any_of(links, [&](const Link& next) { return next.origin.scan == link.target; });
+}
+
+bool IsCheaperThanJoin(const Link& link, const std::vector<Link>& links) {
+  const auto& ranges = link.keys->keys.ranges;
+  if (ranges.size() <= 1) return true;
+  if (static_cast<uint64_t>(ranges.back().high) - static_cast<uint64_t>(ranges[0].low) > kMostSpanWithoutJoin)
+    return false;
+  return ranges.size() <= kMostRangesWithoutJoin || link.share > kMostUsefulShare || LeadsOn(link, links);
+}
+
+// The small side's key may still be in use, since the other side's has the same values.
+bool TryToReplaceJoin(const Link& link, const ColumnUses& uses) {
+  const auto* own = AsKeyColumn(link.KeyOf(link.small_side));
+  const auto* other = AsKeyColumn(link.KeyOf(1 - link.small_side));
+  const auto is_key = [&](const auto* use) {
+    return use->binding == own->binding && use->return_type == other->return_type;
+  };
+  if (!std::ranges::all_of(uses, is_key)) return false;
+  for (auto* use : uses) use->binding = other->binding;
+  return true;
+}
+
+// Those who read a scan's filters expect no AND within an AND.
+void AddFilter(LogicalGet& scan, duckdb::idx_t column, duckdb::unique_ptr<duckdb::TableFilter> filter) {
+  if (filter->filter_type != duckdb::TableFilterType::CONJUNCTION_AND) {
+    return scan.table_filters.PushFilter(duckdb::ColumnIndex(column), std::move(filter));
+  }
+  for (auto& part : filter->Cast<duckdb::ConjunctionAndFilter>().child_filters)
+    AddFilter(scan, column, std::move(part));
+}
+
+void FilterTarget(const Link& link) {
+  static metrics::Counter applied("key_sets_applied_total", "Sets of a small table's keys that became a scan's filter");
+  auto filter = embedded::KeySetFilter({link.keys, &link.keys->keys}, link.target->returned_types[link.column]);
+  if (!link.replaces_join) filter = duckdb::make_uniq<duckdb::OptionalFilter>(std::move(filter));
+  AddFilter(*link.target, link.column, std::move(filter));
+  applied.Add();
+}
+
+// Other joins may have gone since the link was made, and with them the table that had one of its keys. False if a
+// side's key has no single origin, as under a union, or the small side's is another now.
+bool Retrace(Link& link) {
+  const auto origin_in = [&](size_t side) { return OriginOf(*link.join->children[side], link.KeyOf(side)); };
+  const std::optional<KeyOrigin> origin = origin_in(link.small_side);
+  const std::optional<KeyOrigin> target = origin_in(1 - link.small_side);
+  if (!origin || !target || origin->scan != link.origin.scan) return false;
+  link.origin = *origin;
+  link.target = target->scan;
+  link.column = target->column;
+  return true;
+}
+
+void DropFilteringJoins(OperatorPtr& plan, std::vector<Link>& links) {
+  static metrics::Counter dropped("filtering_joins_dropped_total", "Joins that a set of keys replaced");
+  DropUnusedParts(plan, [&](LogicalComparisonJoin& join, const auto& uses) -> std::optional<size_t> {
+    for (Link& link : links) {
+      if (link.join != &join || !link.keys || !Retrace(link)) continue;
+      if (!OnlyFilters(link) || !IsCheaperThanJoin(link, links) || !TryToReplaceJoin(link, uses[link.small_side]))
+        continue;
+      link.replaces_join = true;
+      FilterTarget(link);
+      dropped.Add();
+      return 1 - link.small_side;
+    }
+    return std::nullopt;
+  });
+}
+
+// Returns the share of its rows that `op` is now expected to give.
+double AddOptionalFilters(LogicalOperator& op, const std::vector<Link>& links) {
+  double share = 1;
+  for (const Link& link : links) {
+    if (link.target != &op || !link.keys) continue;
+    const bool skips_little = link.share > kMostUsefulShare && link.keys->keys.ranges.size() > kMostRangesWithoutJoin;
+    if (link.replaces_join) {
+      share *= link.share;
+    } else if (!skips_little && !LeadsOn(link, links)) {
+      FilterTarget(link);
+    }
+  }
+  for (const OperatorPtr& child : op.children) share *= AddOptionalFilters(*child, links);
+  // The estimates above already count what a join dropped, unless that join came later.
+  if (op.children.size() > 1 || !(AsTableScan(op) || op.type == duckdb::LogicalOperatorType::LOGICAL_FILTER)) return 1;
+  if (op.has_estimated_cardinality && share < 1) {
+    op.estimated_cardinality = 1 + static_cast<duckdb::idx_t>(static_cast<double>(op.estimated_cardinality) * share);
+  }
+  return share;
+}
+
+}  // namespace
+
+void ApplyKeySets(duckdb::ClientContext& connection, OperatorPtr& plan) {
+  std::vector<Link> links;
+  ForEachOperator(*plan, [&](LogicalOperator& op) {
+    for (const size_t side : {0, 1}) {
+      if (MayFilter(op, 1 - side)) AddLinks(op.Cast<LogicalComparisonJoin>(), side, links);
+    }
+  });
+  SmallTables* held = links.empty() ? nullptr : SmallTables::Of(connection);
+  if (held == nullptr) return;
+  FindKeys(connection, *held, links);
+  DropFilteringJoins(plan, links);
+  AddOptionalFilters(*plan, links);
+}
+
+}  // namespace varve::sql
