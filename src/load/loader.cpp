@@ -4,11 +4,13 @@
 #include <future>
 #include <optional>
 
+#include "base/in_parallel.h"
 #include "base/scratch_pool.h"
 #include "base/thread_priority.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "load/head_start.h"
+#include "load/period_sort.h"
 #include "load/row_order.h"
 #include "load/sources/column_match.h"
 #include "load/sources/csv_scan.h"
@@ -165,6 +167,7 @@ struct Loader::State {
   const uint64_t small_load_bytes;
   const uint64_t small_chunk_bytes;
   Turns large_loads;
+  Turns period_readers;
   Turns inserts_of_arrays;
   VectorAllowance vectors{*database.instance, sort_limits.threads};
 };
@@ -187,7 +190,7 @@ std::optional<Turns::Turn> Loader::AwaitRoomForArrays(const std::vector<catalog:
 }
 
 std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& table, const InputOptions& options) {
-  if (table.options.cluster_by().empty()) return nullptr;
+  if (!LoadsAreSorted(table.options)) return nullptr;
   const SortingHeadStart::Tools tools{state_->database, state_->folders, state_->large_loads,
                                       state_->resources.encoders, state_->sort_limits};
   return std::make_shared<SortingHeadStart>(tools, table, options);
@@ -234,7 +237,7 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
     const auto turn = state_->TurnIfLarge(sources, target.table.columns, cancel);
     const VectorAllowance::Grant room(state_->vectors, std::max(MostColumns(sources), target.table.columns.size()));
     try {
-      const bool sorts = !target.table.options.cluster_by().empty();
+      const bool sorts = LoadsAreSorted(target.table.options);
       return embedded::IntoDuckDb([&] {
         std::vector<Piece> pieces{{queries, !sorts}};
         if (sorts && turn) {
@@ -256,7 +259,7 @@ std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const
     Sorter sorter = state_->NewSorter(target.table, dir, cancel);
     while (duckdb::DataChunk* chunk = rows()) {
       cancel.ThrowIfCanceled();
-      if (target.table.options.cluster_by().empty()) {
+      if (!LoadsAreSorted(target.table.options)) {
         writer.AppendCopy(*chunk);
       } else {
         sorter.Add(*chunk);
@@ -272,6 +275,25 @@ std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const
 
 std::unique_ptr<MaskWriter> Loader::NewMaskWriter() {
   return std::make_unique<MaskWriter>(state_->resources, state_->scratch.path());
+}
+
+std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowSource> shares, const PeriodCuts& cuts,
+                                                       const WriteTarget& target, const Cancellation& cancel) {
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    const SortLimits& limits = state_->sort_limits;
+    PeriodSort sort(target.table, limits, state_->resources.encoders, dir, cancel);
+    const size_t threads = std::min(shares.size(), limits.threads);
+    std::optional<Turns::Turn> turn;
+    if (shares.size() > 1)
+      turn.emplace(state_->period_readers, cancel, static_cast<double>(threads) / static_cast<double>(limits.threads));
+    InParallel(shares.size(), threads, [&](size_t share, size_t) { sort.Add(shares[share]); });
+    if (!sort.sorter().fits_one_run()) {
+      sort.sorter().FreeMemory();
+      turn.emplace(state_->large_loads, cancel);
+    }
+    TableWriter writer(session, state_->resources, target, dir);
+    return sort.Write(cuts, writer);
+  });
 }
 
 std::vector<catalog::pb::NewFile> Loader::Splice(const RowGroupSource& groups, const WriteTarget& target,

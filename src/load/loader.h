@@ -22,6 +22,7 @@
 namespace varve::load {
 
 class MaskWriter;
+struct PeriodCuts;
 struct SplicedRowGroup;
 using RowGroupSource = std::function<std::optional<SplicedRowGroup>()>;
 
@@ -64,6 +65,9 @@ class Loader {
                                               const Cancellation& cancel) {
     return WriteRows([&] { return rows.NextChunk(); }, target, cancel);
   }
+  // Sorts by the table's period and cluster_by. The shares are read in parallel.
+  std::vector<catalog::pb::NewFile> WritePeriods(std::span<const RowSource> shares, const PeriodCuts& cuts,
+                                                 const WriteTarget& target, const Cancellation& cancel);
   // At most one file, with these row groups.
   std::vector<catalog::pb::NewFile> Splice(const RowGroupSource& groups, const WriteTarget& target,
                                            const Cancellation& cancel);

@@ -9,7 +9,12 @@
 #include "load/support/vector_leaves.h"
 
 namespace varve::load {
-namespace {
+
+duckdb::vector<duckdb::LogicalType> ColumnTypes(const catalog::TableDefinition& table) {
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const catalog::pb::Column& column : table.columns) types.push_back(embedded::ParseType(column.type()));
+  return types;
+}
 
 std::vector<size_t> KeyPositions(const catalog::TableDefinition& table) {
   std::vector<size_t> positions;
@@ -20,6 +25,8 @@ std::vector<size_t> KeyPositions(const catalog::TableDefinition& table) {
   }
   return positions;
 }
+
+namespace {
 
 // Files whose keys lie between those of the group before and the group after.
 struct FileGroup {
@@ -82,9 +89,7 @@ std::vector<FileGroup> Joined(std::vector<FileGroup> groups, const auto& belong_
 
 Sorter SorterFor(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
                  const std::filesystem::path& scratch_dir, const Cancellation& cancel) {
-  duckdb::vector<duckdb::LogicalType> types;
-  for (const catalog::pb::Column& column : table.columns) types.push_back(embedded::ParseType(column.type()));
-  return {std::move(types), KeyPositions(table), limits, pool, scratch_dir, cancel};
+  return {ColumnTypes(table), KeyPositions(table), limits, pool, scratch_dir, cancel};
 }
 
 std::vector<Piece> CutIntoPieces(LoadSession& session, const std::vector<SourceFile>& files,

@@ -8,6 +8,10 @@
 
 namespace varve::load {
 
+duckdb::vector<duckdb::LogicalType> ColumnTypes(const catalog::TableDefinition& table);
+// Those of cluster_by's columns.
+std::vector<size_t> KeyPositions(const catalog::TableDefinition& table);
+
 // For the table's rows, by its cluster_by.
 Sorter SorterFor(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
                  const std::filesystem::path& scratch_dir, const Cancellation& cancel);

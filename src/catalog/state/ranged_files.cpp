@@ -10,6 +10,11 @@
 namespace varve::catalog {
 namespace {
 
+RangedFile::Range RangeOf(const Bounds& bounds) {
+  if (!bounds.Has(Bounds::kHasMin) || !bounds.Has(Bounds::kHasMax)) return std::nullopt;
+  return RangedFile::Range(std::in_place, bounds.min.view(), bounds.max.view());
+}
+
 struct Search {
   void Visit(const IndexNode& node) {
     if (found.size() == limit || !node.versions().MayBeLiveAt(at)) return;
@@ -20,16 +25,15 @@ struct Search {
     for (const auto& [file, row] : std::views::zip(files, stats) | std::views::reverse) {
       if (!file.IsLiveAt(at) || found.size() == limit) continue;
       RangedFile& ranged = found.emplace_back(LiveFile{file.ToDataFile(), file.added});
-      const Bounds bounds = row.Find(column);
-      if (bounds.Has(Bounds::kHasMin) && bounds.Has(Bounds::kHasMax)) {
-        ranged.range.emplace(bounds.min.view(), bounds.max.view());
-      }
+      ranged.range = RangeOf(row.Find(column));
+      for (const ColumnId other : more) ranged.more_ranges.push_back(RangeOf(row.Find(other)));
     }
   }
 
   ColumnId column;
   Version at;
   size_t limit;
+  std::vector<ColumnId> more;
   std::vector<RangedFile> found;
 };
 
@@ -67,9 +71,9 @@ std::vector<LiveFile> UncheckedFiles(const Table& table, size_t limit) {
   return found;
 }
 
-std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit) {
+std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit, std::vector<ColumnId> more) {
   const TableFiles& files = table.files();
-  Search search{column, files.at, limit};
+  Search search{column, files.at, limit, std::move(more)};
   if (!files.index.empty()) search.Visit(files.index.root());
   std::ranges::reverse(search.found);
   return std::move(search.found);

@@ -12,12 +12,17 @@
 namespace varve::catalog {
 
 struct RangedFile {
+  // Order keys that enclose one column's values.
+  using Range = std::optional<std::pair<std::string, std::string>>;
+
   LiveFile live;
-  std::optional<std::pair<std::string, std::string>> range;  // Order keys that enclose one column's values.
+  Range range;
+  std::vector<Range> more_ranges;
 };
 
-// Up to `limit` of the table's files, the most recently added ones, oldest first and with the ranges of `column`.
-std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit);
+// Up to `limit` of the table's files, the most recently added ones, oldest first and with the ranges of `column`
+// and of `more`.
+std::vector<RangedFile> NewestFiles(const Table& table, ColumnId column, size_t limit, std::vector<ColumnId> more = {});
 // Up to `limit` of those that have no checksums, as release 0.1.0 wrote them.
 std::vector<LiveFile> UncheckedFiles(const Table& table, size_t limit);
 // All such files, of every version that is kept. One that several tables have comes several times.

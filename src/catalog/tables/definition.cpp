@@ -9,6 +9,7 @@
 #include "catalog/derived/derived_files.h"
 #include "catalog/files/implied_stats.h"
 #include "catalog/limits.h"
+#include "catalog/tables/sort_order.h"
 
 namespace varve::catalog {
 namespace {
@@ -89,6 +90,10 @@ void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   auto& keys = *table.options.mutable_cluster_by();
   const auto is_gone = [&](ColumnId id) { return !std::ranges::contains(table.columns, id, &pb::Column::id); };
   keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
+  if (table.options.has_period() && (keys.empty() || is_gone(table.options.period().column_id()))) {
+    table.options.clear_period();
+    if (table.options.order_is_chosen()) CopyOrder({}, table.options);
+  }
   const auto is_void = [&](const pb::Key& key) {
     return std::ranges::any_of(key.column_ids(), [&](ColumnId id) {
       return is_gone(id) ||
@@ -157,7 +162,7 @@ TableDefinition NewDefinition(TableName name, const pb::Operation::CreateTable& 
 
 void SetOptions(TableChange& change, const pb::Operation::SetOptions& set) {
   pb::TableOptions& options = change.definition.options;
-  if (set.cluster_by()) *options.mutable_cluster_by() = set.options().cluster_by();
+  if (set.cluster_by()) CopyOrder(set.options(), options);
   if (set.retention()) options.clear_retention_us();
   if (set.retention() && set.options().has_retention_us()) options.set_retention_us(set.options().retention_us());
   if (set.file_rows()) options.set_file_rows(set.options().file_rows());
@@ -230,7 +235,7 @@ void RestoreColumns(TableChange& change, const TableDefinition& source) {
 }
 
 void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source) {
-  *change.definition.options.mutable_cluster_by() = source.options.cluster_by();
+  CopyOrder(source.options, change.definition.options);
   *change.definition.options.mutable_comments() = source.options.comments();
   *change.definition.options.mutable_keys() = source.options.keys();
   *change.definition.options.mutable_derived() = source.options.derived();

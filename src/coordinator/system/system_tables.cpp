@@ -12,6 +12,7 @@
 #include "catalog/files/masked_file.h"
 #include "catalog/names.h"
 #include "catalog/tables/lineage.h"
+#include "catalog/tables/sort_order.h"
 #include "placement/rendezvous.h"
 
 namespace varve::coordinator {
@@ -51,10 +52,9 @@ Rows Tables(const SystemScope& scope) {
   for (const catalog::TableDefinition& definition : scope.snapshot->ListTables(scope.version)) {
     const auto table = scope.snapshot->FindTable(definition.name, scope.version);
     const catalog::pb::TableOptions& options = definition.options;
-    std::vector<std::string> keys;
-    for (const catalog::ColumnId id : options.cluster_by()) {
-      keys.push_back(std::ranges::find(definition.columns, id, &catalog::pb::Column::id)->name());
-    }
+    const std::vector<std::string> keys = catalog::OrderItems(options, [&](catalog::ColumnId id) {
+      return std::ranges::find(definition.columns, id, &catalog::pb::Column::id)->name();
+    });
     rows.push_back(Row(catalog::DisplayName(definition.name), table->row_count(), table->file_count(),
                        NullIfEmpty(fmt::to_string(fmt::join(keys, ", "))),
                        options.has_retention_us() ? Cell(FormatDuration(Duration(options.retention_us()))) : Cell(),

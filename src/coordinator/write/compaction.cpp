@@ -4,6 +4,7 @@
 
 #include "catalog/files/masked_file.h"
 #include "coordinator/transaction/transaction.h"
+#include "coordinator/write/period_plan.h"
 #include "coordinator/write/rewrites.h"
 
 namespace varve::coordinator {
@@ -15,6 +16,8 @@ constexpr size_t kFilesSeenByOptimize = 1'000'000;
 // A round keeps its version pinned, and one table should not keep the others waiting.
 constexpr size_t kMostGroupsUnasked = 8;
 constexpr int kMostRounds = 32;
+// One reads while the other writes, and each uses all the threads.
+constexpr size_t kSortsPerWorker = 2;
 
 // Its upload is its own, so that the files of a lost race are swept at once.
 struct Merge {
@@ -25,40 +28,77 @@ struct Merge {
   FileNames::Ticket ticket;
 };
 
+std::vector<DatedFile> Dated(std::vector<catalog::RangedFile> files, const catalog::pb::TableOptions& options) {
+  std::vector<DatedFile> dated;
+  dated.reserve(files.size());
+  for (catalog::RangedFile& file : files) {
+    const auto more = std::exchange(file.more_ranges, {});
+    dated.emplace_back(std::move(file), more[0], more[1].and_then(std::bind_back(load::SpanOf, std::cref(options))));
+  }
+  return dated;
+}
+
 bool LostARace(const Error& error) {
   return error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kUndefinedTable;
 }
 
 }  // namespace
 
-bool Compaction::RunRound(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table) {
+std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
   const catalog::TableDefinition& definition = table.definition();
+  const catalog::pb::TableOptions& options = definition.options;
   const bool asked = effort == Effort::kComplete;
-  const auto& cluster_by = definition.options.cluster_by();
-  auto files = catalog::NewestFiles(table, cluster_by.empty() ? 0 : cluster_by[0],
-                                    asked ? kFilesSeenByOptimize : kFilesSeenUnasked);
+  const catalog::pb::Column* const time = load::PeriodColumn(definition);
+  auto files = catalog::NewestFiles(
+      table, options.cluster_by().empty() ? 0 : options.cluster_by(0), asked ? kFilesSeenByOptimize : kFilesSeenUnasked,
+      time != nullptr ? std::vector{time->id(), load::kSpanColumn} : std::vector<catalog::ColumnId>());
   std::erase_if(files, [&](const catalog::RangedFile& ranged) {
     return born_by && ranged.live.file.birth_version() > *born_by && !written.contains(ranged.live.file.id());
   });
-  auto groups = PlanCompaction(std::move(files), definition.options, effort);
-  if (!asked && groups.size() > kMostGroupsUnasked) groups.resize(kMostGroupsUnasked);
-  return Rewrite(snapshot, definition, groups);
+  const auto first = std::views::take(asked ? kFilesSeenByOptimize : std::max(kMostGroupsUnasked, rewrites_at_once));
+  std::vector<MergeTask> tasks;
+  exec::pb::WritePlan plan = RewritePlan(definition, /*sorted=*/true);
+  sorts_anew = false;
+  if (time == nullptr) {
+    plan.mutable_options()->clear_period();
+    for (auto& group : PlanCompaction(std::move(files), options, effort) | first)
+      tasks.emplace_back(std::move(group), plan);
+    return tasks;
+  }
+  PeriodPlan periods =
+      PlanPeriods(Dated(std::move(files), options), options, effort, kSortsPerWorker * std::max<size_t>(workers, 1));
+  sorts_anew = periods.sorts_anew;
+  plan.mutable_options()->set_file_rows(periods.file_rows);
+  for (PeriodGroup& group : periods.groups | first) {
+    // Rows with equal keys then stay in the order of their arrival.
+    std::ranges::stable_sort(group.files, {}, [](const catalog::LiveFile& live) { return live.file.birth_version(); });
+    exec::pb::PeriodCuts& cuts = *tasks.emplace_back(std::move(group.files), plan).plan.mutable_period_cuts();
+    cuts.set_fewest_rows(group.fewest_rows);
+    cuts.set_fewest_joining(group.fewest_joining);
+    if (group.fewest_joining != UINT64_MAX)
+      cuts.mutable_settled()->Assign(periods.settled.begin(), periods.settled.end());
+  }
+  return tasks;
+}
+
+bool Compaction::RunRound(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table) {
+  return Rewrite(snapshot, table.definition(), Plan(table));
 }
 
 bool Compaction::AddChecksums(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table) {
-  std::vector<std::vector<catalog::LiveFile>> groups;
+  std::vector<MergeTask> tasks;
   const size_t limit = effort == Effort::kComplete ? kFilesSeenByOptimize : kMostGroupsUnasked;
-  for (catalog::LiveFile& file : catalog::UncheckedFiles(table, limit)) groups.push_back({std::move(file)});
-  return Rewrite(snapshot, table.definition(), groups);
+  for (catalog::LiveFile& file : catalog::UncheckedFiles(table, limit))
+    tasks.push_back({{std::move(file)}, RewritePlan(table.definition(), /*sorted=*/true)});
+  return Rewrite(snapshot, table.definition(), std::move(tasks));
 }
 
 bool Compaction::Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableDefinition& definition,
-                         const std::vector<std::vector<catalog::LiveFile>>& groups) {
+                         std::vector<MergeTask> tasks) {
   const bool asked = effort == Effort::kComplete;
   Rewrites rewrites(exchange, rewrites_at_once);
-  for (const std::vector<catalog::LiveFile>& group : groups) {
+  for (auto& [group, plan] : tasks) {
     const auto merge = std::make_shared<Merge>(services, snapshot);
-    exec::pb::WritePlan plan = RewritePlan(definition, /*sorted=*/true);
     *plan.mutable_namer() = merge->ticket.namer();
     for (const catalog::LiveFile& live : group) {
       exec::pb::RewriteInput& input = *plan.add_inputs();
@@ -73,16 +113,17 @@ bool Compaction::Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, con
         newest_version = merge->transaction.Commit(user, {}, cancel).version;
       } catch (const Error& error) {
         if (!LostARace(error)) throw;
+        sorts_anew = false;
       }
       for (const catalog::pb::NewFile& file : added) written.insert(file.file().id());
     });
   }
   rewrites.Finish();
-  return !groups.empty();
+  return !tasks.empty();
 }
 
 void Compaction::Complete(const catalog::TableName& name, const std::string& pin_holder) {
-  for (int round = 0; round < kMostRounds; ++round) {
+  for (int round = 0; round < kMostRounds; round += sorts_anew ? 0 : 1) {
     const auto snapshot = services.meta.Pin(pin_holder, meta::PinScope::kTablesRead, cancel);
     const auto table = snapshot->FindTable(name, snapshot->version());
     if (!table || table->definition().kind != catalog::pb::TABLE) {

@@ -7,8 +7,15 @@
 
 #include "coordinator/services/services.h"
 #include "coordinator/write/compaction_plan.h"
+#include "exec/write/write_plan.pb.h"
 
 namespace varve::coordinator {
+
+// Files that become one sorted run. The plan still lacks its inputs and its namer.
+struct MergeTask {
+  std::vector<catalog::LiveFile> files;
+  exec::pb::WritePlan plan;
+};
 
 // Has workers merge and sort a table's files, and commits each set of them as a version of its own.
 struct Compaction {
@@ -18,7 +25,8 @@ struct Compaction {
   // Like a round, but rewrites files that have no checksums, each by itself.
   bool AddChecksums(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table);
   bool Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableDefinition& definition,
-               const std::vector<std::vector<catalog::LiveFile>>& groups);
+               std::vector<MergeTask> tasks);
+  std::vector<MergeTask> Plan(const catalog::Table& table);
   // OPTIMIZE: rounds until nothing is left to do among the files that the table had at first, and their successors.
   void Complete(const catalog::TableName& name, const std::string& pin_holder);
 
@@ -28,11 +36,13 @@ struct Compaction {
   const Effort effort;
   const size_t rewrites_at_once;
   const std::string user;
+  const size_t workers;
 
   catalog::Version newest_version = 0;  // That it has committed or seen.
   // While set, only the files born by `born_by` and those in `written` are considered.
   std::optional<catalog::Version> born_by;
   std::set<catalog::FileId> written;
+  bool sorts_anew = false;  // The last round did. See PeriodPlan.
 };
 
 }  // namespace varve::coordinator

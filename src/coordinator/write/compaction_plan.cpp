@@ -16,30 +16,21 @@ using Group = std::vector<catalog::LiveFile>;
 // Rows that compress very well still cost time to rewrite, so this many fill a file too.
 constexpr double kFullFileRows = 16e6;
 constexpr double kSmall = 0.5;
-// Small files are merged unasked once there are this many, and only so that each goes into one several times its size.
-constexpr size_t kSmallFilesTolerated = 10;
+// Small files are merged unasked only so that each goes into one several times its size.
 constexpr uint64_t kLeastGrowth = 3;
 // Rewriting a file costs as much as if it had at least these.
 constexpr uint64_t kFewestRows = 1000;
 // As many full files must share a value before they are sorted together unasked.
 constexpr size_t kWorthwhileDepth = 5;
-// What one worker is given, in full files.
+// A mask is folded unasked once it has one row for so many live ones.
+constexpr uint64_t kLiveRowsPerDeadRow = 15;
+// What one worker is given to merge, in full files.
 constexpr double kMergeLoad = 1;
-constexpr double kSortLoad = 6;
-constexpr size_t kMostInputs = 1024;
 // The end of a longer bound may have been cut or rounded up, which would show overlaps that no sort removes.
 constexpr size_t kTrustedKeyBytes = catalog::kMaxKeyBytes - 4;
 
-// As a share of a full file.
-double Load(const RangedFile& ranged) {
-  const catalog::pb::DataFile& file = ranged.live.file;
-  return std::max(static_cast<double>(file.bytes()) / load::kFileBytes,
-                  static_cast<double>(file.row_count()) / kFullFileRows);
-}
-
 // The rows of the largest file that is worth merging with all the smaller ones; 0 if none is.
 uint64_t LargestWorthMerging(const std::vector<RangedFile>& files) {
-  if (files.size() < kSmallFilesTolerated) return 0;
   std::vector<uint64_t> sizes;
   sizes.reserve(files.size());
   for (const RangedFile& file : files) sizes.push_back(std::max(file.live.file.row_count(), kFewestRows));
@@ -54,7 +45,8 @@ uint64_t LargestWorthMerging(const std::vector<RangedFile>& files) {
 
 class Planner {
  public:
-  Planner(const catalog::pb::TableOptions& options, Effort effort) : options_(options), effort_(effort) {}
+  Planner(const catalog::pb::TableOptions& options, Effort effort, size_t small_files)
+      : options_(options), effort_(effort), small_files_(small_files) {}
 
   std::vector<Group> Plan(std::vector<RangedFile> files) && {
     for (RangedFile& file : files) {
@@ -62,7 +54,8 @@ class Planner {
       for (std::string* key : {&file.range->first, &file.range->second}) *key = key->substr(0, kTrustedKeyBytes);
     }
     std::ranges::stable_sort(files, {}, &RangedFile::range);
-    const auto large = std::ranges::stable_partition(files, [&](const RangedFile& file) { return IsSmall(file); });
+    const auto large =
+        std::ranges::stable_partition(files, [&](const RangedFile& file) { return IsSmall(file, options_); });
     MergeSmall({files.begin(), large.begin()});
     if (effort_ == Effort::kWorthwhile) {
       SortOverlaps(large);
@@ -70,18 +63,20 @@ class Planner {
       std::ranges::stable_sort(files, {}, &RangedFile::range);
       SortOverlaps(files);
     }
+    if (groups_.empty()) Fold(files);
     return std::move(groups_);
   }
 
  private:
-  bool IsSmall(const RangedFile& file) const {
-    const auto rows = static_cast<double>(file.live.file.row_count());
-    return Load(file) < kSmall &&
-           (options_.file_rows() == 0 || rows < kSmall * static_cast<double>(options_.file_rows()));
+  void Fold(std::span<const RangedFile> files) {
+    for (const RangedFile& file : files) {
+      if (WantsFolding(file.live.file, effort_)) groups_.push_back({file.live});
+    }
   }
 
   void MergeSmall(std::vector<RangedFile> files) {
     if (effort_ == Effort::kWorthwhile) {
+      if (files.size() < small_files_) return;
       const uint64_t largest = LargestWorthMerging(files);
       std::erase_if(files, [&](const RangedFile& file) { return file.live.file.row_count() > largest; });
     }
@@ -121,14 +116,31 @@ class Planner {
 
   const catalog::pb::TableOptions& options_;
   const Effort effort_;
+  const size_t small_files_;
   std::vector<Group> groups_;
 };
 
 }  // namespace
 
+double Load(const RangedFile& ranged) {
+  const catalog::pb::DataFile& file = ranged.live.file;
+  return std::max(static_cast<double>(file.bytes()) / load::kFileBytes,
+                  static_cast<double>(file.row_count()) / kFullFileRows);
+}
+
+bool IsSmall(const RangedFile& file, const catalog::pb::TableOptions& options) {
+  const auto rows = static_cast<double>(file.live.file.row_count());
+  return Load(file) < kSmall && (options.file_rows() == 0 || rows < kSmall * static_cast<double>(options.file_rows()));
+}
+
+bool WantsFolding(const catalog::pb::DataFile& file, Effort effort) {
+  return file.has_mask() &&
+         (effort == Effort::kComplete || file.mask().dead_rows() * kLiveRowsPerDeadRow >= file.row_count());
+}
+
 std::vector<Group> PlanCompaction(std::vector<RangedFile> files, const catalog::pb::TableOptions& options,
-                                  Effort effort) {
-  return Planner(options, effort).Plan(std::move(files));
+                                  Effort effort, size_t small_files) {
+  return Planner(options, effort, small_files).Plan(std::move(files));
 }
 
 }  // namespace varve::coordinator

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "coordinator/write/bulk_load.h"
 #include "coordinator/write/compaction.h"
 #include "placement/rendezvous.h"
 
@@ -16,6 +17,7 @@ constexpr Duration kPause = 500ms;
 // A cluster that has just been upgraded first fills its caches. Later, only clones and restores bring old files back.
 constexpr Duration kFirstSearch = 1min;
 constexpr Duration kSearchPeriod = 10min;
+constexpr size_t kRewritesPerWorker = 3;
 constexpr const char* kName = "compaction";
 
 // Past admission, which would have it compete with the users for their places.
@@ -25,6 +27,7 @@ class BackgroundExchange : public sql::Exchange {
       : dispatcher_(dispatcher), cancel_(std::move(cancel)) {}
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
+    fragment.is_background = true;
     return dispatcher_.Start({std::move(fragment), catalog::kDefaultWarehouse}, cancel_);
   }
 
@@ -97,7 +100,9 @@ bool Compactor::Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const 
   if (!table || table->definition().options.manual_compaction()) return false;
   BackgroundExchange exchange(services_.dispatcher, cancel_);
   try {
-    Compaction compaction{services_, exchange, *cancel_, Effort::kWorthwhile, 1, kName};
+    const size_t workers = std::max<size_t>(1, ReadyWorkers(services_, catalog::kDefaultWarehouse).size());
+    Compaction compaction{services_, exchange, *cancel_, Effort::kWorthwhile, kRewritesPerWorker * workers,
+                          kName,     workers};
     const catalog::TableId id = table->definition().id;
     if (compaction.RunRound(snapshot, *table)) return true;
     // After a failure, as of a damaged file, the table waits for the next search.

@@ -9,7 +9,7 @@
 
 namespace varve::coordinator {
 
-// Compacts, in the background and one rewrite at a time, the tables that hash to this coordinator. If two coordinators
+// Compacts, in the background, the tables that hash to this coordinator. If two coordinators
 // disagree about that, the catalog refuses the second one's commit. Its thread also drops abandoned temporary tables.
 class Compactor {
  public:

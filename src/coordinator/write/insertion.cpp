@@ -2,6 +2,7 @@
 
 #include "coordinator/write/bulk_load.h"
 #include "exec/executor.h"
+#include "load/periods.h"
 
 namespace varve::coordinator {
 namespace {
@@ -53,7 +54,7 @@ class Insertion::WritingExchange : public sql::Exchange {
 
    private:
     void Start() {
-      writes_ = exchange_.plan && (fragment_.ordered || exchange_.plan->options().cluster_by().empty());
+      writes_ = exchange_.plan && (fragment_.ordered || !load::LoadsAreSorted(exchange_.plan->options()));
       if (writes_) {
         exchange_.plan->set_by_ranges(fragment_.ordered);
         fragment_.plan = exec::WithWriting(std::move(fragment_.plan), *exchange_.plan);

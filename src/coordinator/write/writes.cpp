@@ -140,7 +140,8 @@ uint64_t StatementWriter::Stage(const sql::Change& statement) {
 uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
   const TableDefinition table = Require(statement.table);
   Operation operation = NewOperation(table, "ALTER TABLE");
-  *operation.mutable_set_options() = ParseTableOptions(statement.options, table.columns);
+  *operation.mutable_set_options() =
+      ParseTableOptions(statement.options, table.columns, transaction_.Find(table.name).get());
   if (operation.set_options().retention() && catalog::IsTemporary(table.name.schema)) {
     if (operation.set_options().options().retention_us() != 0) {
       throw Error(sqlstate::kNotSupported, "a temporary table keeps no past, so it cannot have a retention");

@@ -1,6 +1,7 @@
 #include "exec/write/fragment_writer.h"
 
 #include "embedded/instance.h"
+#include "exec/write/period_rewrite.h"
 #include "exec/write/rewritten_rows.h"
 #include "exec/write/spliced_row_groups.h"
 #include "exec/write/store_input.h"
@@ -97,6 +98,9 @@ class FragmentWriter::OneTask : public OpenFragment {
 
   NewFiles Rewrite() {
     const load::WriteTarget target = writer_.TargetOf(plan_);
+    if (plan_.has_period_cuts()) {
+      return RewritePeriods(writer_.database_, writer_.scanner_, plan_, reads_, writer_.loader(), target);
+    }
     if (const auto groups = SplicedRowGroups::For(writer_.database_, writer_.scanner_, plan_, reads_)) {
       return writer_.loader().Splice([&] { return groups->Next(); }, target, reads_->cancel);
     }

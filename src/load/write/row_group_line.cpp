@@ -20,7 +20,7 @@ RowGroupLine::RowGroupLine(const RowGroupEncoder& encoder, ThreadPool& pool, con
       take_(std::move(take)),
       encodings_(pool, 2 * limits.threads, limits.bytes) {}
 
-uint64_t RowGroupLine::Room() const { return std::min(kRowGroupRows - gathered_rows_, limits_.file_rows - file_rows_); }
+uint64_t RowGroupLine::Room() const { return std::min(kRowGroupRows - gathered_rows_, FileLimit() - file_rows_); }
 
 void RowGroupLine::Append(SizedChunk chunk) {
   const duckdb::idx_t rows = chunk.rows->size();
@@ -56,7 +56,8 @@ void RowGroupLine::MakeRoomForGathered() {
 
 void RowGroupLine::EndRowGroup() {
   MakeRoomForGathered();
-  const bool ends_file = file_rows_ == limits_.file_rows;
+  const bool ends_file = file_rows_ == FileLimit();
+  if (ends_file && !planned_.empty()) planned_.pop_front();
   if (ends_file) file_rows_ = 0;
   gathered_rows_ = 0;
   encodings_.Submit(std::exchange(gathered_bytes_, 0),

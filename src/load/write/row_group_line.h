@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -23,6 +24,8 @@ class RowGroupLine {
 
   RowGroupLine(const RowGroupEncoder& encoder, ThreadPool& pool, const EncodingLimits& limits, Take take);
 
+  // Before any row is appended: the length of one more file, in place of the limit.
+  void PlanFile(uint64_t rows) { planned_.push_back(rows); }
   void Append(SizedChunk chunk);
   void AppendCopy(duckdb::DataChunk& rows);
   void Finish();
@@ -33,6 +36,7 @@ class RowGroupLine {
     bool ends_file = false;
   };
 
+  uint64_t FileLimit() const { return planned_.empty() ? limits_.file_rows : planned_.front(); }
   // The rows that the current row group can still take.
   uint64_t Room() const;
   void Gather(SizedChunk chunk);
@@ -44,6 +48,7 @@ class RowGroupLine {
   const EncodingLimits limits_;
   const uint64_t group_bytes_;
   const Take take_;
+  std::deque<uint64_t> planned_;
   Chunks gathered_;
   uint64_t gathered_rows_ = 0;
   uint64_t gathered_bytes_ = 0;

@@ -14,6 +14,7 @@ class TableWriter {
   TableWriter(LoadSession& session, WriteResources& resources, const WriteTarget& target,
               const std::filesystem::path& scratch_dir);
 
+  void PlanFile(uint64_t rows) { groups_.PlanFile(rows); }
   // `rows` has the table's columns.
   void Append(SizedChunk chunk) { groups_.Append(std::move(chunk)); }
   void AppendCopy(duckdb::DataChunk& rows) { groups_.AppendCopy(rows); }

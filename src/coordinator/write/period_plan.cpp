@@ -1,0 +1,206 @@
+#include "coordinator/write/period_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+#include <span>
+
+#include "load/write/write_target.h"
+
+// A file is unsorted, or holds one period, which is then settled, or is shared by periods that have few rows in it.
+// journal/periods.md has the measurements behind the figures.
+namespace varve::coordinator {
+namespace {
+
+constexpr uint64_t kMostFileRows = 4 << 20;
+// A settled period is rewritten unasked only for this share of a full one. The second holds once a merge's late rows
+// are the third, so that they do not pile up for good.
+constexpr uint64_t kLeastShare = 64;
+constexpr uint64_t kLeastShareInTheEnd = 1024;
+constexpr uint64_t kMostLateShare = 8;
+constexpr uint64_t kFewestRows = 16'384;
+// An unsorted file with so many rows is sorted at once.
+constexpr uint64_t kLargeRows = 8 * kFewestRows;
+// A period is quiet once this share of its rows has been written elsewhere since its last change.
+constexpr uint64_t kQuietShare = 4;
+constexpr size_t kSmallFilesOfOpenPeriod = 4;
+// A sort takes shared files along, up to this share of its rows.
+constexpr uint64_t kCarriedShare = 8;
+
+uint64_t RowsOf(const DatedFile& file) { return file.keyed.live.file.row_count(); }
+
+uint64_t RowsOf(std::span<const DatedFile> files) {
+  uint64_t rows = 0;
+  for (const DatedFile& file : files) rows += RowsOf(file);
+  return rows;
+}
+
+std::vector<catalog::RangedFile> Keyed(std::span<const DatedFile> files) {
+  return std::ranges::to<std::vector>(files | std::views::transform(&DatedFile::keyed));
+}
+
+// A little under a full file, so that the writer seldom cuts one by its bytes.
+uint64_t FileRows(std::span<const DatedFile> files, const catalog::pb::TableOptions& options) {
+  double bytes = 1;
+  for (const DatedFile& file : files) bytes += static_cast<double>(file.keyed.live.file.bytes());
+  const double fitting = 0.8 * load::kFileBytes * static_cast<double>(RowsOf(files)) / bytes;
+  const uint64_t most = options.file_rows() != 0 ? options.file_rows() : kMostFileRows;
+  return std::clamp<uint64_t>(static_cast<uint64_t>(fitting), 1, most);
+}
+
+class Planner {
+ public:
+  Planner(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort) : effort_(effort) {
+    plan_.file_rows = FileRows(files, options);
+    sizes_.set_file_rows(plan_.file_rows);
+    for (DatedFile& file : files) {
+      rows_born_[file.keyed.live.file.birth_version()] += RowsOf(file);
+      (!file.span ? unsorted_ : file.span->is_shared ? shared_ : settled_[file.span->first]).push_back(std::move(file));
+    }
+    for (uint64_t later = 0; uint64_t& rows : rows_born_ | std::views::values | std::views::reverse)
+      rows = later += rows;
+    for (const auto& [period, own] : settled_) {
+      plan_.settled.push_back(period);
+      full_period_ = std::max(full_period_, RowsOf(own));
+    }
+  }
+
+  PeriodPlan Plan(size_t lanes) && {
+    SortUnsorted(lanes);
+    plan_.sorts_anew = !plan_.groups.empty();
+    if (effort_ == Effort::kWorthwhile) {
+      MergeLoose();
+    } else if (plan_.groups.empty()) {
+      SplitShared();
+    }
+    // Otherwise more rows are about to join the periods.
+    if (effort_ == Effort::kWorthwhile || plan_.groups.empty()) MergePeriods();
+    return std::move(plan_);
+  }
+
+ private:
+  void AddMixed(std::vector<catalog::LiveFile> files, uint64_t fewest_joining = UINT64_MAX) {
+    plan_.groups.push_back({std::move(files), std::max(kFewestRows, full_period_ / kLeastShare), fewest_joining});
+  }
+
+  static std::vector<catalog::LiveFile> Live(std::span<const DatedFile> files) {
+    return std::ranges::to<std::vector>(Keyed(files) | std::views::transform(&catalog::RangedFile::live));
+  }
+
+  // Each lane goes back in time, so that the late rows which one sort leaves over join their periods in the next.
+  void SortUnsorted(size_t lanes) {
+    const auto waits = [&](const DatedFile& file) {
+      return effort_ == Effort::kWorthwhile && RowsOf(file) < kLargeRows && IsSmall(file.keyed, sizes_);
+    };
+    const auto large = std::ranges::stable_partition(unsorted_, waits);
+    std::ranges::stable_sort(large, {}, [](const DatedFile& file) { return file.times ? file.times->second : ""; });
+    double total = 0;
+    for (const DatedFile& file : large) total += Load(file.keyed);
+    lanes = std::min(lanes, static_cast<size_t>(total / kSortLoad) + 1);
+    for (size_t lane = lanes; lane-- > 0;) {
+      const auto first = large.begin() + static_cast<ptrdiff_t>(large.size() * lane / lanes);
+      const auto end = large.begin() + static_cast<ptrdiff_t>(large.size() * (lane + 1) / lanes);
+      auto begin = end;
+      for (double load = 0; begin != first && load < kSortLoad && std::cmp_less(end - begin, kMostInputs);) {
+        load += Load((--begin)->keyed);
+      }
+      if (begin != end) AddMixed(WithCarried({begin, end}));
+    }
+    unsorted_.erase(large.begin(), large.end());
+  }
+
+  std::vector<catalog::LiveFile> WithCarried(std::span<const DatedFile> files) {
+    std::vector<catalog::LiveFile> group = Live(files);
+    uint64_t room = RowsOf(files) / kCarriedShare;
+    std::erase_if(shared_, [&](const DatedFile& late) {
+      const auto meets = [&](const DatedFile& file) {
+        return file.times && late.times && file.times->first <= late.times->second &&
+               late.times->first <= file.times->second;
+      };
+      if (RowsOf(late) > room || std::ranges::none_of(files, meets)) return false;
+      room -= RowsOf(late);
+      group.push_back(late.keyed.live);
+      return true;
+    });
+    return group;
+  }
+
+  void MergeLoose() {
+    std::set<catalog::FileId> late;
+    for (const DatedFile& file : shared_) late.insert(file.keyed.live.file.id());
+    std::vector<catalog::RangedFile> loose;
+    for (const auto* files : {&shared_, &unsorted_}) {
+      for (const DatedFile& file : *files) loose.push_back({file.keyed.live, file.times});
+    }
+    for (auto& group : PlanCompaction(std::move(loose), sizes_, Effort::kWorthwhile)) {
+      uint64_t late_rows = 0;
+      for (const catalog::LiveFile& live : group)
+        late_rows += late.contains(live.file.id()) ? live.file.row_count() : 0;
+      const bool are_many = late_rows >= full_period_ / kMostLateShare;
+      AddMixed(std::move(group), are_many ? std::max<uint64_t>(2, full_period_ / kLeastShareInTheEnd) : UINT64_MAX);
+    }
+  }
+
+  // Until no period is in two shared files, or in a shared one and its own.
+  void SplitShared() {
+    std::ranges::sort(shared_, {}, [](const DatedFile& file) { return file.span->first; });
+    for (std::span<const DatedFile> rest = shared_; !rest.empty();) {
+      const auto next_settled = settled_.lower_bound(rest[0].span->first);
+      const auto passes_settled = [&](int64_t last) {
+        return next_settled != settled_.end() && next_settled->first <= last;
+      };
+      int64_t last = rest[0].span->last;
+      size_t count = 1;
+      for (double load = Load(rest[0].keyed); count < std::min(rest.size(), kMostInputs) && load < kSortLoad; ++count) {
+        const DatedFile& next = rest[count];
+        const bool would_join =
+            2 * RowsOf(rest.first(count + 1)) < plan_.file_rows && !passes_settled(next.span->first);
+        if (next.span->first > last && !would_join) break;
+        last = std::max(last, next.span->last);
+        load += Load(next.keyed);
+      }
+      if (count > 1 || passes_settled(last)) AddMixed(Live(rest.first(count)), 1);
+      rest = rest.subspan(count);
+    }
+  }
+
+  bool IsQuiet(std::span<const DatedFile> files) const {
+    catalog::Version changed = 0;
+    double load = 0;
+    for (const DatedFile& file : files) {
+      changed = std::max(changed, file.keyed.live.file.birth_version());
+      load += Load(file.keyed);
+    }
+    const auto later = rows_born_.upper_bound(changed);
+    // To remove every overlap from a larger period takes several passes.
+    return load <= kSortLoad && later != rows_born_.end() && later->second >= RowsOf(files) / kQuietShare;
+  }
+
+  void MergePeriods() {
+    for (const std::vector<DatedFile>& files : settled_ | std::views::values | std::views::reverse) {
+      const Effort effort = IsQuiet(files) ? Effort::kComplete : effort_;
+      for (auto& group : PlanCompaction(Keyed(files), sizes_, effort, kSmallFilesOfOpenPeriod)) {
+        plan_.groups.push_back({std::move(group)});
+      }
+    }
+  }
+
+  const Effort effort_;
+  catalog::pb::TableOptions sizes_;
+  std::vector<DatedFile> unsorted_;
+  std::vector<DatedFile> shared_;
+  std::map<int64_t, std::vector<DatedFile>> settled_;
+  std::map<catalog::Version, uint64_t> rows_born_;  // In the files of that version and of later ones.
+  uint64_t full_period_ = 0;
+  PeriodPlan plan_;
+};
+
+}  // namespace
+
+PeriodPlan PlanPeriods(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
+                       size_t lanes) {
+  return Planner(std::move(files), options, effort).Plan(lanes);
+}
+
+}  // namespace varve::coordinator

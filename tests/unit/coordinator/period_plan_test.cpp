@@ -1,0 +1,186 @@
+#include "coordinator/write/period_plan.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+
+#include "coordinator/write/period_length.h"
+#include "load/write/write_target.h"
+
+namespace varve::coordinator {
+namespace {
+
+// A table whose files are lists of samples, each of which stands for many rows.
+class Model {
+ public:
+  struct Sample {
+    int64_t period = 0;
+    int key = 0;
+    auto operator<=>(const Sample&) const = default;
+  };
+  struct File {
+    std::vector<Sample> samples;
+    std::optional<load::PeriodSpan> span;
+    catalog::Version born = 0;
+  };
+  static constexpr uint64_t kRowsPerSample = 1000;
+  static constexpr size_t kFullSamples = 2500;
+
+  // `late` of the samples are from up to `reach` periods earlier.
+  void Arrive(size_t count, size_t per_period, double late) {
+    std::vector<Sample> samples(count);
+    for (Sample& sample : samples) {
+      sample = {static_cast<int64_t>(arrived++ / per_period), static_cast<int>(random_() % 1000)};
+      if (std::bernoulli_distribution(late)(random_)) sample.period -= 1 + static_cast<int64_t>(random_() % reach);
+    }
+    files[++last_id_] = {std::move(samples), std::nullopt, ++version_};
+  }
+
+  // Returns the number of rounds that had work.
+  int Settle(Effort effort) {
+    for (int rounds = 0;; ++rounds) {
+      const PeriodPlan plan = PlanPeriods(Describe(), {}, effort, 2);
+      if (plan.groups.empty() || rounds == 200) return rounds;
+      for (const PeriodGroup& group : plan.groups) Rewrite(group, plan);
+    }
+  }
+
+  size_t FilesThatMayHold(Sample wanted) const {
+    return std::ranges::count_if(files | std::views::values, [&](const File& file) {
+      const auto [first, last] = std::ranges::minmax(file.samples, {}, &Sample::period);
+      const auto [low, high] = std::ranges::minmax(file.samples, {}, &Sample::key);
+      return first.period <= wanted.period && wanted.period <= last.period && low.key <= wanted.key &&
+             wanted.key <= high.key;
+    });
+  }
+
+  bool IsOneRun() const {
+    auto sorted = std::ranges::to<std::vector>(files | std::views::values | std::views::transform(&File::samples));
+    std::ranges::sort(sorted);
+    return std::ranges::is_sorted(sorted | std::views::join);
+  }
+
+  double rewrites_per_row() const { return static_cast<double>(rewritten) / static_cast<double>(arrived); }
+
+  std::map<catalog::FileId, File> files;
+  size_t arrived = 0;
+  size_t rewritten = 0;
+  size_t reach = 4;
+
+ private:
+  std::vector<DatedFile> Describe() const {
+    std::vector<DatedFile> described;
+    for (const auto& [id, file] : files) {
+      const auto range = [&](auto field) {
+        const auto [min, max] = std::ranges::minmax(file.samples | std::views::transform(field));
+        return std::pair(fmt::format("{}", 500'000 + min), fmt::format("{}", 500'000 + max));
+      };
+      DatedFile& dated =
+          described.emplace_back(catalog::RangedFile{.range = range(&Sample::key)}, range(&Sample::period), file.span);
+      catalog::pb::DataFile& entry = dated.keyed.live.file;
+      entry.set_id(id);
+      entry.set_birth_version(file.born);
+      entry.set_row_count(file.samples.size() * kRowsPerSample);
+      entry.set_bytes(file.samples.size() * load::kFileBytes / kFullSamples);
+    }
+    return described;
+  }
+
+  void Rewrite(const PeriodGroup& group, const PeriodPlan& plan) {
+    std::vector<Sample> samples;
+    for (const catalog::LiveFile& live : group.files) {
+      samples.append_range(files.at(live.file.id()).samples);
+      files.erase(live.file.id());
+    }
+    std::ranges::sort(samples);
+    rewritten += samples.size();
+    std::map<int64_t, uint64_t> rows;
+    for (const Sample& sample : samples) rows[sample.period] += kRowsPerSample;
+    ++version_;
+    const load::PeriodCuts cuts{group.fewest_rows, plan.settled, group.fewest_joining};
+    for (uint64_t done = 0; const load::PeriodFile& file : load::CutIntoFiles(rows, cuts, plan.file_rows)) {
+      const size_t begin = done / kRowsPerSample;
+      const auto part = std::span(samples).subspan(begin, ((done += file.rows) / kRowsPerSample) - begin);
+      files[++last_id_] = {{part.begin(), part.end()}, file.span, version_};
+    }
+  }
+
+  std::mt19937 random_{1};
+  catalog::FileId last_id_ = 0;
+  catalog::Version version_ = 0;
+};
+
+TEST(PeriodPlanTest, ATableInOrderOfArrivalIsSortedInLittleMoreThanOnePass) {
+  Model model;
+  for (int file = 0; file < 80; ++file) model.Arrive(Model::kFullSamples, 2900, 0.01);
+  EXPECT_LT(model.Settle(Effort::kComplete), 20);
+  EXPECT_TRUE(model.IsOneRun());
+  EXPECT_LT(model.rewrites_per_row(), 1.4);
+  EXPECT_EQ(model.Settle(Effort::kWorthwhile), 0);
+}
+
+TEST(PeriodPlanTest, AnyTableEndsAsOneRun) {
+  for (const size_t per_period : {3, 40, 2900, 50'000}) {
+    for (const double late : {0.0, 0.02, 1.0}) {
+      for (const size_t file : {size_t{7}, size_t{300}, Model::kFullSamples}) {
+        SCOPED_TRACE(fmt::format("{} a period, {} late, {} a file", per_period, late, file));
+        Model model;
+        model.reach = 60;
+        for (int i = 0; i < 40; ++i) model.Arrive(file, per_period, late);
+        EXPECT_LT(model.Settle(Effort::kWorthwhile), 32);
+        EXPECT_LT(model.Settle(Effort::kComplete), 32);
+        EXPECT_TRUE(model.IsOneRun());
+        EXPECT_EQ(model.Settle(Effort::kComplete), 0);
+      }
+    }
+  }
+}
+
+TEST(PeriodPlanTest, AStreamWithLateRowsLeavesFewFilesToReadAndIsRewrittenFewTimes) {
+  for (const double late : {0.0, 0.01, 0.1}) {
+    constexpr size_t kPerPeriod = 2900;
+    Model model;
+    size_t most_files = 0;
+    for (int load = 0; load < 8000; ++load) {
+      model.Arrive(5, kPerPeriod, late);
+      ASSERT_LT(model.Settle(Effort::kWorthwhile), 32);
+      if (load % 7 == 0)
+        most_files =
+            std::max(most_files, model.FilesThatMayHold({static_cast<int64_t>(model.arrived / kPerPeriod), 500}));
+    }
+    fmt::println("late {}: {} files for today, {} for an old week, {:.1f} rewrites, {} files", late, most_files,
+                 model.FilesThatMayHold({3, 400}), model.rewrites_per_row(), model.files.size());
+    EXPECT_LE(most_files, 16) << late;
+    EXPECT_LE(model.FilesThatMayHold({3, 400}), 2) << late;
+    EXPECT_LT(model.rewrites_per_row(), late > 0.05 ? 10 : 7) << late;
+  }
+}
+
+TEST(PeriodPlanTest, LateRowsJoinTheirPeriodsInTheEnd) {
+  Model model;
+  for (int load = 0; load < 1500; ++load) {
+    model.Arrive(100, 800, 0.01);
+    model.Settle(Effort::kWorthwhile);
+  }
+  const auto is_old = [](const Model::Sample& sample) { return sample.period >= 0 && sample.period < 100; };
+  for (const Model::File& file : model.files | std::views::values) {
+    if (!file.span || file.span->is_shared) {
+      EXPECT_EQ(std::ranges::count_if(file.samples, is_old), 0);
+    }
+  }
+}
+
+TEST(PeriodLengthTest, IsAWeekUnlessThatHasTooFewRowsOrTooMany) {
+  EXPECT_EQ(PeriodLength(400e3, 487, false), 7);
+  EXPECT_EQ(PeriodLength(40e6, 487, false), 7);
+  EXPECT_EQ(PeriodLength(400e6, 487, false), 1);
+  EXPECT_EQ(PeriodLength(60e3, 487, false), 56);
+  EXPECT_EQ(PeriodLength(1, 487, false), 448);
+  EXPECT_EQ(PeriodLength(400e3, 487, true), 5);
+}
+
+}  // namespace
+}  // namespace varve::coordinator
