@@ -4,7 +4,7 @@
 
 #include "base/packed_bits.h"
 #include "exec/kernels/batches/kept.h"
-#include "sql/reuse/content_names.h"
+#include "sql/content_names.h"
 
 namespace varve::exec::kernels {
 
