@@ -6,11 +6,10 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "catalog/files/file_fates.h"
+#include "catalog/files/masked_file.h"
 
 namespace varve::catalog {
 namespace {
-
-FileId DataFileOf(const pb::DataFile& entry) { return entry.has_mask() ? entry.mask().data_id() : entry.id(); }
 
 std::vector<FileId> ObjectsOf(const pb::DerivedPart& part) {
   std::vector<FileId> objects;
@@ -64,7 +63,7 @@ uint64_t BytesOf(const pb::DerivedPart& part) {
 }
 
 const DerivedPart* DerivedSet::PartOf(const pb::DataFile& entry) const {
-  const auto found = by_data_file.find(DataFileOf(entry));
+  const auto found = by_data_file.find(DataId(entry));
   return found == by_data_file.end() ? nullptr : found->second;
 }
 
@@ -205,13 +204,13 @@ void DerivedFiles::Add(DerivedSet& set, pb::DerivedPart part) {
     if (const DerivedPart* old = set.PartOf(source)) Drop(set, old->stored.id());
   }
   const auto added = std::make_shared<const DerivedPart>(std::move(part));
-  for (const pb::DataFile& source : added->stored.sources()) set.by_data_file[DataFileOf(source)] = added.get();
+  for (const pb::DataFile& source : added->stored.sources()) set.by_data_file[DataId(source)] = added.get();
   set.parts[added->stored.id()] = added;
 }
 
 void DerivedFiles::Drop(DerivedSet& set, PartId part) {
   const auto dropped = set.parts.extract(part).mapped();
-  for (const pb::DataFile& source : dropped->stored.sources()) set.by_data_file.erase(DataFileOf(source));
+  for (const pb::DataFile& source : dropped->stored.sources()) set.by_data_file.erase(DataId(source));
   dropped_[revision_].append_range(ObjectsOf(dropped->stored));
 }
 

@@ -191,6 +191,23 @@ pb::Outcome ApplyDerived(State& state, const pb::DerivedChange& change) try {
   return Refusal(error);
 }
 
+// A clone has its source's files, and so the use of what was derived from them.
+void PassClaimsToClones(State& state, const pb::Write& write) {
+  pb::DerivedChange change;
+  for (const pb::Operation& operation : write.operations()) {
+    for (const DerivedFiles::Claim& held : state.derived->ClaimsOf(operation.clone().source().id())) {
+      const TableHistory* clone =
+          state.tables.HolderOf({operation.table().schema(), operation.table().name()}, state.timeline.version());
+      if (!clone) continue;
+      pb::DerivedChange::Claim& claim = *change.add_claim();
+      claim.set_table_id(clone->At(state.timeline.version())->definition().id);
+      *claim.mutable_definition() = state.derived->sets().at(held.definition)->definition->stored;
+      claim.set_is_chosen(true);
+    }
+  }
+  if (!change.claim().empty()) ApplyDerived(state, change);
+}
+
 pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
   if (write.has_derived()) return ApplyDerived(state, write.derived());
   const std::vector<FileId> files = NewFileIds(write);
@@ -205,6 +222,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     return Refusal(error);
   }
   Publish(state, write, std::move(draft), time);
+  PassClaimsToClones(state, write);
   for (const FileId file : files) state.files.GiveUp(file);  // Those that the write itself truncated or dropped.
   return Success(state.timeline.version(), false);
 }

@@ -3,13 +3,15 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "base/in_parallel.h"
 #include "catalog/files/file_bounds.h"
 #include "catalog/files/file_checksums.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
 #include "coordinator/services/warehouse_exchange.h"
-#include "coordinator/upkeep/claims.h"
+#include "coordinator/upkeep/selection.h"
 
 namespace varve::coordinator {
 namespace {
@@ -36,8 +38,6 @@ bool IsTime(const catalog::pb::Column& column) {
   return column.type() == "DATE" || column.type().starts_with("TIMESTAMP");
 }
 
-catalog::FileId DataFileOf(const DataFile& entry) { return entry.has_mask() ? entry.mask().data_id() : entry.id(); }
-
 // So that a window of time meets few parts.
 std::vector<DataFile> FilesByTime(const catalog::Table& table) {
   auto files = table.Prune({}) | std::views::transform(&catalog::LiveFile::file) | std::ranges::to<std::vector>();
@@ -58,27 +58,23 @@ size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) 
   return std::max<size_t>(threads, 1);
 }
 
-Duration WorkOf(const QueryRun& run) {
-  const auto* counter = std::ranges::find(kScanCounters, &sql::ScanCounters::worker_us, &NamedCounter::field);
-  return Duration(run.Record().counters(static_cast<int>(counter - kScanCounters.begin())));
-}
-
 }  // namespace
 
 struct Upkeep::Visit {
-  // Calls `use`, and gives the time that the workers took for it.
+  // Calls `use`, and gives the CPU time that it took.
   Duration WithTools(const Upkeep& upkeep, bool gives_way, const std::function<void(const BuildTools&)>& use) const {
     const Services& services = upkeep.services_;
     const auto run = services.queries.BeginUnlisted(warehouse);
     const absl::Cleanup end = [&] { run->End(); };
     const std::stop_callback on_cancel(
         cancel.token(), [&] { run->cancel()->Cancel(Error(sqlstate::kShutdown, "the build was stopped")); });
+    const Duration own_before = ThreadCpuTime();
     const CancelScope scope(run->cancel());
     const auto upload = services.meta.BeginUpload();
     const FileNames::Ticket ticket(services.file_names, *upload);
     use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, gives_way),
          run->cancel(), *upload, ticket});
-    return WorkOf(*run);
+    return Duration(run->Record().worker_cpu_us()) + (ThreadCpuTime() - own_before);
   }
 
   std::shared_ptr<catalog::Snapshot> snapshot;
@@ -101,7 +97,15 @@ struct Upkeep::Task {
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
     : services_(services), store_(std::move(store)) {}
 
-void Upkeep::Start() { thread_ = std::jthread(std::bind_front(&Upkeep::Work, this)); }
+void Upkeep::Start() {
+  traffic_.Start();
+  thread_ = std::jthread(std::bind_front(&Upkeep::Work, this));
+}
+
+void Upkeep::Stop() {
+  thread_ = {};
+  traffic_.Stop();
+}
 
 void Upkeep::Work(const std::stop_token& stop) {
   Cancellation cancel;
@@ -122,34 +126,76 @@ void Upkeep::Work(const std::stop_token& stop) {
     attempt([&] {
       DropReported(cancel);
       if (Now() < next_search) return;
-      tables = FindTables();
+      tables = FindTables(cancel);
       next_search = Now() + kSearchPeriod;
     });
-    for (const catalog::TableId id : tables) {
-      attempt([&] {
-        const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
-        if (auto table = snapshot->FindTableById(id, snapshot->version()))
-          is_busy |= Tend({snapshot, std::move(table), cancel});
-      });
-    }
+    attempt([&] {
+      for (auto& [id, samples] : traffic_.TakeNews()) attempt([&] { Choose(id, std::move(samples), cancel); });
+    });
+    for (const catalog::TableId id : tables) attempt([&] { is_busy |= Tend(VisitOf(id, cancel)); });
   }
 }
 
-std::vector<catalog::TableId> Upkeep::FindTables() const {
+std::vector<catalog::TableId> Upkeep::FindTables(const Cancellation& cancel) {
   const catalog::Catalog catalog = services_.meta.CopyCatalog();
+  FollowViews(catalog, cancel);
+  const OwnTables own(services_.cluster);
   std::vector<catalog::TableId> tables;
   for (const auto& [id, history] : catalog.state().tables.all()) {
-    const auto table = history.At(catalog.version());
-    if (!table || (table->definition().options.derived().empty() && catalog.state().derived->ClaimsOf(id).empty()))
-      continue;
-    if (OwnTables(services_.cluster).Has(id)) tables.push_back(id);
+    const auto table = own.Has(id) ? history.At(catalog.version()) : nullptr;
+    if (table && (!RequiredFor(table->definition()).empty() || !catalog.state().derived->ClaimsOf(id).empty()))
+      tables.push_back(id);
   }
   return tables;
+}
+
+void Upkeep::FollowViews(const catalog::Catalog& catalog, const Cancellation& cancel) {
+  uint64_t schema = 0;
+  bool has_views = false;
+  for (const auto& [id, history] : catalog.state().tables.all()) {
+    const auto table = history.At(catalog.version());
+    if (!table || catalog::IsTemporary(table->definition().name.schema)) continue;
+    has_views |= table->definition().options.is_materialized();
+    // Sizes tell facts from dimensions.
+    schema = HashBytes(fmt::format("{} {} {} {} {}", schema, id, catalog::DisplayName(table->definition().name),
+                                   table->definition().columns_changed, std::bit_width(table->row_count())));
+  }
+  if (const std::lock_guard lock(mutex_); schema == schema_of_needs_) return;
+  std::map<catalog::TableId, Definitions> needs;
+  if (has_views) needs = NeedsOfViews(services_, services_.meta.Pin(kName, meta::PinScope::kAllTables, cancel));
+  const std::lock_guard lock(mutex_);
+  needs_of_views_ = std::move(needs);
+  schema_of_needs_ = schema;
+}
+
+Definitions Upkeep::RequiredFor(const catalog::TableDefinition& table) {
+  Definitions required = DeclaredFor(table);
+  const std::lock_guard lock(mutex_);
+  if (needs_of_views_.contains(table.id)) required.append_range(needs_of_views_.at(table.id));
+  std::erase_if(required, [&](const auto& definition) { return !catalog::Fits(definition, table); });
+  return required;
+}
+
+Upkeep::Visit Upkeep::VisitOf(catalog::TableId id, const Cancellation& cancel) const {
+  const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
+  auto table = snapshot->FindTableById(id, snapshot->version());
+  if (!table) throw Error(sqlstate::kUndefinedTable, "table {} does not exist yet", id);
+  return {snapshot, std::move(table), cancel};
+}
+
+void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const Cancellation& cancel) {
+  VisitOf(table, cancel).WithTools(*this, false, [&](const BuildTools& tools) {
+    const auto registry = services_.meta.PinDerived();
+    const Definitions required = RequiredFor(tools.table->definition());
+    Commit(ChangeOfClaims(*registry, table, required, SelectDerived(tools, *registry, required, std::move(samples))),
+           cancel);
+  });
 }
 
 void Upkeep::Complete(const catalog::TableName& name, const std::string& warehouse, const Cancellation& cancel) {
   DropReported(cancel);
   const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kAllTables, cancel);
+  FollowViews(services_.meta.CopyCatalog(), cancel);
   const auto table = snapshot->FindTable(name, snapshot->version());
   for (int pass = 0; table && pass < kPassesToComplete && Tend({snapshot, table, cancel, warehouse, true});) ++pass;
 }
@@ -168,8 +214,9 @@ bool Upkeep::Tend(Visit visit) {
   };
 
   visit.registry = services_.meta.PinDerived();
-  Commit(ChangeOfClaims(*visit.registry, table.id, DeclaredFor(table), ChosenFor(table, *visit.registry)),
-         visit.cancel);
+  const Definitions chosen = traffic_.IsAbandoned(table.id) ? UsedElsewhere(services_.cluster, table, *visit.registry)
+                                                            : ChosenFor(table, *visit.registry);
+  Commit(ChangeOfClaims(*visit.registry, table.id, RequiredFor(table), chosen), visit.cancel);
   visit.registry = services_.meta.PinDerived();
   const std::vector<Task> tasks = PlanTasks(visit);
   const size_t threads = ThreadsOf(*services_.cluster.roster(), visit.warehouse);
@@ -209,7 +256,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
         [&](const catalog::DerivedPart& part, const auto& live) { return builder.Decay(*set, part, live, tools); },
         [&](const catalog::DerivedPart& part) {
           return std::ranges::any_of(part.stored.sources(),
-                                     [&](const DataFile& file) { return catalog.MaySweep(DataFileOf(file)); });
+                                     [&](const DataFile& file) { return catalog.MaySweep(catalog::DataId(file)); });
         }};
     // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
     std::vector<DataFile> live = files;
@@ -219,11 +266,11 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
       const auto clone = history ? history->At(catalog.version()) : nullptr;
       for (const catalog::LiveFile& entry : clone ? clone->Prune({}) : std::vector<catalog::LiveFile>()) {
         live.push_back(entry.file);
-        if (other < table) of_elders.insert(DataFileOf(entry.file));
+        if (other < table) of_elders.insert(catalog::DataId(entry.file));
       }
     }
     std::vector<DataFile> own = files;
-    std::erase_if(own, [&](const DataFile& file) { return of_elders.contains(DataFileOf(file)); });
+    std::erase_if(own, [&](const DataFile& file) { return of_elders.contains(catalog::DataId(file)); });
     for (const catalog::PartId part : PlanDrops(*set, live, rules)) drops.add_drop_parts(part);
 
     std::vector<PlannedBuild> builds = PlanBuilds(*set, own, rules);

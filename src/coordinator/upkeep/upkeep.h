@@ -8,6 +8,8 @@
 
 #include "coordinator/upkeep/build_plan.h"
 #include "coordinator/upkeep/builder.h"
+#include "coordinator/upkeep/claims.h"
+#include "coordinator/upkeep/traffic.h"
 #include "sql/derived/derived_use.h"
 
 namespace varve::coordinator {
@@ -20,7 +22,9 @@ class Upkeep : public sql::DerivedHost {
 
   // The work in the background runs between these two.
   void Start();
-  void Stop() { thread_ = {}; }
+  void Stop();
+
+  Traffic& traffic() { return traffic_; }
 
   // For OPTIMIZE: builds all that the table's present files lack, on that warehouse.
   void Complete(const catalog::TableName& table, const std::string& warehouse, const Cancellation& cancel);
@@ -40,7 +44,12 @@ class Upkeep : public sql::DerivedHost {
   using JobKey = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
 
   void Work(const std::stop_token& stop);
-  std::vector<catalog::TableId> FindTables() const;
+  std::vector<catalog::TableId> FindTables(const Cancellation& cancel);
+  void FollowViews(const catalog::Catalog& catalog, const Cancellation& cancel);
+  // By declarations and materialized views.
+  Definitions RequiredFor(const catalog::TableDefinition& table);
+  Visit VisitOf(catalog::TableId table, const Cancellation& cancel) const;
+  void Choose(catalog::TableId table, std::vector<Sample> samples, const Cancellation& cancel);
   void DropReported(const Cancellation& cancel);
   // Returns whether it built anything.
   bool Tend(Visit visit);
@@ -52,11 +61,14 @@ class Upkeep : public sql::DerivedHost {
   const Services& services_;
   const std::shared_ptr<store::ObjectStore> store_;
   const Builders builders_ = MakeBuilders();
+  Traffic traffic_{services_};
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::set<catalog::TableId> tended_;  // By some thread, just now.
   std::set<catalog::PartId> damaged_;
+  std::map<catalog::TableId, Definitions> needs_of_views_;
+  uint64_t schema_of_needs_ = 0;  // A hash of what they rest on.
   std::map<JobKey, Failure> failures_;
   Instant paid_until_;  // Work that is not urgent waits until then, and so keeps to its share of the cores.
   std::jthread thread_;

@@ -201,6 +201,7 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
     return Stage(temporary);
   }
   if (catalog::IsTemporary(name.schema)) view.options.set_retention_us(0);
+  view.options.set_is_materialized(statement.is_materialized && !catalog::IsTemporary(name.schema));
   Operation create = Create({.name = name,
                              .columns = std::move(view.columns),
                              .options = std::move(view.options),

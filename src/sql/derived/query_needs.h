@@ -13,8 +13,9 @@ namespace varve::sql {
 struct ScanNeed {
   struct Filter {
     pb::Attribute attribute;
-    uint32_t values = 0;  // That it lets through, or 0 for a range.
-    double share = 1;     // Of the rows that have those values.
+    uint32_t values = 0;         // That it lets through, or 0 for a range.
+    double share = 1;            // Of the rows that have those values.
+    std::vector<uint64_t> keys;  // How many each of its look-ups has.
   };
 
   std::set<catalog::ColumnId> columns;
@@ -33,5 +34,8 @@ struct QueryNeeds {
   // The smallest summaries that serve it, and the sorted copy that it spells, if it only selects and sorts.
   std::vector<OfTable<catalog::pb::DerivedDefinition>> definitions;
 };
+
+// Whether a sorted copy of the table can be ordered by it.
+bool CanSortBy(const pb::Attribute& attribute, const catalog::TableDefinition& table);
 
 }  // namespace varve::sql

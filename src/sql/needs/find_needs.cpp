@@ -53,7 +53,12 @@ class Survey {
         auto attribute = AttributeOf(test.origin, scan, tables_[scan]->row_count());
         if (!attribute) continue;
         if (test.origin.scan == scan && !test.values.empty()) own.children.push_back(PredicateOf(test));
-        need.filters.push_back({*std::move(attribute), static_cast<uint32_t>(test.values.size()), ShareOf(test)});
+        ScanNeed::Filter& filter = need.filters.emplace_back(*attribute, test.values.size(), ShareOf(test));
+        for (const auto& step : attribute->look_ups()) {
+          const auto name_of = [](const auto& table) { return catalog::KeyOf(table->definition().name); };
+          filter.keys.push_back(
+              (*std::ranges::find(tables_, catalog::KeyOf({step.schema(), step.table()}), name_of))->row_count());
+        }
       }
       need.rows = tables_[scan]->Count(own).rows;
       needs.scans.push_back({tables_[scan], std::move(need)});

@@ -141,12 +141,37 @@ std::optional<CloneTable> ParseClone(TokenReader& statement) {
   return clone;
 }
 
+// A materialized view is always current, so it cannot be left empty.
+bool AtDataClause(TokenReader reader) {
+  const bool has_none = reader.Accept({"with", "no", "data"});
+  if (has_none && reader.AtEnd()) Unsupported("WITH NO DATA for a materialized view");
+  return reader.Accept({"with", "data"}) && reader.AtEnd();
+}
+
+Query ParseQueryWithData(TokenReader& reader) {
+  const TokenReader start = reader;
+  while (!reader.AtEnd() && !AtDataClause(reader)) reader.Skip();
+  const std::string_view text = TextBetween(start, reader);
+  reader.Accept({"with", "data"});
+  const std::vector<Token> tokens = Tokenize(text);
+  TokenReader query(tokens, text, reader.dialect());
+  return ParseQuery(query);
+}
+
+Analyze ParseRefresh(TokenReader& reader) {
+  reader.Accept({"concurrently"});
+  Analyze refresh{{ReadTableName(reader)}};
+  if (AtDataClause(reader)) reader.Expect({"with", "data"});
+  return refresh;
+}
+
 // Reads nothing unless the statement is a CREATE VIEW.
 std::optional<CreateView> ParseCreateView(TokenReader& reader) {
   TokenReader start = reader;
   if (!start.Accept({"create"})) return std::nullopt;
   const bool or_replace = start.Accept({"or", "replace"});
   const bool is_temporary = start.AcceptAnyOf({"temp", "temporary"});
+  const bool is_materialized = !is_temporary && start.Accept({"materialized"});
   if (!start.Accept({"view"})) return std::nullopt;
   reader = start;
   CreateView view{.if_not_exists = !or_replace && reader.Accept({"if", "not", "exists"}), .or_replace = or_replace};
@@ -155,7 +180,8 @@ std::optional<CreateView> ParseCreateView(TokenReader& reader) {
   if (reader.At({"("})) view.column_names = ReadEnclosedNames(reader);
   if (reader.At({"with"})) Unsupported("CREATE VIEW ... WITH");
   reader.Expect({"as"});
-  view.query = ParseQuery(reader);
+  view.is_materialized = is_materialized;
+  view.query = is_materialized ? ParseQueryWithData(reader) : ParseQuery(reader);
   if (view.query.parsed->parameter_count > 0) Unsupported("a parameter in a view");
   if (!view.query.parsed->pivots.empty()) Unsupported("in a view, a PIVOT without an IN list");
   return view;
@@ -195,6 +221,7 @@ SetComment ParseComment(TokenReader& reader) {
     const auto last = parts.rbegin();
     comment = {.object = TargetName(last[3], last[2], last[1]), .column = last[0]};
   } else {
+    if (reader.At({"materialized", "view"})) reader.Skip();
     comment.kind = reader.At({"view"}) ? catalog::pb::VIEW : catalog::pb::TABLE;
     if (!reader.AcceptAnyOf({"table", "view"})) Unsupported("COMMENT ON " + reader.Name());
     comment.object = ReadTableName(reader);
@@ -259,14 +286,16 @@ bool AtOptions(TokenReader reader) {
 std::optional<Definition> ParseDefinition(TokenReader& reader) {
   if (reader.At({"alter", "table"}) && AtOptions(reader)) return std::nullopt;
   if (reader.Accept({"alter", "table"})) return ParseAlter(reader, catalog::pb::TABLE);
-  if (reader.Accept({"alter", "view"})) return ParseAlter(reader, catalog::pb::VIEW);
+  if (reader.Accept({"alter", "view"}) || reader.Accept({"alter", "materialized", "view"}))
+    return ParseAlter(reader, catalog::pb::VIEW);
   if (reader.Accept({"comment", "on"})) return {{"COMMENT", ParseComment(reader)}};
   if (reader.Accept({"restore"})) return {{"RESTORE", ParseRestore(reader)}};
   if (reader.Accept({"undrop", "table"})) return {{"UNDROP TABLE", UndropTable{ReadTableName(reader)}}};
   if (auto derived = ParseDerived(reader)) return derived;
   if (auto clone = ParseClone(reader)) return {{"CREATE TABLE", *std::move(clone)}};
   if (auto view = ParseCreateView(reader)) return {{"CREATE VIEW", *std::move(view)}};
-  if (reader.Accept({"drop", "view"})) {
+  if (reader.Accept({"refresh", "materialized", "view"})) return {{"REFRESH MATERIALIZED VIEW", ParseRefresh(reader)}};
+  if (reader.Accept({"drop", "view"}) || reader.Accept({"drop", "materialized", "view"})) {
     return {{"DROP VIEW", DropView{reader.Accept({"if", "exists"}), ReadTableToRemove(reader), ReadCascade(reader),
                                    reader.dialect()}}};
   }

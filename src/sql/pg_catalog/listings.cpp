@@ -37,7 +37,7 @@ Rows Relations(ClientContext* connection) {
   for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
     const catalog::TableDefinition& table = *relation.definition;
     const bool stored = !relation.built_in && table.kind == catalog::pb::TABLE;
-    const char* kind = stored ? "r" : "v";
+    const char* kind = stored ? "r" : table.options.is_materialized() ? "m" : "v";
     const bool has_index = !std::ranges::all_of(table.options.keys(), &catalog::pb::Key::has_referenced);
     co_yield Row{Number(oid),
                  table.name.name,

@@ -130,7 +130,7 @@ TEST(Parse, RefusesWhatWouldNotBeHonoured) {
                            "create table t (a struct(b variant)[])",
                            "create view v as select $1",
                            "create view v as pivot t on a",
-                           "create materialized view v as select 1",
+                           "create materialized view v as select 1 with no data",
                            "insert into t values (1) on conflict do nothing",
                            "insert or replace into t values (1)",
                            "insert into t values (1) returning *",

@@ -192,6 +192,9 @@ CREATE VIEW pg_tables AS SELECT nspname AS schemaname, relname AS tablename, 'va
 CREATE VIEW pg_views AS SELECT nspname AS schemaname, relname AS viewname, 'varve' AS viewowner,
   pg_get_viewdef(c.oid) AS definition
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
+CREATE VIEW pg_matviews AS SELECT nspname AS schemaname, relname AS matviewname, 'varve' AS matviewowner,
+  NULL::text AS tablespace, false AS hasindexes, true AS ispopulated, pg_get_viewdef(c.oid) AS definition
+  FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
 CREATE VIEW pg_stat_activity AS SELECT 5::oid AS datid, 'varve' AS datname, pid, NULL::int4 AS leader_pid,
   r.oid AS usesysid, user_name AS usename, NULL::text AS application_name, NULL::text AS client_addr,
   NULL::text AS client_hostname, NULL::int4 AS client_port, NULL::timestamptz AS backend_start,
@@ -213,7 +216,7 @@ CREATE VIEW information_schema.tables AS SELECT 'varve' AS table_catalog, nspnam
   NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
   NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
   if(relkind = 'r', 'YES', 'NO') AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
-  FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind <> 'i';
+  FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind NOT IN ('i', 'm');
 CREATE VIEW information_schema.views AS SELECT 'varve' AS table_catalog, schemaname AS table_schema,
   viewname AS table_name, definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
   'NO' AS is_insertable_into FROM pg_catalog.pg_views;
@@ -238,7 +241,7 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   NULL::text AS identity_maximum, NULL::text AS identity_minimum, 'NO' AS identity_cycle
   FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class c ON c.oid = attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_type t ON t.oid = atttypid
-  LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum WHERE relkind <> 'i';
+  LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum WHERE relkind NOT IN ('i', 'm');
 -- The built-in administrator owns everything. Other administrators need no grants.
 CREATE VIEW information_schema.table_privileges AS SELECT grantor, grantee, 'varve' AS table_catalog,
   nspname AS table_schema, relname AS table_name, privilege_type, if(bool_or(may_grant), 'YES', 'NO') AS is_grantable,
@@ -301,8 +304,6 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
     {"pg_foreign_table", "ftrelid ftserver oid, ftoptions text[]"},
     {"pg_inherits", "inhrelid inhparent oid, inhseqno int4, inhdetachpending bool"},
     {"pg_language", "oid oid, lanname text"},
-    {"pg_matviews",
-     "schemaname matviewname matviewowner tablespace text, hasindexes ispopulated bool, definition text"},
     {"pg_opclass", "oid opcmethod oid, opcname text, opcnamespace opcowner opcfamily opcintype oid, opcdefault bool"},
     {"pg_partitioned_table", "partrelid oid, partstrat text, partnatts int2, partattrs int2[]"},
     {"pg_policies", "schemaname tablename policyname permissive text, roles text[], cmd qual with_check text"},

@@ -1,0 +1,96 @@
+#include "coordinator/upkeep/selection.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include "sql/derived/derived_use.h"
+#include "sql/syntax/quoted_name.h"
+
+namespace varve::coordinator {
+namespace {
+
+using Definition = catalog::pb::DerivedDefinition;
+
+std::set<std::string> NamesUsedElsewhere(ClusterView& cluster) {
+  std::set<std::string> names;
+  for (const pb::Activity& activity : cluster.Queries()) {
+    if (activity.coordinator() == cluster.name()) continue;
+    for (const pb::QueryRecord& query : activity.queries()) {
+      for (const std::string_view name : absl::StrSplit(query.served_by(), ", ")) names.emplace(name);
+    }
+  }
+  return names;
+}
+
+double BytesForEachRow(const catalog::Table& table) {
+  uint64_t bytes = 1;
+  for (const catalog::LiveFile& live : table.Prune({})) bytes += live.file.bytes();
+  return static_cast<double>(bytes) / static_cast<double>(table.row_count() + 1);
+}
+
+SummaryRules RulesFor(const BuildTools&) {
+  return {[](const Definition&, const Definition&) { return false; }, {}, [](const Definition&) { return 1.0; }};
+}
+
+}  // namespace
+
+Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& table,
+                          const catalog::DerivedFiles& registry) {
+  Definitions chosen = ChosenFor(table, registry);
+  if (chosen.empty()) return chosen;
+  const std::set<std::string> used = NamesUsedElsewhere(cluster);
+  std::erase_if(chosen, [&](const Definition& each) { return !used.contains(sql::NameOfDerived(table, each)); });
+  return chosen;
+}
+
+Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
+                          std::vector<Sample> samples) {
+  const catalog::TableDefinition& table = tools.table->definition();
+  const auto is_gone = [&](catalog::ColumnId id) {
+    return !std::ranges::contains(table.columns, id, &catalog::pb::Column::id);
+  };
+  std::erase_if(samples, [&](const Sample& sample) {
+    return std::ranges::any_of(sample.scan.columns, is_gone) ||
+           (sample.summary && !catalog::Fits(*sample.summary, table));
+  });
+  Situation situation{table, BytesForEachRow(*tools.table), samples, std::move(required)};
+  situation.summaries = RulesFor(tools);
+  situation.can_sort_by = [&](const sql::pb::Attribute& key) { return sql::CanSortBy(key, table); };
+  for (const auto& claim : registry.ClaimsOf(table.id)) {
+    const catalog::DerivedSet& set = *registry.sets().at(claim.definition);
+    if (!set.parts.empty()) situation.measured[set.id] = DensityOf(set);
+  }
+  Definitions selected = UsedElsewhere(tools.services.cluster, table, registry);
+  situation.chosen = ChosenFor(table, registry);
+  std::erase_if(situation.chosen, [&](const Definition& old) {
+    return std::ranges::contains(selected, catalog::IdOf(old), catalog::IdOf);
+  });
+  situation.fixed.append_range(selected);
+  selected.append_range(ChooseDerived(situation));
+  return selected;
+}
+
+std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,
+                                                     const std::shared_ptr<catalog::Snapshot>& snapshot) {
+  std::map<catalog::TableId, Definitions> needed;
+  for (const catalog::TableDefinition& view : snapshot->ListObjects(snapshot->version())) {
+    if (!view.options.is_materialized()) continue;
+    const auto read =
+        sql::Parse(fmt::format("FROM {}.{}", sql::QuotedName(view.name.schema), sql::QuotedName(view.name.name)));
+    try {
+      const sql::QueryNeeds needs =
+          services.engine.NeedsOf(std::get<sql::Query>(read.at(0).body), {},
+                                  ContextOfUpkeep(services, snapshot, std::make_shared<Cancellation>()));
+      for (const auto& [table, definition] : needs.definitions) {
+        if (definition.kind() == Definition::SUMMARY) needed[table->definition().id].push_back(definition);
+      }
+    } catch (const Error& error) {
+      // Only a view that is broken needs nothing. After a passing fault its summaries must stay.
+      if (error.code().starts_with('5')) throw;
+      spdlog::debug("no summary for {}: {}", view.name.name, error.what());
+    }
+  }
+  return needed;
+}
+
+}  // namespace varve::coordinator

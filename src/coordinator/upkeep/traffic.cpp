@@ -1,0 +1,91 @@
+#include "coordinator/upkeep/traffic.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/names.h"
+#include "coordinator/upkeep/builder.h"
+
+namespace varve::coordinator {
+namespace {
+
+// A smaller table is scanned whole in a few milliseconds.
+constexpr uint64_t kFewestRows = 4'000'000;
+constexpr size_t kFewestNews = 100;
+constexpr size_t kKeptSamples = 3000;
+constexpr Duration kShortestPause = 20ms;
+// The pause after a sample, in multiples of the CPU time that it took.
+constexpr int kPauseForEachWork = 30;
+constexpr Duration kAbandonedAfter = 7 * 24h;
+
+}  // namespace
+
+void Traffic::Start() { thread_ = std::jthread(std::bind_front(&Traffic::Work, this)); }
+
+void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
+                    const sql::SettingValues& settings) {
+  if (Now() < next_sample_.load() || settings.at(sql::kDerivedFilesSetting) == "off") return;
+  Offered offered{query, {parameters.begin(), parameters.end()}, settings};
+  const std::lock_guard lock(mutex_);
+  if (next_sample_.exchange(Instant::max()) != Instant::max()) offered_ = std::move(offered);
+  has_offer_.notify_one();
+}
+
+void Traffic::Work(const std::stop_token& stop) {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    if (!has_offer_.wait(lock, stop, [&] { return offered_.has_value(); })) return;
+    Offered offered = std::exchange(offered_, std::nullopt).value();
+    lock.unlock();
+    const auto cancel = std::make_shared<Cancellation>();
+    const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
+    const Duration before = ThreadCpuTime();
+    try {
+      Study(std::move(offered), cancel);
+    } catch (...) {
+      spdlog::debug("cannot study a query: {}", CurrentError().what());
+    }
+    next_sample_ = Now() + std::max(kShortestPause, kPauseForEachWork * (ThreadCpuTime() - before));
+  }
+}
+
+void Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
+  const auto snapshot = services_.meta.Pin("upkeep", meta::PinScope::kTablesRead, *cancel);
+  sql::QueryNeeds needs = services_.engine.NeedsOf(
+      offered.query, offered.parameters, ContextOfUpkeep(services_, snapshot, cancel, std::move(offered.settings)));
+  const std::lock_guard lock(mutex_);
+  for (const auto& [table, scan] : needs.scans) {
+    if (table->row_count() < kFewestRows || catalog::IsTemporary(table->definition().name.schema)) continue;
+    OfTable& seen = tables_[table->definition().id];
+    Sample& sample = seen.samples.emplace_back(scan);
+    const auto summary = std::ranges::find_if(needs.definitions, [&](const auto& each) {
+      return each.need.kind() == catalog::pb::DerivedDefinition::SUMMARY &&
+             each.table->definition().id == table->definition().id;
+    });
+    if (summary != needs.definitions.end()) {
+      sample.summary = summary->need;
+      needs.definitions.erase(summary);
+    }
+    if (seen.samples.size() > kKeptSamples) seen.samples.pop_front();
+    ++seen.news;
+    seen.last_read = Now();
+  }
+}
+
+std::map<catalog::TableId, std::vector<Sample>> Traffic::TakeNews() {
+  std::map<catalog::TableId, std::vector<Sample>> news;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(tables_, [](const auto& entry) { return Now() > entry.second.last_read + kAbandonedAfter; });
+  for (auto& [table, seen] : tables_) {
+    if (seen.news < std::max(kFewestNews, seen.samples.size() / 2)) continue;
+    seen.news = 0;
+    news[table].assign_range(seen.samples);
+  }
+  return news;
+}
+
+bool Traffic::IsAbandoned(catalog::TableId table) {
+  const std::lock_guard lock(mutex_);
+  return Now() > started_ + kAbandonedAfter && !tables_.contains(table);
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "coordinator/services/services.h"
+#include "coordinator/upkeep/sample.h"
+
+namespace varve::coordinator {
+
+// What this coordinator's queries ask of large tables. A few queries a second are bound once more, on a thread of its
+// own, so the others pay nothing. Thread-safe.
+class Traffic {
+ public:
+  explicit Traffic(const Services& services) : services_(services) {}
+
+  void Start();
+  void Stop() { thread_ = {}; }
+
+  // For a query that its user was allowed to run.
+  void Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
+             const sql::SettingValues& settings);
+  // The latest samples of each table that has had many new ones since it was last given.
+  std::map<catalog::TableId, std::vector<Sample>> TakeNews();
+  // Whether no query has been seen to read it for days.
+  bool IsAbandoned(catalog::TableId table);
+
+ private:
+  struct Offered {
+    sql::Query query;
+    std::vector<pgtypes::Parameter> parameters;
+    sql::SettingValues settings;
+  };
+  struct OfTable {
+    std::deque<Sample> samples;
+    size_t news = 0;
+    Instant last_read;
+  };
+
+  void Work(const std::stop_token& stop);
+  void Study(Offered offered, const std::shared_ptr<Cancellation>& cancel);
+
+  const Services& services_;
+  const Instant started_ = Now();
+  std::atomic<Instant> next_sample_;
+
+  std::mutex mutex_;
+  std::condition_variable_any has_offer_;
+  std::optional<Offered> offered_;
+  std::map<catalog::TableId, OfTable> tables_;
+  std::jthread thread_;
+};
+
+}  // namespace varve::coordinator
