@@ -19,12 +19,21 @@ struct ChangeScan {
     kWholeResult,  // Anything, as when a subquery reads the table.
   };
 
+  struct KeyColumn {
+    catalog::ColumnId id = 0;
+    bool null_matches = false;
+  };
+
   // Set by the caller.
   std::shared_ptr<const catalog::Table> table;  // Read in place of the snapshot's, whose columns it must have.
   std::optional<std::set<catalog::FileId>> only_files;
   bool only_joined_rows = false;  // Every row of the table that a MERGE looks at, changed or not, and no other.
+  bool wants_keys = false;  // In place of the changes, the keys that a join looks for in the table, if there is one.
+  // Only rows with these keys matter. For each of some columns, it has any of some ranges, in order, or else NULL.
+  catalog::Predicate keys{.kind = catalog::Predicate::Kind::kAnd};
 
   // Set by planning.
+  std::vector<KeyColumn> key_columns;  // If the result is the wanted keys: what each of its columns must equal.
   pb::ChangeShape shape;
   Reach reach = Reach::kOwnRow;
   // Holds for every row that could matter, in whatever file it may yet arrive.

@@ -91,6 +91,8 @@ void RowChange::StartOver(Pass& pass) {
   context_ = tools_.new_context();
   context_.now = now.value_or(context_.now);
   pieces_.clear();
+  keys_ = sql::ChangeScan().keys;
+  pass.scan->wants_keys = true;
   Apply(pass);
   reach_ = pass.scan->reach;
   reads_ = pass.scan->reads;
@@ -124,16 +126,24 @@ bool RowChange::CatchUp(Pass& pass) {
 bool RowChange::JoinsAnyOf(const Pass& pass, std::shared_ptr<const catalog::Table> table,
                            const std::vector<LiveFile>& files) const {
   if (files.empty()) return false;
+  const auto scan = std::make_shared<sql::ChangeScan>(std::move(table), IdsOf(files), /*only_joined_rows=*/true);
+  return Run(pass, scan)->NextChunk() != nullptr;
+}
+
+std::unique_ptr<sql::Cursor> RowChange::Run(const Pass& pass, std::shared_ptr<sql::ChangeScan> scan) const {
+  scan->keys = keys_;
   sql::StatementContext context = context_;
-  context.change = std::make_shared<sql::ChangeScan>(std::move(table), IdsOf(files), /*only_joined_rows=*/true);
-  const auto rows = tools_.services.engine.Execute(pass.statement.rows, tools_.parameters, std::move(context));
-  return rows->NextChunk() != nullptr;
+  context.change = std::move(scan);
+  return tools_.services.engine.Execute(pass.statement.rows, tools_.parameters, std::move(context));
 }
 
 void RowChange::Apply(Pass& pass) {
-  sql::StatementContext context = context_;
-  context.change = pass.scan;
-  const auto rows = tools_.services.engine.Execute(pass.statement.rows, tools_.parameters, std::move(context));
+  std::unique_ptr<sql::Cursor> rows = Run(pass, pass.scan);
+  if (!pass.scan->key_columns.empty()) {
+    keys_ = exec::ReadKeys(*std::exchange(rows, nullptr), pass.scan->key_columns);
+    pass.scan->wants_keys = false;
+    rows = Run(pass, pass.scan);
+  }
   tables_read_ = rows->TablesRead();
   for (const LiveFile& live : std::views::values(pass.scan->deleted_unread)) {
     pieces_.push_back({.inputs = {live}, .affected_rows = live.file.row_count()});

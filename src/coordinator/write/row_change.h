@@ -41,6 +41,7 @@ class RowChange {
   bool CatchUp(Pass& pass);
   bool JoinsAnyOf(const Pass& pass, std::shared_ptr<const catalog::Table> table,
                   const std::vector<catalog::LiveFile>& files) const;
+  std::unique_ptr<sql::Cursor> Run(const Pass& pass, std::shared_ptr<sql::ChangeScan> scan) const;
   void Apply(Pass& pass);
   void Add(Pass& pass, exec::FileChanges changes);
   void Mask(Pass& pass, const catalog::LiveFile& live, exec::FileChanges changes);
@@ -54,6 +55,7 @@ class RowChange {
   std::shared_ptr<catalog::Snapshot> pin_;
   std::shared_ptr<const catalog::Table> table_;  // As of `pin_`; the pieces are the statement's effect on it.
   sql::ChangeScan::Reach reach_ = sql::ChangeScan::Reach::kWholeResult;
+  catalog::Predicate keys_;  // As in ChangeScan.
   catalog::Predicate reads_;
   std::vector<catalog::TableId> tables_read_;
   std::list<Piece> pieces_;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "embedded/instance.h"
+#include "embedded/order_key.h"
 #include "sql/wire/batch.h"
 
 namespace varve::exec {
@@ -12,10 +13,52 @@ using duckdb::FlatVector;
 using duckdb::idx_t;
 
 constexpr size_t kMaxChangeBytes = 32 << 20;
+constexpr size_t kMostKeys = 1 << 18;
+// They are logged with the commit.
+constexpr size_t kMostKeyRanges = 128;
 
 enum : uint8_t { kFile, kRow, kAction, kFirstValue };
 
+catalog::Predicate RangesOf(catalog::ColumnId column, std::vector<std::string> keys, bool or_null) {
+  using catalog::Predicate;
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  Predicate ranges{.kind = Predicate::Kind::kOr};
+  for (const auto some : std::views::chunk(keys, 1 + keys.size() / kMostKeyRanges)) {
+    if (std::max(some.front().size(), some.back().size()) > embedded::kMaxBoundBytes) return {};
+    ranges.children.push_back({.kind = Predicate::Kind::kRange,
+                               .column = column,
+                               .lower = Predicate::Bound{some.front()},
+                               .upper = Predicate::Bound{some.back()}});
+  }
+  if (or_null) ranges.children.push_back({.kind = Predicate::Kind::kIsNull, .column = column});
+  return ranges;
+}
+
 }  // namespace
+
+catalog::Predicate ReadKeys(sql::Cursor& rows, const std::vector<sql::ChangeScan::KeyColumn>& columns) {
+  return embedded::IntoDuckDb([&] {
+    catalog::Predicate all{.kind = catalog::Predicate::Kind::kAnd};
+    std::vector<std::vector<std::string>> keys(columns.size());
+    size_t count = 0;
+    while (const duckdb::DataChunk* chunk = rows.NextChunk()) {
+      if ((count += chunk->size()) > kMostKeys) return all;
+      for (auto [values, listed] : std::views::zip(chunk->data, keys)) {
+        for (idx_t row = 0; row < chunk->size(); ++row) {
+          const duckdb::Value key = values.GetValue(row);
+          if (!key.IsNull())
+            listed.emplace_back(std::string_view(embedded::OrderKey(key)).substr(0, embedded::kMaxBoundBytes + 1));
+        }
+      }
+    }
+    for (auto [column, listed] : std::views::zip(columns, keys)) {
+      const bool or_null = column.null_matches && listed.size() < count;
+      all.children.push_back(RangesOf(column.id, std::move(listed), or_null));
+    }
+    return all;
+  });
+}
 
 struct ChangeReader::State {
   // Whether there is a row at `next`.

@@ -23,6 +23,9 @@ struct FileChanges {
   bool covers_file() const { return rows() == catalog::StoredRows(input.file()); }
 };
 
+// For ChangeScan::keys, from a query that gives them. It has no condition if they are too many.
+catalog::Predicate ReadKeys(sql::Cursor& rows, const std::vector<sql::ChangeScan::KeyColumn>& columns);
+
 // Cuts the rows of a DELETE, UPDATE or MERGE into the changes to each file. For one thread.
 class ChangeReader {
  public:

@@ -18,8 +18,8 @@ struct BoundQuery {
   duckdb::shared_ptr<duckdb::Binder> binder;
   duckdb::unique_ptr<duckdb::LogicalOperator> plan;
   duckdb::vector<std::string> names;
-  duckdb::vector<duckdb::LogicalType> types;  // A bare NULL still has the type "NULL".
-  std::function<void(duckdb::unique_ptr<duckdb::LogicalOperator>& optimised)> before_pruning;  // May be empty.
+  duckdb::vector<duckdb::LogicalType> types;                  // A bare NULL still has the type "NULL".
+  std::function<void(BoundQuery& optimised)> before_pruning;  // May be empty.
   bool is_optimized = false;
   // What the plan rests on beside settings and its tables' definitions and rounded bounds. Any thread may ask them for
   // a later statement, whose BoundTables are in the same slots. They must hold no table or snapshot.

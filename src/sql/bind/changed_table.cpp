@@ -6,6 +6,7 @@
 
 #include "catalog/files/masked_file.h"
 #include "sql/aggregates/mobility.h"
+#include "sql/bind/changed_keys.h"
 #include "sql/bind/view_sources.h"
 #include "sql/logical/plan_tree.h"
 
@@ -33,7 +34,9 @@ class WatchedTable final : public catalog::Table {
     return stats;
   }
 
-  std::vector<catalog::LiveFile> Prune(const catalog::Predicate& predicate) const override {
+  std::vector<catalog::LiveFile> Prune(const catalog::Predicate& conditions) const override {
+    catalog::Predicate predicate = scan_->keys;
+    predicate.children.push_back(conditions);
     scan_->reads.children.push_back(predicate);
     std::vector<catalog::LiveFile> files;
     for (catalog::LiveFile& live : table_->Prune(predicate)) {
@@ -140,9 +143,13 @@ void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& sca
     ++scans;
   });
   if (scans > 1 || MayJoinOtherRows(*query.plan)) scan->reach = ChangeScan::Reach::kWholeResult;
-  if (query.plan->type == LogicalOperatorType::LOGICAL_DELETE && scans == 1) {
-    query.before_pruning = [watched](auto& plan) { watched->deletes_every_match = IsFilteredScan(*plan); };
-  }
+  if (scan->reach == ChangeScan::Reach::kWholeResult) return;
+  const bool deletes = query.plan->type == LogicalOperatorType::LOGICAL_DELETE;
+  query.before_pruning = [watched, scan, deletes](BoundQuery& optimised) {
+    watched->deletes_every_match = deletes && IsFilteredScan(*optimised.plan);
+    if (scan->wants_keys) KeepJoinKeys(optimised, *watched, *scan);
+    FilterByKeys(*optimised.plan, *watched, *scan);
+  };
 }
 
 }  // namespace varve::sql

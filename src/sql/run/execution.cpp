@@ -79,7 +79,7 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
     query.premises.emplace_back([key = std::move(key)](Workspace& later) { return key.Holds(later.connection()); });
   }
   dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
-  if (!query.before_pruning) RewriteForScans(*query.binder, query.plan);
+  RewriteForScans(*query.binder, query.plan);
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
   MakeJoinsInner(*query.plan);
 }
@@ -123,7 +123,7 @@ Execution::~Execution() = default;
 void Execution::ChooseFiles() {
   query_ = plan_();
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
-  if (query_.before_pruning) query_.before_pruning(query_.plan);
+  if (query_.before_pruning) query_.before_pruning(query_);
   ApplyKeySets(workspace_.connection(), query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
