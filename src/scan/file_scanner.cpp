@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/thread_pool.h"
+#include "catalog/files/masked_file.h"
 #include "embedded/instance.h"
 #include "scan/footer_cache.h"
 #include "scan/reorderer.h"
@@ -161,7 +162,7 @@ std::vector<uint8_t> FileScanner::FindEmpty(const ScanRequest& request, std::spa
   std::vector<uint8_t> flags(units.size());
   const auto share_file = [](const columns::Unit& a, const columns::Unit& b) { return a.file.id() == b.file.id(); };
   for (const std::span<const columns::Unit> of_file : units | std::views::chunk_by(share_file)) {
-    const std::shared_ptr<const Footer> footer = state_->footers.Find(of_file.front().file.id());
+    const std::shared_ptr<const Footer> footer = state_->footers.Find(catalog::DataId(of_file.front().file));
     if (footer)
       FlagEmptyUnits(*request.sealed, *footer, of_file, std::span(flags).subspan(of_file.data() - units.data()));
   }

@@ -1,5 +1,6 @@
 #include "exec/kernels/kernels.h"
 
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 
@@ -40,30 +41,37 @@ class OneUnit : public columns::UnitSource {
 
 class Fragment : public OpenFragment {
  public:
-  Fragment(const RunnerSetup& setup, Dimensions& dimensions, Vocabularies& vocabularies,
+  Fragment(RunnerSetup setup, Dimensions& dimensions, Vocabularies& vocabularies, IdleConnections& connections,
            Kernels::OpenGeneral open_general)
-      : setup_(setup),
+      : setup_(std::move(setup)),
         dimensions_(dimensions),
         vocabularies_(vocabularies),
         open_general_(std::move(open_general)),
-        connection_(setup.database) {}
+        connection_(connections.Take().release(), [this, &connections](duckdb::Connection* taken) {
+          std::unique_ptr<duckdb::Connection> connection(taken);
+          connection->context->registered_state->Remove(ScanEnvironment::kKey);
+          if (!runs_subplans_) connections.GiveBack(std::move(connection));
+        }) {}
+
+  const RunnerSetup& setup() const { return setup_; }
 
   // False if it needs the general path.
   bool Prepare() {
     context().registered_state->Insert(ScanEnvironment::kKey,
                                        duckdb::make_shared_ptr<ScanEnvironment>(setup_.scanner, setup_.reads));
-    context().transaction.SetAutoCommit(false);
-    // A key filter stays the semi join as which it came, and is then exact.
-    for (sql::pb::OperatorNote& note : *encoded_.mutable_notes()) note.clear_key_filter();
-    plan_ = sql::DecodePlan(context(), encoded_, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)));
+    plan_ = sql::DecodePlan(context(), setup_.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)),
+                            sql::JoinFilters::kNone);
     sql::kernels::Choice choice =
         reads_partitions() ? sql::kernels::ChooseGrouping(*plan_) : sql::kernels::ChoosePath(*plan_);
     if (!choice.pipeline) return false;
     pipeline_ = std::move(*choice.pipeline);
     depth_ = choice.depth;
     if (!reads_partitions()) SetRequest(ScanFilters());
-    if (encoded_.has_whole_scan()) pipeline_.shortlist = sql::ShortlistOf(context(), encoded_.whole_scan());
+    if (setup_.plan.has_whole_scan()) pipeline_.shortlist = sql::ShortlistOf(context(), setup_.plan.whole_scan());
     for (const Relation& relation : pipeline_.relations | std::views::drop(1)) {
+      if (relation.subplan != nullptr)
+        sql::PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context()), **relation.subplan);
+      runs_subplans_ |= relation.subplan != nullptr;
       if (relation.scan == nullptr || dimensions_.Prefetch(relation, setup_.reads)) joins_first_ = false;
     }
     return true;
@@ -128,7 +136,7 @@ class Fragment : public OpenFragment {
     return matches_nothing_ ? nullptr : request_.load();
   }
 
-  duckdb::ClientContext& context() const { return *connection_.context; }
+  duckdb::ClientContext& context() const { return *connection_->context; }
 
   bool groups_by_unit() const { return setup_.plan.whole_scan().has_own_keys(); }
   bool reads_partitions() const { return setup_.plan.driven_by_partitions(); }
@@ -216,7 +224,7 @@ class Fragment : public OpenFragment {
 
   // False if the sides turn out to need the general path.
   bool TryJoining() {
-    if (!JoinSidesOf(pipeline_, setup_, connection_, dimensions_, sides_)) return false;
+    if (!JoinSidesOf(pipeline_, setup_, *connection_, dimensions_, sides_)) return false;
     if (!reads_partitions()) FilterByKeys();
     return true;
   }
@@ -253,8 +261,8 @@ class Fragment : public OpenFragment {
   Vocabularies& vocabularies_;
   const Kernels::OpenGeneral open_general_;
   const ShuffleReading shuffle_reading_{.session = setup_.shuffles, .cancel = &setup_.reads->cancel};
-  duckdb::Connection connection_;
-  sql::pb::FragmentPlan encoded_ = setup_.plan;
+  bool runs_subplans_ = false;
+  const std::shared_ptr<duckdb::Connection> connection_;
   sql::OperatorPtr plan_;
   sql::kernels::Pipeline pipeline_;
   size_t depth_ = 0;
@@ -280,12 +288,14 @@ class Fragment : public OpenFragment {
 Kernels::Kernels(duckdb::DatabaseInstance& database, scan::FileScanner& scanner)
     : dimensions_(database, scanner,
                   sql::kernels::RoomForLookUps(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory())),
-      vocabularies_(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kVocabularyShare) {}
+      vocabularies_(duckdb::BufferManager::GetBufferManager(database).GetMaxMemory() / kVocabularyShare),
+      connections_(database) {}
 
 std::shared_ptr<OpenFragment> Kernels::Open(RunnerSetup setup, const OpenGeneral& open_general) {
   if (setup.plan.fused() && (!setup.plan.driven_by_partitions() || setup.plan.groups_partitions())) {
-    auto fragment = std::make_shared<Fragment>(setup, dimensions_, vocabularies_, open_general);
-    if (fragment->Prepare()) return fragment;
+    auto fragment =
+        std::make_shared<Fragment>(std::move(setup), dimensions_, vocabularies_, connections_, open_general);
+    return fragment->Prepare() ? fragment : open_general(fragment->setup());
   }
   return open_general(std::move(setup));
 }

@@ -5,6 +5,7 @@
 
 #include "exec/fragment/open_fragment.h"
 #include "exec/fragment/runner.h"
+#include "exec/kernels/idle_connections.h"
 #include "exec/kernels/joins/dimensions.h"
 #include "exec/kernels/terms/vocabulary.h"
 
@@ -23,6 +24,7 @@ class Kernels {
  private:
   Dimensions dimensions_;
   Vocabularies vocabularies_;
+  IdleConnections connections_;
 };
 
 }  // namespace varve::exec::kernels

@@ -12,11 +12,13 @@
 #include <duckdb/transaction/meta_transaction.hpp>
 
 #include <algorithm>
+#include <list>
 
 #include "base/error.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/estimates/key_filter.h"
+#include "sql/fragment/narrowed_scan.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/logical/statement_state.h"
@@ -137,6 +139,14 @@ void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::Fragment
   }
 }
 
+std::string SerializeNarrowly(LogicalOperator& root) {
+  std::list<NarrowedScan> scans;
+  ForEachOperator(root, [&](LogicalOperator& op) {
+    if (AsTableScan(op)) scans.emplace_back(op.Cast<duckdb::LogicalGet>());
+  });
+  return SerializeNode(root);
+}
+
 struct NoteReader {
   void Apply(OperatorPtr& op) {
     const pb::OperatorNote& note = plan.notes().at(next++);
@@ -176,7 +186,7 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
   const StatementState* statement = StatementState::Find(context);
   plan.set_result_reuse(statement && std::ranges::contains(statement->context.settings, kReuseAllowed));
   plan.set_fused(kernels::IsAllowed(context));
-  plan.set_operators(SerializeNode(root));
+  plan.set_operators(SerializeNarrowly(root));
   ForEachOperator(root, [&](LogicalOperator& op) {
     pb::OperatorNote& note = *plan.add_notes();
     note.set_estimated_rows(op.estimated_cardinality);
@@ -199,8 +209,8 @@ pb::FragmentPlan ParsePlan(const std::string& bytes) {
   return plan;
 }
 
-OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan,
-                       const ShuffleLeafMaker& make_shuffle_leaf) {
+OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan, const ShuffleLeafMaker& make_shuffle_leaf,
+                       JoinFilters join_filters) {
   context.config.set_variables[kTimeZone] = duckdb::Value(plan.time_zone());
   context.config.set_variables[kCalendar] = duckdb::Value(plan.calendar());
   duckdb::MetaTransaction::Get(context).start_timestamp = duckdb::timestamp_t(plan.now_us());
@@ -213,6 +223,7 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan,
     ExportAggregate(partial.expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }
   MarkFallibleCalls(*root);
+  if (join_filters == JoinFilters::kNone) return root;
   PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
   for (OperatorPtr* join : notes.key_filters) ImplementKeyFilter(*join);
   return root;

@@ -23,9 +23,16 @@ pb::FragmentPlan ParsePlan(const std::string& bytes);
 // Makes the leaf, usually a LogicalStandIn, that takes the place of `placeholder`.
 using ShuffleLeafMaker = std::function<OperatorPtr(duckdb::LogicalOperator& placeholder, const pb::ShuffleRead&)>;
 
+// The filters that DuckDB's joins make as they run.
+enum class JoinFilters : uint8_t {
+  kPlanned,
+  kNone,  // A key filter stays the semi join as which it came, and is then exact.
+};
+
 // Gives `context`, which must be in a transaction, the query's settings and time, and returns operators that are ready
 // for physical planning. Unless partitions drive them, their leftmost leaf is the driving scan.
 OperatorPtr DecodePlan(duckdb::ClientContext& context, const pb::FragmentPlan& plan,
-                       const ShuffleLeafMaker& make_shuffle_leaf = {});
+                       const ShuffleLeafMaker& make_shuffle_leaf = {},
+                       JoinFilters join_filters = JoinFilters::kPlanned);
 
 }  // namespace varve::sql

@@ -10,6 +10,8 @@
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "sql/content_names.h"
+#include "sql/hidden_columns.h"
 #include "sql/prune/pruning.h"
 
 namespace varve::sql {
@@ -60,7 +62,8 @@ void ListFilter(LogicalGet& scan, duckdb::idx_t index, const duckdb::TableFilter
     }
     return;
   }
-  ScanCondition& condition = conditions.emplace_back(Sha256(fmt::format("{}:{}", index, SerializeNode(filter))));
+  const std::string name = ContentName(ColumnAt(AsTableScan(scan)->scan, index).value());
+  ScanCondition& condition = conditions.emplace_back(Sha256(name + SerializeNode(filter)));
   if (filter.filter_type == TableFilterType::CONSTANT_COMPARISON ||
       filter.filter_type == TableFilterType::EXPRESSION_FILTER) {
     const duckdb::BoundReferenceExpression column(scan.GetColumnType(duckdb::ColumnIndex(index)), index);

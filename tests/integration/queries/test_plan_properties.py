@@ -16,6 +16,15 @@ def test_equal_groups_before_a_clustered_key(cluster):
             assert db.execute(f"SELECT count(*) FROM ({whole})").fetchone() == (300_000,)
 
 
+def test_a_rollup_reads_only_its_columns_of_a_view(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE broad AS SELECT range % 2 AS a, range % 3 AS b, range AS unread FROM range(6)")
+        db.execute("CREATE VIEW paired AS SELECT x.*, y.a AS twin FROM broad x JOIN broad y USING (a)")
+        query = "SELECT a, twin, grouping(a, twin), sum(b) FROM paired WHERE a > 0 GROUP BY CUBE (a, twin) ORDER BY 3"
+        assert db.execute(query).fetchall() == [(1, 1, 0, 9), (1, None, 1, 9), (None, 1, 2, 9), (None, None, 3, 9)]
+        assert "unread" not in str(db.execute(f"EXPLAIN {query}").fetchall())
+
+
 def test_the_null_group_of_a_rollup_is_merged(cluster):
     with cluster.connect() as db:
         db.execute("CREATE TABLE items AS SELECT range % 40000 AS id FROM range(120000)")

@@ -180,6 +180,28 @@ TEST_F(FusedTest, FunctionsAgreeOnEveryInstructionSet) {
   }
 }
 
+TEST_F(FusedTest, TimesChangeTheirZoneAsOnTheGeneralPath) {
+  // The clocks changed by half an hour, by 44.5 minutes and by a day in some of these weeks.
+  warehouse_.Plain(R"(
+    CREATE TABLE clocks AS SELECT i, maybe(i, 1, CASE WHEN i = 11000 THEN 'infinity' ELSE
+      ['2025-03-27', '2025-10-24', '1972-01-03', '2011-12-25', '1883-11-14', '2025-10-01'][1 + i // 2000]::TIMESTAMP
+      + to_minutes(pick(i, 2, 1000) * 15) + to_microseconds([0, -1, 29000000, 31000000][1 + i % 4]) END) AS plain,
+      plain::TIMESTAMPTZ AS zoned FROM range(12000) t(i))");
+  warehouse_.Load("clocks", 2000);
+  for (const char* zone : {"UTC", "America/New_York", "Australia/Lord_Howe", "Africa/Monrovia", "Pacific/Apia"}) {
+    for (const char* time :
+         {"plain::TIMESTAMPTZ", "zoned::TIMESTAMP", "plain AT TIME ZONE '{}'", "zoned AT TIME ZONE '{}'",
+          "plain::TIMESTAMPTZ AT TIME ZONE 'UTC'", "plain AT TIME ZONE '{}' AT TIME ZONE 'Europe/Berlin'"}) {
+      for (const char* use : {"epoch_us({})", "date_trunc('hour', {})", "({})::DATE"}) {
+        time_zone_ = std::string_view(time).contains("{}") && ++schedule_seed_ % 2 == 0 ? "UTC" : zone;
+        const std::string value = fmt::format(fmt::runtime(use), fmt::format(fmt::runtime(time), zone));
+        const std::string text = fmt::format("SELECT sum(hash(i, {0}) >> 16), count({0}) FROM clocks", value);
+        EXPECT_TRUE(Agree(Run(text, true), Run(text, false).value())) << text << " in " << time_zone_;
+      }
+    }
+  }
+}
+
 TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
   for (const char* value :
        {"extreme + 1", "extreme - 1", "large * wide", "(tiny * 50::TINYINT)", "huge + huge", "wide::SMALLINT",

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <optional>
 
+#include "exec/kernels/terms/calculator.h"
 #include "sql/dialect/kernel_names.h"
 
 namespace varve::exec::kernels {
@@ -73,50 +74,62 @@ int64_t GranuleOfCall(const duckdb::BoundFunctionExpression& call) {
   return width ? std::gcd(duckdb::IntervalValue::Get(*width).micros % kDay, kDay) : 1;
 }
 
+std::string Setting(duckdb::ClientContext& context, const char* name) {
+  duckdb::Value value;
+  return context.TryGetCurrentSetting(name, value) ? value.ToString() : "";
+}
+
+bool IsUtc(const std::string& zone) { return zone == "UTC" || zone == "Etc/UTC"; }
+bool IsGregorian(duckdb::ClientContext& context) { return Setting(context, "Calendar") == "gregorian"; }
+
 // What all of a zone's offsets since 1973 are multiples of. A name with many digits may give seconds.
-int64_t StepOfOffsets(const std::string& zone) {
+int64_t StepOfOffsets(duckdb::ClientContext& context, const std::string& zone) {
+  if (IsUtc(zone) && IsGregorian(context)) return kDay;
   const bool has_many_digits = std::ranges::count_if(zone, duckdb::StringUtil::CharacterIsDigit) > 2;
   return has_many_digits ? Interval::MICROS_PER_SEC : Interval::MICROS_PER_MINUTE;
 }
 
-// The column under any shifts by constants and changes of zone, or null. Those leave only `step`'s multiples in place.
-const Expression* ColumnUnder(const Expression& expression, int64_t& step) {
+// The column under a shift by a constant and any changes of zone, or null. Those leave only `step`'s multiples in
+// place. The session's zone is left to the caller.
+const Expression* ColumnUnder(duckdb::ClientContext& context, const Expression& expression, int64_t& step) {
   if (sql::kernels::IsSlot(expression)) return &expression;
-  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return nullptr;
-  const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
-  if (call.children.size() != 2) return nullptr;
-  if (call.function.name == "+" || call.function.name == "-") {
-    const auto shift = ConstantOf(*call.children[1], LogicalTypeId::INTERVAL);
-    // A long way back there may be other zones, whose offsets have seconds.
-    const duckdb::interval_t span = shift ? duckdb::IntervalValue::Get(*shift) : duckdb::interval_t{};
-    if (!shift || std::abs(int64_t{span.months}) * 31 + std::abs(int64_t{span.days}) + std::abs(span.micros / kDay) >
-                      kLongestShiftDays) {
-      return nullptr;
-    }
-    step = std::gcd(step, span.micros % kDay);
-    return sql::kernels::IsSlot(*call.children[0]) ? call.children[0].get() : nullptr;
+  const duckdb::BoundFunctionExpression* call = AsCall(expression);
+  if (const Expression* time = TimeChangingZone(expression)) {
+    if (call != nullptr) step = std::gcd(step, StepOfOffsets(context, ValueOf(*call->children[0])->ToString()));
+    return ColumnUnder(context, *time, step);
   }
-  const Expression& column = *call.children[1];
-  const auto zone = ConstantOf(*call.children[0], LogicalTypeId::VARCHAR);
-  const bool fits = call.function.name == "timezone" && zone && sql::kernels::IsSlot(column) &&
-                    column.return_type.id() == LogicalTypeId::TIMESTAMP_TZ;
-  if (!fits) return nullptr;
-  step = std::gcd(step, StepOfOffsets(duckdb::StringValue::Get(*zone)));
-  return &column;
+  if (call == nullptr || call->children.size() != 2 || (call->function.name != "+" && call->function.name != "-"))
+    return nullptr;
+  const auto shift = ConstantOf(*call->children[1], LogicalTypeId::INTERVAL);
+  // A long way back there may be other zones, whose offsets have seconds.
+  const duckdb::interval_t span = shift ? duckdb::IntervalValue::Get(*shift) : duckdb::interval_t{};
+  if (!shift || std::abs(int64_t{span.months}) * 31 + std::abs(int64_t{span.days}) + std::abs(span.micros / kDay) >
+                    kLongestShiftDays) {
+    return nullptr;
+  }
+  step = std::gcd(step, span.micros % kDay);
+  return sql::kernels::IsSlot(*call->children[0]) ? call->children[0].get() : nullptr;
+}
+
+// Whether the column is a TIMESTAMPTZ, or becomes one on the way up.
+bool MeetsZone(const Expression& time) {
+  return time.return_type.id() == LogicalTypeId::TIMESTAMP_TZ || TimeChangingZone(time) != nullptr;
 }
 
 // 0 if it does not read the column.
-int64_t MicrosOf(const Expression& expression, sql::kernels::Slot slot, LogicalTypeId& column_type) {
+int64_t MicrosOf(duckdb::ClientContext& context, const Expression& expression, sql::kernels::Slot slot,
+                 bool& meets_zone) {
   int64_t granule = 0;
   duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
     int64_t step = kDay;
-    const Expression* column = ColumnUnder(child, step);
+    const Expression* column = ColumnUnder(context, child, step);
     if (column == nullptr) {
-      granule = std::gcd(granule, MicrosOf(child, slot, column_type));
+      granule = std::gcd(granule, MicrosOf(context, child, slot, meets_zone));
       return;
     }
     if (sql::kernels::Slot::Of(*column) != slot) return;
-    column_type = column->return_type.id();
+    if (!IsTimestamp(*column)) step = 1;
+    meets_zone |= MeetsZone(child);
     int64_t micros = 1;
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
       micros = expression.return_type.id() == LogicalTypeId::DATE ? kDay : 1;
@@ -128,25 +141,34 @@ int64_t MicrosOf(const Expression& expression, sql::kernels::Slot slot, LogicalT
   return granule;
 }
 
-std::string Setting(duckdb::ClientContext& context, const char* name) {
-  duckdb::Value value;
-  return context.TryGetCurrentSetting(name, value) ? value.ToString() : "";
-}
-
 }  // namespace
 
-bool IsInUtc(duckdb::ClientContext& context) {
-  const std::string zone = Setting(context, "TimeZone");
-  return (zone == "UTC" || zone == "Etc/UTC") && Setting(context, "Calendar") == "gregorian";
+bool IsTimestamp(const Expression& expression) {
+  const LogicalTypeId type = expression.return_type.id();
+  return type == LogicalTypeId::TIMESTAMP || type == LogicalTypeId::TIMESTAMP_TZ;
 }
 
+const Expression* TimeChangingZone(const Expression& expression) {
+  const Expression* time = nullptr;
+  if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
+    time = expression.Cast<duckdb::BoundCastExpression>().child.get();
+  } else if (const auto* call = AsCall(expression); call != nullptr && call->function.name == "timezone") {
+    if (call->children.size() == 2 && ConstantOf(*call->children[0], LogicalTypeId::VARCHAR))
+      time = call->children[1].get();
+  }
+  const bool fits = time != nullptr && IsTimestamp(expression) && IsTimestamp(*time) &&
+                    time->return_type.id() != expression.return_type.id();
+  return fits ? time : nullptr;
+}
+
+bool IsInUtc(duckdb::ClientContext& context) { return IsUtc(Setting(context, "TimeZone")) && IsGregorian(context); }
+
 Granule GranuleOf(duckdb::ClientContext& context, const Expression& expression, sql::kernels::Slot slot) {
-  LogicalTypeId type = LogicalTypeId::INVALID;
-  const int64_t micros = MicrosOf(expression, slot, type);
-  if (type == LogicalTypeId::TIMESTAMP) return {micros, kYear1900};
-  if (type != LogicalTypeId::TIMESTAMP_TZ) return {};
-  return {IsInUtc(context) ? micros : std::gcd(micros, StepOfOffsets(Setting(context, "TimeZone"))),
-          kYear1973 + kLongestShiftDays * kDay};
+  bool meets_zone = false;
+  const int64_t micros = MicrosOf(context, expression, slot, meets_zone);
+  if (micros <= 1) return {};
+  if (!meets_zone) return {micros, kYear1900};
+  return {std::gcd(micros, StepOfOffsets(context, Setting(context, "TimeZone"))), kYear1973 + kLongestShiftDays * kDay};
 }
 
 }  // namespace varve::exec::kernels

@@ -26,6 +26,11 @@ struct Granule {
 
 Granule GranuleOf(duckdb::ClientContext& context, const duckdb::Expression& expression, sql::kernels::Slot slot);
 
+// With or without a zone, in microseconds.
+bool IsTimestamp(const duckdb::Expression& expression);
+// The operand of a cast between TIMESTAMP and TIMESTAMPTZ, or of AT TIME ZONE with a constant. Otherwise null.
+const duckdb::Expression* TimeChangingZone(const duckdb::Expression& expression);
+
 // And in the Gregorian calendar.
 bool IsInUtc(duckdb::ClientContext& context);
 

@@ -6,6 +6,7 @@
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/granule.h"
 #include "exec/kernels/terms/terms.h"
+#include "exec/kernels/terms/zone_shift.h"
 #include "sql/dialect/numbers/names.h"
 
 namespace varve::exec::kernels {
@@ -30,10 +31,6 @@ LogicalTypeId TypeOf(const Expression& expression) { return expression.return_ty
 Integers Days(Calculator& c, const Integers& x) { return c.Within(x, -kMostDays, kMostDays); }
 Integers Micros(Calculator& c, const Integers& x) { return c.Within(x, -kMostDays * kDay, kMostDays * kDay); }
 Integers Elapsed(Calculator& c, Operands ends) { return c.Subtract(Micros(c, ends[0]), Micros(c, ends[1])); }
-
-bool IsTimestamp(const Expression& expression) {
-  return TypeOf(expression) == LogicalTypeId::TIMESTAMP || TypeOf(expression) == LogicalTypeId::TIMESTAMP_TZ;
-}
 
 // The difference of two timestamps.
 class IntervalTerm : public Term {
@@ -68,6 +65,7 @@ class TimeTerms {
     if (TypeOf(from) == LogicalTypeId::DATE && HasEvenDays(expression_)) {
       return New({&from}, [](Calculator& c, Operands x) { return c.Scale(Days(c, x[0]), kDay); });
     }
+    if (TimeChangingZone(expression_) && !IsInUtc(terms_.scan().context)) return NewZoneShift(terms_, expression_);
     if (!HasEvenDays(from)) return nullptr;
     if (HasEvenDays(expression_)) return New({&from}, [](Calculator& c, Operands x) { return Micros(c, x[0]); });
     if (TypeOf(expression_) == LogicalTypeId::DATE) {
@@ -80,6 +78,7 @@ class TimeTerms {
   std::unique_ptr<Term> OfCall(const BoundFunctionExpression& call) {
     const std::string& name = call.function.name;
     const auto& arguments = call.children;
+    if (auto shift = NewZoneShift(terms_, call)) return shift;
     if (arguments.size() == 1) return OfEpoch(name, *arguments[0]);
     if (arguments.size() == 3 && (name == "date_diff" || name == "datediff")) return OfDateDiff(call);
     if (arguments.size() != 2 || (name != "+" && name != "-")) return nullptr;
