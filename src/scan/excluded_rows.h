@@ -20,6 +20,14 @@ class ExcludedRows {
     words_[row / 64] |= uint64_t{1} << (row % 64);
   }
 
+  void AddRange(uint32_t first, uint32_t end) {
+    if (first < end) Add(first);
+    for (; first < end; first = (first / 64 + 1) * 64) {
+      const uint64_t below_end = end / 64 == first / 64 ? (uint64_t{1} << (end % 64)) - 1 : ~uint64_t{0};
+      words_[first / 64] |= (~uint64_t{0} << (first % 64)) & below_end;
+    }
+  }
+
   // In these two, the unit's first row has the number `first`. This one passes over the rows that the unit lacks.
   void AddAll(std::span<const uint32_t> numbers, uint64_t first) {
     for (const uint64_t number : numbers) {

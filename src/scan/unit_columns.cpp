@@ -7,6 +7,7 @@
 #include "columns/encoder.h"
 #include "scan/candidates.h"
 #include "scan/needles.h"
+#include "sql/hidden_columns.h"
 
 namespace varve::scan {
 namespace {
@@ -66,7 +67,8 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
   filtered_.clear();
   row_group_ = unit.row_group;
   row_count_ = next_row_ = 0;
-  if (NeedsNoRead(request_, unit) && !live.dead && !live.only) {
+  is_copy_ = unit.copy != nullptr;
+  if (NeedsNoRead(request_, unit) && !is_copy_ && !live.dead && !live.only) {
     plan_.columns.resize(request_.size());
     return row_count_ = unit.file.row_count();
   }
@@ -97,12 +99,21 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
     const std::vector<uint8_t> buckets = plan_.order->keys[key].map->BucketsOf(Get(position));
     KeepBucketRuns(std::span(buckets).first(row_count_), *plan_.order, key, unit, chunks_.cache());
   }
-  Exclude(live);
+  Exclude(unit, live);
   return row_count_;
 }
 
-void UnitColumns::Exclude(const LiveRows& live) {
+void UnitColumns::Exclude(const columns::Unit& unit, const LiveRows& live) {
   excluded_.Reset(row_count_);
+  if (unit.copy) {
+    const auto open = [this](catalog::ColumnId id) {
+      return std::make_unique<UnitColumns>(context_, chunks_, footers_,
+                                           ScanRequest{.columns = {sql::HiddenColumn(id)}, .reads = reads_},
+                                           Convert::kAlways);
+    };
+    if (!copy_exclusion_) copy_exclusion_.emplace(open, chunks_.cache(), footers_.masks(), reads_);
+    copy_exclusion_->Apply(unit, plan_, excluded_);
+  }
   const RowGroupInfo& group = footer_->row_groups[row_group_];
   const uint64_t first = group.first_row + plan_.rows.first;
   if (live.only) excluded_.AddAllBut(live.only->Within(first, row_count_), first);

@@ -9,6 +9,7 @@
 #include "columns/loops.h"
 #include "scan/column_decoder.h"
 #include "scan/column_filter.h"
+#include "scan/copy_pieces.h"
 #include "scan/excluded_rows.h"
 #include "scan/filter_notes.h"
 #include "scan/footer_cache.h"
@@ -69,7 +70,7 @@ class UnitColumns : public columns::ColumnSource {
   // `unit` has no mask.
   uint32_t StartStored(const columns::Unit& unit, const LiveRows& live);
   // The one place that decides which rows of the unit are hidden.
-  void Exclude(const LiveRows& live);
+  void Exclude(const columns::Unit& unit, const LiveRows& live);
   // Where the unit's order has these positions of its row group, as ascending uint32_t.
   cache::Chunk PlacesOf(std::span<const uint32_t> positions);
   // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
@@ -80,7 +81,7 @@ class UnitColumns : public columns::ColumnSource {
   // False, and the entry is dropped, if it is not a form of this row group.
   bool Accept(size_t position, const cache::ChunkId& id, const FileBytes::FormPart& form, const OrderPtr& order);
   cache::Chunk Encode(size_t position);
-  bool TakesNotes() const { return reorderer_ != nullptr && plan_.group_rows >= kLeastRowsToReorder; }
+  bool TakesNotes() const { return reorderer_ != nullptr && !is_copy_ && plan_.group_rows >= kLeastRowsToReorder; }
   // Null if the column has no form.
   ColumnFilter* FilterOf(size_t position);
   // False at the end of the unit.
@@ -103,6 +104,8 @@ class UnitColumns : public columns::ColumnSource {
   UnitPlan plan_;
   std::optional<OrderedUnit> ordered_;
   ExcludedRows excluded_;
+  std::optional<CopyExclusion> copy_exclusion_;
+  bool is_copy_ = false;
   uint32_t row_group_ = 0;
   uint32_t row_count_ = 0;
   uint32_t next_row_ = 0;

@@ -9,6 +9,7 @@
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "scan/candidates.h"
+#include "scan/copy_pieces.h"
 #include "scan/filter_bounds.h"
 #include "scan/needles.h"
 #include "sql/hidden_columns.h"
@@ -266,13 +267,16 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
       continue;
     }
     step.source = source;
+    if (unit.copy) continue;
     if (!column.needles.empty() && !MayHaveNeedles(column, footer, unit, bytes.cache(), step)) return std::nullopt;
   }
   ChooseOrder(columns, footer, unit, bytes.cache(),
-              options.any_order && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);
+              options.any_order && !unit.copy && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);
   if (plan.rows.count() == 0) return std::nullopt;
   AddKeysIfNeeded(footer, unit, plan);
-  if (options.fewer_rows && !bytes.is_one_chunk() && !NarrowRows(columns, plan)) return std::nullopt;
+  if (!options.fewer_rows || bytes.is_one_chunk()) return plan;
+  if (unit.copy) NarrowToPiece(unit, plan);
+  if (!NarrowRows(columns, plan)) return std::nullopt;
   return plan;
 }
 

@@ -274,7 +274,7 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
     return unit != scan.unstarted.end() && unit->second.file_group == turn.group;
   };
   while (first->second.is_empty && may_join(std::next(first))) take();
-  Step step{.unit = {*first->second.file, first->second.row_group}};
+  Step step{.unit = columns::UnitOf(*first->second.file, first->second.row_group)};
   do take();
   while (may_join(first) && first->second.is_empty);
   step.prefetch = TakePrefetches(turn);
@@ -294,7 +294,7 @@ std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
        next != scan.unstarted.end() && next - scan.unstarted.begin() < static_cast<ptrdiff_t>(kPrefetchUnits); ++next) {
     Scan::Waiting& waiting = next->second;
     if (!waiting.prefetched) turn.prefetched.push_back(next->first);
-    if (!std::exchange(waiting.prefetched, true)) units.push_back({*waiting.file, waiting.row_group});
+    if (!std::exchange(waiting.prefetched, true)) units.push_back(columns::UnitOf(*waiting.file, waiting.row_group));
     scan.prefetched_until = next->first + 1;
   }
   return units;

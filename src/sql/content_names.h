@@ -12,7 +12,8 @@ namespace varve::sql {
 
 // A commit changes the hidden columns of a file, but not its ID.
 inline std::string ContentName(const catalog::pb::DataFile& file) {
-  return fmt::format("{}/{}/{}/{},", file.id(), file.birth_version(), file.change(), file.except().id());
+  return fmt::format("{}/{}/{}/{}/{}/{}:{}{},", file.id(), file.birth_version(), file.change(), file.except().id(),
+                     file.copy_reading().size(), file.region().size(), file.copy_reading(), file.region());
 }
 
 // After a rollback, another column gets the same ID.

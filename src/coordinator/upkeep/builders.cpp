@@ -1,9 +1,11 @@
 #include "coordinator/upkeep/builder.h"
+#include "coordinator/upkeep/copy_builder.h"
 
 namespace varve::coordinator {
 
 Builders MakeBuilders() {
   Builders builders;
+  builders[catalog::pb::DerivedDefinition::SORTED_COPY] = NewCopyBuilder();
 
   return builders;
 }

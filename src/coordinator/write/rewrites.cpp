@@ -13,7 +13,8 @@ constexpr size_t kMostPlanBytes = 256 << 20;
 constexpr Duration kTimeToStore = 1s;
 constexpr uint64_t kValuesPerMicrosecond = 8;
 
-// The rewrite goes to the owner of its first file.
+}  // namespace
+
 sql::Fragment FragmentOf(const exec::pb::WritePlan& plan) {
   uint64_t rows = 0;
   for (const exec::pb::RewriteInput& input : plan.inputs()) rows += input.end_row() - input.begin_row();
@@ -23,8 +24,6 @@ sql::Fragment FragmentOf(const exec::pb::WritePlan& plan) {
   fragment.batch_time = kTimeToStore + Duration(rows * plan.columns_size() / kValuesPerMicrosecond);
   return fragment;
 }
-
-}  // namespace
 
 exec::pb::WritePlan PlanOf(const catalog::TableDefinition& table, const FileNames::Ticket& ticket) {
   exec::pb::WritePlan plan;

@@ -24,6 +24,9 @@ exec::pb::WritePlan RewritePlan(const catalog::TableDefinition& table, bool sort
 catalog::pb::Operation RewriteOperation(const catalog::TableDefinition& table, const char* label,
                                         const std::vector<catalog::LiveFile>& removed, const NewFiles& added);
 
+// Of a plan with inputs. It goes to the owner of the first.
+sql::Fragment FragmentOf(const exec::pb::WritePlan& plan);
+
 // Throws XX001 unless `batch` is the output of a fragment that writes.
 exec::pb::Written ParseWritten(const std::string& batch);
 

@@ -24,7 +24,7 @@ class FileUnits : public columns::UnitSource {
 
   std::optional<columns::Unit> Next() override {
     for (; file_ < scan_.files_size(); ++file_, row_group_ = 0) {
-      if (row_group_ < scan_.files(file_).row_groups()) return columns::Unit{scan_.files(file_), row_group_++};
+      if (row_group_ < scan_.files(file_).row_groups()) return columns::UnitOf(scan_.files(file_), row_group_++);
     }
     return std::nullopt;
   }

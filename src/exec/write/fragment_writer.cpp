@@ -1,6 +1,7 @@
 #include "exec/write/fragment_writer.h"
 
 #include "embedded/instance.h"
+#include "exec/write/copied_rows.h"
 #include "exec/write/period_rewrite.h"
 #include "exec/write/rewritten_rows.h"
 #include "exec/write/spliced_row_groups.h"
@@ -15,8 +16,7 @@ constexpr size_t kMostGatheredBytes = 128 << 20;
 
 using NewFiles = std::vector<catalog::pb::NewFile>;
 
-std::string ListFiles(const NewFiles& files) {
-  pb::Written written;
+std::string ListFiles(const NewFiles& files, pb::Written written = {}) {
   written.mutable_files()->Assign(files.begin(), files.end());
   return written.SerializeAsString();
 }
@@ -64,6 +64,7 @@ class FragmentWriter::OneTask : public OpenFragment {
     if (!units.Next()) return {};
     if (plan_.only_updated_rows()) return embedded::IntoDuckDb([&] { return GiveUpdatedRows(); });
     const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
+    if (plan_.has_copy()) return embedded::IntoDuckDb([&] { return Copy(); });
     return embedded::IntoDuckDb([&] { return plan_.has_store_input() ? Load() : ListFiles(Rewrite()); });
   }
 
@@ -94,6 +95,15 @@ class FragmentWriter::OneTask : public OpenFragment {
       return chunk != nullptr ? chunk : rows.Next();
     };
     return ListFiles(writer_.loader().WriteRows(next, writer_.TargetOf(plan_), reads_->cancel));
+  }
+
+  std::string Copy() {
+    CopiedRows rows(writer_.database_, writer_.scanner_, plan_, reads_);
+    const NewFiles files =
+        writer_.loader().WriteRows([&] { return rows.Next(); }, writer_.TargetOf(plan_), reads_->cancel);
+    pb::Written written;
+    *written.mutable_copy_facts() = IndexCopy(writer_.database_, writer_.scanner_, plan_, files, reads_);
+    return ListFiles(files, std::move(written));
   }
 
   NewFiles Rewrite() {

@@ -6,6 +6,7 @@
 #include <duckdb/parser/statement/select_statement.hpp>
 
 #include "base/text.h"
+#include "sql/copies/swap_files.h"
 #include "sql/derived/derived_use.h"
 #include "sql/dialect/times/midnights.h"
 #include "sql/keys/key_sets.h"
@@ -25,6 +26,7 @@ namespace {
 constexpr int kMaxRestarts = 8;
 // More goes to DuckDB's operators, which can spill.
 constexpr size_t kMostShortRunBytes = 8 << 20;
+constexpr size_t kMostHeldBytes = 16 << 20;
 
 // A plan that runs on the calling thread. A connection runs one at a time.
 class LocalRun {
@@ -106,8 +108,10 @@ struct Execution::Attempt {
   std::shared_ptr<Stage> short_input;  // If the last step may be a short run.
   ChunkSource short_run;
   std::optional<ResultReader> result;  // If the workers give it as it is.
+  std::shared_ptr<Stage> result_stage;
   std::optional<LocalRun> run;
   bool ended = false;
+  std::deque<duckdb::unique_ptr<duckdb::DataChunk>> held;
 };
 
 Execution::Execution(Workspace& workspace, std::function<BoundQuery()> plan)
@@ -128,6 +132,7 @@ void Execution::ChooseFiles() {
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
   if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
+  reads_derived_files_ = UseDerivedFiles(workspace_.connection(), *query_.plan);
 }
 
 void Execution::Split(Exchange* exchange) {
@@ -146,6 +151,7 @@ void Execution::StartAttempt() {
   if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
   Split(exchange);
   if (std::shared_ptr<Stage> stage = GatheredStage(*query_.plan)) {
+    attempt_->result_stage = stage;
     attempt_->result.emplace(workspace_.connection(), std::move(stage));
     return;
   }
@@ -173,6 +179,21 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
   return nullptr;
 }
 
+// A statement can start again without a damaged derived file only while no row has left it.
+void Execution::HoldRowsBack() {
+  Attempt& attempt = *attempt_;
+  if (attempt.result_stage) {
+    attempt.result_stage->ReadAhead(kMostHeldBytes);
+    return;
+  }
+  for (size_t bytes = 0; bytes < kMostHeldBytes && !attempt.short_run;
+       bytes += attempt.held.back()->GetAllocationSize()) {
+    auto chunk = NextOfAttempt();
+    if (!chunk) return;
+    attempt.held.push_back(std::move(chunk));
+  }
+}
+
 template <typename Function>
 decltype(auto) Execution::WithRestarts(const Function& function) {
   for (bool again = false;; again = true) {
@@ -189,8 +210,11 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
     } catch (...) {
       workspace_.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
+      if (const auto& derived = workspace_.state().context.derived; derived && derived->GiveUpAfter(error)) {
+        if (!gave_rows_) continue;
+        if (reads_derived_files_) throw Error(kRestartStatement, "{}; run the statement again", error.what());
+      }
       if (gave_rows_) throw;
-      if (const auto& derived = workspace_.state().context.derived; derived && derived->GiveUpAfter(error)) continue;
       if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }
   }
@@ -202,7 +226,10 @@ void Execution::Start() {
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
   auto chunk = WithRestarts([&] {
-    auto next = NextOfAttempt();
+    if (reads_derived_files_ && !gave_rows_) HoldRowsBack();
+    auto& held = attempt_->held;
+    auto next = held.empty() ? NextOfAttempt() : std::move(held.front());
+    if (!held.empty()) held.pop_front();
     if (next && !gave_rows_) attempt_->steps.AwaitHeldOutputs();
     return next;
   });

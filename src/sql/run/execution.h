@@ -46,6 +46,7 @@ class Execution {
   void Split(Exchange* exchange);
   void StartAttempt();
   duckdb::unique_ptr<duckdb::DataChunk> NextOfAttempt();
+  void HoldRowsBack();
   template <typename Function>
   decltype(auto) WithRestarts(const Function& function);
 
@@ -55,6 +56,7 @@ class Execution {
   SplitOptions options_;
   std::unique_ptr<Attempt> attempt_;
   int restarts_ = 0;
+  bool reads_derived_files_ = false;
   bool gave_rows_ = false;
   bool explained_ = false;
 };

@@ -21,7 +21,7 @@ const sql::TableScanData& ScanOf(const Relation& relation) { return *sql::AsTabl
 std::vector<columns::Unit> UnitsOf(const Relation& relation) {
   std::vector<columns::Unit> units;
   for (const catalog::pb::DataFile& file : ScanOf(relation).scan.files()) {
-    for (uint32_t group = 0; group < file.row_groups(); ++group) units.push_back({file, group});
+    for (uint32_t group = 0; group < file.row_groups(); ++group) units.push_back(columns::UnitOf(file, group));
   }
   return units;
 }
@@ -129,6 +129,20 @@ class Dimensions::Loading {
     return integer_key_;
   }
 
+  // The entry of a sorted copy has only an estimate.
+  uint64_t CountRows() const {
+    const auto is_exact = [](const catalog::pb::DataFile& file) { return file.copy_reading().empty(); };
+    if (std::ranges::all_of(ScanOf(relation_).scan.files(), is_exact)) return sql::RowsInFiles(ScanOf(relation_));
+    const auto source =
+        owner_.scanner_.NewColumnSource(context_, {.columns = {catalog::pb::Column()}, .reads = reads_});
+    uint64_t rows = 0;
+    for (const columns::Unit& unit : UnitsOf(relation_)) {
+      rows += source->Start(unit);
+      rows -= simd::CountBits(source->Excluded().data(), source->Excluded().size());
+    }
+    return rows;
+  }
+
   WholeColumn Read(size_t column) {
     const scan::ScanRequest request{.columns = {relation_.columns[column]}, .reads = reads_};
     const std::vector<columns::Unit> units = UnitsOf(relation_);
@@ -152,7 +166,7 @@ class Dimensions::Loading {
   const Relation& relation_;
   const std::shared_ptr<cache::ReadContext> reads_;
   const Names names_;
-  const uint32_t rows_ = Indexable(sql::RowsInFiles(ScanOf(relation_)));
+  const uint32_t rows_ = Indexable(CountRows());
   std::shared_ptr<const WholeColumn> integer_key_;
   std::vector<int32_t> sources_;
 };

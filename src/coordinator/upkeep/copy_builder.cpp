@@ -1,0 +1,142 @@
+#include "coordinator/upkeep/copy_builder.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "catalog/files/masked_file.h"
+#include "coordinator/write/rewrites.h"
+#include "sql/copies/copy_columns.h"
+#include "sql/copies/key_classes.h"
+#include "sql/derived/attribute.pb.h"
+#include "sql/syntax/quoted_name.h"
+
+namespace varve::coordinator {
+namespace {
+
+using sql::QuotedName;
+using sql::pb::Attribute;
+
+// A query pays for each part, and hardly for the rows of other weeks in it. journal/sorted-copies.md has the figures.
+constexpr uint64_t kRowsOfFullPart = 16'000'000;
+
+sql::pb::CopySpec SpecOf(const catalog::pb::DerivedDefinition& definition) {
+  sql::pb::CopySpec spec;
+  VARVE_CHECK(spec.ParseFromString(definition.spec()));
+  return spec;
+}
+
+// Such attributes make one class together, as a department and a category do.
+bool LookUpOneKey(const Attribute& a, const Attribute& b) {
+  return a.column_id() == b.column_id() && !a.look_ups().empty() && !b.look_ups().empty();
+}
+
+// Gives each `key` of the first table once, with a `value` that it finds.
+std::string ValuesQuery(const Attribute& attribute, const std::string& key_type) {
+  std::string tables;
+  std::string value;
+  for (const auto [number, step] : std::views::enumerate(attribute.look_ups())) {
+    const std::string table = fmt::format("{}.{} AS t{}", QuotedName(step.schema()), QuotedName(step.table()), number);
+    tables +=
+        number == 0 ? table : fmt::format(" LEFT JOIN {} ON t{}.{} = {}", table, number, QuotedName(step.key()), value);
+    value = fmt::format("t{}.{}", number, QuotedName(step.column()));
+  }
+  return fmt::format("SELECT TRY_CAST(t0.{} AS {}) AS key, min({}) AS value FROM {} GROUP BY 1",
+                     QuotedName(attribute.look_ups(0).key()), key_type, value, tables);
+}
+
+sql::pb::KeyClasses FreezeMapping(const auto& attributes, const std::string& key_type, const BuildTools& tools) {
+  std::string tables;
+  std::vector<std::string> order;
+  for (const Attribute& attribute : attributes) {
+    const std::string table = fmt::format("({}) AS a{}", ValuesQuery(attribute, key_type), order.size());
+    tables += order.empty() ? table : fmt::format(" FULL JOIN {} USING (key)", table);
+    order.push_back(fmt::format("a{}.value", order.size()));
+  }
+  const std::string text =
+      fmt::format("SELECT key, dense_rank() OVER (ORDER BY {}) - 1 FROM {} WHERE key IS NOT NULL ORDER BY 1",
+                  fmt::join(order, ", "), tables);
+  const std::vector<sql::Statement> parsed = sql::Parse(text, sql::Dialect::kDuckDb);
+  return sql::KeyClasses::Collect(
+      *tools.services.engine.Execute(std::get<sql::Query>(parsed.at(0).body), {}, tools.Context()));
+}
+
+// It copies masked rows too, so that the copy serves every version of its sources.
+exec::pb::WritePlan PlanOf(const BuildJob& job, const BuildTools& tools) {
+  const catalog::pb::DerivedDefinition& definition = job.set->definition->stored;
+  exec::pb::WritePlan plan;
+  *plan.mutable_namer() = tools.ticket.namer();
+  *plan.mutable_columns() = definition.columns();
+  exec::pb::CopyPlan& copy = *plan.mutable_copy();
+  const auto sort_by_new = [&](catalog::ColumnId id) {
+    catalog::pb::Column& column = *plan.add_columns();
+    column.set_id(id);
+    column.set_type("BIGINT");
+    plan.mutable_options()->add_cluster_by(id);
+  };
+  for (const sql::pb::CopySpec spec = SpecOf(definition);
+       const auto attributes : std::views::chunk_by(spec.order(), LookUpOneKey)) {
+    const catalog::ColumnId key = attributes.front().column_id();
+    if (attributes.front().look_ups().empty()) {
+      plan.mutable_options()->add_cluster_by(key);
+      continue;
+    }
+    sort_by_new(sql::kFirstClassColumn + copy.classes_size());
+    exec::pb::CopyPlan::Classes& classes = *copy.add_classes();
+    classes.set_key_column(key);
+    const auto column = std::ranges::find(definition.columns(), key, &catalog::pb::Column::id);
+    VARVE_CHECK(column != definition.columns().end());
+    *classes.mutable_mapping() = FreezeMapping(attributes, column->type(), tools);
+  }
+  sort_by_new(sql::kSourceColumn);
+  sort_by_new(sql::kPositionColumn);
+  for (catalog::pb::Column& column : *plan.mutable_columns()) column.set_name(fmt::format("c{}", column.id()));
+  for (const catalog::pb::DataFile& source : job.sources) {
+    exec::pb::RewriteInput& input = *plan.add_inputs();
+    *input.mutable_file() = catalog::Unmasked(source);
+    input.set_end_row(catalog::StoredRows(source));
+  }
+  return plan;
+}
+
+class CopyBuilder : public Builder {
+ public:
+  uint64_t RowsOfFullPart() const override { return kRowsOfFullPart; }
+
+  catalog::pb::DerivedPart Build(const BuildJob& job, const BuildTools& tools) override {
+    const exec::pb::WritePlan plan = PlanOf(job, tools);
+    const std::optional<std::string> batch = tools.exchange->Start(FragmentOf(plan))->Next();
+    VARVE_CHECK(batch);
+    exec::pb::Written written = ParseWritten(*batch);
+    catalog::pb::DerivedPart part;
+    part.mutable_files()->Swap(written.mutable_files());
+    part.set_facts(written.copy_facts().SerializeAsString());
+    if (plan.options().cluster_by(0) == sql::kFirstClassColumn) {
+      *part.add_attachments() = tools.Attach(plan.copy().classes(0).mapping().SerializeAsString());
+    }
+    return part;
+  }
+
+  std::string Describe(const catalog::pb::DerivedDefinition& definition,
+                       const catalog::TableDefinition& table) const override {
+    const auto name_of = [&](catalog::ColumnId id) {
+      const auto column = std::ranges::find(table.columns, id, &catalog::pb::Column::id);
+      return column != table.columns.end() ? QuotedName(column->name()) : "a dropped column";
+    };
+    std::vector<std::string> order;
+    for (const sql::pb::CopySpec spec = SpecOf(definition); const Attribute& attribute : spec.order()) {
+      const auto last = attribute.look_ups().rbegin();
+      order.push_back(attribute.look_ups().empty() ? name_of(attribute.column_id())
+                                                   : QuotedName(last->table()) + "." + QuotedName(last->column()));
+    }
+    const auto columns =
+        definition.columns() | std::views::transform(&catalog::pb::Column::id) | std::views::transform(name_of);
+    return fmt::format("BY {}: {}", fmt::join(order, ", "), fmt::join(columns, ", "));
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Builder> NewCopyBuilder() { return std::make_unique<CopyBuilder>(); }
+
+}  // namespace varve::coordinator

@@ -1,0 +1,26 @@
+#include "sql/copies/swap_files.h"
+
+#include "sql/copies/use_copies.h"
+#include "sql/logical/plan_tree.h"
+#include "sql/logical/statement_state.h"
+
+namespace varve::sql {
+
+bool UseDerivedFiles(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
+  DerivedUse* derived = StatementState::Find(connection)->context.derived.get();
+  if (!derived) return false;
+  bool uses_any = false;
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    TableScanData* data = AsTableScan(op);
+    if (!data || !data->conditions || data->scan.files().empty()) return;
+    if (!UseCopies(*derived, op.Cast<duckdb::LogicalGet>())) return;
+    uses_any = true;
+    // The table's statistics say nothing about these files.
+    data->conditions.reset();
+    data->scan.set_estimated_rows(RowsInFiles(*data));
+    op.estimated_cardinality = std::min(op.estimated_cardinality, data->scan.estimated_rows());
+  });
+  return uses_any;
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,247 @@
+#include "sql/copies/use_copies.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/bounded_map.h"
+#include "catalog/files/masked_file.h"
+#include "embedded/integer_set.h"
+#include "embedded/order_key.h"
+#include "sql/copies/copy_columns.h"
+#include "sql/copies/copy_index.h"
+#include "sql/copies/key_classes.h"
+#include "sql/derived/attribute.pb.h"
+#include "sql/hidden_columns.h"
+#include "sql/logical/plan_tree.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::Predicate;
+using catalog::pb::DataFile;
+
+// Costs are counted in rows.
+constexpr double kCostOfRowGroup = 4096;
+// A copy competes with its table for the cache, so a small gain is none.
+constexpr double kLeastGain = 2;
+// Of the table's sort key, for a condition whose values cannot be counted.
+constexpr double kGuessedShare = 0.1;
+constexpr size_t kMostBytesOfMappings = 256 << 20;
+
+template <typename Message>
+Message Parsed(const std::string& bytes) {
+  Message message;
+  VARVE_CHECK(message.ParseFromString(bytes));
+  return message;
+}
+
+// Kept by content, since most parts of a copy have the same. Null if it cannot be read.
+std::shared_ptr<const KeyClasses> MappingOf(const DataFile& attachment, DerivedHost& host) try {
+  static auto& kept = *new BoundedMap<uint64_t, KeyClasses>(kMostBytesOfMappings);
+  if (auto found = kept.Find(attachment.footer_checksum())) return found;
+  const memory::WorkingFor shared(memory::kNobody);
+  auto mapping = std::make_shared<const KeyClasses>(Parsed<pb::KeyClasses>(host.ReadAttachment(attachment)));
+  kept.Insert(attachment.footer_checksum(), mapping, mapping->bytes());
+  return mapping;
+} catch (const Error& error) {
+  host.DropDamaged(error);
+  return nullptr;
+}
+
+bool Restricts(const Predicate& condition, catalog::ColumnId column) {
+  const auto restricts = [&](const Predicate& child) { return Restricts(child, column); };
+  if (condition.kind == Predicate::Kind::kAnd) return std::ranges::any_of(condition.children, restricts);
+  if (condition.kind == Predicate::Kind::kOr) return std::ranges::all_of(condition.children, restricts);
+  return condition.column == column && condition.kind != Predicate::Kind::kIsNotNull;
+}
+
+Predicate ConditionOnClasses(const KeyClasses& mapping, const embedded::IntegerSet& keys) {
+  const auto as_pair = [](const auto& range) { return std::pair(range.low, range.high); };
+  const auto touched = mapping.TouchedBy(std::ranges::to<std::vector>(keys.ranges | std::views::transform(as_pair)));
+  if (!touched) return {};
+  Predicate any{.kind = Predicate::Kind::kOr};
+  const auto bound = [](int32_t number) { return Predicate::Bound{embedded::OrderKey(duckdb::Value::BIGINT(number))}; };
+  for (const auto run : std::views::chunk_by(touched->classes, [](int32_t a, int32_t b) { return a + 1 == b; })) {
+    any.children.push_back({.kind = Predicate::Kind::kRange,
+                            .column = kFirstClassColumn,
+                            .lower = bound(run.front()),
+                            .upper = bound(run.back())});
+  }
+  if (touched->has_classless || keys.has_null)
+    any.children.push_back({.kind = Predicate::Kind::kIsNull, .column = kFirstClassColumn});
+  return any;
+}
+
+// What one part would read in place of some of the scan's files.
+struct Offer {
+  const catalog::DerivedSet* set = nullptr;
+  const catalog::DerivedPart* part = nullptr;
+  std::vector<int> files;  // Their places in the scan.
+  std::vector<pb::CopyReading> readings;
+  double cost = 0;
+};
+
+class Chooser {
+ public:
+  Chooser(DerivedUse& derived, duckdb::LogicalGet& get)
+      : derived_(derived), get_(get), data_(*AsTableScan(get)), table_(data_.table->definition()) {}
+
+  void Consider(const catalog::DerivedSet& set) {
+    const pb::Attribute& lead =
+        set.definition->Decoded([](const auto& stored) { return Parsed<pb::CopySpec>(stored.spec()); }).order(0);
+    const bool looks_up = !lead.look_ups().empty();
+    const std::optional<embedded::IntegerSet> keys = looks_up ? KeysOf(lead.column_id()) : std::nullopt;
+    if (looks_up ? !keys : !Restricts(*data_.conditions, lead.column_id())) {
+      return derived_.NoteUnused(table_, set, "no condition limits what it is sorted by");
+    }
+    if (const std::optional<std::string> lacking = ColumnLackingIn(set.definition->stored)) {
+      return derived_.NoteUnused(table_, set, "it lacks the column " + *lacking);
+    }
+    std::map<uint64_t, Predicate> by_mapping;
+    const auto on_classes = [&](const DataFile& mapping) -> const Predicate& {
+      const auto [known, is_new] = by_mapping.try_emplace(mapping.footer_checksum());
+      const auto classes = is_new ? MappingOf(mapping, derived_.host()) : nullptr;
+      if (classes) known->second = ConditionOnClasses(*classes, *keys);
+      return known->second;
+    };
+    std::map<catalog::PartId, Offer> offers = FilesByPart(set);
+    derived_.NoteUnused(table_, set, offers.empty() ? "it is not built for these files" : "it would save too little");
+    for (Offer& offer : offers | std::views::values) {
+      const catalog::pb::DerivedPart& part = offer.part->stored;
+      const auto& facts = offer.part->Decoded([](const auto& stored) { return Parsed<pb::CopyFacts>(stored.facts()); });
+      offer.readings = ReadingsOf(part, facts,
+                                  looks_up ? FindCopyRows(facts, kFirstClassColumn, on_classes(part.attachments(0)))
+                                           : FindCopyRows(facts, lead.column_id(), *data_.conditions));
+      for (const pb::CopyReading& reading : offer.readings)
+        offer.cost += static_cast<double>(RowsOf(reading)) + kCostOfRowGroup * reading.pieces_size();
+      offers_.push_back(std::move(offer));
+    }
+  }
+
+  // Takes the offers with the most gain first, each for those of its files that are left.
+  bool Swap() {
+    if (offers_.empty()) return false;
+    share_ = ShareLeftByOwnOrder();
+    std::ranges::stable_sort(offers_, {}, [&](const Offer& offer) { return offer.cost / CostOf(offer.files); });
+    std::vector<bool> is_replaced(data_.scan.files_size());
+    google::protobuf::RepeatedPtrField<DataFile> files;
+    for (Offer& offer : offers_) {
+      std::erase_if(offer.files, [&](int place) { return is_replaced[place]; });
+      if (offer.cost * kLeastGain >= CostOf(offer.files)) continue;
+      for (const int place : offer.files) is_replaced[place] = true;
+      const pb::CopyReading sources = SourcesOf(offer);
+      for (pb::CopyReading& reading : offer.readings) {
+        reading.MergeFrom(sources);
+        files.Add(EntryOf(reading));
+      }
+      derived_.NoteServed(table_, *offer.set, offer.files.size());
+    }
+    if (!std::ranges::contains(is_replaced, true)) return false;
+    for (auto [file, replaced] : std::views::zip(*data_.scan.mutable_files(), is_replaced)) {
+      if (!replaced) files.Add(std::move(file));
+    }
+    *data_.scan.mutable_files() = std::move(files);
+    return true;
+  }
+
+ private:
+  std::optional<embedded::IntegerSet> KeysOf(catalog::ColumnId column) const {
+    for (const auto& [index, filter] : get_.table_filters.filters) {
+      if (duckdb::IsVirtualColumn(index) || data_.scan.columns(static_cast<int>(index)).id() != column) continue;
+      return embedded::IntegersPassing(*filter, get_.GetColumnType(duckdb::ColumnIndex(index)));
+    }
+    return std::nullopt;
+  }
+
+  std::optional<std::string> ColumnLackingIn(const catalog::pb::DerivedDefinition& definition) const {
+    for (const duckdb::ColumnIndex& index : get_.GetColumnIds()) {
+      const std::optional<catalog::pb::Column> column = ColumnAt(data_.scan, index.GetPrimaryIndex());
+      const bool is_measure =
+          column && column->id() >= catalog::kFirstMeasureColumn && column->id() < catalog::kLoadedVersionColumn;
+      if (column && !is_measure && !std::ranges::contains(definition.columns(), column->id(), &catalog::pb::Column::id))
+        return column->name();
+    }
+    return std::nullopt;
+  }
+
+  std::map<catalog::PartId, Offer> FilesByPart(const catalog::DerivedSet& set) const {
+    std::map<catalog::PartId, Offer> offers;
+    for (int place = 0; place < data_.scan.files_size(); ++place) {
+      const DataFile& file = data_.scan.files(place);
+      const catalog::DerivedPart* part = file.region().empty() ? set.PartOf(file) : nullptr;
+      if (part) offers.try_emplace(part->stored.id(), &set, part).first->second.files.push_back(place);
+    }
+    return offers;
+  }
+
+  // Of a table file's rows, those that a scan cannot skip.
+  double ShareLeftByOwnOrder() const {
+    if (table_.options.cluster_by().empty()) return 1;
+    const catalog::ColumnId column = table_.options.cluster_by(0);
+    if (!Restricts(*data_.conditions, column)) return 1;
+    const catalog::pb::ColumnStats all = data_.table->Summarize(column);
+    const std::optional<embedded::IntegerSet> keys = KeysOf(column);
+    if (!keys || !all.has_min() || !all.has_max()) return kGuessedShare;
+    const auto min = embedded::FromOrderKey(all.min(), duckdb::LogicalType::BIGINT);
+    const auto max = embedded::FromOrderKey(all.max(), duckdb::LogicalType::BIGINT);
+    if (!min || !max) return kGuessedShare;
+    const auto first = min->GetValue<double>();
+    const double end = max->GetValue<double>() + 1;
+    double passing = 0;
+    for (const auto& [low, high] : keys->ranges) {
+      passing +=
+          std::max(0.0, std::min(static_cast<double>(high) + 1, end) - std::max(static_cast<double>(low), first));
+    }
+    // Without periods, each file has a range of keys to itself, and pruning has already taken that gain.
+    const double pruned =
+        table_.options.has_period() ? 1 : static_cast<double>(data_.table->file_count()) / data_.scan.files_size();
+    return std::min(1.0, pruned * passing / std::max(end - first, 1.0));
+  }
+
+  double CostOf(const std::vector<int>& places) const {
+    double cost = 0;
+    for (const int place : places) {
+      const DataFile& file = data_.scan.files(place);
+      cost += share_ * static_cast<double>(catalog::StoredRows(file)) +
+              kCostOfRowGroup * std::max(1.0, share_ * file.row_groups());
+    }
+    return cost;
+  }
+
+  // A source that the scan does not list may be pruned, served elsewhere or not in this version.
+  pb::CopyReading SourcesOf(const Offer& offer) const {
+    pb::CopyReading reading;
+    for (const auto [number, source] : std::views::enumerate(offer.part->stored.sources())) {
+      const auto listed = std::ranges::find(offer.files, catalog::DataId(source),
+                                            [&](int place) { return catalog::DataId(data_.scan.files(place)); });
+      if (listed == offer.files.end()) {
+        reading.add_dropped_sources(number);
+      } else if (const DataFile& entry = data_.scan.files(*listed); entry.has_mask()) {
+        pb::CopyReading::MaskedSource& masked = *reading.add_masked_sources();
+        masked.set_number(number);
+        *masked.mutable_entry() = entry;
+      }
+    }
+    return reading;
+  }
+
+  DerivedUse& derived_;
+  duckdb::LogicalGet& get_;
+  TableScanData& data_;
+  const catalog::TableDefinition& table_;
+  std::vector<Offer> offers_;
+  double share_ = 1;
+};
+
+}  // namespace
+
+bool UseCopies(DerivedUse& derived, duckdb::LogicalGet& scan) {
+  Chooser chooser(derived, scan);
+  const catalog::TableDefinition& table = AsTableScan(scan)->table->definition();
+  for (const catalog::DerivedSet* set : derived.SetsFor(table, catalog::pb::DerivedDefinition::SORTED_COPY))
+    chooser.Consider(*set);
+  return chooser.Swap();
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,224 @@
+"""A sorted copy changes what a query reads, and never its answer."""
+
+import itertools
+import random
+import re
+
+import pytest
+
+from tools.local_cluster import wait_until
+
+CLUSTER_OPTIONS = {"workers": 2, "dialect": "duckdb"}
+ROWS_A_FILE = 70_000
+BY_MAKER = """CREATE SORTED COPY by_maker AS SELECT f.id, f.day, f.item, f.shop, f.amount, f.note, f.tags
+    FROM facts f JOIN items i ON i.item = f.item ORDER BY i.maker"""
+OF_MAKER = "SELECT count(*), sum(amount), sum(id) FROM facts JOIN items USING (item) WHERE maker = 7"
+SCHEMAS = itertools.count()
+
+
+def load(first, rows=ROWS_A_FILE):
+    """Items from 2000 on are in no dimension."""
+    return f"""INSERT INTO facts (id, day, item, shop, amount, note, tags, client, code, weight)
+        SELECT i, DATE '2025-01-01' + (i // 10000)::INT, nullif(hash(i) % 2020, 5), i % 13, hash(i + 1) % 10000 / 100,
+          'note ' || i % 50, [i % 3], CASE WHEN i % 3 > 0 THEN hash(i + 2) % 9000 END,
+          repeat('x', 62) || hash(i + 3) % 9000,
+          CASE i % 1000 WHEN 0 THEN 'nan' WHEN 1 THEN '-0' ELSE (i % 997)::TEXT END
+        FROM range({first}, {first + rows}) t(i)"""
+
+
+class Shop:
+    """Four files of facts and a snowflake, in a schema of their own."""
+
+    def __init__(self, db):
+        self.run = db.execute
+        self.schema = f"shop{next(SCHEMAS)}"
+        self.run(f"CREATE SCHEMA {self.schema}")
+        self.run(f"SET search_path = {self.schema}; SET result_reuse = off")
+        self.run("""CREATE TABLE facts (id BIGINT, day DATE, item INT, shop SMALLINT, amount DECIMAL(9, 2), note TEXT,
+            tags INT[], client BIGINT, code TEXT, weight DOUBLE)""")
+        self.run("ALTER TABLE facts SET (auto_compact = false)")
+        self.run("CREATE TABLE items AS SELECT i::INT AS item, nullif(i % 100, 99) AS maker FROM range(2000) t(i)")
+        self.run("CREATE TABLE makers AS SELECT i AS maker, 'Land ' || i % 20 AS land FROM range(98) t(i)")
+        for number in range(4):
+            self.run(load(number * ROWS_A_FILE))
+
+    def plan(self, query):
+        return "\n".join(line for (line,) in self.run(f"EXPLAIN {query}"))
+
+    def is_served(self, query):
+        return "Served by by_" in self.plan(query)
+
+    def declare(self, statement, query):
+        """Unlike OPTIMIZE, it leaves the table's files as they are."""
+        self.run(statement)
+        wait_until(lambda: "for 4 files" in self.plan(query), "the copy")
+
+    def check(self, query):
+        """Says whether a copy served it."""
+        got = self.run(query).fetchall()
+        self.run("SET derived_files = off")
+        assert repr(got) == repr(self.run(query).fetchall()), query
+        self.run("SET derived_files = on")
+        return self.is_served(query)
+
+    def version(self):
+        return self.run("SELECT max(version) FROM sys.history").fetchone()[0]
+
+
+@pytest.fixture
+def shop(cluster):
+    with cluster.connect() as db:
+        made = Shop(db)
+        yield made
+        db.execute(f"ROLLBACK; DROP SCHEMA {made.schema} CASCADE")
+
+
+def test_a_dimensions_order_serves_its_filters(shop):
+    shop.declare(BY_MAKER, OF_MAKER)
+    joined = "facts LEFT JOIN items USING (item) LEFT JOIN makers USING (maker)"
+    for condition in ("maker = 7", "maker IN (0, 50, 98)", "land = 'Land 3'", "item = 17", "item IN (3, 2005)"):
+        assert shop.check(f"SELECT shop, count(*), sum(amount) FROM {joined} WHERE {condition} GROUP BY 1 ORDER BY 1")
+        assert shop.check(f"SELECT id, tags, note FROM {joined} WHERE {condition} AND note LIKE '%7' ORDER BY id")
+    shop.check("SELECT count(*) FROM facts WHERE item IS NULL OR item = 3")
+    assert shop.check("SELECT count(*) FROM facts WHERE item >= 2000")
+    assert shop.check(f"{OF_MAKER} AND day BETWEEN '2025-01-09' AND '2025-01-20'")
+    assert shop.check("SELECT count(*) FROM facts a JOIN facts b USING (day, shop) WHERE a.item = 3 AND b.item = 4")
+    assert not shop.check(f"SELECT count(*) FROM {joined} WHERE maker IS NULL")
+    assert not shop.check(
+        "SELECT count(*), count(maker) FROM facts f LEFT JOIN items i ON f.item = i.item AND maker = 7"
+    )
+    assert not shop.check("SELECT max(_loaded_version) FROM facts WHERE item = 17")
+    assert "it lacks the column client" in shop.plan("SELECT sum(client) FROM facts WHERE item = 17")
+    assert "it would save too little" in shop.plan("SELECT sum(amount) FROM facts WHERE item > 17")
+
+
+def test_an_order_through_a_snowflake(shop):
+    joined = "facts f JOIN items i ON i.item = f.item JOIN makers m ON m.maker = i.maker"
+    query = f"SELECT day, sum(amount) FROM {joined} WHERE land = 'Land 3' GROUP BY 1 ORDER BY 1"
+    shop.declare(f"CREATE SORTED COPY by_land AS SELECT f.amount FROM {joined} ORDER BY m.land, i.maker, f.day", query)
+    assert shop.check(query)
+
+
+LONG = "x" * 62
+
+
+@pytest.mark.parametrize(
+    ("column", "conditions"),
+    [
+        ("client", ["= 77", "= 0", "= 8999", "IN (1, 4000, 8000)", "BETWEEN 100 AND 300", "< 50", "> 8990"]),
+        ("code", [f"= '{LONG}77'", f"= '{LONG}7777'", f"= '{LONG}7'", f"LIKE '{LONG}123%'"]),
+        ("weight", ["= 5", "= 0", "= 'nan'", "> 995", "<= 0"]),
+    ],
+)
+def test_an_order_by_a_column_of_the_table(shop, column, conditions):
+    queries = [f"SELECT count(*), sum(id) FROM facts WHERE {column} {condition}" for condition in conditions]
+    shop.declare(f"CREATE SORTED COPY by_own AS SELECT id FROM facts ORDER BY {column}", queries[0])
+    assert [query for query in queries if not shop.check(query)] == []
+    shop.check(f"{queries[0]} OR {column} IS NULL")
+    assert not shop.check(f"{queries[0]} OR id = 3")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "UPDATE items SET maker = 7 WHERE item IN (20, 99)",
+        "INSERT INTO items VALUES (2005, 7)",
+        "INSERT INTO items VALUES (107, 7), (20, 7), (NULL, 7)",
+        "DELETE FROM items WHERE item = 107",
+        "CREATE OR REPLACE TABLE items AS SELECT i AS item, i // 3 AS maker FROM range(2010) t(i)",
+        "ALTER TABLE facts RENAME note TO remark",
+        "ALTER TABLE facts DROP client",
+        "ALTER TABLE facts ADD extra INT DEFAULT 4",
+        load(10**6, 5000),
+    ],
+    ids=lambda change: change[:34],
+)
+def test_a_change_that_leaves_the_copy_in_use(shop, change):
+    shop.declare(BY_MAKER, OF_MAKER)
+    assert shop.check(OF_MAKER)
+    shop.run(change)
+    assert shop.check(OF_MAKER)
+
+
+def test_a_column_that_is_not_the_one_copied(shop):
+    shop.declare(BY_MAKER, OF_MAKER)
+    for change in (
+        "ALTER TABLE facts ALTER amount TYPE DECIMAL(12, 2)",
+        "ALTER TABLE facts ALTER item TYPE BIGINT",
+        "ALTER TABLE facts RENAME amount TO old; ALTER TABLE facts ADD amount DECIMAL(9, 2) DEFAULT 1",
+        "ALTER TABLE facts RENAME item TO old; ALTER TABLE facts RENAME shop TO item",
+    ):
+        shop.run(f"BEGIN; {change}")
+        assert not shop.check(OF_MAKER)
+        shop.run("ROLLBACK")
+        assert shop.check(OF_MAKER)
+
+
+def test_a_copy_is_read_in_a_few_pieces(shop):
+    def bytes_read():
+        plan = shop.plan("ANALYZE SELECT sum(amount), sum(id) FROM facts WHERE item = 17")
+        return sum(map(int, re.findall(r"(\d+) from (?:cache|peers|store)", plan)))
+
+    shop.declare(BY_MAKER, OF_MAKER)
+    of_copy = bytes_read()
+    shop.run("SET derived_files = off")
+    assert 0 < of_copy < bytes_read()
+
+
+def random_query(rng, table):
+    maker, day, client = rng.randrange(100), rng.randrange(28), rng.randrange(9000)
+    key = rng.choice(
+        [f"maker = {maker}", f"land = 'Land {maker % 20}'", f"item IN ({maker}, {1950 + maker})", f"client = {client}"]
+    )
+    other = rng.choice(["true", f"day >= DATE '2025-01-01' + {day}", f"shop = {day % 13}", f"id < {day * 10000}"])
+    rows = f"FROM {table} LEFT JOIN items USING (item) LEFT JOIN makers USING (maker) WHERE {key} AND {other}"
+    return rng.choice(
+        [
+            f"SELECT count(*) {rows}",
+            f"SELECT day, sum(amount), count(DISTINCT shop), min(id) {rows} GROUP BY ROLLUP (1) ORDER BY ALL",
+            f"SELECT id, amount {rows} ORDER BY id DESC, amount LIMIT 7",
+            f"SELECT id, tags {rows} ORDER BY ALL",
+            f"SELECT id // 4, count(*) {rows} GROUP BY 1 HAVING count(*) > 1 ORDER BY 1",
+            f"SELECT count(*), sum(amount) FROM facts WHERE id IN (SELECT id {rows})",
+        ]
+    )
+
+
+def random_write(rng, versions):
+    first = rng.randrange(4 * ROWS_A_FILE)
+    some = f"id BETWEEN {first} AND {first + rng.choice([300, 3000, 90000])} AND shop < {rng.choice([1, 13])}"
+    return rng.choice(
+        [
+            f"DELETE FROM facts WHERE {some}",
+            f"UPDATE facts SET amount = amount + 1 WHERE {some}",
+            f"UPDATE facts SET item = item // 2, client = 77 WHERE {some}",
+            f"UPDATE items SET maker = {rng.randrange(100)} WHERE item % 400 = {rng.randrange(400)}",
+            load(first, rng.choice([100, 30000])),
+            f"RESTORE TABLE facts TO VERSION {rng.choice(versions)}",
+        ]
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_queries_under_random_writes(shop, seed):
+    rng = random.Random(seed)
+    shop.declare(BY_MAKER, OF_MAKER)
+    by_client = "CREATE SORTED COPY by_client AS SELECT id, day, item, shop, amount, tags FROM facts ORDER BY client"
+    shop.declare(by_client, "SELECT count(*) FROM facts WHERE client = 1")
+    versions = [shop.version()]
+    shop.run("CREATE TABLE twin CLONE facts")
+    served = []
+    for step in range(20):
+        shop.run(f"SET masks = {rng.choice(['always'] * 4 + ['never'])}")
+        in_transaction = rng.random() < 0.4
+        shop.run("BEGIN; " * in_transaction + random_write(rng, versions))
+        for _ in range(8):
+            shop.run(f"SET result_reuse = {rng.choice(['on', 'off'])}")
+            table = rng.choice(["facts", "facts", "twin", f"facts AT (VERSION => {rng.choice(versions)})"])
+            served.append(shop.check(random_query(rng, table)))
+        if in_transaction:
+            shop.run(rng.choice(["COMMIT", "ROLLBACK"]))
+        if step == 14:
+            shop.run("OPTIMIZE facts")
+        versions.append(shop.version())
+    assert sum(served) > len(served) / 2
