@@ -4,4 +4,22 @@ CREATE SORTED COPY sales_by_supplier AS
   SELECT s.product_id, s.sale_date, s.store_id, s.basket_id, s.customer_id, s.loyalty_tier, s.channel, s.quantity,
     s.unit_price, s.discount_amount, s.net_amount, s.cost_amount, s.is_promo, s.promo_type, s.is_voided
   FROM sales s JOIN products p ON p.product_id = s.product_id ORDER BY p.supplier_id;
+CREATE SUMMARY by_day AS SELECT sum(net_amount), sum(quantity), count(DISTINCT basket_id), count(*), max(revision)
+  FROM sales GROUP BY sale_date, store_id, channel;
+CREATE SUMMARY unvoided AS SELECT sum(net_amount), sum(quantity), count(DISTINCT basket_id)
+  FROM sales GROUP BY sale_date, store_id, channel, is_voided;
+CREATE SUMMARY by_payment AS SELECT sum(net_amount + tax_amount), count(DISTINCT basket_id)
+  FROM sales GROUP BY sale_date, store_id, channel, payment_method;
+CREATE SUMMARY by_promotion AS SELECT sum(net_amount), sum(quantity), sum(discount_amount)
+  FROM sales GROUP BY sale_date, store_id, channel, is_promo, promo_type;
+CREATE SUMMARY by_department AS
+  SELECT sum(net_amount), sum(quantity), sum(net_amount - cost_amount), count(DISTINCT basket_id)
+  FROM sales_wide GROUP BY sale_date, store_id, channel, department;
+CREATE SUMMARY unvoided_by_department AS SELECT sum(net_amount), sum(quantity), count(DISTINCT basket_id)
+  FROM sales_wide GROUP BY sale_date, store_id, is_voided, department;
+CREATE SUMMARY by_category AS SELECT sum(net_amount), sum(net_amount - cost_amount)
+  FROM sales_wide GROUP BY week_key, store_id, department, category;
+CREATE SUMMARY by_product AS
+  SELECT sum(net_amount), sum(quantity), min(unit_price), max(unit_price), avg(unit_price), count(*)
+  FROM sales_wide GROUP BY week_key, week_start, product_id;
 OPTIMIZE sales;

@@ -15,6 +15,7 @@
 #include "scan/reorderer.h"
 #include "scan/row_group_reader.h"
 #include "scan/unit_plan.h"
+#include "sql/hidden_columns.h"
 
 namespace varve::scan {
 namespace {
@@ -53,7 +54,10 @@ void PrefetchChunks(const std::vector<ScanColumn>& columns, FileBytes& bytes, co
   if (request.only_rows && request.only_rows->Within(group.first_row, group.rows).empty()) return;
   // A request that allows any order is for a column source, which takes fewer rows too.
   const ScanOptions options{.fewer_rows = request.allows_any_order, .any_order = request.allows_any_order};
-  if (const auto plan = PlanUnit(columns, footer, unit, bytes, options)) bytes.Prefetch(plan->chunks);
+  std::optional<std::vector<ScanColumn>> of_cells;
+  if (footer.schema->Find(sql::kIsCellColumn) != nullptr) ChooseMeasures(of_cells.emplace(columns), *footer.schema);
+  if (const auto plan = PlanUnit(of_cells ? *of_cells : columns, footer, unit, bytes, options))
+    bytes.Prefetch(plan->chunks);
 }
 
 }  // namespace

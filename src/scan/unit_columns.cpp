@@ -7,6 +7,7 @@
 #include "columns/encoder.h"
 #include "scan/candidates.h"
 #include "scan/needles.h"
+#include "scan/region_rows.h"
 #include "sql/hidden_columns.h"
 
 namespace varve::scan {
@@ -73,9 +74,10 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
     return row_count_ = unit.file.row_count();
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
+  ChooseMeasures(request_, *footer_->schema);
   const RowGroupInfo& group = footer_->row_groups.at(row_group_);
   const ScanOptions options{.fewer_rows = convert_ == Convert::kAlways,
-                            .any_order = reorderer_ != nullptr && !live.only};
+                            .any_order = reorderer_ != nullptr && !live.only && unit.file.region().empty()};
   std::optional<UnitPlan> plan;
   if (live.MayBeWithin(group.first_row, group.rows)) plan = PlanUnit(request_, *footer_, unit, *bytes_, options);
   if (plan) plan_ = std::move(*plan);
@@ -100,6 +102,7 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
     KeepBucketRuns(std::span(buckets).first(row_count_), *plan_.order, key, unit, chunks_.cache());
   }
   Exclude(unit, live);
+  if (!unit.file.region().empty()) KeepRegion(unit);
   return row_count_;
 }
 
@@ -122,6 +125,13 @@ void UnitColumns::Exclude(const columns::Unit& unit, const LiveRows& live) {
   if (!plan_.order || dead.empty()) return excluded_.AddAll(dead, first);
   const cache::Chunk places = PlacesOf(dead);
   excluded_.AddAll({reinterpret_cast<const uint32_t*>(places.bytes.data()), dead.size()}, plan_.rows.first);
+}
+
+void UnitColumns::KeepRegion(const columns::Unit& unit) {
+  if (!region_ || region_->region() != unit.file.region()) {
+    region_ = std::make_shared<RegionRows>(context_, chunks_, footers_, reads_, unit.file.region());
+  }
+  if (!region_->ExcludeOthers(unit, plan_.rows, excluded_)) row_count_ = 0;
 }
 
 // Named by content, since a file's next mask leaves most row groups as they were.

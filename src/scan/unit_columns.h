@@ -18,6 +18,8 @@
 
 namespace varve::scan {
 
+class RegionRows;
+
 // Finds or makes the scan-ready form of each column when it is first wanted, and filters on those forms, the most
 // selective column first.
 class UnitColumns : public columns::ColumnSource {
@@ -71,6 +73,7 @@ class UnitColumns : public columns::ColumnSource {
   uint32_t StartStored(const columns::Unit& unit, const LiveRows& live);
   // The one place that decides which rows of the unit are hidden.
   void Exclude(const columns::Unit& unit, const LiveRows& live);
+  void KeepRegion(const columns::Unit& unit);
   // Where the unit's order has these positions of its row group, as ascending uint32_t.
   cache::Chunk PlacesOf(std::span<const uint32_t> positions);
   // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
@@ -92,12 +95,13 @@ class UnitColumns : public columns::ColumnSource {
   cache::ChunkReader& chunks_;
   FooterCache& footers_;
   const std::shared_ptr<cache::ReadContext> reads_;
-  const std::vector<ScanColumn> request_;
+  std::vector<ScanColumn> request_;
   const Convert convert_;
   const bool is_last_read_;
   const PositionsPtr only_rows_;
   Reorderer* const reorderer_;  // Null unless any order will do.
   FilterNotes notes_;
+  std::shared_ptr<RegionRows> region_;
 
   std::optional<FileBytes> bytes_;
   std::shared_ptr<const Footer> footer_;

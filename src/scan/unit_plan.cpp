@@ -189,6 +189,8 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   for (const catalog::pb::Column& column : request.columns) {
     columns.push_back(
         {.id = column.id(),
+         .id_in_rows = column.id(),
+         .measure = column.measure(),
          .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : embedded::ParseType(column.type()),
          .type_text = column.type(),
          .type_hash = HashBytes(column.type()),
@@ -206,8 +208,15 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
   return columns;
 }
 
+void ChooseMeasures(std::vector<ScanColumn>& columns, const FileSchema& schema) {
+  for (ScanColumn& column : columns) {
+    if (column.measure != 0) column.id = schema.Find(column.measure) != nullptr ? column.measure : column.id_in_rows;
+  }
+}
+
 bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& unit) {
-  return unit.file.row_groups() == 1 && std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
+  return unit.file.row_groups() == 1 && unit.file.region().empty() &&
+         std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
 }
 
 void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,

@@ -16,6 +16,8 @@ namespace varve::scan {
 // One column of a request.
 struct ScanColumn {
   catalog::ColumnId id = 0;
+  catalog::ColumnId id_in_rows = 0;  // What `id` is in a file that lacks the measure.
+  catalog::ColumnId measure = 0;
   duckdb::LogicalType type;
   std::string type_text;
   uint64_t type_hash = 0;
@@ -29,6 +31,9 @@ struct ScanColumn {
 
 // The result points into the request's filters.
 std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request);
+
+// Gives each column that has a measure the ID under which such files store it.
+void ChooseMeasures(std::vector<ScanColumn>& columns, const FileSchema& schema);
 
 // Whether only the number of rows is asked, and the catalog's entry for the file tells it.
 bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& unit);

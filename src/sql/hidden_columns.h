@@ -15,6 +15,11 @@ inline constexpr catalog::ColumnId kFileColumn = 0xFFFF'FF00;
 inline constexpr catalog::ColumnId kRowColumn = 0xFFFF'FF01;     // From 0 in each file.
 inline constexpr catalog::ColumnId kChangeColumn = 0xFFFF'FF02;  // DataFile.change, in table_changes only.
 
+// True in every row of a summary.
+inline constexpr catalog::ColumnId kIsCellColumn = catalog::kFirstMeasureColumn;
+// No file stores this measure. It marks a column whose values a summary has counted, and so lacks.
+inline constexpr catalog::ColumnId kUncountedValues = kIsCellColumn + 1;
+
 catalog::pb::Column HiddenColumn(catalog::ColumnId id);
 // The index under which DuckDB's plans know it.
 duckdb::column_t HiddenIndex(catalog::ColumnId id);

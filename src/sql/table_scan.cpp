@@ -42,11 +42,12 @@ unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_d
   if (!data.table || duckdb::IsVirtualColumn(index)) return nullptr;
   const catalog::pb::Column& column = data.scan.columns(static_cast<int>(index));
   const duckdb::LogicalType type = embedded::ParseType(column.type());
-  if (!embedded::HasOrderKeys(type)) return nullptr;
+  const bool is_measure = column.id() >= catalog::kFirstMeasureColumn || column.measure() > kUncountedValues;
+  if (is_measure || !embedded::HasOrderKeys(type)) return nullptr;
 
   const catalog::pb::ColumnStats summary = embedded::FromDuckDb([&] { return data.table->Summarize(column.id()); });
   BaseStatistics statistics = BaseStatistics::CreateUnknown(type);
-  if (summary.has_null_count() && summary.null_count() == 0) {
+  if (summary.has_null_count() && summary.null_count() == 0 && column.measure() == 0) {
     statistics.Set(duckdb::StatsInfo::CANNOT_HAVE_NULL_VALUES);
   }
   statistics.SetDistinctCount(std::min(summary.distinct_count(), data.table->row_count()));

@@ -3,17 +3,19 @@
 #include "sql/copies/use_copies.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
+#include "sql/summary/use_summaries.h"
 
 namespace varve::sql {
 
-bool UseDerivedFiles(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
+bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalOperator& plan) {
   DerivedUse* derived = StatementState::Find(connection)->context.derived.get();
   if (!derived) return false;
   bool uses_any = false;
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
     if (!data || !data->conditions || data->scan.files().empty()) return;
-    if (!UseCopies(*derived, op.Cast<duckdb::LogicalGet>())) return;
+    auto& scan = op.Cast<duckdb::LogicalGet>();
+    if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, scan, share); })) return;
     uses_any = true;
     // The table's statistics say nothing about these files.
     data->conditions.reset();

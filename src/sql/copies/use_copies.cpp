@@ -119,6 +119,16 @@ class Chooser {
     }
   }
 
+  double LeastShare() const {
+    double least = 1;
+    for (const Offer& offer : offers_) {
+      double rows = 1;
+      for (const int place : offer.files) rows += static_cast<double>(data_.scan.files(place).row_count());
+      least = std::min(least, offer.cost / rows);
+    }
+    return least;
+  }
+
   // Takes the offers with the most gain first, each for those of its files that are left.
   bool Swap() {
     if (offers_.empty()) return false;
@@ -236,12 +246,15 @@ class Chooser {
 
 }  // namespace
 
-bool UseCopies(DerivedUse& derived, duckdb::LogicalGet& scan) {
+bool UseCopies(DerivedUse& derived, duckdb::LogicalGet& scan, const std::function<bool(double)>& first) {
   Chooser chooser(derived, scan);
   const catalog::TableDefinition& table = AsTableScan(scan)->table->definition();
   for (const catalog::DerivedSet* set : derived.SetsFor(table, catalog::pb::DerivedDefinition::SORTED_COPY))
     chooser.Consider(*set);
-  return chooser.Swap();
+  const double share = chooser.LeastShare();
+  if (!first || !first(share)) return chooser.Swap();
+  if (share < 1) UseCopies(derived, scan, nullptr);
+  return true;
 }
 
 }  // namespace varve::sql

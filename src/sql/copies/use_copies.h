@@ -8,6 +8,7 @@ namespace varve::sql {
 
 // Replaces those of a pruned scan's files for which pieces of a sorted copy are much less to read. Each file's live
 // rows then come from just one place. Says whether it replaced any.
-bool UseCopies(DerivedUse& derived, duckdb::LogicalGet& scan);
+// `first` is told what share of the rows the best copy would read. It may replace files itself, and says so.
+bool UseCopies(DerivedUse& derived, duckdb::LogicalGet& scan, const std::function<bool(double)>& first);
 
 }  // namespace varve::sql

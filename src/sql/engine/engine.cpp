@@ -34,6 +34,7 @@
 #include "sql/run/execution.h"
 #include "sql/run/live_bounds.h"
 #include "sql/run/query_cursor.h"
+#include "sql/run/run_probes.h"
 #include "sql/run/workspace.h"
 #include "sql/search_path.h"
 #include "sql/syntax/parsed_query.h"
@@ -312,10 +313,15 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
   return workspace->Run([&] {
     RequireParameters(parsed, parameters);
     auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
-    BoundQuery bound =
-        BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
+    BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });
+}
+
+void Engine::WithProbes(StatementContext context, const std::function<void(Probes&)>& use) {
+  const auto workspace = state_->Open(std::move(context));
+  Probes probes = ProbesFor(*workspace, 1h);
+  workspace->Run([&] { use(probes); });
 }
 
 ViewText Engine::DefineView(const CreateView& view, StatementContext context) {

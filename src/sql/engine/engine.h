@@ -19,6 +19,8 @@ namespace varve::sql {
 
 struct QueryNeeds;
 
+class Probes;
+
 // Plans queries, hands their fragments to an exchange and runs the rest on the calling thread. Thread-safe.
 // It throws nothing but varve::Error.
 class Engine {
@@ -41,6 +43,8 @@ class Engine {
 
   // Binds the query, and tells what it asks of its tables.
   QueryNeeds NeedsOf(const Query& query, std::span<const pgtypes::Parameter> parameters, StatementContext context);
+  void WithProbes(StatementContext context, const std::function<void(Probes&)>& use);
+
   ViewText DefineView(const CreateView& view, StatementContext context);
   // Throws 22023 for a time in the future, but leaves it to the reader of a table to check a version.
   catalog::Version Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,

@@ -14,6 +14,7 @@
 #include "catalog/names.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
+#include "sql/summary/prepare.h"
 
 namespace varve::sql {
 namespace {
@@ -250,6 +251,8 @@ class Survey {
 
 QueryNeeds FindNeeds(duckdb::Binder& binder, OperatorPtr plan) {
   QueryNeeds needs;
+  for (auto& [table, definition] : SummariesFor(binder, plan))
+    needs.definitions.emplace_back(table, std::move(definition));
   duckdb::RemoveUnusedColumns(binder, binder.context, true).VisitOperator(*plan);
   const Survey survey(binder.context, *plan);
   survey.AddScans(needs);

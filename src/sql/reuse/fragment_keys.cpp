@@ -92,6 +92,7 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
                                    std::any& notes) {
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
   if (fragment.files.size() > kMostKeyedFiles) return std::nullopt;
+  if (std::ranges::any_of(fragment.files, [](const auto& file) { return !file.region().empty(); })) return std::nullopt;
   // A plan that becomes a cube gets more columns.
   const auto* noted = std::any_cast<NotedForm>(&notes);
   if (noted == nullptr || noted->columns != root.types.size()) {

@@ -16,14 +16,18 @@
 #include "sql/prune/shortcuts.h"
 #include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
+#include "sql/run/run_probes.h"
 #include "sql/split/result_reader.h"
 #include "sql/split/splitter.h"
 #include "sql/split/steps.h"
+#include "sql/summary/prepare.h"
 
 namespace varve::sql {
 namespace {
 
 constexpr int kMaxRestarts = 8;
+// After this it reads rows, and leaves the remaining probes to later statements.
+constexpr Duration kPatienceForProbes = 500ms;
 // More goes to DuckDB's operators, which can spill.
 constexpr size_t kMostShortRunBytes = 8 << 20;
 constexpr size_t kMostHeldBytes = 16 << 20;
@@ -82,6 +86,9 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   }
   dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
   RewriteForScans(*query.binder, query.plan);
+  const uint64_t summaries = NameSummaries(workspace.connection());
+  query.premises.emplace_back([summaries](Workspace& later) { return NameSummaries(later.connection()) == summaries; });
+  if (summaries != 0 && !workspace.state().context.change) PrepareForSummaries(*query.binder, query.plan);
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
   MakeJoinsInner(*query.plan);
 }
@@ -132,7 +139,8 @@ void Execution::ChooseFiles() {
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
   if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
-  reads_derived_files_ = UseDerivedFiles(workspace_.connection(), *query_.plan);
+  Probes probes = ProbesFor(workspace_, kPatienceForProbes);
+  reads_derived_files_ = UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
 }
 
 void Execution::Split(Exchange* exchange) {

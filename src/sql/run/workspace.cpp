@@ -22,6 +22,7 @@
 #include "sql/search_path.h"
 #include "sql/split/splitter.h"
 #include "sql/statement.h"
+#include "sql/summary/probes.h"
 #include "sql/table_scan.h"
 
 namespace varve::sql {
@@ -63,6 +64,7 @@ void SetSearchPath(duckdb::ClientContext& connection, const StatementContext& co
 
 PlanningDatabase::PlanningDatabase(const EngineOptions& options)
     : split_(options.split),
+      probe_answers_(std::make_shared<ProbeAnswers>(options.memory_bytes / 32)),
       spill_dir_(Created(options.scratch_dir)),
       database_(nullptr, PlanningConfig(spill_dir_.path(), options.memory_bytes).get()) {
   duckdb::ExtensionLoader loader(*database_.instance, kDatabaseName);

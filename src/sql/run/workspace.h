@@ -20,17 +20,21 @@
 
 namespace varve::sql {
 
+class ProbeAnswers;
+
 // The coordinator's DuckDB instance, closed to the host, and its idle connections. Thread-safe.
 class PlanningDatabase {
  public:
   explicit PlanningDatabase(const EngineOptions& options);
 
   const SplitOptions& split() const { return split_; }
+  ProbeAnswers& probe_answers() const { return *probe_answers_; }
   std::unique_ptr<duckdb::Connection> Take();
   void Return(std::unique_ptr<duckdb::Connection> connection);
 
  private:
   SplitOptions split_;
+  std::shared_ptr<ProbeAnswers> probe_answers_;
   ScratchDir spill_dir_;
   duckdb::DuckDB database_;
   std::mutex mutex_;
@@ -48,6 +52,7 @@ class Workspace {
 
   duckdb::ClientContext& connection() const { return *connection_->context; }
   const SplitOptions& split() const { return database_->split(); }
+  const std::shared_ptr<PlanningDatabase>& database() const { return database_; }
   StatementState& state() const { return *state_; }
 
   void ThrowIfCanceled() const;

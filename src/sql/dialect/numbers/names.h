@@ -18,5 +18,7 @@ constexpr const char* kIntervalMicros = "interval_micros";
 
 // It has the states of avg.
 constexpr const char* kNumericAverage = "numeric_avg";
+// What either average gives for an exact sum and its count. The third argument has the type of the result.
+constexpr const char* kAverageOfSum = "varve_average_of_sum";
 
 }  // namespace varve::sql::dialect

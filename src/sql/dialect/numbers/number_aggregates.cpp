@@ -2,6 +2,7 @@
 
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
+#include <duckdb/common/vector_operations/binary_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/aggregate_results.hpp>
 
@@ -35,14 +36,47 @@ struct ArgumentPlaces : FunctionData {
   int places;
 };
 
+hugeint_t ExactAverage(const Decimal& sum, uint64_t count, const LogicalType& type) {
+  const Decimal quotient = Divide(sum.places == kNumericPlaces ? Trimmed(sum) : sum, {count});
+  return ToHugeint(Rescale(quotient, duckdb::DecimalType::GetScale(type)));
+}
+
+void AverageOfSum(duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckdb::Vector& result) {
+  const int places = DigitsOf(arguments.data[0].GetType()).places;
+  const auto compute = [&](auto average) {
+    duckdb::BinaryExecutor::Execute<hugeint_t, int64_t, decltype(average(0, 0))>(arguments.data[0], arguments.data[1],
+                                                                                 result, arguments.size(), average);
+  };
+  if (result.GetType() != LogicalType::DOUBLE) {
+    return compute(
+        [&](hugeint_t sum, int64_t count) { return ExactAverage({ToInt128(sum), places}, count, result.GetType()); });
+  }
+  // In the steps of DuckDB's avg, so that the last digit is the same.
+  const auto scale = duckdb::Hugeint::Cast<double>(duckdb::Hugeint::POWERS_OF_TEN[places]);
+  compute([&](hugeint_t sum, int64_t count) {
+    return static_cast<double>(duckdb::Hugeint::Cast<long double>(sum) / (static_cast<long double>(count) * scale));
+  });
+}
+
+duckdb::unique_ptr<FunctionData> BindAverageOfSum(ClientContext&, duckdb::ScalarFunction& function,
+                                                  Arguments& arguments) {
+  const auto is_wide = [](const LogicalType& type) {
+    return type.IsNumeric() && type.InternalType() == duckdb::PhysicalType::INT128;
+  };
+  function.return_type = arguments[2]->return_type;
+  const bool is_exact = is_wide(function.return_type) && function.return_type != LogicalType::HUGEINT;
+  if (!is_wide(arguments[0]->return_type) || (!is_exact && function.return_type != LogicalType::DOUBLE)) {
+    throw duckdb::BinderException("%s takes a sum, its count and an average", kAverageOfSum);
+  }
+  return nullptr;
+}
+
 struct SumByCount {
   template <typename, typename State>
   static void Finalize(State& state, hugeint_t& average, duckdb::AggregateFinalizeData& call) {
     if (state.count == 0) return call.ReturnNull();
     const int places = call.input.bind_data->Cast<ArgumentPlaces>().places;
-    const Decimal sum{ToInt128(state.sum), places};
-    const Decimal quotient = Divide(places == kNumericPlaces ? Trimmed(sum) : sum, {state.count});
-    average = ToHugeint(Rescale(quotient, duckdb::DecimalType::GetScale(call.result.GetType())));
+    average = ExactAverage({ToInt128(state.sum), places}, state.count, call.result.GetType());
   }
 };
 
@@ -123,6 +157,8 @@ void AddNumberAggregates(Rules& rules) {
                                           BindAverage));
     rules.Add(average);
   }
+  rules.Add(duckdb::ScalarFunction(kAverageOfSum, {LogicalType::ANY, LogicalType::BIGINT, LogicalType::ANY},
+                                   LogicalType::ANY, AverageOfSum, BindAverageOfSum));
   duckdb::aggregate_result_converter = ConvertResult;
   rules.Add(kAsDouble, ResolveAsDouble);
   rules.Add(kAsDoubles, ResolveAsDoubles);

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sql/engine/engine.h"
+#include "sql/summary/definitions.h"
+
+namespace varve::sql {
+
+// The queries that keep a summary up. The context must have an exchange, and all rights.
+class SummaryWork {
+ public:
+  SummaryWork(Engine& engine, StatementContext context, const catalog::Table& table, const pb::Summary& summary)
+      : engine_(engine), context_(std::move(context)), table_(table), summary_(summary) {}
+
+  // These two are about the files that the table has in the context's snapshot.
+  // Empty if there can be no cells: a look-up lacks its table or a column, or can find several rows.
+  std::optional<pb::SummaryFacts> FindFacts() const;
+  std::unique_ptr<Cursor> Cells() const;
+
+  // The share of its use that the part has lost, if its data files now have these entries.
+  double Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const;
+
+ private:
+  std::unique_ptr<Cursor> Run(const std::string& text) const;
+  template <typename Use>
+  void Check(const std::vector<const catalog::pb::DataFile*>& files, const Use& use) const;
+
+  Engine& engine_;
+  const StatementContext context_;
+  const catalog::Table& table_;
+  const pb::Summary& summary_;
+};
+
+}  // namespace varve::sql

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+
+#include <functional>
+
+#include "sql/summary/key_needs.h"
+
+namespace varve::sql {
+
+// An aggregate or DISTINCT, put so that it gives the same result whether its facts come as rows, as the cells of
+// summaries, or as both. The plan is unchanged until Apply.
+class CellAggregate {
+ public:
+  enum class Distincts { kAsKeys, kAsCounts };
+
+  CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star, Distincts distincts);
+
+  // Empty if no summary can serve it.
+  const std::optional<pb::SummaryNeeds>& needs() const { return needs_; }
+  // `top` is the place of the operator in `plan`.
+  void Apply(OperatorPtr& top, OperatorPtr& plan) &&;
+
+ private:
+  // The calls that replace one, and how its result follows from theirs.
+  struct Replacement {
+    Expressions calls;
+    std::function<ExpressionPtr(Expressions)> finish;  // Empty if it is that of the only call.
+  };
+
+  Replacement Replace(const duckdb::BoundAggregateExpression& call);
+  Replacement ReplaceDistinctCount(const duckdb::BoundAggregateExpression& call, const duckdb::Expression& argument);
+  Replacement Keep(const duckdb::BoundAggregateExpression& call);
+  ExpressionPtr Over(const duckdb::BoundAggregateExpression& call, const std::string& function, ExpressionPtr argument);
+  // What one row or cell contributes.
+  ExpressionPtr Share(Measure::Kind kind, const duckdb::Expression& argument, const duckdb::LogicalType& type);
+  ExpressionPtr ShareOfValue(Measure::Kind kind, const duckdb::Expression& value, const duckdb::LogicalType& type);
+  ExpressionPtr MapChoices(const duckdb::Expression& argument, const duckdb::LogicalType& type,
+                           const std::function<ExpressionPtr(const duckdb::Expression&)>& map);
+  ExpressionPtr Read(catalog::pb::Column column);
+  ExpressionPtr Cast(ExpressionPtr value, const duckdb::LogicalType& type);
+
+  duckdb::Binder& binder_;
+  const Star& star_;
+  const Distincts distincts_;
+  KeyNeeds keys_;
+  std::vector<Measure> measures_;
+  std::vector<catalog::pb::Column> added_columns_;  // For the scan of the facts.
+  std::vector<Replacement> replacements_;           // Inlined.
+  bool is_possible_ = true;
+  std::optional<pb::SummaryNeeds> needs_;
+};
+
+}  // namespace varve::sql

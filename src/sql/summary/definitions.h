@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/derived/derived_files.h"
+#include "sql/summary/summary.pb.h"
+
+// What summaries hold, and which can stand in for which.
+namespace varve::sql {
+
+using SummaryKey = pb::Summary::Key;
+using SummaryKeys = google::protobuf::RepeatedPtrField<SummaryKey>;
+using SummaryLookUp = pb::Summary::LookUp;
+using Measure = pb::Summary::Measure;
+
+// A query pays for each part that it reads, but a part is lost with any one of its sources.
+inline constexpr uint64_t kSourceRowsOfPart = 1 << 23;
+
+// Merges and sorts its lists, and drops what follows from the rest.
+void Normalize(SummaryKeys& keys);
+void Normalize(pb::Summary& summary);
+
+// Null if the column is none.
+const SummaryKey* FindKey(const SummaryKeys& keys, catalog::ColumnId column);
+// Whether they tell apart all values that `coarse` does.
+bool Refines(const SummaryKeys& keys, const SummaryKey& coarse);
+bool HasMeasure(const pb::Summary& summary, const Measure& measure);
+bool Covers(const pb::Summary& held, const pb::Summary& needed);
+// Of one that does not cover the other, as in "it lacks sum(amount)".
+std::string DescribeLack(const pb::Summary& held, const pb::Summary& needed, const catalog::TableDefinition& table);
+// As in "BY outlet, day: sum(amount)".
+std::string Describe(const pb::Summary& summary, const catalog::TableDefinition& table);
+
+// Under which every summary stores the measure, so that a plan need not know which of them it reads.
+catalog::ColumnId FieldOf(const Measure& measure);
+
+catalog::pb::DerivedDefinition DefineSummary(pb::Summary summary, const catalog::TableDefinition& table);
+pb::Summary SummaryOf(const catalog::pb::DerivedDefinition& definition);
+const pb::Summary& SummaryOf(const catalog::DerivedSet& set);
+const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part);
+
+}  // namespace varve::sql

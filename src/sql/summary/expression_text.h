@@ -1,0 +1,22 @@
+#pragma once
+
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <optional>
+#include <string>
+
+#include "catalog/ids.h"
+
+namespace varve::sql {
+
+// The quoted name under which a summary's SQL knows a column of its table.
+std::string TextOfColumn(catalog::ColumnId column);
+
+// SQL in DuckDB's dialect that gives the same values and errors under any settings. Empty unless the expression reads
+// only listed columns of `scan`, and is made of the few operations for which that is certain.
+std::optional<std::string> TextOf(const duckdb::Expression& expression, duckdb::LogicalGet& scan);
+
+// What is left under the casts that only give an integer or a decimal more digits.
+const duckdb::Expression& WithoutWidening(const duckdb::Expression& expression);
+
+}  // namespace varve::sql

@@ -1,0 +1,95 @@
+#include "sql/summary/prepare.h"
+
+#include <duckdb/optimizer/cte_inlining.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "sql/derived/derived_use.h"
+#include "sql/logical/statement_state.h"
+#include "sql/summary/cell_aggregate.h"
+
+namespace varve::sql {
+namespace {
+
+using Distincts = CellAggregate::Distincts;
+using Sets = std::vector<const catalog::DerivedSet*>;
+
+Sets SummariesOf(duckdb::ClientContext& connection, const catalog::Table& table) {
+  const auto& derived = StatementState::Find(connection)->context.derived;
+  return derived ? derived->SetsFor(table.definition(), catalog::pb::DerivedDefinition::SUMMARY) : Sets();
+}
+
+bool MergesRows(const duckdb::LogicalOperator& op) {
+  if (op.type != duckdb::LogicalOperatorType::LOGICAL_DISTINCT)
+    return op.type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
+  return op.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT;
+}
+
+// Calls `visit(top, star)`, for inner aggregates first.
+void ForEachStar(duckdb::Binder& binder, OperatorPtr& plan, const auto& visit) {
+  duckdb::Optimizer optimizer(binder, binder.context);
+  plan = duckdb::CTEInlining(optimizer).Optimize(std::move(plan));
+  const auto descend = [&](this const auto& self, OperatorPtr& op) -> void {
+    for (OperatorPtr& child : op->children) self(child);
+    if (const auto star = MergesRows(*op) ? Star::Of(*op->children[0]) : std::nullopt) visit(op, *star);
+  };
+  descend(plan);
+}
+
+// Statistics leave at most a few files to read for those.
+bool HasShortcut(const pb::Summary& needed) {
+  return needed.keys().empty() && std::ranges::all_of(needed.measures(), [](const Measure& measure) {
+           return measure.argument().empty() || measure.kind() == Measure::MIN || measure.kind() == Measure::MAX;
+         });
+}
+
+}  // namespace
+
+uint64_t NameSummaries(duckdb::ClientContext& connection) {
+  uint64_t name = 0;
+  for (const auto& table : connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables) {
+    for (const catalog::DerivedSet* set : table ? SummariesOf(connection, *table) : Sets())
+      name = MixBits(name ^ set->id);
+  }
+  return name;
+}
+
+void PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
+  ForEachStar(binder, plan, [&](OperatorPtr& top, const Star& star) {
+    const catalog::Table& table = *AsTableScan(star.facts())->table;
+    const Sets sets = SummariesOf(binder.context, table);
+    if (sets.empty()) return;
+    CellAggregate by_counts(binder, *top, star, Distincts::kAsCounts);
+    CellAggregate by_keys(binder, *top, star, Distincts::kAsKeys);
+    const auto count_covering = [&](const CellAggregate& way) {
+      return std::ranges::count_if(
+          sets, [&](const auto* set) { return way.needs() && Covers(SummaryOf(*set), way.needs()->summary()); });
+    };
+    CellAggregate& chosen =
+        count_covering(by_keys) >= std::max<ptrdiff_t>(count_covering(by_counts), 1) ? by_keys : by_counts;
+    const std::optional<pb::SummaryNeeds>& needs = chosen.needs();
+    if (needs && star.sides().empty() && HasShortcut(needs->summary())) return;
+    if (count_covering(chosen) > 0) return std::move(chosen).Apply(top, plan);
+    for (const catalog::DerivedSet* set : sets) {
+      StatementState::Find(binder.context)
+          ->context.derived->NoteUnused(table.definition(), *set,
+                                        needs ? DescribeLack(SummaryOf(*set), needs->summary(), table.definition())
+                                              : "the query needs single rows");
+    }
+  });
+}
+
+std::vector<WantedSummary> SummariesFor(duckdb::Binder& binder, OperatorPtr& plan) {
+  std::vector<WantedSummary> wanted;
+  ForEachStar(binder, plan, [&](OperatorPtr& top, const Star& star) {
+    const CellAggregate aggregate(binder, *top, star, Distincts::kAsCounts);
+    const auto& table = AsTableScan(star.facts())->table;
+    if (const auto& needs = aggregate.needs())
+      wanted.push_back({table, DefineSummary(needs->summary(), table->definition())});
+  });
+  return wanted;
+}
+
+}  // namespace varve::sql

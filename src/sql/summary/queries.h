@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "sql/summary/definitions.h"
+
+// The SQL, in DuckDB's dialect, by which summaries are built and checked.
+namespace varve::sql {
+
+// Gives what may follow FROM to read that table.
+using TableText = std::function<std::string(const SummaryLookUp&)>;
+
+std::string TableByName(const SummaryLookUp& look_up);
+std::string CallOf(const Measure& measure);
+
+// The columns and order of a summary's files.
+catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog::TableDefinition& table);
+// Gives those columns. Each look-up must find at most one row.
+std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table);
+// Gives a row with a BOOLEAN for each key: whether some value of the column occurs in several of its classes.
+std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinition& table, catalog::ColumnId counted);
+// Gives a text that names all that the look-up finds for any value, or NULL if it can find several rows for one.
+std::string DigestQuery(const SummaryLookUp& look_up, const TableText& table_text);
+
+}  // namespace varve::sql

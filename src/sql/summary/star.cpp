@@ -1,0 +1,218 @@
+#include "sql/summary/star.h"
+
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/kernels/pipeline.h"
+#include "sql/summary/expression_text.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::ColumnBinding;
+using duckdb::Expression;
+using duckdb::JoinType;
+using duckdb::LogicalOperator;
+using enum duckdb::LogicalOperatorType;
+using Path = std::vector<LogicalOperator*>;
+
+bool IsDeterministic(LogicalOperator& op) {
+  bool is = true;
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* part) { is &= !(*part)->IsVolatile(); });
+  return is;
+}
+
+JoinType TypeOfJoin(const LogicalOperator& op) {
+  if (op.type == LOGICAL_CROSS_PRODUCT) return JoinType::INNER;
+  const bool is_join = op.type == LOGICAL_COMPARISON_JOIN || op.type == LOGICAL_ANY_JOIN;
+  return is_join ? op.Cast<duckdb::LogicalJoin>().join_type : JoinType::INVALID;
+}
+
+bool TreatsRowsSingly(LogicalOperator& op, size_t child) {
+  if (op.HasProjectionMap() || !IsDeterministic(op)) return false;
+  switch (TypeOfJoin(op)) {
+    case JoinType::INNER:
+      return true;
+    case JoinType::LEFT:
+    case JoinType::SEMI:
+    case JoinType::ANTI:
+    case JoinType::MARK:
+      return child == 0;
+    case JoinType::RIGHT:
+      return child == 1;
+    default:
+      return op.type == LOGICAL_PROJECTION || op.type == LOGICAL_FILTER;
+  }
+}
+
+// From a table up to `op`. Empty if there is none.
+Path PathFromFacts(LogicalOperator& op) {
+  if (const TableScanData* data = AsTableScan(op)) return data->table ? Path{&op} : Path();
+  const auto rows = [](const Path& path) { return AsTableScan(*path.front())->table->row_count(); };
+  Path best;
+  for (size_t child = 0; child < op.children.size(); ++child) {
+    Path path = TreatsRowsSingly(op, child) ? PathFromFacts(*op.children[child]) : Path();
+    if (!path.empty() && (best.empty() || rows(path) > rows(best))) best = std::move(path);
+  }
+  if (!best.empty()) best.push_back(&op);
+  return best;
+}
+
+void Expand(ExpressionPtr& expression, const std::map<duckdb::idx_t, const Expressions*>& projections) {
+  while (const auto column = BindingOf(*expression)) {
+    const auto projection = projections.find(column->table_index);
+    if (projection == projections.end()) return;
+    expression = (*projection->second)[column->column_index]->Copy();
+  }
+  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& child) { Expand(child, projections); });
+}
+
+// Projections that each use a column twice would double the size of an inlined expression with each level.
+bool InlinesInBounds(LogicalOperator& op, std::map<duckdb::idx_t, std::vector<size_t>>& sizes) {
+  constexpr size_t kMostColumnReads = 256;
+  if (!std::ranges::all_of(op.children, [&](OperatorPtr& child) { return InlinesInBounds(*child, sizes); }))
+    return false;
+  if (op.type != LOGICAL_PROJECTION) return true;
+  std::vector<size_t>& own = sizes[op.Cast<duckdb::LogicalProjection>().table_index];
+  return std::ranges::all_of(op.expressions, [&](const ExpressionPtr& expression) {
+    size_t reads = 0;
+    duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(*expression, [&](const auto& column) {
+      const auto below = sizes.find(column.binding.table_index);
+      reads += below == sizes.end() ? 1 : below->second.at(column.binding.column_index);
+    });
+    return own.emplace_back(std::max<size_t>(reads, 1)) <= kMostColumnReads;
+  });
+}
+
+}  // namespace
+
+std::optional<ColumnBinding> BindingOf(const Expression& expression) {
+  if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) return std::nullopt;
+  return expression.Cast<duckdb::BoundColumnRefExpression>().binding;
+}
+
+const catalog::pb::Column* ListedColumn(duckdb::LogicalGet& scan, ColumnBinding column) {
+  const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
+  return index.IsVirtualColumn() ? nullptr
+                                 : &AsTableScan(scan)->scan.columns(static_cast<int>(index.GetPrimaryIndex()));
+}
+
+std::optional<Star> Star::Of(LogicalOperator& input) {
+  Star star;
+  star.spine_ = PathFromFacts(input);
+  std::map<duckdb::idx_t, std::vector<size_t>> sizes;
+  if (star.spine_.empty() || !InlinesInBounds(input, sizes)) return std::nullopt;
+  for (const auto [below, op] : star.spine_ | std::views::pairwise) {
+    if (op->type == LOGICAL_PROJECTION) {
+      const duckdb::idx_t index = op->Cast<duckdb::LogicalProjection>().table_index;
+      star.spine_projections_[index] = star.all_projections_[index] = &op->expressions;
+    } else if (op->type == LOGICAL_FILTER) {
+      for (const ExpressionPtr& test : op->expressions) star.AddCondition(*test, true);
+    } else {
+      star.AddJoin(*op, *op->children[op->children[0].get() == below ? 1 : 0]);
+    }
+  }
+  std::ranges::reverse(star.spine_);
+  while (std::erase_if(star.conditions_, [&](const Condition& condition) { return star.Link(condition); }) > 0) {
+  }
+  return star;
+}
+
+void Star::AddJoin(LogicalOperator& join, LogicalOperator& side) {
+  const JoinType type = TypeOfJoin(join);
+  const bool is_inner = type == JoinType::INNER;
+  const bool is_outer = type == JoinType::LEFT || type == JoinType::RIGHT;
+  // The result of IN tells a NULL from a value that has no partner.
+  const auto number = type == JoinType::MARK ? std::nullopt : std::optional(sides_.size());
+  sides_.push_back({.is_optional = is_outer, .may_repeat = is_inner || is_outer});
+
+  const Path path = PathFromFacts(side);
+  if (!path.empty() && std::ranges::all_of(path, [](const auto* op) { return op->children.size() <= 1; })) {
+    sides_.back().table = &path.front()->Cast<duckdb::LogicalGet>();
+    for (const LogicalOperator* op : path | std::views::drop(1)) {
+      if (op->type == LOGICAL_PROJECTION) {
+        all_projections_[op->Cast<duckdb::LogicalProjection>().table_index] = &op->expressions;
+      } else {
+        for (const ExpressionPtr& test : op->expressions) AddCondition(*test, false);
+      }
+    }
+  }
+  if (join.type == LOGICAL_ANY_JOIN) AddCondition(*join.Cast<duckdb::LogicalAnyJoin>().condition, is_inner, number);
+  if (join.type != LOGICAL_COMPARISON_JOIN) return;
+  const auto& compared = join.Cast<duckdb::LogicalComparisonJoin>();
+  for (const duckdb::JoinCondition& test : compared.conditions) {
+    AddCondition(duckdb::BoundComparisonExpression(test.comparison, test.left->Copy(), test.right->Copy()), is_inner,
+                 number);
+  }
+  if (compared.predicate) AddCondition(*compared.predicate, is_inner, number);
+}
+
+void Star::AddCondition(const Expression& test, bool always_holds, std::optional<size_t> side) {
+  if (test.GetExpressionType() != duckdb::ExpressionType::CONJUNCTION_AND) {
+    conditions_.push_back({Resolved(test), always_holds, side});
+    return;
+  }
+  for (const auto& part : test.Cast<duckdb::BoundConjunctionExpression>().children)
+    AddCondition(*part, always_holds, side);
+}
+
+bool Star::Link(const Condition& condition) {
+  if (condition.test->GetExpressionType() != duckdb::ExpressionType::COMPARE_EQUAL) return false;
+  const auto& equality = condition.test->Cast<duckdb::BoundComparisonExpression>();
+  const auto left = BindingOf(WithoutWidening(*equality.left));
+  const auto right = BindingOf(WithoutWidening(*equality.right));
+  if (!left || !right || !kernels::EqualsByBytes(equality.left->return_type)) return false;
+  for (const auto& [from, key] : {std::pair(*left, *right), std::pair(*right, *left)}) {
+    const Side* earlier = SideOf(from);
+    const Side* found = SideOf(key);
+    const bool is_reached = earlier != nullptr ? earlier->from.has_value() : from.table_index == facts().table_index;
+    if (!is_reached || found == nullptr || found->from) continue;
+    const size_t number = found - sides_.data();
+    if (!condition.always_holds && condition.side != number) continue;
+    if (!ListedColumn(*found->table, key) || !ListedColumn(earlier != nullptr ? *earlier->table : facts(), from))
+      continue;
+    Side& side = sides_[number];
+    side.from = from;
+    side.key = key;
+    side.is_optional &= !condition.always_holds;
+    return true;
+  }
+  return false;
+}
+
+const Star::Side* Star::SideOf(ColumnBinding resolved) const {
+  const auto found = std::ranges::find_if(sides_, [&](const Side& side) {
+    return side.table != nullptr && side.table->table_index == resolved.table_index;
+  });
+  return found == sides_.end() ? nullptr : &*found;
+}
+
+ExpressionPtr Star::Inlined(const Expression& expression) const {
+  ExpressionPtr copy = expression.Copy();
+  Expand(copy, spine_projections_);
+  return copy;
+}
+
+ExpressionPtr Star::Resolved(const Expression& expression) const {
+  ExpressionPtr copy = expression.Copy();
+  Expand(copy, all_projections_);
+  return copy;
+}
+
+void Star::Lift(ExpressionPtr& inlined) const {
+  duckdb::ExpressionIterator::EnumerateChildren(*inlined, [&](ExpressionPtr& child) { Lift(child); });
+  if (!BindingOf(*inlined)) return;
+  ColumnBinding& column = inlined->Cast<duckdb::BoundColumnRefExpression>().binding;
+  for (LogicalOperator* op : spine_ | std::views::reverse) {
+    if (op->type != LOGICAL_PROJECTION || !std::ranges::contains(op->children[0]->GetColumnBindings(), column))
+      continue;
+    op->expressions.push_back(inlined->Copy());
+    column = {op->Cast<duckdb::LogicalProjection>().table_index, op->expressions.size() - 1};
+  }
+}
+
+}  // namespace varve::sql

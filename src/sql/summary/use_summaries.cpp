@@ -1,0 +1,208 @@
+#include "sql/summary/use_summaries.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "catalog/files/masked_file.h"
+#include "sql/derived/derived_use.h"
+#include "sql/logical/plan_tree.h"
+#include "sql/logical/statement_state.h"
+#include "sql/summary/part_check.h"
+#include "sql/watched_table.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::DerivedPart;
+using catalog::DerivedSet;
+using catalog::pb::DataFile;
+
+constexpr double kMostCellsPerRow = 0.5;
+// The rows that a sorted copy gives go on to the joins, while a filter drops most cells.
+constexpr double kCellsPerCopiedRow = 3;
+
+struct Offer {
+  double density() const { return static_cast<double>(cells) / static_cast<double>(rows + 1); }
+
+  const DerivedSet* set = nullptr;
+  const DerivedPart* part = nullptr;
+  std::vector<const DataFile*> sources;  // Those that the scan lists.
+  uint64_t rows = 0;                     // Of those.
+  uint64_t cells = 0;
+};
+
+std::vector<const DataFile*> FilesOf(const pb::TableScan& scan) {
+  return {scan.files().pointer_begin(), scan.files().pointer_end()};
+}
+
+class Chooser {
+ public:
+  Chooser(duckdb::ClientContext& connection, Probes& probes, TableScanData& data)
+      : state_(*StatementState::Find(connection)),
+        bound_(connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables),
+        derived_(*state_.context.derived),
+        probes_(probes),
+        data_(data),
+        table_(Unwatched(data.table)),
+        check_(probes, *table_, FilesOf(data.scan), std::bind_front(&Chooser::FindTable, this)) {
+    VARVE_CHECK(needs_.ParseFromString(data.scan.summary_needs()));
+  }
+
+  bool Swap(double share) {
+    std::vector<Offer> offers;
+    for (const DerivedSet* set : derived_.SetsFor(table_->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
+      if (Covers(SummaryOf(*set), needs_.summary())) AddOffers(*set, offers);
+    }
+    std::ranges::stable_sort(offers, {}, &Offer::density);
+    std::map<const DerivedSet*, std::pair<size_t, std::string>> outcomes;
+    for (const Offer& offer : offers) {
+      if (std::ranges::any_of(offer.sources, [&](const DataFile* file) { return replaced_.contains(file); })) continue;
+      auto& [files, reason] = outcomes[offer.set];
+      if (auto gap = Judge(offer, share)) {
+        Take(offer, std::move(gap->region));
+        files += offer.sources.size();
+      } else {
+        reason = std::move(gap).error();
+      }
+    }
+    for (const auto& [set, outcome] : outcomes) {
+      if (outcome.first > 0) derived_.NoteServed(table_->definition(), *set, outcome.first);
+      if (outcome.first == 0) derived_.NoteUnused(table_->definition(), *set, outcome.second);
+    }
+    if (replaced_.empty()) return false;
+    for (DataFile& file : *data_.scan.mutable_files()) {
+      if (!replaced_.contains(&file)) files_.Add(std::move(file));
+    }
+    *data_.scan.mutable_files() = std::move(files_);
+    return true;
+  }
+
+ private:
+  void AddOffers(const DerivedSet& set, std::vector<Offer>& offers) const {
+    absl::flat_hash_map<const DerivedPart*, size_t> places;
+    for (const DataFile& file : data_.scan.files()) {
+      const DerivedPart* part = set.PartOf(file);
+      if (part == nullptr) continue;
+      const auto [place, is_new] = places.try_emplace(part, offers.size());
+      Offer& offer = is_new ? offers.emplace_back(&set, part) : offers[place->second];
+      offer.sources.push_back(&file);
+      offer.rows += file.row_count();
+      for (const auto& cells : part->stored.files()) offer.cells += is_new ? cells.file().row_count() : 0;
+    }
+    if (places.empty()) derived_.NoteUnused(table_->definition(), set, "it is not yet built for these files");
+  }
+
+  std::expected<PartCheck::Gap, std::string> Judge(const Offer& offer, double share) {
+    const auto pays = [&](uint64_t rows) {
+      return static_cast<double>(rows) < share * static_cast<double>(offer.rows);
+    };
+    const auto too_large = [] { return std::unexpected("reading rows costs less"); };
+    if (offer.cells == 0 || !pays(offer.cells)) return too_large();
+    if (!CountsAddUp(offer))
+      return std::unexpected("its distinct counts do not add up across a key that the query leaves open");
+    if (!OtherSourcesArePruned(offer)) return std::unexpected("some of its files are not in this version");
+    if (!JoinsRepeatNothing()) return std::unexpected("a join may repeat rows");
+    auto gap = check_.GapOf(SummaryOf(*offer.set), *offer.part, offer.sources);
+    if (gap && !pays(offer.cells + gap->rows)) return too_large();
+    return gap;
+  }
+
+  void Take(const Offer& offer, pb::Region region) {
+    static metrics::Counter regions("summary_regions_total",
+                                    "Parts of summaries that were read with some rows beside them");
+    replaced_.insert(offer.sources.begin(), offer.sources.end());
+    const auto add = [&](DataFile file) {
+      if (!region.values().empty()) file.set_region(region.SerializeAsString());
+      files_.Add(std::move(file));
+    };
+    if (!region.values().empty()) {
+      regions.Add();
+      for (const DataFile* source : offer.sources) add(*source);
+    }
+    region.set_is_outside(true);
+    for (const auto& cells : offer.part->stored.files()) add(cells.file());
+  }
+
+  bool CountsAddUp(const Offer& offer) const {
+    return std::ranges::all_of(FactsOf(*offer.part).spreads(), [&](const pb::SummaryFacts::Spread& spread) {
+      const auto counts_it = [&](const Measure& measure) {
+        return measure.kind() == Measure::DISTINCT_COUNT && measure.column_ids(0) == spread.counted_id();
+      };
+      return std::ranges::none_of(needs_.summary().measures(), counts_it) ||
+             Refines(needs_.pinned(), *FindKey(SummaryOf(*offer.set).keys(), spread.key_id()));
+    });
+  }
+
+  // Then no cell that has one of their rows passes the scan's conditions.
+  bool OtherSourcesArePruned(const Offer& offer) {
+    const auto& sources = offer.part->stored.sources();
+    if (std::cmp_equal(offer.sources.size(), sources.size())) return true;
+    if (!live_) {
+      live_.emplace();
+      // A shortcut drops files whose rows may pass.
+      if (std::cmp_equal(table_->Prune(data_.conditions.value()).size(), data_.scan.files_size())) {
+        for (const catalog::LiveFile& live : table_->Prune({})) live_->insert(catalog::DataId(live.file));
+      }
+    }
+    return std::ranges::all_of(sources,
+                               [&](const DataFile& source) { return live_->contains(catalog::DataId(source)); });
+  }
+
+  bool JoinsRepeatNothing() {
+    if (joins_repeat_nothing_) return *joins_repeat_nothing_;
+    return joins_repeat_nothing_.emplace(std::ranges::all_of(needs_.joins(), [&](const pb::SummaryNeeds::Join& join) {
+      SummaryLookUp look_up;
+      look_up.set_key(join.key());
+      return !join.must_be_unique() || probes_.Digest(look_up, [&](const auto&) { return TableOf(join); });
+    }));
+  }
+
+  std::shared_ptr<const catalog::Table> TableOf(const pb::SummaryNeeds::Join& join) const {
+    return join.slot() < bound_.size() ? Unwatched(bound_[join.slot()]) : nullptr;
+  }
+
+  // As the query has it. Null if it has it in two versions.
+  std::shared_ptr<const catalog::Table> FindTable(const SummaryLookUp& look_up) const {
+    std::shared_ptr<const catalog::Table> found;
+    for (const pb::SummaryNeeds::Join& join : needs_.joins()) {
+      if (join.schema() != look_up.schema() || join.table() != look_up.table()) continue;
+      auto table = TableOf(join);
+      if (!table || (found && found->last_change() != table->last_change())) return nullptr;
+      found = std::move(table);
+    }
+    if (found) return found;
+    try {
+      return Unwatched(
+          state_.context.snapshot->FindTable({look_up.schema(), look_up.table()}, state_.default_version()));
+    } catch (const Error&) {
+      return nullptr;  // The query does not read it, so neither grants nor retention may fail the query.
+    }
+  }
+
+  StatementState& state_;
+  const std::vector<std::shared_ptr<const catalog::Table>>& bound_;
+  DerivedUse& derived_;
+  Probes& probes_;
+  TableScanData& data_;
+  const std::shared_ptr<const catalog::Table> table_;
+  pb::SummaryNeeds needs_;
+  PartCheck check_;
+  std::optional<absl::flat_hash_set<catalog::FileId>> live_;
+  std::optional<bool> joins_repeat_nothing_;
+  absl::flat_hash_set<const DataFile*> replaced_;
+  google::protobuf::RepeatedPtrField<DataFile> files_;
+};
+
+}  // namespace
+
+bool UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalGet& scan, double share_of_copy) {
+  TableScanData& data = *AsTableScan(scan);
+  if (data.scan.summary_needs().empty()) return false;
+  Chooser chooser(connection, probes, data);
+  data.scan.clear_summary_needs();  // Workers have no use for it.
+  return chooser.Swap(std::min(kMostCellsPerRow, kCellsPerCopiedRow * share_of_copy));
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,231 @@
+"""A summary changes no answer, and serves the queries that it should."""
+
+import os
+import random
+import re
+from collections import Counter
+
+import psycopg
+import pytest
+
+TABLES = """
+CREATE TABLE outlets AS SELECT n::int AS id, 'area ' || n % 3 AS area FROM range(1, 12) r(n);
+CREATE TABLE kinds AS SELECT n::int AS id, nullif('aisle ' || n % 3, 'aisle 2') AS aisle FROM range(5) r(n);
+CREATE TABLE items AS SELECT n::int AS id, (n % 6)::int AS kind, 'item ' || n AS name FROM range(1, 38) r(n);
+CREATE TABLE days AS SELECT DATE '2026-01-01' + n::int AS id, floor(n / 7)::int AS week FROM range(40) r(n);
+CREATE TABLE sales (line bigint, basket bigint, day date, sold timestamp, outlet int, item int, channel text,
+                    promo boolean, units smallint, amount decimal(5, 2), cost decimal(5, 2));
+ALTER TABLE sales SET (cluster_by = 'period(day, 7), outlet, day')
+"""
+SUMS = """count(*), sum(amount), count(amount), sum(units), count(cost), sum(cost), sum(amount - cost),
+          sum(units * amount), min(amount), max(amount)"""
+STAR = """sales s LEFT JOIN outlets o ON o.id = outlet LEFT JOIN items i ON i.id = item
+          LEFT JOIN kinds k ON k.id = kind LEFT JOIN days d ON d.id = day"""
+SUMMARIES = {
+    "daily": f"SELECT {SUMS}, count(DISTINCT basket) FROM sales GROUP BY day, outlet, channel",
+    "by_promo": f"SELECT {SUMS}, count(DISTINCT basket) FROM sales GROUP BY day, outlet, channel, promo",
+    "by_aisle": f"SELECT {SUMS}, count(DISTINCT basket) FROM {STAR} GROUP BY week, outlet, aisle",
+    "by_item": f"SELECT {SUMS} FROM sales GROUP BY day, item",
+    "hourly": "SELECT sum(amount) FROM sales GROUP BY day, extract(hour FROM sold)",
+}
+
+
+def new_lines(first, end, basket="floor(n / 5)::bigint"):
+    """Some outlets, items and kinds are NULL, or not listed. A basket has one day, outlet and channel."""
+    return f"""INSERT INTO sales SELECT n, b, day, day + (b % 11) * INTERVAL '1 hour' + (n % 59) * INTERVAL '1 minute',
+          nullif(b % 13, 0), nullif(n * 7 % 41, 0), nullif('c' || b % 3, 'c0'), n % 4 = 0, n % 9, n % 997 + 0.25,
+          nullif(n % 17, 0)
+        FROM (SELECT n, b, DATE '2026-01-01' + (floor(b / 300) % 28)::int AS day
+              FROM (SELECT n, {basket} AS b FROM range({first}, {end}) r(n)) baskets) lines"""
+
+
+@pytest.fixture(params=["postgres", "duckdb"])
+def db(cluster, request):
+    with cluster.connect() as connection:
+        connection.execute("DROP SCHEMA IF EXISTS sums CASCADE; CREATE SCHEMA sums; SET search_path = sums")
+        connection.execute(f"SET dialect = {request.param}; SET masks = always; SET result_reuse = off")
+        connection.execute(TABLES)
+        connection.execute(new_lines(0, 40_000))
+        for name, query in SUMMARIES.items():
+            connection.execute(f"CREATE SUMMARY {name} AS {query}")
+        connection.execute("OPTIMIZE sales")
+        yield connection
+
+
+def explain(db, query):
+    return "\n".join(line for (line,) in db.execute("EXPLAIN " + query))
+
+
+def checked(db, query):
+    """Compares the answer with that from rows, and gives the summaries that served it."""
+
+    def answer():
+        cursor = db.execute(query)
+        return [(column.type_code, column.scale) for column in cursor.description], Counter(map(repr, cursor))
+
+    db.execute("SET derived_files = off")
+    expected = answer()
+    db.execute("RESET derived_files")
+    assert answer() == expected, explain(db, query)
+    return set(re.findall(r"Served by (\w+)", explain(db, query)))
+
+
+def version(db):
+    return int(db.info.parameter_status("varve.version"))
+
+
+SERVED = [
+    f"SELECT outlet, {SUMS}, avg(amount), avg(cost) FROM sales GROUP BY 1",
+    "SELECT count(*), sum(amount), avg(cost), count(DISTINCT basket) FROM sales WHERE outlet = 3 AND channel = 'c11'",
+    "SELECT count(*), sum(amount) FROM sales",
+    "SELECT max(day), min(outlet), count(DISTINCT outlet), sum(units) FROM sales",
+    f"SELECT aisle, area, grouping(aisle), count(*) FROM {STAR} WHERE week BETWEEN 1 AND 2 GROUP BY CUBE (1, 2)",
+    f"SELECT sum(CASE WHEN week = 1 THEN amount ELSE 0 END), count(*) FILTER (WHERE area = 'area 1') FROM {STAR}",
+    "SELECT day, sum(CASE WHEN promo THEN 1 ELSE 0 END) FROM sales GROUP BY 1 HAVING count(*) > 1400",
+    f"SELECT count(DISTINCT CASE WHEN week = 2 THEN basket END), count(DISTINCT basket) FROM {STAR}",
+    "SELECT count(DISTINCT basket) FROM sales WHERE NOT promo",
+    "SELECT promo, channel, count(DISTINCT basket) FROM sales GROUP BY 1, ROLLUP (2)",
+    f"SELECT area, count(DISTINCT basket) FROM {STAR} WHERE aisle = 'aisle 1' GROUP BY 1",
+    f"SELECT DISTINCT aisle FROM {STAR} WHERE outlet = 2",
+    "SELECT name, sum(amount) FROM items, sales WHERE id = item GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+    "WITH s AS (SELECT *, amount - cost AS margin FROM sales) SELECT channel, sum(margin) FROM s GROUP BY 1",
+    "SELECT extract(hour FROM sold)::int, sum(amount) FROM sales WHERE day = '2026-01-09' GROUP BY 1",
+    "SELECT sum(amount) FROM sales WHERE outlet NOT IN (SELECT id FROM outlets WHERE area = 'area 1')",
+    "SELECT count(*), sum(amount) FROM sales JOIN items ON kind = outlet",
+]
+NOT_SERVED = [
+    "SELECT day, count(day), sum(outlet), avg(outlet) FROM sales GROUP BY 1",
+    "SELECT sum(amount) FROM sales WHERE amount > 500",
+    "SELECT sum(amount), median(amount) FROM sales",
+    "SELECT sum(amount) FROM sales WHERE _loaded_version > 0",
+    "SELECT sum(amount) FROM (SELECT * FROM sales ORDER BY line LIMIT 10) s",
+    "SELECT sum(one) FROM sales LEFT JOIN (SELECT id, 1 AS one FROM outlets) o ON id = outlet",
+    "SELECT area, count(*) FROM outlets LEFT JOIN sales ON id + 5 = outlet GROUP BY 1",
+    "SELECT promo, count(DISTINCT basket) FROM sales GROUP BY ROLLUP (1)",
+    "SELECT count(DISTINCT basket) FROM sales WHERE promo OR outlet = 1",
+    "SELECT count(DISTINCT basket) FROM sales JOIN items ON kind = outlet",
+    "SELECT count(DISTINCT basket) FROM sales, outlets",
+    f"SELECT aisle, count(DISTINCT basket) FROM {STAR} GROUP BY 1",
+    f"SELECT count(DISTINCT basket) FROM {STAR} WHERE aisle IN ('aisle 0', 'aisle 1')",
+    f"SELECT area, kind, sum(amount) FROM {STAR} GROUP BY 1, 2",
+    "SELECT extract(minute FROM sold), sum(amount) FROM sales GROUP BY 1",
+]
+
+
+def test_it_serves_what_it_can_and_nothing_else(db):
+    assert [query for query in SERVED if not checked(db, query)] == []
+    assert [query for query in NOT_SERVED if checked(db, query)] == []
+
+
+def test_a_correction_costs_only_its_cells(db):
+    query = f"SELECT day, outlet, {SUMS}, count(DISTINCT basket) FROM sales GROUP BY 1, 2"
+    before = version(db)
+    for change in [
+        "DELETE FROM sales WHERE outlet = 4 AND day = '2026-01-02'",
+        "UPDATE sales SET amount = 1 WHERE outlet = 4 AND day = '2026-01-03' AND amount > 900",
+        "INSERT INTO sales SELECT * FROM sales WHERE basket = 4",
+        "UPDATE sales SET outlet = 5, day = '2026-01-20' WHERE line = 21",
+    ]:
+        db.execute(change)
+        assert checked(db, query) == {"daily"}
+        assert checked(db, "SELECT count(DISTINCT basket) FROM sales") == {"daily"}
+    checked(db, query.replace("FROM sales", f"FROM sales AT (VERSION => {before})"))
+
+
+def test_classes_hold_only_while_their_tables_agree(db):
+    query = f"SELECT outlet, aisle, sum(amount) FROM {STAR} GROUP BY 1, 2"
+    db.execute("UPDATE items SET name = 'renamed' WHERE id = 7")
+    assert checked(db, query) == {"by_aisle"}
+    before = version(db)
+    for change in [
+        "UPDATE items SET kind = 0 WHERE id = 7",
+        "INSERT INTO items VALUES (39, 1, 'listed at last')",
+        "INSERT INTO items VALUES (13, 1, 'listed twice')",
+        "UPDATE kinds SET aisle = NULL WHERE id = 4",
+    ]:
+        with db.transaction(force_rollback=True):
+            db.execute(change)
+            assert checked(db, query) == set()
+    db.execute("UPDATE items SET kind = 0 WHERE id = 7")
+    db.execute("OPTIMIZE sales")
+    assert checked(db, query) == {"by_aisle"}
+    assert checked(db, query.replace("items i", f"items i AT (VERSION => {before})")) == set()
+
+
+def test_a_declaration_s_conditions_and_joins_lose_no_rows(db):
+    for name in SUMMARIES:
+        db.execute(f"DROP SUMMARY {name}")
+    db.execute("""CREATE SUMMARY daily AS SELECT item, sum(amount) FROM sales JOIN outlets ON id = outlet WHERE promo
+                  GROUP BY 1 HAVING sum(amount) > 120000""")
+    db.execute("OPTIMIZE sales")
+    assert checked(db, "SELECT item, sum(amount) FROM sales GROUP BY 1") == {"daily"}
+    assert "it lacks outlet" in explain(db, "SELECT outlet, sum(amount) FROM sales GROUP BY 1")
+
+
+def test_a_measure_that_fails_on_some_row_fails_no_other_query(db):
+    query = "SELECT outlet, sum(line * 500000000000000) FROM sales WHERE day = '2026-01-01' GROUP BY 1"
+    db.execute(f"CREATE SUMMARY huge AS {query}")
+    with pytest.raises(psycopg.DataError):
+        db.execute("OPTIMIZE sales")
+    assert checked(db, query) == set()
+
+
+def random_query(rng):
+    def condition():
+        day = f"DATE '2026-01-{rng.randint(1, 28):02}'"
+        return rng.choice([
+            f"day >= {day}", f"day < {day}", f"week = {rng.randrange(4)}", f"outlet = {rng.randrange(13)}",
+            f"area = 'area {rng.randrange(3)}'", f"aisle = 'aisle {rng.randrange(2)}'", "aisle IS NULL", "promo",
+            "NOT promo", "channel IN ('c1', 'c2')", "channel IS NULL", f"(promo OR week < {rng.randrange(4)})",
+        ])  # fmt: skip
+
+    def aggregate():
+        opening, value = rng.choice([
+            ("count(DISTINCT ", "basket"), ("count(DISTINCT ", "basket"), ("count(DISTINCT ", "outlet"),
+            ("sum(", "amount"), ("sum(", "amount - cost"), ("sum(", "units"), ("count(", "1"), ("count(", "cost"),
+            ("avg(", "cost"), ("min(", "amount"), ("max(", "amount"), ("max(", "day"),
+        ])  # fmt: skip
+        chosen = [f"CASE WHEN {condition()} THEN {value} END)", f"{value}) FILTER (WHERE {condition()})"]
+        return opening + (rng.choice(chosen) if rng.random() < 0.2 else value + ")")
+
+    groups = rng.sample(["day", "week", "outlet", "area", "channel", "promo", "aisle", "name"], rng.randint(0, 2))
+    columns = ", ".join(groups + [aggregate() for _ in range(rng.randint(1, 3))])
+    star = re.sub("LEFT", lambda _: rng.choice(["LEFT"] * 7 + ["INNER"]), STAR)
+    where = " AND ".join(["true"] + [condition() for _ in range(rng.randint(0, 2))])
+    grouping = rng.choice(["GROUP BY {}"] * 3 + ["GROUP BY ROLLUP ({})"]).format(", ".join(groups)) if groups else ""
+    return f"SELECT {columns} FROM {star} WHERE {where} {grouping}"
+
+
+def random_write(rng, step, versions):
+    few = f"basket % 13 = {rng.randrange(13)} AND day = DATE '2026-01-{rng.randint(1, 28):02}'"
+    first = 40_000 + 503 * step
+    return rng.choice([
+        f"DELETE FROM sales WHERE {few}",
+        f"DELETE FROM sales WHERE {few} AND promo",
+        f"UPDATE sales SET amount = amount / 2, promo = NOT promo WHERE {few} AND units > 4",
+        f"UPDATE sales SET outlet = {rng.randrange(13)} WHERE line = {rng.randrange(40_000)}",
+        new_lines(first, first + 503),
+        new_lines(first, first + 3, basket=rng.randrange(8000)),
+        f"UPDATE items SET kind = {rng.randrange(6)} WHERE id = {rng.randrange(38)}",
+        f"UPDATE outlets SET area = 'area {rng.randrange(3)}' WHERE id = {rng.randrange(12)}",
+        f"RESTORE TABLE sales TO VERSION {rng.choice(versions)}",
+        "OPTIMIZE sales",
+    ])  # fmt: skip
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("VARVE_SUMMARY_SEEDS", "2"))))
+def test_random_queries_under_random_writes(db, seed):
+    rng = random.Random(seed)
+    versions = [version(db)]
+    served = Counter()
+    for step in range(25):
+        db.execute(random_write(rng, step, versions))
+        versions.append(version(db))
+        db.execute(f"SET result_reuse = {rng.choice(['on', 'off'])}")
+        if rng.random() < 0.25:
+            db.execute(f"SET as_of = {rng.choice(versions)}")
+        queries = [random_query(random.Random(repeated)) for repeated in range(3)]
+        for query in queries + [random_query(rng) for _ in range(10)]:
+            served["DISTINCT basket" in query] += bool(checked(db, query))
+        db.execute("RESET as_of")
+    assert served[True] > 10 and served[False] > 40, served
