@@ -12,6 +12,7 @@ from xml.etree import ElementTree
 
 import psycopg
 
+from bench.scale import planning
 from bench.scale.processes import memory_mb
 from bench.scale.tables import Questions, Table
 from bench.scale.users import Users, spread
@@ -113,6 +114,7 @@ def measure_size(cluster: Cluster, synthetic: SyntheticFiles, first_version: int
     print(f"{synthetic.count():,} synthetic files, {version(cluster):,} versions")
     for kept, repeats in ((10, 4000), (1_000, 1000), (min(100_000, synthetic.count() // 2), 40)):
         print(f"  pin, prune and assign {kept:,} files: {synthetic.prune(kept, repeats)}")
+    planning.measure(cluster)
     with closing(Users(cluster.dsns, 32, READS_A_SECOND)) as users:
         users.ask_for(1, Questions(SALES, (SALES.files,)), 3)
         questions = Questions(SALES, past=(first_version, version(cluster)))

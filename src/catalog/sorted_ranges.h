@@ -7,6 +7,7 @@
 namespace varve::catalog {
 
 inline Predicate SortedRanges(ColumnId column, std::vector<Predicate> ranges) {
+  if (ranges.empty()) return {.kind = Predicate::Kind::kOr};
   return {.kind = Predicate::Kind::kOr, .children = std::move(ranges), .column = column};
 }
 

@@ -101,7 +101,12 @@ void KeepNullsOfDistinctFrom(ClientContext&, duckdb::LogicalGet&, FunctionData*,
 void Serialize(duckdb::Serializer& serializer, const duckdb::optional_ptr<FunctionData> bind_data,
                const duckdb::TableFunction&) {
   const auto& data = bind_data->Cast<TableScanData>();
-  serializer.WriteProperty(kScanField, "scan", data.scan.SerializeAsString());
+  // A copy has no conditions by which to list its files later. A message that follows another adds to it.
+  pb::TableScan rest;
+  if (data.unlisted) {
+    for (catalog::LiveFile& live : data.table->Prune(data.conditions.value())) *rest.add_files() = std::move(live.file);
+  }
+  serializer.WriteProperty(kScanField, "scan", data.scan.SerializeAsString() + rest.SerializeAsString());
   serializer.WriteProperty(kSlotField, "slot", data.slot);
 }
 

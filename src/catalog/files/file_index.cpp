@@ -165,7 +165,7 @@ struct Collection {
 template <typename Enters, typename Visit>
 void Search(const IndexNodePtr& node, const Predicate& predicate, Match known, const Enters& enters,
             const Visit& visit) {
-  if (!node || !enters(*node)) return;
+  if (!node || !enters(*node, known)) return;
   StatsBlock::Matches matches;
   if (known == Match::kAll) {
     matches.fill(Match::kAll);
@@ -386,7 +386,7 @@ void FileIndex::SetRoot(IndexEntries nodes) {
 
 std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) const {
   std::vector<LiveFile> found;
-  const auto enters = [at](const IndexNode& node) { return node.versions().MayBeLiveAt(at); };
+  const auto enters = [at](const IndexNode& node, Match) { return node.versions().MayBeLiveAt(at); };
   Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
          [&](const IndexedFile& file, Match match) {
            if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
@@ -394,9 +394,44 @@ std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) c
   return found;
 }
 
+std::vector<LiveFile> FileIndex::PruneTo(const Predicate& predicate, Version at, Match match,
+                                         uint64_t enough_rows) const {
+  std::vector<LiveFile> found;
+  uint64_t rows = 0;
+  const auto enters = [&](const IndexNode& node, Match known) {
+    return rows < enough_rows && known <= match && node.versions().MayBeLiveAt(at);
+  };
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
+         [&](const IndexedFile& file, Match own) {
+           if (own != match || !file.IsLiveAt(at) || rows >= enough_rows) return;
+           found.emplace_back(file.ToDataFile(), file.added, match);
+           rows += file.row_count;
+         });
+  return found;
+}
+
+FileCount FileIndex::Count(const Predicate& predicate, Version at) const {
+  FileCount count;
+  const auto add = [&](uint64_t files, uint64_t rows, Match match) {
+    count.files += files;
+    count.rows += rows;
+    if (match == Match::kAll) count.sure_rows += rows;
+  };
+  const auto enters = [&](const IndexNode& node, Match known) {
+    const bool is_whole = known == Match::kAll && !node.is_segment() && node.versions().AllLiveAt(at);
+    if (is_whole) add(node.file_count(), node.row_count(), known);
+    return !is_whole && node.versions().MayBeLiveAt(at);
+  };
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
+         [&](const IndexedFile& file, Match match) {
+           if (file.IsLiveAt(at)) add(1, file.row_count, match);
+         });
+  return count;
+}
+
 std::vector<LiveFile> FileIndex::List(const FileSelection& files, Version at) const {
   std::vector<LiveFile> found;
-  const auto enters = [&](const IndexNode& node) {
+  const auto enters = [&](const IndexNode& node, Match) {
     return node.versions().MayBeLiveAt(at) && files.Covers(node) != Match::kNone;
   };
   Search(root_, {}, Match::kAll, enters, [&](const IndexedFile& file, Match) {
@@ -413,7 +448,7 @@ FileSelection FileIndex::OnlyAt(Version at, Version other) const {
 
 std::vector<IndexedFile> FileIndex::Changed(Version after, Version through, const Predicate& predicate) const {
   const auto overlaps = [&](Version first, Version last) { return first <= through && last > after; };
-  const auto enters = [&](const IndexNode& node) {
+  const auto enters = [&](const IndexNode& node, Match) {
     const Versions& lives = node.versions();
     return overlaps(lives.first_added, lives.last_added) || overlaps(lives.first_removed, lives.last_removal);
   };

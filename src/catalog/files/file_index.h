@@ -57,6 +57,9 @@ class FileIndex {
   // Unless it is empty.
   const IndexNode& root() const { return *root_; }
   std::vector<LiveFile> Prune(const Predicate& predicate, Version at) const;
+  // As those of Table.
+  std::vector<LiveFile> PruneTo(const Predicate& predicate, Version at, Match match, uint64_t enough_rows) const;
+  FileCount Count(const Predicate& predicate, Version at) const;
   std::vector<LiveFile> List(const FileSelection& files, Version at) const;
   // Those that are live at `at` but not at `other`, which may be earlier or later. None is live at 0.
   FileSelection OnlyAt(Version at, Version other) const;

@@ -42,12 +42,16 @@ IndexNode::IndexNode(FileBlock block, std::vector<Life> lives, StatsBlock stats)
 IndexNode::IndexNode(std::vector<IndexNodePtr> children, StatsBlock stats)
     : height_(children.front()->height_ + 1), stats_(std::move(stats)) {
   FileTally files;
+  uint64_t file_count = 0;
+  uint64_t row_count = 0;
   for (const IndexNodePtr& child : children) {
     versions_.Include(child->versions_);
     if (is_tallied()) child->AddTo(files);
+    file_count += is_tallied() ? child->size() : child->file_count();
+    row_count = is_tallied() ? files.rows : row_count + child->row_count();
   }
   files.ids.Sort();
-  below_ = std::make_shared<Below>(std::move(children), std::move(files));
+  below_ = std::make_shared<Below>(std::move(children), std::move(files), file_count, row_count);
 }
 
 IndexNodePtr IndexNode::Relived(Version added, Version removed) const {

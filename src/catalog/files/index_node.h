@@ -66,6 +66,10 @@ class IndexNode {
   std::vector<IndexNodePtr> Children() const;
   IndexNodePtr Child(size_t index) const;
 
+  // Of a summary: all files under it, live or not, and their rows.
+  uint64_t file_count() const { return below_->file_count; }
+  uint64_t row_count() const { return below_->row_count; }
+
   // Whether the node knows the IDs of all files under it, for the next two. Higher ones would cost each commit too
   // much.
   bool is_tallied() const { return height_ <= 1; }
@@ -77,6 +81,8 @@ class IndexNode {
   struct Below {
     std::vector<IndexNodePtr> children;
     FileTally files;
+    uint64_t file_count = 0;
+    uint64_t row_count = 0;
   };
 
   int height_ = 0;

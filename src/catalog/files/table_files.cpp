@@ -23,9 +23,15 @@ class IndexedTable final : public Table {
   }
 
   std::vector<LiveFile> Prune(const Predicate& predicate) const override {
-    const std::vector<pb::Column>& columns = definition_->columns;
-    if (std::ranges::none_of(columns, &pb::Column::has_absent_value)) return files_.index.Prune(predicate, files_.at);
-    return files_.index.Prune(WithAbsentValues(predicate, columns), files_.at);
+    return files_.index.Prune(WithAbsentValues(predicate, definition_->columns), files_.at);
+  }
+
+  std::vector<LiveFile> PruneTo(const Predicate& predicate, Match match, uint64_t enough_rows) const override {
+    return files_.index.PruneTo(WithAbsentValues(predicate, definition_->columns), files_.at, match, enough_rows);
+  }
+
+  FileCount Count(const Predicate& predicate) const override {
+    return files_.index.Count(WithAbsentValues(predicate, definition_->columns), files_.at);
   }
 
   pb::ColumnStats Summarize(ColumnId column) const override {

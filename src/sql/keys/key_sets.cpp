@@ -69,7 +69,7 @@ void FindKeys(duckdb::ClientContext& connection, SmallTables& held, std::vector<
     if (!link.keys) continue;
     const TableScanData& data = *AsTableScan(*link.target);
     const uint64_t known =
-        data.table->Summarize(data.scan.columns(static_cast<int>(link.column)).id()).distinct_count();
+        Unwatched(data.table)->Summarize(data.scan.columns(static_cast<int>(link.column)).id()).distinct_count();
     const uint64_t values = std::max({known, link.origin.table()->row_count(), uint64_t{1}});
     link.share = static_cast<double>(link.keys->count) / static_cast<double>(values);
   }

@@ -20,6 +20,7 @@ TableScanData* AsTableScan(duckdb::LogicalOperator& op) {
 }
 
 uint64_t RowsInFiles(const TableScanData& data) {
+  if (data.unlisted) return data.unlisted->rows;
   uint64_t rows = 0;
   for (const catalog::pb::DataFile& file : data.scan.files()) rows += file.row_count();
   return rows;

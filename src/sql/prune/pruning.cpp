@@ -15,7 +15,9 @@
 #include "sql/hidden_columns.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/prune/cast_bounds.h"
+#include "sql/prune/inversion.h"
 #include "sql/table_scan.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -28,12 +30,16 @@ using duckdb::Value;
 using Kind = Predicate::Kind;
 
 // A longer IN list of an expression prunes by its lowest and highest value alone.
-constexpr size_t kMaxListedValues = 1024;
+constexpr size_t kMaxListedValues = 64;
 // Listing a range costs about as much as judging this many files.
 constexpr uint64_t kFilesPerRange = 4;
 constexpr uint64_t kAlwaysListedRanges = 64;
 // Among fewer files there is little to gain.
-constexpr int kMinClusteredFiles = 4;
+constexpr uint64_t kMinClusteredFiles = 4;
+// Trying a value costs the coordinator about as much as scanning this many rows costs a worker.
+constexpr uint64_t kRowsPerTriedValue = 64;
+constexpr uint64_t kAlwaysTriedValues = 1 << 15;
+constexpr uint64_t kMostTriedValues = 1 << 18;
 
 Predicate AllOf(std::vector<Predicate> children) { return {.kind = Kind::kAnd, .children = std::move(children)}; }
 Predicate AnyOf(std::vector<Predicate> children) { return {.kind = Kind::kOr, .children = std::move(children)}; }
@@ -50,6 +56,8 @@ Predicate Between(catalog::ColumnId column, const std::string& lowest, const std
       .kind = Kind::kRange, .column = column, .lower = Predicate::Bound{lowest}, .upper = Predicate::Bound{highest}};
 }
 
+std::string KeyOf(int64_t value) { return embedded::OrderKey(Value::BIGINT(value)); }
+
 Predicate AmongKeys(catalog::ColumnId column, std::vector<std::string> keys) {
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
@@ -62,10 +70,9 @@ Predicate AmongKeys(catalog::ColumnId column, std::vector<std::string> keys) {
 // Neighbours are taken together if there are too many for a table of so many files.
 Predicate AmongIntegers(catalog::ColumnId column, const embedded::IntegerSet& set, uint64_t files) {
   const size_t together = 1 + set.ranges.size() / (kAlwaysListedRanges + files / kFilesPerRange);
-  const auto key = [](int64_t value) { return embedded::OrderKey(Value::BIGINT(value)); };
   std::vector<Predicate> ranges;
   for (const auto part : std::views::chunk(set.ranges, static_cast<ptrdiff_t>(together))) {
-    ranges.push_back(Between(column, key(part.front().low), key(part.back().high)));
+    ranges.push_back(Between(column, KeyOf(part.front().low), KeyOf(part.back().high)));
   }
   Predicate among = catalog::SortedRanges(column, std::move(ranges));
   return together == 1 ? std::move(among) : Loosely(std::move(among));
@@ -90,9 +97,24 @@ const Expression& OperandOf(const duckdb::BoundCastExpression& cast) {
 // Turns conditions on one scan's columns into predicates. What it does not understand becomes opaque.
 class Translator {
  public:
-  Translator(const duckdb::LogicalGet& get, const pb::TableScan& scan) : get_(get), scan_(scan) {}
+  // With a connection, it also evaluates expressions of a column.
+  explicit Translator(duckdb::LogicalGet& get, duckdb::ClientContext* connection = nullptr)
+      : get_(get), scan_(AsTableScan(get)->scan), table_(AsTableScan(get)->table), connection_(connection) {}
 
   Predicate Translate(const Expression& condition) const {
+    Predicate known = TranslateByForm(condition);
+    if (connection_ == nullptr || known.kind != Kind::kOpaque) return known;
+    return TranslateByTrial(condition);
+  }
+
+ private:
+  // One end of a range. Left out, the range is open there; with a null `value`, the end is not a constant.
+  struct End {
+    const Value* value;
+    bool inclusive;
+  };
+
+  Predicate TranslateByForm(const Expression& condition) const {
     switch (condition.GetExpressionClass()) {
       case ExpressionClass::BOUND_CONJUNCTION: {
         std::vector<Predicate> parts;
@@ -127,12 +149,62 @@ class Translator {
     }
   }
 
- private:
-  // One end of a range. Left out, the range is open there; with a null `value`, the end is not a constant.
-  struct End {
-    const Value* value;
-    bool inclusive;
+  struct Variable {
+    catalog::ColumnId column = 0;
+    Domain domain;
   };
+
+  std::optional<Variable> VariableOf(const Expression& expression) const {
+    const Expression* only = OnlyColumnOf(expression);
+    const auto column = only != nullptr && embedded::SuitsKeySet(only->return_type) ? ColumnOf(*only) : std::nullopt;
+    const auto domain = column ? DomainOf(table_->Summarize(*column), only->return_type) : std::nullopt;
+    return domain ? std::optional(Variable{*column, *domain}) : std::nullopt;
+  }
+
+  // Nothing is known of the values outside the domain.
+  static Predicate OrOutside(const Variable& variable, Predicate inside) {
+    const Predicate below{
+        .kind = Kind::kRange, .column = variable.column, .upper = {{KeyOf(variable.domain.low), false}}};
+    const Predicate above{
+        .kind = Kind::kRange, .column = variable.column, .lower = {{KeyOf(variable.domain.high), false}}};
+    return AnyOf({std::move(inside), Loosely(AnyOf({below, above}))});
+  }
+
+  // For any condition on a column of few values, such as a date or its integer key.
+  Predicate TranslateByTrial(const Expression& condition) const {
+    const std::optional<Variable> variable = VariableOf(condition);
+    if (!variable) return {};
+    const auto [column, domain] = *variable;
+    const uint64_t most = std::clamp(table_->row_count() / kRowsPerTriedValue, kAlwaysTriedValues, kMostTriedValues);
+    if (std::cmp_greater(domain.high - domain.low, most)) return {};
+    const std::string middle = KeyOf(std::midpoint(domain.low, domain.high));
+    if (2 * Unwatched(table_)->Count(Between(column, middle, middle)).files > table_->file_count()) return {};
+    const auto passing = TryEachValue(*connection_, condition, domain);
+    if (!passing) return {};
+    return AnyOf({OrOutside(*variable, AmongIntegers(column, *passing, table_->file_count())),
+                  Loosely({.kind = Kind::kIsNull, .column = column})});
+  }
+
+  // As in `year(seen) = 2026`, or `(seen AT TIME ZONE 'Asia/Tokyo')::date >= '2026-03-01'`.
+  Predicate RangeBeforeRise(const Expression& input, std::optional<End> lower, std::optional<End> upper) const {
+    const std::optional<int64_t> slack = connection_ != nullptr ? SlackOfRise(*connection_, input) : std::nullopt;
+    const std::optional<Variable> variable = slack ? VariableOf(input) : std::nullopt;
+    if (!variable) return {};
+    const auto turn = [&](const Value& limit, bool or_equal) {
+      const duckdb::BoundComparisonExpression exceeds(
+          or_equal ? ExpressionType::COMPARE_GREATERTHANOREQUALTO : ExpressionType::COMPARE_GREATERTHAN, input.Copy(),
+          duckdb::make_uniq<duckdb::BoundConstantExpression>(limit));
+      return FindTurn(*connection_, exceeds, variable->domain, *slack);
+    };
+    const auto [least, most] = variable->domain;
+    const std::optional<Domain> start = lower ? turn(*lower->value, lower->inclusive) : Domain{least, least};
+    const std::optional<Domain> end = upper ? turn(*upper->value, !upper->inclusive) : Domain{most + 1, most + 1};
+    if (!start || !end) return {};
+    const Domain passing = {std::max(start->low, least), std::min(end->high - 1, most)};
+    Predicate range =
+        passing.low > passing.high ? AnyOf({}) : Between(variable->column, KeyOf(passing.low), KeyOf(passing.high));
+    return OrOutside(*variable, *slack == 0 ? std::move(range) : Loosely(std::move(range)));
+  }
 
   std::optional<catalog::ColumnId> ColumnOf(const Expression& expression) const {
     duckdb::idx_t index = duckdb::COLUMN_IDENTIFIER_EMPTY;
@@ -152,10 +224,11 @@ class Translator {
       if (end && end->value->IsNull()) return AnyOf({});
     }
     if (input.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
-      return RangeBeforeCast(OperandOf(input.Cast<duckdb::BoundCastExpression>()), lower, upper);
+      const Expression& operand = OperandOf(input.Cast<duckdb::BoundCastExpression>());
+      if (ColumnOf(operand)) return RangeBeforeCast(operand, lower, upper);
     }
     const auto column = ColumnOf(input);
-    if (!column) return {};
+    if (!column) return RangeBeforeRise(input, lower, upper);
     const auto to_bound = [](const End& end) {
       return Predicate::Bound{embedded::OrderKey(*end.value), end.inclusive};
     };
@@ -254,8 +327,7 @@ class Translator {
 
   Predicate TranslateKeySet(const duckdb::BoundFunctionExpression& call) const {
     const auto column = ColumnOf(*call.children[0]);
-    const auto& table = get_.bind_data->Cast<TableScanData>().table;
-    return column && table ? AmongIntegers(*column, *embedded::KeySetOf(call), table->file_count()) : Predicate();
+    return column && table_ ? AmongIntegers(*column, *embedded::KeySetOf(call), table_->file_count()) : Predicate();
   }
 
   // The optimiser has turned LIKE 'abc%' into prefix().
@@ -272,10 +344,13 @@ class Translator {
 
   const duckdb::LogicalGet& get_;
   const pb::TableScan& scan_;
+  const std::shared_ptr<const catalog::Table>& table_;  // May be null without a connection.
+  duckdb::ClientContext* const connection_;
 };
 
-Predicate ConditionsOn(duckdb::LogicalGet& get, const pb::TableScan& scan, const duckdb::LogicalOperator* parent) {
-  const Translator translator(get, scan);
+Predicate ConditionsOn(duckdb::ClientContext& connection, duckdb::LogicalGet& get,
+                       const duckdb::LogicalOperator* parent) {
+  const Translator translator(get, AsTableScan(get)->table->file_count() >= kMinClusteredFiles ? &connection : nullptr);
   std::vector<Predicate> conditions;
   for (const auto& [index, filter] : get.table_filters.filters) {
     const duckdb::BoundReferenceExpression column(get.GetColumnType(duckdb::ColumnIndex(index)), index);
@@ -287,11 +362,18 @@ Predicate ConditionsOn(duckdb::LogicalGet& get, const pb::TableScan& scan, const
   return AllOf(std::move(conditions));
 }
 
+uint64_t FilesOf(const TableScanData& data) { return data.unlisted ? data.unlisted->files : data.scan.files_size(); }
+
 void NoteFiles(duckdb::LogicalGet& get, TableScanData& data) {
-  data.files_pruned = data.table->file_count() - data.scan.files_size();
+  data.files_pruned = data.table->file_count() - FilesOf(data);
   const uint64_t rows = RowsInFiles(data);
   data.scan.set_estimated_rows(rows);
   if (get.has_estimated_cardinality) get.estimated_cardinality = std::min(get.estimated_cardinality, rows);
+}
+
+void List(TableScanData& data, std::vector<catalog::LiveFile> files) {
+  data.unlisted.reset();
+  for (catalog::LiveFile& live : files) *data.scan.add_files() = std::move(live.file);
 }
 
 struct Pruner {
@@ -301,24 +383,40 @@ struct Pruner {
     if (!data || !data->table) return;  // A scan without a table came with its files.
     auto& get = node.Cast<duckdb::LogicalGet>();
     const bool is_changed = data->table->definition().id == changed;
-    Predicate conditions = enabled || is_changed ? ConditionsOn(get, data->scan, parent) : Predicate();
-    for (catalog::LiveFile& live : data->table->Prune(conditions)) *data->scan.add_files() = std::move(live.file);
+    Predicate conditions = enabled || is_changed ? ConditionsOn(connection, get, parent) : Predicate();
+    if (enabled && !is_changed) {
+      data->conditions = std::move(conditions);
+      data->unlisted = {.files = data->table->file_count(), .rows = data->table->row_count()};
+      return;
+    }
+    List(*data, data->table->Prune(conditions));
     NoteFiles(get, *data);
-    if (enabled && !is_changed) data->conditions = std::move(conditions);
   }
 
+  duckdb::ClientContext& connection;
   bool enabled;
   std::optional<catalog::TableId> changed;
 };
 
 }  // namespace
 
-void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catalog::TableId> changed) {
-  Pruner{enabled, changed}.Visit(plan, nullptr);
+void PruneScans(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan, bool enabled,
+                std::optional<catalog::TableId> changed) {
+  Pruner{connection, enabled, changed}.Visit(plan, nullptr);
+}
+
+void ListFiles(duckdb::LogicalOperator& plan, uint64_t most) {
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    TableScanData* data = AsTableScan(op);
+    if (data == nullptr || !data->unlisted) return;
+    if (data->unlisted->files > most) data->unlisted = Unwatched(data->table)->Count(data->conditions.value());
+    if (data->unlisted->files <= most) List(*data, data->table->Prune(data->conditions.value()));
+    NoteFiles(op.Cast<duckdb::LogicalGet>(), *data);
+  });
 }
 
 Predicate TranslateCondition(duckdb::LogicalGet& scan, const Expression& condition) {
-  return Translator(scan, AsTableScan(scan)->scan).Translate(condition);
+  return Translator(scan).Translate(condition);
 }
 
 std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
@@ -334,8 +432,14 @@ std::vector<catalog::LiveFile> FindFiles(duckdb::LogicalGet& scan, Predicate fur
   return data.table->Prune(AllOf({data.conditions.value(), std::move(further)}));
 }
 
+catalog::FileCount CountFiles(duckdb::LogicalGet& scan, Predicate further) {
+  const TableScanData& data = *AsTableScan(scan);
+  return Unwatched(data.table)->Count(AllOf({data.conditions.value(), std::move(further)}));
+}
+
 void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files) {
   TableScanData& data = *AsTableScan(scan);
+  if (data.unlisted) List(data, files);
   std::unordered_set<catalog::FileId> kept;
   for (const catalog::LiveFile& live : files) kept.insert(live.file.id());
   auto& listed = *data.scan.mutable_files();
@@ -348,7 +452,7 @@ void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& f
 bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const TableScanData& data = *AsTableScan(scan);
   const std::optional<catalog::ColumnId> id = PrunableColumn(scan, column);
-  if (!id || data.scan.files_size() < kMinClusteredFiles) return false;
+  if (!id || FilesOf(data) < kMinClusteredFiles) return false;
   const duckdb::LogicalType& type = scan.GetColumnType(scan.GetColumnIds()[column.column_index]);
   const catalog::pb::ColumnStats summary = data.table->Summarize(*id);
   const std::optional<Value> min = summary.has_min() ? embedded::FromOrderKey(summary.min(), type) : std::nullopt;
@@ -361,7 +465,7 @@ bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
     const auto& order = data.table->definition().options.cluster_by();
     return !order.empty() && order[0] == *id;
   }
-  return std::cmp_less_equal(2 * FindFiles(scan, Between(*id, middle, middle)).size(), data.scan.files_size());
+  return 2 * CountFiles(scan, Between(*id, middle, middle)).files <= CountFiles(scan, AllOf({})).files;
 }
 
 void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const duckdb::ColumnDataCollection& keys,

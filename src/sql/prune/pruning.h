@@ -10,19 +10,26 @@
 
 namespace varve::sql {
 
-// Gives each Varve scan of the optimised plan the files that may hold a matching row or, unless `enabled`, all files.
-// The scans of a table that the statement changes are always pruned, and only here: the conditions become its read set.
-void PruneScans(duckdb::LogicalOperator& plan, bool enabled, std::optional<catalog::TableId> changed);
+// Limits each Varve scan of the optimised plan to the files that may hold a matching row, if `enabled`. It leaves them
+// unlisted where they may be pruned further. The scans of a table that the statement changes are always pruned, and
+// only here: the conditions become its read set.
+void PruneScans(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan, bool enabled,
+                std::optional<catalog::TableId> changed);
 
 // The part of a condition on the scan's columns that statistics can judge.
 catalog::Predicate TranslateCondition(duckdb::LogicalGet& scan, const duckdb::Expression& condition);
 
 // The rest is for scans that PruneScans has seen.
 
+// Lists the files of each scan that has at most `most`. The others get their true counts.
+void ListFiles(duckdb::LogicalOperator& plan, uint64_t most = UINT64_MAX);
+
 // The ID of `column`, if the scan can be pruned further by it.
 std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column);
 // The files that may hold a row that meets both the scan's own conditions and `further`.
 std::vector<catalog::LiveFile> FindFiles(duckdb::LogicalGet& scan, catalog::Predicate further);
+// Only for guesses, since no kept result comes to depend on it.
+catalog::FileCount CountFiles(duckdb::LogicalGet& scan, catalog::Predicate further);
 // Drops the scan's other files.
 void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files);
 

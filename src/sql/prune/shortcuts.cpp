@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <numeric>
-#include <set>
 
 #include "catalog/files/file_bounds.h"
 #include "embedded/order_key.h"
@@ -38,25 +38,18 @@ LogicalGet* FindScan(LogicalOperator& op, const duckdb::Expression** column = nu
   return data && data->conditions ? &scan.Cast<LogicalGet>() : nullptr;
 }
 
-bool MatchesWhole(const LiveFile& live) { return live.match == catalog::Match::kAll; }
-
 uint64_t CountSureRows(const std::vector<LiveFile>& files) {
   uint64_t rows = 0;
-  for (const LiveFile& live : files) rows += MatchesWhole(live) ? live.file.row_count() : 0;
+  for (const LiveFile& live : files) rows += live.match == catalog::Match::kAll ? live.file.row_count() : 0;
   return rows;
 }
 
 void StopAtLimit(LogicalOperator& limit, uint64_t rows) {
   LogicalGet* scan = FindScan(*limit.children[0]);
   if (!scan) return;
-  std::vector<LiveFile> enough;
-  uint64_t found = 0;
-  for (LiveFile& live : FindFiles(*scan, {.kind = Predicate::Kind::kAnd})) {
-    if (!MatchesWhole(live)) continue;
-    found += live.file.row_count();
-    enough.push_back(std::move(live));
-    if (found >= rows) return KeepFiles(*scan, enough);
-  }
+  const TableScanData& data = *AsTableScan(*scan);
+  const std::vector<LiveFile> first = data.table->PruneTo(*data.conditions, catalog::Match::kAll, rows);
+  if (CountSureRows(first) >= rows) KeepFiles(*scan, first);
 }
 
 // Order keys at which a top-N might stop, from the one that leaves the fewest rows.
@@ -109,29 +102,30 @@ std::optional<std::vector<LiveFile>> FindLeadingFiles(duckdb::ClientContext& con
   const bool descending = order.type == duckdb::OrderType::DESCENDING;
   const Thresholds thresholds = ThresholdsOf(context, *scan, key->Cast<duckdb::BoundColumnRefExpression>(), descending);
   const uint64_t values = thresholds.count;
-  if (values == 0 || CountSureRows(FindFiles(*scan, {.kind = Predicate::Kind::kAnd})) < rows) return std::nullopt;
+  if (values == 0 || CountFiles(*scan, {.kind = Predicate::Kind::kAnd}).sure_rows < rows) return std::nullopt;
 
-  const auto find_files_within = [&](uint64_t distance) {
+  const auto within = [&](uint64_t distance) {
     Predicate leading{.kind = Predicate::Kind::kRange, .column = column};
     (descending ? leading.lower : leading.upper) = Predicate::Bound{thresholds.at(distance)};
     if (order.null_order != duckdb::OrderByNullType::NULLS_LAST) {
       leading = {.kind = Predicate::Kind::kOr,
                  .children = {leading, {.kind = Predicate::Kind::kIsNull, .column = column}}};
     }
-    return FindFiles(*scan, std::move(leading));
+    return leading;
   };
+  const auto falls_short = [&](uint64_t distance) { return CountFiles(*scan, within(distance)).sure_rows < rows; };
   uint64_t too_near = 0;
   uint64_t far_enough = values >> kFinestShift;
-  while (CountSureRows(find_files_within(far_enough)) < rows) {
+  while (falls_short(far_enough)) {
     if (far_enough == values - 1) return std::nullopt;
     too_near = far_enough;
     far_enough += std::min(far_enough + 1, values - 1 - far_enough);
   }
   for (int i = 0; i < kRefinements; ++i) {
     const uint64_t middle = std::midpoint(too_near, far_enough);
-    (CountSureRows(find_files_within(middle)) < rows ? too_near : far_enough) = middle;
+    (falls_short(middle) ? too_near : far_enough) = middle;
   }
-  return find_files_within(far_enough);
+  return FindFiles(*scan, within(far_enough));
 }
 
 bool CountsRows(const ExpressionPtr& expression) {
@@ -155,7 +149,7 @@ void AggregateFromCatalog(duckdb::Binder& binder, OperatorPtr& op) {
   if (!aggregate.groups.empty() || aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty()) return;
   LogicalGet* scan = FindScan(*aggregate.children[0]);
   if (!scan) return;
-  std::set<catalog::FileId> needed;
+  std::map<catalog::FileId, LiveFile> needed;
   std::vector<size_t> counts;
   for (const auto [position, call] : std::views::enumerate(aggregate.expressions)) {
     if (CountsRows(call)) {
@@ -164,16 +158,23 @@ void AggregateFromCatalog(duckdb::Binder& binder, OperatorPtr& op) {
     }
     const std::optional<std::vector<LiveFile>> leading = FindExtreme(binder.context, *aggregate.children[0], *call);
     if (!leading) return;
-    for (const LiveFile& live : *leading) needed.insert(live.file.id());
+    for (const LiveFile& live : *leading) needed.emplace(live.file.id(), live);
   }
-  std::vector<LiveFile> files = FindFiles(*scan, {.kind = Predicate::Kind::kAnd});
-  const uint64_t sure = CountSureRows(files);
-  std::erase_if(files, [&](const LiveFile& live) {
-    return !needed.contains(live.file.id()) && (counts.empty() || MatchesWhole(live));
-  });
-  const auto known = static_cast<int64_t>(sure - CountSureRows(files));
+  const TableScanData& data = *AsTableScan(*scan);
+  int64_t known = 0;
+  if (!counts.empty()) {
+    const catalog::FileCount all = data.table->Count(*data.conditions);
+    if (all.sure_rows == 0) return;
+    for (LiveFile& live : data.table->PruneTo(*data.conditions, catalog::Match::kSome, UINT64_MAX)) {
+      needed.emplace(live.file.id(), std::move(live));
+    }
+    known = static_cast<int64_t>(all.rows);
+    for (const auto& [id, live] : needed) known -= static_cast<int64_t>(live.file.row_count());
+  } else if (aggregate.expressions.empty()) {
+    return;
+  }
+  KeepFiles(*scan, {std::from_range, std::views::values(needed)});
   if (known == 0) return;
-  KeepFiles(*scan, files);
 
   const duckdb::idx_t table_index = std::exchange(aggregate.aggregate_index, binder.GenerateTableIndex());
   Expressions results = ColumnsOf(aggregate);

@@ -21,11 +21,6 @@ using FormPtr = std::shared_ptr<const FragmentForm>;
 // The keys and partials of more would take seconds to make, and push all else out of the cache.
 constexpr size_t kMostKeyedFiles = 100'000;
 
-struct NotedForm {
-  FormPtr form;
-  size_t columns = 0;
-};
-
 // In the same order for a plan and its copy.
 template <typename Visit>
 void ForEachScan(LogicalOperator& root, const Visit& visit) {
@@ -43,6 +38,7 @@ void Normalize(LogicalOperator& root) {
     if (parent.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) parent.expressions.clear();
     data.table = nullptr;
     data.scan.clear_files();
+    data.scan.clear_content();
     data.scan.clear_estimated_rows();
     data.scan.clear_table_id();
     data.scan.clear_table_name();
@@ -88,17 +84,11 @@ FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
 
 }  // namespace
 
-std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment, LogicalOperator& root,
-                                   std::any& notes) {
+std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment, LogicalOperator& root) {
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
   if (fragment.files.size() > kMostKeyedFiles) return std::nullopt;
   if (std::ranges::any_of(fragment.files, [](const auto& file) { return !file.region().empty(); })) return std::nullopt;
-  // A plan that becomes a cube gets more columns.
-  const auto* noted = std::any_cast<NotedForm>(&notes);
-  if (noted == nullptr || noted->columns != root.types.size()) {
-    noted = &notes.emplace<NotedForm>(FormOf(connection, fragment), root.types.size());
-  }
-  FragmentKeys keys{.form = noted->form};
+  FragmentKeys keys{.form = FormOf(connection, fragment)};
   if (!keys.form) return std::nullopt;
 
   std::string joined = keys.form->digest;
@@ -113,8 +103,9 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
       return;
     }
     const std::vector<ScanCondition> own = ListScanConditions(get, parent);
-    joined += fmt::format("{}/{}:", own.size(), data.scan.files_size());
+    joined += fmt::format(" {}/{}:", own.size(), data.scan.content());
     for (const ScanCondition& condition : own) joined += condition.digest;
+    if (!data.scan.content().empty()) return;
     for (const catalog::pb::DataFile& file : data.scan.files()) joined += ContentName(file);
   });
   if (!committed || table == nullptr) return std::nullopt;

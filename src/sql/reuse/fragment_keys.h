@@ -1,6 +1,5 @@
 #pragma once
 
-#include <any>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,8 +28,8 @@ struct FragmentKeys {
 };
 
 // Empty unless the fragment is an aggregate of committed rows that would always give the same. Call it on the
-// connection, and in the statement, that runs the fragment. The last two are those of an InspectingExchange.
+// connection, and in the statement, that runs the fragment. `root` is its plan.
 std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment,
-                                   duckdb::LogicalOperator& root, std::any& notes);
+                                   duckdb::LogicalOperator& root);
 
 }  // namespace varve::sql

@@ -14,11 +14,13 @@ constexpr size_t kBytesPerColumn = 128;
 }  // namespace
 
 ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& snapshot,
-                                     const std::function<int32_t()>& today, const Cancellation& cancel) {
+                                     const std::function<int32_t()>& today, const ContentFinder& content_of,
+                                     const Cancellation& cancel) {
   std::shared_ptr<const KeptResult> result = results_.Find(key);
   for (int waits = 0;; ++waits) {
     if (result && !result->rows) waits = kMostWaits;
-    if (result && result->rows && (!result->today || *result->today == today()) && result->reads.HoldAt(snapshot)) {
+    if (result && result->rows && (!result->today || *result->today == today()) &&
+        result->reads.HoldAt(snapshot, content_of)) {
       return {.result = std::move(result)};
     }
     std::unique_lock lock(mutex_);
@@ -27,7 +29,7 @@ ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& 
     bool worth_waiting = flight && flight->version == snapshot.version();
     if (const auto reads = flight && !worth_waiting ? flight->reads : nullptr) {
       lock.unlock();
-      worth_waiting = reads->HoldAt(snapshot);
+      worth_waiting = reads->HoldAt(snapshot, content_of);
       lock.lock();
     }
     if (!worth_waiting) {

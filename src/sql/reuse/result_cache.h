@@ -62,7 +62,7 @@ class ResultCache {
   // The answer at `snapshot` and on the date that `today` gives, or the task of computing it. May wait for another
   // execution; throws if canceled.
   Found Find(const std::string& key, catalog::Snapshot& snapshot, const std::function<int32_t()>& today,
-             const Cancellation& cancel);
+             const ContentFinder& content_of, const Cancellation& cancel);
 
  private:
   struct Flight {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sql/keys/contents.h"
 #include "sql/run/query_cursor.h"
 #include "sql/wire/batch.h"
 
@@ -59,9 +60,8 @@ class Reuse::ReusingExchange : public InspectingExchange {
     return workers_->Start(std::move(fragment));
   }
 
-  std::unique_ptr<BatchStream> StartInspected(Fragment fragment, duckdb::LogicalOperator& root,
-                                              std::any& notes) override {
-    std::optional<FragmentKeys> keys = embedded::IntoDuckDb([&] { return KeysOf(connection_, fragment, root, notes); });
+  std::unique_ptr<BatchStream> StartInspected(Fragment fragment, duckdb::LogicalOperator& root) override {
+    std::optional<FragmentKeys> keys = embedded::IntoDuckDb([&] { return KeysOf(connection_, fragment, root); });
     if (!keys) return Start(std::move(fragment));
     Count(fragment);
     uint64_t files = 0;
@@ -119,7 +119,10 @@ Reuse::Watchers Reuse::Watch(Workspace& workspace) {
 std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Workspace> workspace, const Planner& plan) {
   const StatementState& state = workspace->state();
   const auto today = [&] { return workspace->Run([&] { return workspace->Today(); }); };
-  auto [kept, lead] = results_.Find(key.digest(), *state.context.snapshot, today, *state.context.cancel);
+  const ContentFinder content_of = [&](const auto& table, const TableColumns& columns) {
+    return workspace->Run([&] { return ContentOf(workspace->connection(), table, columns); });
+  };
+  auto [kept, lead] = results_.Find(key.digest(), *state.context.snapshot, today, content_of, *state.context.cancel);
   if (kept) return Replay(std::move(workspace), std::move(kept));
 
   const Watchers watchers = Watch(*workspace);

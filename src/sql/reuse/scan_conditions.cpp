@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "embedded/key_set_filter.h"
 #include "sql/content_names.h"
 #include "sql/hidden_columns.h"
 #include "sql/prune/pruning.h"
@@ -28,6 +29,7 @@ using Conditions = std::vector<ScanCondition>;
 
 // Each proof searches the files by all the conditions. Past this, none is tried.
 constexpr size_t kMostProvenConditions = 256;
+constexpr size_t kMostProvenRanges = 16;
 
 // What is NULL exactly when `expression` is.
 ExpressionPtr BeforeCasts(const Expression& expression) {
@@ -36,7 +38,26 @@ ExpressionPtr BeforeCasts(const Expression& expression) {
   return cast.try_cast ? expression.Copy() : BeforeCasts(*cast.child);
 }
 
+// The gaps between sorted ranges, and NULL.
+Predicate Outside(const Predicate& ranges) {
+  Predicate outside{.kind = Predicate::Kind::kOr,
+                    .children = {{.kind = Predicate::Kind::kIsNull, .column = ranges.column}}};
+  Predicate gap{.kind = Predicate::Kind::kRange, .column = ranges.column};
+  for (const Predicate& range : ranges.children) {
+    gap.upper = {range.lower.value().key, false};
+    outside.children.push_back(gap);
+    gap.lower = {range.upper.value().key, false};
+  }
+  gap.upper.reset();
+  outside.children.push_back(gap);
+  return outside;
+}
+
 std::optional<ScanCondition::Judgement> Judge(LogicalGet& scan, const Expression& condition) {
+  if (const auto* keys = embedded::KeySetOf(condition); keys != nullptr && keys->ranges.size() <= kMostProvenRanges) {
+    const Predicate ranges = TranslateCondition(scan, condition);
+    if (ranges.kind == Predicate::Kind::kOr) return ScanCondition::Judgement{ranges, Outside(ranges)};
+  }
   if (condition.GetExpressionClass() != ExpressionClass::BOUND_COMPARISON) return std::nullopt;
   const auto& comparison = condition.Cast<BoundComparisonExpression>();
   const ExpressionType type = comparison.GetExpressionType();

@@ -25,6 +25,8 @@ std::string DigestOf(const std::vector<catalog::LiveFile>& files) {
   return Sha256({reinterpret_cast<const char*>(words.data()), words.size() * sizeof(uint64_t)});
 }
 
+std::string DigestOf(const catalog::FileCount& count) { return fmt::format("{} {}", count.rows, count.sure_rows); }
+
 bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
   return a.id == b.id && a.view_query == b.view_query && catalog::HaveSameSources(a, b) &&
          std::ranges::equal(a.columns, b.columns, catalog::SameColumn);
@@ -59,7 +61,7 @@ size_t BytesOf(const catalog::Predicate& predicate) {
 
 }  // namespace
 
-bool TableReads::Lookup::Holds(const Table* table) const {
+bool TableReads::Lookup::Holds(const std::shared_ptr<const Table>& table, const ContentFinder& content_of) const {
   if (table == nullptr || !definition) return table == nullptr && !definition;
   const std::optional<catalog::Version> change = table->last_change();
   if (!change || !AreAlike(table->definition(), *definition)) return false;
@@ -68,7 +70,10 @@ bool TableReads::Lookup::Holds(const Table* table) const {
     if (!ProveTheSame(summary, CoarseSummary(*table, column))) return false;
   }
   for (const Pruning& pruning : prunings) {
-    if (DigestOf(table->Prune(pruning.predicate)) != pruning.files_digest) return false;
+    if (pruning.ask(*table, pruning.predicate) != pruning.answer) return false;
+  }
+  for (const Content& content : contents) {
+    if (!content_of || content_of(table, content.columns) != content.digest) return false;
   }
   *checked_change = *change;
   return true;
@@ -90,6 +95,8 @@ size_t TableReads::bytes() const {
     bytes += sizeof(lookup);
     for (const auto& [column, summary] : lookup.summaries) bytes += summary.SpaceUsedLong();
     for (const Pruning& pruning : lookup.prunings) bytes += sizeof(pruning) + BytesOf(pruning.predicate);
+    for (const Content& content : lookup.contents)
+      bytes += sizeof(content) + 2 * std::span(content.columns).size_bytes();
   }
   return bytes;
 }
@@ -98,13 +105,14 @@ TableReads TableReads::WithoutFiles() const {
   TableReads reads = *this;
   for (Lookup& lookup : reads.lookups_) {
     lookup.prunings.clear();
+    lookup.contents.clear();
     if (lookup.definition)
       lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(+*lookup.checked_change);
   }
   return reads;
 }
 
-class RecordingSnapshot::RecordingTable : public Table {
+class RecordingSnapshot::RecordingTable : public Table, public WatchedContent {
  public:
   RecordingTable(std::shared_ptr<const Table> table, std::shared_ptr<std::optional<TableReads>> reads, size_t lookup,
                  const bool& exact_bounds)
@@ -126,8 +134,31 @@ class RecordingSnapshot::RecordingTable : public Table {
 
   std::vector<catalog::LiveFile> Prune(const catalog::Predicate& predicate) const override {
     std::vector<catalog::LiveFile> files = table_->Prune(predicate);
-    if (*reads_) (*reads_)->lookups_[lookup_].prunings.push_back({predicate, DigestOf(files)});
+    Note(predicate, [](const Table& later, const auto& same) { return DigestOf(later.Prune(same)); }, DigestOf(files));
     return files;
+  }
+
+  std::vector<catalog::LiveFile> PruneTo(const catalog::Predicate& predicate, catalog::Match match,
+                                         uint64_t enough_rows) const override {
+    std::vector<catalog::LiveFile> files = table_->PruneTo(predicate, match, enough_rows);
+    Note(
+        predicate,
+        [=](const Table& later, const auto& same) { return DigestOf(later.PruneTo(same, match, enough_rows)); },
+        DigestOf(files));
+    return files;
+  }
+
+  catalog::FileCount Count(const catalog::Predicate& predicate) const override {
+    const catalog::FileCount count = table_->Count(predicate);
+    Note(predicate, [](const Table& later, const auto& same) { return DigestOf(later.Count(same)); }, DigestOf(count));
+    return count;
+  }
+
+  std::shared_ptr<const Table> unwatched() const override { return Unwatched(table_); }
+
+  void NoteContent(const TableColumns& columns, const std::string& content) const override {
+    if (*reads_) (*reads_)->lookups_[lookup_].contents.push_back({columns, content});
+    if (const auto* next = dynamic_cast<const WatchedContent*>(table_.get())) next->NoteContent(columns, content);
   }
 
   const catalog::TableFiles& files() const override {
@@ -136,12 +167,16 @@ class RecordingSnapshot::RecordingTable : public Table {
   }
 
   bool Confirm(const TableReads::Lookup& lookup) const {
-    if (!lookup.Holds(table_.get())) return false;
+    if (!lookup.Holds(table_)) return false;
     if (*reads_) (*reads_)->lookups_[lookup_].summaries.insert_range(lookup.summaries);
     return true;
   }
 
  private:
+  void Note(const catalog::Predicate& predicate, decltype(TableReads::Pruning::ask) ask, std::string answer) const {
+    if (*reads_) (*reads_)->lookups_[lookup_].prunings.push_back({predicate, std::move(ask), std::move(answer)});
+  }
+
   const std::shared_ptr<const Table> table_;
   const std::shared_ptr<std::optional<TableReads>> reads_;
   const size_t lookup_;
@@ -173,15 +208,17 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
   return found_[key] = table;
 }
 
-std::optional<std::vector<std::shared_ptr<const Table>>> TableReads::TablesIn(catalog::Snapshot& snapshot) const try {
+std::optional<std::vector<std::shared_ptr<const Table>>> TableReads::TablesIn(catalog::Snapshot& snapshot,
+                                                                              const ContentFinder& content_of) const
+    try {
   for (const auto& [time, meant] : times_) {
     if (snapshot.VersionAt(time) != meant) return std::nullopt;
   }
   std::vector<std::shared_ptr<const Table>> tables;
   for (const Lookup& lookup : lookups_) {
-    const Table* table = tables.emplace_back(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now()))).get();
-    const auto* recording = dynamic_cast<const RecordingSnapshot::RecordingTable*>(table);
-    if (!(recording ? recording->Confirm(lookup) : lookup.Holds(table))) return std::nullopt;
+    const auto& table = tables.emplace_back(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now())));
+    const auto* recording = dynamic_cast<const RecordingSnapshot::RecordingTable*>(table.get());
+    if (!(recording ? recording->Confirm(lookup) : lookup.Holds(table, content_of))) return std::nullopt;
   }
   return tables;
 } catch (const Error&) {

@@ -1,25 +1,32 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "catalog/snapshot.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
+
+// Gives HeldRows::content of a table's columns, or nothing.
+using ContentFinder = std::function<std::string(const std::shared_ptr<const catalog::Table>&, const TableColumns&)>;
 
 // All that a statement learned from its snapshot. Where another snapshot would have told it the same, it has the same
 // plan over the same files, and so the same answer. Thread-safe once it is complete.
 class TableReads {
  public:
   // Asks `snapshot` again, for every table and view. So they do not hold for a user who may not read one, nor at a
-  // version that has left retention.
-  bool HoldAt(catalog::Snapshot& snapshot) const { return TablesIn(snapshot).has_value(); }
+  // version that has left retention. Without `content_of`, a content holds only while its table is unchanged.
+  bool HoldAt(catalog::Snapshot& snapshot, const ContentFinder& content_of = {}) const {
+    return TablesIn(snapshot, content_of).has_value();
+  }
   // If they hold: what each look-up finds there, in the order in which the statement made them.
-  std::optional<std::vector<std::shared_ptr<const catalog::Table>>> TablesIn(catalog::Snapshot& snapshot) const;
+  std::optional<std::vector<std::shared_ptr<const catalog::Table>>> TablesIn(
+      catalog::Snapshot& snapshot, const ContentFinder& content_of = {}) const;
   bool has_tables() const;
   // Those that are read at `version`, if that is the version of the snapshot at which they hold.
   std::vector<catalog::TableId> TablesAt(catalog::Version version) const;
@@ -32,10 +39,15 @@ class TableReads {
 
   struct Pruning {
     catalog::Predicate predicate;
-    std::string files_digest;
+    std::function<std::string(const catalog::Table&, const catalog::Predicate&)> ask;
+    std::string answer;
+  };
+  struct Content {
+    TableColumns columns;
+    std::string digest;
   };
   struct Lookup {
-    bool Holds(const catalog::Table* table) const;
+    bool Holds(const std::shared_ptr<const catalog::Table>& table, const ContentFinder& content_of = {}) const;
     bool is_table() const { return definition && definition->kind == catalog::pb::TABLE; }
 
     catalog::TableName name;
@@ -43,6 +55,7 @@ class TableReads {
     std::shared_ptr<const catalog::TableDefinition> definition;  // Null if nothing had the name.
     std::map<catalog::ColumnId, catalog::pb::ColumnStats> summaries;
     std::vector<Pruning> prunings;
+    std::vector<Content> contents;
     // A last change of the table with which all this held.
     std::shared_ptr<std::atomic<catalog::Version>> checked_change;
   };

@@ -9,6 +9,7 @@
 #include "sql/copies/swap_files.h"
 #include "sql/derived/derived_use.h"
 #include "sql/dialect/times/midnights.h"
+#include "sql/keys/contents.h"
 #include "sql/keys/key_sets.h"
 #include "sql/keys/outer_joins.h"
 #include "sql/logical/fallible_calls.h"
@@ -136,9 +137,12 @@ void Execution::ChooseFiles() {
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
   if (query_.before_pruning) query_.before_pruning(query_);
   ApplyKeySets(workspace_.connection(), query_.plan);
+  NameContents(workspace_.connection(), *query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
-  PruneScans(*query_.plan, options_.pruning, change ? std::optional(change->table->definition().id) : std::nullopt);
+  PruneScans(workspace_.connection(), *query_.plan, options_.pruning,
+             change ? std::optional(change->table->definition().id) : std::nullopt);
   if (options_.pruning) TakeShortcuts(*query_.binder, query_.plan);
+  ListFiles(*query_.plan, options_.listed_files);
   Probes probes = ProbesFor(workspace_, kPatienceForProbes);
   reads_derived_files_ = UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
 }

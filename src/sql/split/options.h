@@ -25,6 +25,8 @@ struct SplitOptions {
   bool keeps_partials = false;  // For later queries, which makes somewhat larger ones worth gathering.
   // A scan of fewer rows is not worth filtering by a join's keys.
   uint64_t filtered_rows = 200'000;
+  // A scan of more files is listed only when its stage starts, since the stages before it may prune them.
+  uint64_t listed_files = 100'000;
   bool always_broadcast = false;     // Wherever it is possible, even if a shuffle would be cheaper.
   bool always_filters_late = false;  // A looked-up table, which only pays for large ones. For tests.
   bool pruning = true;

@@ -213,7 +213,7 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
 double Placer::CountSenders(LogicalOperator& rows) {
   const TableScanData* driving = DrivingScanOf(rows);
   const auto workers = static_cast<double>(CountWorkers());
-  return driving ? std::min<double>(workers, driving->scan.files_size()) : workers;
+  return driving && !driving->unlisted ? std::min<double>(workers, driving->scan.files_size()) : workers;
 }
 
 bool Placer::SendsLittle(LogicalOperator& rows, double bytes) const {

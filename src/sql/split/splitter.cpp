@@ -15,7 +15,7 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
   if (is(kReuseSetting, "on")) options.keeps_partials = true;
   if (is(kForceExchangeSetting, "broadcast")) options.always_broadcast = true;
   if (is(kForceExchangeSetting, "broadcast") || is(kForceExchangeSetting, "shuffle")) {
-    options.repeated_bytes = options.gathered_rows = options.filtered_rows = 0;
+    options.repeated_bytes = options.gathered_rows = options.filtered_rows = options.listed_files = 0;
   }
   return options;
 }

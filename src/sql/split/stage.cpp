@@ -13,6 +13,7 @@
 #include "sql/fragment/fragment_plan.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/join_sides.h"
+#include "sql/prune/pruning.h"
 #include "sql/split/leaves.h"
 
 namespace varve::sql {
@@ -84,19 +85,30 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   Branch& branch = branches_.emplace_back();
   Fragment fragment;
   TableScanData* driving = AsTableScan(LeftmostLeaf(*plan_));
+  for (LogicalOperator* op = plan_.get(); !op->children.empty(); op = op->children[0].get()) {
+    for (OperatorPtr& side : op->children | std::views::drop(1)) ListFiles(*side);
+  }
   if (driving) {
+    if (exchange) ListFiles(LeftmostLeaf(*plan_));
     driving->scan.set_driving(true);
     fragment.files.assign(driving->scan.files().begin(), driving->scan.files().end());
     fragment.files_pruned = driving->files_pruned;
     driving->scan.clear_files();
-    branch.source = fmt::format("{} of {} files of {}", fragment.files.size(),
-                                fragment.files.size() + fragment.files_pruned, driving->scan.table_name());
+    const uint64_t files = driving->unlisted ? driving->unlisted->files : fragment.files.size();
+    branch.source =
+        fmt::format("{} of {} files of {}", files, files + fragment.files_pruned, driving->scan.table_name());
   } else {
     fragment.single_run = dynamic_cast<LogicalComputed*>(&LeftmostLeaf(*plan_)) != nullptr;
     branch.source = fragment.single_run ? "once" : "by partition";
   }
   if (!exchange) return;
 
+  ForEachOperator(*plan_, [](LogicalOperator& op) {
+    TableScanData* data = AsTableScan(op);
+    // Only a scan of all the table's own files has its content.
+    if (data != nullptr && (data->scan.driving() || data->files_pruned > 0 || !data->conditions))
+      data->scan.clear_content();
+  });
   const bool routed = output_ == Output::kShuffled;
   pb::FragmentPlan encoded = EncodePlan(context, *plan_);
   bool filters_by_keys = false;
@@ -132,8 +144,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   if (routed) {
     branch.shuffle = exchange->StartShuffle(std::move(fragment));
   } else if (auto* inspecting = dynamic_cast<InspectingExchange*>(exchange)) {
-    branch_notes_.resize(std::max(branch_notes_.size(), branches_.size()));
-    branch.stream = inspecting->StartInspected(std::move(fragment), *plan_, branch_notes_[branches_.size() - 1]);
+    branch.stream = inspecting->StartInspected(std::move(fragment), *plan_);
   } else {
     branch.stream = exchange->Start(std::move(fragment));
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <any>
 #include <deque>
 #include <future>
 #include <memory>
@@ -16,10 +15,8 @@ namespace varve::sql {
 // An exchange that looks into the plans that it runs.
 class InspectingExchange : public Exchange {
  public:
-  // `root` is the fragment's plan. `notes` last as long as that does, which may run again with other conditions on its
-  // scans and other files.
-  virtual std::unique_ptr<BatchStream> StartInspected(Fragment fragment, duckdb::LogicalOperator& root,
-                                                      std::any& notes) = 0;
+  // `root` is the fragment's plan.
+  virtual std::unique_ptr<BatchStream> StartInspected(Fragment fragment, duckdb::LogicalOperator& root) = 0;
 };
 
 // A subplan that workers run in parts, as the coordinator sees it. It is one fragment, or one for each branch of a
@@ -77,7 +74,6 @@ class Stage {
   Output output_;
   bool may_fuse_;
   std::vector<Branch> branches_;
-  std::vector<std::any> branch_notes_;
   size_t read_branches_ = 0;
   std::deque<std::string> read_ahead_;
   std::optional<ShuffleSize> size_;

@@ -78,7 +78,9 @@ class Snowflake:
         self.plain.execute("PRAGMA disable_optimizer; SET TimeZone = 'UTC'")
         self.on.execute(f"CREATE SCHEMA s{seed}")
         for session, reuse in ((self.on, "on"), (self.off, "off")):
-            session.execute(f"SET search_path = s{seed}; SET result_reuse = {reuse}")
+            session.execute(
+                f"SET search_path = s{seed}; SET result_reuse = {reuse}; SET masks = {['auto', 'always'][seed % 2]}"
+            )
         self.lines = 0
         self.past = []
         for table, rows in TABLES.items():

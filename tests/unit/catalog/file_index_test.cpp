@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "catalog/sorted_ranges.h"
 #include "writes.h"
 
 namespace varve::catalog {
@@ -133,6 +134,8 @@ class RandomFiles {
     for (auto* bound : {&predicate.lower, &predicate.upper}) {
       if (Below(3) != 0) *bound = Bound{MakeKey(predicate.column, Below(files)), Below(2) == 0};
     }
+    if (predicate.kind == Kind::kOr && Below(2) == 0) return MakeRanges(predicate.column, files);
+    if (predicate.kind == Kind::kOr) predicate.column = 0;
     for (size_t count = depth == 0 ? 0 : Below(3); count > 0; --count) {
       predicate.children.push_back(MakePredicate(files, depth - 1));
     }
@@ -140,16 +143,27 @@ class RandomFiles {
   }
 
  private:
+  Predicate MakeRanges(ColumnId column, size_t files) {
+    std::set<std::string> ends;
+    for (size_t count = Below(12); count > 0; --count) ends.insert(MakeKey(column, Below(files)));
+    std::vector<Predicate> ranges;
+    for (const std::string& end : ends) {
+      if (ranges.empty() || Below(2) == 0) ranges.push_back({Kind::kRange, {}, column, Bound{end}});
+      ranges.back().upper = Bound{end};
+    }
+    return SortedRanges(column, std::move(ranges));
+  }
+
   std::mt19937_64 random_;
 };
 
 bool Satisfies(const RandomFiles::Row& row, const Predicate& predicate, bool opaque) {
   const auto child = [&](const Predicate& part) { return Satisfies(row, part, opaque); };
-  const auto& value = row[predicate.column - 1];
   const auto& [kind, children, column, lower, upper] = predicate;
   if (kind == Kind::kOpaque) return opaque;
   if (kind == Kind::kAnd) return std::ranges::all_of(children, child);
   if (kind == Kind::kOr) return std::ranges::any_of(children, child);
+  const auto& value = row[column - 1];
   if (kind != Kind::kRange) return value.has_value() == (kind == Kind::kIsNotNull);
   return value && (!lower || *value > lower->key || (lower->inclusive && *value == lower->key)) &&
          (!upper || *value < upper->key || (upper->inclusive && *value == upper->key));
@@ -172,6 +186,21 @@ void CheckPrune(const FileIndex& index, const std::vector<RandomFiles::Entry>& m
     }
   }
   ASSERT_EQ(next, found.end());
+
+  const auto rows_of = [](const std::vector<LiveFile>& files, Match match) {
+    uint64_t rows = 0;
+    for (const LiveFile& live : files) rows += live.match == match ? live.file.row_count() : 0;
+    return rows;
+  };
+  const FileCount count = index.Count(predicate, at);
+  ASSERT_EQ(count.files, found.size());
+  ASSERT_EQ(count.sure_rows, rows_of(found, Match::kAll));
+  ASSERT_EQ(count.rows - count.sure_rows, rows_of(found, Match::kSome));
+  for (const Match match : {Match::kSome, Match::kAll}) {
+    ASSERT_EQ(rows_of(index.PruneTo(predicate, at, match, UINT64_MAX), match), rows_of(found, match));
+    const uint64_t first_rows = rows_of(index.PruneTo(predicate, at, match, 1), match);
+    ASSERT_TRUE(first_rows < 4 && (first_rows > 0) == (rows_of(found, match) > 0));
+  }
 }
 
 FileIndex Reloaded(const FileIndex& index) {

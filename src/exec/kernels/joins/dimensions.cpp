@@ -70,8 +70,7 @@ WholeColumn Join(std::vector<Column> pieces, const duckdb::LogicalType& type, bo
 // Names the columns and indexes of one set of files.
 class Names {
  public:
-  explicit Names(const Relation& relation) : relation_(relation) {
-    for (const catalog::pb::DataFile& file : ScanOf(relation).scan.files()) files_ += sql::ContentName(file);
+  Names(const Relation& relation, std::string files) : relation_(relation), files_(std::move(files)) {
     for (const uint32_t column : relation.key_columns) index_ += Describe(column);
     index_ = fmt::format("index {}{}", index_, files_);
   }
@@ -91,6 +90,43 @@ bool IsCountingKey(const KeyIndex& index, const Relation& relation, size_t colum
   return index.counts_up() && column == relation.key_columns[0];
 }
 
+// The files under whose names a table is kept. With those of an earlier version, `parts` has all that the query needs,
+// since nothing can be read of them any more.
+struct Source {
+  size_t bytes() const { return files.size(); }
+
+  std::string files;
+  std::map<std::string, std::shared_ptr<const void>> parts;
+};
+
+// Empty unless all are kept.
+decltype(Source::parts) PartsUnder(const Names& names, const Relation& relation, Kept& tables) {
+  const auto index = tables.Find<KeyIndex>(names.OfIndex());
+  if (!index) return {};
+  decltype(Source::parts) parts = {{names.OfIndex(), index}};
+  for (size_t i = 0; i < relation.columns.size(); ++i) {
+    const std::string name = names.OfColumn(i, index->reorders());
+    if (!IsCountingKey(*index, relation, i) && !(parts[name] = tables.Find<void>(name))) return {};
+  }
+  return parts;
+}
+
+// Other files serve if they have the same content. All that was derived under their names then stays in use too.
+Source SourceOf(const Relation& relation, Kept& tables) {
+  Source own;
+  for (const catalog::pb::DataFile& file : ScanOf(relation).scan.files()) own.files += sql::ContentName(file);
+  if (ScanOf(relation).scan.content().empty()) return own;
+  std::string name = "content " + Names(relation, ScanOf(relation).scan.content()).OfIndex();
+  for (const catalog::pb::Column& column : relation.columns) name += sql::ContentName(column);
+  if (const auto earlier = tables.Find<Source>(name)) {
+    if (earlier->files == own.files) return own;
+    auto parts = PartsUnder(Names(relation, earlier->files), relation, tables);
+    if (!parts.empty()) return {earlier->files, std::move(parts)};
+  }
+  IfRoom([&] { return tables.Insert(name, own); });
+  return own;
+}
+
 }  // namespace
 
 // Reads what one query finds missing of one table.
@@ -98,12 +134,12 @@ class Dimensions::Loading {
  public:
   Loading(Dimensions& owner, duckdb::ClientContext& context, const Relation& relation,
           std::shared_ptr<cache::ReadContext> reads)
-      : owner_(owner), context_(context), relation_(relation), reads_(std::move(reads)), names_(relation) {}
+      : owner_(owner), context_(context), relation_(relation), reads_(std::move(reads)) {}
 
   const Names& names() const { return names_; }
 
   std::shared_ptr<const KeyIndex> Index() {
-    return owner_.tables_.Get(names_.OfIndex(), reads_->cancel, [&] {
+    return Get(names_.OfIndex(), [&] {
       std::vector<KeyColumn> key;
       for (const uint32_t column : relation_.key_columns) {
         // An index of one integer may turn out to stand in for its column.
@@ -116,7 +152,7 @@ class Dimensions::Loading {
   }
 
   std::shared_ptr<const Column> ColumnAt(size_t column, bool reordered) {
-    return owner_.tables_.Get(names_.OfColumn(column, reordered), reads_->cancel, [&] {
+    return Get(names_.OfColumn(column, reordered), [&] {
       if (!reordered) return integer_key_ && column == relation_.key_columns[0] ? *integer_key_ : Read(column);
       if (sources_.empty()) sources_ = KeyIndex::RowsByKey(*IntegerKey(), AllOf(rows_));
       return Read(column).Reordered(sources_);
@@ -124,6 +160,12 @@ class Dimensions::Loading {
   }
 
  private:
+  template <typename Make, typename Part = std::invoke_result_t<Make>>
+  std::shared_ptr<const Part> Get(const std::string& name, const Make& make) {
+    if (!source_.parts.empty()) return std::static_pointer_cast<const Part>(source_.parts.at(name));
+    return owner_.tables_.Get(name, reads_->cancel, make);
+  }
+
   const std::shared_ptr<const WholeColumn>& IntegerKey() {
     if (!integer_key_) integer_key_ = owner_.tables_.Counted(Read(relation_.key_columns[0]));
     return integer_key_;
@@ -165,7 +207,8 @@ class Dimensions::Loading {
   duckdb::ClientContext& context_;
   const Relation& relation_;
   const std::shared_ptr<cache::ReadContext> reads_;
-  const Names names_;
+  const Source source_ = SourceOf(relation_, owner_.tables_);
+  const Names names_{relation_, source_.files};
   const uint32_t rows_ = Indexable(CountRows());
   std::shared_ptr<const WholeColumn> integer_key_;
   std::vector<int32_t> sources_;
@@ -177,7 +220,7 @@ Dimensions::Dimensions(duckdb::DatabaseInstance& database, scan::FileScanner& sc
       derived_(duckdb::BufferManager::GetBufferManager(database), capacity_bytes / kDerivedShare) {}
 
 bool Dimensions::Prefetch(const Relation& relation, const std::shared_ptr<cache::ReadContext>& reads) {
-  const Names names(relation);
+  const Names names(relation, SourceOf(relation, tables_).files);
   const auto index = tables_.Find<KeyIndex>(names.OfIndex());
   scan::ScanRequest request{.reads = reads};
   for (size_t i = 0; i < relation.columns.size(); ++i) {

@@ -1,0 +1,43 @@
+#include "sql/keys/contents.h"
+
+#include "sql/keys/small_tables.h"
+#include "sql/logical/statement_state.h"
+#include "sql/split/look_ups.h"
+#include "sql/split/small_sides.h"
+
+namespace varve::sql {
+namespace {
+
+// Fetching more values after each write would cost more than most queries that it could spare.
+constexpr uint64_t kMostValues = 1 << 20;
+
+}  // namespace
+
+std::string ContentOf(duckdb::ClientContext& connection, const std::shared_ptr<const catalog::Table>& table,
+                      const TableColumns& columns) {
+  SmallTables* held = SmallTables::Of(connection);
+  const auto rows = held != nullptr ? held->Hold(connection, table, columns) : nullptr;
+  return rows ? rows->content : "";
+}
+
+void NameContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
+  if (StatementState::Find(connection)->context.Setting(kReuseSetting) != "on") return;
+  const uint64_t largest = RowsOfLargestTable(plan);
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    TableScanData* data = AsTableScan(op);
+    if (data == nullptr || !data->table || !data->table->last_change() || !IsSmall(*data->table)) return;
+    const auto& read = op.Cast<duckdb::LogicalGet>().GetColumnIds();
+    const uint64_t rows = data->table->row_count();
+    if (rows == largest || rows * read.size() > kMostValues) return;
+    TableColumns columns;
+    for (const duckdb::ColumnIndex& column : read) {
+      if (column.IsVirtualColumn()) return;
+      columns.push_back(data->scan.columns(static_cast<int>(column.GetPrimaryIndex())));
+    }
+    std::ranges::sort(columns, {}, &catalog::pb::Column::id);
+    data->scan.set_content(ContentOf(connection, data->table, columns));
+    if (!data->scan.content().empty()) data->table = Unwatched(data->table);
+  });
+}
+
+}  // namespace varve::sql
