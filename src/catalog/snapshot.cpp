@@ -4,6 +4,8 @@
 
 #include "catalog/names.h"
 
+#include "catalog/files/masked_file.h"
+
 namespace varve::catalog {
 
 std::string DisplayName(const TableName& name) {
@@ -18,7 +20,10 @@ const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Oper
 std::vector<FileId> NewFileIds(const pb::Write& write) {
   std::vector<FileId> files;
   for (const pb::Operation& operation : write.operations()) {
-    for (const pb::NewFile& file : NewFilesOf(operation)) files.push_back(file.file().id());
+    for (const pb::NewFile& file : NewFilesOf(operation)) {
+      files.push_back(file.file().id());
+      if (IsBornMasked(file)) files.push_back(DataId(file.file()));
+    }
   }
   for (const pb::DerivedPart& part : write.derived().add_parts()) {
     for (const pb::NewFile& file : part.files()) files.push_back(file.file().id());

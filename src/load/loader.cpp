@@ -123,6 +123,12 @@ struct Loader::State {
     return std::optional<Turns::Turn>(std::in_place, large_loads, cancel);
   }
 
+  void AwaitTurnToDrain(Sorter& sorter, std::optional<Turns::Turn>& turn, const Cancellation& cancel) {
+    if (sorter.fits_one_run()) return;
+    sorter.FreeMemory();
+    turn.emplace(large_loads, cancel);
+  }
+
   std::vector<SourceFile> Open(LoadSession& session, const std::vector<InputFile>& files, const InputOptions& options,
                                const std::vector<catalog::pb::Column>& columns, const std::filesystem::path& dir) {
     const VectorAllowance::Grant room(vectors, columns.size());
@@ -167,7 +173,7 @@ struct Loader::State {
   const uint64_t small_load_bytes;
   const uint64_t small_chunk_bytes;
   Turns large_loads;
-  Turns period_readers;
+  Turns sort_readers;
   Turns inserts_of_arrays;
   VectorAllowance vectors{*database.instance, sort_limits.threads};
 };
@@ -187,6 +193,10 @@ std::optional<Turns::Turn> Loader::AwaitRoomForArrays(const std::vector<catalog:
   if (bytes <= state_->small_chunk_bytes) return std::nullopt;
   const double share = static_cast<double>(bytes) / static_cast<double>(state_->memory_bytes);
   return std::optional<Turns::Turn>(std::in_place, state_->inserts_of_arrays, cancel, share);
+}
+
+Turns::Turn Loader::AwaitRoomForSort(const Cancellation& cancel) {
+  return {state_->sort_readers, cancel, 1 / static_cast<double>(state_->sort_limits.threads)};
 }
 
 std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& table, const InputOptions& options) {
@@ -254,20 +264,27 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
 
 std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const WriteTarget& target,
                                                     const Cancellation& cancel) {
+  if (LoadsAreSorted(target.table.options))
+    return WriteSorted([&](const RowSink& sink) { sink.add(rows); }, target, cancel);
+  return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+    TableWriter writer(session, state_->resources, target, dir);
+    for (; duckdb::DataChunk* chunk = rows(); writer.AppendCopy(*chunk)) cancel.ThrowIfCanceled();
+    return writer.Finish();
+  });
+}
+
+std::vector<catalog::pb::NewFile> Loader::WriteSorted(const std::function<void(const RowSink&)>& make,
+                                                      const WriteTarget& target, const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     TableWriter writer(session, state_->resources, target, dir);
     Sorter sorter = state_->NewSorter(target.table, dir, cancel);
-    while (duckdb::DataChunk* chunk = rows()) {
-      cancel.ThrowIfCanceled();
-      if (!LoadsAreSorted(target.table.options)) {
-        writer.AppendCopy(*chunk);
-      } else {
-        sorter.Add(*chunk);
-      }
-    }
+    const auto add = [&](const RowSource& rows) {
+      for (; duckdb::DataChunk* chunk = rows(); sorter.Add(*chunk)) cancel.ThrowIfCanceled();
+    };
+    make({add, [&] { sorter.Discard(); }});
     // Only now, so that whatever makes the rows is not kept waiting.
     std::optional<Turns::Turn> turn;
-    if (!sorter.fits_one_run()) turn.emplace(state_->large_loads, cancel);
+    state_->AwaitTurnToDrain(sorter, turn, cancel);
     sorter.Drain(std::bind_front(&TableWriter::Append, &writer));
     return writer.Finish();
   });
@@ -277,22 +294,21 @@ std::unique_ptr<MaskWriter> Loader::NewMaskWriter() {
   return std::make_unique<MaskWriter>(state_->resources, state_->scratch.path());
 }
 
-std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowSource> shares, const PeriodCuts& cuts,
-                                                       const WriteTarget& target, const Cancellation& cancel) {
+std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowShare> shares, const PeriodCuts& cuts,
+                                                       RowOrigins& origins, const WriteTarget& target,
+                                                       const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     const SortLimits& limits = state_->sort_limits;
     PeriodSort sort(target.table, limits, state_->resources.encoders, dir, cancel);
     const size_t threads = std::min(shares.size(), limits.threads);
     std::optional<Turns::Turn> turn;
     if (shares.size() > 1)
-      turn.emplace(state_->period_readers, cancel, static_cast<double>(threads) / static_cast<double>(limits.threads));
-    InParallel(shares.size(), threads, [&](size_t share, size_t) { sort.Add(shares[share]); });
-    if (!sort.sorter().fits_one_run()) {
-      sort.sorter().FreeMemory();
-      turn.emplace(state_->large_loads, cancel);
-    }
+      turn.emplace(state_->sort_readers, cancel, static_cast<double>(threads) / static_cast<double>(limits.threads));
+    InParallel(shares.size(), threads,
+               [&](size_t share, size_t) { sort.Add(shares[share].rows, shares[share].first_row); });
+    state_->AwaitTurnToDrain(sort.sorter(), turn, cancel);
     TableWriter writer(session, state_->resources, target, dir);
-    return sort.Write(cuts, writer);
+    return sort.Write(cuts, writer, origins);
   });
 }
 

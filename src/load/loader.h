@@ -23,8 +23,19 @@ namespace varve::load {
 
 class MaskWriter;
 struct PeriodCuts;
+class RowOrigins;
 struct SplicedRowGroup;
 using RowGroupSource = std::function<std::optional<SplicedRowGroup>()>;
+
+struct RowShare {
+  RowSource rows;
+  uint64_t first_row = 0;  // How many the shares before it have.
+};
+
+struct RowSink {
+  std::function<void(const RowSource&)> add;
+  std::function<void()> start_again;
+};
 
 struct LoaderOptions {
   std::filesystem::path scratch_dir;
@@ -49,6 +60,8 @@ class Loader {
   // fixed-size array, however few their rows, so it waits until they fit beside those of other writes. Not reentrant.
   std::optional<Turns::Turn> AwaitRoomForArrays(const std::vector<catalog::pb::Column>& columns,
                                                 const Cancellation& cancel);
+  // To hold during a large WriteSorted, if several may come at once. There is memory for one with each thread.
+  Turns::Turn AwaitRoomForSort(const Cancellation& cancel);
   // For a large load. Null if it would not help. It is harmless if the table changes before WriteFiles.
   std::shared_ptr<HeadStart> StartEarly(const catalog::TableDefinition& table, const InputOptions& options);
 
@@ -65,9 +78,13 @@ class Loader {
                                               const Cancellation& cancel) {
     return WriteRows([&] { return rows.NextChunk(); }, target, cancel);
   }
+  // Sorts by cluster_by the rows that `make` gives to its sink.
+  std::vector<catalog::pb::NewFile> WriteSorted(const std::function<void(const RowSink&)>& make,
+                                                const WriteTarget& target, const Cancellation& cancel);
   // Sorts by the table's period and cluster_by. The shares are read in parallel.
-  std::vector<catalog::pb::NewFile> WritePeriods(std::span<const RowSource> shares, const PeriodCuts& cuts,
-                                                 const WriteTarget& target, const Cancellation& cancel);
+  std::vector<catalog::pb::NewFile> WritePeriods(std::span<const RowShare> shares, const PeriodCuts& cuts,
+                                                 RowOrigins& origins, const WriteTarget& target,
+                                                 const Cancellation& cancel);
   // At most one file, with these row groups.
   std::vector<catalog::pb::NewFile> Splice(const RowGroupSource& groups, const WriteTarget& target,
                                            const Cancellation& cancel);

@@ -7,9 +7,9 @@
 namespace varve::load {
 namespace {
 
-duckdb::vector<duckdb::LogicalType> TypesWithPeriod(const catalog::TableDefinition& table) {
+duckdb::vector<duckdb::LogicalType> TypesWithNumbers(const catalog::TableDefinition& table) {
   duckdb::vector<duckdb::LogicalType> types = ColumnTypes(table);
-  types.emplace_back(duckdb::LogicalType::BIGINT);
+  types.insert(types.end(), 2, duckdb::LogicalType::BIGINT);
   return types;
 }
 
@@ -25,15 +25,17 @@ PeriodSort::PeriodSort(const catalog::TableDefinition& table, const SortLimits& 
                        const std::filesystem::path& scratch_dir, const Cancellation& cancel)
     : table_(table),
       cancel_(cancel),
-      types_(TypesWithPeriod(table)),
+      types_(TypesWithNumbers(table)),
       sorter_(types_, KeysAfterPeriod(table), limits, pool, scratch_dir, cancel) {}
 
-void PeriodSort::Add(const RowSource& rows) {
+void PeriodSort::Add(const RowSource& rows, uint64_t first_row) {
   const auto time = static_cast<size_t>(PeriodColumn(table_) - table_.columns.data());
   duckdb::DataChunk numbered;
   numbered.InitializeEmpty(types_);
   duckdb::Vector periods(duckdb::LogicalType::BIGINT);
-  numbered.data.back().Reference(periods);
+  duckdb::Vector origins(duckdb::LogicalType::BIGINT);
+  numbered.data[table_.columns.size()].Reference(periods);
+  numbered.data.back().Reference(origins);
   std::map<int64_t, uint64_t> counts;
   while (duckdb::DataChunk* chunk = rows()) {
     cancel_.ThrowIfCanceled();
@@ -41,6 +43,9 @@ void PeriodSort::Add(const RowSource& rows) {
     const std::span numbers(duckdb::FlatVector::GetData<int64_t>(periods), chunk->size());
     for (const auto run : numbers | std::views::chunk_by(std::equal_to())) counts[run.front()] += run.size();
     for (size_t i = 0; i < chunk->ColumnCount(); ++i) numbered.data[i].Reference(chunk->data[i]);
+    std::ranges::iota(std::span(duckdb::FlatVector::GetData<int64_t>(origins), chunk->size()),
+                      static_cast<int64_t>(first_row));
+    first_row += chunk->size();
     numbered.SetCardinality(chunk->size());
     sorter_.Add(numbered);
   }
@@ -48,12 +53,13 @@ void PeriodSort::Add(const RowSource& rows) {
   for (const auto& [period, count] : counts) rows_[period] += count;
 }
 
-std::vector<catalog::pb::NewFile> PeriodSort::Write(const PeriodCuts& cuts, TableWriter& writer) {
+std::vector<catalog::pb::NewFile> PeriodSort::Write(const PeriodCuts& cuts, TableWriter& writer, RowOrigins& origins) {
   const std::vector<PeriodFile> planned = CutIntoFiles(rows_, cuts, table_.options.file_rows());
   for (const PeriodFile& file : planned) writer.PlanFile(file.rows);
   sorter_.Drain([&](SizedChunk chunk) {
-    chunk.rows->data.pop_back();
-    chunk.bytes -= chunk.rows->size() * sizeof(int64_t);
+    origins.Add({duckdb::FlatVector::GetData<int64_t>(chunk.rows->data.back()), chunk.rows->size()});
+    while (chunk.rows->ColumnCount() > table_.columns.size()) chunk.rows->data.pop_back();
+    chunk.bytes -= 2 * chunk.rows->size() * sizeof(int64_t);
     writer.Append(std::move(chunk));
   });
   std::vector<catalog::pb::NewFile> files = writer.Finish();

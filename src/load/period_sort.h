@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "load/periods.h"
+#include "load/row_origins.h"
 #include "load/sort/sorter.h"
 #include "load/write/table_writer.h"
 
@@ -16,15 +17,15 @@ class PeriodSort {
   PeriodSort(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
              const std::filesystem::path& scratch_dir, const Cancellation& cancel);
 
-  // Thread-safe.
-  void Add(const RowSource& rows);
+  // Thread-safe. The rows are numbered from `first_row` on.
+  void Add(const RowSource& rows, uint64_t first_row);
   Sorter& sorter() { return sorter_; }
-  std::vector<catalog::pb::NewFile> Write(const PeriodCuts& cuts, TableWriter& writer);
+  std::vector<catalog::pb::NewFile> Write(const PeriodCuts& cuts, TableWriter& writer, RowOrigins& origins);
 
  private:
   const catalog::TableDefinition& table_;
   const Cancellation& cancel_;
-  const duckdb::vector<duckdb::LogicalType> types_;  // The table's, and then the period's.
+  const duckdb::vector<duckdb::LogicalType> types_;  // The table's, and then those of the period and the row's number.
   Sorter sorter_;
   std::mutex mutex_;
   std::map<int64_t, uint64_t> rows_;  // Of each period.

@@ -10,6 +10,8 @@ FILE_ROWS = {"orders": 100, "payments": 100, "shards": 1_000, "bulk": 400_000, "
 # The tables of `repairers`. The first always exists, and the second is its clone.
 REPAIRED = ("stock", "trial")
 CREATED = FILE_ROWS | {"stock": 200}
+# Compaction sorts these within periods.
+SORTED = ("payments", "stock")
 
 
 def amount(batch, i):

@@ -41,6 +41,7 @@ class Writers:
         statements = []
         for table, rows in data.CREATED.items():
             statements += [f"CREATE TABLE {table} ({data.COLUMNS})", f"ALTER TABLE {table} SET (file_rows = {rows})"]
+        statements += [f"ALTER TABLE {table} SET (cluster_by = 'period(batch, 16), amount')" for table in data.SORTED]
         return self.send(client, self.new("create", clears=list(data.CREATED)), statements)
 
     def insert(self, client):

@@ -19,7 +19,7 @@ COLUMNS = {
 }
 SCHEMA = (
     "CREATE TABLE sales (id BIGINT, day INT, store INT, cust INT, amount BIGINT, tag TEXT, sku BIGINT)"
-    " WITH (file_rows = 245760)",
+    " WITH (file_rows = 245760, cluster_by = 'period(day, 14), store, day')",
     "CREATE TABLE stores (store INT, region TEXT, rate INT)",
     "CREATE TABLE customers (cust INT, segment TEXT)",
     "CREATE TABLE products (sku BIGINT, brand TEXT, weight INT)",

@@ -80,7 +80,8 @@ class Create(Statement):
 
     def sql(self):
         retention = f"{FLEETING_S}s" if self.fleeting else "1d"
-        return f"CREATE TABLE {self.table} (k INTEGER) WITH (retention = '{retention}')"
+        order = "" if self.table == "a" else "period(k, 50), k"
+        return f"CREATE TABLE {self.table} (k INTEGER) WITH (retention = '{retention}', cluster_by = '{order}')"
 
     def apply(self, model):
         model.create(self.table, Table(self.fleeting))

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "catalog/files/implied_stats.h"
+#include "catalog/files/masked_file.h"
 
 namespace varve::catalog {
 namespace {
@@ -285,7 +286,7 @@ void FileIndex::Append(std::span<const pb::NewFile* const> files, Version versio
                        const FileSelection& replaced) {
   if (files.empty()) return;
   Originals originals;
-  const auto is_masked = [](const pb::NewFile* file) { return file->file().has_mask(); };
+  const auto is_masked = [](const pb::NewFile* file) { return file->file().has_mask() && !IsBornMasked(*file); };
   if (root_ && std::ranges::any_of(files, is_masked)) FindOriginals(*root_, replaced, originals);
   IndexEntries entries;
   for (const pb::NewFile* file : files) {

@@ -4,6 +4,8 @@
 
 #include "catalog/sorted_ranges.h"
 
+#include "catalog/files/masked_file.h"
+
 namespace varve::catalog {
 namespace {
 
@@ -12,7 +14,7 @@ Bounds LoadedVersions(const pb::NewFile& file, Version born) {
   const Bounds own = born == 0 ? Bounds{.facts = Bounds::kOnlyNulls} : Bounds::OfNumber(born);
   const auto stored = std::ranges::find(file.stats(), kLoadedVersionColumn, &pb::ColumnStats::column_id);
   if (stored == file.stats().end()) return own;
-  Bounds bounds = Bounds::From(*stored, file.file().row_count());
+  Bounds bounds = Bounds::From(*stored, StoredRows(file.file()));
   if (born == 0 || bounds.Has(Bounds::kNoNulls)) return bounds;
   bounds.Include(own);
   bounds.facts |= Bounds::kNoNulls;

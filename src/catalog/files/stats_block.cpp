@@ -8,6 +8,8 @@
 #include "base/error.h"
 #include "catalog/sorted_ranges.h"
 
+#include "catalog/files/masked_file.h"
+
 namespace varve::catalog {
 namespace {
 
@@ -199,7 +201,7 @@ void ForEachRow(std::string_view block, ColumnEntry column, Visit visit) {
 StatsRow::StatsRow(const pb::NewFile& file) {
   cells_.reserve(file.stats_size());
   for (const auto& stats : file.stats()) {
-    cells_.push_back({stats.column_id(), Bounds::From(stats, file.file().row_count())});
+    cells_.push_back({stats.column_id(), Bounds::From(stats, StoredRows(file.file()))});
   }
   std::ranges::stable_sort(cells_, {}, &Cell::column);
   cells_.erase(std::ranges::unique(cells_, {}, &Cell::column).begin(), cells_.end());

@@ -1,11 +1,15 @@
 #include "coordinator/write/compaction.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "catalog/files/masked_file.h"
 #include "coordinator/transaction/transaction.h"
+#include "coordinator/write/catch_up.h"
 #include "coordinator/write/period_plan.h"
 #include "coordinator/write/rewrites.h"
+#include "load/write/mask_writer.h"
 
 namespace varve::coordinator {
 namespace {
@@ -18,6 +22,10 @@ constexpr size_t kMostGroupsUnasked = 8;
 constexpr int kMostRounds = 32;
 // One reads while the other writes, and each uses all the threads.
 constexpr size_t kSortsPerWorker = 2;
+constexpr int kMostCatchUps = 4;
+// Rows in no order at all take four or five bytes each.
+constexpr size_t kMostOriginBytes = 96 << 20;
+constexpr size_t kOriginBytesAtOnce = 384 << 20;
 
 // Its upload is its own, so that the files of a lost race are swept at once.
 struct Merge {
@@ -53,7 +61,8 @@ std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
       table, options.cluster_by().empty() ? 0 : options.cluster_by(0), asked ? kFilesSeenByOptimize : kFilesSeenUnasked,
       time != nullptr ? std::vector{time->id(), load::kSpanColumn} : std::vector<catalog::ColumnId>());
   std::erase_if(files, [&](const catalog::RangedFile& ranged) {
-    return born_by && ranged.live.file.birth_version() > *born_by && !written.contains(ranged.live.file.id());
+    return born_by && ranged.live.file.birth_version() > *born_by &&
+           !written.contains(catalog::DataId(ranged.live.file));
   });
   const auto first = std::views::take(asked ? kFilesSeenByOptimize : std::max(kMostGroupsUnasked, rewrites_at_once));
   std::vector<MergeTask> tasks;
@@ -95,7 +104,6 @@ bool Compaction::AddChecksums(const std::shared_ptr<catalog::Snapshot>& snapshot
 
 bool Compaction::Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableDefinition& definition,
                          std::vector<MergeTask> tasks) {
-  const bool asked = effort == Effort::kComplete;
   Rewrites rewrites(exchange, rewrites_at_once);
   for (auto& [group, plan] : tasks) {
     const auto merge = std::make_shared<Merge>(services, snapshot);
@@ -105,21 +113,66 @@ bool Compaction::Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, con
       *input.mutable_file() = live.file;
       input.set_end_row(catalog::StoredRows(live.file));
     }
-    rewrites.Start(plan, [&, merge](const NewFiles& added) {
-      catalog::pb::Operation operation = RewriteOperation(definition, asked ? "OPTIMIZE" : "COMPACT", group, added);
-      operation.mutable_rewrite()->set_same_rows(true);
-      merge->transaction.Stage({operation});
-      try {
-        newest_version = merge->transaction.Commit(user, {}, cancel).version;
-      } catch (const Error& error) {
-        if (!LostARace(error)) throw;
-        sorts_anew = false;
-      }
-      for (const catalog::pb::NewFile& file : added) written.insert(file.file().id());
+    plan.set_most_origin_bytes(
+        std::min(kMostOriginBytes, kOriginBytesAtOnce / std::min(rewrites_at_once, tasks.size())));
+    rewrites.StartForRows(plan, [&, merge](const exec::pb::Written& result) {
+      for (const catalog::pb::NewFile& file : result.files()) written.insert(file.file().id());
+      if (Commit(merge->transaction, definition, group, {std::from_range, result.files()})) return;
+      if (!CommitCaughtUp(merge->transaction, definition, group, result)) sorts_anew = false;
     });
   }
   rewrites.Finish();
   return !tasks.empty();
+}
+
+bool Compaction::Commit(Transaction& transaction, const catalog::TableDefinition& definition,
+                        const std::vector<catalog::LiveFile>& inputs, const NewFiles& outputs) {
+  catalog::pb::Operation operation =
+      RewriteOperation(definition, effort == Effort::kComplete ? "OPTIMIZE" : "COMPACT", inputs, outputs);
+  operation.mutable_rewrite()->set_same_rows(true);
+  try {
+    transaction.Stage({operation});
+    newest_version = transaction.Commit(user, {}, cancel).version;
+    return true;
+  } catch (const Error& error) {
+    if (!LostARace(error)) throw;
+    return false;
+  }
+}
+
+// A sort takes longer than the time between two repairs of a busy table, so starting again might never end.
+bool Compaction::CommitCaughtUp(Transaction& transaction, const catalog::TableDefinition& definition,
+                                const std::vector<catalog::LiveFile>& inputs, const exec::pb::Written& result) {
+  const std::shared_ptr<const catalog::Table> before =
+      transaction.base()->FindTable(definition.name, transaction.version());
+  const NewFiles sorted(std::from_range, result.files());
+  for (int attempt = 0; attempt < kMostCatchUps && !result.origins().empty(); ++attempt) {
+    transaction.Rebase(services.meta.Pin(user, meta::PinScope::kTablesRead, cancel));
+    const auto now = transaction.Find(definition.name);
+    if (!now || now->definition().id != definition.id ||
+        now->definition().columns_changed != definition.columns_changed)
+      return false;
+    NewFiles outputs;
+    const std::unique_ptr<load::MaskWriter> masks = services.loader.NewMaskWriter();
+    auto caught_up = CatchUp(inputs, sorted, result.origins(), catalog::DiffFiles(before.get(), now.get()),
+                             std::bind_front(&load::MaskWriter::Read, masks.get()));
+    if (!caught_up) return false;
+    for (const auto& [file, dead] : std::views::zip(sorted, caught_up->dead)) {
+      if (dead.empty()) {
+        outputs.push_back(file);
+      } else if (dead.size() < file.file().row_count()) {
+        masks->Add(file.file(), std::move(dead), transaction.upload().NewFileId(),
+                   [&outputs, stats = file.stats()](catalog::pb::NewFile masked) {
+                     *outputs.emplace_back(std::move(masked)).mutable_stats() = stats;
+                   });
+      }
+    }
+    masks->Finish();
+    if (!Commit(transaction, definition, caught_up->inputs, outputs)) continue;
+    spdlog::info("a compaction of {} has caught up with changes to its rows", catalog::DisplayName(definition.name));
+    return true;
+  }
+  return false;
 }
 
 void Compaction::Complete(const catalog::TableName& name, const std::string& pin_holder) {

@@ -11,6 +11,8 @@
 
 namespace varve::coordinator {
 
+class Transaction;
+
 // Files that become one sorted run. The plan still lacks its inputs and its namer.
 struct MergeTask {
   std::vector<catalog::LiveFile> files;
@@ -19,14 +21,18 @@ struct MergeTask {
 
 // Has workers merge and sort a table's files, and commits each set of them as a version of its own.
 struct Compaction {
-  // One round, planned on the table as `snapshot` has it. Returns whether there was anything to do. A set that a user's
-  // write has changed meanwhile is left alone.
+  // One round, planned on the table as `snapshot` has it. Returns whether there was anything to do.
   bool RunRound(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table);
   // Like a round, but rewrites files that have no checksums, each by itself.
   bool AddChecksums(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table);
   bool Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableDefinition& definition,
                std::vector<MergeTask> tasks);
   std::vector<MergeTask> Plan(const catalog::Table& table);
+  // Each returns false if it lost a race. The second masks in the outputs what users have deleted from the inputs.
+  bool Commit(Transaction& transaction, const catalog::TableDefinition& definition,
+              const std::vector<catalog::LiveFile>& inputs, const std::vector<catalog::pb::NewFile>& outputs);
+  bool CommitCaughtUp(Transaction& transaction, const catalog::TableDefinition& definition,
+                      const std::vector<catalog::LiveFile>& inputs, const exec::pb::Written& result);
   // OPTIMIZE: rounds until nothing is left to do among the files that the table had at first, and their successors.
   void Complete(const catalog::TableName& name, const std::string& pin_holder);
 

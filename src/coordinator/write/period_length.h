@@ -6,10 +6,17 @@
 
 namespace varve::coordinator {
 
-// The length of period that suits a table with so many rows in each day, or for each value of an integer column.
-uint32_t PeriodLength(double rows_per_day, double days, bool is_integer);
+inline constexpr uint32_t kDaysOfWeek = 7;
 
-// The same, from the statistics of a table that may be null. Empty for an integer column without values.
-std::optional<uint32_t> PeriodLength(const catalog::Table* table, const catalog::pb::Column& column);
+// How a table's rows lie along a column that can have periods. Each value of an integer counts as a day.
+struct TimeSpread {
+  double rows_per_day = 0;
+  double days = 1;
+  bool follows_files = false;  // Most files have only a small part of the days.
+};
+
+// From the files' statistics. Empty if the column has no values.
+std::optional<TimeSpread> SpreadOf(const catalog::Table& table, const catalog::pb::Column& column);
+uint32_t PeriodLength(const TimeSpread& spread, bool is_integer);
 
 }  // namespace varve::coordinator

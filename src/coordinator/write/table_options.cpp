@@ -58,6 +58,13 @@ const catalog::pb::Column& Named(const std::string& name, const std::vector<cata
               name.contains('(') ? "; only period(column) or period(column, days) may come before the columns" : "");
 }
 
+// 0 if nothing tells what an integer's values stand for.
+uint32_t LengthBySize(const catalog::Table* table, const catalog::pb::Column& column) {
+  const std::optional<TimeSpread> spread = table != nullptr ? SpreadOf(*table, column) : std::nullopt;
+  if (spread) return PeriodLength(*spread, load::IsInteger(column));
+  return load::IsInteger(column) ? 0 : kDaysOfWeek;
+}
+
 catalog::pb::TableOptions::Period ParsePeriod(const std::vector<std::string>& arguments,
                                               const std::vector<catalog::pb::Column>& columns,
                                               const catalog::Table* table) {
@@ -70,7 +77,7 @@ catalog::pb::TableOptions::Period ParsePeriod(const std::vector<std::string>& ar
                 column.name(), column.type());
   }
   const uint64_t days =
-      arguments.size() == 2 ? ParseCount("a period's length", arguments[1]) : PeriodLength(table, column).value_or(0);
+      arguments.size() == 2 ? ParseCount("a period's length", arguments[1]) : LengthBySize(table, column);
   if (days == 0 || days > UINT32_MAX) {
     throw Error(sqlstate::kInvalidParameter, "this period needs a length from 1 to {}, as in period({}, 7)", UINT32_MAX,
                 column.name());

@@ -44,6 +44,18 @@ class RemainingUnits : public columns::UnitSource {
   bool ended_ = false;
 };
 
+class SortedPieces : public sql::Overflow {
+ public:
+  SortedPieces(const pb::WritePlan& plan, const load::RowSink& sink) : plan_(plan), sink_(sink) {}
+
+  void Add(std::string piece) override { sink_.add(RowsOfBatch(plan_, piece)); }
+  void Clear() override { sink_.start_again(); }
+
+ private:
+  const pb::WritePlan& plan_;
+  const load::RowSink& sink_;
+};
+
 }  // namespace
 
 load::RowSource RowsOfBatch(const pb::WritePlan& plan, std::string_view batch) {
@@ -65,6 +77,7 @@ class FragmentWriter::OneTask : public OpenFragment {
     if (plan_.only_updated_rows()) return embedded::IntoDuckDb([&] { return GiveUpdatedRows(); });
     const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
     if (plan_.has_copy()) return embedded::IntoDuckDb([&] { return Copy(); });
+    if (plan_.has_period_cuts()) return embedded::IntoDuckDb([&] { return SortPeriods(); });
     return embedded::IntoDuckDb([&] { return plan_.has_store_input() ? Load() : ListFiles(Rewrite()); });
   }
 
@@ -76,6 +89,11 @@ class FragmentWriter::OneTask : public OpenFragment {
     const auto bucket = writer_.options_.open_bucket(plan_.store_input().bucket());
     return LoadFromStore(plan_.store_input(), *bucket, writer_.options_.loader.scratch_dir, loader,
                          writer_.TargetOf(plan_), reads_->cancel)
+        .SerializeAsString();
+  }
+
+  std::string SortPeriods() {
+    return RewritePeriods(writer_.database_, writer_.scanner_, plan_, reads_, writer_.loader(), writer_.TargetOf(plan_))
         .SerializeAsString();
   }
 
@@ -108,9 +126,6 @@ class FragmentWriter::OneTask : public OpenFragment {
 
   NewFiles Rewrite() {
     const load::WriteTarget target = writer_.TargetOf(plan_);
-    if (plan_.has_period_cuts()) {
-      return RewritePeriods(writer_.database_, writer_.scanner_, plan_, reads_, writer_.loader(), target);
-    }
     if (const auto groups = SplicedRowGroups::For(writer_.database_, writer_.scanner_, plan_, reads_)) {
       return writer_.loader().Splice([&] { return groups->Next(); }, target, reads_->cancel);
     }
@@ -130,17 +145,28 @@ class FragmentWriter::Insertion : public OpenFragment {
       : writer_(writer), plan_(std::move(plan)), rows_(std::move(rows)), reads_(std::move(reads)) {}
 
   std::string Run(columns::UnitSource& source) override {
+    if (plan_.by_ranges()) return ListFiles(embedded::IntoDuckDb([&] { return WriteRange(source); }));
     RemainingUnits units(source);
     std::string batch = rows_->Run(units);
-    while (!plan_.by_ranges() && !units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
-    if (plan_.by_ranges() || batch.size() >= kFewestBytesForFile)
-      return ListFiles(embedded::IntoDuckDb([&] { return Write(batch); }));
+    while (!units.ended() && batch.size() < kMostGatheredBytes) batch += rows_->Run(units);
+    if (batch.size() >= kFewestBytesForFile) return ListFiles(embedded::IntoDuckDb([&] { return Write(batch); }));
     return HandBack(std::move(batch));
   }
 
   void Prefetch(const columns::Unit& unit) override { rows_->Prefetch(unit); }
 
  private:
+  // A range may be far larger than the memory.
+  NewFiles WriteRange(columns::UnitSource& units) {
+    const load::Turns::Turn room = writer_.loader().AwaitRoomForSort(reads_->cancel);
+    const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
+    const auto make = [&](const load::RowSink& sink) {
+      SortedPieces pieces(plan_, sink);
+      pieces.Add(rows_->RunInPieces(units, &pieces));
+    };
+    return writer_.loader().WriteSorted(make, writer_.TargetOf(plan_), reads_->cancel);
+  }
+
   NewFiles Write(std::string_view batch) {
     const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
     return writer_.loader().WriteRows(RowsOfBatch(plan_, batch), writer_.TargetOf(plan_), reads_->cancel);
@@ -165,7 +191,8 @@ load::Loader& FragmentWriter::loader() {
 
 load::WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
   return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
-          .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); }};
+          .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); },
+          .warms_first = !plan.inputs().empty() && !plan.has_shape()};
 }
 
 }  // namespace varve::exec

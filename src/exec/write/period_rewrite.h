@@ -7,9 +7,8 @@
 namespace varve::exec {
 
 // Runs a plan with period_cuts. Several threads read its inputs, if they are large.
-std::vector<catalog::pb::NewFile> RewritePeriods(duckdb::DatabaseInstance& database, scan::FileScanner& scanner,
-                                                 const pb::WritePlan& plan,
-                                                 const std::shared_ptr<cache::ReadContext>& reads, load::Loader& loader,
-                                                 const load::WriteTarget& target);
+pb::Written RewritePeriods(duckdb::DatabaseInstance& database, scan::FileScanner& scanner, const pb::WritePlan& plan,
+                           const std::shared_ptr<cache::ReadContext>& reads, load::Loader& loader,
+                           const load::WriteTarget& target);
 
 }  // namespace varve::exec

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/files.h"
+#include "base/time.h"
 #include "load/write/parquet_format.h"
 #include "scan/footer.h"
 
@@ -13,6 +14,7 @@ constexpr size_t kMaxUploadsPerLoad = WriteResources::kUploadThreads / 2;
 constexpr uint64_t kMaxUploadBytesPerLoad = 4 * kFileBytes;
 // A larger write is a backfill, and most of it will not be read soon.
 constexpr uint64_t kMostShownBytes = 256 << 20;
+constexpr Duration kLongestWarming = 2s;
 
 void Measure(const std::filesystem::path& path, uint64_t chunks_end, catalog::pb::DataFile& entry) {
   const File file(path, O_RDONLY);
@@ -91,16 +93,19 @@ void FileWriter::Publish(const std::filesystem::path& path, uint64_t chunks_end,
 }
 
 void FileWriter::Show(const std::filesystem::path& path, const catalog::pb::DataFile& entry) {
-  if (!on_file_ || shown_bytes_ >= kMostShownBytes) return;
+  if (!on_file_ || (shown_bytes_ >= kMostShownBytes && !target_.warms_first)) return;
   shown_bytes_ += entry.bytes();
   File content(path, O_RDONLY);
   std::vector<store::ByteRange> chunks = scan::CachedRanges(entry, content);
-  on_file_({entry, std::move(content), std::move(chunks)});
+  WrittenFile file{entry, std::move(content), std::move(chunks)};
+  if (target_.warms_first) shown_.push_back(file.in_use.get_future());
+  on_file_(std::move(file));
 }
 
 std::vector<catalog::pb::NewFile> FileWriter::Finish() {
   EndFile();
   while (!uploads_.empty()) uploads_.TakeOldest();
+  for (const Instant deadline = Now() + kLongestWarming; const auto& file : shown_) file.wait_until(deadline);
   return std::move(files_);
 }
 

@@ -60,6 +60,7 @@ class FileWriter {
   std::optional<OpenFile> open_;
   std::vector<catalog::pb::NewFile> files_;
   uint64_t shown_bytes_ = 0;
+  std::vector<std::future<void>> shown_;
   OrderedTasks<void> uploads_;
 };
 

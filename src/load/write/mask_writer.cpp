@@ -33,6 +33,11 @@ void MaskWriter::Finish() {
   while (!tasks_.empty()) FinishOldest();
 }
 
+std::vector<uint32_t> MaskWriter::Read(const catalog::pb::DataFile& entry) const {
+  return catalog::DecodeMask(entry,
+                             resources_.store->GetRange(catalog::DataKey(entry.id()), {0, entry.mask().bytes()}));
+}
+
 void MaskWriter::FinishOldest() {
   waiting_.front()(tasks_.TakeOldest());
   waiting_.pop_front();
@@ -41,8 +46,7 @@ void MaskWriter::FinishOldest() {
 catalog::pb::NewFile MaskWriter::Write(const catalog::pb::DataFile& entry, std::vector<uint32_t> positions,
                                        catalog::FileId id) const {
   if (entry.has_mask()) {
-    const std::string old = resources_.store->GetRange(catalog::DataKey(entry.id()), {0, entry.mask().bytes()});
-    const auto earlier = positions.insert_range(positions.end(), catalog::DecodeMask(entry, old));
+    const auto earlier = positions.insert_range(positions.end(), Read(entry));
     std::ranges::inplace_merge(positions, earlier);
   }
   if (std::ranges::adjacent_find(positions) != positions.end()) {

@@ -25,6 +25,8 @@ class MaskWriter {
   // it, on this thread, by the end of Finish.
   void Add(catalog::pb::DataFile entry, std::vector<uint32_t> positions, catalog::FileId id, Done done);
   void Finish();
+  // The deleted positions of a masked entry.
+  std::vector<uint32_t> Read(const catalog::pb::DataFile& entry) const;
 
  private:
   catalog::pb::NewFile Write(const catalog::pb::DataFile& entry, std::vector<uint32_t> positions,

@@ -17,6 +17,8 @@ inline constexpr uint64_t kFileBytes = 100 << 20;
 struct WriteTarget {
   catalog::TableDefinition table;
   std::function<catalog::FileId()> new_file_id;  // Thread-safe.
+  // No user waits for these files, and they replace warm ones. So the write ends only once their owners have them.
+  bool warms_first = false;
 };
 
 // Gives rows that are valid until its next call, and null at the end.

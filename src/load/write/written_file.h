@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <vector>
 
 #include "base/files.h"
@@ -15,6 +16,7 @@ struct WrittenFile {
   catalog::pb::DataFile entry;
   File content;
   std::vector<store::ByteRange> chunks;  // As scans ask the cache for them.
+  std::promise<void> in_use;             // Its end tells the writer that the watcher has finished.
 };
 
 // Must not block or throw.

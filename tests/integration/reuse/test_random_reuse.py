@@ -82,7 +82,7 @@ class Scenario:
         self.change(
             "CREATE TABLE sales (day DATE, seen TIMESTAMPTZ, shop INT, buyer INT, amount DECIMAL(9,2), note TEXT)"
         )
-        self.on.execute("ALTER TABLE sales SET (auto_compact = false)")
+        self.on.execute("ALTER TABLE sales SET (auto_compact = false, cluster_by = 'period(day, 7), shop')")
         for day in range(self.today):
             self.load(day)
         self.dashboards = [[rng.choice(parts) for parts in (KEYS, AGGREGATES, WINDOWS, FILTERS)] for _ in range(6)]

@@ -287,6 +287,7 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
     seen["compaction"] = model.version - len(commits)
     seen["expired"] = sum(found == "72000" for _, _, found in reads)
     seen["masked"] = masked
+    seen["caught up"] = cluster.node("coordinator-0").log().count("has caught up")
     seen["lost pin"] = len(pins.losses)
     seen["unknown outcome"] = sum(outcome is None for client in clients for _, outcome in client.writes.values())
     print(f"{model.version} versions, {len(reads)} reads: {dict(seen)}")

@@ -174,12 +174,12 @@ TEST(PeriodPlanTest, LateRowsJoinTheirPeriodsInTheEnd) {
 }
 
 TEST(PeriodLengthTest, IsAWeekUnlessThatHasTooFewRowsOrTooMany) {
-  EXPECT_EQ(PeriodLength(400e3, 487, false), 7);
-  EXPECT_EQ(PeriodLength(40e6, 487, false), 7);
-  EXPECT_EQ(PeriodLength(400e6, 487, false), 1);
-  EXPECT_EQ(PeriodLength(60e3, 487, false), 56);
-  EXPECT_EQ(PeriodLength(1, 487, false), 448);
-  EXPECT_EQ(PeriodLength(400e3, 487, true), 5);
+  EXPECT_EQ(PeriodLength({400e3, 487}, false), 7);
+  EXPECT_EQ(PeriodLength({40e6, 487}, false), 7);
+  EXPECT_EQ(PeriodLength({400e6, 487}, false), 1);
+  EXPECT_EQ(PeriodLength({60e3, 487}, false), 56);
+  EXPECT_EQ(PeriodLength({1, 487}, false), 448);
+  EXPECT_EQ(PeriodLength({400e3, 487}, true), 5);
 }
 
 }  // namespace

@@ -1,0 +1,76 @@
+#include "coordinator/write/catch_up.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "catalog/files/masked_file.h"
+#include "load/row_origins.h"
+
+namespace varve::coordinator {
+namespace {
+
+// With more dead rows, the outputs would be rewritten at once.
+constexpr uint64_t kRowsPerDeadRow = 16;
+
+// The numbers, among the rows that `before` leaves, of those that `after` deletes too. Empty if it revives any.
+std::optional<std::vector<uint64_t>> NewlyDead(std::span<const uint32_t> before, std::span<const uint32_t> after) {
+  std::vector<uint64_t> rows;
+  size_t passed = 0;
+  for (const uint32_t position : after) {
+    if (passed < before.size() && before[passed] == position) {
+      ++passed;
+    } else {
+      rows.push_back(position - passed);
+    }
+  }
+  return passed == before.size() ? std::optional(std::move(rows)) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
+                                std::span<const catalog::pb::NewFile> outputs, std::string_view origins,
+                                const catalog::FileDiff& since, const ReadMask& read_mask) {
+  std::set<catalog::FileId> removed;
+  for (const catalog::LiveFile& live : since.removed) removed.insert(live.file.id());
+  std::map<catalog::FileId, catalog::LiveFile> successors;
+  for (const catalog::LiveFile& live : since.added) successors[catalog::DataId(live.file)] = live;
+  uint64_t most_dead = 0;
+  for (const catalog::LiveFile& live : inputs) most_dead += live.file.row_count() / kRowsPerDeadRow;
+  const auto mask_of = [&](const catalog::LiveFile& live) {
+    return live.file.has_mask() ? read_mask(live.file) : std::vector<uint32_t>();
+  };
+
+  CaughtUp result;
+  std::vector<uint64_t> dead;
+  for (uint64_t end = 0; const catalog::LiveFile& input : inputs) {
+    const uint64_t first = std::exchange(end, end + input.file.row_count());
+    if (!removed.contains(input.file.id())) {
+      result.inputs.push_back(input);
+      continue;
+    }
+    const auto successor = successors.find(catalog::DataId(input.file));
+    const auto rows =
+        successor == successors.end() ? std::nullopt : NewlyDead(mask_of(input), mask_of(successor->second));
+    if (dead.size() + (rows ? rows->size() : end - first) > most_dead) return std::nullopt;
+    if (rows) {
+      result.inputs.push_back(successor->second);
+      for (const uint64_t row : *rows) dead.push_back(first + row);
+    } else {
+      dead.append_range(std::views::iota(first, end));
+    }
+  }
+
+  const std::vector<uint64_t> moved = load::FollowRows(origins, dead);
+  auto row = moved.begin();
+  for (uint64_t end = 0; const catalog::pb::NewFile& output : outputs) {
+    const uint64_t first = std::exchange(end, end + output.file().row_count());
+    std::vector<uint32_t>& positions = result.dead.emplace_back();
+    for (; row != moved.end() && *row < end; ++row) positions.push_back(*row - first);
+  }
+  return result;
+}
+
+}  // namespace varve::coordinator

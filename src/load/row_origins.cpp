@@ -1,0 +1,59 @@
+#include "load/row_origins.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/error.h"
+
+namespace varve::load {
+
+using google::protobuf::internal::WireFormatLite;
+using google::protobuf::io::CodedInputStream;
+using google::protobuf::io::CodedOutputStream;
+
+void RowOrigins::Add(std::span<const int64_t> origins) {
+  for (const int64_t origin : origins) {
+    if (origin != end_) {
+      EndRun();
+      begin_ = origin;
+    }
+    end_ = origin + 1;
+  }
+}
+
+void RowOrigins::EndRun() {
+  if (bytes_.size() > most_bytes_) return;
+  std::array<uint8_t, 20> run{};
+  const uint64_t distance = WireFormatLite::ZigZagEncode64(begin_ - std::exchange(last_end_, end_));
+  uint8_t* end = CodedOutputStream::WriteVarint64ToArray(distance, run.data());
+  end = CodedOutputStream::WriteVarint64ToArray(end_ - begin_, end);
+  bytes_.append(reinterpret_cast<const char*>(run.data()), end - run.data());
+}
+
+std::string RowOrigins::Finish() && {
+  EndRun();
+  return bytes_.size() > most_bytes_ ? "" : std::move(bytes_);
+}
+
+std::vector<uint64_t> FollowRows(std::string_view origins, std::span<const uint64_t> rows) {
+  std::vector<uint64_t> moved;
+  CodedInputStream in(reinterpret_cast<const uint8_t*>(origins.data()), static_cast<int>(origins.size()));
+  uint64_t distance = 0;
+  uint64_t length = 0;
+  for (uint64_t end = 0, place = 0; in.ReadVarint64(&distance) && in.ReadVarint64(&length); place += length) {
+    const uint64_t begin = end + WireFormatLite::ZigZagDecode64(distance);
+    end = begin + length;
+    for (auto row = std::ranges::lower_bound(rows, begin); row != rows.end() && *row < end; ++row) {
+      moved.push_back(place + *row - begin);
+    }
+  }
+  if (moved.size() != rows.size())
+    throw Error(sqlstate::kInternal, "internal error: a sort has lost track of its rows");
+  return moved;
+}
+
+}  // namespace varve::load
