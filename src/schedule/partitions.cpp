@@ -15,6 +15,8 @@ constexpr uint64_t kCachedPartitionBytes = 1 << 20;
 constexpr uint64_t kMostCachedPartitions = 256;
 // Less would leave files that compaction soon writes again.
 constexpr uint64_t kLeastWrittenBytes = 8 << 20;
+// Decoded. That makes three or four full files for the one that is left over.
+constexpr uint64_t kMostSortedBytes = 2ULL << 30;
 
 }  // namespace
 
@@ -34,7 +36,10 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
       std::max(kPartitionsPerThread * supply.threads, std::min(total / kCachedPartitionBytes, kMostCachedPartitions));
   const uint64_t wanted =
       supply.writes ? std::max(total / supply.threads, kLeastWrittenBytes) : std::max(total / count, least);
-  const uint64_t target = std::min(wanted, supply.most_bytes) / supply.fineness + 1;
+  // A sort uses all of its worker's threads, but only one reads for it.
+  const uint64_t sorted =
+      std::clamp(total / (2 * std::max<size_t>(supply.holders, 1)), kLeastWrittenBytes, kMostSortedBytes);
+  const uint64_t target = (supply.sorts ? sorted : std::min(wanted, supply.most_bytes)) / supply.fineness + 1;
 
   std::vector<exec::pb::Partition> partitions;
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {

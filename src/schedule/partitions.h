@@ -22,6 +22,7 @@ struct PartitionSupply {
   uint64_t most_bytes = 1;  // That a thread handles without spilling.
   uint64_t fineness = 1;    // Partitions are this many times smaller than all that would make them.
   bool writes = false;      // Each partition becomes a table file.
+  bool sorts = false;       // Its rows stream into a sort that spills, so most_bytes does not bind it.
   double utilization = 0;   // Of the holders, by short scans.
 };
 

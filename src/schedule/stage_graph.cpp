@@ -192,6 +192,7 @@ void StageGraph::ChoosePartitions(Stage& stage) const {
                          .most_bytes = UINT32_MAX,
                          .fineness = stage.fineness,
                          .writes = stage.request.fragment.batch_time > 0s};
+  supply.sorts = supply.writes && stage.request.fragment.ordered;
   for (const WorkerId holder : holders) {
     supply.most_bytes = std::min(supply.most_bytes, workers_.at(holder).partition_bytes);
     supply.utilization += workers_.at(holder).Utilization(now_) / static_cast<double>(holders.size());
