@@ -11,6 +11,7 @@
 #include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
 #include "catalog/tables/lineage.h"
+#include "catalog/tables/sort_order.h"
 #include "catalog/tables/view_ties.h"
 #include "catalog/tables/warehouses.h"
 
@@ -240,6 +241,7 @@ class Drafter {
       pb::TableOptions options = table.definition().options;
       options.clear_comments();
       options.clear_keys();
+      if (options.order_is_chosen()) CopyOrder({}, options);
       options.clear_derived();
       return options.SerializeAsString();
     };

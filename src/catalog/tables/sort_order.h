@@ -7,6 +7,10 @@
 
 namespace varve::catalog {
 
+inline bool HasDeclaredOrder(const pb::TableOptions& options) {
+  return !options.cluster_by().empty() && !options.order_is_chosen();
+}
+
 // The options that only change together.
 inline void CopyOrder(const pb::TableOptions& from, pb::TableOptions& to) {
   *to.mutable_cluster_by() = from.cluster_by();

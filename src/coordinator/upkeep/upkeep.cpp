@@ -11,7 +11,9 @@
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
 #include "coordinator/services/warehouse_exchange.h"
+#include "coordinator/transaction/transaction.h"
 #include "coordinator/upkeep/selection.h"
+#include "coordinator/write/order_choice.h"
 
 namespace varve::coordinator {
 namespace {
@@ -184,6 +186,14 @@ Upkeep::Visit Upkeep::VisitOf(catalog::TableId id, const Cancellation& cancel) c
 }
 
 void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const Cancellation& cancel) {
+  // The table's own order comes first, since it takes no storage and no copy need repeat it.
+  const Visit unsorted = VisitOf(table, cancel);
+  if (auto order =
+          ChooseOrder(*unsorted.table, std::ranges::to<std::vector>(samples | std::views::transform(&Sample::scan)))) {
+    Transaction transaction(services_.meta, unsorted.snapshot);
+    transaction.Stage({*std::move(order)});
+    transaction.Commit(kName, {}, cancel);
+  }
   VisitOf(table, cancel).WithTools(*this, false, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
     const Definitions required = RequiredFor(tools.table->definition());

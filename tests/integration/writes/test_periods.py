@@ -1,10 +1,16 @@
 """Tables that are sorted within each period."""
 
+import itertools
+import random
+import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
 import pytest
 
 from tests.support.bucket import Bucket
-from tests.support.sessions import answer, sqlstate
+from tests.support.sessions import answer, sqlstate, version
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 2}
@@ -27,10 +33,6 @@ def order(db):
 
 def content(db, at=""):
     return db.execute(f"SELECT count(*), sum(hash(n, day, outlet, note, _loaded_version)) FROM t {at}").fetchone()
-
-
-def version(db):
-    return int(db.info.parameter_status("varve.version"))
 
 
 def files_read(db, condition):
@@ -140,3 +142,103 @@ def test_the_period_follows_its_columns(db):
 def test_a_small_table_gets_long_periods(db):
     db.execute(f"CREATE TABLE t AS {SALES}; ALTER TABLE t SET (cluster_by = 'period(day), outlet')")
     assert order(db) == "period(day, 448), outlet"
+
+
+def test_a_sort_catches_up_with_the_changes_that_overtook_it(make_cluster):
+    cluster = make_cluster(workers=1, retention="1s", gc_interval="1s")
+    db, sorter = cluster.connect(), cluster.connect()
+    db.execute("CREATE WAREHOUSE sorting SIZE 1")
+    sorter.execute("SET warehouse = sorting")
+    db.execute(f"CREATE TABLE t WITH (cluster_by = 'period(day, 7), outlet', auto_compact = false) AS {SALES}")
+    db.execute("INSERT INTO t VALUES (-1, '2030-01-01', 1, ''), (-2, '2026-01-06', NULL, '')")
+    db.execute("SET masks = always; DELETE FROM t WHERE n % 1000 = 0")
+    content(sorter)
+    cluster.pause("worker-sorting-0")
+    with ThreadPoolExecutor() as pool:
+        optimized = pool.submit(sorter.execute, "OPTIMIZE t")
+        wait_until(lambda: answer(db, "FROM sys.queries WHERE sql = 'OPTIMIZE t' AND elapsed_ms > 200"), "the sort")
+        db.execute("UPDATE t SET note = 'mended' WHERE n % 333 = 0 AND n > 0; DELETE FROM t WHERE n = 7")
+        db.execute("SET masks = never; UPDATE t SET note = 'rewritten' WHERE n = -1")
+        expected = content(db)
+        cluster.resume("worker-sorting-0")
+        optimized.result()
+    assert "has caught up" in cluster.node("coordinator-0").log()
+    assert content(db) == expected
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_every_version_holds_while_sorts_race_with_random_changes(make_cluster, seed):
+    """DuckDB makes the same changes. The orders take turns, so that there is always something to sort."""
+    rng, plain, done = random.Random(seed), duckdb.connect(), threading.Event()
+    cluster = make_cluster(workers=2, gc_interval="300ms", retention="1d")
+    db = cluster.connect()
+    digest = "SELECT count(*), sum(n * (outlet + 1) + length(note) + day(day))::BIGINT FROM t"
+    expected = {}
+
+    def change(statement, in_duckdb=None):
+        db.execute(statement)
+        plain.execute(in_duckdb or statement)
+        expected[version(db)] = plain.execute(digest).fetchall()
+
+    def keep_sorting():
+        for keys in itertools.cycle(["period(day, 7), outlet", "period(n, 9000), day", "period(day, 1), note"]):
+            if done.is_set():
+                return
+            cluster.sql(f"ALTER TABLE t SET (cluster_by = '{keys}', file_rows = 5000)")
+            cluster.sql("OPTIMIZE t")
+
+    def catch_ups():
+        return cluster.node("coordinator-0").log().count("has caught up")
+
+    change(f"CREATE TABLE t AS FROM ({SALES}) WHERE n % 7 = 0")
+    saved = version(db)
+    plain.execute("CREATE TABLE saved AS FROM t")
+    with ThreadPoolExecutor() as pool:
+        sorter = pool.submit(keep_sorting)
+        try:
+            for step in range(1500):
+                if step >= 150 and catch_ups() >= 10:
+                    break
+                rows, chance = f"n % 997 = {rng.randrange(997)} AND outlet < {rng.choice([1, 40])}", rng.random()
+                db.execute(f"SET masks = {'always' if rng.random() < 0.9 else 'never'}")
+                if chance < 0.05:
+                    change(f"RESTORE TABLE t TO VERSION {saved}", "CREATE OR REPLACE TABLE t AS FROM saved")
+                elif chance < 0.2:
+                    saved = version(db)
+                    plain.execute("CREATE OR REPLACE TABLE saved AS FROM t")
+                elif chance < 0.4:
+                    change(f"INSERT INTO t FROM ({SALES}) WHERE {rows}")
+                elif chance < 0.7:
+                    change(f"DELETE FROM t WHERE {rows}")
+                else:
+                    change(f"UPDATE t SET day = day - 3, note = note || '!' WHERE {rows}")
+                if step % 50 == 25:
+                    cluster.kill("worker-main-0")
+                    cluster.start_node("worker-main-0")
+        finally:
+            done.set()
+        sorter.result()
+    assert catch_ups() >= 10
+    cluster.empty_caches()
+    with cluster.connect() as db:
+        assert {at: answer(db, f"{digest} AT (VERSION => {at})") for at in expected} == expected
+        assert answer(db, digest) == expected[max(expected)]
+
+
+@pytest.mark.parametrize("first_day", ["DATE '2026-01-05'", "2461000"])
+def test_the_traffic_chooses_an_order_and_fails_no_write_by_that(db, cluster, first_day):
+    rows, outlets = 4_200_000, itertools.cycle(range(40))
+
+    def ask(at=""):
+        query = f"SELECT count(*) FROM t {at} WHERE outlet = {next(outlets)} AND day >= {first_day} + 21"
+        assert answer(db, query) == [(rows // 80,)]
+
+    db.execute(f"""CREATE TABLE t WITH (file_rows = 500000) AS
+        SELECT {first_day} + (n // 100000)::INT AS day, n % 40 AS outlet, n AS note FROM range({rows}) r(n)""")
+    loaded = version(db)
+    with cluster.connect() as other, other.transaction():
+        other.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS outlet")
+        assert re.fullmatch(r"period\(day, \d+\), outlet, day", wait_until(lambda: ask() or order(db), "an order"))
+        wait_until(lambda: ask() or (version(db) > loaded + 1 and files_read(db, "outlet = 0") <= 4), "the sort")
+        ask(f"AT (VERSION => {loaded})")
+    assert order(db) is None
