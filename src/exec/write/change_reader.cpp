@@ -19,12 +19,33 @@ constexpr size_t kMostKeyRanges = 128;
 
 enum : uint8_t { kFile, kRow, kAction, kFirstValue };
 
+// Where each range of the sorted keys ends. They leave the widest gaps out, so that a few old keys among many recent
+// ones do not stand for all between them.
+std::vector<size_t> RangeEnds(const std::vector<std::string>& keys) {
+  if (keys.empty()) return {};
+  const size_t shared = std::ranges::mismatch(keys.front(), keys.back()).in1 - keys.front().begin();
+  std::vector<__uint128_t> places(keys.size());
+  for (auto [place, key] : std::views::zip(places, keys)) {
+    for (size_t i = shared; i < shared + sizeof place; ++i)
+      place = place << 8 | (i < key.size() ? static_cast<uint8_t>(key[i]) : 0);
+  }
+  auto ends = std::ranges::to<std::vector>(std::views::iota(size_t{1}, keys.size()));
+  const size_t count = std::min(ends.size(), kMostKeyRanges - 1);
+  std::ranges::nth_element(ends, ends.begin() + count, std::greater(),
+                           [&](size_t end) { return places[end] - places[end - 1]; });
+  ends.resize(count);
+  ends.push_back(keys.size());
+  std::ranges::sort(ends);
+  return ends;
+}
+
 catalog::Predicate RangesOf(catalog::ColumnId column, std::vector<std::string> keys, bool or_null) {
   using catalog::Predicate;
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   Predicate ranges{.kind = Predicate::Kind::kOr};
-  for (const auto some : std::views::chunk(keys, 1 + keys.size() / kMostKeyRanges)) {
+  for (size_t begin = 0; const size_t end : RangeEnds(keys)) {
+    const auto some = std::span(keys).first(end).subspan(std::exchange(begin, end));
     if (std::max(some.front().size(), some.back().size()) > embedded::kMaxBoundBytes) return {};
     ranges.children.push_back({.kind = Predicate::Kind::kRange,
                                .column = column,

@@ -1,7 +1,9 @@
 #include "sql/bind/changed_keys.h"
 
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/optional_filter.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
 #include "embedded/order_key.h"
@@ -88,6 +90,25 @@ OperatorPtr TakeKeys(duckdb::Binder& binder, duckdb::LogicalComparisonJoin& join
   return std::move(other);
 }
 
+// Null unless they are of numbers. It is optional, since the join drops the other rows anyway.
+duckdb::unique_ptr<duckdb::TableFilter> FilterOf(const catalog::Predicate& ranges, const duckdb::LogicalType& type) {
+  auto any = duckdb::make_uniq<duckdb::ConjunctionOrFilter>();
+  for (const catalog::Predicate& range : ranges.children) {
+    const auto low = embedded::FromOrderKey(range.lower->key, type);
+    const auto high = embedded::FromOrderKey(range.upper->key, type);
+    if (!low || !high) return nullptr;
+    auto both = duckdb::make_uniq<duckdb::ConjunctionAndFilter>();
+    both->child_filters.push_back(
+        duckdb::make_uniq<duckdb::ConstantFilter>(ExpressionType::COMPARE_GREATERTHANOREQUALTO, *low));
+    both->child_filters.push_back(
+        duckdb::make_uniq<duckdb::ConstantFilter>(ExpressionType::COMPARE_LESSTHANOREQUALTO, *high));
+    any->child_filters.push_back(std::move(both));
+  }
+  if (any->child_filters.size() == 1)
+    return duckdb::make_uniq<duckdb::OptionalFilter>(std::move(any->child_filters[0]));
+  return duckdb::make_uniq<duckdb::OptionalFilter>(std::move(any));
+}
+
 }  // namespace
 
 void KeepJoinKeys(BoundQuery& query, const catalog::Table& changed, ChangeScan& scan) {
@@ -121,14 +142,8 @@ void FilterByKeys(LogicalOperator& plan, const catalog::Table& changed, const Ch
       if (ranges.children.empty() || ranges.children.back().kind == catalog::Predicate::Kind::kIsNull) continue;
       const size_t column =
           std::ranges::find(columns, ranges.children[0].column, &catalog::pb::Column::id) - columns.begin();
-      const auto bound = [&](ExpressionType comparison, const std::string& key) {
-        if (const auto value = embedded::FromOrderKey(key, get.returned_types[column])) {
-          get.table_filters.PushFilter(duckdb::ColumnIndex(column),
-                                       duckdb::make_uniq<duckdb::ConstantFilter>(comparison, *value));
-        }
-      };
-      bound(ExpressionType::COMPARE_GREATERTHANOREQUALTO, ranges.children.front().lower->key);
-      bound(ExpressionType::COMPARE_LESSTHANOREQUALTO, ranges.children.back().upper->key);
+      if (auto filter = FilterOf(ranges, get.returned_types[column]))
+        get.table_filters.PushFilter(duckdb::ColumnIndex(column), std::move(filter));
     }
   });
 }
