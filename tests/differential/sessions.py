@@ -6,6 +6,8 @@ import random
 import psycopg
 from psycopg.types.string import TextLoader
 
+from tests.differential.tables import with_ghosts
+
 VARVE_TIMEOUT_S = 120
 
 # Each query runs under a random choice of these.
@@ -60,7 +62,11 @@ class VarveSession(Session):
     def load(self, table):
         self.execute(f"DROP TABLE IF EXISTS {table.name}")
         for statement, rows in table.statements:
-            self.execute(statement)
+            if table.has_ghosts and table.versions:
+                self.execute(with_ghosts(statement))
+                self.execute(f"SET masks = always; DELETE FROM {table.name} WHERE id IS NULL")
+            else:
+                self.execute(statement)
             table.versions.append((int(self.info.parameter_status("varve.version")), rows))
             if len(table.versions) == 1:
                 self.execute(f"ALTER TABLE {table.name} SET ({table.options})")

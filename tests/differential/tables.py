@@ -1,6 +1,7 @@
 """Random tables. The same statements fill them in Varve and in DuckDB."""
 
 import random
+import zlib
 from dataclasses import dataclass, field
 
 from tests.differential.column_types import BIGINT, COMMON, INTEGER, RARE, VARCHAR, Type, quote
@@ -25,6 +26,7 @@ class Table:
     statements: list[tuple[str, int]]  # Each with the table's row count after it.
     options: str  # Varve's alone.
     versions: list[tuple[int, int]] = field(default_factory=list)  # With their row counts.
+    has_ghosts: bool = False  # Whether Varve's files also hold rows that masks hide.
 
     @property
     def rows(self):
@@ -86,7 +88,7 @@ def random_table(rng, name, rows, files):
         options.append(f"file_rows = {rows // files + 1}")
     if rng.random() < 0.4:
         options.append(f"cluster_by = '{rng.choice(columns[1:8]).name}'")
-    return Table(name, columns, statements, ", ".join(options))
+    return Table(name, columns, statements, ", ".join(options), has_ghosts=zlib.crc32(name.encode()) % 3 == 0)
 
 
 def random_tables(seed, large_rows=0, sizes=None):
@@ -94,6 +96,12 @@ def random_tables(seed, large_rows=0, sizes=None):
     rng = random.Random(f"tables {seed}")
     usual = [(0, 1), (rng.randint(1, 3), 1), (20, 4), (300, 1), (900, 40), (7000, 1), (20000, 6), (large_rows, 1)]
     return [random_table(rng, f"s{seed}_t{i}", rows, files) for i, (rows, files) in enumerate(sizes or usual)]
+
+
+def with_ghosts(insertion):
+    """The statement, with a twin that has no ID for every ninth row."""
+    twins = ", (VALUES (false), (true)) g(is_ghost) WHERE NOT is_ghost OR id % 9 = 0 ORDER BY r.id"
+    return insertion.replace("SELECT id,", "SELECT CASE WHEN NOT is_ghost THEN id END,", 1) + twins
 
 
 def computed_rows(table):

@@ -17,6 +17,7 @@ def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
     nodes = cluster.nodes()
     with Comparison(cluster.dsn, seed, large_rows) as comparison:
         outcomes = [comparison.check(number) for number in range(QUERIES)]
+        assert cluster.sql("SELECT sum(masked_rows) > 0 FROM sys.files") == [(True,)]
     findings = [outcome.report for outcome in outcomes if outcome.is_finding]
     assert not findings, f"replay with python -m tests.differential --large-rows {large_rows}\n" + "\n\n".join(findings)
     print(*(outcome.report for outcome in outcomes if outcome.verdict in EXCUSES), sep="\n\n")

@@ -49,6 +49,7 @@ MINIMUMS = {
     "past reads refused": 5,
     "reads that outlived their version's retention": 1,
     "compactions": 2,
+    "masks": 1,
     "merges by OPTIMIZE": 2,
     "reads of compacted rows": 10,
     "unknown outcomes": 2,
@@ -259,6 +260,7 @@ class Checker:
         counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued, *_ in scans)
         counts["queries that reused some files"] = sum(0 < reused < counted for *_, reused, counted in scans)
         counts["queries that reused all files"] = sum(0 < reused == counted for *_, reused, counted in scans)
+        counts["masks"] = len({key for entry in history.entries["rescheduling"] for (key,) in entry.get("masks", [])})
         shuffles = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("shuffles", [])}
         counts["queries with a shuffle"] = len(shuffles)
         counts["queries that made shuffled rows again"] = sum(redone > 0 for _, redone in shuffles)

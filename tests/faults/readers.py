@@ -138,6 +138,7 @@ class Readers:
                 "WHERE state = 'finished' AND files_stolen + files_reissued + files_reused > 0 "
                 "AND started_at > now() - INTERVAL 10 SECOND"
             )
+            entry["masks"] = client.execute("SELECT mask_key FROM sys.files WHERE masked_rows > 0")
             entry["shuffles"] = client.execute(
                 "SELECT query_id::VARCHAR, units_redone FROM sys.queries "
                 "WHERE state = 'finished' AND shuffled_bytes > 0 AND started_at > now() - INTERVAL 10 SECOND"

@@ -124,9 +124,9 @@ class Workload:
 
     def _live_files(self, client):
         def body(entry):
-            entry["rows"] = client.execute("SELECT object_key FROM sys.files")
+            entry["rows"] = client.execute("SELECT object_key, mask_key FROM sys.files")
 
-        return {key for (key,) in self._until_ok(client.run, "files", body)["rows"]}
+        return {key for keys in self._until_ok(client.run, "files", body)["rows"] for key in keys if key}
 
     def _until_ok(self, operation, *arguments):
         while (entry := operation(*arguments))["outcome"] != "ok":

@@ -146,6 +146,8 @@ class Writers:
 
         def body(entry):
             patience_s, hangs_up = client.random.uniform(0.005, 0.3), client.random.random() < 0.5
+            if "steps" in write:
+                client.execute(f"SET masks = {'always' if write['batch'] % 3 else 'never'}")
             if write["request_id"]:
                 client.execute(f"SET request_id = '{write['request_id']}'")
             if impatient and not hangs_up:

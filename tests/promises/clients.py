@@ -51,6 +51,7 @@ class Client:
 
     def __init__(self, dsns, recorder, random, **login):
         self.dsns, self.recorder, self.random, self.login = dsns, recorder, random, login
+        self.mask_settings = itertools.cycle(["always", "always", "never"])
         self.connections = {}
         self.last_used = {}
         self.coordinator = 0
@@ -148,6 +149,7 @@ class Client:
         context = {"steps": steps, "write": write, "request_id": request_id, "as_of": as_of, "tables": tables}
         with self.recorded(kind, **context, counts=[]) as event:
             self.run(f"SET request_id = '{request_id}'" if request_id else "RESET request_id")
+            self.run(f"SET masks = {next(self.mask_settings)}")
             if in_block:
                 self.run("BEGIN")
             for step in steps:

@@ -299,3 +299,6 @@ class User(Client):
         with self.recorded("coverage") as event:
             found = self.run(f"SELECT {lists} FROM sys.queries WHERE {recent}").fetchone()
             event["paths"] = {path: ids or [] for path, ids in zip(PATHS, found, strict=True)}
+            event["paths"]["masks"] = [
+                key for (key,) in self.run("SELECT mask_key FROM sys.files WHERE masked_rows > 0")
+            ]

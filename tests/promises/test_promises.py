@@ -58,6 +58,7 @@ def test_a_run_under_faults_keeps_every_promise(events):
     assert list(Checker(events).breaches(processes=4)) == []
     assert {event["query"][0] for event in of(events, "read")} >= set(LASTING)
     assert of(events, "fault")
+    assert any(event["paths"]["masks"] for event in events if "paths" in event)
 
 
 def plant(promise):

@@ -76,6 +76,7 @@ class Scenario:
         self.on.execute(f"CREATE SCHEMA s{seed}")
         for session, reuse in ((self.on, "on"), (self.off, "off")):
             session.execute(f"SET search_path = s{seed}; SET result_reuse = {reuse}")
+        self.on.execute(f"SET masks = {'always' if seed % 3 else 'never'}")
         self.today = 8
         self.versions = []
         self.change("CREATE TABLE shops AS SELECT i::INT AS shop, 'r' || i % 3 AS region FROM range(10) r(i)")

@@ -83,6 +83,7 @@ def test_users_get_what_is_open_and_nothing_else(cluster, seed):
     history = History(chance, f"h{seed}")
     with contextlib.ExitStack() as stack:
         admin = stack.enter_context(cluster.connect())
+        admin.execute(f"SET masks = {'always' if seed % 3 else 'never'}")
         first = commit(admin, "; ".join(history.setup()))
         users = {user: stack.enter_context(cluster.connect(user=user, password="p")) for user in history.users}
         for _ in range(STEPS):
