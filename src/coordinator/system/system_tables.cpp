@@ -262,7 +262,7 @@ std::vector<Definition> Definitions() {
       {"grants", Grants, {{"user_name", kText}, {"scope", kText}, {"object_name", kText}, {"level", kText}}},
       {"pins", Pins, {{"query_id", kText}, {"coordinator", kText}, {"version", kNumber}}},
   };
-// clang-format on
+  // clang-format on
 }
 
 }  // namespace

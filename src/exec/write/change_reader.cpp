@@ -64,7 +64,8 @@ catalog::Predicate ReadKeys(sql::Cursor& rows, const std::vector<sql::ChangeScan
     std::vector<std::vector<std::string>> keys(columns.size());
     size_t count = 0;
     while (const duckdb::DataChunk* chunk = rows.NextChunk()) {
-      if ((count += chunk->size()) > kMostKeys) return all;
+      count += chunk->size();
+      if (count > kMostKeys) return all;
       for (auto [values, listed] : std::views::zip(chunk->data, keys)) {
         for (idx_t row = 0; row < chunk->size(); ++row) {
           const duckdb::Value key = values.GetValue(row);
