@@ -67,11 +67,15 @@ void FileBytes::Prefetch(std::span<const cache::ChunkId> ids) {
   if (!ids.empty() && !whole_file_) reader_.Prefetch(std::array{WholeFile()}, reads_);
 }
 
-void FileBytes::Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted) {
+void FileBytes::FetchTogether(std::span<const cache::ChunkId> wanted) {
   // A single chunk is fetched when it is read.
   if (wanted.size() > 1 && !is_one_chunk()) {
     is_old() ? reader_.FetchNow(AllMarked(wanted), reads_) : reader_.FetchNow(wanted, reads_);
   }
+}
+
+void FileBytes::Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted) {
+  FetchTogether(wanted);
   read_ahead_ = reader_.Pass(file_.id(), is_one_chunk() ? WholeFile().range : row_group, reads_);
 }
 

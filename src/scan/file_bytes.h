@@ -41,9 +41,10 @@ class FileBytes {
     bool is_whole = true;
   };
   std::optional<FormPart> ReadOwnForm(const cache::ChunkId& id, columns::RowRange rows);
-  // These two never block. The first is for a later row group, and the second for the one that the scan has come to.
+  // These never block. The first is for a later row group, and the others for the one that the scan has come to.
   void Prefetch(std::span<const cache::ChunkId> ids);
   void Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted);
+  void FetchTogether(std::span<const cache::ChunkId> wanted);
   // The forms of a small file's columns are kept in memory only: each would take a block of the disk, and is quickly
   // made again.
   void Keep(const cache::ChunkId& id, const cache::Chunk& form);

@@ -12,11 +12,15 @@ namespace {
 
 namespace thrift = duckdb_apache::thrift;
 
+constexpr int64_t kSmallDictionaryBytes = 32 << 10;
+
 ChunkInfo Summarize(duckdb_parquet::ColumnMetaData& chunk) {
   ChunkInfo info{.range = RangeOf(chunk),
                  .uncompressed_bytes = static_cast<uint64_t>(chunk.total_uncompressed_size),
                  .values = chunk.num_values,
                  .codec = chunk.codec};
+  info.has_few_values = chunk.__isset.dictionary_page_offset &&
+                        chunk.data_page_offset - chunk.dictionary_page_offset < kSmallDictionaryBytes;
   duckdb_parquet::Statistics& statistics = chunk.statistics;
   if (statistics.__isset.null_count) info.null_count = statistics.null_count;
   if (statistics.__isset.min_value && statistics.__isset.max_value) {

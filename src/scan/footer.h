@@ -25,6 +25,7 @@ struct ChunkInfo {
   uint64_t uncompressed_bytes = 0;
   int64_t values = 0;
   duckdb_parquet::CompressionCodec::type codec = duckdb_parquet::CompressionCodec::UNCOMPRESSED;
+  bool has_few_values = false;  // By the size of its dictionary.
   std::optional<uint64_t> null_count;
   // In Parquet's encoding. They enclose the values, and our writer leaves them out if there is a NaN.
   std::optional<std::pair<std::string, std::string>> bounds;

@@ -33,7 +33,7 @@ UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chu
       chunks_(chunks),
       footers_(footers),
       reads_(request.reads),
-      request_(ScanColumnsOf(request)),
+      request_(request.sealed ? *request.sealed : ScanColumnsOf(request)),
       convert_(convert),
       is_last_read_(request.is_last_read),
       only_rows_(request.only_rows),
@@ -188,12 +188,21 @@ const columns::Column* UnitColumns::Find(size_t position) {
   return slot.column ? &*slot.column : nullptr;
 }
 
+void UnitColumns::TakeUp(size_t position) {
+  if (plan_.columns[position].is_settled) request_[position].key_filter->key_is_read = true;
+  const size_t known = plan_.chunks.size();
+  for (size_t other = 0; other < request_.size(); ++other) {
+    ColumnPlan& step = plan_.columns[other];
+    if (!step.is_put_off || step.source == nullptr || (step.is_settled && other != position)) continue;
+    step.is_put_off = false;
+    FindForm(request_[other], other, *footer_, {bytes_->file(), row_group_}, chunks_.cache(), Now(), plan_);
+  }
+  bytes_->FetchTogether(std::span(plan_.chunks).subspan(known));
+}
+
 std::optional<cache::Chunk> UnitColumns::ReadForm(size_t position) {
   const ColumnPlan& step = plan_.columns[position];
-  if (step.is_put_off) {
-    request_[position].key_filter->key_is_read = true;
-    FindForm(request_[position], position, *footer_, {bytes_->file(), row_group_}, chunks_.cache(), Now(), plan_);
-  }
+  if (step.is_put_off) TakeUp(position);
   if (!step.first_chunk) {
     reads_->bytes_from_cache += footer_->row_groups[row_group_].chunks[step.source->first_leaf].range.length;
     return step.form;
@@ -264,6 +273,7 @@ cache::Chunk UnitColumns::Encode(size_t position) {
 
 std::unique_ptr<ColumnDecoder> UnitColumns::NewDecoder(size_t position) {
   const ColumnPlan& step = plan_.columns[position];
+  if (step.is_put_off) TakeUp(position);
   std::vector<cache::Chunk> pages;
   if (auto read = std::exchange(slots_[position].pages, std::nullopt)) pages.push_back(std::move(*read));
   for (const ChunkInfo& chunk : footer_->row_groups[row_group_].ChunksOf(*step.source).subspan(pages.size())) {

@@ -78,6 +78,8 @@ class UnitColumns : public columns::ColumnSource {
   cache::Chunk PlacesOf(std::span<const uint32_t> positions);
   // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
   void CountUnread();
+  // Finds a column that was put off, and those that are then needed too.
+  void TakeUp(size_t position);
   // Empty if the column stays in Parquet.
   std::optional<cache::Chunk> ReadForm(size_t position);
   std::optional<cache::Chunk> ReadInFileOrder(size_t position, const cache::ChunkId& id);

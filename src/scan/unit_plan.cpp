@@ -62,6 +62,14 @@ bool MayHave(const IntegerBounds::Bounds& bounds, const columns::IntegerSet& val
   return (range != nullptr && range->low <= bounds.max) || (values.has_null && bounds.may_have_null);
 }
 
+// Whether it has many values, and its bounds have room for many more.
+bool SeldomHasNeedles(const ScanColumn& column, const ChunkInfo& chunk, const ColumnBounds& bounds, uint32_t rows) {
+  if (chunk.has_few_values || !column.passing || !bounds.range) return false;
+  const columns::Int128 span =
+      columns::ClampedInteger(bounds.range->second) - columns::ClampedInteger(bounds.range->first);
+  return span > columns::Int128{2} * rows * column.needles.size();
+}
+
 ColumnBounds Between(int64_t min, int64_t max) {
   return {.may_have_null = false, .range = std::pair(duckdb::Value::BIGINT(min), duckdb::Value::BIGINT(max))};
 }
@@ -94,7 +102,8 @@ bool FindForms(const std::vector<ScanColumn>& columns, const Footer& footer, con
     ColumnPlan& step = plan.columns[position];
     step.form.reset();
     step.first_chunk.reset();
-    step.is_put_off = step.is_settled && !columns[position].key_filter->key_is_read;
+    step.is_put_off = (step.is_settled && !columns[position].key_filter->key_is_read) ||
+                      (plan.searched_in_vain && position != *plan.searched_in_vain);
     if (step.source != nullptr && !step.is_put_off)
       found_any |= FindForm(columns[position], position, footer, unit, cache, now, plan);
   }
@@ -278,6 +287,8 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     step.source = source;
     if (unit.copy) continue;
     if (!column.needles.empty() && !MayHaveNeedles(column, footer, unit, bytes.cache(), step)) return std::nullopt;
+    if (step.lacks_bloom && SeldomHasNeedles(column, group.chunks[source->first_leaf], bounds, rows))
+      plan.searched_in_vain = i;
   }
   ChooseOrder(columns, footer, unit, bytes.cache(),
               options.any_order && !unit.copy && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);

@@ -61,6 +61,8 @@ struct UnitPlan {
   uint32_t group_rows = 0;
   columns::RowRange rows;                     // Whole zones.
   std::vector<columns::RowRange> candidates;  // If not empty, those of `rows` that may pass, counted from their first.
+  // A column whose filter probably leaves no row. The others are fetched only if it does.
+  std::optional<size_t> searched_in_vain;
   // Keys of the order whose bucket runs the cache lacks, each with its column's position.
   std::vector<std::pair<size_t, size_t>> lacking_runs;
 };

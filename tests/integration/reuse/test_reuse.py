@@ -63,11 +63,12 @@ def test_a_repeat_scans_nothing_until_a_file_that_it_reads_changes(cluster, sess
     assert len(run(session, query)[0]) == 6
 
 
-def test_a_filter_is_not_taken_for_one_on_the_column_that_had_its_place(session, days):
-    query = f"SELECT sum(k + v) FROM {days} WHERE k + v > 0 AND {{}} <= 7"
-    session.execute(query.format("k"))
-    session.execute(f"ALTER TABLE {days} DROP COLUMN seen")
-    assert session.execute(query.format("v")).fetchone() == (56,)
+def test_a_filter_is_not_taken_for_one_on_the_column_that_had_its_place(session):
+    session.execute("CREATE TABLE shifted AS SELECT 0 AS gone, i AS a, 100 - i AS b FROM range(100) r(i)")
+    query = "SELECT sum(a - b) FROM shifted WHERE a <> b + 1 AND {} <= 1"
+    assert session.execute(query.format("a")).fetchone() == (-198,)
+    session.execute("ALTER TABLE shifted DROP COLUMN gone")
+    assert session.execute(query.format("b")).fetchone() == (98,)
 
 
 def test_a_sliding_window_scans_only_the_new_file_and_its_edge(session, days):

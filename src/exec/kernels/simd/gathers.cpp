@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
 #include <utility>
 
 #include "exec/kernels/simd/targets.h"
@@ -85,6 +86,26 @@ HWY_INLINE void GatherFar(const T* table, int64_t base, const int64_t* HWY_RESTR
   GatherEach(table, base, rows + count - ahead, ahead, out + count - ahead);
 }
 
+// For ascending rows of which a vector's worth mostly lies within one vector of codes.
+template <typename T>
+HWY_INLINE void GatherClose(const T* codes, int64_t base, const int64_t* HWY_RESTRICT rows, size_t count,
+                            int64_t* HWY_RESTRICT out) {
+  constexpr hn::ScalableTag<T> kCodes;
+  const auto lowest_code = hn::Set(kWide, static_cast<int64_t>(std::numeric_limits<T>::max()));
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) {
+    PrefetchAhead(codes + rows[i]);
+    if (std::cmp_greater_equal(rows[i + kLanes - 1] - rows[i], hn::Lanes(kCodes))) {
+      GatherEach(codes, base, rows + i, kLanes, out + i);
+      continue;
+    }
+    const auto distances = hn::BitCast(kCodes, hn::Sub(hn::LoadU(kWide, rows + i), hn::Set(kWide, rows[i])));
+    const auto found = hn::TableLookupLanes(hn::LoadU(kCodes, codes + rows[i]), hn::IndicesFromVec(kCodes, distances));
+    hn::StoreU(hn::Add(hn::And(hn::BitCast(kWide, found), lowest_code), hn::Set(kWide, base)), kWide, out + i);
+  }
+  GatherEach(codes, base, rows + i, count - i, out + i);
+}
+
 template <typename T>
 HWY_INLINE void GatherAscending(const T* codes, int64_t base, const int64_t* rows, size_t count, int64_t* out) {
   constexpr size_t kLineRows = kLineBytes / sizeof(T);
@@ -100,6 +121,8 @@ HWY_INLINE void GatherAscending(const T* codes, int64_t base, const int64_t* row
       }
     }
     for (; i < count; ++i) out[i] = Plus(base, first[i]);
+  } else if (kLanes == 8 && 3 * span * sizeof(T) < 2 * count * sizeof(int64_t)) {
+    GatherClose(codes, base, rows, count, out);
   } else if (span < 4 * count) {
     for (size_t row = 0; row < span; row += kLineRows) PrefetchAhead(first + row);
     GatherFrom(codes, base, rows, count, out);

@@ -255,7 +255,7 @@ size_t ListWords(const uint64_t* mask, size_t& next_word, size_t words, int64_t*
     const uint64_t bits = mask[word];
     const auto first = static_cast<int64_t>(word * kWordBits);
     const int set = std::popcount(bits);
-    if (bits == ~uint64_t{0}) {
+    if (kBlind < int{kWordBits} && bits == ~uint64_t{0}) {
       HWY_UNROLL(8)
       for (size_t i = 0; i < kWordBits; i += kLanes) hn::StoreU(hn::Iota(kWide, first + i), kWide, out + count + i);
     } else {
@@ -298,6 +298,10 @@ size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, 
   const auto is_used = [](uint64_t bits) { return bits != 0; };
   word = std::find_if(mask + word, mask + words, is_used) - mask;
   const size_t per_word = CountBits(mask + word, std::min(kSampled, words - word)) / kSampled;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+  // No predictor could tell which words are full.
+  if (per_word > kWordBits / 2 && per_word < kWordBits) return ListWords<kWordBits>(mask, word, words, out, capacity);
+#endif
   const auto list = per_word == 0  ? ListSparseWords
                     : per_word < 2 ? ListWords<4>
                     : per_word < 5 ? ListWords<8>
