@@ -32,8 +32,8 @@ class ColumnSource {
   virtual uint32_t Start(const Unit& unit) = 0;
   virtual UnitPart part() const = 0;
   // The whole column at `position` of the request, in the request's type, whether it is stored, widened, added or
-  // hidden. Not for ID 0 or a filter-only column. It is read at the first call, and valid until the next Start unless
-  // it is copied.
+  // hidden. Not for ID 0 or a filter-only column that it Proves. It is read at the first call, and valid until the next
+  // Start unless it is copied.
   virtual const Column& Get(size_t position) = 0;
   // If not empty, no other rows of the unit can pass the request's filters and key filters. In order.
   virtual std::span<const RowRange> Candidates() const = 0;
@@ -42,6 +42,8 @@ class ColumnSource {
   // A bit for each of the unit's rows that is not in the table, such as a deleted one; empty if there is none. The
   // columns still hold them, so a caller that filters for itself must drop them before it evaluates anything.
   virtual std::span<const uint64_t> Excluded() const = 0;
+  // Whether statistics show that all rows pass the required filters of the column at `position`.
+  virtual bool Proves(size_t position) const = 0;
   // The next rows that pass all the request's filters, out of at most STANDARD_VECTOR_SIZE; none at the unit's end.
   // Valid until the next call. A caller that filters for itself need not call it.
   virtual Rows NextRows() = 0;

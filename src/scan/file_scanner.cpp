@@ -40,7 +40,9 @@ bool SeemsResident(const ScanRequest& request, const Footer& footer, uint32_t ro
       return std::cmp_equal(filter->position, position) && !filter->key_is_read && order && order->Maps(column.id());
     };
     const FileColumn* stored = footer.schema->Find(column.id());
-    if (stored != nullptr && std::ranges::none_of(request.key_filters, spares_it)) leaves.push_back(stored->first_leaf);
+    if (stored == nullptr || std::ranges::any_of(request.key_filters, spares_it)) continue;
+    if (!request.sealed || !IsSpared((*request.sealed)[position], *stored, footer, row_group))
+      leaves.push_back(stored->first_leaf);
   }
   return footer.resident->HasAll(row_group, IdOf(order), leaves, cache.memory_losses(), [&](size_t leaf) {
     const ChunkInfo& chunk = footer.row_groups.at(row_group).chunks[leaf];

@@ -43,6 +43,7 @@ class UnitColumns : public columns::ColumnSource {
   std::span<const columns::RowRange> Candidates() const override { return plan_.candidates; }
   bool Settles(uint32_t join) const override;
   std::span<const uint64_t> Excluded() const override { return excluded_.words(); }
+  bool Proves(size_t position) const override { return !plan_.columns[position].needs_filter; }
   columns::Rows NextRows() override;
   void NoteFilter(size_t position, double passing_share) override;
 

@@ -228,6 +228,13 @@ bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& un
          std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
 }
 
+bool IsSpared(const ScanColumn& column, const FileColumn& source, const Footer& footer, uint32_t row_group) {
+  if (column.is_output || !HasIntegerBounds(column, source)) return false;
+  const IntegerBounds::Bounds& bounds = IntegerBoundsOf(column, source, footer)[row_group];
+  const auto* range = column.passing->From(bounds.max);
+  return range != nullptr && range->low <= bounds.min && !bounds.may_have_null;
+}
+
 void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,
                     std::span<uint8_t> flags) {
   for (const ScanColumn& column : columns) {
@@ -267,6 +274,7 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
       step.needs_filter = column.filter != nullptr;
       continue;
     }
+    if (source != nullptr && IsSpared(column, *source, footer, unit.row_group)) continue;
     ColumnBounds bounds = BoundsOf(column, source, group);
     if (!bounds.may_have_value) bounds = ImpliedBounds(column.id, unit, group);
     if (column.filter != nullptr) {

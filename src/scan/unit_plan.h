@@ -73,6 +73,9 @@ struct ScanOptions {
   bool any_order = false;
 };
 
+// A quick look at whether only its filter needs a column, and all of the row group passes that.
+bool IsSpared(const ScanColumn& column, const FileColumn& source, const Footer& footer, uint32_t row_group);
+
 // Sets the flag of each of a file's `units` in which its statistics show that no row passes the filters.
 void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,
                     std::span<uint8_t> flags);

@@ -39,6 +39,30 @@ class OneUnit : public columns::UnitSource {
   std::optional<columns::Unit> unit_;
 };
 
+// The scanned columns that only the scan's own filters look at.
+std::vector<size_t> FilterOnlyColumns(const sql::kernels::Pipeline& pipeline) {
+  std::vector<size_t> columns;
+  for (const Step& step : pipeline.relations[0].steps) {
+    if (step.pushed == nullptr) continue;
+    for (const sql::kernels::Slot slot : sql::kernels::SlotsOf(*step.filter)) columns.push_back(slot.column);
+  }
+  const auto note_read = [&](const sql::ExpressionPtr& expression) {
+    for (const sql::kernels::Slot slot : sql::kernels::SlotsOf(*expression)) {
+      if (slot.relation == 0) std::erase(columns, slot.column);
+    }
+  };
+  std::ranges::for_each(pipeline.outputs, note_read);
+  std::ranges::for_each(pipeline.aggregates, note_read);
+  std::ranges::for_each(pipeline.orders, note_read, &duckdb::BoundOrderByNode::expression);
+  for (const Relation& relation : pipeline.relations) {
+    std::ranges::for_each(relation.probe_keys, note_read);
+    for (const Step& step : relation.steps) {
+      if (step.filter && step.pushed == nullptr) note_read(step.filter);
+    }
+  }
+  return columns;
+}
+
 class Fragment : public OpenFragment {
  public:
   Fragment(RunnerSetup setup, Dimensions& dimensions, Vocabularies& vocabularies, IdleConnections& connections,
@@ -176,6 +200,7 @@ class Fragment : public OpenFragment {
         .columns = pipeline_.relations[0].columns,
         .filters = filters.get(),
         .reads = setup_.reads,
+        .filter_only = FilterOnlyColumns(pipeline_),
         .allows_any_order = pipeline_.aggregates_rows || !pipeline_.orders.empty() || setup_.plan.routed()};
     for (const auto& filter : key_filters_) request.key_filters.push_back(filter.get());
     request.Seal();

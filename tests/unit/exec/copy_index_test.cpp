@@ -29,7 +29,7 @@ struct Copy {
       end += run.size();
       marker.AddRun(end, marker.Wants(end) ? std::optional(run.front()) : std::nullopt);
     }
-    facts.mutable_row_group_rows()->Resize(kGroupsInFile * kFiles, kGroupRows);
+    facts.mutable_row_group_rows()->resize(kGroupsInFile * kFiles, kGroupRows);
     for (uint32_t id = 0; id < kFiles; ++id) {
       catalog::pb::DataFile& file = *part.add_files()->mutable_file();
       file.set_id(id);

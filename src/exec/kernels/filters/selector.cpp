@@ -16,6 +16,11 @@ uint64_t MatchedBy(const sql::kernels::Pipeline& pipeline, const Step& step) {
   return matched;
 }
 
+bool IsSettled(const Sieve& sieve, const columns::ColumnSource& source) {
+  if (sieve.step().kind == Step::Kind::kMatch) return source.Settles(sieve.step().relation);
+  return sieve.step().pushed != nullptr && sieve.column() && source.Proves(*sieve.column());
+}
+
 }  // namespace
 
 Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), cancel_(cancel) {
@@ -51,9 +56,7 @@ void Selector::Start(const columns::ColumnSource* source) {
   std::ranges::sort(sieves_, {}, &Sieve::rank);
   for (const std::unique_ptr<Sieve>& sieve : sieves_) {
     if (rows == 0) break;
-    const Step& step = sieve->step();
-    const bool is_settled = source != nullptr && step.kind == Step::Kind::kMatch && source->Settles(step.relation);
-    if (!is_settled && !sieve->Apply(mask_, rows)) continue;
+    if ((source == nullptr || !IsSettled(*sieve, *source)) && !sieve->Apply(mask_, rows)) continue;
     std::erase(left_, &sieve->step());
     matched_ |= MatchedBy(terms_.scan().pipeline, sieve->step());
   }

@@ -11,6 +11,7 @@ namespace varve::exec::kernels {
 namespace {
 
 constexpr int64_t kHour = duckdb::Interval::MICROS_PER_HOUR;
+constexpr Granule kHours{kHour};
 constexpr int64_t kSecond = duckdb::Interval::MICROS_PER_SEC;
 // About 1,000 years from 1970, far from the infinities.
 constexpr int64_t kMostMicros = int64_t{1} << 55;
@@ -38,11 +39,16 @@ class ZoneShift : public Term {
     Calculator& c = calculator_;
     c.Start(batch.size);
     const Integers& times = *time_.AsIntegers(batch);
-    Integers hours = c.Divide(c.Within(times, -kMostMicros, kMostMicros), kHour, simd::Rounding::kDown);
+    if (times.min < -kMostMicros || times.max > kMostMicros) return std::nullopt;
+    if (const int64_t common = CommonShift(kHours.Of(times.min), kHours.Of(times.max)); common != kUneven) {
+      Integers moved = c.Scale(times, 1, (common - kBias) * kSecond);
+      moved.nulls = times.nulls;
+      return moved;
+    }
+    Integers hours = c.Divide(times, kHour, simd::Rounding::kDown);
     hours.nulls = nullptr;
-    if (c.failed() || !shifts_.Accepts(hours.min, hours.max, batch.size)) return std::nullopt;
-    const int64_t* shifts =
-        shifts_.Get({hours}, batch.size, std::bind_front(&ZoneShift::FindShifts, this, hours.values));
+    const int64_t* shifts = c.failed() ? nullptr : ShiftsOf(hours, batch.size);
+    if (shifts == nullptr) return std::nullopt;
     int64_t* out = room_.values.get();
     simd::Scale(shifts, kSecond, -kBias * kSecond, batch.size, out);
     simd::Apply(simd::Operation::kAdd, out, times.values, batch.size, out);
@@ -53,6 +59,25 @@ class ZoneShift : public Term {
     }
     const simd::Bounds bounds = simd::FindBounds(out, batch.size);
     return Integers{out, times.nulls, bounds.min, bounds.max};
+  }
+
+  // Of all those hours, which mostly are the same for a whole row group.
+  int64_t CommonShift(int64_t first, int64_t last) {
+    if (std::exchange(common_hours_, {first, last}) == std::pair(first, last)) return common_shift_;
+    common_shift_ = kUneven;
+    const size_t count = last - first + 1;
+    if (count > kBatchRows) return kUneven;
+    simd::Scale(Counting(), 1, first, count, positions_.get());
+    const int64_t* shifts = ShiftsOf({positions_.get(), nullptr, first, last}, count);
+    if (const simd::Bounds bounds = simd::FindBounds(shifts, count); bounds.min == bounds.max)
+      common_shift_ = bounds.min;
+    return common_shift_;
+  }
+
+  // Null if they span many years.
+  const int64_t* ShiftsOf(const Integers& hours, size_t count) {
+    if (!shifts_.Accepts(hours.min, hours.max, count)) return nullptr;
+    return shifts_.Get({hours}, count, std::bind_front(&ZoneShift::FindShifts, this, hours.values));
   }
 
   void FindShifts(const int64_t* hours, const int64_t* positions, size_t count, int64_t* shifts) {
@@ -85,6 +110,8 @@ class ZoneShift : public Term {
   IntegerRoom moved_;
   Calculator calculator_;
   Memo shifts_{1};
+  std::pair<int64_t, int64_t> common_hours_;
+  int64_t common_shift_ = kUneven;
   Buffer positions_, moments_;
 };
 

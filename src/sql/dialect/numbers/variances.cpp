@@ -28,6 +28,7 @@ struct LongSum {
   // Adds number * 2^(64 * first). `fill` stands for each of the number's higher words.
   [[gnu::always_inline]] void Add(Unsigned number, size_t first = 0, uint64_t fill = 0) {
     Unsigned carry = 0;
+#pragma GCC unroll 5
     for (size_t i = first; i < kWords; ++i) {
       carry = (carry >> 64) + words[i] + static_cast<uint64_t>(number);
       words[i] = static_cast<uint64_t>(carry);
@@ -123,7 +124,7 @@ struct Steps {
   static void Initialize(auto& state) { state = {}; }
 
   template <typename Value, typename State, typename>
-  static void Operation(State& state, const Value& value, duckdb::AggregateUnaryInput&) {
+  [[gnu::always_inline]] static void Operation(State& state, const Value& value, duckdb::AggregateUnaryInput&) {
     state.Add(value);
   }
 
