@@ -12,6 +12,7 @@
 #include "catalog/files/masked_file.h"
 #include "embedded/instance.h"
 #include "scan/footer_cache.h"
+#include "scan/region_rows.h"
 #include "scan/reorderer.h"
 #include "scan/row_group_reader.h"
 #include "scan/unit_plan.h"
@@ -169,8 +170,10 @@ std::vector<uint8_t> FileScanner::FindEmpty(const ScanRequest& request, std::spa
   const auto share_file = [](const columns::Unit& a, const columns::Unit& b) { return a.file.id() == b.file.id(); };
   for (const std::span<const columns::Unit> of_file : units | std::views::chunk_by(share_file)) {
     const std::shared_ptr<const Footer> footer = state_->footers.Find(catalog::DataId(of_file.front().file));
-    if (footer)
-      FlagEmptyUnits(*request.sealed, *footer, of_file, std::span(flags).subspan(of_file.data() - units.data()));
+    if (!footer) continue;
+    const std::span<uint8_t> own_flags = std::span(flags).subspan(of_file.data() - units.data());
+    FlagEmptyUnits(*request.sealed, *footer, of_file, own_flags);
+    FlagUnitsOutsideRegion(*footer, of_file, own_flags);
   }
   return flags;
 }

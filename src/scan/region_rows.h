@@ -8,6 +8,19 @@
 
 namespace varve::scan {
 
+// A DataFile.region, as a request for the rows that have its values.
+struct RegionRequest {
+  explicit RegionRequest(const std::string& region, std::shared_ptr<cache::ReadContext> reads = nullptr);
+  RegionRequest(const RegionRequest&) = delete;
+
+  bool is_outside = false;
+  duckdb::TableFilterSet filters;
+  ScanRequest request;
+};
+
+// Of some units of one entry, flags those that statistics show to have no row of its region.
+void FlagUnitsOutsideRegion(const Footer& footer, std::span<const columns::Unit> units, std::span<uint8_t> flags);
+
 // Tells which rows of a row group lie in one DataFile.region. For one thread.
 class RegionRows {
  public:
@@ -20,9 +33,8 @@ class RegionRows {
 
  private:
   const std::string region_;
-  bool is_outside_ = false;
-  duckdb::TableFilterSet filters_;
-  std::optional<UnitColumns> keys_;
+  const RegionRequest listed_;
+  UnitColumns keys_;
 };
 
 }  // namespace varve::scan

@@ -7,16 +7,23 @@
 namespace varve::coordinator {
 namespace {
 
+const catalog::DerivedPart* PartOfSameRows(const BuildJob& job) {
+  constexpr auto kId = &catalog::pb::DataFile::id;
+  const bool is_same = job.replaced.size() == 1 && !job.replaced[0]->stored.files().empty() &&
+                       std::ranges::is_permutation(job.replaced[0]->stored.sources(), job.sources, {}, kId, kId);
+  return is_same ? job.replaced[0] : nullptr;
+}
+
 class SummaryBuilder : public Builder {
  public:
-  uint64_t RowsOfFullPart() const override { return 1 << 20; }
+  uint64_t RowsOfFullPart() const override { return sql::kCellsOfPart; }
   uint64_t MostSourceRows() const override { return sql::kSourceRowsOfPart; }
 
   catalog::pb::DerivedPart Build(const BuildJob& job, const BuildTools& tools) override {
     const sql::pb::Summary& summary = sql::SummaryOf(*job.set);
     const sql::SummaryWork work(tools.services.engine, tools.ContextOver(job.sources), *tools.table, summary);
     catalog::pb::DerivedPart part;
-    const std::optional<sql::pb::SummaryFacts> facts = work.FindFacts();
+    const std::optional<sql::pb::SummaryFacts> facts = work.FindFacts(PartOfSameRows(job));
     if (!facts) return part;
     part.set_facts(facts->SerializeAsString());
     const load::WriteTarget target{sql::LayoutOfCells(summary, tools.table->definition()),

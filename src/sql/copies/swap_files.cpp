@@ -15,7 +15,8 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
     TableScanData* data = AsTableScan(op);
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
-    if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, scan, share); })) return;
+    if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, plan, scan, share); }))
+      return;
     uses_any = true;
     // The table's statistics say nothing about these files.
     data->conditions.reset();

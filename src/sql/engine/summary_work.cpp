@@ -2,13 +2,33 @@
 
 #include <duckdb/common/types/data_chunk.hpp>
 
+#include "sql/split/options.h"
 #include "sql/summary/part_check.h"
 #include "sql/summary/queries.h"
 
 namespace varve::sql {
+namespace {
+
+// Only classes that are looked up can have changed, and to take such a key for spread is always safe.
+bool TakeSpreads(const pb::SummaryFacts& earlier, const pb::Summary& summary, catalog::ColumnId counted,
+                 pb::SummaryFacts& facts) {
+  auto spreads =
+      earlier.spreads() | std::views::filter([&](const auto& spread) { return spread.counted_id() == counted; });
+  const auto is_known = [&](const SummaryKey& key) {
+    return key.look_ups().empty() || std::ranges::contains(spreads, key.column_id(), &pb::SummaryFacts::Spread::key_id);
+  };
+  if (!std::ranges::all_of(summary.keys(), is_known)) return false;
+  for (const auto& spread : spreads) *facts.add_spreads() = spread;
+  return true;
+}
+
+}  // namespace
 
 std::unique_ptr<Cursor> SummaryWork::Run(const std::string& text) const {
-  return engine_.Execute(std::get<Query>(Parse(text, Dialect::kDuckDb).at(0).body), {}, context_);
+  StatementContext context = context_;
+  // Estimates multiply the keys' values in the whole table, and would have each counted value shuffled.
+  context.settings[kMostGroupsSetting] = std::to_string(kCellsOfPart);
+  return engine_.Execute(std::get<Query>(Parse(text, Dialect::kDuckDb).at(0).body), {}, std::move(context));
 }
 
 template <typename Use>
@@ -21,7 +41,7 @@ void SummaryWork::Check(const std::vector<const catalog::pb::DataFile*>& files, 
   });
 }
 
-std::optional<pb::SummaryFacts> SummaryWork::FindFacts() const {
+std::optional<pb::SummaryFacts> SummaryWork::FindFacts(const catalog::DerivedPart* same_rows) const {
   std::optional<pb::SummaryFacts> facts;
   Check({}, [&](PartCheck& check) {
     if (const auto& digests = check.DigestsOf(summary_))
@@ -29,6 +49,7 @@ std::optional<pb::SummaryFacts> SummaryWork::FindFacts() const {
   });
   for (const Measure& measure : summary_.measures()) {
     if (!facts || measure.kind() != Measure::DISTINCT_COUNT || summary_.keys().empty()) continue;
+    if (same_rows != nullptr && TakeSpreads(FactsOf(*same_rows), summary_, measure.column_ids(0), *facts)) continue;
     const auto cursor = Run(SpreadsQuery(summary_, table_.definition(), measure.column_ids(0)));
     const duckdb::DataChunk& row = *cursor->NextChunk();
     for (const auto [position, key] : std::views::enumerate(summary_.keys())) {

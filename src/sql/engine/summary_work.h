@@ -12,8 +12,9 @@ class SummaryWork {
       : engine_(engine), context_(std::move(context)), table_(table), summary_(summary) {}
 
   // These two are about the files that the table has in the context's snapshot.
-  // Empty if there can be no cells: a look-up lacks its table or a column, or can find several rows.
-  std::optional<pb::SummaryFacts> FindFacts() const;
+  // Empty if there can be no cells: a look-up lacks its table or a column, or can find several rows. It takes what
+  // it can from an earlier part of the same sources, if there is one.
+  std::optional<pb::SummaryFacts> FindFacts(const catalog::DerivedPart* same_rows) const;
   std::unique_ptr<Cursor> Cells() const;
 
   // The share of its use that the part has lost, if its data files now have these entries.

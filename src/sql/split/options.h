@@ -7,6 +7,8 @@ namespace varve::sql {
 // Session settings.
 inline constexpr const char* kPruningSetting = "pruning";               // on, off
 inline constexpr const char* kForceExchangeSetting = "force_exchange";  // off, shuffle, broadcast
+// Not for sessions. See SplitOptions::most_groups.
+inline constexpr const char* kMostGroupsSetting = "most groups";
 
 // Every size is in bytes of values.
 struct SplitOptions {
@@ -22,7 +24,8 @@ struct SplitOptions {
   uint64_t gathered_bytes = 1 << 20;
   // A lone worker is expected to sum a scan of at most this many rows into one batch.
   uint64_t whole_scan_rows = 128'000'000;
-  bool keeps_partials = false;  // For later queries, which makes somewhat larger ones worth gathering.
+  uint64_t most_groups = UINT64_MAX;  // That any aggregate is expected to have.
+  bool keeps_partials = false;        // For later queries, which makes somewhat larger ones worth gathering.
   // A scan of fewer rows is not worth filtering by a join's keys.
   uint64_t filtered_rows = 200'000;
   // A scan of more files is listed only when its stage starts, since the stages before it may prune them.

@@ -148,7 +148,7 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const Distribution input = PlaceChild(aggregate, 0);
   if (!input || MobilityOf(context_, aggregate) == Mobility::kCoordinatorOnly) return Gather(child, input);
 
-  const double groups = EstimateGroups(context_, aggregate);
+  const double groups = std::min(EstimateGroups(context_, aggregate), static_cast<double>(options_.most_groups));
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return AfterGrouping(*input, aggregate);
 

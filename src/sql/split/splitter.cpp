@@ -17,6 +17,8 @@ SplitOptions WithSettings(SplitOptions options, const std::map<std::string, std:
   if (is(kForceExchangeSetting, "broadcast") || is(kForceExchangeSetting, "shuffle")) {
     options.repeated_bytes = options.gathered_rows = options.filtered_rows = options.listed_files = 0;
   }
+  if (const auto most = settings.find(kMostGroupsSetting); most != settings.end())
+    options.most_groups = std::stoull(most->second);
   return options;
 }
 

@@ -69,7 +69,7 @@ catalog::pb::Column CellColumn(catalog::ColumnId id, const std::string& name, co
 
 CellAggregate::CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star,
                              Distincts distincts)
-    : binder_(binder), star_(star), distincts_(distincts), keys_(star) {
+    : binder_(binder), star_(star), distincts_(distincts), keys_(binder.context, star) {
   if (top.type == duckdb::LogicalOperatorType::LOGICAL_DISTINCT) {
     for (const ExpressionPtr& column : ColumnsOf(*top.children[0])) keys_.NoteRead(*column);
   } else {

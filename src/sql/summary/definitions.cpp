@@ -12,6 +12,7 @@
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/queries.h"
+#include "sql/summary/time_grain.h"
 
 namespace varve::sql {
 namespace {
@@ -47,6 +48,10 @@ void NormalizeLookUps(LookUps& look_ups) {
     SortWithoutRepeats(*look_up.mutable_columns());
     NormalizeLookUps(*look_up.mutable_further());
   }
+}
+
+bool HasGrain(const SummaryKey& key, uint32_t needed) {
+  return needed == 0 || (key.grain() != 0 && key.grain() <= needed);
 }
 
 bool HasLookUp(const LookUps& held, const SummaryLookUp& needed) {
@@ -86,7 +91,9 @@ void ListAttributes(const LookUps& look_ups, std::vector<std::string>& list) {
 
 std::string TextOfKey(const SummaryKey& key) {
   if (key.is_whole()) return TextOfColumn(key.column_id());
-  std::vector<std::string> parts(key.expressions().begin(), key.expressions().end());
+  std::vector<std::string> parts;
+  if (key.grain() != 0)
+    parts.push_back(fmt::format("{} by {}", TextOfColumn(key.column_id()), UnitOfGrain(key.grain())));
   ListAttributes(key.look_ups(), parts);
   return fmt::to_string(fmt::join(parts, ", "));
 }
@@ -101,13 +108,17 @@ Message Parsed(const std::string& bytes) {
 }  // namespace
 
 void Normalize(SummaryKeys& keys) {
+  for (SummaryKey& key : keys) {
+    for (const SummaryKey& other : keys) {
+      if (other.column_id() == key.column_id() && !HasGrain(key, other.grain())) key.set_grain(other.grain());
+    }
+  }
   MergeNamesakes(keys, &SummaryKey::column_id);
   for (SummaryKey& key : keys) {
     if (key.is_whole()) {
-      key.clear_expressions();
+      key.clear_grain();
       key.clear_look_ups();
     }
-    SortWithoutRepeats(*key.mutable_expressions());
     NormalizeLookUps(*key.mutable_look_ups());
   }
 }
@@ -134,7 +145,7 @@ const SummaryKey* FindKey(const SummaryKeys& keys, catalog::ColumnId column) {
 bool Refines(const SummaryKeys& keys, const SummaryKey& coarse) {
   const SummaryKey* fine = FindKey(keys, coarse.column_id());
   if (fine == nullptr || fine->is_whole()) return fine != nullptr;
-  return !coarse.is_whole() && std::ranges::includes(fine->expressions(), coarse.expressions()) &&
+  return !coarse.is_whole() && HasGrain(*fine, coarse.grain()) &&
          std::ranges::all_of(coarse.look_ups(),
                              [&](const auto& look_up) { return HasLookUp(fine->look_ups(), look_up); });
 }

@@ -15,6 +15,7 @@ using Measure = pb::Summary::Measure;
 
 // A query pays for each part that it reads, but a part is lost with any one of its sources.
 inline constexpr uint64_t kSourceRowsOfPart = 1 << 23;
+inline constexpr uint64_t kCellsOfPart = 1 << 20;
 
 // Merges and sorts its lists, and drops what follows from the rest.
 void Normalize(SummaryKeys& keys);

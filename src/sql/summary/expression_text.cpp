@@ -28,9 +28,7 @@ constexpr std::array kFunctions{"+",
                                 "//",
                                 "%",
                                 "abs",
-                                "date_trunc",
-                                "date_part",
-                                "hour",
+
                                 dialect::kCheckedDivide,
                                 dialect::kCheckedIntegerDivide,
                                 dialect::kCheckedRemainder};

@@ -9,6 +9,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/time_grain.h"
 
 namespace varve::sql {
 namespace {
@@ -46,11 +47,11 @@ void NameTableAndKey(const Star::Side& side, auto& message) {
 
 }  // namespace
 
-KeyNeeds::KeyNeeds(const Star& star) : star_(star) {
+KeyNeeds::KeyNeeds(duckdb::ClientContext& connection, const Star& star) : connection_(connection), star_(star) {
   for (const Star::Condition& condition : star.conditions()) {
     NoteResolved(*condition.test);
     if (!condition.always_holds) continue;
-    if (auto key = KeyOf(WithoutWidening(PinnedBy(*condition.test)))) pinned_.Add(*std::move(key));
+    if (auto key = KeyNamedBy(PinnedBy(*condition.test))) pinned_.Add(*std::move(key));
   }
   for (const Star::Side& side : star.sides()) {
     if (side.from && !side.is_optional) read_.Add(KeyThrough(side, {}));
@@ -64,7 +65,7 @@ void KeyNeeds::NoteRead(const Expression& expression) {
 
 // A NULL that is looked up may come from several classes: one for each table that can lack the row.
 void KeyNeeds::NoteGroupOfEverySet(const Expression& group) {
-  auto key = KeyOf(WithoutWidening(*star_.Inlined(group)));
+  auto key = KeyNamedBy(*star_.Inlined(group));
   if (key && key->look_ups().empty()) pinned_.Add(*std::move(key));
 }
 
@@ -82,8 +83,9 @@ void KeyNeeds::NoteResolved(const Expression& resolved) {
 
 std::optional<SummaryKey> KeyNeeds::KeyOf(const Expression& resolved) const {
   const Bindings used = ColumnsUsedBy(resolved);
-  if (used.size() != 1 || !kernels::EqualsByBytes(resolved.return_type)) return std::nullopt;
+  if (used.size() != 1) return std::nullopt;
   const bool is_bare = BindingOf(resolved).has_value();
+  if (is_bare && !kernels::EqualsByBytes(resolved.return_type)) return std::nullopt;
   if (used[0].table_index != star_.facts().table_index) {
     const Star::Side* side = star_.SideOf(used[0]);
     if (!is_bare || side == nullptr || !side->from || !ListedColumn(*side->table, used[0])) return std::nullopt;
@@ -96,17 +98,14 @@ std::optional<SummaryKey> KeyNeeds::KeyOf(const Expression& resolved) const {
   SummaryKey key;
   key.set_column_id(column->id());
   key.set_is_whole(is_bare);
-  if (is_bare) return key;
+  if (const auto use = AsTimeUse(connection_, resolved)) key.set_grain(use->grain);
+  return is_bare || key.grain() != 0 ? std::optional(std::move(key)) : std::nullopt;
+}
 
-  bool takes_timestamp = false;
-  duckdb::ExpressionIterator::EnumerateChildren(resolved, [&](const Expression& part) {
-    takes_timestamp |= BindingOf(part) && part.return_type == duckdb::LogicalType::TIMESTAMP;
-  });
-  const bool is_part = takes_timestamp && resolved.return_type != duckdb::LogicalType::BOOLEAN;
-  const auto text = is_part ? TextOf(resolved, star_.facts()) : std::nullopt;
-  if (!text) return std::nullopt;
-  key.add_expressions(*text);
-  return key;
+std::optional<SummaryKey> KeyNeeds::KeyNamedBy(const Expression& resolved) const {
+  const auto use = AsTimeUse(connection_, resolved);
+  return BindingOf(WithoutWidening(resolved)) || (use && use->names_class) ? KeyOf(WithoutWidening(resolved))
+                                                                           : std::nullopt;
 }
 
 SummaryKey KeyNeeds::KeyThrough(const Star::Side& side, SummaryLookUp found) const {

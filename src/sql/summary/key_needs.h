@@ -9,7 +9,7 @@ namespace varve::sql {
 class KeyNeeds {
  public:
   // Begins with the star's conditions.
-  explicit KeyNeeds(const Star& star);
+  KeyNeeds(duckdb::ClientContext& connection, const Star& star);
 
   // Each takes an expression of the star's input, or an inlined one.
   void NoteRead(const duckdb::Expression& expression);
@@ -19,11 +19,14 @@ class KeyNeeds {
   std::optional<pb::SummaryNeeds> With(const std::vector<Measure>& measures) const;
 
  private:
-  // For a column of the facts or of a table that they look up, or a part of a timestamp.
+  // For a column of the facts or of a table that they look up, or a TimeUse.
   std::optional<SummaryKey> KeyOf(const duckdb::Expression& resolved) const;
+  // The same, if each value of the expression means one class.
+  std::optional<SummaryKey> KeyNamedBy(const duckdb::Expression& resolved) const;
   SummaryKey KeyThrough(const Star::Side& side, SummaryLookUp found) const;
   void NoteResolved(const duckdb::Expression& resolved);
 
+  duckdb::ClientContext& connection_;
   const Star& star_;
   SummaryKeys read_;
   SummaryKeys pinned_;

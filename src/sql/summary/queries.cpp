@@ -7,6 +7,7 @@
 
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/time_grain.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::sql {
@@ -32,8 +33,19 @@ struct Joins {
   Texts ClassesOf(const SummaryKey& key) {
     const std::string column = "facts." + TextOfColumn(key.column_id());
     if (key.is_whole()) return {column};
-    Texts parts(key.expressions().begin(), key.expressions().end());
-    for (const SummaryLookUp& look_up : key.look_ups()) Add(look_up, column, parts);
+    Texts parts;
+    if (key.grain() != 0) parts.push_back(fmt::format("date_trunc('{}', {})", UnitOfGrain(key.grain()), column));
+    // Numbered first, so that each fact takes one join, and is grouped by one small integer.
+    for (const SummaryLookUp& look_up : key.look_ups()) {
+      Joins own{table_text};
+      Texts found;
+      own.Add(look_up, "", found);
+      from += fmt::format(
+          " LEFT JOIN (SELECT d0.{0} AS member, (dense_rank() OVER (ORDER BY {1}))::INTEGER AS number FROM {2}) AS "
+          "d{3} ON {4} = d{3}.member",
+          QuotedName(look_up.key()), fmt::join(found, ", "), own.from, tables, column);
+      parts.push_back(fmt::format("d{}.number", tables++));
+    }
     return parts;
   }
 

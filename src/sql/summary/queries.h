@@ -6,7 +6,7 @@
 
 #include "sql/summary/definitions.h"
 
-// The SQL, in DuckDB's dialect, by which summaries are built and checked.
+// The SQL, for DuckDB's dialect and UTC, by which summaries are built and checked.
 namespace varve::sql {
 
 // Gives what may follow FROM to read that table.

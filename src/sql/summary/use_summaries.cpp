@@ -5,11 +5,14 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "catalog/files/file_bounds.h"
 #include "catalog/files/masked_file.h"
+#include "embedded/order_key.h"
 #include "sql/derived/derived_use.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 #include "sql/summary/part_check.h"
+#include "sql/summary/time_grain.h"
 #include "sql/watched_table.h"
 
 namespace varve::sql {
@@ -22,6 +25,12 @@ using catalog::pb::DataFile;
 constexpr double kMostCellsPerRow = 0.5;
 // The rows that a sorted copy gives go on to the joins, while a filter drops most cells.
 constexpr double kCellsPerCopiedRow = 3;
+
+// In a timestamp column.
+struct Cuts {
+  std::optional<std::vector<int64_t>> times;
+  std::map<catalog::FileId, catalog::Bounds> bounds;  // By data file, once they are needed.
+};
 
 struct Offer {
   double density() const { return static_cast<double>(cells) / static_cast<double>(rows + 1); }
@@ -48,6 +57,12 @@ class Chooser {
         table_(Unwatched(data.table)),
         check_(probes, *table_, FilesOf(data.scan), std::bind_front(&Chooser::FindTable, this)) {
     VARVE_CHECK(needs_.ParseFromString(data.scan.summary_needs()));
+  }
+
+  void NoteCuts(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan, duckdb::LogicalGet& scan) {
+    for (const SummaryKey& key : needs_.summary().keys()) {
+      if (key.grain() != 0) cuts_[key.column_id()].times = FindCuts(connection, plan, scan, key.column_id());
+    }
   }
 
   bool Swap(double share) {
@@ -100,6 +115,7 @@ class Chooser {
     };
     const auto too_large = [] { return std::unexpected("reading rows costs less"); };
     if (offer.cells == 0 || !pays(offer.cells)) return too_large();
+    if (!KeepsClassesWhole(offer)) return std::unexpected("a condition divides one of its days, hours or minutes");
     if (!CountsAddUp(offer))
       return std::unexpected("its distinct counts do not add up across a key that the query leaves open");
     if (!OtherSourcesArePruned(offer)) return std::unexpected("some of its files are not in this version");
@@ -123,6 +139,32 @@ class Chooser {
     }
     region.set_is_outside(true);
     for (const auto& cells : offer.part->stored.files()) add(cells.file());
+  }
+
+  bool KeepsClassesWhole(const Offer& offer) {
+    for (auto& [column, cuts] : cuts_) {
+      const int64_t micros = FindKey(SummaryOf(*offer.set).keys(), column)->grain() * duckdb::Interval::MICROS_PER_SEC;
+      if (micros == 0) continue;
+      if (!cuts.times) return false;
+      for (const int64_t time : *cuts.times) {
+        if (time % micros == 0) continue;
+        if (cuts.bounds.empty()) {
+          auto by_entry = catalog::BoundsOfFiles(*table_, {}, column);
+          for (const catalog::LiveFile& live : table_->Prune({}))
+            cuts.bounds[catalog::DataId(live.file)] = by_entry[live.file.id()];
+        }
+        const std::string cut = embedded::OrderKey(duckdb::Value::TIMESTAMP(duckdb::timestamp_t(time)));
+        const auto has_none = [&](const catalog::Predicate& side) {
+          return std::ranges::all_of(offer.part->stored.sources(), [&](const DataFile& source) {
+            return cuts.bounds[catalog::DataId(source)].Judge(side) == catalog::Match::kNone;
+          });
+        };
+        constexpr auto kRange = catalog::Predicate::Kind::kRange;
+        if (!has_none({.kind = kRange, .lower = {{cut}}}) && !has_none({.kind = kRange, .upper = {{cut, false}}}))
+          return false;
+      }
+    }
+    return true;
   }
 
   bool CountsAddUp(const Offer& offer) const {
@@ -189,6 +231,7 @@ class Chooser {
   const std::shared_ptr<const catalog::Table> table_;
   pb::SummaryNeeds needs_;
   PartCheck check_;
+  std::map<catalog::ColumnId, Cuts> cuts_;
   std::optional<absl::flat_hash_set<catalog::FileId>> live_;
   std::optional<bool> joins_repeat_nothing_;
   absl::flat_hash_set<const DataFile*> replaced_;
@@ -197,11 +240,13 @@ class Chooser {
 
 }  // namespace
 
-bool UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalGet& scan, double share_of_copy) {
+bool UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalOperator& plan,
+                  duckdb::LogicalGet& scan, double share_of_copy) {
   TableScanData& data = *AsTableScan(scan);
   if (data.scan.summary_needs().empty()) return false;
   Chooser chooser(connection, probes, data);
   data.scan.clear_summary_needs();  // Workers have no use for it.
+  chooser.NoteCuts(connection, plan, scan);
   return chooser.Swap(std::min(kMostCellsPerRow, kCellsPerCopiedRow * share_of_copy));
 }
 

@@ -9,6 +9,7 @@ namespace varve::sql {
 // Replaces files of a pruned scan by summaries, as far as those hold and cost less than a sorted copy that reads that
 // share of the rows. Each live row then counts once: in a cell, or in a table file that may have got a region. Says
 // whether it has replaced any.
-bool UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalGet& scan, double share_of_copy);
+bool UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalOperator& plan,
+                  duckdb::LogicalGet& scan, double share_of_copy);
 
 }  // namespace varve::sql

@@ -170,6 +170,38 @@ def test_a_measure_that_fails_on_some_row_fails_no_other_query(db):
     assert checked(db, query) == set()
 
 
+@pytest.mark.parametrize("kind", ["timestamp", "timestamptz"])
+def test_hours_serve_a_range_of_times_unless_it_divides_one(db, kind):
+    db.execute(f"CREATE TABLE visits AS SELECT sold::{kind} AS seen, basket, amount FROM sales")
+    db.execute("""CREATE SUMMARY hours AS SELECT sum(amount), count(DISTINCT basket) FROM visits
+                  GROUP BY date_trunc('hour', seen)""")
+    db.execute("OPTIMIZE visits")
+    for condition, is_served in [
+        ("seen >= '2026-01-03 04:00' AND seen < '2026-01-09'", True),
+        ("seen >= '2026-01-03 04:30' AND seen < '2026-01-09'", False),
+        ("seen >= '2025-12-03 04:30' AND seen < '2026-01-09'", True),
+        ("seen > '2026-01-03 04:00'", False),
+        ("seen = '2026-01-03 04:00'", False),
+        ("seen <> '2026-01-03 04:00'", False),
+        ("seen IN ('2026-01-03 04:00', '2026-01-04 05:00')", False),
+        ("seen BETWEEN '2026-01-03' AND '2026-01-09 03:59:59.999999'", True),
+        ("seen BETWEEN '2026-01-03' AND '2026-01-09 04:00'", False),
+        ("seen < '2026-01-03 04:00' OR seen >= '2026-01-09 02:00'", True),
+        ("seen < '2026-01-03 04:00' OR seen >= '2026-01-09 02:10'", False),
+        ("seen >= DATE '2026-01-03' AND seen < now()", True),
+        ("seen + INTERVAL '10 minutes' >= '2026-01-03 04:00'", False),
+        ("seen::date = '2026-01-05' AND extract(hour FROM seen) > 3", True),
+    ]:
+        for query in [
+            f"SELECT date_trunc('week', seen), sum(amount), count(DISTINCT basket) FROM visits WHERE {condition}",
+            f"SELECT extract(dow FROM seen), sum(CASE WHEN {condition} THEN amount END) FROM visits",
+        ]:
+            assert bool(checked(db, query + " GROUP BY 1")) == is_served, query
+    db.execute("SET timezone = 'Asia/Kolkata'")
+    query = "SELECT date_trunc('hour', seen), sum(amount) FROM visits GROUP BY 1"
+    assert bool(checked(db, query)) == (kind == "timestamp")
+
+
 def random_query(rng):
     def condition():
         day = f"DATE '2026-01-{rng.randint(1, 28):02}'"
