@@ -32,7 +32,9 @@ uint64_t RandomId() {
 
 std::string Sha256(std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(In(bytes), bytes.size(), Out(digest));
+  // Looking it up takes longer than the digest of a query's text.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  VARVE_CHECK(EVP_Digest(bytes.data(), bytes.size(), Out(digest), nullptr, algorithm, nullptr) == 1);
   return digest;
 }
 

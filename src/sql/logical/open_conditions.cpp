@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "embedded/instance.h"
 #include "sql/dialect/walk.h"
+#include "sql/logical/plain_types.h"
 
 namespace varve::sql {
 namespace {
@@ -27,16 +28,6 @@ constexpr const char* kOpenEquality = "varve_open_equality";  // At most one val
 constexpr const char* kOpenCondition = "varve_open_condition";
 
 thread_local ConditionOpener* current_opener = nullptr;
-
-// How these compare with a constant follows from the type alone.
-bool IsPlain(const LogicalType& type) {
-  using enum duckdb::LogicalTypeId;
-  if (type.HasAlias()) return false;
-  if (type.id() == VARCHAR) return duckdb::StringType::GetCollation(type).empty();
-  return type.IsNumeric() || std::ranges::contains(std::array{BOOLEAN, UUID, DATE, TIME, TIMESTAMP, TIMESTAMP_TZ,
-                                                              TIMESTAMP_SEC, TIMESTAMP_MS, TIMESTAMP_NS},
-                                                   type.id());
-}
 
 OpenUse UseOf(const Expressions& arguments) {
   const auto code = arguments[1]->Cast<duckdb::BoundConstantExpression>().value.GetValueUnsafe<uint64_t>();
@@ -119,7 +110,7 @@ void RegisterOpenConditions(duckdb::ExtensionLoader& loader) {
     }
     const OpenUse use = UseOf(arguments);
     current_opener->unbound_.reset(use.number);
-    if (!IsPlain(use.type) || arguments[0]->IsFoldable()) current_opener->misfits_.set(use.number);
+    if (!ComparesPlainly(use.type) || arguments[0]->IsFoldable()) current_opener->misfits_.set(use.number);
     if (!std::ranges::contains(current_opener->uses_, use)) current_opener->uses_.push_back(use);
     return nullptr;
   };

@@ -3,6 +3,7 @@
 #include <duckdb/optimizer/filter_combiner.hpp>
 #include <duckdb/optimizer/join_order/relation_statistics_helper.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/filter/constant_filter.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
@@ -38,6 +39,23 @@ void DropEmptyFilter(OperatorPtr& op) {
   scan.projection_ids.clear();
   for (const duckdb::ColumnBinding& binding : bindings) scan.projection_ids.push_back(binding.column_index);
   op = OperatorPtr(std::move(op->children[0]));
+}
+
+// The commonest case of what a FilterCombiner does, at a tenth of the cost.
+bool PushDownComparison(const duckdb::Expression& term, duckdb::LogicalGet& scan) {
+  const auto* sides = dynamic_cast<const duckdb::BoundComparisonExpression*>(&term);
+  if (sides == nullptr || sides->left->GetExpressionType() != ExpressionType::BOUND_COLUMN_REF ||
+      sides->right->GetExpressionType() != ExpressionType::VALUE_CONSTANT) {
+    return false;
+  }
+  const duckdb::LogicalType& type = sides->left->return_type;
+  const duckdb::ColumnIndex& column = scan.GetColumnIds()[ColumnsUsedBy(term)[0].column_index];
+  if (column.IsVirtualColumn() ||
+      !(type.IsIntegral() || type == duckdb::LogicalType::DATE || type == duckdb::LogicalType::VARCHAR))
+    return false;
+  const duckdb::Value& value = sides->right->Cast<duckdb::BoundConstantExpression>().value;
+  scan.table_filters.PushFilter(column, duckdb::make_uniq<duckdb::ConstantFilter>(term.GetExpressionType(), value));
+  return true;
 }
 
 void Scale(LogicalOperator& op, double factor) {
@@ -90,6 +108,7 @@ class Filler {
     Expressions parts = ListOf(std::move(term));
     duckdb::LogicalFilter::SplitPredicates(parts);
     for (ExpressionPtr& part : parts) {
+      if (PushDownComparison(*part, scan)) continue;
       // One part alone cannot contradict itself.
       duckdb::FilterCombiner combiner(connection_);
       VARVE_CHECK(combiner.AddFilter(std::move(part)) == duckdb::FilterResult::SUCCESS);

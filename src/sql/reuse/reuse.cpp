@@ -4,6 +4,7 @@
 
 #include "sql/keys/contents.h"
 #include "sql/run/query_cursor.h"
+#include "sql/split/stage.h"
 #include "sql/wire/batch.h"
 
 namespace varve::sql {

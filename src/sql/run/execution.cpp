@@ -29,8 +29,6 @@ namespace {
 constexpr int kMaxRestarts = 8;
 // After this it reads rows, and leaves the remaining probes to later statements.
 constexpr Duration kPatienceForProbes = 500ms;
-// More goes to DuckDB's operators, which can spill.
-constexpr size_t kMostShortRunBytes = 8 << 20;
 constexpr size_t kMostHeldBytes = 16 << 20;
 
 // A plan that runs on the calling thread. A connection runs one at a time.
@@ -113,7 +111,6 @@ struct Execution::Attempt {
   duckdb::ClientContext& connection;
   Steps steps;
   std::vector<std::string> last_step = {"On the coordinator"};
-  std::shared_ptr<Stage> short_input;  // If the last step may be a short run.
   ChunkSource short_run;
   std::optional<ResultReader> result;  // If the workers give it as it is.
   std::shared_ptr<Stage> result_stage;
@@ -167,8 +164,8 @@ void Execution::StartAttempt() {
     attempt_->result.emplace(workspace_.connection(), std::move(stage));
     return;
   }
-  attempt_->short_input = PrepareShortRun(*query_.plan);
-  if (!attempt_->short_input) attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
+  if (!MayBeShortRun(*query_.plan))
+    attempt_->run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
 }
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
@@ -176,12 +173,8 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
   if (attempt.ended) return nullptr;
   if (attempt.result) return attempt.result->Next();
   if (!attempt.run && !attempt.short_run) {
-    if (attempt.short_input->ReadAhead(kMostShortRunBytes)) {
-      attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan, *attempt.short_input);
-      attempt.short_input->Close();
-    } else {
-      attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
-    }
+    attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan);
+    if (!attempt.short_run) attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
   }
   if (attempt.run) return attempt.run->Next();
   auto chunk = attempt.short_run();

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sql/bind/bound_query.h"
-#include "sql/run/short_run.h"
+#include "sql/run/short/short_run.h"
 #include "sql/run/workspace.h"
 
 namespace varve::sql {

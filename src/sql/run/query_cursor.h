@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "sql/cursor.h"
-#include "sql/run/short_run.h"
+#include "sql/run/short/short_run.h"
 #include "sql/run/workspace.h"
 
 namespace varve::sql {

@@ -150,13 +150,12 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   }
 }
 
-bool Stage::ReadAhead(size_t bytes) {
-  for (size_t read = 0; read <= bytes; read += read_ahead_.back().size()) {
-    std::optional<std::string> batch = NextOfStreams();
-    if (!batch) return true;
-    read_ahead_.push_back(std::move(*batch));
+size_t Stage::ReadAhead(size_t bytes) {
+  size_t read = 0;
+  while (std::optional<std::string> batch = read <= bytes ? NextOfStreams() : std::nullopt) {
+    read += read_ahead_.emplace_back(std::move(*batch)).size();
   }
-  return false;
+  return read;
 }
 
 bool Stage::GroupsWithKernels() const { return may_fuse_ && kernels::ChooseGrouping(*plan_).pipeline; }

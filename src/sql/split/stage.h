@@ -40,8 +40,8 @@ class Stage {
 
   // Of gathered output.
   std::optional<std::string> NextBatch();
-  // Waits for the whole output, unless it takes more than `bytes`. NextBatch gives all of it either way.
-  bool ReadAhead(size_t bytes);
+  // Waits for the whole output, or for more than `bytes`, and returns how much came. NextBatch still gives all.
+  size_t ReadAhead(size_t bytes);
   // Waits until each branch that reads a shuffle lets its output go. Throws only kRestartStatement.
   void AwaitHeldOutput();
   // Of shuffled output; an estimate if it does not run.
