@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/cancel.h"
@@ -33,6 +34,22 @@ struct SystemTable {
   std::function<std::vector<TextRow>()> rows;                // Called only if a running statement reads the table.
 };
 
+// They are made when they are first asked for, which few statements do.
+class SystemTables {
+ public:
+  explicit SystemTables(std::function<std::vector<SystemTable>()> make) : make_(std::move(make)) {}
+  SystemTables() = default;
+
+  std::vector<SystemTable>& operator()() const {
+    if (make_) made_ = std::exchange(make_, nullptr)();
+    return made_;
+  }
+
+ private:
+  mutable std::function<std::vector<SystemTable>()> make_;
+  mutable std::vector<SystemTable> made_;
+};
+
 // All that one statement can see and use.
 struct StatementContext {
   std::optional<std::string> Setting(const std::string& name) const {
@@ -42,7 +59,7 @@ struct StatementContext {
 
   std::shared_ptr<catalog::Snapshot> snapshot;
   std::optional<catalog::Version> as_of;  // For tables without their own AT clause.
-  std::vector<SystemTable> system_tables;
+  SystemTables system_tables;
   std::shared_ptr<Exchange> exchange;  // Describe needs it only for a PIVOT without an IN list.
   std::shared_ptr<Cancellation> cancel;
   ClientFacts client;

@@ -267,15 +267,16 @@ std::vector<Definition> Definitions() {
 
 }  // namespace
 
-std::vector<sql::SystemTable> SystemTables(SystemScope scope) {
-  static const std::vector<Definition> definitions = Definitions();
-  const auto shared = std::make_shared<const SystemScope>(std::move(scope));
-  std::vector<sql::SystemTable> tables;
-  tables.reserve(definitions.size());
-  for (const Definition& table : definitions) {
-    tables.push_back({table.name, table.columns, [shared, rows = table.rows] { return rows(*shared); }});
-  }
-  return tables;
+sql::SystemTables SystemTables(SystemScope scope) {
+  return sql::SystemTables([shared = std::make_shared<const SystemScope>(std::move(scope))] {
+    static const std::vector<Definition> definitions = Definitions();
+    std::vector<sql::SystemTable> tables;
+    tables.reserve(definitions.size());
+    for (const Definition& table : definitions) {
+      tables.push_back({table.name, table.columns, [shared, rows = table.rows] { return rows(*shared); }});
+    }
+    return tables;
+  });
 }
 
 }  // namespace varve::coordinator

@@ -22,6 +22,6 @@ struct SystemScope {
   sql::DerivedHost* derived = nullptr;
 };
 
-std::vector<sql::SystemTable> SystemTables(SystemScope scope);
+sql::SystemTables SystemTables(SystemScope scope);
 
 }  // namespace varve::coordinator

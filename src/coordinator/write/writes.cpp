@@ -229,7 +229,7 @@ TableDefinition StatementWriter::Require(const catalog::TableName& name, std::st
   for (const catalog::TableName& earlier : transaction_.Candidates(name)) {
     if (catalog::KeyOf(earlier) == catalog::KeyOf(table.name)) break;
     if (earlier.schema == sql::kSystemSchema &&
-        std::ranges::contains(tools_.new_context().system_tables, Lowercase(name.name), &sql::SystemTable::name)) {
+        std::ranges::contains(tools_.new_context().system_tables(), Lowercase(name.name), &sql::SystemTable::name)) {
       throw Error(sqlstate::kNotAllowed, "by search_path, \"{}\" is a system table, which cannot be changed",
                   name.name);
     }

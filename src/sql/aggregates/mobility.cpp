@@ -10,9 +10,9 @@
 #include <array>
 #include <string_view>
 
-#include "base/bounded_map.h"
 #include "pgtypes/object_reference.h"
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/aggregates/round_trip.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/syntax.h"
 
@@ -27,7 +27,6 @@ using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 using duckdb::LogicalType;
 
-constexpr size_t kRememberedBytes = 8 << 20;
 constexpr auto kRandomFunctions = std::to_array<std::string_view>({"random", "uuid", "gen_random_uuid", "uuidv4"});
 
 // With arguments and results of fixed size, these keep no pointers in their states. The flag tells whether the result
@@ -131,16 +130,10 @@ Mobility MobilityOfTree(const Expression& expression, bool& has_call) {
 
 // Deserialising binds each function again, and a few refuse that or come out as something else.
 bool SurvivesSerialization(ClientContext& context, const Expression& expression) {
-  static BoundedMap<std::string, bool> survivors(kRememberedBytes);
   try {
-    const std::string bytes = SerializeNode(expression);
-    if (survivors.Find(bytes)) return true;
-    const ExpressionPtr copy = DeserializeNode<Expression>(context, bytes);
-    const bool survives = copy->return_type == expression.return_type &&
-                          copy->IsAggregate() == expression.IsAggregate() &&
-                          (!expression.IsAggregate() || copy->GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE);
-    if (survives) survivors.Insert(bytes, std::make_shared<bool>(true), 4 * bytes.size());
-    return survives;
+    const auto copy = AfterRoundTrip(context, expression);
+    return copy->return_type == expression.return_type && copy->IsAggregate() == expression.IsAggregate() &&
+           (!expression.IsAggregate() || copy->GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE);
   } catch (const duckdb::Exception&) {
     return false;
   }

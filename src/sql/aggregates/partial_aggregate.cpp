@@ -12,6 +12,7 @@
 #include "sql/aggregates/mobility.h"
 #include "sql/aggregates/quantiles.h"
 #include "sql/aggregates/repeating_columns.h"
+#include "sql/aggregates/round_trip.h"
 
 namespace varve::sql {
 namespace {
@@ -123,7 +124,7 @@ PartialAggregate& AddPartialAggregate(duckdb::Binder& binder, LogicalAggregate& 
       continue;
     }
     // A state fits only the very function that made it, which is the one that the worker's deserialiser finds.
-    ExpressionPtr part = DeserializeNode<duckdb::Expression>(context, SerializeNode(*expression));
+    ExpressionPtr part = AfterRoundTrip(context, *expression)->Copy();
     auto& call = part->Cast<BoundAggregateExpression>();
     if (distincts != Distincts::kDisjoint) call.aggr_type = duckdb::AggregateType::NON_DISTINCT;
     const ColumnBinding column(partial->aggregate_index, partial->expressions.size());

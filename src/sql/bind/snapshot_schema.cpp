@@ -159,17 +159,17 @@ class SystemSchema : public ReadOnlySchema {
  private:
   Entry FindTable(ClientContext&, StatementState& state, const duckdb::EntryLookupInfo& lookup) override {
     if (lookup.GetAtClause()) throw Error(sqlstate::kNotSupported, "system tables have no past versions");
-    const auto& tables = state.context.system_tables;
+    const auto& tables = state.context.system_tables();
     const auto found = std::ranges::find(tables, Lowercase(lookup.GetEntryName()), &SystemTable::name);
     return found == tables.end() ? Entry() : EntryOf(state, found - tables.begin());
   }
 
   void VisitTables(StatementState& state, const Visitor& visit) override {
-    for (size_t i = 0; i < state.context.system_tables.size(); ++i) visit(EntryOf(state, i));
+    for (size_t i = 0; i < state.context.system_tables().size(); ++i) visit(EntryOf(state, i));
   }
 
   CatalogEntry& EntryOf(StatementState& state, size_t index) {
-    const SystemTable& table = state.context.system_tables[index];
+    const SystemTable& table = state.context.system_tables()[index];
     auto& entry = state.tables[{name, table.name, 0}];
     if (!entry) entry = MakeSystemEntry(*this, table, index);
     return *entry;

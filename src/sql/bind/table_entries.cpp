@@ -112,7 +112,7 @@ class SystemEntry : public ReadOnlyEntry {
 
 unique_ptr<duckdb::GlobalTableFunctionState> FetchSystemRows(ClientContext& connection,
                                                              duckdb::TableFunctionInitInput& input) {
-  const auto& tables = StatementState::Find(connection)->context.system_tables;
+  const auto& tables = StatementState::Find(connection)->context.system_tables();
   auto state = duckdb::make_uniq<SystemScanState>();
   state->rows = embedded::FromDuckDb(tables.at(input.bind_data->Cast<SystemScanData>().index).rows);
   return state;

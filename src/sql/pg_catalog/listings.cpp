@@ -217,7 +217,7 @@ Rows Settings(ClientContext* connection) {
 
 // Those of sys.queries, which holds only what the user may see.
 Rows Statements(ClientContext* connection) {
-  for (const SystemTable& table : StatementState::Find(*connection)->context.system_tables) {
+  for (const SystemTable& table : StatementState::Find(*connection)->context.system_tables()) {
     if (table.name != "queries") continue;
     for (const TextRow& cells : table.rows()) {
       Row row;

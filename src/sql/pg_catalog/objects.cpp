@@ -102,7 +102,7 @@ void Objects::AddBuiltIn(duckdb::ClientContext& connection) {
           for (size_t i = 0; i < view.names.size(); ++i) AddColumn(table, view.names[i], view.types[i].ToString());
         });
   }
-  for (const SystemTable& system : state.context.system_tables) {
+  for (const SystemTable& system : state.context.system_tables()) {
     auto& table = built_in_.emplace_back(catalog::TableDefinition{.name = {kSystemSchema, system.name}});
     for (const auto& [name, type] : system.columns) AddColumn(table, name, type);
   }

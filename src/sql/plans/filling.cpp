@@ -7,6 +7,7 @@
 #include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "sql/logical/column_replacement.h"
@@ -56,6 +57,21 @@ bool PushDownComparison(const duckdb::Expression& term, duckdb::LogicalGet& scan
   const duckdb::Value& value = sides->right->Cast<duckdb::BoundConstantExpression>().value;
   scan.table_filters.PushFilter(column, duckdb::make_uniq<duckdb::ConstantFilter>(term.GetExpressionType(), value));
   return true;
+}
+
+// As the optimiser would, but without the statistics of the columns that have no filter.
+duckdb::idx_t EstimateRows(duckdb::ClientContext& connection, duckdb::LogicalGet& scan) {
+  using Estimator = duckdb::RelationStatisticsHelper;
+  const duckdb::idx_t all = AsTableScan(scan)->scan.estimated_rows();
+  duckdb::idx_t rows = all;
+  bool is_filtered = false;
+  for (const auto& [column, filter] : scan.table_filters.filters) {
+    is_filtered |= filter->filter_type != duckdb::TableFilterType::OPTIONAL_FILTER;
+    const auto statistics = scan.function.statistics(connection, scan.bind_data.get(), column);
+    if (statistics) rows = std::min(rows, Estimator::InspectTableFilter(all, column, *filter, *statistics));
+  }
+  if (rows < all || !is_filtered) return rows;
+  return static_cast<duckdb::idx_t>(std::ceil(static_cast<double>(all) * Estimator::DEFAULT_SELECTIVITY));
 }
 
 void Scale(LogicalOperator& op, double factor) {
@@ -141,9 +157,8 @@ class Filler {
     if (!had_any) return 1;
 
     const auto guessed = static_cast<double>(filter->has_estimated_cardinality ? filter->estimated_cardinality : 0);
-    scan.has_estimated_cardinality = false;
-    const auto rows =
-        static_cast<double>(duckdb::RelationStatisticsHelper::ExtractGetStats(scan, connection_).cardinality);
+    scan.SetEstimatedCardinality(EstimateRows(connection_, scan));
+    const auto rows = static_cast<double>(scan.estimated_cardinality);
     const double factor = rows < guessed ? rows / guessed : 1;
     Scale(*filter, factor);
     if (filter->expressions.empty()) DropEmptyFilter(filter);

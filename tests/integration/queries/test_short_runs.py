@@ -59,7 +59,8 @@ def joins(rng, a, b):
 
 
 def second_groupings(rng, a, b):
-    step = rng.choice(["SELECT DISTINCT a, u FROM {}", "SELECT u, count(*), max(b), sum(s) FROM {} GROUP BY 1"])
+    measures = rng.choice(["count(*), max(b), sum(s)", "count(DISTINCT a), sum(DISTINCT n), min(b)"])
+    step = rng.choice(["SELECT DISTINCT a, u FROM {}", f"SELECT u, {measures} FROM {{}} GROUP BY 1"])
     return step.format(grouped(rng, a, b))
 
 

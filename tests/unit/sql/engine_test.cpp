@@ -59,12 +59,12 @@ TEST_F(EngineTest, CatalogViews) {
 
 TEST_F(EngineTest, SystemTablesAreReadOnlyWhenRun) {
   int reads = 0;
-  session_.system_tables.push_back({"numbers", {{"n", "BIGINT"}, {"note", "VARCHAR"}}, [&] {
-                                      ++reads;
-                                      std::vector<TextRow> rows(5000, {"2", std::nullopt});
-                                      return rows;
-                                    }});
-  session_.system_tables.push_back(
+  session_.system_tables().push_back({"numbers", {{"n", "BIGINT"}, {"note", "VARCHAR"}}, [&] {
+                                        ++reads;
+                                        std::vector<TextRow> rows(5000, {"2", std::nullopt});
+                                        return rows;
+                                      }});
+  session_.system_tables().push_back(
       {"broken", {{"n", "BIGINT"}}, []() -> std::vector<TextRow> { throw Error(sqlstate::kUnavailable, "down"); }});
   engine_.Describe(QueryOf("from sys.numbers"), {}, Context());
   EXPECT_EQ(reads, 0);

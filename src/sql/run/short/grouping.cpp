@@ -52,7 +52,8 @@ class ManyGroups : public Rows {
   ManyGroups(ClientContext& connection, const LogicalAggregate& op, Rows& input)
       : table_(connection, op.groups, op.expressions) {
     Keys read = KeysOf(op.groups);
-    for (const ExpressionPtr& call : op.expressions) read.append_range(KeysOf(call->Cast<BoundAggregateExpression>().children));
+    for (const ExpressionPtr& call : op.expressions)
+      read.append_range(KeysOf(call->Cast<BoundAggregateExpression>().children));
     Evaluator columns(connection, std::move(read));
     while (DataChunk* chunk = input.Next()) table_.Add(columns.Run(*chunk));
     if (op.groups.empty()) table_.AddOnlyGroup();
@@ -76,6 +77,9 @@ class GroupingSet {
     for (const ExpressionPtr& expression : op.expressions) {
       const auto& call = expression->Cast<BoundAggregateExpression>();
       states_.emplace_back(connection, call.function, call.bind_info.get()).GrowTo(size());
+      Keys seen = sql::Pick(KeysOf(op.groups), members_);
+      seen.append_range(KeysOf(call.children));
+      seen_.push_back(call.IsDistinct() ? std::make_unique<KeyNumbers>(connection, seen) : nullptr);
     }
   }
 
@@ -83,9 +87,10 @@ class GroupingSet {
     numbers_.Add(rows);
     duckdb::SelectionVector new_rows(numbers_.new_rows.data());
     if (!numbers_.new_rows.empty()) firsts_.all.Append(groups, true, &new_rows, numbers_.new_rows.size());
-    for (auto [states, own] : std::views::zip(states_, arguments)) {
+    for (auto [states, own, seen] : std::views::zip(states_, arguments, seen_)) {
       states.GrowTo(size());
-      states.Update(*own, numbers_.numbers);
+      if (seen) seen->Add(rows);
+      seen ? UpdateWithSome(states, *own, seen->new_rows) : states.Update(*own, numbers_.numbers);
     }
   }
 
@@ -114,6 +119,15 @@ class GroupingSet {
   }
 
  private:
+  void UpdateWithSome(States& states, DataChunk& arguments, std::vector<sel_t>& rows) const {
+    if (rows.empty()) return;
+    DataChunk some;
+    some.InitializeEmpty(arguments.GetTypes());
+    const std::vector groups(std::from_range,
+                             std::views::transform(rows, [&](sel_t row) { return numbers_.numbers[row]; }));
+    states.Update(Pick(arguments, {}, duckdb::SelectionVector(rows.data()), rows.size(), some), groups);
+  }
+
   // The empty set has its group also if there are no rows.
   size_t size() const { return members_.empty() ? 1 : numbers_.size(); }
 
@@ -123,14 +137,17 @@ class GroupingSet {
   KeyNumbers numbers_;
   HeldRows firsts_;  // All of the operator's groups, in each group's first row.
   std::deque<States> states_;
+  std::vector<std::unique_ptr<KeyNumbers>> seen_;  // For each DISTINCT call, its groups with their arguments.
   size_t next_ = 0;
 };
 
 class FewGroups : public Rows {
  public:
   FewGroups(ClientContext& connection, const LogicalAggregate& op, Rows& input) {
-    for (const auto& set : op.grouping_sets) sets_.emplace_back(connection, op, std::vector<size_t>(std::from_range, set));
-    if (sets_.empty()) sets_.emplace_back(connection, op, std::vector(std::from_range, std::views::iota(0UZ, op.groups.size())));
+    for (const auto& set : op.grouping_sets)
+      sets_.emplace_back(connection, op, std::vector<size_t>(std::from_range, set));
+    if (sets_.empty())
+      sets_.emplace_back(connection, op, std::vector(std::from_range, std::views::iota(0UZ, op.groups.size())));
     Evaluator groups(connection, KeysOf(op.groups));
     std::deque<Evaluator> calls;
     for (const ExpressionPtr& call : op.expressions) {
@@ -176,8 +193,11 @@ class FirstRows : public Rows {
   DataChunk out_;
 };
 
-bool HasOnlyFullSet(const LogicalAggregate& op) {
-  return op.grouping_functions.empty() &&
+bool SuitsHashTable(const LogicalAggregate& op) {
+  const auto is_distinct = [](const ExpressionPtr& call) {
+    return call->Cast<BoundAggregateExpression>().IsDistinct();
+  };
+  return op.grouping_functions.empty() && std::ranges::none_of(op.expressions, is_distinct) &&
          (op.grouping_sets.empty() || (op.grouping_sets.size() == 1 && op.grouping_sets[0].size() == op.groups.size()));
 }
 
@@ -187,16 +207,16 @@ bool CanRun(const LogicalAggregate& op) {
   constexpr size_t kMostSets = 8;  // Each may hold as much as the input.
   const auto is_plain = [](const ExpressionPtr& one) {
     const auto& call = one->Cast<BoundAggregateExpression>();
-    return !call.IsDistinct() && !call.filter && !call.order_bys;
+    return (!call.IsDistinct() || AreKeyable(KeysOf(call.children))) && !call.filter && !call.order_bys;
   };
   return std::ranges::all_of(op.expressions, is_plain) &&
-         (HasOnlyFullSet(op) || (op.grouping_sets.size() <= kMostSets && AreKeyable(KeysOf(op.groups))));
+         (SuitsHashTable(op) || (op.grouping_sets.size() <= kMostSets && AreKeyable(KeysOf(op.groups))));
 }
 
 bool CanRun(const duckdb::LogicalDistinct& op) { return !op.order_by && AreKeyable(KeysOf(op.distinct_targets)); }
 
 RowsPtr Group(ClientContext& connection, const LogicalAggregate& op, Rows& input, bool is_tiny) {
-  if (HasOnlyFullSet(op) && (!is_tiny || !AreKeyable(KeysOf(op.groups)))) {
+  if (SuitsHashTable(op) && (!is_tiny || !AreKeyable(KeysOf(op.groups)))) {
     return std::make_unique<ManyGroups>(connection, op, input);
   }
   return std::make_unique<FewGroups>(connection, op, input);

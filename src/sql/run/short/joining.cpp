@@ -26,7 +26,8 @@ Keys KeysOfSide(const LogicalComparisonJoin& op, size_t side) {
 bool IsUniqueBy(const duckdb::LogicalOperator& op, const Keys& keys) {
   Bindings columns;
   for (const duckdb::Expression* key : keys) {
-    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(key)) columns.push_back(column->binding);
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(key))
+      columns.push_back(column->binding);
   }
   if (op.type == LogicalOperatorType::LOGICAL_FILTER) return IsUniqueBy(*op.children[0], keys);
   if (op.type == LogicalOperatorType::LOGICAL_PROJECTION) {

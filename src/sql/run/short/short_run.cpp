@@ -109,7 +109,8 @@ RowsPtr Start(ClientContext& connection, LogicalOperator& op, bool is_tiny) {
     case LOGICAL_WINDOW:
       return AddWindows(connection, op.Cast<duckdb::LogicalWindow>(), *input);
     case LOGICAL_COMPARISON_JOIN:
-      return Join(connection, op.Cast<duckdb::LogicalComparisonJoin>(), *input, *Start(connection, *op.children[1], is_tiny));
+      return Join(connection, op.Cast<duckdb::LogicalComparisonJoin>(), *input,
+                  *Start(connection, *op.children[1], is_tiny));
     default:
       return Sort(connection, op, *input);
   }

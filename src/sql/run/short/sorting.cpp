@@ -76,7 +76,8 @@ RowsPtr Sort(duckdb::ClientContext& connection, const duckdb::LogicalOperator& o
     return std::make_unique<Sorted>(connection, op.types, order->orders, order->projection_map, input);
   }
   const auto& top = op.Cast<duckdb::LogicalTopN>();
-  return std::make_unique<Sorted>(connection, op.types, top.orders, Positions(), input, top.offset, top.offset + top.limit);
+  return std::make_unique<Sorted>(connection, op.types, top.orders, Positions(), input, top.offset,
+                                  top.offset + top.limit);
 }
 
 }  // namespace varve::sql::short_run

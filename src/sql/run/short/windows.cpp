@@ -155,7 +155,8 @@ bool CanRun(const duckdb::LogicalWindow& op) { return std::ranges::all_of(op.exp
 RowsPtr AddWindows(ClientContext& connection, const duckdb::LogicalWindow& op, Rows& input) {
   auto held = std::make_unique<HeldRows>(connection, op.children[0]->types);
   std::deque<Window> windows;
-  for (const ExpressionPtr& call : op.expressions) windows.emplace_back(connection, call->Cast<BoundWindowExpression>());
+  for (const ExpressionPtr& call : op.expressions)
+    windows.emplace_back(connection, call->Cast<BoundWindowExpression>());
   while (DataChunk* rows = input.Next()) {
     held->Append(*rows);
     for (Window& window : windows) window.Add(*rows);
