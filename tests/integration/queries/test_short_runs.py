@@ -83,6 +83,7 @@ def test_a_short_run_gives_duckdb_s_rows(cluster, both, make):
     for _ in range(QUERIES):
         first = rng.choice(KEYS)
         query = make(rng, first, rng.choice([key for key in KEYS if key != first])) + " ORDER BY ALL"
+        query += rng.choice(["", "", " LIMIT 5 OFFSET 2", " LIMIT 1000001", " LIMIT 9000 OFFSET 2100"])
         own, expected = (rounded(db.execute(query).fetchall()) for db in both)
         assert own == expected, query
     assert count(cluster, "short_runs") - before > QUERIES / 2

@@ -94,6 +94,31 @@ class Filtered : public Rows {
   DataChunk out_;
 };
 
+class Limited : public Rows {
+ public:
+  Limited(duckdb::LogicalLimit& op, RowsPtr input)
+      : input_(std::move(input)), end_(RowsUpToLimit(op).value()), offset_(end_ - op.limit_val.GetConstantValue()) {
+    out_.InitializeEmpty(op.types);
+  }
+
+  DataChunk* Next() override {
+    while (DataChunk* chunk = seen_ < end_ ? input_->Next() : nullptr) {
+      const idx_t before = std::exchange(seen_, seen_ + chunk->size());
+      const idx_t first = std::max(before, offset_);
+      const idx_t end = std::min(seen_, end_);
+      if (first < end) return &Pick(*chunk, {}, SelectionVector(first - before, end - first), end - first, out_);
+    }
+    return nullptr;
+  }
+
+ private:
+  RowsPtr input_;
+  const idx_t end_;
+  const idx_t offset_;
+  idx_t seen_ = 0;
+  DataChunk out_;
+};
+
 RowsPtr Start(ClientContext& connection, LogicalOperator& op, bool is_tiny) {
   if (op.children.empty()) return std::make_unique<Gathered>(connection, op.types, *GatheredStage(op));
   RowsPtr input = Start(connection, *op.children[0], is_tiny);
@@ -102,6 +127,8 @@ RowsPtr Start(ClientContext& connection, LogicalOperator& op, bool is_tiny) {
       return std::make_unique<Projected>(connection, op, std::move(input));
     case LOGICAL_FILTER:
       return std::make_unique<Filtered>(connection, op.Cast<duckdb::LogicalFilter>(), std::move(input));
+    case LOGICAL_LIMIT:
+      return std::make_unique<Limited>(op.Cast<duckdb::LogicalLimit>(), std::move(input));
     case LOGICAL_DISTINCT:
       return DropRepeats(connection, op.Cast<duckdb::LogicalDistinct>(), std::move(input));
     case LOGICAL_AGGREGATE_AND_GROUP_BY:
@@ -134,9 +161,10 @@ bool CanRunAlone(const LogicalOperator& op) {
   }
 }
 
-// Unless something `waits` for all rows, the first ones should leave at once.
+// Unless something `waits` for all rows, the first ones should leave at once, and a LIMIT should stop the workers.
 bool FindStages(LogicalOperator& op, bool waits, std::vector<Stage*>& stages) {
   if (op.children.empty()) return waits && stages.emplace_back(GatheredStage(op).get()) != nullptr;
+  if (op.type == LOGICAL_LIMIT) return RowsUpToLimit(op) && FindStages(*op.children[0], false, stages);
   waits |= op.type != LOGICAL_PROJECTION && op.type != LOGICAL_FILTER && op.type != LOGICAL_DISTINCT;
   return CanRunAlone(op) &&
          std::ranges::all_of(op.children, [&](OperatorPtr& child) { return FindStages(*child, waits, stages); });
