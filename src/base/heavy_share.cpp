@@ -13,6 +13,8 @@ constexpr int kRunOverHarmlessWait = 4;
 // The share falls within a few dashboards, and is back a third of a second after the last one waited.
 constexpr double kFall = 4;
 constexpr Duration kDoubling = 64ms;
+// Waits are judged together, or among a thousand light statements a second, the few unlucky ones would decide.
+constexpr Duration kJudgingPeriod = 16ms;
 // Light work that uses less than this leaves heavy work a part of the rest, so that no mix of the two idles the cores.
 constexpr double kFullLightLoad = 0.4;
 constexpr Duration kLoadMemory = 500ms;
@@ -46,8 +48,11 @@ void HeavyShare::NoteLightWork(Duration time, Instant now) {
 
 void HeavyShare::NoteWait(Duration ran, Duration waited, Instant now) {
   Advance(now);
-  if (has_heavy_work(now) && waited > kHarmlessWait + ran / kRunOverHarmlessWait)
-    share_ = std::max(share_ / kFall, kLeastShare);
+  if (!has_heavy_work(now)) return;
+  harm_ += waited - (kHarmlessWait + ran / kRunOverHarmlessWait);
+  if (now - last_judged_ < kJudgingPeriod) return;
+  last_judged_ = now;
+  if (std::exchange(harm_, 0s) > 0s) share_ = std::max(share_ / kFall, kLeastShare);
 }
 
 Duration HeavyShare::NoteHeavyWork(Duration cpu, Instant now) {

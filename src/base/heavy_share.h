@@ -33,6 +33,8 @@ class HeavyShare {
   double light_load_ = 0;
   Duration used_{};
   Duration allowed_{};
+  Duration harm_{};  // Since last_judged_, and less what is harmless.
+  Instant last_judged_;
   Instant advanced_;
   Instant last_heavy_work_;
   Instant last_light_work_;

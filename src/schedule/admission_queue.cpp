@@ -209,8 +209,8 @@ double AdmissionQueue::Width(Stage stage) const {
 }
 
 double AdmissionQueue::WidthOf(ScanSize size) const {
-  const double width =
-      static_cast<double>(std::min(size.units, capacity_.threads)) / static_cast<double>(capacity_.threads);
+  const double width = static_cast<double>(std::min({size.units, size.most_threads, capacity_.threads})) /
+                       static_cast<double>(capacity_.threads);
   if (!size.is_light || size.files == 0) return width;
   // A light scan stays with the workers that have its files.
   return std::min(width, static_cast<double>(size.files) / static_cast<double>(capacity_.workers));

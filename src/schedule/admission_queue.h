@@ -17,6 +17,7 @@ struct ScanSize {
   uint64_t units = 0;
   bool is_light = false;  // By its statement's shape.
   uint64_t files = 0;
+  uint64_t most_threads = UINT64_MAX;  // By that shape too.
 };
 
 // Decides when one coordinator's statements may use one warehouse, and which are refused. No I/O and no lock.

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <string>
 #include <utility>
+
+#include "schedule/thresholds.h"
 
 namespace varve::schedule {
 namespace {
@@ -16,12 +19,15 @@ constexpr double kLeastWeight = 1.0 / 16;
 constexpr double kMostRise = 1.25;
 // Fewer rows say more about a statement's fixed cost, and are short anyway.
 constexpr uint64_t kFewestRows = 16'000'000;
+// Trust takes 36 light newcomers to gain, and two others in a row to lose.
+constexpr double kPartOfLatestNewcomer = 1.0 / 16;
+constexpr double kLightShareToTrust = 0.9;
 constexpr size_t kMostNewerShapes = 32'768;
 
 // Without commas and spaces, lists of any length are alike.
 constexpr auto kIsLeftOut = [] {
   std::array<bool, 256> left_out{};
-  for (const unsigned char letter : std::string_view("0123456789',; \t\r\n")) left_out[letter] = true;
+  for (const unsigned char letter : std::string_view("0123456789,; \t\r\n")) left_out[letter] = true;
   return left_out;
 }();
 
@@ -30,10 +36,16 @@ constexpr auto kIsLeftOut = [] {
 Shape ShapeOf(std::string_view sql) {
   std::string shape;
   shape.reserve(sql.size());
-  bool quoted = false;
-  for (const char letter : sql) {
-    quoted ^= letter == '\'';
-    if (!quoted && !kIsLeftOut[static_cast<unsigned char>(letter)]) shape += letter;
+  const auto skip = [&](std::string_view opening, std::string_view closing) {
+    if (!sql.starts_with(opening)) return false;
+    const size_t end = sql.find(closing, opening.size());
+    sql.remove_prefix(end == std::string_view::npos ? sql.size() : end + closing.size());
+    return true;
+  };
+  while (!sql.empty()) {
+    if (skip("'", "'") || skip("/*", "*/") || skip("--", "\n")) continue;
+    if (!kIsLeftOut[static_cast<unsigned char>(sql.front())]) shape += sql.front();
+    sql.remove_prefix(1);
   }
   return std::hash<std::string>()(shape);
 }
@@ -41,12 +53,32 @@ Shape ShapeOf(std::string_view sql) {
 void ShapeCosts::Note(Shape shape, uint64_t rows, Duration work) {
   if (rows < kFewestRows) return;
   const double measured = work / (static_cast<double>(rows) * kOrdinaryRowCost);
-  double& weight = Entry(shape).weight;
-  weight = std::clamp(std::min(measured, weight * kMostRise), kLeastWeight, 1.0);
+  std::optional<double>& known = Entry(shape).weight;
+  const double weight = std::clamp(std::min(measured, known.value_or(1) * kMostRise), kLeastWeight, 1.0);
+  if (!std::exchange(known, weight)) newcomers_weight_ = std::lerp(newcomers_weight_, weight, kPartOfLatestNewcomer);
 }
 
 uint64_t ShapeCosts::Weigh(Shape shape, uint64_t rows) const {
-  return rows < kFewestRows ? rows : static_cast<uint64_t>(static_cast<double>(rows) * Find(shape).weight);
+  if (rows < kFewestRows) return rows;
+  return static_cast<uint64_t>(static_cast<double>(rows) * Find(shape).weight.value_or(newcomers_weight_));
+}
+
+void ShapeCosts::NoteIfLight(Shape shape, bool is_light) {
+  if (std::exchange(Entry(shape).is_light, is_light).has_value()) return;
+  newcomers_light_ = std::lerp(newcomers_light_, is_light ? 1 : 0, kPartOfLatestNewcomer);
+}
+
+void ShapeCosts::NoteOverdue(Shape shape) {
+  if (!Find(shape).is_light.has_value()) NoteIfLight(shape, false);
+}
+
+bool ShapeCosts::IsLight(Shape shape) const {
+  return Find(shape).is_light.value_or(newcomers_light_ > kLightShareToTrust);
+}
+
+uint64_t ShapeCosts::MostThreads(Shape shape) const {
+  const std::optional<Duration> cpu = Find(shape).cpu;
+  return cpu && IsLight(shape) ? 1 + static_cast<uint64_t>(*cpu / kShortestSlice) : UINT64_MAX;
 }
 
 ShapeCosts::Known& ShapeCosts::Entry(Shape shape) {

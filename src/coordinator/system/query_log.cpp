@@ -47,6 +47,7 @@ void QueryRun::Admit(schedule::ScanSize size) {
     const std::scoped_lock lock(mutex_, log_.costs_mutex_);
     rows_admitted_ += size.rows;
     size.rows = log_.costs_.Weigh(shape_, size.rows);
+    size.most_threads = log_.costs_.MostThreads(shape_);
   }
   ticket_.Enter(size, *cancel_);
 }
@@ -175,7 +176,15 @@ void QueryRun::End(std::string_view code) {
   for (const auto& [scan, counters] : scans_) work += Duration(counters.worker_us);
   const std::lock_guard costs_lock(log_.costs_mutex_);
   log_.costs_.NoteIfLight(shape_, !ran_away && cpu <= schedule::kLightCpu);
+  log_.costs_.NoteCpu(shape_, own_cpu + Duration(workers_cpu_us_));
   if (!ran_away) log_.costs_.Note(shape_, rows_admitted_, work);
+}
+
+void QueryRun::NoteIfOverdue(Instant now) {
+  if (now - started_ < schedule::kOverdueAfter) return;
+  const bool has_run_long = now - started_ - ticket_.waited() >= schedule::kOverdueAfter;
+  const std::scoped_lock lock(mutex_, log_.costs_mutex_);
+  if (has_run_long && !ended_ && (rows_admitted_ > 0 || log_.costs_.Queues(shape_))) log_.costs_.NoteOverdue(shape_);
 }
 
 bool QueryRun::ended() const {
@@ -249,6 +258,7 @@ std::vector<int32_t> QueryLog::Sweep() {
   const std::lock_guard lock(mutex_);
   std::erase_if(running_, [&](const std::shared_ptr<QueryRun>& run) {
     run->EnforceDeadlines(now);
+    run->NoteIfOverdue(now);
     if (const std::optional<int32_t> pid = run->TakeIfStuck(now)) stuck.push_back(*pid);
     const bool ended = run->ended();
     run->ticket().SetAway(ended || !run->working());

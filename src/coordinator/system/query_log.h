@@ -87,6 +87,7 @@ class QueryRun {
   friend class QueryLog;
 
   void EnforceDeadlines(Instant now);
+  void NoteIfOverdue(Instant now);
   // Its connection, once, if it has worked on for kLongestIgnoredCancel.
   std::optional<int32_t> TakeIfStuck(Instant now);
   bool working() const;

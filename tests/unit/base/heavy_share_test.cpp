@@ -18,6 +18,7 @@ class HeavyShareTest : public ::testing::Test {
         share.NoteLightWork(std::chrono::duration_cast<Duration>(10ms * load), now);
         share.NoteWait(4ms, waited, now);
       }
+      if (others_never_wait) share.NoteWait(4ms, 0ms, now);
       for (int core = 0; core < kCores && share.MayGoOn(tickets[next % tickets.size()], now); ++core) {
         tickets[next++ % tickets.size()] = share.NoteHeavyWork(kStep, now);
         used += kStep;
@@ -30,6 +31,7 @@ class HeavyShareTest : public ::testing::Test {
   Instant now{1h};
   std::array<Duration, 16> tickets{};
   size_t next = 0;
+  bool others_never_wait = false;
 };
 
 TEST_F(HeavyShareTest, HasNoLimitUnlessLightWorkWaits) {
@@ -43,6 +45,12 @@ TEST_F(HeavyShareTest, FallsToItsFloorAndComesBack) {
   EXPECT_NEAR(Share(0.6, 5ms), HeavyShare::kLeastShare, 0.01);
   Share(0.6, 0ms, 400ms);
   EXPECT_EQ(Share(0.6, 0ms), 1);
+}
+
+TEST_F(HeavyShareTest, AFewWaitsAmongManyLightStatementsDoNotIdleTheCores) {
+  others_never_wait = true;
+  Share(0.6, 5ms, 400ms);
+  EXPECT_EQ(Share(0.6, 5ms), 1);
 }
 
 TEST_F(HeavyShareTest, LightWorkThatHasEndedHoldsNothingBack) {

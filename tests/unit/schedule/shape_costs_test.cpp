@@ -13,7 +13,7 @@ TEST(ShapeCostsTest, ACheapShapeCountsLessWhateverItsConstants) {
   EXPECT_EQ(costs.Weigh(kTile, kRows), kRows);
   costs.Note(kTile, kRows, 2500ms);
   EXPECT_EQ(costs.Weigh(ShapeOf("SELECT sum(x) FROM t WHERE store = 345 AND kind = 'other'"), kRows), kRows / 8);
-  EXPECT_EQ(costs.Weigh(ShapeOf("SELECT median(x) FROM t WHERE store = 12 AND kind = 'other'"), kRows), kRows);
+  EXPECT_GT(costs.Weigh(ShapeOf("SELECT median(x) FROM t WHERE store = 12 AND kind = 'other'"), kRows), kRows * 0.9);
 }
 
 TEST(ShapeCostsTest, OneSlowRunChangesLittleAndManyUndoTheDiscount) {
@@ -24,6 +24,36 @@ TEST(ShapeCostsTest, OneSlowRunChangesLittleAndManyUndoTheDiscount) {
   EXPECT_LT(costs.Weigh(kTile, kRows), kRows / 12);
   for (int run = 0; run < 12; ++run) costs.Note(kTile, kRows, 1h);
   EXPECT_EQ(costs.Weigh(kTile, kRows), kRows);
+}
+
+TEST(ShapeCostsTest, CommentsAreNoPartOfAShape) {
+  EXPECT_EQ(ShapeOf("/* Ann's f3a9 */ SELECT a FROM t -- run bc"), ShapeOf("SELECT a FROM t"));
+  EXPECT_NE(ShapeOf("SELECT '--', a FROM t"), ShapeOf("SELECT '--', b FROM t"));
+}
+
+TEST(ShapeCostsTest, ANewShapeIsJudgedByThoseBeforeIt) {
+  ShapeCosts costs;
+  EXPECT_FALSE(costs.IsLight(kTile));
+  for (Shape shape = 0; shape < 100; ++shape) {
+    costs.NoteIfLight(shape, true);
+    costs.Note(shape, kRows, 1ms);
+    costs.NoteOverdue(shape);
+  }
+  EXPECT_TRUE(costs.IsLight(kTile));
+  EXPECT_LT(costs.Weigh(kTile, kRows), kRows / 12);
+  for (const Shape runaway : {100, 101}) costs.NoteOverdue(runaway);
+  EXPECT_FALSE(costs.IsLight(kTile));
+  EXPECT_TRUE(costs.IsLight(7));
+}
+
+TEST(ShapeCostsTest, OnlyALightShapeThatHasRunIsNarrow) {
+  ShapeCosts costs;
+  costs.NoteIfLight(kTile, true);
+  EXPECT_EQ(costs.MostThreads(kTile), UINT64_MAX);
+  costs.NoteCpu(kTile, 3ms);
+  EXPECT_EQ(costs.MostThreads(kTile), 1);
+  costs.NoteIfLight(kTile, false);
+  EXPECT_EQ(costs.MostThreads(kTile), UINT64_MAX);
 }
 
 }  // namespace
