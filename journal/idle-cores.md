@@ -1,0 +1,39 @@
+# Idle cores beside waiting queries
+
+## The problem
+
+A closed loop of the [retail portal](retail-workload.md) kept 7 to 8 of 12 cores busy. The median tile took 22 ms, while a
+store's p99 was 2 s and the chain's over 30 s.
+
+## Causes
+
+All were found by reading the code against that traffic, which has thousands of shapes where the older dashboards had 14.
+
+| Cause | Now |
+|---|---|
+| A shape that had never run counted as heavy, and its rows at ten times their cost. So a tile over a year went to the long queue, and then [rested](pacing.md) | A new shape is judged by how new ones have lately turned out. Two that run for over a second end that trust |
+| Each light turn that waited for a core quartered the share of heavy work, which doubles in 64 ms. At hundreds of turns a second, 1% of them held it at a 32nd | Waits are added up, and judged every 16 ms |
+| A tile of a few milliseconds took a whole width of admission, as it spans many row groups | A light shape counts one thread for each 25 ms of its last run |
+| A comment with letters in its tag made each request a new shape. The workload's tags are digits, so this did not show there | Comments are left out |
+
+## The gain
+
+Commit cd58791 against the same with only this change, in turns on an idle machine: 200 million lines, 12 cores, a closed loop of
+24 clients for 60 s after 40, with no reuse and no writes. The store and the cache were in a memory file system. Six answers of each
+run were computed anew. The four changes were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| Queries a second | 77.0, 81.3, 85.8 | 126.7, 129.5, 127.3 |
+| Cores busy | 7.5, 7.4, 7.0 | 10.4, 10.2, 10.1 |
+| A store's tiles, median in ms | 21, 22, 19 | 44, 38, 39 |
+| Their p99 | 1,575, 2,538, 2,036 | 330, 197, 251 |
+| The chain's p99, in s | 33, 39, 36 | 27, 21, 21 |
+
+The cost is the doubled median, since the cores are now full. Two cores still idle, presumably as tiles of over 6 s of CPU are
+rightly heavy, and rest. The cure for those is to read fewer rows.
+
+## Not built
+
+- **No pacing while a core idles.** Pacing works by leaving cores free for the other processes of a host, so this would undo it.
+- **Trusting every new shape.** Each runaway would then have all threads for a second, and runaways are always new.
