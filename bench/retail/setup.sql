@@ -22,4 +22,14 @@ CREATE SUMMARY by_category AS SELECT sum(net_amount), sum(net_amount - cost_amou
 CREATE SUMMARY by_product AS
   SELECT sum(net_amount), sum(quantity), min(unit_price), max(unit_price), avg(unit_price), count(*)
   FROM sales_wide GROUP BY week_key, week_start, product_id;
+CREATE SUMMARY unvoided_by_promotion AS SELECT sum(net_amount), sum(quantity), count(DISTINCT basket_id)
+  FROM sales GROUP BY sale_date, store_id, channel, is_voided, is_promo;
+CREATE SUMMARY by_product_and_channel AS
+  SELECT sum(net_amount), sum(quantity), sum(discount_amount), sum(net_amount - cost_amount)
+  FROM sales_wide GROUP BY week_key, week_start, product_id, channel, is_promo, promo_type;
+CREATE SUMMARY by_product_and_day AS SELECT sum(net_amount), sum(quantity) FROM sales GROUP BY sale_date, product_id;
+CREATE SUMMARY refunds AS SELECT sum(refund_amount) FROM returns JOIN products USING (product_id)
+  JOIN subcategories USING (subcategory_id) JOIN categories USING (category_id) JOIN departments USING (department_id)
+  JOIN calendar ON cal_date = return_date GROUP BY week_key, store_id, department;
+OPTIMIZE returns;
 OPTIMIZE sales;

@@ -192,6 +192,15 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
       workspace, WithLiveBounds(workspace, [request] { return request.bind(*TreeOf(*request.query)); }));
 }
 
+std::unique_ptr<Cursor> StartCursor(std::unique_ptr<Workspace> workspace,
+                                    const std::function<std::unique_ptr<Execution>(Workspace&)>& plan) {
+  auto execution = workspace->Run([&] { return plan(*workspace); });
+  workspace->Run([&] { execution->Start(); });
+  const Execution& described = *execution;
+  return MakeCursor(std::move(workspace), described.names(), described.types(),
+                    [execution = std::move(execution)] { return execution->Next(); });
+}
+
 double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
 
 }  // namespace
@@ -271,12 +280,13 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
 
 std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                         StatementContext context) {
-  auto workspace = state_->OpenToRun(std::move(context), *query.parsed);
-  auto execution = workspace->Run([&] { return Plan(state_->planning, *workspace, query, parameters); });
-  workspace->Run([&] { execution->Start(); });
-  const Execution& described = *execution;
-  return MakeCursor(std::move(workspace), described.names(), described.types(),
-                    [execution = std::move(execution)] { return execution->Next(); });
+  return StartCursor(state_->OpenToRun(std::move(context), *query.parsed),
+                     [&](Workspace& workspace) { return Plan(state_->planning, workspace, query, parameters); });
+}
+
+std::unique_ptr<Cursor> Engine::Execute(const Probe& query, StatementContext context) {
+  return StartCursor(state_->Open(std::move(context)),
+                     [&](Workspace& workspace) { return PlanProbe(workspace, query); });
 }
 
 std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtypes::Parameter> parameters,

@@ -19,6 +19,7 @@ namespace varve::sql {
 
 struct QueryNeeds;
 
+struct Probe;
 class Probes;
 
 // Plans queries, hands their fragments to an exchange and runs the rest on the calling thread. Thread-safe.
@@ -43,6 +44,8 @@ class Engine {
 
   // Binds the query, and tells what it asks of its tables.
   QueryNeeds NeedsOf(const Query& query, std::span<const pgtypes::Parameter> parameters, StatementContext context);
+  // Like Execute, with the probe's text and inputs.
+  std::unique_ptr<Cursor> Execute(const Probe& query, StatementContext context);
   void WithProbes(StatementContext context, const std::function<void(Probes&)>& use);
 
   ViewText DefineView(const CreateView& view, StatementContext context);

@@ -2,7 +2,10 @@
 
 #include <duckdb/common/types/data_chunk.hpp>
 
+#include <fmt/ranges.h>
+
 #include "sql/split/options.h"
+#include "sql/summary/expression_text.h"
 #include "sql/summary/part_check.h"
 #include "sql/summary/queries.h"
 
@@ -24,19 +27,21 @@ bool TakeSpreads(const pb::SummaryFacts& earlier, const pb::Summary& summary, ca
 
 }  // namespace
 
-std::unique_ptr<Cursor> SummaryWork::Run(const std::string& text) const {
+std::unique_ptr<Cursor> SummaryWork::Run(const Probe& query) const {
   StatementContext context = context_;
   // Estimates multiply the keys' values in the whole table, and would have each counted value shuffled.
   context.settings[kMostGroupsSetting] = std::to_string(kCellsOfPart);
-  return engine_.Execute(std::get<Query>(Parse(text, Dialect::kDuckDb).at(0).body), {}, std::move(context));
+  return engine_.Execute(query, std::move(context));
+}
+
+std::shared_ptr<const catalog::Table> SummaryWork::FindTable(const SummaryLookUp& look_up) const {
+  return context_.snapshot->FindTable({look_up.schema(), look_up.table()}, context_.snapshot->now());
 }
 
 template <typename Use>
 void SummaryWork::Check(const std::vector<const catalog::pb::DataFile*>& files, const Use& use) const {
   engine_.WithProbes(context_, [&](Probes& probes) {
-    PartCheck check(probes, table_, files, [&](const SummaryLookUp& look_up) {
-      return context_.snapshot->FindTable({look_up.schema(), look_up.table()}, context_.snapshot->now());
-    });
+    PartCheck check(probes, table_, files, std::bind_front(&SummaryWork::FindTable, this));
     use(check);
   });
 }
@@ -50,7 +55,7 @@ std::optional<pb::SummaryFacts> SummaryWork::FindFacts(const catalog::DerivedPar
   for (const Measure& measure : summary_.measures()) {
     if (!facts || measure.kind() != Measure::DISTINCT_COUNT || summary_.keys().empty()) continue;
     if (same_rows != nullptr && TakeSpreads(FactsOf(*same_rows), summary_, measure.column_ids(0), *facts)) continue;
-    const auto cursor = Run(SpreadsQuery(summary_, table_.definition(), measure.column_ids(0)));
+    const auto cursor = Run({SpreadsQuery(summary_, table_.definition(), measure.column_ids(0))});
     const duckdb::DataChunk& row = *cursor->NextChunk();
     for (const auto [position, key] : std::views::enumerate(summary_.keys())) {
       if (!row.GetValue(position, 0).GetValue<bool>()) continue;
@@ -62,7 +67,44 @@ std::optional<pb::SummaryFacts> SummaryWork::FindFacts(const catalog::DerivedPar
   return facts;
 }
 
-std::unique_ptr<Cursor> SummaryWork::Cells() const { return Run(CellsQuery(summary_, table_.definition())); }
+std::unique_ptr<Cursor> SummaryWork::Cells() const { return Run({CellsQuery(summary_, table_.definition())}); }
+
+// A value that changes its class changes the buckets of both. So the values of the changed buckets make whole classes,
+// before and after.
+std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same_rows,
+                                                const pb::SummaryFacts& facts) const {
+  constexpr size_t kMostMembers = 1 << 14;
+  std::shared_ptr<const ProbeAnswer> members;
+  catalog::ColumnId changed = 0;
+  int position = 0;
+  for (const SummaryKey& key : summary_.keys()) {
+    for (const SummaryLookUp& look_up : key.look_ups()) {
+      const auto buckets = ChangedBuckets(FactsOf(same_rows).digests(position), facts.digests(position));
+      ++position;
+      if (buckets && buckets->empty()) continue;
+      if (!buckets || std::exchange(changed, key.column_id()) != 0) return nullptr;
+      engine_.WithProbes(context_, [&](Probes& probes) {
+        members = probes.Members(look_up, std::bind_front(&SummaryWork::FindTable, this), *buckets);
+      });
+    }
+  }
+  if (!members || members->empty() || members->size() > kMostMembers || !members->front().type().IsIntegral())
+    return nullptr;
+
+  pb::TableScan earlier;
+  std::vector<std::string> names;
+  for (const catalog::pb::Column& column : LayoutOfCells(summary_, table_.definition()).columns) {
+    *earlier.add_columns() = column;
+    names.push_back(TextOfColumn(column.id()));
+  }
+  for (const auto& cells : same_rows.stored.files()) *earlier.add_files() = cells.file();
+  const std::string is_member =
+      fmt::format("facts.{} IN ({})", TextOfColumn(changed),
+                  fmt::join(*members | std::views::transform(&duckdb::Value::ToString), ", "));
+  return Run({fmt::format("{} UNION ALL FROM (FROM varve_changed_files(0)) AS facts({}) WHERE ({}) IS NOT true",
+                          CellsQuery(summary_, table_.definition(), is_member), fmt::join(names, ", "), is_member),
+              {earlier}});
+}
 
 double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const {
   // Every query reads a gap's rows, so a small share of them repays building the part again.

@@ -11,17 +11,21 @@ class SummaryWork {
   SummaryWork(Engine& engine, StatementContext context, const catalog::Table& table, const pb::Summary& summary)
       : engine_(engine), context_(std::move(context)), table_(table), summary_(summary) {}
 
-  // These two are about the files that the table has in the context's snapshot.
+  // These three are about the files that the table has in the context's snapshot.
   // Empty if there can be no cells: a look-up lacks its table or a column, or can find several rows. It takes what
   // it can from an earlier part of the same sources, if there is one.
   std::optional<pb::SummaryFacts> FindFacts(const catalog::DerivedPart* same_rows) const;
   std::unique_ptr<Cursor> Cells() const;
+  // The same, computed only for the classes that have changed since that part. Null unless those are few, and of one
+  // key.
+  std::unique_ptr<Cursor> CellsSince(const catalog::DerivedPart& same_rows, const pb::SummaryFacts& facts) const;
 
   // The share of its use that the part has lost, if its data files now have these entries.
   double Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const;
 
  private:
-  std::unique_ptr<Cursor> Run(const std::string& text) const;
+  std::unique_ptr<Cursor> Run(const Probe& query) const;
+  std::shared_ptr<const catalog::Table> FindTable(const SummaryLookUp& look_up) const;
   template <typename Use>
   void Check(const std::vector<const catalog::pb::DataFile*>& files, const Use& use) const;
 

@@ -3,7 +3,6 @@
 #include <duckdb/parser/parser.hpp>
 
 #include "sql/dialect.h"
-#include "sql/run/execution.h"
 
 namespace varve::sql {
 namespace {
@@ -16,16 +15,12 @@ ProbeAnswer Run(Workspace& asker, const Probe& probe) {
                                          .cancel = outer.cancel,
                                          .now = outer.now,
                                          .began_at = outer.began_at,
-                                         .settings = {{kDialectSetting, std::string(NameOf(Dialect::kDuckDb))},
-                                                      {kTimeZoneSetting, "UTC"}},
+                                         .settings = {{kTimeZoneSetting, "UTC"}},
                                          .operator_bytes = outer.operator_bytes});
-  workspace.state().changed_files = probe.inputs;
   return workspace.Run([&] {
-    duckdb::Parser parser;
-    parser.ParseQuery(probe.text);
-    Execution execution(workspace, [&] { return BindQuery(workspace.connection(), *parser.statements.at(0), {}); });
+    const auto execution = PlanProbe(workspace, probe);
     ProbeAnswer answer;
-    while (const auto chunk = execution.Next()) {
+    while (const auto chunk = execution->Next()) {
       for (size_t row = 0; row < chunk->size(); ++row) answer.push_back(chunk->GetValue(0, row));
     }
     return answer;
@@ -33,6 +28,16 @@ ProbeAnswer Run(Workspace& asker, const Probe& probe) {
 }
 
 }  // namespace
+
+std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
+  workspace.state().context.settings[kDialectSetting] = NameOf(Dialect::kDuckDb);
+  workspace.state().changed_files = probe.inputs;
+  return std::make_unique<Execution>(workspace, [&workspace, text = probe.text] {
+    duckdb::Parser parser;
+    parser.ParseQuery(text);
+    return BindQuery(workspace.connection(), *parser.statements.at(0), {});
+  });
+}
 
 Probes ProbesFor(Workspace& workspace, Duration patience) {
   return {workspace.database()->probe_answers(), std::bind_front(Run, std::ref(workspace)),

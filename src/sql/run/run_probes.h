@@ -1,9 +1,12 @@
 #pragma once
 
-#include "sql/run/workspace.h"
+#include "sql/run/execution.h"
 #include "sql/summary/probes.h"
 
 namespace varve::sql {
+
+// In a workspace that serves nothing else. The plan names the probe's files, so it is never kept.
+std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe);
 
 // They run on the statement's workers, each from a connection of its own. None begins once `patience` is over.
 Probes ProbesFor(Workspace& workspace, Duration patience);

@@ -100,7 +100,9 @@ bool PartCheck::AddSharing(const Column& counted, const std::vector<const File*>
 std::optional<PartCheck::Gap> PartCheck::Enclose(const pb::Summary& summary, const std::vector<Doubt>& doubts,
                                                  uint64_t source_rows) const {
   // Unless the files are sorted by the key, it is tested in all their rows, each for a part of a row's usual cost.
+  // Those that pass then lie scattered.
   constexpr uint64_t kTestsPerRow = 4;
+  constexpr uint64_t kCostOfScatteredRow = 2;
   if (doubts.empty()) return Gap();
   const auto& order = table_.definition().options.cluster_by();
   std::vector<std::pair<uint64_t, catalog::ColumnId>> candidates;
@@ -120,7 +122,8 @@ std::optional<PartCheck::Gap> PartCheck::Enclose(const pb::Summary& summary, con
       if (!touched || touched->values.empty()) return touched.has_value();
       const size_t known = values.size();
       values.insert_range(touched->values);
-      gap.rows += touched->rows * (values.size() - known) / touched->values.size();
+      gap.rows += (least_rows == 0 ? 1 : kCostOfScatteredRow) * touched->rows * (values.size() - known) /
+                  touched->values.size();
       return gap.rows < source_rows;
     });
     if (!encloses || (best && best->rows <= gap.rows)) continue;

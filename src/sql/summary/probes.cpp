@@ -101,16 +101,20 @@ std::shared_ptr<const ProbeAnswer> Probes::Ask(const std::string& question, cons
 
 void Probes::Keep(const std::string& question, std::shared_ptr<const ProbeAnswer> answer) {
   constexpr size_t kBytesOfEntry = 200;
-  const size_t bytes = kBytesOfEntry + 2 * question.size() + std::span(*answer).size_bytes();
+  const bool is_text = answer->size() == 1 && answer->front().type() == duckdb::LogicalType::VARCHAR;
+  const size_t bytes = (is_text ? answer->front().ToString().size() : 0) + kBytesOfEntry + 2 * question.size() +
+                       std::span(*answer).size_bytes();
   answers_.by_question_.Insert(question, std::move(answer), bytes);
 }
 
-std::optional<std::string> Probes::Digest(const SummaryLookUp& look_up, const FindTable& find) {
-  LookedUp found{.question = "digest " + look_up.SerializeAsString()};
-  if (!found.Add(look_up, find)) return std::nullopt;
-  const auto answer = Ask(found.question, [&] {
+std::shared_ptr<const ProbeAnswer> Probes::AskOfTables(const std::string& question, const SummaryLookUp& look_up,
+                                                       const FindTable& find,
+                                                       const std::function<std::string(const TableText&)>& query) {
+  LookedUp found{.question = question + look_up.SerializeAsString()};
+  if (!found.Add(look_up, find)) return nullptr;
+  return Ask(found.question, [&] {
     Probe probe;
-    probe.text = DigestQuery(look_up, [&](const SummaryLookUp& one) {
+    probe.text = query([&](const SummaryLookUp& one) {
       const auto& [files, columns] = found.tables.at(&one);
       probe.inputs.push_back(Input(files, columns));
       const auto names = columns | std::views::transform(&Column::name) | std::views::transform(QuotedName);
@@ -119,7 +123,18 @@ std::optional<std::string> Probes::Digest(const SummaryLookUp& look_up, const Fi
     });
     return probe;
   });
+}
+
+std::optional<std::string> Probes::Digest(const SummaryLookUp& look_up, const FindTable& find) {
+  const auto answer =
+      AskOfTables("digest ", look_up, find, [&](const TableText& text) { return DigestQuery(look_up, text); });
   return answer && !answer->at(0).IsNull() ? std::optional(answer->at(0).ToString()) : std::nullopt;
+}
+
+std::shared_ptr<const ProbeAnswer> Probes::Members(const SummaryLookUp& look_up, const FindTable& find,
+                                                   const std::set<int>& buckets) {
+  return AskOfTables(fmt::format("members {} ", buckets), look_up, find,
+                     [&](const TableText& text) { return MembersQuery(look_up, text, buckets); });
 }
 
 std::optional<std::vector<const File*>> Probes::Sharing(const File& file, const std::vector<const File*>& others,

@@ -13,7 +13,7 @@
 
 #include "base/bounded_map.h"
 #include "base/cancel.h"
-#include "sql/summary/definitions.h"
+#include "sql/summary/queries.h"
 #include "sql/table_scan.pb.h"
 
 namespace varve::sql {
@@ -59,6 +59,9 @@ class Probes {
 
   // As DigestQuery gives it. Also empty if `find` gives null, or a table lacks a column.
   std::optional<std::string> Digest(const SummaryLookUp& look_up, const FindTable& find);
+  // Likewise for MembersQuery.
+  std::shared_ptr<const ProbeAnswer> Members(const SummaryLookUp& look_up, const FindTable& find,
+                                             const std::set<int>& buckets);
   // Those of `others` that store a value of the column which `file` stores too. Masks are ignored.
   std::optional<std::vector<const File*>> Sharing(const File& file, const std::vector<const File*>& others,
                                                   const Column& column);
@@ -69,6 +72,9 @@ class Probes {
 
  private:
   std::shared_ptr<const ProbeAnswer> Ask(const std::string& question, const std::function<Probe()>& probe);
+  std::shared_ptr<const ProbeAnswer> AskOfTables(const std::string& question, const SummaryLookUp& look_up,
+                                                 const FindTable& find,
+                                                 const std::function<std::string(const TableText&)>& query);
   void Keep(const std::string& question, std::shared_ptr<const ProbeAnswer> answer);
   std::optional<Touched> AskForRows(const std::string& question, const File& file, const Column& key,
                                     const std::function<Probe()>& keys);

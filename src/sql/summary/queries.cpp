@@ -1,5 +1,6 @@
 #include "sql/summary/queries.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -61,6 +62,20 @@ Joins FromFacts(const catalog::TableDefinition& table) {
                                    fmt::join(ids, ", "))};
 }
 
+// Gives each value that finds a row, with a text for its class, and that class's bucket.
+std::string FoundQuery(const SummaryLookUp& look_up, const TableText& table_text) {
+  constexpr int kBuckets = 128;
+  Joins joins{table_text};
+  Texts found;
+  joins.Add(look_up, "", found);
+  // With their lengths, the texts of two rows are equal only if their values are.
+  for (std::string& value : found) value = fmt::format("strlen({0}::VARCHAR), ':', {0}::VARCHAR, ','", value);
+  return fmt::format(
+      "SELECT *, md5_number_lower(class) % {} AS bucket FROM (SELECT d0.{} AS member, concat({}) AS class FROM {}) "
+      "WHERE member IS NOT NULL",
+      kBuckets, QuotedName(look_up.key()), fmt::join(found, ", "), joins.from);
+}
+
 }  // namespace
 
 std::string TableByName(const SummaryLookUp& look_up) {
@@ -94,7 +109,8 @@ catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog
   return layout;
 }
 
-std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table) {
+std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
+                       const std::string& condition) {
   Joins joins = FromFacts(table);
   Texts columns = {"true"};
   Texts groups;
@@ -106,7 +122,7 @@ std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinitio
   for (const Measure& measure : summary.measures()) columns.push_back(CallOf(measure) + "::" + measure.type());
   const std::string ending =
       groups.empty() ? "HAVING count(*) > 0" : fmt::format("GROUP BY {}", fmt::join(groups, ", "));
-  return fmt::format("SELECT {} FROM {} {}", fmt::join(columns, ", "), joins.from, ending);
+  return fmt::format("SELECT {} FROM {} WHERE {} {}", fmt::join(columns, ", "), joins.from, condition, ending);
 }
 
 std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinition& table, catalog::ColumnId counted) {
@@ -122,17 +138,30 @@ std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinit
 }
 
 std::string DigestQuery(const SummaryLookUp& look_up, const TableText& table_text) {
-  Joins joins{table_text};
-  const std::string key = "d0." + QuotedName(look_up.key());
-  Texts found = {key};
-  joins.Add(look_up, "", found);
-  // With their lengths, the texts of two rows are equal only if their values are.
-  for (std::string& value : found) value = fmt::format("strlen({0}::VARCHAR), ':', {0}::VARCHAR, ','", value);
-  return fmt::format(
-      "SELECT CASE WHEN count(*) = count(DISTINCT {0}) THEN concat(count(*), ' ', bit_xor(md5_number(concat({1})))) "
-      "END "
-      "FROM {2} WHERE {0} IS NOT NULL",
-      key, fmt::join(found, ", "), joins.from);
+  return fmt::format(R"(
+      WITH found AS MATERIALIZED ({})
+      SELECT CASE WHEN count(*) = count(DISTINCT member) THEN concat(bit_xor(md5_number(member::VARCHAR)), (
+        SELECT string_agg(concat(' ', bucket, ':', content), '' ORDER BY bucket)
+        FROM (SELECT bucket, bit_xor(md5_number_lower(concat(class, member))) AS content FROM found GROUP BY 1))) END
+      FROM found)",
+                     FoundQuery(look_up, table_text));
+}
+
+std::optional<std::set<int>> ChangedBuckets(std::string_view digest, std::string_view other) {
+  const auto words = [](std::string_view text) -> std::set<std::string> { return absl::StrSplit(text, ' '); };
+  Texts differing;
+  std::ranges::set_symmetric_difference(words(digest), words(other), std::back_inserter(differing));
+  std::set<int> buckets;
+  for (const std::string& word : differing) {
+    if (!word.contains(':')) return std::nullopt;
+    buckets.insert(std::stoi(word));
+  }
+  return buckets;
+}
+
+std::string MembersQuery(const SummaryLookUp& look_up, const TableText& table_text, const std::set<int>& buckets) {
+  return fmt::format("SELECT member FROM ({}) WHERE bucket IN ({})", FoundQuery(look_up, table_text),
+                     fmt::join(buckets, ", "));
 }
 
 }  // namespace varve::sql

@@ -8,6 +8,8 @@ from collections import Counter
 import psycopg
 import pytest
 
+from tests.support.metrics import count
+
 TABLES = """
 CREATE TABLE outlets AS SELECT n::int AS id, 'area ' || n % 3 AS area FROM range(1, 12) r(n);
 CREATE TABLE kinds AS SELECT n::int AS id, nullif('aisle ' || n % 3, 'aisle 2') AS aisle FROM range(5) r(n);
@@ -132,7 +134,7 @@ def test_a_correction_costs_only_its_cells(db):
     checked(db, query.replace("FROM sales", f"FROM sales AT (VERSION => {before})"))
 
 
-def test_classes_hold_only_while_their_tables_agree(db):
+def test_classes_hold_only_while_their_tables_agree(cluster, db):
     query = f"SELECT outlet, aisle, sum(amount) FROM {STAR} GROUP BY 1, 2"
     db.execute("UPDATE items SET name = 'renamed' WHERE id = 7")
     assert checked(db, query) == {"by_aisle"}
@@ -146,10 +148,22 @@ def test_classes_hold_only_while_their_tables_agree(db):
         with db.transaction(force_rollback=True):
             db.execute(change)
             assert checked(db, query) == set()
+    refreshes = count(cluster, "summary_refreshes")
     db.execute("UPDATE items SET kind = 0 WHERE id = 7")
     db.execute("OPTIMIZE sales")
+    assert count(cluster, "summary_refreshes") > refreshes
     assert checked(db, query) == {"by_aisle"}
     assert checked(db, query.replace("items i", f"items i AT (VERSION => {before})")) == set()
+    for change in [
+        "UPDATE items SET kind = 5 WHERE id < 3",
+        "UPDATE kinds SET aisle = 'new' WHERE id = 3",
+        "DELETE FROM kinds WHERE id = 1",
+        "DELETE FROM items WHERE id = 6",
+        "INSERT INTO items VALUES (38, 0, 'listed at last')",
+    ]:
+        db.execute(change)
+        db.execute("OPTIMIZE sales")
+        assert checked(db, query) == {"by_aisle"}
 
 
 def test_a_declaration_s_conditions_and_joins_lose_no_rows(db):
@@ -246,7 +260,8 @@ def random_write(rng, step, versions):
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("VARVE_SUMMARY_SEEDS", "2"))))
-def test_random_queries_under_random_writes(db, seed):
+def test_random_queries_under_random_writes(cluster, db, seed):
+    regions = count(cluster, "summary_regions")
     rng = random.Random(seed)
     versions = [version(db)]
     served = Counter()
@@ -261,3 +276,4 @@ def test_random_queries_under_random_writes(db, seed):
             served["DISTINCT basket" in query] += bool(checked(db, query))
         db.execute("RESET as_of")
     assert served[True] > 10 and served[False] > 40, served
+    assert count(cluster, "summary_regions") > regions
