@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <concepts>
 #include <cstdint>
 #include <span>
@@ -28,11 +29,11 @@ class ExcludedRows {
     }
   }
 
-  // In these two, the unit's first row has the number `first`. This one passes over the rows that the unit lacks.
+  // In these two, the numbers ascend, and the unit's first row has `first`. This one passes over the rows that the unit
+  // lacks.
   void AddAll(std::span<const uint32_t> numbers, uint64_t first) {
-    for (const uint64_t number : numbers) {
-      if (number - first < rows_) Add(number - first);
-    }
+    const auto end = std::ranges::lower_bound(numbers, first + rows_);
+    for (auto number = std::ranges::lower_bound(numbers, first); number != end; ++number) Add(*number - first);
   }
 
   void AddAllBut(std::span<const uint32_t> numbers, uint64_t first) {
