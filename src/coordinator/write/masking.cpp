@@ -97,6 +97,7 @@ void FoldMasksOverNulls(const WriteTools& tools, Transaction& transaction, const
   std::erase_if(masked, [](const catalog::LiveFile& live) { return !live.file.has_mask(); });
   if (masked.empty()) return;
 
+  transaction.rights().Require(catalog::pb::ADMIN, table->definition());
   transaction.snapshot()->ExpectRewrites();
   const sql::StatementContext context = tools.new_context();
   const FileNames::Ticket ticket(tools.services.file_names, transaction.upload());

@@ -37,8 +37,9 @@ duckdb::LogicalGet* ScanUnder(LogicalOperator& op, const catalog::Table& table) 
 // For such an `op`: the position in the table of the column whose values `key` has, perhaps as wider integers.
 std::optional<size_t> ColumnBehind(LogicalOperator& op, const duckdb::Expression& key) {
   if (key.GetExpressionClass() == ExpressionClass::BOUND_CAST) {
-    const duckdb::Expression& operand = *key.Cast<duckdb::BoundCastExpression>().child;
-    return key.return_type.IsIntegral() && operand.return_type.IsIntegral() ? ColumnBehind(op, operand) : std::nullopt;
+    const auto& cast = key.Cast<duckdb::BoundCastExpression>();
+    const bool keeps_values = !cast.try_cast && cast.return_type.IsIntegral() && cast.child->return_type.IsIntegral();
+    return keeps_values ? ColumnBehind(op, *cast.child) : std::nullopt;
   }
   if (key.GetExpressionClass() != ExpressionClass::BOUND_COLUMN_REF) return std::nullopt;
   if (op.type == LogicalOperatorType::LOGICAL_FILTER) return ColumnBehind(*op.children[0], key);

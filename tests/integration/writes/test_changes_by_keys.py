@@ -33,6 +33,7 @@ UNPRUNED = [
     "MERGE INTO {t} t USING {f} f ON t.id = f.id WHEN NOT MATCHED BY SOURCE AND t.id % 99 = 0 THEN DELETE " + UPSERT,
     "DELETE FROM {t} t WHERE id % 99 = 5 AND NOT EXISTS (FROM {f} f WHERE f.id = t.id)",
     "DELETE FROM {t} WHERE id IN (SELECT id FROM {f}) OR id % 99 = 0",
+    "UPDATE {t} t SET cents = 1 FROM {f} f WHERE TRY_CAST(t.id AS INT1) IS NOT DISTINCT FROM TRY_CAST(f.id AS INT1)",
     "UPDATE {t} t SET cents = 1 FROM {f} f WHERE t.id % 99 = f.id",
     "UPDATE {t} t SET cents = (SELECT count(*) + 1 FROM {f} f WHERE f.id = t.id) WHERE id % 99 = 5",
 ]

@@ -103,6 +103,7 @@ def test_every_reader_sees_only_the_live_rows(db, table, script):
             assert plain.execute(statement.format(t=table)).fetchall() in ([], [(done.rowcount,)])
     assert_alike(db, plain, table)
     db.execute(f"OPTIMIZE {table}")
+    assert not any(rows for _, rows in files(db, table))
     assert_alike(db, plain, table)
 
 
