@@ -4,7 +4,7 @@
 
 #include "catalog/names.h"
 
-#include "catalog/files/masked_file.h"
+#include "catalog/born_masked.h"
 
 namespace varve::catalog {
 
@@ -22,7 +22,7 @@ std::vector<FileId> NewFileIds(const pb::Write& write) {
   for (const pb::Operation& operation : write.operations()) {
     for (const pb::NewFile& file : NewFilesOf(operation)) {
       files.push_back(file.file().id());
-      if (IsBornMasked(file)) files.push_back(DataId(file.file()));
+      if (IsBornMasked(file)) files.push_back(file.file().mask().data_id());
     }
   }
   for (const pb::DerivedPart& part : write.derived().add_parts()) {

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/born_masked.h"
 #include "catalog/files/implied_stats.h"
-#include "catalog/files/masked_file.h"
 
 namespace varve::catalog {
 namespace {

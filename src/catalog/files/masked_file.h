@@ -19,8 +19,6 @@ namespace varve::catalog {
 inline FileId DataId(const pb::DataFile& entry) { return entry.has_mask() ? entry.mask().data_id() : entry.id(); }
 // With the deleted ones.
 inline uint64_t StoredRows(const pb::DataFile& entry) { return entry.row_count() + entry.mask().dead_rows(); }
-// A compaction that has caught up with deletions brings a data file and its mask at once.
-inline bool IsBornMasked(const pb::NewFile& file) { return file.file().has_mask() && file.file().birth_version() == 0; }
 
 // The entry for all rows of its data file.
 pb::DataFile Unmasked(pb::DataFile entry);

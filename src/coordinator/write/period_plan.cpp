@@ -13,7 +13,7 @@
 namespace varve::coordinator {
 namespace {
 
-constexpr uint64_t kMostFileRows = 4 << 20;
+constexpr uint64_t kMostFileRows = 2 << 20;
 // A settled period is rewritten unasked only for this share of a full one. The second holds once a merge's late rows
 // are the third, so that they do not pile up for good.
 constexpr uint64_t kLeastShare = 64;
@@ -142,7 +142,7 @@ class Planner {
     }
   }
 
-  // Until no period is in two shared files, or in a shared one and its own.
+  // Until no period is in two shared files, or in a shared one and its own, and none of them is masked.
   void SplitShared() {
     std::ranges::sort(shared_, {}, [](const DatedFile& file) { return file.span->first; });
     for (std::span<const DatedFile> rest = shared_; !rest.empty();) {
@@ -160,7 +160,8 @@ class Planner {
         last = std::max(last, next.span->last);
         load += Load(next.keyed);
       }
-      if (count > 1 || passes_settled(last)) AddMixed(Live(rest.first(count)), 1);
+      if (count > 1 || passes_settled(last) || WantsFolding(rest[0].keyed.live.file, effort_))
+        AddMixed(Live(rest.first(count)), 1);
       rest = rest.subspan(count);
     }
   }
@@ -181,7 +182,8 @@ class Planner {
     for (const std::vector<DatedFile>& files : settled_ | std::views::values | std::views::reverse) {
       const Effort effort = IsQuiet(files) ? Effort::kComplete : effort_;
       for (auto& group : PlanCompaction(Keyed(files), sizes_, effort, kSmallFilesOfOpenPeriod)) {
-        plan_.groups.push_back({std::move(group)});
+        // Quiet is no reason to fold a small mask.
+        if (group.size() > 1 || WantsFolding(group[0].file, effort_)) plan_.groups.push_back({std::move(group)});
       }
     }
   }

@@ -75,11 +75,14 @@ def test_periods_with_few_rows_share_a_file_however_odd_their_dates(cluster, db)
     db.execute(f"CREATE TABLE t WITH (cluster_by = 'period(day, 1), outlet') AS FROM ({SALES}) WHERE n % 100 = 1")
     for day in ["NULL", "'infinity'", "'-infinity'", "'1969-12-31'", "'0001-01-01'"]:
         db.execute(f"INSERT INTO t VALUES (-1, {day}, 7, '')")
+    db.execute("OPTIMIZE t")
+    db.execute("SET masks = always; DELETE FROM t WHERE n = 101")
     before = content(db)
     db.execute("OPTIMIZE t")
     assert content(db) == before
     (keys,) = stored_keys(cluster, db, "day IS NULL, day, outlet")
     assert keys == sorted(keys)
+    assert len(keys) == before[0]
 
 
 def test_the_background_sorts_a_load_and_leaves_its_weeks_alone_for_a_few_late_rows(db):
@@ -87,7 +90,9 @@ def test_the_background_sorts_a_load_and_leaves_its_weeks_alone_for_a_few_late_r
         return dict(db.execute("SELECT file_id, row_count FROM sys.files WHERE table_name = 't'").fetchall())
 
     db.execute(f"CREATE TABLE t WITH (cluster_by = 'period(day, 7), outlet') AS {SALES}")
-    weeks = wait_until(lambda: len(now := files()) == WEEKS and now, "a file for each week")
+    wait_until(lambda: len(files()) == WEEKS, "a file for each week")
+    db.execute("SET masks = always; DELETE FROM t WHERE n % 1000 = 0")
+    weeks = files()
     for load in range(25):
         db.execute(f"INSERT INTO t FROM ({SALES}) WHERE n % 5000 = {load}")
     wait_until(lambda: len(files()) < WEEKS + 10, "the late rows to be merged")

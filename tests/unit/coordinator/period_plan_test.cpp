@@ -25,6 +25,7 @@ class Model {
     std::vector<Sample> samples;
     std::optional<load::PeriodSpan> span;
     catalog::Version born = 0;
+    uint64_t dead_rows = 0;
   };
   static constexpr uint64_t kRowsPerSample = 1000;
   static constexpr size_t kFullSamples = 2500;
@@ -82,6 +83,7 @@ class Model {
           described.emplace_back(catalog::RangedFile{.range = range(&Sample::key)}, range(&Sample::period), file.span);
       catalog::pb::DataFile& entry = dated.keyed.live.file;
       entry.set_id(id);
+      if (file.dead_rows > 0) entry.mutable_mask()->set_dead_rows(file.dead_rows);
       entry.set_birth_version(file.born);
       entry.set_row_count(file.samples.size() * kRowsPerSample);
       entry.set_bytes(file.samples.size() * load::kFileBytes / kFullSamples);
@@ -171,6 +173,20 @@ TEST(PeriodPlanTest, LateRowsJoinTheirPeriodsInTheEnd) {
       EXPECT_EQ(std::ranges::count_if(file.samples, is_old), 0);
     }
   }
+}
+
+TEST(PeriodPlanTest, ASettledFileIsRewrittenUnaskedOnlyForALargeMask) {
+  Model model;
+  for (int file = 0; file < 10; ++file) model.Arrive(Model::kFullSamples, 2900, 0.01);
+  model.Settle(Effort::kComplete);
+  for (Model::File& file : model.files | std::views::values) file.dead_rows = 700;
+  Model::File& first = model.files.begin()->second;
+  first.dead_rows = first.samples.size() * Model::kRowsPerSample / 10;
+  const size_t expected = model.rewritten + first.samples.size();
+  model.Settle(Effort::kWorthwhile);
+  EXPECT_EQ(model.rewritten, expected);
+  model.Settle(Effort::kComplete);
+  EXPECT_EQ(std::ranges::count(model.files | std::views::values, 0, &Model::File::dead_rows), model.files.size());
 }
 
 TEST(PeriodLengthTest, IsAWeekUnlessThatHasTooFewRowsOrTooMany) {
