@@ -11,16 +11,6 @@
 namespace varve::catalog {
 namespace {
 
-std::vector<FileId> ObjectsOf(const pb::DerivedPart& part) {
-  std::vector<FileId> objects;
-  for (const pb::NewFile& file : part.files()) objects.push_back(file.file().id());
-  for (const pb::DataFile& attachment : part.attachments()) objects.push_back(attachment.id());
-  for (const pb::DataFile& source : part.sources()) {
-    if (source.has_mask()) objects.push_back(source.id());
-  }
-  return objects;
-}
-
 IdList ListOf(const std::vector<FileId>& objects) {
   IdList list;
   for (const FileId object : objects) list.Add(object);
@@ -53,6 +43,16 @@ bool Fits(const pb::DerivedDefinition& definition, const TableDefinition& table)
     return column != table.columns.end() && column->type() == used.type() &&
            column->has_absent_value() == used.has_absent_value() && column->absent_value() == used.absent_value();
   });
+}
+
+std::vector<FileId> ObjectsOf(const pb::DerivedPart& part) {
+  std::vector<FileId> objects;
+  for (const pb::NewFile& file : part.files()) objects.push_back(file.file().id());
+  for (const pb::DataFile& attachment : part.attachments()) objects.push_back(attachment.id());
+  for (const pb::DataFile& source : part.sources()) {
+    if (source.has_mask()) objects.push_back(source.id());
+  }
+  return objects;
 }
 
 uint64_t BytesOf(const pb::DerivedPart& part) {

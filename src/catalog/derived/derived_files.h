@@ -54,6 +54,8 @@ class Decodable {
 using DerivedDefinition = Decodable<pb::DerivedDefinition>;
 using DerivedPart = Decodable<pb::DerivedPart>;
 
+// All that it keeps from collection.
+std::vector<FileId> ObjectsOf(const pb::DerivedPart& part);
 uint64_t BytesOf(const pb::DerivedPart& part);
 
 // All that has been built for one definition. A data file is a source of at most one part, under whichever mask.

@@ -98,10 +98,11 @@ Rows Derived(const SystemScope& scope) {
       // These two may tell of other tables, and of other users' queries.
       const Cell definition = scope.only_user ? Cell() : state.definition;
       const Cell error = scope.only_user ? Cell() : NullIfEmpty(state.error);
-      rows.push_back(Row(catalog::DisplayName(table.name), state.name,
-                         state.kind == catalog::pb::DerivedDefinition::SUMMARY ? "summary" : "sorted copy",
-                         !state.is_chosen, definition, state.rows_covered, state.rows, state.files, state.bytes,
-                         error));
+      rows.push_back(
+          Row(catalog::DisplayName(table.name), state.name,
+              state.kind == catalog::pb::DerivedDefinition::SUMMARY ? "summary" : "sorted copy", !state.is_chosen,
+              definition, state.rows_covered, state.rows, state.files, state.bytes, error,
+              fmt::format("[{}]", fmt::join(state.objects | std::views::transform(catalog::DataKey), ", "))));
     }
   }
   return rows;
@@ -253,7 +254,7 @@ std::vector<Definition> Definitions() {
       {"derived", Derived,
        {{"table_name", kText}, {"name", kText}, {"kind", kText}, {"declared", "BOOLEAN"}, {"definition", kText},
         {"rows_covered", kNumber}, {"row_count", kNumber}, {"file_count", kNumber}, {"bytes", kNumber},
-        {"error", kText}}},
+        {"error", kText}, {"object_keys", "VARCHAR[]"}}},
       {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}}},
       {"workers", Workers,
        {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/files/file_bounds.h"
+
 namespace varve::coordinator {
 namespace {
 
@@ -91,7 +93,22 @@ void Gather(const std::vector<Piece>& lane, uint64_t fewest_rows, uint64_t most_
   }
 }
 
+bool IsTime(const catalog::pb::Column& column) {
+  return column.type() == "DATE" || column.type().starts_with("TIMESTAMP");
+}
+
 }  // namespace
+
+std::vector<DataFile> FilesByTime(const catalog::Table& table) {
+  auto files = table.Prune({}) | std::views::transform(&catalog::LiveFile::file) | std::ranges::to<std::vector>();
+  const catalog::TableDefinition& definition = table.definition();
+  const auto first = std::ranges::find_if(definition.columns, IsTime);
+  if (first == definition.columns.end()) return files;
+  const catalog::ColumnId period = definition.options.period().column_id();
+  auto bounds = catalog::BoundsOfFiles(table, {}, period != 0 ? period : first->id());
+  std::ranges::stable_sort(files, {}, [&](const DataFile& file) { return bounds[file.id()].max.view(); });
+  return files;
+}
 
 Density DensityOf(const catalog::DerivedSet& set) {
   double source_rows = 0;

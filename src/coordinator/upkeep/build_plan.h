@@ -23,6 +23,9 @@ struct PlannedBuild {
   double unserved_rows = 0;  // Of those, how many queries now read from the table.
 };
 
+// Parts take neighbours in this order, so that a window of time meets few of them.
+std::vector<catalog::pb::DataFile> FilesByTime(const catalog::Table& table);
+
 // Chooses the parts to build over `files`, which are in the order of time. Building them and asking again comes to an
 // end.
 std::vector<PlannedBuild> PlanBuilds(const catalog::DerivedSet& set, const std::vector<catalog::pb::DataFile>& files,

@@ -15,15 +15,18 @@ using Costs = std::valarray<double>;  // In rows read, for each sample.
 
 // Sizes are shares of the table's.
 constexpr double kBudget = 0.5;
+constexpr double kRoomForSummaries = 0.08;
 // Each definition costs a scan of all new rows, and a test in each plan, however small it is.
-constexpr double kSizeOfUpkeep = 0.01;
-constexpr size_t kMostDefinitions = 24;
+constexpr double kSizeOfUpkeep = 0.02;
+constexpr size_t kMostDefinitions = 16;
 // Of the rows that a query spans: the cost of opening their files, which nothing spares.
 constexpr double kLeastShare = 0.002;
-// Of the cost that is left. The gap between the two keeps the choice from flapping.
-constexpr double kGainToAdd = 0.01;
+// What any query costs besides its scan.
+constexpr double kFixedRows = 100'000;
+// Of the cost that is left, for a tiny one. The gap between the two keeps the choice from flapping.
+constexpr double kGainToAdd = 0.006;
 constexpr double kGainToKeep = 0.002;
-constexpr double kCostToStartAnew = 0.75;
+constexpr double kCostToStartAnew = 0.85;
 constexpr size_t kFewestSamplesServed = 5;
 // A copy leaves out the columns that less of its gain needs.
 constexpr double kGainOfColumn = 0.01;
@@ -38,6 +41,8 @@ struct Option {
   double size = 0;
   Costs costs;
 };
+
+double Price(const Option& option) { return 1 + option.size / kSizeOfUpkeep; }
 
 Costs Least(Costs costs, const Costs& others) {
   for (size_t i = 0; i < costs.size(); ++i) costs[i] = std::min(costs[i], others[i]);
@@ -100,7 +105,7 @@ class Chooser {
   };
 
   double Cost(size_t sample, double share) const {
-    return static_cast<double>(samples_[sample].scan.rows) * (share + kLeastShare);
+    return kFixedRows + static_cast<double>(samples_[sample].scan.rows) * (share + kLeastShare);
   }
   double SummaryCost(size_t sample, const Density& density) const {
     return Cost(sample, 0) + plain_[sample] * density.rows;
@@ -157,24 +162,32 @@ class Chooser {
     return room;
   }
 
+  // Copies come first: they also serve the queries that no sample has shown, and writes cost them little.
   std::vector<Option> Improved(std::vector<Option> options, const std::vector<Option>& built) const {
     Thin(options);
-    for (size_t step = 0; step < 2 * kMostDefinitions && options.size() < kMostDefinitions; ++step) {
-      const Costs now = CostsWith(options);
-      const double room = RoomBeside(options);
-      std::vector<Option> offers = built;
-      offers.append_range(Copies(now, room));
-      offers.append_range(Summaries(now, room));
-      std::erase_if(offers, [&](const Option& offer) {
-        return offer.size > room || Gain(offer, now) < kGainToAdd * now.sum() ||
-               Costs(now[2.0 * offer.costs < now]).size() < kFewestSamplesServed;
-      });
-      if (offers.empty()) break;
-      options.push_back(*std::ranges::max_element(
-          offers, {}, [&](const Option& offer) { return Gain(offer, now) / (offer.size + kSizeOfUpkeep); }));
-      Thin(options);
+    for (const Definition::Kind kind : {Definition::SORTED_COPY, Definition::SUMMARY}) {
+      for (size_t step = 0; step < 2 * kMostDefinitions && options.size() < kMostDefinitions; ++step) {
+        std::optional<Option> best = BestBeside(options, built, kind);
+        if (!best) break;
+        options.push_back(*std::move(best));
+        Thin(options);
+      }
     }
     return options;
+  }
+
+  std::optional<Option> BestBeside(const std::vector<Option>& options, std::vector<Option> offers,
+                                   Definition::Kind kind) const {
+    const Costs now = CostsWith(options);
+    const double room = RoomBeside(options) - (kind == Definition::SUMMARY ? 0 : kRoomForSummaries);
+    offers.append_range(kind == Definition::SUMMARY ? Summaries(now, room) : Copies(now, room));
+    std::erase_if(offers, [&](const Option& offer) {
+      return offer.definition.kind() != kind || offer.size > room ||
+             Gain(offer, now) < kGainToAdd * Price(offer) * now.sum() ||
+             Costs(now[2.0 * offer.costs < now]).size() < kFewestSamplesServed;
+    });
+    if (offers.empty()) return std::nullopt;
+    return *std::ranges::max_element(offers, {}, [&](const Option& offer) { return Gain(offer, now) / Price(offer); });
   }
 
   // Drops what the others have made idle, and the least worthy while they are over the budget.
@@ -182,11 +195,8 @@ class Chooser {
     while (!options.empty()) {
       const double cost = CostsWith(options).sum();
       std::vector<double> gains;
-      for (const Option& option : options) gains.push_back(CostsWith(options, &option).sum() - cost);
-      if (std::ranges::min(gains) > kGainToKeep * cost) {
-        if (RoomBeside(options) >= 0) return;
-        for (auto [gain, option] : std::views::zip(gains, options)) gain /= option.size + kSizeOfUpkeep;
-      }
+      for (const Option& option : options) gains.push_back((CostsWith(options, &option).sum() - cost) / Price(option));
+      if (std::ranges::min(gains) > kGainToKeep * cost && RoomBeside(options) >= 0) return;
       options.erase(options.begin() + (std::ranges::min_element(gains) - gains.begin()));
     }
   }

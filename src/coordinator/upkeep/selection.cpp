@@ -11,6 +11,8 @@ namespace {
 
 using Definition = catalog::pb::DerivedDefinition;
 
+constexpr size_t kMostSoundings = 10'000;
+
 std::set<std::string> NamesUsedElsewhere(ClusterView& cluster) {
   std::set<std::string> names;
   for (const pb::Activity& activity : cluster.Queries()) {
@@ -28,10 +30,6 @@ double BytesForEachRow(const catalog::Table& table) {
   return static_cast<double>(bytes) / static_cast<double>(table.row_count() + 1);
 }
 
-SummaryRules RulesFor(const BuildTools&) {
-  return {[](const Definition&, const Definition&) { return false; }, {}, [](const Definition&) { return 1.0; }};
-}
-
 }  // namespace
 
 Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& table,
@@ -44,7 +42,7 @@ Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& 
 }
 
 Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
-                          std::vector<Sample> samples) {
+                          std::vector<Sample> samples, Soundings& soundings) {
   const catalog::TableDefinition& table = tools.table->definition();
   const auto is_gone = [&](catalog::ColumnId id) {
     return !std::ranges::contains(table.columns, id, &catalog::pb::Column::id);
@@ -53,8 +51,10 @@ Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& 
     return std::ranges::any_of(sample.scan.columns, is_gone) ||
            (sample.summary && !catalog::Fits(*sample.summary, table));
   });
+  if (soundings.size() > kMostSoundings) soundings.clear();
+  for (Sample& sample : samples) SettleDistinctCounts(sample, tools, soundings);
   Situation situation{table, BytesForEachRow(*tools.table), samples, std::move(required)};
-  situation.summaries = RulesFor(tools);
+  situation.summaries = RulesOfSummaries(tools, soundings);
   situation.can_sort_by = [&](const sql::pb::Attribute& key) { return sql::CanSortBy(key, table); };
   for (const auto& claim : registry.ClaimsOf(table.id)) {
     const catalog::DerivedSet& set = *registry.sets().at(claim.definition);

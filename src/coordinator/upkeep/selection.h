@@ -1,7 +1,6 @@
 #pragma once
 
-#include "coordinator/upkeep/builder.h"
-#include "coordinator/upkeep/choice.h"
+#include "coordinator/upkeep/summary_rules.h"
 
 namespace varve::coordinator {
 
@@ -11,7 +10,7 @@ Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& 
 
 // Those, and what ChooseDerived adds to them, given what the table's derived files have measured.
 Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
-                          std::vector<Sample> samples);
+                          std::vector<Sample> samples, Soundings& soundings);
 
 // The summaries that the snapshot's materialized views need, by table.
 std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,

@@ -10,7 +10,7 @@ namespace {
 
 // A smaller table is scanned whole in a few milliseconds.
 constexpr uint64_t kFewestRows = 4'000'000;
-constexpr size_t kFewestNews = 100;
+constexpr size_t kFewestNews = 250;
 constexpr size_t kKeptSamples = 3000;
 constexpr Duration kShortestPause = 20ms;
 // The pause after a sample, in multiples of the CPU time that it took.

@@ -1,11 +1,11 @@
 #include "coordinator/upkeep/upkeep.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
 #include "base/in_parallel.h"
-#include "catalog/files/file_bounds.h"
 #include "catalog/files/file_checksums.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
@@ -13,6 +13,7 @@
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/upkeep/selection.h"
+#include "coordinator/write/compaction.h"
 #include "coordinator/write/order_choice.h"
 
 namespace varve::coordinator {
@@ -22,6 +23,8 @@ using catalog::pb::DataFile;
 
 constexpr const char* kName = "upkeep";
 constexpr Duration kPeriod = 1s;
+// After a look that found nothing to do, in multiples of its CPU time.
+constexpr int kPauseForEachLook = 30;
 constexpr Duration kSearchPeriod = 3s;
 // No job starts later in a visit, since its plan has aged and other tables wait.
 constexpr Duration kLongestVisit = 5s;
@@ -36,28 +39,19 @@ constexpr Duration kLongestPause = 10min;
 // The first part of a set shows how large the others may be.
 constexpr int kPassesToComplete = 2;
 
-bool IsTime(const catalog::pb::Column& column) {
-  return column.type() == "DATE" || column.type().starts_with("TIMESTAMP");
-}
-
-// So that a window of time meets few parts.
-std::vector<DataFile> FilesByTime(const catalog::Table& table) {
-  auto files = table.Prune({}) | std::views::transform(&catalog::LiveFile::file) | std::ranges::to<std::vector>();
-  const catalog::TableDefinition& definition = table.definition();
-  const auto first = std::ranges::find_if(definition.columns, IsTime);
-  if (first == definition.columns.end()) return files;
-  const catalog::ColumnId period = definition.options.period().column_id();
-  auto bounds = catalog::BoundsOfFiles(table, {}, period != 0 ? period : first->id());
-  std::ranges::stable_sort(files, {}, [&](const DataFile& file) { return bounds[file.id()].max.view(); });
-  return files;
-}
-
 size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) {
   size_t threads = 0;
   for (const placement::pb::Member& member : roster.members) {
     if (member.warehouse() == warehouse) threads += member.threads();
   }
   return std::max<size_t>(threads, 1);
+}
+
+// All that was built now would be lost with its sources.
+bool IsBeingSorted(const BuildTools& tools) {
+  if (tools.table->definition().options.manual_compaction()) return false;
+  Compaction compaction{tools.services, *tools.exchange, *tools.cancel, Effort::kWorthwhile, 1, kName, 1};
+  return !compaction.Plan(*tools.table).empty() && compaction.sorts_anew;
 }
 
 }  // namespace
@@ -121,9 +115,8 @@ void Upkeep::Work(const std::stop_token& stop) {
   };
   std::vector<catalog::TableId> tables;
   Instant next_search;
-  for (bool is_busy = false;;) {
-    if (std::unique_lock lock(mutex_); !std::exchange(is_busy, false))
-      changed_.wait_for(lock, stop, kPeriod, [] { return false; });
+  for (Duration pause = kPeriod;;) {
+    if (std::unique_lock lock(mutex_); pause > 0s) changed_.wait_for(lock, stop, pause, [] { return false; });
     if (stop.stop_requested()) return;
     attempt([&] {
       DropReported(cancel);
@@ -134,7 +127,10 @@ void Upkeep::Work(const std::stop_token& stop) {
     attempt([&] {
       for (auto& [id, samples] : traffic_.TakeNews()) attempt([&] { Choose(id, std::move(samples), cancel); });
     });
+    const Duration before = ThreadCpuTime();
+    bool is_busy = false;
     for (const catalog::TableId id : tables) attempt([&] { is_busy |= Tend(VisitOf(id, cancel)); });
+    pause = is_busy ? Duration() : std::max(kPeriod, kPauseForEachLook * (ThreadCpuTime() - before));
   }
 }
 
@@ -197,8 +193,14 @@ void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const C
   VisitOf(table, cancel).WithTools(*this, false, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
     const Definitions required = RequiredFor(tools.table->definition());
-    Commit(ChangeOfClaims(*registry, table, required, SelectDerived(tools, *registry, required, std::move(samples))),
-           cancel);
+    const Instant began = Now();
+    const auto change =
+        ChangeOfClaims(*registry, table, required, SelectDerived(tools, *registry, required, samples, soundings_));
+    Commit(change, cancel);
+    if (change.ByteSizeLong() == 0) return;
+    spdlog::info("chose {} and dropped {} derived files of {}, from {} samples in {}", change.claim_size(),
+                 change.release_size(), catalog::DisplayName(tools.table->definition().name), samples.size(),
+                 std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began));
   });
 }
 
@@ -299,8 +301,8 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   };
   visit.WithTools(*this, true, [&](const BuildTools& tools) {
     for (const auto& claim : visit.registry->ClaimsOf(table)) {
-      if (builders_.contains(visit.registry->sets().at(claim.definition)->definition->stored.kind()))
-        plan_set(claim, tools);
+      const bool is_new = visit.registry->sets().at(claim.definition)->parts.empty();
+      if (visit.is_complete || !is_new || !IsBeingSorted(tools)) plan_set(claim, tools);
     }
   });
   Commit(std::move(drops), visit.cancel);
@@ -391,20 +393,22 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
   for (const auto& claim : registry->ClaimsOf(definition.id)) {
     if (claim.is_chosen) all[claim.definition] = {registry->sets().at(claim.definition)->definition->stored, true};
   }
-  for (const auto& declared : DeclaredFor(definition)) all[catalog::IdOf(declared)] = {declared, false};
+  for (const auto& declared : RequiredFor(definition)) all[catalog::IdOf(declared)] = {declared, false};
   std::vector<sql::DerivedState> states;
   for (const auto& [id, entry] : all) {
     const auto& [derived, is_chosen] = entry;
     if (!catalog::Fits(derived, definition)) continue;
     sql::DerivedState& state = states.emplace_back(sql::NameOfDerived(definition, derived), derived.kind(), is_chosen);
-    if (builders_.contains(derived.kind()))
-      state.definition = builders_.at(derived.kind())->Describe(derived, definition);
+    state.definition = builders_.at(derived.kind())->Describe(derived, definition);
     if (!registry->sets().contains(id)) continue;
     const catalog::DerivedSet& set = *registry->sets().at(id);
-    for (const catalog::LiveFile& live : table.Prune({}))
-      state.rows_covered += set.PartOf(live.file) ? live.file.row_count() : 0;
-    for (const auto& part : set.parts | std::views::values) {
+    std::set<const catalog::DerivedPart*> listed;  // Unrelated tables may have the same definition.
+    for (const catalog::LiveFile& live : table.Prune({})) {
+      const catalog::DerivedPart* part = set.PartOf(live.file);
+      if (part) state.rows_covered += live.file.row_count();
+      if (!part || !listed.insert(part).second) continue;
       state.bytes += catalog::BytesOf(part->stored);
+      state.objects.append_range(catalog::ObjectsOf(part->stored));
       state.files += part->stored.files_size();
       for (const auto& file : part->stored.files()) state.rows += file.file().row_count();
     }

@@ -9,6 +9,7 @@
 #include "coordinator/upkeep/build_plan.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/upkeep/claims.h"
+#include "coordinator/upkeep/summary_rules.h"
 #include "coordinator/upkeep/traffic.h"
 #include "sql/derived/derived_use.h"
 
@@ -62,6 +63,7 @@ class Upkeep : public sql::DerivedHost {
   const std::shared_ptr<store::ObjectStore> store_;
   const Builders builders_ = MakeBuilders();
   Traffic traffic_{services_};
+  Soundings soundings_;  // Only for its own thread.
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -23,6 +23,7 @@ struct DerivedState {
   uint64_t files = 0;
   uint64_t bytes = 0;
   std::string error;
+  std::vector<catalog::FileId> objects;
 };
 
 // What a coordinator does for the statements that read derived files. Thread-safe.

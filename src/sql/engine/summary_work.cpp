@@ -106,6 +106,11 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
               {earlier}});
 }
 
+uint64_t SummaryWork::CountCells() const {
+  const auto count = Run({fmt::format("SELECT count(*) FROM ({})", CellsQuery(summary_, table_.definition()))});
+  return count->NextChunk()->GetValue(0, 0).GetValue<uint64_t>();
+}
+
 double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const {
   // Every query reads a gap's rows, so a small share of them repays building the part again.
   constexpr double kWeightOfGap = 4;

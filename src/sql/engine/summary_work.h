@@ -11,7 +11,7 @@ class SummaryWork {
   SummaryWork(Engine& engine, StatementContext context, const catalog::Table& table, const pb::Summary& summary)
       : engine_(engine), context_(std::move(context)), table_(table), summary_(summary) {}
 
-  // These three are about the files that the table has in the context's snapshot.
+  // These four are about the files that the table has in the context's snapshot.
   // Empty if there can be no cells: a look-up lacks its table or a column, or can find several rows. It takes what
   // it can from an earlier part of the same sources, if there is one.
   std::optional<pb::SummaryFacts> FindFacts(const catalog::DerivedPart* same_rows) const;
@@ -19,6 +19,7 @@ class SummaryWork {
   // The same, computed only for the classes that have changed since that part. Null unless those are few, and of one
   // key.
   std::unique_ptr<Cursor> CellsSince(const catalog::DerivedPart& same_rows, const pb::SummaryFacts& facts) const;
+  uint64_t CountCells() const;
 
   // The share of its use that the part has lost, if its data files now have these entries.
   double Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const;

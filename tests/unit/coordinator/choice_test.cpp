@@ -33,12 +33,12 @@ class ChoiceTest : public ::testing::Test {
     return catalog::DefineDerived(Definition::SUMMARY, table, {1, 2, 3}, keys);
   }
   void Group(size_t times, const std::string& keys) {
-    samples.insert(samples.end(), times, {{.columns = {1}, .rows = 1'000'000}, Summary(keys)});
+    samples.insert(samples.end(), times, {{.columns = {1}, .rows = 100'000'000}, Summary(keys)});
   }
 
   sql::ScanNeed::Filter& Filter(size_t times, catalog::ColumnId column, std::set<catalog::ColumnId> columns,
                                 double share = 0.01) {
-    sql::ScanNeed scan{std::move(columns), {{.values = 1, .share = share}}, 1'000'000};
+    sql::ScanNeed scan{std::move(columns), {{.values = 1, .share = share}}, 100'000'000};
     scan.filters[0].attribute.set_column_id(column);
     samples.insert(samples.end(), times, {scan});
     return samples.back().scan.filters[0];

@@ -1,0 +1,112 @@
+"""Derived files are built, chosen, mended and collected without being asked."""
+
+import itertools
+
+import pytest
+
+from tests.integration.store.test_backup import restore
+from tests.support.bucket import Bucket
+from tests.support.damage import flipped
+from tools.local_cluster import wait_until
+
+pytestmark = pytest.mark.usefixtures("without_reuse")
+
+CLUSTER_OPTIONS = {"workers": 2, "coordinators": 2, "gc_interval": "1s"}
+ROWS = (
+    "SELECT i, (hash(i) % 500)::INT AS item, (i % 7)::INT AS shop, (hash(-i) % 100)::INT AS amount FROM range({}) t(i)"
+)
+# Each declaration's query, and one that it serves.
+KINDS = {
+    "SORTED COPY": ("SELECT amount FROM {} ORDER BY item", "SELECT sum(amount) FROM {} WHERE item = 7"),
+    "SUMMARY": ("SELECT shop, sum(amount) FROM {} GROUP BY 1", "SELECT sum(amount) FROM {} WHERE shop = 3"),
+}
+NUMBERS = itertools.count()
+
+
+def served_by(cluster, query, coordinator=0):
+    with cluster.connect(coordinator=coordinator) as db:
+        rows = db.execute(query).fetchall()
+        [(names,)] = db.execute("SELECT arg_max_null(served_by, started_at) FROM sys.queries WHERE sql = %s", [query])
+        db.execute("SET derived_files = off")
+        assert rows == db.execute(query).fetchall()
+        return names
+
+
+class Table:
+    def __init__(self, cluster, kind):
+        self.cluster, self.kind, self.name = cluster, kind, f"t{next(NUMBERS)}"
+        self.derived = f"of_{self.name}"
+        declared, self.query = (text.format(self.name) for text in KINDS[kind])
+        cluster.sql(f"CREATE TABLE {self.name} WITH (auto_compact = false) AS {ROWS.format(300_000)}")
+        cluster.sql(f"CREATE {kind} {self.derived} AS {declared}")
+        self.await_service()
+
+    def await_service(self):
+        for coordinator in (0, 1):
+            wait_until(lambda at=coordinator: served_by(self.cluster, self.query, at) == self.derived, self.derived)
+
+    def listed(self, column):
+        return self.cluster.sql(f"SELECT {column} FROM sys.derived WHERE table_name = '{self.name}'")[0][0]
+
+
+@pytest.fixture(params=KINDS)
+def table(cluster, request):
+    return Table(cluster, request.param)
+
+
+def test_new_rows_are_covered_without_a_version(cluster, table):
+    cluster.sql(f"INSERT INTO {table.name} {ROWS.format(100_000)}")
+    version = cluster.sql("SELECT max(version) FROM sys.history")
+    wait_until(lambda: table.listed("rows_covered") == 400_000, "the new rows")
+    assert served_by(cluster, table.query) == table.derived
+    assert cluster.sql("SELECT max(version) FROM sys.history") == version
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_a_lost_file_costs_only_time(cluster, table, is_missing):
+    bucket = Bucket(cluster, "varve")
+    for key in table.listed("object_keys"):
+        content = bucket.request("GET", f"db/{key}")
+        bucket.request("PUT", f"db/{key}", body=flipped(content, len(content) - 50))
+        if is_missing:
+            bucket.delete(f"db/{key}")
+    cluster.empty_caches()
+    assert served_by(cluster, table.query).startswith("not used")
+    table.await_service()
+
+
+def test_a_clone_shares_the_files_until_the_last_table_lets_them_go(cluster, table):
+    keys = {f"db/{key}" for key in table.listed("object_keys")}
+    cluster.sql(f"CREATE TABLE twin CLONE {table.name}")
+    cluster.sql(f"DROP {table.kind} {table.derived}")
+    wait_until(lambda: served_by(cluster, table.query) is None, "the drop")
+    assert served_by(cluster, table.query.replace(table.name, "twin")).startswith("twin_")
+    cluster.sql("DROP TABLE twin")
+    wait_until(lambda: keys.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
+
+
+def test_a_materialized_view_keeps_a_summary(cluster):
+    cluster.sql(f"CREATE TABLE viewed AS {ROWS.format(300_000)}")
+    cluster.sql("CREATE MATERIALIZED VIEW shops AS SELECT shop, sum(amount) FROM viewed GROUP BY 1")
+    cluster.sql("OPTIMIZE viewed")
+    assert served_by(cluster, "SELECT * FROM shops ORDER BY 1").startswith("viewed_summary")
+    cluster.sql("DROP MATERIALIZED VIEW shops")
+    wait_until(lambda: not cluster.sql("FROM sys.derived WHERE table_name = 'viewed'"), "the drop")
+
+
+def test_traffic_alone_gives_a_large_table_a_summary_and_a_small_one_none(cluster):
+    for name, rows in {"small": 100_000, "large": 4_100_000}.items():
+        cluster.sql(f"CREATE TABLE {name} WITH (auto_compact = false) AS {ROWS.format(rows)}")
+    query = " UNION ALL ".join(f"SELECT shop, max(amount) FROM {name} GROUP BY 1" for name in ("small", "large"))
+    wait_until(lambda: (served_by(cluster, f"{query} ORDER BY 1, 2") or "").startswith("large_summary"), "the choice")
+    assert not cluster.sql("FROM sys.derived WHERE table_name = 'small'")
+
+
+def test_a_restored_backup_builds_them_again(make_cluster):
+    cluster = make_cluster(**CLUSTER_OPTIONS)
+    tables = [Table(cluster, kind) for kind in KINDS]
+    cluster.varve("backup", "--to", "s3://backups/one")
+    assert restore(cluster, "s3://backups/one", "s3://restored/one").returncode == 0
+    restored = make_cluster(workers=1, **Bucket(cluster, "restored").cluster_options("one"))
+    for table in tables:
+        wait_until(lambda t=table: served_by(restored, t.query) == t.derived, table.derived)
