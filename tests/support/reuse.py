@@ -1,6 +1,9 @@
 """How much of a statement was answered from earlier results."""
 
+import os
 from dataclasses import dataclass
+
+SEEDS = [int(seed) for seed in os.environ.get("VARVE_REUSE_SEEDS", "1 2").split()]
 
 
 @dataclass(frozen=True)

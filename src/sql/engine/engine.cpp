@@ -256,7 +256,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
   const auto workspace = state_->Open(std::move(context), parsed);
   return workspace->Run([&] {
     DefinePivotTypes(*workspace, parsed);
-    Signature signature = InferSignature(workspace->connection(), parsed, parameter_types);
+    Signature signature = state_->planning.signatures.Infer(*workspace, parsed, parameter_types);
     if (parsed.asks_catalogs) {
       std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
       for (auto& parameter : signature.parameters) parameter.type = parameter.type.transform(pgtypes::WithOidArrays);

@@ -34,6 +34,15 @@ OpenUse UseOf(const Expressions& arguments) {
   return {.number = code / 2, .is_negated = code % 2 == 1, .type = arguments[0]->return_type};
 }
 
+// A column, or a function of one date or time, as tools write their windows. Others might be dear to compute once for
+// each constant.
+bool MayBeOperand(const duckdb::Expression& operand) {
+  bool has_only_times = ColumnsUsedBy(operand).size() == 1;
+  duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
+      operand, [&](const duckdb::Expression& column) { has_only_times &= column.return_type.IsTemporal(); });
+  return has_only_times || operand.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
+}
+
 std::optional<size_t> NumberOfLastChild(duckdb::ParsedExpression& term) {
   const duckdb::ConstantExpression* last = nullptr;
   duckdb::ParsedExpressionIterator::EnumerateChildren(
@@ -154,9 +163,8 @@ void ConditionOpener::NoteExpression(const duckdb::Expression& expression, bool 
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return;
   const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
   if (const std::optional<OpenUse> use = AsOpenUse(call)) {
-    // With constants, the optimiser may turn a condition on a cast or a date's part into one on the column.
-    const bool is_on_column = call.children[0]->GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
-    if (is_in_lambda || !is_on_column || !std::ranges::contains(uses_, *use)) misfits_.set(use->number);
+    if (is_in_lambda || !MayBeOperand(*call.children[0]) || !std::ranges::contains(uses_, *use))
+      misfits_.set(use->number);
   } else if (call.function.bind_lambda && call.bind_info) {
     const ExpressionPtr& body = call.bind_info->Cast<duckdb::ListLambdaBindData>().lambda_expr;
     if (body) NoteExpression(*body, true);

@@ -8,11 +8,11 @@
 #include "sql/logical/plan_tree.h"
 #include "sql/syntax/query_shape.h"
 
-// In a kept plan, each open condition is a call of a function of its column, of which the binder and the optimiser know
-// only that it is NULL for NULL and never fails. They never see its constants, so the plan is right for any.
+// In a kept plan, each open condition is a call of a function of its operand, of which the binder and the optimiser
+// know only that it is NULL for NULL and never fails. They never see its constants, so the plan is right for any.
 namespace varve::sql {
 
-// One open condition on a column of one type.
+// One open condition on an operand of one type.
 struct OpenUse {
   bool operator==(const OpenUse&) const = default;
 
@@ -21,7 +21,7 @@ struct OpenUse {
   duckdb::LogicalType type;
 };
 
-// If the expression is such a call. Its first child is the column.
+// If the expression is such a call. Its first child is the operand.
 std::optional<OpenUse> AsOpenUse(const duckdb::Expression& expression);
 
 void RegisterOpenConditions(duckdb::ExtensionLoader& loader);

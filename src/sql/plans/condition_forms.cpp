@@ -36,7 +36,7 @@ bool IsPlain(const Expression& form) {
              (value.type().id() != duckdb::LogicalTypeId::VARCHAR || !duckdb::StringValue::Get(value).ends_with(' '));
     }
     case BOUND_CAST:
-      return is_plain && !form.CanThrow() && form.return_type.IsNumeric();
+      return is_plain && !form.CanThrow() && (form.return_type.IsNumeric() || form.return_type.IsTemporal());
     case BOUND_OPERATOR:
       return is_plain && (form.GetExpressionType() == ExpressionType::COMPARE_IN ||
                           form.GetExpressionType() == ExpressionType::COMPARE_NOT_IN);

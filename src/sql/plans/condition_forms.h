@@ -10,7 +10,7 @@
 
 namespace varve::sql {
 
-// An open condition with one query's constants. Its column references stand for the open condition's column.
+// An open condition with one query's constants. Its column references stand for the open condition's operand.
 using ConditionForm = std::shared_ptr<const duckdb::Expression>;
 
 // Has DuckDB parse, bind and simplify conditions by themselves, so that no rule about constants is written twice, and

@@ -2,6 +2,7 @@
 
 #include <duckdb/optimizer/filter_combiner.hpp>
 #include <duckdb/optimizer/join_order/relation_statistics_helper.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
 #include <duckdb/planner/operator/list.hpp>
@@ -10,6 +11,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "sql/dialect/times/midnights.h"
 #include "sql/logical/column_replacement.h"
 
 namespace varve::sql {
@@ -104,7 +106,12 @@ class Filler {
     ExpressionPtr form = forms_[std::ranges::find(uses_, use) - uses_.begin()]->Copy();
     const duckdb::Expression& column = *call.Cast<duckdb::BoundFunctionExpression>().children[0];
     ReplaceColumns(form, [&](duckdb::ColumnBinding) { return column.Copy(); });
-    return form;
+    if (column.GetExpressionType() == ExpressionType::BOUND_COLUMN_REF) return form;
+    // A condition on a cast or a truncated time may come down to one on the column, which prunes.
+    duckdb::LogicalProjection holder(0, ListOf(std::move(form)));
+    dialect::CompareMidnightsLocally(connection_, holder);
+    duckdb::Optimizer(*duckdb::Binder::CreateBinder(connection_), connection_).rewriter.VisitOperator(holder);
+    return std::move(holder.expressions[0]);
   }
 
   // Returns whether it had an open condition.
@@ -125,14 +132,16 @@ class Filler {
     duckdb::LogicalFilter::SplitPredicates(parts);
     for (ExpressionPtr& part : parts) {
       if (PushDownComparison(*part, scan)) continue;
-      // One part alone cannot contradict itself.
       duckdb::FilterCombiner combiner(connection_);
-      VARVE_CHECK(combiner.AddFilter(std::move(part)) == duckdb::FilterResult::SUCCESS);
+      if (combiner.AddFilter(part->Copy()) == duckdb::FilterResult::UNSATISFIABLE) {
+        left.push_back(std::move(part));
+        continue;
+      }
       duckdb::vector<duckdb::FilterPushdownResult> outcomes;
       for (auto& [column, filter] : combiner.GenerateTableScanFilters(scan.GetColumnIds(), outcomes).filters) {
         scan.table_filters.PushFilter(duckdb::ColumnIndex(column), std::move(filter));
       }
-      combiner.GenerateFilters([&](ExpressionPtr rest) { left.push_back(std::move(rest)); });
+      combiner.GenerateFilters([&](ExpressionPtr rest) { SpellOutList(left.emplace_back(std::move(rest))); });
     }
   }
 
@@ -143,7 +152,9 @@ class Filler {
     bool had_any = false;
     for (ExpressionPtr& term : std::exchange(filter->expressions, {})) {
       if (const std::optional<OpenUse> use = AsOpenUse(*term)) {
-        PushDown(FormOf(*term, *use), scan, guards);
+        const ExpressionPtr& operand = term->Cast<duckdb::BoundFunctionExpression>().children[0];
+        PushDown(FormOf(*term, *use), scan,
+                 operand->GetExpressionType() == ExpressionType::BOUND_COLUMN_REF ? guards : others);
         had_any = true;
       } else if (Fill(term) && term->GetExpressionType() == ExpressionType::CONJUNCTION_OR) {
         PushDown(std::move(term), scan, others);
@@ -151,7 +162,6 @@ class Filler {
         others.push_back(std::move(term));
       }
     }
-    std::ranges::for_each(guards, SpellOutList);
     filter->expressions = std::move(guards);
     filter->expressions.append_range(others | std::views::as_rvalue);
     if (!had_any) return 1;

@@ -4,6 +4,9 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include <deque>
+
+#include "sql/fragment/narrowed_scan.h"
 #include "sql/logical/plan_copy.h"
 
 namespace varve::sql {
@@ -25,13 +28,23 @@ size_t BytesOf(const duckdb::Expression& expression) {
   return parts == 0 ? kBytesPerExpression : parts + sizeof(duckdb::BoundFunctionExpression);
 }
 
+// Columns that no scan reads would be half of a plan's memory, and of the work of copying it.
+OperatorPtr NarrowCopyOf(duckdb::LogicalOperator& plan) {
+  std::deque<NarrowedScan> narrowed;
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    if (AsTableScan(op)) narrowed.emplace_back(op.Cast<duckdb::LogicalGet>());
+  });
+  return CopyPlan(plan);
+}
+
 }  // namespace
 
 std::optional<KeptPlan> KeptPlan::Of(Workspace& workspace, const BoundQuery& query, const TableReads& reads,
                                      std::vector<OpenUse> uses) {
   const memory::WorkingFor shared(memory::kNobody);
   KeptPlan kept;
-  kept.query_ = {.plan = CopyPlan(*query.plan), .names = query.names, .types = query.types, .premises = query.premises};
+  kept.query_ = {
+      .plan = NarrowCopyOf(*query.plan), .names = query.names, .types = query.types, .premises = query.premises};
   if (!kept.query_.plan) return std::nullopt;
   kept.reads_ = reads.WithoutFiles();
   const auto tables = kept.reads_.TablesIn(*workspace.state().context.snapshot).value();

@@ -14,8 +14,8 @@ using Kind = Token::Kind;
 using Words = std::initializer_list<std::string_view>;
 
 constexpr size_t kLongestStatement = 64 << 10;
-// The optimiser makes a join of a longer list.
-constexpr size_t kLongestList = 4;
+// An open list is tested value by value. For a longer one, the optimiser's hash join is worth a plan of its own.
+constexpr size_t kLongestList = 12;
 // A letter for the condition's number follows it.
 constexpr std::string_view kMark = "\x01open\x02";
 constexpr char kFirstNumber = '0';

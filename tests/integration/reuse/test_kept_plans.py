@@ -100,3 +100,34 @@ def test_a_list_guards_a_later_cast(session):
     query = "SELECT sum(k) FROM mixed WHERE k IN ({}, 13) AND s::INT > 5"
     assert value(session, planned_as_written(query.format(7))) == 7
     assert [value(session, query.format(k)) for k in (7, 8)] == [7, 8]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "/* request {0} */ SELECT k FROM t /* of tile {0} */ WHERE k = {0}; -- {0}",
+        "WITH w AS (SELECT k, rank() OVER (ORDER BY v) AS n FROM t WHERE k <= {0}) SELECT max(n) FROM w",
+        "SELECT sum(CASE WHEN k = {0} THEN v END) AS s FROM t WHERE k = {0} OR k IN (1, 2, 3, 4, 5)",
+        "SELECT max(s) FROM (SELECT sum(v) AS s FROM t WHERE k BETWEEN {0} AND {0} GROUP BY ROLLUP (k)) AS r",
+        "SELECT k FROM t WHERE v IN (SELECT max(k) FROM t WHERE k <= {0})",
+        "SELECT count(*) FROM days WHERE CAST(noon AS DATE) < DATE '2026-01-01' + {0}",
+    ],
+)
+def test_what_tools_write_shares_a_plan(cluster, session, query):
+    session.execute("CREATE TABLE days AS SELECT TIMESTAMP '2026-01-01 12:00' + k * INTERVAL '1 day' AS noon FROM t")
+    session.execute("INSERT INTO days VALUES ('2026-01-01 12:00')")
+    assert value(session, query.format(10)) == 10
+    before = count(cluster, "plans_reused")
+    assert [value(session, query.format(k)) for k in (20, 30)] == [20, 30]
+    assert count(cluster, "plans_reused") == before + 2
+
+
+def test_an_open_condition_filters_both_sides_of_a_join(session):
+    plan = session.execute("EXPLAIN SELECT a.v, b.v FROM t a LEFT JOIN t b USING (k) WHERE a.k = 7").fetchall()
+    assert sum("Filters: k=7" in line for (line,) in plan) == 2
+
+
+def test_a_known_shape_hides_no_error(session):
+    value(session, TOTAL.format(1))
+    assert [sqlstate(session, TOTAL.format(constant)) for constant in ("1 +", "absent(1)")] == ["42601", "42883"]
+    assert sqlstate(session, "SELECT varve_open_condition(k, 0::UBIGINT) FROM t WHERE k = 1") == "42501"

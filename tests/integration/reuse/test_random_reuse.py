@@ -1,7 +1,6 @@
 """Reuse on, reuse off and plain DuckDB must agree on a few dashboards, whatever happens to the tables in between. So
 must kept plans and new ones."""
 
-import os
 import random
 
 import duckdb
@@ -9,11 +8,10 @@ import psycopg
 import pytest
 
 from tests.support.metrics import count
-from tests.support.reuse import planned_as_written
+from tests.support.reuse import SEEDS, planned_as_written
 from tests.support.sessions import commit
 
 CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
-SEEDS = [int(seed) for seed in os.environ.get("VARVE_REUSE_SEEDS", "1 2").split()]
 STEPS = 60
 QUERIES_PER_STEP = 8
 ZONES = ["UTC", "Asia/Kathmandu", "America/New_York"]
