@@ -193,6 +193,12 @@ class FirstRows : public Rows {
   DataChunk out_;
 };
 
+// A group is shown by its first row, but DuckDB prefers 0 to -0.
+bool AreGroupable(const Keys& keys) {
+  return AreKeyable(keys) &&
+         std::ranges::none_of(keys, &duckdb::LogicalType::IsFloating, &duckdb::Expression::return_type);
+}
+
 bool SuitsHashTable(const LogicalAggregate& op) {
   const auto is_distinct = [](const ExpressionPtr& call) {
     return call->Cast<BoundAggregateExpression>().IsDistinct();
@@ -207,16 +213,16 @@ bool CanRun(const LogicalAggregate& op) {
   constexpr size_t kMostSets = 8;  // Each may hold as much as the input.
   const auto is_plain = [](const ExpressionPtr& one) {
     const auto& call = one->Cast<BoundAggregateExpression>();
-    return (!call.IsDistinct() || AreKeyable(KeysOf(call.children))) && !call.filter && !call.order_bys;
+    return (!call.IsDistinct() || AreGroupable(KeysOf(call.children))) && !call.filter && !call.order_bys;
   };
   return std::ranges::all_of(op.expressions, is_plain) &&
-         (SuitsHashTable(op) || (op.grouping_sets.size() <= kMostSets && AreKeyable(KeysOf(op.groups))));
+         (SuitsHashTable(op) || (op.grouping_sets.size() <= kMostSets && AreGroupable(KeysOf(op.groups))));
 }
 
-bool CanRun(const duckdb::LogicalDistinct& op) { return !op.order_by && AreKeyable(KeysOf(op.distinct_targets)); }
+bool CanRun(const duckdb::LogicalDistinct& op) { return !op.order_by && AreGroupable(KeysOf(op.distinct_targets)); }
 
 RowsPtr Group(ClientContext& connection, const LogicalAggregate& op, Rows& input, bool is_tiny) {
-  if (SuitsHashTable(op) && (!is_tiny || !AreKeyable(KeysOf(op.groups)))) {
+  if (SuitsHashTable(op) && (!is_tiny || !AreGroupable(KeysOf(op.groups)))) {
     return std::make_unique<ManyGroups>(connection, op, input);
   }
   return std::make_unique<FewGroups>(connection, op, input);
