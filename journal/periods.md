@@ -43,6 +43,15 @@ unsorted. An outlet's week is one range at any size. 12,000 outlets were not run
 **The receipt loses.** At that size it costs 13 ms and 171 MB, against 1.4 ms. It is sought in every row group of its period, and of
 those to which late rows of its time went. Days do not help, for the same reason. That needs a copy by the key, or stored filters.
 
+## The cost of a rewrite
+
+Sorting 16.4 million rows of 42 columns took 56 and 67 CPU seconds in two runs: 3.4 to 4.1 µs a row. Loading them unsorted, which only
+decodes and encodes, took 2.8 µs. So 200 million rows, written 1.3 times, would take 75 to 90 s of 12 cores. That size was not timed here.
+
+The hardware's limit is far lower. A decoded row has about 350 bytes and is copied about eight times, which is 0.3 µs at 10 GB/s. The
+gap is DuckDB's Parquet writer above all, and its profile is flat: the largest entry, hashing text for dictionaries, has 7%. Closing
+it takes a writer that keeps dictionary codes through the sort. That was not tried.
+
 ## Catching up
 
 Sorting six files takes over 10 s, and a portal's recent weeks are corrected more often than that. A sort that starts again after
@@ -55,7 +64,8 @@ each conflict would never end there.
 | The worker reports where each row went | Chosen. The coordinator masks those rows in the outputs |
 
 An input that was rewritten, restored or dropped meanwhile counts as deleted whole, and its successor stays. Past a 16th of the rows,
-the sort gives up. Tables without a period still start again.
+the sort gives up. Tables without a period still start again, and so does a sort whose record outgrows a twentieth of its worker's
+memory for writes. A planted fault, which ignored earlier masks, failed all three tests of this.
 
 ## Choosing it
 

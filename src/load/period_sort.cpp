@@ -29,7 +29,8 @@ PeriodSort::PeriodSort(const catalog::TableDefinition& table, const SortLimits& 
       sorter_(types_, KeysAfterPeriod(table), limits, pool, scratch_dir, cancel) {}
 
 void PeriodSort::Add(const RowSource& rows, uint64_t first_row) {
-  const auto time = static_cast<size_t>(PeriodColumn(table_) - table_.columns.data());
+  const size_t time = std::ranges::find(table_.columns, table_.options.period().column_id(), &catalog::pb::Column::id) -
+                      table_.columns.begin();
   duckdb::DataChunk numbered;
   numbered.InitializeEmpty(types_);
   duckdb::Vector periods(duckdb::LogicalType::BIGINT);

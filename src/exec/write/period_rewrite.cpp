@@ -41,7 +41,7 @@ pb::Written RewritePeriods(duckdb::DatabaseInstance& database, scan::FileScanner
     sources.emplace_back(next, std::exchange(before, before + share.rows));
   }
   const pb::PeriodCuts& cuts = plan.period_cuts();
-  load::RowOrigins origins(plan.most_origin_bytes());
+  load::RowOrigins origins(std::min(plan.most_origin_bytes(), loader.encoding_bytes() / 2));
   const auto files =
       loader.WritePeriods(sources, {cuts.fewest_rows(), {std::from_range, cuts.settled()}, cuts.fewest_joining()},
                           origins, target, reads->cancel);

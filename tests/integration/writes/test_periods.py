@@ -247,3 +247,13 @@ def test_the_traffic_chooses_an_order_and_fails_no_write_by_that(db, cluster, fi
         wait_until(lambda: ask() or (version(db) > loaded + 1 and files_read(db, "outlet = 0") <= 4), "the sort")
         ask(f"AT (VERSION => {loaded})")
     assert order(db) is None
+
+
+def test_a_small_worker_sorts_far_more_rows_than_it_can_track(make_cluster):
+    with make_cluster(workers=1, worker_memory="256MB").connect() as db:
+        db.execute("""CREATE TABLE t WITH (cluster_by = 'period(n, 8000000), outlet', auto_compact = false) AS
+            SELECT n, (hash(n) % 5000)::INT AS outlet FROM range(24000000) r(n)""")
+        digest = "SELECT count(*), sum(hash(n, outlet)) FROM t"
+        before, loaded = answer(db, digest), version(db)
+        db.execute("OPTIMIZE t")
+        assert (answer(db, digest), version(db) > loaded) == (before, True)
