@@ -57,6 +57,7 @@ MINIMUMS = {
     "queries with stolen files": 1,
     "queries with reissued files": 1,
     "queries with a shuffle": 5,
+    "queries that read a summary": 5,
     "queries that reused some files": 1,
     "queries that reused all files": 1,
 }
@@ -264,6 +265,8 @@ class Checker:
         shuffles = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("shuffles", [])}
         counts["queries with a shuffle"] = len(shuffles)
         counts["queries that made shuffled rows again"] = sum(redone > 0 for _, redone in shuffles)
+        summarised = {query for entry in history.entries["rescheduling"] for (query,) in entry.get("summarised", [])}
+        counts["queries that read a summary"] = len(summarised)
         counts["compactions"] = sum(row.operation == COMPACT for row in history.log)
         counts["merges by OPTIMIZE"] = sum(row.operation == OPTIMIZE for row in history.log)
         untold = len(history.unclaimed) + len(history.unclaimed_repairs)

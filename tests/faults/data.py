@@ -12,6 +12,11 @@ REPAIRED = ("stock", "trial")
 CREATED = FILE_ROWS | {"stock": 200}
 # Compaction sorts these within periods.
 SORTED = ("payments", "stock")
+# The other tables have none, so that their reads still need their own files.
+DERIVED = [
+    f"CREATE SUMMARY {table}_sums AS SELECT batch, count(*), sum(i), sum(amount) FROM {table} GROUP BY batch"
+    for table in ("payments", "shards", "stock")
+]
 
 
 def amount(batch, i):

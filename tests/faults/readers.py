@@ -143,6 +143,10 @@ class Readers:
                 "SELECT query_id::VARCHAR, units_redone FROM sys.queries "
                 "WHERE state = 'finished' AND shuffled_bytes > 0 AND started_at > now() - INTERVAL 10 SECOND"
             )
+            entry["summarised"] = client.execute(
+                "SELECT query_id::VARCHAR FROM sys.queries "
+                "WHERE state = 'finished' AND served_by ~ '^[a-z]+_sums$' AND started_at > now() - INTERVAL 10 SECOND"
+            )
 
         client.run("rescheduling", body)
 

@@ -125,6 +125,7 @@ class Workload:
     def _live_files(self, client):
         def body(entry):
             entry["rows"] = client.execute("SELECT object_key, mask_key FROM sys.files")
+            entry["rows"] += client.execute("SELECT unnest(object_keys) FROM sys.derived")
 
         return {key for keys in self._until_ok(client.run, "files", body)["rows"] for key in keys if key}
 

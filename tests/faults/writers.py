@@ -42,7 +42,7 @@ class Writers:
         for table, rows in data.CREATED.items():
             statements += [f"CREATE TABLE {table} ({data.COLUMNS})", f"ALTER TABLE {table} SET (file_rows = {rows})"]
         statements += [f"ALTER TABLE {table} SET (cluster_by = 'period(batch, 16), amount')" for table in data.SORTED]
-        return self.send(client, self.new("create", clears=list(data.CREATED)), statements)
+        return self.send(client, self.new("create", clears=list(data.CREATED)), statements + data.DERIVED)
 
     def insert(self, client):
         adds = {client.random.choice(["orders", "payments"]): client.random.randint(1, 300)}

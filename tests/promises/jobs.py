@@ -26,6 +26,8 @@ PATHS = {
     "reused files": "files_reused > 0",
     "stolen files": "files_stolen > 0",
     "reissued files": "files_reissued > 0",
+    "sorted copies": "starts_with(served_by, 'by_')",
+    "summaries": "starts_with(served_by, 'daily')",
     "shuffles": "shuffled_bytes > 0",
     "redone shuffles": "units_redone > 0",
     "bulk loads on workers": BULK,

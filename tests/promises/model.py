@@ -25,6 +25,11 @@ SCHEMA = (
     "CREATE TABLE products (sku BIGINT, brand TEXT, weight INT)",
     "CREATE TABLE staged (id BIGINT, day INT, amount BIGINT, noise BIGINT)",
     "CREATE TABLE archive (id BIGINT, day INT, amount BIGINT, noise BIGINT) WITH (cluster_by = 'day')",
+    "CREATE SORTED COPY by_brand AS SELECT day, store, amount FROM sales JOIN products USING (sku) ORDER BY brand",
+    "CREATE SORTED COPY by_store AS SELECT id, day, amount, tag FROM sales ORDER BY store",
+    "CREATE SUMMARY daily AS SELECT day, tag, count(*), sum(amount) FROM sales GROUP BY 1, 2",
+    "CREATE SUMMARY daily_weights AS SELECT day, weight, count(*), sum(amount)"
+    " FROM sales LEFT JOIN products USING (sku) GROUP BY 1, 2",
 )
 
 

@@ -63,6 +63,7 @@ def finish(cluster, user):
     def is_collected():
         with contextlib.suppress(OSError, ElementTree.ParseError):
             files = plain_rows(user.run("SELECT table_name, object_key, mask_key FROM sys.files"))
+            files += plain_rows(user.run("SELECT table_name, unnest(object_keys) FROM sys.derived"))
             live, stored = {key for _, *keys in files for key in keys if key}, stored_files(cluster)
             temporary = [table for table, *_ in files if table.startswith("pg_temp")]
             found.update(leaked=sorted(stored - live), missing=sorted(live - stored), temporary=temporary)

@@ -58,7 +58,8 @@ def test_a_run_under_faults_keeps_every_promise(events):
     assert list(Checker(events).breaches(processes=4)) == []
     assert {event["query"][0] for event in of(events, "read")} >= set(LASTING)
     assert of(events, "fault")
-    assert any(event["paths"]["masks"] for event in events if "paths" in event)
+    for path in ("masks", "sorted copies", "summaries"):
+        assert any(event["paths"][path] for event in events if "paths" in event), path
 
 
 def plant(promise):

@@ -195,6 +195,7 @@ class Chooser {
     while (!options.empty()) {
       const double cost = CostsWith(options).sum();
       std::vector<double> gains;
+      gains.reserve(options.size());
       for (const Option& option : options) gains.push_back((CostsWith(options, &option).sum() - cost) / Price(option));
       if (std::ranges::min(gains) > kGainToKeep * cost && RoomBeside(options) >= 0) return;
       options.erase(options.begin() + (std::ranges::min_element(gains) - gains.begin()));

@@ -32,8 +32,10 @@ std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table) {
   uint64_t passed = 0;
   uint64_t rows = 0;
   for (catalog::pb::DataFile& file : FilesByTime(table)) {
-    if ((passed += file.row_count()) < table.row_count() / 2) continue;
-    if ((rows += file.row_count()) > kSoundedRows && !files.empty()) break;
+    passed += file.row_count();
+    if (passed < table.row_count() / 2) continue;
+    rows += file.row_count();
+    if (rows > kSoundedRows && !files.empty()) break;
     files.push_back(std::move(file));
   }
   return files;
