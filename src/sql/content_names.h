@@ -18,7 +18,8 @@ inline std::string ContentName(const catalog::pb::DataFile& file) {
 
 // After a rollback, another column gets the same ID.
 inline std::string ContentName(const catalog::pb::Column& column) {
-  return fmt::format("{}:{:?}:{}:{:?} ", column.id(), column.type(), column.has_absent_value(), column.absent_value());
+  return fmt::format("{}/{}:{:?}:{}:{:?} ", column.id(), column.measure(), column.type(), column.has_absent_value(),
+                     column.absent_value());
 }
 
 }  // namespace varve::sql

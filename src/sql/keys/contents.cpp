@@ -26,6 +26,8 @@ void NameContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& pl
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
     if (data == nullptr || !data->table || !data->table->last_change() || !IsSmall(*data->table)) return;
+    // Its rows may be replaced by cells that suit only this plan.
+    if (!data->scan.summary_needs().empty()) return;
     const auto& read = op.Cast<duckdb::LogicalGet>().GetColumnIds();
     const uint64_t rows = data->table->row_count();
     if (rows == largest || rows * read.size() > kMostValues) return;

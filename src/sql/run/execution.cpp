@@ -85,9 +85,9 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   }
   dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
   RewriteForScans(*query.binder, query.plan);
-  const uint64_t summaries = NameSummaries(workspace.connection());
-  query.premises.emplace_back([summaries](Workspace& later) { return NameSummaries(later.connection()) == summaries; });
-  if (summaries != 0 && !workspace.state().context.change) PrepareForSummaries(*query.binder, query.plan);
+  query.premises.emplace_back([seen = PrepareForSummaries(*query.binder, query.plan)](Workspace& later) {
+    return seen.Confirm(later.connection());
+  });
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
   MakeJoinsInner(*query.plan);
 }

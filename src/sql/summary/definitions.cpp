@@ -77,6 +77,7 @@ bool Gives(const pb::Summary& summary, const Measure& measure) {
 std::string Readable(const std::string& text, const catalog::TableDefinition& table) {
   static const std::regex kCast(R"(::[A-Z]+(\(\d+,\d+\))?)");
   std::vector<std::pair<std::string, std::string>> names;
+  names.reserve(table.columns.size());
   for (const catalog::pb::Column& column : table.columns) names.emplace_back(TextOfColumn(column.id()), column.name());
   return absl::StrReplaceAll(text.contains("::") ? std::regex_replace(text, kCast, "") : text, names);
 }

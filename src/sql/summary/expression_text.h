@@ -18,5 +18,6 @@ std::optional<std::string> TextOf(const duckdb::Expression& expression, duckdb::
 
 // What is left under the casts that only give an integer or a decimal more digits.
 const duckdb::Expression& WithoutWidening(const duckdb::Expression& expression);
+const duckdb::Expression& WithoutWidening(duckdb::Expression&&) = delete;
 
 }  // namespace varve::sql

@@ -18,7 +18,8 @@ using duckdb::Expression;
 using duckdb::ExpressionType;
 
 // That which has one value, other than NULL, in all rows that pass.
-const Expression& PinnedBy(const Expression& test) {
+const Expression& PinnedBy(const Star::Condition& condition) {
+  const Expression& test = *condition.test;
   if (IsCallOf(test, std::array{"varve_open_equality"}))
     return *test.Cast<duckdb::BoundFunctionExpression>().children[0];
   const ExpressionType type = test.GetExpressionType();
@@ -51,7 +52,7 @@ KeyNeeds::KeyNeeds(duckdb::ClientContext& connection, const Star& star) : connec
   for (const Star::Condition& condition : star.conditions()) {
     NoteResolved(*condition.test);
     if (!condition.always_holds) continue;
-    if (auto key = KeyNamedBy(PinnedBy(*condition.test))) pinned_.Add(*std::move(key));
+    if (auto key = KeyNamedBy(PinnedBy(condition))) pinned_.Add(*std::move(key));
   }
   for (const Star::Side& side : star.sides()) {
     if (side.from && !side.is_optional) read_.Add(KeyThrough(side, {}));

@@ -45,8 +45,6 @@ bool HasShortcut(const pb::Summary& needed) {
          });
 }
 
-}  // namespace
-
 uint64_t NameSummaries(duckdb::ClientContext& connection) {
   uint64_t name = 0;
   for (const auto& table : connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables) {
@@ -56,7 +54,26 @@ uint64_t NameSummaries(duckdb::ClientContext& connection) {
   return name;
 }
 
-void PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
+}  // namespace
+
+bool SeenSummaries::Confirm(duckdb::ClientContext& connection) const {
+  if (NameSummaries(connection) != name) return false;
+  for (const auto of_scan :
+       unfit | std::views::chunk_by([](const Unfit& a, const Unfit& b) { return a.slot == b.slot; })) {
+    const auto& table =
+        connection.registered_state->Get<BoundTables>(BoundTables::kKey)->tables.at(of_scan.front().slot);
+    for (const catalog::DerivedSet* set : table ? SummariesOf(connection, *table) : Sets()) {
+      const auto one = std::ranges::find(of_scan, set->id, &Unfit::summary);
+      if (one != of_scan.end())
+        StatementState::Find(connection)->context.derived->NoteUnused(table->definition(), *set, one->reason);
+    }
+  }
+  return true;
+}
+
+SeenSummaries PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
+  SeenSummaries seen{.name = NameSummaries(binder.context)};
+  if (seen.name == 0 || StatementState::Find(binder.context)->context.change) return seen;
   ForEachStar(binder, plan, [&](OperatorPtr& top, const Star& star) {
     const catalog::Table& table = *AsTableScan(star.facts())->table;
     const Sets sets = SummariesOf(binder.context, table);
@@ -73,12 +90,13 @@ void PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
     if (needs && star.sides().empty() && HasShortcut(needs->summary())) return;
     if (count_covering(chosen) > 0) return std::move(chosen).Apply(top, plan);
     for (const catalog::DerivedSet* set : sets) {
-      StatementState::Find(binder.context)
-          ->context.derived->NoteUnused(table.definition(), *set,
-                                        needs ? DescribeLack(SummaryOf(*set), needs->summary(), table.definition())
-                                              : "the query needs single rows");
+      seen.unfit.emplace_back(
+          AsTableScan(star.facts())->slot, set->id,
+          needs ? DescribeLack(SummaryOf(*set), needs->summary(), table.definition()) : "the query needs single rows");
     }
   });
+  seen.Confirm(binder.context);
+  return seen;
 }
 
 std::vector<WantedSummary> SummariesFor(duckdb::Binder& binder, OperatorPtr& plan) {

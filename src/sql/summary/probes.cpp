@@ -155,6 +155,7 @@ std::optional<std::vector<const File*>> Probes::Sharing(const File& file, const 
   if (unknown.empty()) return sharing;
 
   std::vector<File> files;
+  files.reserve(unknown.size());
   for (const File* other : unknown) files.push_back(catalog::Unmasked(*other));
   const auto found = Ask(fmt::format("{} with {}", subject, files | std::views::transform(id_of)), [&] {
     return Probe{"SELECT DISTINCT c1 FROM varve_changed_files(0) WHERE c0 IN (FROM varve_changed_files(1))",

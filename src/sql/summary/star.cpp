@@ -171,6 +171,8 @@ bool Star::Link(const Condition& condition) {
     const Side* found = SideOf(key);
     const bool is_reached = earlier != nullptr ? earlier->from.has_value() : from.table_index == facts().table_index;
     if (!is_reached || found == nullptr || found->from) continue;
+    // A part is built from some of the table's files, and could not look up the others.
+    if (AsTableScan(*found->table)->scan.table_id() == AsTableScan(facts())->scan.table_id()) continue;
     const size_t number = found - sides_.data();
     if (!condition.always_holds && condition.side != number) continue;
     if (!ListedColumn(*found->table, key) || !ListedColumn(earlier != nullptr ? *earlier->table : facts(), from))

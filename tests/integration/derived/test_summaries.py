@@ -173,7 +173,24 @@ def test_a_declaration_s_conditions_and_joins_lose_no_rows(db):
                   GROUP BY 1 HAVING sum(amount) > 120000""")
     db.execute("OPTIMIZE sales")
     assert checked(db, "SELECT item, sum(amount) FROM sales GROUP BY 1") == {"daily"}
-    assert "it lacks outlet" in explain(db, "SELECT outlet, sum(amount) FROM sales GROUP BY 1")
+    for _ in ("planned anew", "from the kept plan"):
+        assert "it lacks outlet" in explain(db, "SELECT outlet, sum(amount) FROM sales GROUP BY 1")
+
+
+def test_cells_that_a_join_looks_up_keep_their_measures_apart(db):
+    db.execute("CREATE TABLE visits AS SELECT (n % 13)::int AS place, n % 2 AS door FROM range(90000) r(n)")
+    for outlet in range(1, 4):
+        query = f"""SELECT door, min(amount), max(amount), count(*)
+                    FROM (SELECT * FROM visits UNION ALL SELECT * FROM visits) v JOIN sales ON outlet = place
+                    WHERE channel = 'c1' AND day = '2026-01-0{outlet}' GROUP BY 1"""
+        assert outlet > 1 or "Table: sales  Files" in explain(db, query)
+        assert checked(db, query) == {"daily"}
+        db.execute(f"DELETE FROM sales WHERE outlet = {outlet} AND day = '2026-01-03' AND amount > 500")
+
+
+def test_a_table_that_looks_itself_up_is_summarised_by_the_joined_column(db):
+    db.execute("CREATE SUMMARY own AS SELECT count(*) FROM sales s JOIN sales t ON t.line = s.units GROUP BY t.promo")
+    assert db.execute("SELECT definition FROM sys.derived WHERE name = 'own'").fetchall() == [("BY units: count(*)",)]
 
 
 def test_a_measure_that_fails_on_some_row_fails_no_other_query(db):
@@ -217,26 +234,35 @@ def test_hours_serve_a_range_of_times_unless_it_divides_one(db, kind):
 
 
 def random_query(rng):
+    # Most keep to the keys of one summary.
+    avoided = rng.choice(["aisle|name"] * 3 + ["day|channel|promo|name", "outlet|area|channel|promo|basket", "^$"])
+
+    def allowed(texts):
+        return [text for text in texts if not re.search(avoided, str(text))]
+
     def condition():
         day = f"DATE '2026-01-{rng.randint(1, 28):02}'"
-        return rng.choice([
+        return rng.choice(allowed([
             f"day >= {day}", f"day < {day}", f"week = {rng.randrange(4)}", f"outlet = {rng.randrange(13)}",
             f"area = 'area {rng.randrange(3)}'", f"aisle = 'aisle {rng.randrange(2)}'", "aisle IS NULL", "promo",
             "NOT promo", "channel IN ('c1', 'c2')", "channel IS NULL", f"(promo OR week < {rng.randrange(4)})",
-        ])  # fmt: skip
+        ]))  # fmt: skip
 
     def aggregate():
-        opening, value = rng.choice([
+        opening, value = rng.choice(allowed([
             ("count(DISTINCT ", "basket"), ("count(DISTINCT ", "basket"), ("count(DISTINCT ", "outlet"),
             ("sum(", "amount"), ("sum(", "amount - cost"), ("sum(", "units"), ("count(", "1"), ("count(", "cost"),
             ("avg(", "cost"), ("min(", "amount"), ("max(", "amount"), ("max(", "day"),
-        ])  # fmt: skip
+        ]))  # fmt: skip
         chosen = [f"CASE WHEN {condition()} THEN {value} END)", f"{value}) FILTER (WHERE {condition()})"]
         return opening + (rng.choice(chosen) if rng.random() < 0.2 else value + ")")
 
-    groups = rng.sample(["day", "week", "outlet", "area", "channel", "promo", "aisle", "name"], rng.randint(0, 2))
+    keys = allowed(["day", "week", "outlet", "area", "channel", "promo", "aisle", "name"])
+    groups = rng.sample(keys, rng.randint(0, 2))
     columns = ", ".join(groups + [aggregate() for _ in range(rng.randint(1, 3))])
     star = re.sub("LEFT", lambda _: rng.choice(["LEFT"] * 7 + ["INNER"]), STAR)
+    if rng.random() < 0.1:
+        star += " JOIN (SELECT id AS other FROM items UNION ALL SELECT id FROM kinds) twice ON other = outlet"
     where = " AND ".join(["true"] + [condition() for _ in range(rng.randint(0, 2))])
     grouping = rng.choice(["GROUP BY {}"] * 3 + ["GROUP BY ROLLUP ({})"]).format(", ".join(groups)) if groups else ""
     return f"SELECT {columns} FROM {star} WHERE {where} {grouping}"
@@ -244,12 +270,13 @@ def random_query(rng):
 
 def random_write(rng, step, versions):
     few = f"basket % 13 = {rng.randrange(13)} AND day = DATE '2026-01-{rng.randint(1, 28):02}'"
+    moved = "basket" if step < 15 else "line"  # Counts of a basket in two outlets never add up again.
     first = 40_000 + 503 * step
     return rng.choice([
         f"DELETE FROM sales WHERE {few}",
         f"DELETE FROM sales WHERE {few} AND promo",
         f"UPDATE sales SET amount = amount / 2, promo = NOT promo WHERE {few} AND units > 4",
-        f"UPDATE sales SET outlet = {rng.randrange(13)} WHERE line = {rng.randrange(40_000)}",
+        f"UPDATE sales SET outlet = {rng.randrange(13)} WHERE {moved} = {rng.randrange(8000)}",
         new_lines(first, first + 503),
         new_lines(first, first + 3, basket=rng.randrange(8000)),
         f"UPDATE items SET kind = {rng.randrange(6)} WHERE id = {rng.randrange(38)}",
@@ -265,14 +292,16 @@ def test_random_queries_under_random_writes(cluster, db, seed):
     rng = random.Random(seed)
     versions = [version(db)]
     served = Counter()
+    repeated = [random_query(rng), random_query(rng), "SELECT day, count(DISTINCT basket) FROM sales GROUP BY 1"]
     for step in range(25):
         db.execute(random_write(rng, step, versions))
         versions.append(version(db))
         db.execute(f"SET result_reuse = {rng.choice(['on', 'off'])}")
+        db.execute(f"SET fused_kernels = {rng.choice(['on', 'on', 'off'])}")
+        db.execute(f"SET force_exchange = {rng.choice(['off', 'off', 'shuffle', 'broadcast'])}")
         if rng.random() < 0.25:
             db.execute(f"SET as_of = {rng.choice(versions)}")
-        queries = [random_query(random.Random(repeated)) for repeated in range(3)]
-        for query in queries + [random_query(rng) for _ in range(10)]:
+        for query in repeated + [random_query(rng) for _ in range(10)]:
             served["DISTINCT basket" in query] += bool(checked(db, query))
         db.execute("RESET as_of")
     assert served[True] > 10 and served[False] > 40, served
