@@ -21,7 +21,7 @@ def recent_costs(cluster: Cluster, replies: list[Reply]) -> list[Cost]:
     return [
         (query, record["worker_cpu_ms"], record["coordinator_cpu_ms"])
         for record in records
-        if "worker_cpu_ms" in record and (query := by_text.get(record["sql"].partition("*/ ")[2]))
+        if "worker_cpu_ms" in record and (query := by_text.get(record["sql"]))
     ]
 
 
