@@ -68,6 +68,12 @@ FORMS = [
     "SELECT s.item {rows} EXCEPT SELECT id FROM kinds",
     "WITH w AS MATERIALIZED (SELECT s.amount {rows}) SELECT count(*) FROM w WHERE amount > (SELECT min(amount) FROM w)",
 ]
+# While no key repeats, the catalog alone answers these.
+COUNTS = [
+    f"SELECT count(*) FROM sales s LEFT JOIN {table} ON {table}.id = {key}"
+    for table, key in FOREIGN_KEYS.items()
+    if key.startswith("s.")
+]
 
 
 class Snowflake:
@@ -182,6 +188,9 @@ class Snowflake:
             table, version = rng.choice(self.past)
             plainly = re.sub(f"JOIN {table}", f"JOIN {table}_{version} {table}", query)
             query = re.sub(f"JOIN {table}", f"JOIN {table} AT (VERSION => {version})", query)
+        self.compare(query, plainly, sessions)
+
+    def compare(self, query, plainly, sessions):
         expected = sorted(self.plain.execute(plainly).fetchall(), key=repr)
         for session in sessions:
             assert sorted(session.execute(query).fetchall(), key=repr) == expected, query
@@ -194,6 +203,8 @@ def test_small_tables_never_change_an_answer(cluster, seed):
     with snowflake.on, snowflake.off:
         for _ in range(STEPS):
             snowflake.step()
+            for query in COUNTS:
+                snowflake.compare(query, query, [snowflake.on])
             for _ in range(QUERIES_PER_STEP):
                 snowflake.check_a_query(snowflake.off, snowflake.on)
     taken = {path: count(cluster, path) - before[path] for path in PATHS}
