@@ -85,16 +85,25 @@ bool Bounds::Precedes(const Bounds& other) const {
 }
 
 Match Bounds::Judge(const Predicate& condition) const {
+  size_t near = 0;
+  return Judge(condition, near);
+}
+
+Match Bounds::Judge(const Predicate& condition, size_t& near) const {
   if (condition.kind == Predicate::Kind::kIsNull) {
     if (Has(kNoNulls)) return Match::kNone;
     return Has(kOnlyNulls) ? Match::kAll : Match::kSome;
   }
   if (Has(kOnlyNulls)) return Match::kNone;
   if (condition.kind == Predicate::Kind::kOr) {
-    const auto first = std::ranges::partition_point(condition.children, [&](const Predicate& range) {
+    const std::vector<Predicate>& ranges = condition.children;
+    const auto ends_before = [&](const Predicate& range) {
       return Has(kHasMin) && range.upper && !Below(min, *range.upper);
-    });
-    return first == condition.children.end() ? Match::kNone : Judge(*first);
+    };
+    if ((near > 0 && !ends_before(ranges[near - 1])) || (near < ranges.size() && ends_before(ranges[near]))) {
+      near = std::ranges::partition_point(ranges, ends_before) - ranges.begin();
+    }
+    return near == ranges.size() ? Match::kNone : Judge(ranges[near]);
   }
   bool all = Has(kNoNulls);
   if (condition.kind == Predicate::Kind::kRange) {

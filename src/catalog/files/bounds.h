@@ -37,8 +37,10 @@ struct Bounds {
   bool Has(Fact fact) const { return (facts & fact) != 0; }
   void Include(const Bounds& other);
   bool Precedes(const Bounds& other) const;
-  // `condition` is a range or a test for NULL.
+  // `condition` is a range, sorted ranges or a test for NULL.
   Match Judge(const Predicate& condition) const;
+  // Neighbouring files tend to meet the same of the sorted ranges. `near` starts at 0, and remembers that one.
+  Match Judge(const Predicate& condition, size_t& near) const;
 };
 
 }  // namespace varve::catalog

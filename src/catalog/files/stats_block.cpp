@@ -338,7 +338,9 @@ StatsBlock::Matches StatsBlock::Judge(const Predicate& predicate) const {
   const auto column =
       std::ranges::lower_bound(columns, predicate.column, {}, [](ColumnEntry entry) { return entry.id; });
   if (predicate.kind != Kind::kOpaque && column != columns.end() && (*column).id == predicate.column) {
-    ForEachRow(*blob_, *column, [&](size_t row, const Bounds& bounds) { matches[row] = bounds.Judge(predicate); });
+    size_t near = 0;
+    ForEachRow(*blob_, *column,
+               [&](size_t row, const Bounds& bounds) { matches[row] = bounds.Judge(predicate, near); });
   }
   return matches;
 }

@@ -88,6 +88,7 @@ std::optional<pb::OwnKeys> FindOwnKeys(duckdb::ClientContext& context, duckdb::L
     if (sources.size() != 1 || sources[0].scan != &LeftmostLeaf(*child)) continue;
     duckdb::LogicalGet& scan = *sources[0].scan;
     const TableScanData& data = *AsTableScan(scan);
+    ListFiles(scan, kMostFiles);
     if (data.unlisted || data.scan.files_size() > kMostFiles) break;
     double row_groups = 0;
     for (const catalog::pb::DataFile& file : data.scan.files()) row_groups += file.row_groups();

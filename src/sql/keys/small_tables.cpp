@@ -101,7 +101,8 @@ size_t Fetch(duckdb::ClientContext& connection, OperatorPtr scan, bool keeps_chu
   chunk.Initialize(duckdb::Allocator::DefaultAllocator(), types);
   size_t bytes = 0;
   while (const std::optional<std::string> batch = stage.NextBatch()) {
-    if (keeps_chunks && (bytes += batch->size()) > most_bytes) {
+    if (keeps_chunks) bytes += batch->size();
+    if (bytes > most_bytes) {
       rows.chunks.clear();
       return 0;
     }

@@ -45,7 +45,7 @@ class Trial {
     values.Initialize(duckdb::Allocator::DefaultAllocator(), {type_}, count);
     embedded::WithIntegerType(type_, [&]<typename T>(T) {
       auto* out = reinterpret_cast<T*>(values.data[0].GetData());
-      for (size_t i = 0; i < count; ++i) out[i] = static_cast<T>(first + static_cast<int64_t>(i) * step);
+      for (size_t i = 0; i < count; ++i, first += step) out[i] = static_cast<T>(first);
     });
     values.SetCardinality(count);
     duckdb::Vector truths(LogicalType::BOOLEAN);

@@ -106,7 +106,8 @@ decltype(Source::parts) PartsUnder(const Names& names, const Relation& relation,
   decltype(Source::parts) parts = {{names.OfIndex(), index}};
   for (size_t i = 0; i < relation.columns.size(); ++i) {
     const std::string name = names.OfColumn(i, index->reorders());
-    if (!IsCountingKey(*index, relation, i) && !(parts[name] = tables.Find<void>(name))) return {};
+    parts[name] = tables.Find<void>(name);
+    if (!parts[name] && !IsCountingKey(*index, relation, i)) return {};
   }
   return parts;
 }
