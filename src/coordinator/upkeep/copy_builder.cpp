@@ -4,11 +4,15 @@
 
 #include <ranges>
 
+#include "base/bounded_map.h"
 #include "catalog/files/masked_file.h"
+#include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/rewrites.h"
 #include "sql/copies/copy_columns.h"
+#include "sql/copies/copy_index.h"
 #include "sql/copies/key_classes.h"
 #include "sql/derived/attribute.pb.h"
+#include "sql/derived/copy_order.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
@@ -19,16 +23,17 @@ using sql::pb::Attribute;
 
 // A query pays for each part, and hardly for the rows of other weeks in it. journal/sorted-copies.md has the figures.
 constexpr uint64_t kRowsOfFullPart = 16'000'000;
-
-sql::pb::CopySpec SpecOf(const catalog::pb::DerivedDefinition& definition) {
-  sql::pb::CopySpec spec;
-  VARVE_CHECK(spec.ParseFromString(definition.spec()));
-  return spec;
-}
+// Each key that lies apart from its class costs a query a further piece of every part.
+constexpr double kMostKeysAstray = 0.05;
+constexpr double kLossPerKeyAstray = 4;
 
 // Such attributes make one class together, as a department and a category do.
 bool LookUpOneKey(const Attribute& a, const Attribute& b) {
   return a.column_id() == b.column_id() && !a.look_ups().empty() && !b.look_ups().empty();
+}
+
+std::shared_ptr<const catalog::Table> TableOf(const Attribute::LookUp& step, const BuildTools& tools) {
+  return tools.snapshot->FindTable({step.schema(), step.table()}, tools.snapshot->version());
 }
 
 // Gives each `key` of the first table once, with a `value` that it finds.
@@ -45,11 +50,19 @@ std::string ValuesQuery(const Attribute& attribute, const std::string& key_type)
                      QuotedName(attribute.look_ups(0).key()), key_type, value, tables);
 }
 
-sql::pb::KeyClasses FreezeMapping(const auto& attributes, const std::string& key_type, const BuildTools& tools) {
+sql::pb::KeyClasses FreezeMapping(const auto& attributes, const catalog::pb::DerivedDefinition& definition,
+                                  const BuildTools& tools) {
+  const auto key = std::ranges::find(definition.columns(), attributes.front().column_id(), &catalog::pb::Column::id);
+  VARVE_CHECK(key != definition.columns().end());
+  if (const auto table = TableOf(attributes.front().look_ups(0), tools);
+      table && table->row_count() > sql::kMostLookedUpRows) {
+    throw Error(sqlstate::kLimitExceeded, "a sorted copy cannot take its order from a table of over {} rows",
+                sql::kMostLookedUpRows);
+  }
   std::string tables;
   std::vector<std::string> order;
   for (const Attribute& attribute : attributes) {
-    const std::string table = fmt::format("({}) AS a{}", ValuesQuery(attribute, key_type), order.size());
+    const std::string table = fmt::format("({}) AS a{}", ValuesQuery(attribute, key->type()), order.size());
     tables += order.empty() ? table : fmt::format(" FULL JOIN {} USING (key)", table);
     order.push_back(fmt::format("a{}.value", order.size()));
   }
@@ -74,7 +87,7 @@ exec::pb::WritePlan PlanOf(const BuildJob& job, const BuildTools& tools) {
     column.set_type("BIGINT");
     plan.mutable_options()->add_cluster_by(id);
   };
-  for (const sql::pb::CopySpec spec = SpecOf(definition);
+  for (const sql::pb::CopySpec spec = sql::SpecOfCopy(definition);
        const auto attributes : std::views::chunk_by(spec.order(), LookUpOneKey)) {
     const catalog::ColumnId key = attributes.front().column_id();
     if (attributes.front().look_ups().empty()) {
@@ -84,9 +97,7 @@ exec::pb::WritePlan PlanOf(const BuildJob& job, const BuildTools& tools) {
     sort_by_new(sql::kFirstClassColumn + copy.classes_size());
     exec::pb::CopyPlan::Classes& classes = *copy.add_classes();
     classes.set_key_column(key);
-    const auto column = std::ranges::find(definition.columns(), key, &catalog::pb::Column::id);
-    VARVE_CHECK(column != definition.columns().end());
-    *classes.mutable_mapping() = FreezeMapping(attributes, column->type(), tools);
+    *classes.mutable_mapping() = FreezeMapping(attributes, definition, tools);
   }
   sort_by_new(sql::kSourceColumn);
   sort_by_new(sql::kPositionColumn);
@@ -117,6 +128,16 @@ class CopyBuilder : public Builder {
     return part;
   }
 
+  // Only a changed dimension counts. While that is missing, the copy stays as it is.
+  double Decay(const catalog::DerivedSet& set, const catalog::DerivedPart& part,
+               const std::vector<catalog::pb::DataFile>&, const BuildTools& tools) override {
+    if (part.stored.attachments().empty()) return 0;
+    const sql::KeyClasses::Drift drift = DriftOf(set, part.stored.attachments(0), tools);
+    // A new key matters only to a part that has rows without a class.
+    const double astray = drift.moved + std::min(drift.added, sql::ShareOfNulls(sql::FactsOfCopy(part)));
+    return astray < kMostKeysAstray ? 0 : std::min(1.0, kLossPerKeyAstray * astray);
+  }
+
   std::string Describe(const catalog::pb::DerivedDefinition& definition,
                        const catalog::TableDefinition& table) const override {
     const auto name_of = [&](catalog::ColumnId id) {
@@ -124,7 +145,7 @@ class CopyBuilder : public Builder {
       return column != table.columns.end() ? QuotedName(column->name()) : "a dropped column";
     };
     std::vector<std::string> order;
-    for (const sql::pb::CopySpec spec = SpecOf(definition); const Attribute& attribute : spec.order()) {
+    for (const sql::pb::CopySpec spec = sql::SpecOfCopy(definition); const Attribute& attribute : spec.order()) {
       const auto last = attribute.look_ups().rbegin();
       order.push_back(attribute.look_ups().empty() ? name_of(attribute.column_id())
                                                    : QuotedName(last->table()) + "." + QuotedName(last->column()));
@@ -133,6 +154,42 @@ class CopyBuilder : public Builder {
         definition.columns() | std::views::transform(&catalog::pb::Column::id) | std::views::transform(name_of);
     return fmt::format("BY {}: {}", fmt::join(order, ", "), fmt::join(columns, ", "));
   }
+
+ private:
+  sql::KeyClasses::Drift DriftOf(const catalog::DerivedSet& set, const catalog::pb::DataFile& mapping,
+                                 const BuildTools& tools) {
+    const sql::pb::CopySpec spec = sql::SpecOfCopy(set.definition->stored);
+    const auto attributes = std::views::chunk_by(spec.order(), LookUpOneKey).front();
+    std::string name = fmt::to_string(set.id);
+    for (const auto& step : attributes | std::views::transform([](const Attribute& one) -> auto& {
+                              return one.look_ups();
+                            }) | std::views::join) {
+      const auto table = TableOf(step, tools);
+      if (!table) return {};
+      name += fmt::format(" {}@{}", table->definition().id, table->last_change().value_or(0));
+    }
+    const std::string pair = fmt::format("{} {}", name, mapping.footer_checksum());
+    if (const auto known = drifts_.Find(pair)) return *known;
+    sql::KeyClasses::Drift drift;
+    try {
+      auto present = present_.Find(name);
+      if (!present) {
+        present = std::make_shared<const sql::KeyClasses>(FreezeMapping(attributes, set.definition->stored, tools));
+        present_.Insert(name, present, 1);
+      }
+      if (const auto frozen = sql::KeyClasses::Read(mapping, tools.services.upkeep))
+        drift = present->DriftFrom(*frozen);
+    } catch (const Error& error) {
+      // These classes say that the dimension no longer suits the definition.
+      if (!std::ranges::contains(std::array<std::string_view, 3>{"22", "42", "54"}, error.code().substr(0, 2))) throw;
+    }
+    drifts_.Insert(pair, std::make_shared<const sql::KeyClasses::Drift>(drift), 1);
+    return drift;
+  }
+
+  // By the versions of the dimensions. Each entry has the size 1.
+  BoundedMap<std::string, sql::KeyClasses> present_{2};
+  BoundedMap<std::string, sql::KeyClasses::Drift> drifts_{8192};
 };
 
 }  // namespace

@@ -125,7 +125,8 @@ sql::pb::CopyFacts IndexCopy(duckdb::DatabaseInstance& database, scan::FileScann
     }
   }
   runs.Finish();
-  VARVE_CHECK(std::ranges::is_sorted(facts.mark_keys()));
+  if (!std::ranges::is_sorted(facts.mark_keys()))
+    throw Error(sqlstate::kInternal, "internal error: a sorted copy is out of order");
   return facts;
 }
 

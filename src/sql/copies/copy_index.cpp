@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/error.h"
 #include "embedded/order_key.h"
 
 namespace varve::sql {
@@ -12,6 +13,10 @@ using catalog::Predicate;
 using Ranges = std::vector<CopyRows>;
 
 std::string_view Cut(std::string_view key) { return key.substr(0, embedded::kMaxBoundBytes); }
+
+uint64_t CountRows(const pb::CopyFacts& facts) {
+  return std::ranges::fold_left(facts.row_group_rows(), uint64_t{0}, std::plus());
+}
 
 // Takes both bounds as inclusive.
 CopyRows RowsBetween(const pb::CopyFacts& facts, const Predicate& range) {
@@ -80,8 +85,20 @@ void CopyMarker::AddRun(uint64_t end, const std::optional<std::string>& key) {
   facts_.set_first_null_row(end);
 }
 
+const pb::CopyFacts& FactsOfCopy(const catalog::DerivedPart& part) {
+  return part.Decoded([](const catalog::pb::DerivedPart& stored) {
+    pb::CopyFacts facts;
+    VARVE_CHECK(facts.ParseFromString(stored.facts()));
+    return facts;
+  });
+}
+
+double ShareOfNulls(const pb::CopyFacts& facts) {
+  return 1 - static_cast<double>(facts.first_null_row()) / static_cast<double>(CountRows(facts));
+}
+
 Ranges FindCopyRows(const pb::CopyFacts& facts, catalog::ColumnId column, const Predicate& condition) {
-  return Find(facts, std::ranges::fold_left(facts.row_group_rows(), uint64_t{0}, std::plus()), column, condition);
+  return Find(facts, CountRows(facts), column, condition);
 }
 
 std::vector<pb::CopyReading> ReadingsOf(const catalog::pb::DerivedPart& part, const pb::CopyFacts& facts,

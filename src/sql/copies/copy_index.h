@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/derived/derived_files.h"
 #include "catalog/predicate.h"
 #include "sql/copies/copy.pb.h"
 
@@ -33,6 +34,9 @@ class CopyMarker {
  private:
   pb::CopyFacts& facts_;
 };
+
+const pb::CopyFacts& FactsOfCopy(const catalog::DerivedPart& part);
+double ShareOfNulls(const pb::CopyFacts& facts);
 
 // The rows that may meet the condition, where `column` is the leading one. Ascending, with gaps between them.
 std::vector<CopyRows> FindCopyRows(const pb::CopyFacts& facts, catalog::ColumnId column,

@@ -3,44 +3,29 @@
 #include <duckdb/common/types/data_chunk.hpp>
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/bounded_map.h"
 #include "base/error.h"
+#include "embedded/integers.h"
+#include "sql/derived/derived_use.h"
 
 namespace varve::sql {
 namespace {
+
+constexpr size_t kMostKeptBytes = 256 << 20;
 
 // Calls visit(row, key) for the rows that are not NULL.
 void ForEachKey(duckdb::Vector& keys, size_t count, const auto& visit) {
   duckdb::UnifiedVectorFormat format;
   keys.ToUnifiedFormat(count, format);
-  const auto as = [&]<typename T>(T) {
+  embedded::WithIntegerType(keys.GetType(), [&]<typename T>(T) {
     const auto* values = reinterpret_cast<const T*>(format.data);
     for (size_t row = 0; row < count; ++row) {
       const duckdb::idx_t place = format.sel->get_index(row);
-      if (format.validity.RowIsValid(place)) visit(row, int64_t{values[place]});
+      if (format.validity.RowIsValid(place)) visit(row, static_cast<int64_t>(values[place]));
     }
-  };
-  switch (keys.GetType().InternalType()) {
-    using enum duckdb::PhysicalType;
-    case INT8:
-      return as(int8_t{});
-    case INT16:
-      return as(int16_t{});
-    case INT32:
-      return as(int32_t{});
-    case INT64:
-      return as(int64_t{});
-    case BOOL:
-    case UINT8:
-      return as(uint8_t{});
-    case UINT16:
-      return as(uint16_t{});
-    case UINT32:
-      return as(uint32_t{});
-    default:
-      throw Error(sqlstate::kNotSupported, "a sorted copy cannot look up keys of the type {}",
-                  keys.GetType().ToString());
-  }
+  });
 }
 
 uint64_t Distance(int64_t from, int64_t to) { return static_cast<uint64_t>(to) - static_cast<uint64_t>(from); }
@@ -53,6 +38,22 @@ KeyClasses::KeyClasses(const pb::KeyClasses& stored) : classes_(stored.classes()
   uint64_t key = 0;
   for (const uint64_t step : stored.key_steps()) keys_.push_back(static_cast<int64_t>(key += step));
   if (!classes_.empty()) class_count_ = std::ranges::max(classes_) + 1;
+}
+
+// Kept by content, since most parts of a copy have the same.
+std::shared_ptr<const KeyClasses> KeyClasses::Read(const catalog::pb::DataFile& attachment, DerivedHost& host) try {
+  static auto& kept = *new BoundedMap<uint64_t, KeyClasses>(kMostKeptBytes);
+  if (auto found = kept.Find(attachment.footer_checksum())) return found;
+  const memory::WorkingFor shared(memory::kNobody);
+  pb::KeyClasses stored;
+  VARVE_CHECK(stored.ParseFromString(host.ReadAttachment(attachment)));
+  auto mapping = std::make_shared<const KeyClasses>(stored);
+  kept.Insert(attachment.footer_checksum(), mapping,
+              sizeof *mapping + mapping->keys_.size() * (sizeof(int64_t) + sizeof(int32_t)));
+  return mapping;
+} catch (const Error& error) {
+  host.DropDamaged(error);
+  return nullptr;
 }
 
 pb::KeyClasses KeyClasses::Collect(Cursor& rows) {
@@ -70,7 +71,7 @@ pb::KeyClasses KeyClasses::Collect(Cursor& rows) {
 size_t KeyClasses::FirstFrom(int64_t key) const {
   // Most dimensions number their rows without gaps.
   const uint64_t guess = keys_.empty() ? 0 : Distance(keys_.front(), key);
-  if (guess < keys_.size() && keys_[guess] == key) return guess;
+  if (guess < keys_.size() && Distance(keys_.front(), keys_.back()) < keys_.size()) return guess;
   return std::ranges::lower_bound(keys_, key) - keys_.begin();
 }
 
@@ -101,6 +102,29 @@ std::optional<KeyClasses::Touched> KeyClasses::TouchedBy(std::span<const std::pa
   }
   std::ranges::sort(touched.classes);
   return touched;
+}
+
+KeyClasses::Drift KeyClasses::DriftFrom(const KeyClasses& frozen) const {
+  absl::flat_hash_map<std::pair<int32_t, int32_t>, size_t> keys_by_classes;
+  size_t known = 0;
+  for (const auto [key, now] : std::views::zip(keys_, classes_)) {
+    const size_t place = frozen.FirstFrom(key);
+    if (place == frozen.keys_.size() || frozen.keys_[place] != key) continue;
+    ++known;
+    ++keys_by_classes[{frozen.classes_[place], now}];
+  }
+  // Classes may have been renumbered, so each is matched with the one that has most of its keys.
+  std::vector<size_t> largest_then(frozen.class_count_);
+  std::vector<size_t> largest_now(class_count_);
+  for (const auto& [classes, keys] : keys_by_classes) {
+    largest_then[classes.first] = std::max(largest_then[classes.first], keys);
+    largest_now[classes.second] = std::max(largest_now[classes.second], keys);
+  }
+  const auto sum = [](const auto& counts) { return std::ranges::fold_left(counts, size_t{0}, std::plus()); };
+  const auto share = [&](size_t keys) {
+    return static_cast<double>(keys) / static_cast<double>(std::max<size_t>(keys_.size(), 1));
+  };
+  return {.moved = share(known - std::min(sum(largest_then), sum(largest_now))), .added = share(keys_.size() - known)};
 }
 
 }  // namespace varve::sql

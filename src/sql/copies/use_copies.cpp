@@ -4,16 +4,17 @@
 #include <map>
 #include <ranges>
 
-#include "base/bounded_map.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/integer_set.h"
+#include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
 #include "sql/copies/copy_columns.h"
 #include "sql/copies/copy_index.h"
 #include "sql/copies/key_classes.h"
-#include "sql/derived/attribute.pb.h"
+#include "sql/derived/copy_order.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/plan_tree.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -27,27 +28,6 @@ constexpr double kCostOfRowGroup = 4096;
 constexpr double kLeastGain = 2;
 // Of the table's sort key, for a condition whose values cannot be counted.
 constexpr double kGuessedShare = 0.1;
-constexpr size_t kMostBytesOfMappings = 256 << 20;
-
-template <typename Message>
-Message Parsed(const std::string& bytes) {
-  Message message;
-  VARVE_CHECK(message.ParseFromString(bytes));
-  return message;
-}
-
-// Kept by content, since most parts of a copy have the same. Null if it cannot be read.
-std::shared_ptr<const KeyClasses> MappingOf(const DataFile& attachment, DerivedHost& host) try {
-  static auto& kept = *new BoundedMap<uint64_t, KeyClasses>(kMostBytesOfMappings);
-  if (auto found = kept.Find(attachment.footer_checksum())) return found;
-  const memory::WorkingFor shared(memory::kNobody);
-  auto mapping = std::make_shared<const KeyClasses>(Parsed<pb::KeyClasses>(host.ReadAttachment(attachment)));
-  kept.Insert(attachment.footer_checksum(), mapping, mapping->bytes());
-  return mapping;
-} catch (const Error& error) {
-  host.DropDamaged(error);
-  return nullptr;
-}
 
 bool Restricts(const Predicate& condition, catalog::ColumnId column) {
   const auto restricts = [&](const Predicate& child) { return Restricts(child, column); };
@@ -88,8 +68,7 @@ class Chooser {
       : derived_(derived), get_(get), data_(*AsTableScan(get)), table_(data_.table->definition()) {}
 
   void Consider(const catalog::DerivedSet& set) {
-    const pb::Attribute& lead =
-        set.definition->Decoded([](const auto& stored) { return Parsed<pb::CopySpec>(stored.spec()); }).order(0);
+    const pb::Attribute& lead = LeadOfCopy(set);
     const bool looks_up = !lead.look_ups().empty();
     const std::optional<embedded::IntegerSet> keys = looks_up ? KeysOf(lead.column_id()) : std::nullopt;
     if (looks_up ? !keys : !Restricts(*data_.conditions, lead.column_id())) {
@@ -101,7 +80,7 @@ class Chooser {
     std::map<uint64_t, Predicate> by_mapping;
     const auto on_classes = [&](const DataFile& mapping) -> const Predicate& {
       const auto [known, is_new] = by_mapping.try_emplace(mapping.footer_checksum());
-      const auto classes = is_new ? MappingOf(mapping, derived_.host()) : nullptr;
+      const auto classes = is_new ? KeyClasses::Read(mapping, derived_.host()) : nullptr;
       if (classes) known->second = ConditionOnClasses(*classes, *keys);
       return known->second;
     };
@@ -109,7 +88,7 @@ class Chooser {
     derived_.NoteUnused(table_, set, offers.empty() ? "it is not built for these files" : "it would save too little");
     for (Offer& offer : offers | std::views::values) {
       const catalog::pb::DerivedPart& part = offer.part->stored;
-      const auto& facts = offer.part->Decoded([](const auto& stored) { return Parsed<pb::CopyFacts>(stored.facts()); });
+      const pb::CopyFacts& facts = FactsOfCopy(*offer.part);
       offer.readings = ReadingsOf(part, facts,
                                   looks_up ? FindCopyRows(facts, kFirstClassColumn, on_classes(part.attachments(0)))
                                            : FindCopyRows(facts, lead.column_id(), *data_.conditions));
@@ -159,7 +138,8 @@ class Chooser {
   std::optional<embedded::IntegerSet> KeysOf(catalog::ColumnId column) const {
     for (const auto& [index, filter] : get_.table_filters.filters) {
       if (duckdb::IsVirtualColumn(index) || data_.scan.columns(static_cast<int>(index)).id() != column) continue;
-      return embedded::IntegersPassing(*filter, get_.GetColumnType(duckdb::ColumnIndex(index)));
+      const duckdb::LogicalType& type = get_.GetColumnType(duckdb::ColumnIndex(index));
+      if (embedded::SuitsKeySet(type)) return embedded::IntegersPassing(*filter, type);
     }
     return std::nullopt;
   }
@@ -190,7 +170,7 @@ class Chooser {
     if (table_.options.cluster_by().empty()) return 1;
     const catalog::ColumnId column = table_.options.cluster_by(0);
     if (!Restricts(*data_.conditions, column)) return 1;
-    const catalog::pb::ColumnStats all = data_.table->Summarize(column);
+    const catalog::pb::ColumnStats all = Unwatched(data_.table)->Summarize(column);
     const std::optional<embedded::IntegerSet> keys = KeysOf(column);
     if (!keys || !all.has_min() || !all.has_max()) return kGuessedShare;
     const auto min = embedded::FromOrderKey(all.min(), duckdb::LogicalType::BIGINT);

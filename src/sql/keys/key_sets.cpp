@@ -5,10 +5,12 @@
 
 #include "base/metrics.h"
 #include "embedded/key_set_filter.h"
+#include "sql/derived/copy_order.h"
 #include "sql/estimates/key_sources.h"
 #include "sql/keys/passing_keys.h"
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/statement_state.h"
 
 namespace varve::sql {
 namespace {
@@ -41,18 +43,29 @@ struct Link {
   bool replaces_join = false;
 };
 
-void AddLinks(LogicalComparisonJoin& join, size_t side, std::vector<Link>& links) {
+// A larger table repays its filtering where the keys let a sorted copy be read.
+bool LeadsToCopy(const DerivedUse* derived, const KeyOrigin& origin, LogicalGet& scan) {
+  const auto& larger = AsTableScan(scan)->table;
+  return derived != nullptr && larger &&
+         origin.table()->row_count() < std::min(kMostLookedUpRows + 1, larger->row_count()) &&
+         embedded::SuitsKeySet(origin.scan->returned_types[origin.column]) &&
+         HasCopySortedBy(*derived, larger->definition(), origin.table()->definition().name);
+}
+
+void AddLinks(const DerivedUse* derived, LogicalComparisonJoin& join, size_t side, std::vector<Link>& links) {
   for (const duckdb::JoinCondition& condition : join.conditions) {
     if (condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL) continue;
     Link link{&join, &condition, side};
     const std::optional<KeyOrigin> origin = OriginOf(*join.children[side], link.KeyOf(side));
     const auto* key = AsKeyColumn(link.KeyOf(1 - side));
-    if (!origin || !IsSmall(*origin->table()) || key == nullptr) continue;
+    if (!origin || key == nullptr) continue;
     link.origin = *origin;
     for (const KeySource& source : FindKeySources(join.children[1 - side], *key)) {
       link.target = source.scan;
       link.column = source.scan->GetColumnIds()[source.column.column_index].GetPrimaryIndex();
-      if (GivesKeySet(*origin, *source.scan) && !duckdb::IsVirtualColumn(link.column)) links.push_back(link);
+      if ((GivesKeySet(*origin, *source.scan) || LeadsToCopy(derived, *origin, *source.scan)) &&
+          !duckdb::IsVirtualColumn(link.column))
+        links.push_back(link);
     }
   }
 }
@@ -179,10 +192,11 @@ double AddOptionalFilters(LogicalOperator& op, const std::vector<Link>& links) {
 }  // namespace
 
 void ApplyKeySets(duckdb::ClientContext& connection, OperatorPtr& plan) {
+  const DerivedUse* derived = StatementState::Find(connection)->context.derived.get();
   std::vector<Link> links;
   ForEachOperator(*plan, [&](LogicalOperator& op) {
     for (const size_t side : {0, 1}) {
-      if (MayFilter(op, 1 - side)) AddLinks(op.Cast<LogicalComparisonJoin>(), side, links);
+      if (MayFilter(op, 1 - side)) AddLinks(derived, op.Cast<LogicalComparisonJoin>(), side, links);
     }
   });
   SmallTables* held = links.empty() ? nullptr : SmallTables::Of(connection);

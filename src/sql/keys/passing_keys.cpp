@@ -164,7 +164,8 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
                                           std::span<const KeyLimit> limits) {
   static metrics::Counter reused("key_sets_reused_total", "Sets of a small table's keys that were found kept");
   const Filters filters(origin, limits);
-  const std::shared_ptr<const HeldRows> table = held.Hold(connection, origin.table(), filters.Columns());
+  const std::shared_ptr<const HeldRows> table =
+      held.Hold(connection, origin.table(), filters.Columns(), /*needs_chunks=*/true);
   if (!table) return nullptr;
   const std::string name = table->content + filters.Name(connection);
   if (auto kept = held.key_sets().Find(name)) {

@@ -132,12 +132,13 @@ SmallTables* SmallTables::Of(duckdb::ClientContext& connection) {
 
 std::shared_ptr<const HeldRows> SmallTables::Hold(duckdb::ClientContext& connection,
                                                   std::shared_ptr<const catalog::Table> table,
-                                                  const TableColumns& columns) {
+                                                  const TableColumns& columns, bool needs_chunks) {
   if (columns.empty() || table->row_count() > kMostTestedRows || table->file_count() > kMostSmallFiles) return nullptr;
   const auto watched = std::dynamic_pointer_cast<const WatchedContent>(table);
   if (watched) table = watched->unwatched();
   const std::vector<catalog::LiveFile> files = table->Prune({});
-  std::string name;
+  const bool keeps_chunks = needs_chunks || IsSmall(*table);
+  std::string name = keeps_chunks ? "rows " : "digest ";
   for (const catalog::pb::Column& column : columns) name += ContentName(column);
   for (const catalog::LiveFile& live : files) name += ContentName(live.file);
 
@@ -151,7 +152,7 @@ std::shared_ptr<const HeldRows> SmallTables::Hold(duckdb::ClientContext& connect
     auto fetched = std::make_shared<HeldRows>();
     size_t bytes = kBytesPerEntry + 2 * name.size();
     if (OperatorPtr scan = ScanOf(*table, files, columns)) {
-      bytes += Fetch(connection, std::move(scan), IsSmall(*table), rows_.capacity_bytes() / kSetsThatFit, *fetched);
+      bytes += Fetch(connection, std::move(scan), keeps_chunks, rows_.capacity_bytes() / kSetsThatFit, *fetched);
     }
     rows_.Insert(name, rows = std::move(fetched), bytes);
   }

@@ -16,7 +16,7 @@ namespace varve::sql {
 
 // Some columns of all rows of a table. Never changed once it is shared.
 struct HeldRows {
-  std::deque<duckdb::DataChunk> chunks;  // Flat. None unless the table IsSmall.
+  std::deque<duckdb::DataChunk> chunks;  // Flat. None unless the table IsSmall, or they were asked for.
   // Equal for the same rows in any order, so it outlasts a write to other columns. Empty if they were too wide to hold.
   std::string content;
   bool is_unique = false;  // No two rows without a NULL have the same bytes.
@@ -44,7 +44,7 @@ class SmallTables {
 
   // The statement's workers send the rows if they are not here yet. Null if they are too many, too wide or nested.
   std::shared_ptr<const HeldRows> Hold(duckdb::ClientContext& connection, std::shared_ptr<const catalog::Table> table,
-                                       const TableColumns& columns);
+                                       const TableColumns& columns, bool needs_chunks = false);
 
   BoundedMap<std::string, KeySet>& key_sets() { return key_sets_; }
 

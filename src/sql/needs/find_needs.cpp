@@ -13,6 +13,7 @@
 #include "catalog/derived/derived_files.h"
 #include "catalog/names.h"
 #include "embedded/column_type.h"
+#include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
 #include "sql/summary/prepare.h"
 
@@ -264,9 +265,7 @@ bool CanSortBy(const pb::Attribute& attribute, const catalog::TableDefinition& t
   const auto column = std::ranges::find(table.columns, attribute.column_id(), &catalog::pb::Column::id);
   if (column == table.columns.end()) return false;
   const duckdb::LogicalType type = embedded::ParseType(column->type());
-  const bool is_key = (type.IsIntegral() || type.id() == duckdb::LogicalTypeId::DATE) &&
-                      duckdb::GetTypeIdSize(type.InternalType()) <= sizeof(int64_t);
-  return embedded::HasOrderKeys(type) && (attribute.look_ups().empty() || is_key);
+  return embedded::HasOrderKeys(type) && (attribute.look_ups().empty() || embedded::SuitsKeySet(type));
 }
 
 }  // namespace varve::sql

@@ -4,8 +4,10 @@ import itertools
 import random
 import re
 
+import psycopg
 import pytest
 
+from tests.support.bucket import Bucket
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 2, "dialect": "duckdb"}
@@ -29,11 +31,11 @@ def load(first, rows=ROWS_A_FILE):
 class Shop:
     """Four files of facts and a snowflake, in a schema of their own."""
 
-    def __init__(self, db):
-        self.run = db.execute
+    def __init__(self, cluster):
+        self.cluster = cluster
         self.schema = f"shop{next(SCHEMAS)}"
-        self.run(f"CREATE SCHEMA {self.schema}")
-        self.run(f"SET search_path = {self.schema}; SET result_reuse = off")
+        cluster.sql(f"CREATE SCHEMA {self.schema}")
+        self.connect()
         self.run("""CREATE TABLE facts (id BIGINT, day DATE, item INT, shop SMALLINT, amount DECIMAL(9, 2), note TEXT,
             tags INT[], client BIGINT, code TEXT, weight DOUBLE)""")
         self.run("ALTER TABLE facts SET (auto_compact = false)")
@@ -41,6 +43,11 @@ class Shop:
         self.run("CREATE TABLE makers AS SELECT i AS maker, 'Land ' || i % 20 AS land FROM range(98) t(i)")
         for number in range(4):
             self.run(load(number * ROWS_A_FILE))
+
+    def connect(self):
+        self.db = self.cluster.connect()
+        self.run = self.db.execute
+        self.run(f"SET search_path = {self.schema}; SET result_reuse = off")
 
     def plan(self, query):
         return "\n".join(line for (line,) in self.run(f"EXPLAIN {query}"))
@@ -61,16 +68,29 @@ class Shop:
         self.run("SET derived_files = on")
         return self.is_served(query)
 
+    def objects(self):
+        [(keys,)] = self.run("SELECT object_keys FROM sys.derived WHERE table_name = %s", [f"{self.schema}.facts"])
+        return set(keys)
+
+    def lose(self, *, parquet):
+        bucket = Bucket(self.cluster, "varve")
+        for key in self.objects():
+            if bucket.request("GET", f"db/{key}").endswith(b"PAR1") == parquet:
+                bucket.delete(f"db/{key}")
+        self.db.close()
+        self.cluster.empty_caches()
+        self.connect()
+
     def version(self):
         return self.run("SELECT max(version) FROM sys.history").fetchone()[0]
 
 
 @pytest.fixture
 def shop(cluster):
-    with cluster.connect() as db:
-        made = Shop(db)
-        yield made
-        db.execute(f"ROLLBACK; DROP SCHEMA {made.schema} CASCADE")
+    made = Shop(cluster)
+    yield made
+    made.db.close()
+    cluster.sql(f"DROP SCHEMA {made.schema} CASCADE")
 
 
 def test_a_dimensions_order_serves_its_filters(shop):
@@ -119,6 +139,34 @@ def test_an_order_by_a_column_of_the_table(shop, column, conditions):
 
 
 @pytest.mark.parametrize(
+    "value",
+    [
+        "md5({}::TEXT)::UUID",
+        "unhex(md5({}::TEXT))",
+        "hash({})",
+        "({} - 50)::HUGEINT * 10000000000000000000000",
+        "(({} - 50) / 7)::FLOAT",
+        "(({} - 50) / 4)::DECIMAL(30, 2)",
+        "to_timestamp(({} - 50) * 9999)",
+        "chr(({} * 500 + 1)::INT)",
+    ],
+)
+def test_keys_of_other_types(shop, value):
+    shop.run(f"CREATE TABLE typed AS SELECT id, {value.format('(id % 100)')} AS k FROM facts")
+    shop.run("CREATE SORTED COPY by_type AS SELECT id FROM typed ORDER BY k")
+    shop.run("OPTIMIZE typed")
+    for number in range(0, 100, 9):
+        assert shop.check(f"SELECT count(*), sum(id) FROM typed WHERE k = {value.format(f'{number}::BIGINT')}")
+
+
+def test_a_key_past_the_signed_integers_cannot_be_looked_up(shop):
+    shop.run("CREATE OR REPLACE TABLE facts AS SELECT * REPLACE (hash(item) AS item) FROM facts")
+    shop.run("CREATE OR REPLACE TABLE items AS SELECT hash(item) AS item, maker FROM items")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        shop.run(BY_MAKER)
+
+
+@pytest.mark.parametrize(
     "change",
     [
         "UPDATE items SET maker = 7 WHERE item IN (20, 99)",
@@ -138,6 +186,77 @@ def test_a_change_that_leaves_the_copy_in_use(shop, change):
     assert shop.check(OF_MAKER)
     shop.run(change)
     assert shop.check(OF_MAKER)
+
+
+@pytest.mark.parametrize("masks", ["always", "never"])
+@pytest.mark.parametrize("order", ["i.maker", "f.item", "f.item, f.amount"])
+def test_rows_that_a_transaction_has_changed_count_once(shop, order, masks):
+    query = "SELECT count(*), sum(amount) FROM facts WHERE item IN (7, 107, 1207)"
+    shop.declare(BY_MAKER.replace("i.maker", order), query)
+    shop.run(f"SET masks = {masks}; BEGIN")
+    for number in range(3):
+        shop.run(f"UPDATE facts SET amount = amount + 1 WHERE shop = {number} AND id // {ROWS_A_FILE} = 1")
+        assert shop.check(query)
+
+
+def test_only_many_changes_of_the_dimension_have_it_built_again(shop):
+    shop.declare(BY_MAKER, OF_MAKER)
+    shop.run("OPTIMIZE facts")
+    built = shop.objects()
+    for change in (
+        "UPDATE items SET maker = 98 - maker",
+        "UPDATE items SET maker = 7 WHERE item < 20",
+        "INSERT INTO items SELECT i, i % 90 FROM range(3000, 4000) t(i)",
+        "ALTER TABLE items RENAME maker TO other",
+        "ALTER TABLE items RENAME other TO maker",
+    ):
+        shop.run(change)
+        shop.run("OPTIMIZE facts")
+        assert shop.objects() == built, change
+    shop.run("UPDATE items SET maker = item // 100")
+    wait_until(lambda: shop.check(OF_MAKER), "the new order")
+    assert not shop.objects() & built
+
+
+def test_a_dimension_that_is_too_large_for_other_key_sets(shop):
+    for number in range(4, 6):
+        shop.run(load(number * ROWS_A_FILE))
+    shop.run("INSERT INTO items SELECT i, i // 20 FROM range(3000, 300000) t(i)")
+    shop.run(BY_MAKER)
+    shop.run("OPTIMIZE facts")
+    shop.run("SET result_reuse = on")
+    before = shop.run(OF_MAKER).fetchall()
+    shop.run("UPDATE items SET maker = 7 WHERE item = 20")
+    assert shop.run(OF_MAKER).fetchall() != before
+    assert shop.check(OF_MAKER)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM facts WHERE item = 17",
+        "SELECT count(*) FROM items UNION ALL SELECT sum(id) FROM facts WHERE item = 17",
+        "SELECT i FROM range(200000) t(i) UNION ALL SELECT id FROM facts WHERE item = 17",
+    ],
+)
+def test_a_query_that_streams_outlives_a_lost_copy(shop, query):
+    shop.declare(BY_MAKER, OF_MAKER)
+    shop.run(load(10**6, 9000))
+    assert shop.is_served(query)
+    shop.run("SET derived_files = off")
+    expected = sorted(shop.run(query))
+    shop.lose(parquet=True)
+    assert sorted(shop.run(query)) == expected
+    [(note,)] = shop.run("SELECT arg_max(served_by, started_at) FROM sys.queries WHERE sql = %s", [query])
+    assert note.startswith("not used")
+
+
+def test_a_lost_mapping_has_the_copy_built_again(shop):
+    shop.declare(BY_MAKER, OF_MAKER)
+    built = shop.objects()
+    shop.lose(parquet=False)
+    wait_until(lambda: shop.check(OF_MAKER), "the new copy")
+    assert not shop.objects() & built
 
 
 def test_a_column_that_is_not_the_one_copied(shop):
