@@ -60,6 +60,19 @@ table, whose cache has Bloom filters. So the portal declares no such copy.
 The copy of 15 of 41 columns takes 408 MB beside the table's 983. Building it took 40 to 48 s of CPU, or 1.5 µs a row.
 A part is built again whole once a tenth of its sources' rows are replaced, which is the price of large parts.
 
+At 200 million lines, each query three times in a row; the workers' time in ms, by `EXPLAIN ANALYZE`:
+
+| A year of | From the copy | From the table |
+|---|---|---|
+| Supplier 700, in 12 files | 33, 4.3, 2.2 | |
+| Supplier 200 | 119, 16, 3.0 | |
+| Supplier 1 | 381, 61, 33 | |
+| A department | 2,801, 833, 143 | 2,137, 450, 326 |
+| Another | 3,165, 816, 156 | 365, 351, 352 |
+
+What is left is the first touch, which converts whole chunks. Each supplier pays that for its own row groups, while all
+share the table's. Converting a new copy in the background was not tried.
+
 ## Can the cache's reordering go?
 
 On the sorted table with its copy it gains nothing that shows: all tiles took a worker 5.3, 4.2 and 5.3 ms with it, and
