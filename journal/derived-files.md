@@ -23,6 +23,8 @@ They are chosen where files are pruned, on each run.
 An aggregate is rewritten once, when it is planned: `count(*)` becomes the sum of the count, `sum(qty * price)` the sum
 of that measure. The plan then says what it *needs*: the columns that it uses as keys, and its measures.
 
+[Summaries](summaries.md) says where the code differs from the next four sections.
+
 ### Classes
 
 A key's class is one value, or many: a week's days, an hour's timestamps, a category's products. **A summary stores one

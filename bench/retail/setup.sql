@@ -16,7 +16,7 @@ CREATE SUMMARY by_department AS
   SELECT sum(net_amount), sum(quantity), sum(net_amount - cost_amount), count(DISTINCT basket_id)
   FROM sales_wide GROUP BY sale_date, store_id, channel, department;
 CREATE SUMMARY unvoided_by_department AS SELECT sum(net_amount), sum(quantity), count(DISTINCT basket_id)
-  FROM sales_wide GROUP BY sale_date, store_id, is_voided, department;
+  FROM sales_wide GROUP BY sale_date, store_id, channel, is_voided, department;
 CREATE SUMMARY by_category AS SELECT sum(net_amount), sum(net_amount - cost_amount)
   FROM sales_wide GROUP BY week_key, store_id, department, category;
 CREATE SUMMARY by_product AS
@@ -28,6 +28,14 @@ CREATE SUMMARY by_product_and_channel AS
   SELECT sum(net_amount), sum(quantity), sum(discount_amount), sum(net_amount - cost_amount)
   FROM sales_wide GROUP BY week_key, week_start, product_id, channel, is_promo, promo_type;
 CREATE SUMMARY by_product_and_day AS SELECT sum(net_amount), sum(quantity) FROM sales GROUP BY sale_date, product_id;
+CREATE SUMMARY promoted AS SELECT sum(net_amount), sum(net_amount + tax_amount), count(DISTINCT basket_id)
+  FROM sales GROUP BY sale_date, store_id, is_promo, payment_method;
+CREATE SUMMARY promotions_by_department AS
+  SELECT sum(net_amount), sum(quantity), sum(discount_amount), sum(net_amount - cost_amount)
+  FROM sales_wide GROUP BY week_key, week_start, store_id, channel, is_promo, promo_type, department;
+CREATE SUMMARY by_subcategory AS
+  SELECT sum(net_amount), sum(net_amount - cost_amount), min(unit_price), max(unit_price), avg(unit_price), count(*)
+  FROM sales_wide GROUP BY week_key, channel, is_promo, is_own_label, department, category, subcategory;
 CREATE SUMMARY refunds AS SELECT sum(refund_amount) FROM returns JOIN products USING (product_id)
   JOIN subcategories USING (subcategory_id) JOIN categories USING (category_id) JOIN departments USING (department_id)
   JOIN calendar ON cal_date = return_date GROUP BY week_key, store_id, department;
