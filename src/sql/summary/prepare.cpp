@@ -27,13 +27,28 @@ bool MergesRows(const duckdb::LogicalOperator& op) {
   return op.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT;
 }
 
+// The facts are the largest table, unless only a smaller one has the columns that are summed.
+std::optional<Star> StarOf(duckdb::Binder& binder, duckdb::LogicalOperator& top) {
+  const auto needs_of = [&](const Star& star) { return CellAggregate(binder, top, star, Distincts::kAsKeys).needs(); };
+  const auto next = [&](const Star& star) {
+    return Star::Of(*top.children[0], AsTableScan(star.facts())->table->row_count());
+  };
+  std::optional<Star> largest = Star::Of(*top.children[0]);
+  if (!largest || largest->sides().empty() || needs_of(*largest)) return largest;
+  for (std::optional<Star> star = next(*largest); star; star = next(*star)) {
+    const auto needs = needs_of(*star);
+    if (needs && std::ranges::contains(needs->summary().measures(), Measure::SUM, &Measure::kind)) return star;
+  }
+  return largest;
+}
+
 // Calls `visit(top, star)`, for inner aggregates first.
 void ForEachStar(duckdb::Binder& binder, OperatorPtr& plan, const auto& visit) {
   duckdb::Optimizer optimizer(binder, binder.context);
   plan = duckdb::CTEInlining(optimizer).Optimize(std::move(plan));
   const auto descend = [&](this const auto& self, OperatorPtr& op) -> void {
     for (OperatorPtr& child : op->children) self(child);
-    if (const auto star = MergesRows(*op) ? Star::Of(*op->children[0]) : std::nullopt) visit(op, *star);
+    if (const auto star = MergesRows(*op) ? StarOf(binder, *op) : std::nullopt) visit(op, *star);
   };
   descend(plan);
 }

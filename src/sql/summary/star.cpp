@@ -50,12 +50,13 @@ bool TreatsRowsSingly(LogicalOperator& op, size_t child) {
 }
 
 // From a table up to `op`. Empty if there is none.
-Path PathFromFacts(LogicalOperator& op) {
-  if (const TableScanData* data = AsTableScan(op)) return data->table ? Path{&op} : Path();
+Path PathFromFacts(LogicalOperator& op, uint64_t too_many = UINT64_MAX) {
+  if (const TableScanData* data = AsTableScan(op))
+    return data->table && data->table->row_count() < too_many ? Path{&op} : Path();
   const auto rows = [](const Path& path) { return AsTableScan(*path.front())->table->row_count(); };
   Path best;
   for (size_t child = 0; child < op.children.size(); ++child) {
-    Path path = TreatsRowsSingly(op, child) ? PathFromFacts(*op.children[child]) : Path();
+    Path path = TreatsRowsSingly(op, child) ? PathFromFacts(*op.children[child], too_many) : Path();
     if (!path.empty() && (best.empty() || rows(path) > rows(best))) best = std::move(path);
   }
   if (!best.empty()) best.push_back(&op);
@@ -101,9 +102,9 @@ const catalog::pb::Column* ListedColumn(duckdb::LogicalGet& scan, ColumnBinding 
                                  : &AsTableScan(scan)->scan.columns(static_cast<int>(index.GetPrimaryIndex()));
 }
 
-std::optional<Star> Star::Of(LogicalOperator& input) {
+std::optional<Star> Star::Of(LogicalOperator& input, uint64_t too_many) {
   Star star;
-  star.spine_ = PathFromFacts(input);
+  star.spine_ = PathFromFacts(input, too_many);
   std::map<duckdb::idx_t, std::vector<size_t>> sizes;
   if (star.spine_.empty() || !InlinesInBounds(input, sizes)) return std::nullopt;
   for (const auto [below, op] : star.spine_ | std::views::pairwise) {

@@ -29,8 +29,8 @@ class Star {
     std::optional<size_t> side;  // Otherwise it may choose this side's partners.
   };
 
-  // The facts are the largest table that qualifies.
-  static std::optional<Star> Of(duckdb::LogicalOperator& input);
+  // The facts are the largest table that qualifies, of those with fewer rows than `too_many`.
+  static std::optional<Star> Of(duckdb::LogicalOperator& input, uint64_t too_many = UINT64_MAX);
 
   duckdb::LogicalGet& facts() const { return spine_.back()->Cast<duckdb::LogicalGet>(); }
   const std::vector<Side>& sides() const { return sides_; }

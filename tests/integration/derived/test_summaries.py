@@ -193,6 +193,14 @@ def test_a_table_that_looks_itself_up_is_summarised_by_the_joined_column(db):
     assert db.execute("SELECT definition FROM sys.derived WHERE name = 'own'").fetchall() == [("BY units: count(*)",)]
 
 
+def test_the_summed_table_may_be_smaller_than_one_that_it_looks_up(db):
+    db.execute("CREATE TABLE refunds AS SELECT line, amount AS paid FROM sales WHERE line % 10 = 0")
+    query = "SELECT channel, sum(paid) FROM refunds JOIN sales USING (line) GROUP BY 1"
+    db.execute(f"CREATE SUMMARY refunded AS {query}")
+    db.execute("OPTIMIZE refunds")
+    assert checked(db, query) == {"refunded"}
+
+
 def test_a_measure_that_fails_on_some_row_fails_no_other_query(db):
     query = "SELECT outlet, sum(line * 500000000000000) FROM sales WHERE day = '2026-01-01' GROUP BY 1"
     db.execute(f"CREATE SUMMARY huge AS {query}")
