@@ -21,7 +21,7 @@ at the 20th place, and larger ones are refused. Rounding a small one once, strai
 rows from PostgreSQL's value so rounded; now it is rounded twice.
 
 `avg` keeps DuckDB's sum and count and gets another finaliser. Rewriting it as `sum / count` would have drawn a volatile
-argument twice, and cannot see types. `sum`, `stddev` and `variance` stay DuckDB's, with a cast of the result. So kernels,
+argument twice, and cannot see types. `sum` stays DuckDB's, with a cast of the result. So kernels,
 partial aggregates and reuse needed only one more name.
 
 ## Columns without a scale

@@ -6,6 +6,7 @@
 - **Cause:** the values were cast to doubles, and the result back.
 - **Fix:** an aggregate that keeps the count, the sum and the sum of squares in up to 320 bits, and rounds where
   PostgreSQL does. A result of 1e18 or more gets `22003`, as a quotient does.
+- **Cost:** 1.6 to 1.9 times the CPU of the same variance of floats, over 38 million rows in 14 groups.
 - **Rejected:** a rewrite as `sum(x * x)`, which overflows from 19 digits on and draws a volatile argument twice. Fewer
   places for wide types, which would round their small variances.
 - **Test:** tests/dialect/test_variances.py.

@@ -50,6 +50,19 @@ void CodeFilter::Narrow(uint32_t first, uint32_t count, RowBits& bits) const {
   }
 }
 
+RowBits CodeFilter::Passing(uint32_t first, uint32_t count) const {
+  RowBits bits{};
+  SetBits(bits.data(), 0, count - 1);
+  Narrow(first, count, bits);
+  if (!needs_refining()) return bits;
+  std::array<uint32_t, STANDARD_VECTOR_SIZE + kListSlack> offsets;
+  ListSetBits(bits.data(), bits.size(), offsets.data());
+  const uint32_t left = Refine({first, CountSetBits(bits.data(), bits.size()), offsets.data()}, offsets.data());
+  bits = {};
+  for (const uint32_t row : std::span(offsets).first(left)) bits[row / 64] |= uint64_t{1} << row % 64;
+  return bits;
+}
+
 void CodeFilter::MarkZone(uint32_t first, uint32_t count, uint64_t* bits) const {
   const Zone zone = column_.zones.empty() ? Zone() : column_.zones[first / kZoneRows];
   const CodeSet::Range* range = codes_.From(zone.min_code);

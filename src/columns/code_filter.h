@@ -25,12 +25,17 @@ class CodeFilter {
   uint32_t SkipZones(uint32_t row) const;
   // Clears the bits of rows that fail, of `count` from `first`. It may leave some for Refine.
   void Narrow(uint32_t first, uint32_t count, RowBits& bits) const;
-  bool needs_refining() const { return codes_.ranges.size() > kMostRangesMarked && column_.run_ends.empty(); }
+  bool needs_refining() const {
+    return codes_.ranges.size() * column_.width > kMostMarkedBytes && column_.run_ends.empty();
+  }
   // Lists the offsets of the rows that pass, and counts them. `out` may be `rows.offsets`.
   uint32_t Refine(Rows rows, uint32_t* out) const;
+  // Both steps.
+  RowBits Passing(uint32_t first, uint32_t count) const;
 
  private:
-  static constexpr size_t kMostRangesMarked = 4;
+  // Each range takes a pass over the codes. This bounds their bytes for one row.
+  static constexpr size_t kMostMarkedBytes = 32;
 
   void MarkZone(uint32_t first, uint32_t count, uint64_t* bits) const;
   void MarkRuns(uint32_t first, uint32_t count, uint64_t* bits) const;

@@ -38,10 +38,15 @@ class ExcludedRows {
 
   void AddAllBut(std::span<const uint32_t> numbers, uint64_t first) {
     std::vector<uint64_t> others((rows_ + 63) / 64, ~uint64_t{0});
-    if (rows_ % 64 != 0) others.back() >>= 64 - rows_ % 64;
     for (const uint64_t number : numbers) others[(number - first) / 64] ^= uint64_t{1} << ((number - first) % 64);
-    for (size_t word = 0; word < words_.size(); ++word) others[word] |= words_[word];
-    words_ = std::move(others);
+    AddWords(std::move(others));
+  }
+
+  // They have a bit for each row.
+  void AddWords(std::vector<uint64_t> more) {
+    if (rows_ % 64 != 0) more.back() &= (uint64_t{1} << rows_ % 64) - 1;
+    for (size_t word = 0; word < words_.size(); ++word) more[word] |= words_[word];
+    words_ = std::move(more);
   }
 
   // Asks for each row in order.

@@ -1,8 +1,8 @@
 #include "scan/region_rows.h"
 
-#include <duckdb/planner/filter/in_filter.hpp>
-
+#include "columns/code_filter.h"
 #include "embedded/column_type.h"
+#include "embedded/key_set_filter.h"
 #include "sql/region.pb.h"
 
 namespace varve::scan {
@@ -12,10 +12,8 @@ RegionRequest::RegionRequest(const std::string& region, std::shared_ptr<cache::R
   if (!parsed.ParseFromString(region) || parsed.values().empty())
     throw Error(sqlstate::kCorrupt, "a scan has a damaged region");
   is_outside = parsed.is_outside();
-  const duckdb::LogicalType type = embedded::ParseType(parsed.column().type());
-  duckdb::vector<duckdb::Value> values;
-  for (const int64_t value : parsed.values()) values.push_back(duckdb::Value::Numeric(type, value));
-  filters.filters[0] = duckdb::make_uniq<duckdb::InFilter>(std::move(values));
+  for (const int64_t value : parsed.values()) values->Add({value, value});
+  filters.filters[0] = embedded::KeySetFilter(values, embedded::ParseType(parsed.column().type()));
   request = {.columns = {parsed.column()}, .filters = &filters, .reads = std::move(reads)};
 }
 
@@ -34,20 +32,22 @@ RegionRows::RegionRows(duckdb::ClientContext& context, cache::ChunkReader& chunk
 bool RegionRows::ExcludeOthers(const columns::Unit& unit, columns::RowRange rows, ExcludedRows& excluded) {
   columns::Unit whole = unit;
   whole.file.clear_region();
-  keys_.Start(whole);
+  const uint32_t found = keys_.Start(whole);
   const uint32_t first = keys_.part().first_row;
-  std::vector<uint32_t> listed;
-  for (columns::Rows found = keys_.NextRows(); found.count != 0; found = keys_.NextRows()) {
-    for (uint32_t i = 0; i < found.count; ++i) {
-      if (const uint32_t row = first + found[i]; row >= rows.first && row < rows.end) listed.push_back(row);
-    }
+  // Both ranges begin with a zone.
+  const columns::RowRange both{std::max(first, rows.first), std::min(first + found, rows.end)};
+  if (both.first >= both.end) return listed_.is_outside;
+  const columns::Column& keys = keys_.Get(0);
+  const columns::CodeFilter filter(keys, columns::CodesOf(*listed_.values, keys));
+  const uint64_t flip = listed_.is_outside ? 0 : ~uint64_t{0};
+  std::vector<uint64_t> others((rows.count() + 63) / 64, flip);
+  for (uint32_t row = both.first; row < both.end; row += STANDARD_VECTOR_SIZE) {
+    const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, both.end - row);
+    const columns::RowBits listed = filter.Passing(row - first, count);
+    for (uint32_t word = 0; word * 64 < count; ++word) others[(row - rows.first) / 64 + word] = listed[word] ^ flip;
   }
-  if (listed_.is_outside) {
-    excluded.AddAll(listed, rows.first);
-  } else if (!listed.empty()) {
-    excluded.AddAllBut(listed, rows.first);
-  }
-  return listed_.is_outside || !listed.empty();
+  excluded.AddWords(std::move(others));
+  return columns::CountSetBits(excluded.words().data(), excluded.words().size()) < rows.count();
 }
 
 }  // namespace varve::scan

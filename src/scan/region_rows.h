@@ -14,6 +14,7 @@ struct RegionRequest {
   RegionRequest(const RegionRequest&) = delete;
 
   bool is_outside = false;
+  const std::shared_ptr<columns::IntegerSet> values = std::make_shared<columns::IntegerSet>();
   duckdb::TableFilterSet filters;
   ScanRequest request;
 };

@@ -1,4 +1,4 @@
-"""A look-up of a few rows fetches their other columns only from the row groups that have them."""
+"""Filters spare a cold scan the chunks that it would fetch in vain."""
 
 import hashlib
 
@@ -17,7 +17,7 @@ def table_bytes(cluster):
     cluster.sql(f"""CREATE TABLE lines AS SELECT i * 7919 % 1200007 * 5 AS key, i % 9 AS shop, md5(i::text) AS note,
                       md5((-i)::text) AS other, ARRAY['shop ' || i % 9] AS names FROM range({ROWS}) r(i)""")
     cluster.sql("CREATE TABLE shops AS SELECT i AS shop, 'shop ' || i AS name FROM range(9) r(i)")
-    return cluster.sql("SELECT sum(bytes)::bigint FROM sys.files")[0][0]
+    return cluster.sql("SELECT sum(bytes)::bigint FROM sys.files WHERE table_name = 'lines'")[0][0]
 
 
 @pytest.mark.parametrize("rows", [[700_001], [3, 1_100_000]])
@@ -32,3 +32,15 @@ def test_a_cold_look_up_fetches_little(cluster, table_bytes, rows, tables):
             assert set(db.execute(query)) == expected
     [(fetched,)] = cluster.sql("SELECT sum(bytes_from_store) FROM sys.queries WHERE sql = %s", [query])
     assert 0 < fetched < table_bytes / 3
+
+
+def test_a_filter_that_statistics_prove_reads_nothing(cluster):
+    cluster.sql(
+        f"CREATE TABLE ticks AS SELECT i * 1000000 + (hash(i) % 999)::int AS t, i % 2 AS n FROM range({ROWS}) r(i)"
+    )
+    [(size,)] = cluster.sql("SELECT sum(bytes) FROM sys.files WHERE table_name = 'ticks'")
+    cluster.empty_caches()
+    query = "SELECT sum(n) FROM ticks WHERE t >= 1000000000"
+    assert cluster.sql(query) == [((ROWS - 1000) / 2,)]
+    [(fetched,)] = cluster.sql("SELECT bytes_from_store FROM sys.queries WHERE sql = %s", [query])
+    assert 0 < fetched < size / 3

@@ -136,13 +136,15 @@ void RowMask::KeepZones(const Column& column, const simd::CodeTest& test) {
   size_t tested_from = 0;
   for (size_t zone = 0; zone < column.zones.size(); ++zone) {
     const columns::Zone& bounds = column.zones[zone];
-    const bool none = bounds.min_code > test.high || bounds.max_code < test.low;
-    const bool all = test.is_range() && bounds.min_code >= test.low && bounds.max_code <= test.high;
-    if (!none && !all) continue;
     const size_t begin = zone * kZoneWords;
+    const auto own = std::span(words_).subspan(begin, std::min(kZoneWords, words_.size() - begin));
+    const bool is_empty = own[0] == 0 && std::ranges::fold_left(own, uint64_t{0}, std::bit_or()) == 0;
+    const bool none = is_empty || bounds.min_code > test.high || bounds.max_code < test.low;
+    const bool all = !none && test.is_range() && bounds.min_code >= test.low && bounds.max_code <= test.high;
+    if (!none && !all) continue;
     if (tested_from < begin) simd::KeepPassing(codes, test, words_.data(), tested_from, begin);
-    tested_from = std::min(begin + kZoneWords, words_.size());
-    if (none) std::fill(words_.data() + begin, words_.data() + tested_from, 0);
+    tested_from = begin + own.size();
+    if (none) std::ranges::fill(own, 0);
   }
   simd::KeepPassing(codes, test, words_.data(), tested_from, words_.size());
 }
