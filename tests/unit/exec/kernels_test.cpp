@@ -202,6 +202,21 @@ TEST_F(FusedTest, TimesChangeTheirZoneAsOnTheGeneralPath) {
   }
 }
 
+TEST_F(FusedTest, ADecimalIsComparedWithAFinerConstant) {
+  warehouse_.Plain(
+      "CREATE TABLE cents AS SELECT i, maybe(i, 1, (i % 21 - 10) * 0.01)::DECIMAL(12, 2) AS price FROM range(900) "
+      "t(i)");
+  warehouse_.Load("cents", 500);
+  for (const char* comparison : {"<", "<=", "=", ">=", ">", "BETWEEN -0.0751 AND"}) {
+    for (const char* constant : {"0.0500", "0.0499", "0.0501", "-0.0001", "-0.0500", "-0.0499", "-0.0501"}) {
+      for (const char* column : {"price", "price::DECIMAL(18, 1)"}) {
+        const std::string text = fmt::format("SELECT sum(i) FROM cents WHERE {} {} {}", column, comparison, constant);
+        EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+      }
+    }
+  }
+}
+
 TEST_F(FusedTest, OverflowIsAnErrorOnlyForSelectedRows) {
   for (const char* value :
        {"extreme + 1", "extreme - 1", "large * wide", "(tiny * 50::TINYINT)", "huge + huge", "wide::SMALLINT",

@@ -21,22 +21,33 @@ struct Limit {
 
 struct Limits {
   Limit lower, upper;
+  int64_t factor = 1;  // They are limits of the column times this.
 };
 
-bool IsColumn(const Expression& expression) {
-  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return sql::kernels::IsSlot(expression);
-  const Expression& from = *expression.Cast<duckdb::BoundCastExpression>().child;
-  return sql::kernels::IsSlot(from) && from.return_type.IsFloating() && IsReal(expression.return_type);
+// For a column, or a cast of one that loses nothing: what that multiplies the digits by. Otherwise 0.
+int64_t FactorOf(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return sql::kernels::IsSlot(expression) ? 1 : 0;
+  const Expression& column = *expression.Cast<duckdb::BoundCastExpression>().child;
+  const duckdb::LogicalType& from = column.return_type;
+  const duckdb::LogicalType& to = expression.return_type;
+  if (!sql::kernels::IsSlot(column)) return 0;
+  if (from.IsFloating() && IsReal(to)) return 1;
+  if (from.id() != duckdb::LogicalTypeId::DECIMAL || to.id() != from.id()) return 0;
+  constexpr int kMostPlaces = 18;
+  const int places = ScaleOf(to) - ScaleOf(from);
+  const int digits = duckdb::DecimalType::GetWidth(to) - duckdb::DecimalType::GetWidth(from);
+  return places >= 0 && places <= std::min(digits, kMostPlaces) ? PowerOfTen(places) : 0;
 }
 
 std::optional<Limits> LimitsOf(const Expression& filter) {
   const auto value_for = [](const Expression& column, const Expression& constant) {
-    return IsColumn(column) && column.return_type == constant.return_type ? ValueOf(constant) : nullptr;
+    return FactorOf(column) != 0 && column.return_type == constant.return_type ? ValueOf(constant) : nullptr;
   };
   if (filter.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN) {
     const auto& between = filter.Cast<duckdb::BoundBetweenExpression>();
     const Limits limits = {{value_for(*between.input, *between.lower), between.lower_inclusive},
-                           {value_for(*between.input, *between.upper), between.upper_inclusive}};
+                           {value_for(*between.input, *between.upper), between.upper_inclusive},
+                           FactorOf(*between.input)};
     return limits.lower.value != nullptr && limits.upper.value != nullptr ? std::optional(limits) : std::nullopt;
   }
   const std::optional<Comparison> how = ComparisonOf(filter.GetExpressionType());
@@ -44,8 +55,9 @@ std::optional<Limits> LimitsOf(const Expression& filter) {
   const auto& comparison = filter.Cast<duckdb::BoundComparisonExpression>();
   const Limit limit = {value_for(*comparison.left, *comparison.right), how->operation != simd::Operation::kLess};
   if (limit.value == nullptr) return std::nullopt;
-  if (how->operation == simd::Operation::kEqual) return Limits{limit, limit};
-  return how->swaps ? Limits{.lower = limit} : Limits{.upper = limit};
+  const int64_t factor = FactorOf(*comparison.left);
+  if (how->operation == simd::Operation::kEqual) return Limits{limit, limit, factor};
+  return how->swaps ? Limits{limit, {}, factor} : Limits{{}, limit, factor};
 }
 
 }  // namespace
@@ -54,11 +66,12 @@ std::optional<simd::Bounds> IntegersPassing(const Expression& filter) {
   const std::optional<Limits> limits = LimitsOf(filter);
   if (!limits) return std::nullopt;
   simd::Bounds range{INT64_MIN, INT64_MAX};
-  const auto narrow = [](const Limit& limit, int step, int64_t& end) {
+  const auto narrow = [factor = limits->factor](const Limit& limit, int step, int64_t& end) {
     if (limit.value == nullptr) return true;
     const columns::Int128 value = columns::ClampedInteger(*limit.value);
     if (value <= INT64_MIN || value >= INT64_MAX) return false;
-    end = static_cast<int64_t>(value) + (limit.is_inclusive ? 0 : step);
+    const int64_t first = static_cast<int64_t>(value) + (limit.is_inclusive ? 0 : step);
+    end = first / factor + (first % factor * step > 0 ? step : 0);
     return true;
   };
   return narrow(limits->lower, 1, range.min) && narrow(limits->upper, -1, range.max) ? std::optional(range)
