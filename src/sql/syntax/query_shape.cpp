@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "sql/syntax/plain_tokens.h"
 
@@ -22,6 +23,11 @@ constexpr char kFirstNumber = '0';
 
 constexpr auto kTests = std::to_array<std::string_view>({"=", "<", ">", "<=", ">=", "<>", "!=", "between", "in"});
 
+constexpr auto kIsWord = [](std::string_view text, std::string_view word) {
+  return text.size() == word.size() && (text.empty() || (text[0] | ' ') == (word[0] | ' ')) &&
+         absl::EqualsIgnoreCase(word, text);
+};
+
 std::string StandIn(std::string_view test, size_t number) {
   const std::string constant = '\'' + std::string(kMark) + static_cast<char>(kFirstNumber + number) + '\'';
   if (test == "between") return " between " + constant + " and " + constant + ' ';
@@ -38,7 +44,7 @@ class QueryShape::Finder {
 
   void FindAll() {
     for (size_t i = 1; i < tokens_.spans.size(); ++i) {
-      const auto test = std::ranges::find_if(kTests, [&](std::string_view word) { return Is(i, {word}); });
+      const auto test = std::ranges::find_if(kTests, std::bind_front(kIsWord, TextAt(i)));
       // As in WHERE 1 = 0, which decides the whole plan.
       if (test == kTests.end() || (IsValue(i - 1) && (i < 2 || KindAt(i - 2) == Kind::kWord || Is(i - 2, {"("}))))
         continue;
@@ -56,11 +62,7 @@ class QueryShape::Finder {
     return {tokens_.text.data() + tokens_.spans[i].begin, tokens_.spans[i].end - tokens_.spans[i].begin};
   }
   Kind KindAt(size_t i) const { return i < tokens_.spans.size() ? tokens_.spans[i].kind : Kind::kSymbol; }
-  bool Is(size_t i, Words words) const {
-    const std::string_view text = TextAt(i);
-    return std::ranges::any_of(
-        words, [&](std::string_view word) { return word.size() == text.size() && absl::EqualsIgnoreCase(word, text); });
-  }
+  bool Is(size_t i, Words words) const { return std::ranges::any_of(words, std::bind_front(kIsWord, TextAt(i))); }
   bool IsValue(size_t i) const {
     return KindAt(i) == Kind::kString || KindAt(i) == Kind::kNumber || TextAt(i).starts_with('$');
   }
