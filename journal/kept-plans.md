@@ -1,5 +1,7 @@
 # Plans kept by shape
 
+This design was replaced by [plans of any shape](plans-of-any-shape.md), which keep its way of hiding conditions.
+
 ## The problem
 
 A coordinator spent 2.7 ms on a query of one file ([fixed-cost.md](fixed-cost.md)), and the target was 1 ms for 30 files.
