@@ -46,7 +46,9 @@ those to which late rows of its time went. Days do not help, for the same reason
 ## The cost of a rewrite
 
 Sorting 16.4 million rows of 42 columns took 56 and 67 CPU seconds in two runs: 3.4 to 4.1 µs a row. Loading them unsorted, which only
-decodes and encodes, took 2.8 µs. So 200 million rows, written 1.3 times, would take 75 to 90 s of 12 cores. That size was not timed here.
+decodes and encodes, took 2.8 µs. So 200 million rows, written 1.3 times, would take 75 to 90 s of 12 cores. Only the whole set-up was timed at that size:
+5.5 minutes on 24 busy cores, with copies and summaries. The background then repeated `OPTIMIZE`'s sorts, and derived files from their
+inputs. Now it leaves large files to an `OPTIMIZE` on its own coordinator, and derives nothing from files that await their sort.
 
 The hardware's limit is far lower. A decoded row has about 350 bytes and is copied about eight times, which is 0.3 µs at 10 GB/s. The
 gap is DuckDB's Parquet writer above all, and its profile is flat: the largest entry, hashing text for dictionaries, has 7%. Closing

@@ -63,6 +63,7 @@ struct Node::State : pgwire::Backend {
                  signals,
                  file_names,
                  rewrite_queues,
+                 optimized_tables,
                  table_holds,
                  temporary_schemas,
                  spool_folders,
@@ -161,6 +162,7 @@ struct Node::State : pgwire::Backend {
   LoadMonitor monitor{admission, cluster, meta};
   FileNames file_names;
   RewriteQueues rewrite_queues;
+  OptimizedTables optimized_tables;
   TableHolds table_holds{cluster};
   TemporarySchemas temporary_schemas;
   const Services services;

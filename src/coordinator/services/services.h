@@ -7,6 +7,7 @@
 #include "coordinator/services/copy_locations.h"
 #include "coordinator/services/export_sweeper.h"
 #include "coordinator/services/file_names.h"
+#include "coordinator/services/optimized_tables.h"
 #include "coordinator/services/rewrite_queues.h"
 #include "coordinator/services/table_holds.h"
 #include "coordinator/system/cluster_view.h"
@@ -32,6 +33,7 @@ struct Services {
   Signals& signals;
   FileNames& file_names;
   RewriteQueues& rewrite_queues;
+  OptimizedTables& optimized_tables;
   TableHolds& table_holds;
   TemporarySchemas& temporary_schemas;
   ScratchPool& spool_folders;

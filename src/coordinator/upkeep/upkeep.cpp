@@ -316,6 +316,11 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
     return std::tuple(task.is_urgent, task.job.set->definition->stored.kind(), task.is_urgent ? 0 : task.unserved_rows);
   });
+  if (!visit.is_complete && !tasks.empty()) {
+    const std::set<catalog::FileId> leaving = FilesAwaitingSort(*visit.table);
+    const auto is_leaving = [&](const DataFile& file) { return leaving.contains(file.id()); };
+    std::erase_if(tasks, [&](const Task& task) { return std::ranges::any_of(task.job.sources, is_leaving); });
+  }
   return tasks;
 }
 

@@ -52,6 +52,16 @@ bool LostARace(const Error& error) {
 
 }  // namespace
 
+std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table) {
+  const catalog::pb::TableOptions& options = table.definition().options;
+  std::set<catalog::FileId> files;
+  if (options.manual_compaction() || load::PeriodColumn(table.definition()) == nullptr) return files;
+  for (const catalog::RangedFile& file : catalog::NewestFiles(table, load::kSpanColumn, kFilesSeenUnasked)) {
+    if (IsLarge(file.live) && !(file.range && load::SpanOf(*file.range, options))) files.insert(file.live.file.id());
+  }
+  return files;
+}
+
 std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
   const catalog::TableDefinition& definition = table.definition();
   const catalog::pb::TableOptions& options = definition.options;
@@ -91,7 +101,12 @@ std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
 }
 
 bool Compaction::RunRound(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table) {
-  return Rewrite(snapshot, table.definition(), Plan(table));
+  std::vector<MergeTask> tasks = Plan(table);
+  // Small loads must still be merged meanwhile, since OPTIMIZE leaves newer files alone.
+  if (effort == Effort::kWorthwhile && services.optimized_tables.Contains(table.definition().id)) {
+    std::erase_if(tasks, [](const MergeTask& task) { return std::ranges::any_of(task.files, IsLarge); });
+  }
+  return Rewrite(snapshot, table.definition(), std::move(tasks));
 }
 
 bool Compaction::AddChecksums(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table) {
@@ -176,6 +191,7 @@ bool Compaction::CommitCaughtUp(Transaction& transaction, const catalog::TableDe
 }
 
 void Compaction::Complete(const catalog::TableName& name, const std::string& pin_holder) {
+  std::shared_ptr<void> listed;
   for (int round = 0; round < kMostRounds; round += sorts_anew ? 0 : 1) {
     const auto snapshot = services.meta.Pin(pin_holder, meta::PinScope::kTablesRead, cancel);
     const auto table = snapshot->FindTable(name, snapshot->version());
@@ -183,6 +199,7 @@ void Compaction::Complete(const catalog::TableName& name, const std::string& pin
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", catalog::DisplayName(name));
     }
     newest_version = snapshot->version();
+    listed = services.optimized_tables.Add(table->definition().id);
     if (!born_by) born_by = newest_version;
     if (!RunRound(snapshot, *table) && !AddChecksums(snapshot, *table)) return;
   }

@@ -13,6 +13,9 @@ namespace varve::coordinator {
 
 class Transaction;
 
+// Those that the background is about to replace, so that nothing is worth deriving from them.
+std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table);
+
 // Files that become one sorted run. The plan still lacks its inputs and its namer.
 struct MergeTask {
   std::vector<catalog::LiveFile> files;

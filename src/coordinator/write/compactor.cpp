@@ -110,7 +110,7 @@ bool Compactor::Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const 
       unchecked_.insert(id);
       return true;
     }
-    settled_[id] = table->last_change().value_or(0);
+    if (!services_.optimized_tables.Contains(id)) settled_[id] = table->last_change().value_or(0);
   } catch (const Error& error) {
     cancel_->ThrowIfCanceled();
     spdlog::warn("cannot compact {} just now: {}", catalog::DisplayName(name), error.what());

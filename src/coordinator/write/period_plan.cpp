@@ -20,7 +20,6 @@ constexpr uint64_t kLeastShare = 64;
 constexpr uint64_t kLeastShareInTheEnd = 1024;
 constexpr uint64_t kMostLateShare = 8;
 constexpr uint64_t kFewestRows = 16'384;
-// An unsorted file with so many rows is sorted at once.
 constexpr uint64_t kLargeRows = 8 * kFewestRows;
 // A period is quiet once this share of its rows has been written elsewhere since its last change.
 constexpr uint64_t kQuietShare = 4;
@@ -91,7 +90,7 @@ class Planner {
   // Each lane goes back in time, so that the late rows which one sort leaves over join their periods in the next.
   void SortUnsorted(size_t lanes) {
     const auto waits = [&](const DatedFile& file) {
-      return effort_ == Effort::kWorthwhile && RowsOf(file) < kLargeRows && IsSmall(file.keyed, sizes_);
+      return effort_ == Effort::kWorthwhile && !IsLarge(file.keyed.live) && IsSmall(file.keyed, sizes_);
     };
     const auto large = std::ranges::stable_partition(unsorted_, waits);
     std::ranges::stable_sort(large, {}, [](const DatedFile& file) { return file.times ? file.times->second : ""; });
@@ -199,6 +198,8 @@ class Planner {
 };
 
 }  // namespace
+
+bool IsLarge(const catalog::LiveFile& live) { return live.file.row_count() >= kLargeRows; }
 
 PeriodPlan PlanPeriods(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
                        size_t lanes) {

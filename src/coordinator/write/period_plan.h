@@ -28,6 +28,9 @@ struct PeriodPlan {
   bool sorts_anew = false;
 };
 
+// Such a file is sorted at once, if it is not yet.
+bool IsLarge(const catalog::LiveFile& live);
+
 // PlanCompaction for a table with a period. Large unsorted files are taken in up to `lanes` groups a round.
 PeriodPlan PlanPeriods(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
                        size_t lanes);
