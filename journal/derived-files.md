@@ -117,9 +117,8 @@ soon as it sees a commit. Without an answer, the summary is not used.
 - A copy covers one period, or a few full files of it. A summary grows over periods until it has about a million rows,
   since each further file costs a query tens of microseconds for each column.
 - A refresh writes a new file from the old one's clean cells and the region's rows. It costs what the region holds.
-- Compaction keeps the rows, so a summary of all its inputs also holds for its outputs, and is registered for them unbuilt.
-- Coordinators add up the needs of the plans that ran, with the rows that each read. The candidates with the most rows
-  saved for each byte are built, within the budget, and unused ones dropped. Summaries come first: they are cheapest.
+- Compaction keeps the rows, so a summary of all its inputs could be registered for its outputs. It is built again instead.
+- [The choice](choosing-derived-files.md) goes by a sample of the queries.
 
 ## The options
 

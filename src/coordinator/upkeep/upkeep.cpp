@@ -47,13 +47,6 @@ size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) 
   return std::max<size_t>(threads, 1);
 }
 
-// All that was built now would be lost with its sources.
-bool IsBeingSorted(const BuildTools& tools) {
-  if (tools.table->definition().options.manual_compaction()) return false;
-  Compaction compaction{tools.services, *tools.exchange, *tools.cancel, Effort::kWorthwhile, 1, kName, 1};
-  return !compaction.Plan(*tools.table).empty() && compaction.sorts_anew;
-}
-
 }  // namespace
 
 struct Upkeep::Visit {
@@ -260,6 +253,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   const std::vector<DataFile> files = FilesByTime(*visit.table);
   std::vector<Task> tasks;
   catalog::pb::DerivedChange drops;
+  const auto unsorted = visit.is_complete ? std::set<catalog::FileId>() : FilesAwaitingSort(*visit.table);
   const auto plan_set = [&](const catalog::DerivedFiles::Claim& claim, const BuildTools& tools) {
     const auto& set = visit.registry->sets().at(claim.definition);
     Builder& builder = *builders_.at(set->definition->stored.kind());
@@ -286,6 +280,12 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     for (const catalog::PartId part : PlanDrops(*set, live, rules)) drops.add_drop_parts(part);
 
     std::vector<PlannedBuild> builds = PlanBuilds(*set, own, rules);
+    // A summary that the traffic needs soon repays building it twice.
+    if (!claim.is_chosen || set->definition->stored.kind() != catalog::pb::DerivedDefinition::SUMMARY) {
+      std::erase_if(builds, [&](const PlannedBuild& build) {
+        return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted.contains(file.id()); });
+      });
+    }
     const double unserved =
         std::ranges::fold_left(builds | std::views::transform(&PlannedBuild::unserved_rows), 0.0, std::plus());
     const bool is_urgent = visit.is_complete || unserved > kUrgentShare * static_cast<double>(visit.table->row_count());
@@ -300,10 +300,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     }
   };
   visit.WithTools(*this, true, [&](const BuildTools& tools) {
-    for (const auto& claim : visit.registry->ClaimsOf(table)) {
-      const bool is_new = visit.registry->sets().at(claim.definition)->parts.empty();
-      if (visit.is_complete || !is_new || !IsBeingSorted(tools)) plan_set(claim, tools);
-    }
+    for (const auto& claim : visit.registry->ClaimsOf(table)) plan_set(claim, tools);
   });
   Commit(std::move(drops), visit.cancel);
 
@@ -316,11 +313,6 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
     return std::tuple(task.is_urgent, task.job.set->definition->stored.kind(), task.is_urgent ? 0 : task.unserved_rows);
   });
-  if (!visit.is_complete && !tasks.empty()) {
-    const std::set<catalog::FileId> leaving = FilesAwaitingSort(*visit.table);
-    const auto is_leaving = [&](const DataFile& file) { return leaving.contains(file.id()); };
-    std::erase_if(tasks, [&](const Task& task) { return std::ranges::any_of(task.job.sources, is_leaving); });
-  }
   return tasks;
 }
 

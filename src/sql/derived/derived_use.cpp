@@ -27,10 +27,13 @@ void DerivedUse::NoteServed(const catalog::TableDefinition& table, const catalog
 
 void DerivedUse::NoteUnused(const catalog::TableDefinition& table, const catalog::DerivedSet& set,
                             std::string_view reason) {
-  const bool is_first = notes_.empty();
   Note& note = NoteOf(table, set);
   note.reason = reason;
-  if (is_first && show_) show_(fmt::format("not {}: {}", note.name, reason));
+  // One reason for each kind keeps the history small.
+  if (!first_reasons_.try_emplace(set.definition->stored.kind(), fmt::format("not {}: {}", note.name, reason)).second)
+    return;
+  const bool has_served = std::ranges::any_of(notes_ | std::views::values, &Note::files);
+  if (!has_served && show_) show_(fmt::to_string(fmt::join(first_reasons_ | std::views::values, "; ")));
 }
 
 std::vector<std::string> DerivedUse::Describe() const {

@@ -74,6 +74,7 @@ class DerivedUse {
   const std::shared_ptr<const catalog::DerivedFiles> files_;
   const std::function<void(std::string)> show_;
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
+  std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
   mutable bool was_offered_ = false;
   bool has_given_up_ = false;
 };
