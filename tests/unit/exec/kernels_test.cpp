@@ -183,11 +183,11 @@ TEST_F(FusedTest, FunctionsAgreeOnEveryInstructionSet) {
 TEST_F(FusedTest, TimesChangeTheirZoneAsOnTheGeneralPath) {
   // The clocks changed by half an hour, by 44.5 minutes and by a day in some of these weeks.
   warehouse_.Plain(R"(
-    CREATE TABLE clocks AS SELECT i, maybe(i, 1, CASE WHEN i = 11000 THEN 'infinity' ELSE
-      ['2025-03-27', '2025-10-24', '1972-01-03', '2011-12-25', '1883-11-14', '2025-10-01'][1 + i // 2000]::TIMESTAMP
+    CREATE TABLE clocks AS SELECT i, maybe(i, 1, CASE WHEN i = 12300 THEN 'infinity' ELSE
+      ['2025-03-27', '2025-10-24', '1972-01-03', '2011-12-25', '1883-11-14', '2025-10-01'][1 + i // 2048 % 6]::TIMESTAMP
       + to_minutes(pick(i, 2, 1000) * 15) + to_microseconds([0, -1, 29000000, 31000000][1 + i % 4]) END) AS plain,
-      plain::TIMESTAMPTZ AS zoned FROM range(12000) t(i))");
-  warehouse_.Load("clocks", 2000);
+      plain::TIMESTAMPTZ AS zoned FROM range(12400) t(i))");
+  warehouse_.Load("clocks", 2048);
   for (const char* zone : {"UTC", "America/New_York", "Australia/Lord_Howe", "Africa/Monrovia", "Pacific/Apia"}) {
     for (const char* time :
          {"plain::TIMESTAMPTZ", "zoned::TIMESTAMP", "plain AT TIME ZONE '{}'", "zoned AT TIME ZONE '{}'",
