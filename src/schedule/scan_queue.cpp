@@ -29,6 +29,7 @@ struct ScanQueue::Scan {
   Lane lane = Lane::kShort;
   bool is_light = false;
   bool is_on_trial = false;  // Of an unknown shape, beside light ones, and until its first turn ends.
+  bool had_long_unit = false;
   bool needs_room = false;
   bool dropped = false;
   size_t turns = 0;
@@ -82,6 +83,11 @@ struct ScanQueue::Scan {
 
 bool ScanQueue::Turn::is_short() const { return scan->lane == Lane::kShort; }
 bool ScanQueue::Turn::is_light() const { return scan->is_light; }
+
+bool ScanQueue::Turn::may_rest() const {
+  return is_heavy() && (scan->had_long_unit || scan->computing_time >= kLightCpu ||
+                        scan->output_bytes >= kLongOutputBytes || scan->kept_bytes >= kLongInputBytes);
+}
 
 void ScanQueue::OpenLink(LinkId link, Instant now) {
   links_[link] = {};
@@ -323,6 +329,7 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
 bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
   Scan& scan = *turn.scan;
   if (cpu >= kLongService) scan.is_light = false;
+  scan.had_long_unit |= cpu >= kLongLightUnit;
   const Duration long_unit = scan.is_on_trial ? kLongUnitOnTrial : kLongUnit;
   if (!scan.is_light && (cpu >= long_unit || turn.attachment->WaitsForMemory())) scan.lane = Lane::kLong;
   // A heavy scan's other turns may be waiting for this one, and use no CPU at all.

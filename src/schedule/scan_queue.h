@@ -86,6 +86,8 @@ class ScanQueue {
     bool is_short() const;  // Its scan, by now.
     bool is_light() const;  // Its scan's shape, until the scan proves otherwise.
     bool is_heavy() const { return !is_short() && !is_light(); }
+    // It is heavy by what it has computed or sent. One that was only slow may have waited for the store.
+    bool may_rest() const;
   };
 
   struct Step {

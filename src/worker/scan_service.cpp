@@ -432,7 +432,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     auto dropped = std::exchange(dropped_[lane], {});
     const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
     thread.turn = turn ? &*turn : nullptr;
-    thread.is_heavy = turn && turn->is_heavy();
+    thread.may_rest = turn && turn->may_rest();
     const bool is_light = turn && turn->is_short() && turn->is_light();
     if (!is_light) KeepWatch();
     TurnPool::Work earlier = turn ? static_cast<OpenScan&>(*turn->attachment).pool().Begin(*turn) : TurnPool::Work();
@@ -442,7 +442,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     auto& scan = static_cast<OpenScan&>(*turn->attachment);
     schedule::pb::FromWorker::Batch batch;
     try {
-      CpuPacer::Work work(pacer_, [&](Duration) { return thread.is_heavy.load(); });
+      CpuPacer::Work work(pacer_, [&](Duration) { return thread.may_rest.load(); });
       scan.Charging([&] { RunTurn(*turn, ahead, std::move(earlier), batch); });
       // A stage would hold back the heavy stages of its own query.
       if (is_light && !scan.is_stage()) work.NoteLight(turn_width_);

@@ -99,14 +99,14 @@ void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue, Instant now) {
     if (std::exchange(thread.place, place) != place)
       std::tie(thread.arrival, thread.cpu_on_arrival) = std::pair(now, cpu);
     const bool is_stuck = queue.IsStuck(*thread.turn, now - thread.arrival, cpu - thread.cpu_on_arrival);
-    thread.is_heavy = thread.turn->is_heavy();
+    thread.may_rest = thread.turn->may_rest();
     if (!is_stuck) continue;
     const bool is_long = thread.lane == Lane::kLong;
     const size_t most_stuck = is_long ? schedule::kStuckTurnsPerThread : schedule::kStuckShortTurnsPerThread;
     if (!thread.replaced && threads_.size() < (2 + most_stuck) * in_each_lane_ + spares_)
       thread.replaced = TryToStart(thread.lane);
     if (!thread.replaced || thread.turn->is_short()) continue;
-    const bool is_runaway = is_long || (thread.is_heavy && now - thread.arrival >= schedule::kRunawayShortUnit);
+    const bool is_runaway = is_long || (thread.turn->is_heavy() && now - thread.arrival >= schedule::kRunawayShortUnit);
     RunBehindQueries(thread.id, is_runaway ? kLeastPriority : kBehindQueries);
   }
 }

@@ -25,7 +25,7 @@ class ScanThreads {
     bool ended = false;
     bool waits = false;  // For other workers.
 
-    std::atomic<bool> is_heavy = false;  // Its turn. It reads this without the lock.
+    std::atomic<bool> may_rest = false;  // Its turn. It reads this without the lock.
 
     // The turn and unit that it was last seen in, when it was first seen there, and its CPU time then.
     std::pair<Instant, size_t> place;
