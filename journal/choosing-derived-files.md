@@ -31,10 +31,15 @@ show causes, and no rate.
   With half the rows and 250 samples it took 6 s, but the summaries' own queries had become faster meanwhile.
 - **Building nothing until the table's first sort has ended.** Under load the sort took two and a half minutes, and nothing was
   served meanwhile. Now only the files that await it are left out, and chosen summaries do not even wait for those.
+- **Building summaries before copies, always.** With a dimension changed every 30 s, six summaries were refreshed again and
+  again, and after two and a half minutes the copy had no part. Rows without a part now come before refreshes.
 - **Listing a definition's parts.** Two unrelated tables with like columns have one definition, so `sys.derived` showed each
   the other's files. It now lists the parts of the table's live files.
 
 ## What is left
 
+- Work counts as urgent once 2% of a table is unserved, which a changed dimension can bring about. So upkeep can pass its
+  tenth of the cores for as long as such changes go on.
+- Tiles took up to 13 s around the first choice and the start of the table's sort. The cause was not found.
 - A range counts as the whole table, so a year's window weighs no more than a day's.
 - A replaced table begins again without declarations or choices.

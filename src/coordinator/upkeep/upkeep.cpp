@@ -309,9 +309,10 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   std::erase_if(tasks, [&](const Task& task) {
     return !visit.is_complete && failures_.contains(task.key()) && Now() < failures_.at(task.key()).next_try;
   });
-  // Summaries are the cheaper to build.
+  // Refreshes never end, so they follow the rows that have no part at all. Summaries are the cheaper to build.
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
-    return std::tuple(task.is_urgent, task.job.set->definition->stored.kind(), task.is_urgent ? 0 : task.unserved_rows);
+    return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(),
+                      task.job.set->definition->stored.kind(), task.is_urgent ? 0 : task.unserved_rows);
   });
   return tasks;
 }
