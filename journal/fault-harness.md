@@ -245,5 +245,19 @@ had gone by the module's name. It now goes by the first caller outside the stand
 it is DuckDB's. Five more reports were libstdc++ freeing an exception after its catcher had read it, under a count of owners that
 is as invisible. A read after such a free is still reported. An instrumented DuckDB would need no filter, at 40 CPU-minutes more.
 
-The 204 scans with a lost worker in [guarantees](../docs/guarantees.md#under-faults) are `bench.faults --runs lost --faults 34`
+The 204 scans with a lost worker in [guarantees](figures-of-0.2.0.md#single-faults) are `bench.faults --runs lost --faults 34`
 with the seeds 201 to 206.
+
+## What the checker requires
+
+*Harmless* faults strike workers, one replica, disks, caches or clocks. *Disruptive* ones strike a coordinator, the
+store, a majority or a whole role, partition at random, or stall all clients for over 3 s.
+
+The checker requires that:
+
+- One order of whole commits explains every read, every refusal and `sys.history`.
+- A version is readable inside its window, and refused two collection intervals and 1 s after it.
+- A `request_id` commits once. Only `40003` or a broken connection leaves an outcome open.
+- Nothing fails outside a disruptive fault and the 15 s after it, nor with an unstated code, nor takes over 150 s.
+  A lost worker excuses no `40000`, and only a write that read rows of its table may conflict.
+- Every operation ran often enough, nothing crashed, and within 120 s of the end the store holds exactly the live files.

@@ -1,6 +1,6 @@
 # The figures of 0.2.0
 
-These were measured for that release. The manual keeps their commands and a summary.
+These were measured for that release.
 
 ## Single faults
 
@@ -17,6 +17,21 @@ and stops at a wrong answer. It ran three times on an idle machine of 32 cores, 
 | | All three replicas' disks are emptied | All of about 250 commits were there, 1.8 to 2.1 s after the restart |
 | | Two replicas are killed, or paused | Reads and writes get `57P03` after at most 9.9 s |
 | | The store is killed, or paused | No warm read failed. The slowest took 32 ms |
+
+## Separate hosts
+
+[Each run](three-hundred-a-second.md#the-last-runs) is listed elsewhere. The busiest of 32 hosts had at most 1.16 times
+the mean CPU. Four coordinators served 3.5 times as many small queries as one. After a minute at three times the highest
+rate, latency was normal within 10 s. The one shape of eight with an exact distinct count took two fifths of the
+workers' time.
+
+| At about 70% of the highest rate | p99 of the worst 10 s | Refused |
+|---|--:|--:|
+| A host is paused, cut off or lost, three times each | 1.6 s once, else under 1 s | 0 |
+| From 32 to 21, at 70% of their rate | 1.5, 1.3, 0.5 s | 0 |
+| And back | 1.6, 2.0, 1.2 s | 0 |
+| From 64 to 96 | 1.3, 2.3, 1.7 s | 111, 471, 461 queries |
+| Round trips of 10 ms | 2.4 s at first, 0.5 s after 20 s | 7% |
 
 ## Overload
 

@@ -240,3 +240,8 @@ A copy in use cures the loss of a host only for the few files that have one. The
 | Two copies in use of every hot file | Doubles the memory for the hot set |
 | Each worker asks all others what it is the runner-up for | A pass over every cache's index for each pair of workers |
 | **Each owner offers its hot entries to their runners-up, for the disk only** | Chosen: it is leaving, without the leaving. One pass for each worker, no memory, and no coordinator needs to know, since a lost worker's files go to their runners-up anyway. A shrink finds most entries in place |
+
+## Its bounds
+
+A worker moves at most 128 MB/s for each thread, lists its hottest 200,000 entries, and in a resize accepts hot entries
+up to its free room or else half its cache.

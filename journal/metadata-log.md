@@ -110,16 +110,22 @@ silent replica counts as the last agreed time, gone on by the monotonic clock. I
 others seem behind and their heartbeats may be old, as after a pause, the proposer waits for new ones. A read
 at a time past the last slot first logs an empty command, and may wait for up to 1 s.
 
-The log's time never goes back. If a majority's clocks fall over 1 s behind it, the proposer logs their lowest reading, since
-commits may then be dated too late. A read by a time that such a commit may have preceded gets `22023`: a time in the
-stretch that comes twice or, if the clocks return into one of over 2 minutes that they skipped, from its start.
-The step may not be logged yet, so such a read first asks the replicas for their clocks, and logs an empty command if in doubt.
+The log's time never goes back. Each slot also records how the replicas' boot clocks and the store's `Date` stood to its
+timestamp, so any of those tells what the time should be now. If a majority's clocks fall over 1 s behind that, the
+proposer logs their lowest reading, since commits may then be dated too late. A read by a time that such a commit may
+have preceded gets `22023`: a time in the stretch that comes twice or, if the clocks return into one of over 2 minutes
+that they skipped, from its start. The step may not be logged yet, so such a read first asks the replicas for their
+clocks, and logs an empty command if in doubt.
 
 ### Take-overs
 
-A replica answers only within the logged *read lease* of sending a GET that finds no notice against its set's *term*.
-A take-over leaves that notice, waits out the lease, deletes the old witnesses, and only then logs the next term.
-Under an unchanged address it replaces its predecessor's witness instead, and joins the term after its longest lease.
+A replica answers only within the logged *read lease* of sending a GET that finds no notice against its set's *term*. A
+take-over leaves that notice, waits out the lease, deletes the old witnesses, and only then logs the next term. Under an
+unchanged address it replaces its predecessor's witness instead, and joins the term after its longest lease.
+
+Either kind marks the addresses that it takes. Under a marked one, a witness from another folder is a *rival*, and a
+process looks for one at each renewal until it has left its own. A serving process ends if it finds one. A starting one
+takes the address over, once some node has reached it.
 
 ### One store
 

@@ -108,3 +108,14 @@ Single runs on 13 million sales in three files, with two workers on cores that o
 | `MERGE` of 1,000 rows with inserts | 0.5 | The table's keys travel to the coordinator, so this grows with the table |
 | `OPTIMIZE` to a new `cluster_by` | 7.0 | One sort on one worker |
 | `CREATE TABLE AS` of all rows | 4.6 | It left 72 files, since a batch ends after 200 ms |
+
+## The rules in full
+
+A rewrite copies untouched column chunks as bytes, unless the file has a mask, a `cluster_by` column is set, the changes
+take over 32 MB, or under a quarter of the file could be copied. Nested columns, those [stored as
+text](../docs/loading.md#table-files) and chunks with a NaN are never copied.
+
+A single statement that is catching up starts over if it reads its table more than once, or joins rows that another run
+might not give, as from `any_value` or a sum of floats. After two such tries, or twenty others, other commits to its
+table wait for it: for at most 10 s plus four times its last try, or 3 s if its coordinator is lost. If its row count
+was reported before its Sync arrived, catching up must give the same count.

@@ -56,3 +56,15 @@ It took five attempts to reproduce: the broadcast must be small enough for the p
 They were logged and dropped, and those of coroutines were not even logged. But a throw between the ledger's accepting a
 batch and its delivery would lose rows in silence. Now they stop the process. A link's handler may still throw an `Error`
 at a message that it cannot accept, which closes that link.
+
+## The rules in full
+
+Units that make no progress for 400 ms are also scanned elsewhere: by their runners-up if the worker or its disk is
+silent, or else by an idle one, once waiting has cost as much as fetching will. A worker that twice fails for its own
+memory, disk or store is set aside for a time that doubles. So is one that keeps lagging in light scans, unless many do.
+One that is cut off from its peers gets no stages until a probe gets through.
+
+A query fails once its own workers and four more have failed without progress, or with `57P03` once it has lost one six
+times, presumably by crashing it. If only failing workers are there, it waits up to 60 s for another. Workers that
+lately failed for their keys or disk do not count among the four. Once a worker has waited for the store in vain, all
+try it for 4 s, and the query fails if none gets an answer.
