@@ -7,12 +7,14 @@
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
 
 #include <algorithm>
 
 #include "base/error.h"
 #include "embedded/instance.h"
 #include "sql/dialect/walk.h"
+#include "sql/logical/expression_parts.h"
 #include "sql/logical/plain_types.h"
 
 namespace varve::sql {
@@ -148,6 +150,20 @@ ConditionOpener::ConditionOpener(const QueryShape& shape, QueryShape::ConditionS
 }
 
 ConditionOpener::~ConditionOpener() { current_opener = nullptr; }
+
+// The binder finds a key of GROUP BY again by its constants, however they are spelled. If it misses one, that is
+// computed from other keys, and so is NULL in other grouping sets.
+void ConditionOpener::NoteBound(duckdb::LogicalOperator& plan) {
+  const auto is_condition = [](const duckdb::Expression& part) {
+    return part.return_type == LogicalType::BOOLEAN && part.GetExpressionClass() != ExpressionClass::BOUND_COLUMN_REF;
+  };
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    const auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op);
+    if (grouping == nullptr || grouping->grouping_sets.size() <= 1) return;
+    if (std::ranges::none_of(grouping->groups, [&](auto& key) { return HasPart(*key, is_condition); })) return;
+    for (const OpenUse& use : uses_) misfits_.set(use.number);
+  });
+}
 
 void ConditionOpener::NoteOptimized(duckdb::LogicalOperator& plan) {
   misfits_ |= unbound_;

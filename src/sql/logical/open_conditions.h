@@ -34,6 +34,7 @@ class ConditionOpener {
   ConditionOpener(const ConditionOpener&) = delete;
   ~ConditionOpener();
 
+  void NoteBound(duckdb::LogicalOperator& plan);
   void NoteOptimized(duckdb::LogicalOperator& plan);
   // Those that cannot be open, as far as is known by now. If there are any, the plan is useless.
   QueryShape::ConditionSet misfits() const { return misfits_; }

@@ -13,7 +13,6 @@
 
 #include "sql/bind/dialect_scope.h"
 #include "sql/parse/trees.h"
-#include "sql/reuse/reuse_key.h"
 
 namespace varve::sql {
 namespace {
@@ -89,16 +88,15 @@ std::string ParametersIn(std::string_view text, const ParameterValues& parameter
   return values;
 }
 
-ConditionForm ConditionForms::Find(Workspace& workspace, const std::string& settings,
+ConditionForm ConditionForms::Find(Workspace& workspace, const ReuseKey& settings,
                                    const QueryShape::Condition& condition, const OpenUse& use,
                                    const ParameterValues& parameters) {
   // A call or a cast can give text a length or a collation.
   if (use.type.id() == duckdb::LogicalTypeId::VARCHAR && !condition.is_literal) return nullptr;
-  const std::string key = absl::StrCat(settings, use.type.ToString(), use.is_negated ? " not " : " ", condition.text,
-                                       "\x01", ParametersIn(condition.text, parameters));
+  const std::string key = absl::StrCat(settings.digest(), use.type.ToString(), use.is_negated ? " not " : " ",
+                                       condition.text, "\x01", ParametersIn(condition.text, parameters));
   if (const auto known = known_.Find(key)) return *known;
 
-  const ReuseKey inputs(workspace.state(), {});
   ExpressionPtr bound;
   try {
     bound = BindForm(workspace, condition, use, parameters);
@@ -106,7 +104,7 @@ ConditionForm ConditionForms::Find(Workspace& workspace, const std::string& sett
     return nullptr;  // Binding the whole query gives the error its place in the text.
   }
   workspace.ThrowIfCanceled();
-  if (!inputs.CoversAllInputs() || workspace.state().stability.reads_today) return ConditionForm(bound.release());
+  if (!settings.CoversAllInputs() || workspace.state().stability.reads_today) return ConditionForm(bound.release());
   const memory::WorkingFor shared(memory::kNobody);
   const auto form = std::make_shared<ConditionForm>(bound ? bound->Copy().release() : nullptr);
   known_.Insert(key, form, kBytesPerForm + 3 * key.size());

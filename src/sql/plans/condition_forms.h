@@ -6,6 +6,7 @@
 #include "base/bounded_map.h"
 #include "sql/bind/bound_query.h"
 #include "sql/logical/open_conditions.h"
+#include "sql/reuse/reuse_key.h"
 #include "sql/run/workspace.h"
 
 namespace varve::sql {
@@ -20,8 +21,8 @@ class ConditionForms {
   explicit ConditionForms(size_t capacity_bytes) : known_(capacity_bytes) {}
 
   // Null if the condition is not what its plan took it for, or cannot be judged alone: a constant is NULL or bad, or
-  // the column needs a cast that may fail. `settings` must tell apart all that a ReuseKey does.
-  ConditionForm Find(Workspace& workspace, const std::string& settings, const QueryShape::Condition& condition,
+  // the column needs a cast that may fail. It is kept only if `settings` covers all that was read.
+  ConditionForm Find(Workspace& workspace, const ReuseKey& settings, const QueryShape::Condition& condition,
                      const OpenUse& use, const ParameterValues& parameters);
 
  private:

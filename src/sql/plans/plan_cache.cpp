@@ -92,7 +92,7 @@ class PlanCache::Planner {
     std::vector<ConditionForm> forms;
     for (const OpenUse& use : entry.plan->uses()) {
       const QueryShape::Condition& condition = shape_.conditions().at(use.number);
-      forms.push_back(cache_.forms_.Find(workspace_, settings_.digest(), condition, use, request_.parameters));
+      forms.push_back(cache_.forms_.Find(workspace_, settings_, condition, use, request_.parameters));
       if (!forms.back()) closed_.set(use.number);
     }
     if (std::ranges::contains(forms, nullptr)) return std::nullopt;
@@ -113,6 +113,7 @@ class PlanCache::Planner {
     ConditionOpener opener(shape_, closed_, *tree);
     if (opener.misfits().any()) return {.misfits = opener.misfits()};
     BoundQuery query = request_.bind(*tree);
+    opener.NoteBound(*query.plan);
     if (opener.misfits().any()) return {.misfits = opener.misfits()};
     if (!settings_.CoversAllInputs()) return {};
     OptimizeQuery(workspace_, query);

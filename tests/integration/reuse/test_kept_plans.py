@@ -131,3 +131,25 @@ def test_a_known_shape_hides_no_error(session):
     value(session, TOTAL.format(1))
     assert [sqlstate(session, TOTAL.format(constant)) for constant in ("1 +", "absent(1)")] == ["42601", "42883"]
     assert sqlstate(session, "SELECT varve_open_condition(k, 0::UBIGINT) FROM t WHERE k = 1") == "42501"
+
+
+def test_no_user_gets_a_constant_that_was_computed_for_another(cluster, session):
+    schema = value(session, "SELECT current_schema()")
+    own = "split_part(current_user(), '_', 2)::INT"
+    for number in (1, 2):
+        session.execute(f"CREATE USER {schema}_{number} PASSWORD 'secret'; GRANT READ ON t TO {schema}_{number}")
+        with cluster.connect(user=f"{schema}_{number}", password="secret", options=f"-c search_path={schema}") as user:
+            assert user.execute(f"SELECT k FROM t WHERE k = {own} OR v = {own}").fetchall() == [(number,)]
+
+
+@pytest.mark.parametrize(
+    ("shown", "groups", "rows"),
+    [
+        ("k>5", "ROLLUP (k > 5, k)", 96),
+        ("k IN (1, 2)", "CUBE (k in (1, 2), k)", 3),
+        ("k > 5", "GROUPING SETS ((1), (k > 05))", 2),
+        ("k = -(-1)", "ROLLUP (k=-(-1), k)", 2),
+    ],
+)
+def test_a_key_of_grouping_sets_is_found_in_any_spelling(session, shown, groups, rows):
+    assert value(session, f"SELECT count(*) FROM (SELECT {shown} AS a FROM t GROUP BY {groups}) g WHERE a") == rows
