@@ -38,7 +38,9 @@ def test_every_type_comes_back_equal_from_parquet(cluster, lake):
     cluster.sql("COPY typed TO 's3://lake/out/typed/'")
     cluster.sql("COPY again FROM 's3://lake/out/typed/*'")
     texts = "SELECT COLUMNS(*)::TEXT FROM {} ORDER BY id"
-    assert cluster.sql(texts.format("again")) == cluster.sql(texts.format("typed"))
+    # PostgreSQL's dialect makes no text of a numeric column without a declared scale.
+    with cluster.connect(options="-c dialect=duckdb") as session:
+        assert session.execute(texts.format("again")).fetchall() == session.execute(texts.format("typed")).fetchall()
     exported = read(lake, "out/typed/part-000000.parquet")
     exported.validate()
     assert exported.shape == (3000, len(TYPES) + 1)
