@@ -245,7 +245,7 @@ had gone by the module's name. It now goes by the first caller outside the stand
 it is DuckDB's. Five more reports were libstdc++ freeing an exception after its catcher had read it, under a count of owners that
 is as invisible. A read after such a free is still reported. An instrumented DuckDB would need no filter, at 40 CPU-minutes more.
 
-The 204 scans with a lost worker in [guarantees](figures-of-0.2.0.md#single-faults) are `bench.faults --runs lost --faults 34`
+The 204 scans with a lost worker in [the figures of 0.1.0](figures-of-0.1.0.md#single-faults) are `bench.faults --runs lost --faults 34`
 with the seeds 201 to 206.
 
 ## What the checker requires
