@@ -9,6 +9,7 @@
 #include "sql/bind/changed_keys.h"
 #include "sql/bind/view_sources.h"
 #include "sql/logical/plan_tree.h"
+#include "sql/logical/statement_state.h"
 
 namespace varve::sql {
 namespace {
@@ -91,10 +92,11 @@ bool GivesSameRows(LogicalOperator& op) {
 }
 
 // Whether another run could join the table to other rows than this one does.
-bool MayJoinOtherRows(LogicalOperator& plan) {
+bool MayJoinOtherRows(BoundQuery& query) {
   bool joins = false;
-  bool varies = false;
-  ForEachOperator(plan, [&](LogicalOperator& op) {
+  // The plan would not show a call that the binder has evaluated, as in a table function's argument.
+  bool varies = StatementState::Find(query.binder->context)->stability.is_volatile;
+  ForEachOperator(*query.plan, [&](LogicalOperator& op) {
     joins |= op.children.size() > 1;
     varies |= !GivesSameRows(op);
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(
@@ -142,7 +144,7 @@ void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& sca
     data->table = bound.at(data->slot) = watched;
     ++scans;
   });
-  if (scans > 1 || MayJoinOtherRows(*query.plan)) scan->reach = ChangeScan::Reach::kWholeResult;
+  if (scans > 1 || MayJoinOtherRows(query)) scan->reach = ChangeScan::Reach::kWholeResult;
   if (scan->reach == ChangeScan::Reach::kWholeResult) return;
   const bool deletes = query.plan->type == LogicalOperatorType::LOGICAL_DELETE;
   query.before_pruning = [watched, scan, deletes](BoundQuery& optimised) {

@@ -16,16 +16,16 @@ namespace varve::sql {
 namespace {
 
 using duckdb::CatalogType;
+using duckdb::FunctionStability;
 
 constexpr auto kStableTableFunctions = std::to_array<std::string_view>(
     {"generate_series", "json_each", "json_tree", "query", "query_table", "range", "repeat", "repeat_row", "unnest"});
 
-bool IsStable(duckdb::ScalarFunctionCatalogEntry& entry) {
-  if (IsClockFunction(entry.name)) return false;
+bool HasOverload(duckdb::CatalogEntry& function, FunctionStability stability) {
   // error() is only marked volatile so that it is not folded.
-  return entry.name == "error" || std::ranges::all_of(entry.functions.functions, [](const auto& overload) {
-           return overload.stability == duckdb::FunctionStability::CONSISTENT;
-         });
+  return function.name != "error" &&
+         std::ranges::contains(function.Cast<duckdb::ScalarFunctionCatalogEntry>().functions.functions, stability,
+                               &duckdb::ScalarFunction::stability);
 }
 
 }  // namespace
@@ -39,7 +39,9 @@ void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
              (entry.name == "current_date" || entry.name == "today")) {
     reads_today = true;
   } else if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY) {
-    stable &= IsStable(entry.Cast<duckdb::ScalarFunctionCatalogEntry>());
+    is_volatile |= HasOverload(entry, FunctionStability::VOLATILE);
+    stable &=
+        !is_volatile && !IsClockFunction(entry.name) && !HasOverload(entry, FunctionStability::CONSISTENT_WITHIN_QUERY);
     if (IsClockFunction(entry.name)) clock_functions.insert(entry.name);
   } else if (entry.type == CatalogType::TABLE_FUNCTION_ENTRY) {
     stable &= std::ranges::contains(kStableTableFunctions, entry.name);

@@ -17,6 +17,7 @@ struct Stability {
   void NoteExpression(const duckdb::Expression& expression);
 
   bool stable = true;
+  bool is_volatile = false;  // Then even two runs with one now() may differ.
   bool reads_today = false;  // Then it is stable for a day.
   // Those of its functions that read the clock, although DuckDB calls them consistent and so lets workers run them.
   std::set<std::string> clock_functions;

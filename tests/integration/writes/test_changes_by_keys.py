@@ -17,6 +17,7 @@ FIXES = """SELECT id::BIGINT AS id, lpad(id::VARCHAR, 4, '0') AS code,
            FROM (VALUES (5), (700), (NULL), (-3), (5000000000)) v(id)"""
 UPSERT = "WHEN MATCHED THEN UPDATE SET cents = 1 WHEN NOT MATCHED THEN INSERT (code) VALUES (f.code)"
 PRUNED = [
+    "UPDATE {t} t SET cents = 1 FROM {f} f WHERE t.id = f.id AND f.id < epoch(now())",
     "UPDATE {t} t SET cents = 1 FROM {f} f WHERE t.id = f.id",
     "DELETE FROM {t} t USING {f} f WHERE t.code = f.code",
     "DELETE FROM {t} t USING {f} f WHERE t.code IS NOT DISTINCT FROM f.code",
@@ -60,6 +61,14 @@ def test_a_join_prunes_the_changed_table_and_changes_the_same_rows(cluster, tabl
     assert cluster.sql(f"FROM {table} ORDER BY ALL") == plain.execute(f"FROM {table} ORDER BY ALL").fetchall()
     [(read,)] = cluster.sql("SELECT files_counted FROM sys.queries WHERE sql = %s", [statement])
     assert (read < 10) == (template in PRUNED)
+
+
+@pytest.mark.parametrize("function", ["unnest([{key}])", "range({key}, 9999, 9999)", "query('SELECT ' || {key})"])
+def test_a_merge_finds_a_key_that_is_drawn_while_it_is_bound(cluster, table, function):
+    keys = function.format(key=f"floor(random() * {4 * FILES})::INTEGER")
+    for _ in range(3):
+        cluster.sql(f"MERGE INTO {table} USING {keys} f(k) ON id = k WHEN NOT MATCHED THEN INSERT (id) VALUES (k)")
+    assert cluster.sql(f"SELECT count(*) FROM {table}") == [(4 * FILES,)]
 
 
 @pytest.mark.parametrize(("arriving", "outcome"), [(1500, None), (3000, None), (1000, "40001"), (2000, "40001")])
