@@ -36,7 +36,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       units_per_worker_(request.units_per_worker),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
-      is_long_(request.is_long || request.fragment.batch_time > 0s),
+      is_long_(request.is_long || request.fragment.is_background || request.fragment.batch_time > 0s),
       is_light_(request.is_light),
       writes_(request.fragment.batch_time > 0s),
       stage_(std::move(stage)),
