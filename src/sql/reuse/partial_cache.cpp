@@ -53,7 +53,7 @@ class PartialStream : public BatchStream {
       : cache_(cache), connection_(connection), keys_(std::move(keys)) {
     const std::vector<catalog::pb::DataFile> files = std::exchange(fragment.files, {});
     std::vector<size_t> missing = TakeKept(files);
-    // Queries with many different constants ask for a cube's files at once.
+    // Queries that differ only above the aggregate may ask for the same files at once.
     const auto is_large = [&](size_t i) { return TierOf(files[i]) == 0; };
     for (int waits = 0; !keys_.has_conditions && waits < Turns::kMostWaits && std::ranges::any_of(missing, is_large);
          ++waits) {
