@@ -36,8 +36,9 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       units_per_worker_(request.units_per_worker),
       warehouse_(std::move(request.warehouse)),
       stealing_(request.stealing),
-      is_long_(request.is_long || request.fragment.is_background || request.fragment.batch_time > 0s),
+      is_long_(request.is_long || request.fragment.batch_time > 0s),
       is_light_(request.is_light),
+      is_background_(request.fragment.is_background),
       writes_(request.fragment.batch_time > 0s),
       stage_(std::move(stage)),
       workers_(workers),
@@ -373,6 +374,7 @@ void Scan::SendAssignments(Assignments& assignments, Instant now) {
       message.mutable_assign()->set_window_bytes(window_bytes_);
       message.mutable_assign()->set_is_long(is_long_);
       message.mutable_assign()->set_is_light(is_light_);
+      message.mutable_assign()->set_is_background(is_background_);
       message.mutable_assign()->set_needs_room(needs_room_);
       if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
       message.mutable_assign()->set_all_units(ledger_.files().unit_count());

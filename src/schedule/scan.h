@@ -184,6 +184,7 @@ class Scan {
   const bool stealing_;
   const bool is_long_;
   const bool is_light_;
+  const bool is_background_;
   const bool writes_;
   std::optional<StageRun> stage_;
   Workers& workers_;

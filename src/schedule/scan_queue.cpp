@@ -29,6 +29,7 @@ struct ScanQueue::Scan {
   Lane lane = Lane::kShort;
   bool is_light = false;
   bool is_on_trial = false;  // Of an unknown shape, beside light ones, and until its first turn ends.
+  bool is_background = false;
   bool had_long_unit = false;
   bool needs_room = false;
   bool dropped = false;
@@ -85,8 +86,9 @@ bool ScanQueue::Turn::is_short() const { return scan->lane == Lane::kShort; }
 bool ScanQueue::Turn::is_light() const { return scan->is_light; }
 
 bool ScanQueue::Turn::may_rest() const {
-  return is_heavy() && (scan->had_long_unit || scan->computing_time >= kLightCpu ||
-                        scan->output_bytes >= kLongOutputBytes || scan->kept_bytes >= kLongInputBytes);
+  return is_heavy() && !scan->is_background &&
+         (scan->had_long_unit || scan->computing_time >= kLightCpu ||
+          scan->output_bytes + scan->kept_bytes >= kLongInputBytes);
 }
 
 void ScanQueue::OpenLink(LinkId link, Instant now) {
@@ -148,6 +150,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                     .lane = assign.is_long() || assign.needs_room() ? Lane::kLong : Lane::kShort,
                                     .is_light = assign.is_light(),
                                     .is_on_trial = !assign.is_light() && now - last_light_scan_ < kLightScansAround,
+                                    .is_background = assign.is_background(),
                                     .needs_room = assign.needs_room(),
                                     .threads = threads_,
                                     .last_served = now});
@@ -329,7 +332,7 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
 bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
   Scan& scan = *turn.scan;
   if (cpu >= kLongService) scan.is_light = false;
-  scan.had_long_unit |= cpu >= kLongLightUnit;
+  scan.had_long_unit |= cpu >= kRunawayShortUnit;
   const Duration long_unit = scan.is_on_trial ? kLongUnitOnTrial : kLongUnit;
   if (!scan.is_light && (cpu >= long_unit || turn.attachment->WaitsForMemory())) scan.lane = Lane::kLong;
   // A heavy scan's other turns may be waiting for this one, and use no CPU at all.

@@ -87,6 +87,7 @@ class ScanQueue {
     bool is_light() const;  // Its scan's shape, until the scan proves otherwise.
     bool is_heavy() const { return !is_short() && !is_light(); }
     // It is heavy by what it has computed or sent. One that was only slow may have waited for the store.
+    // Upkeep never rests: it has a budget of its own, and queries get dearer while it lags.
     bool may_rest() const;
   };
 

@@ -95,10 +95,10 @@ class DispatchingExchange : public sql::Exchange {
  private:
   schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
     RequireWarehouse(*snapshot_, warehouse_);
-    fragment.is_background |= gives_way;
+    fragment.is_background = !is_admitted;
     if (is_admitted && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
-    request.is_long = run_->ticket().is_long();
+    request.is_long = gives_way || run_->ticket().is_long();
     request.is_light = run_->IsLight();
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     if (!is_stage) return request;
