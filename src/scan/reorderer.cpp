@@ -25,7 +25,8 @@ OrderedUnit::OrderedUnit(duckdb::ClientContext& context, cache::ChunkReader& chu
     : cache_(chunks.cache()), unit_(std::move(unit)), order_(std::move(order)) {
   UnitColumns source(context, chunks, footers, {.columns = order_->columns(), .reads = std::move(reads)},
                      UnitColumns::Convert::kAlways);
-  source.Start(unit_);
+  const uint32_t rows = source.Start(unit_);
+  VARVE_CHECK(rows == source.part().group_rows);
   std::vector<columns::Column> keys;
   keys.reserve(order_->keys.size());
   buckets_.resize(order_->keys.size());

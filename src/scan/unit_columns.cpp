@@ -68,16 +68,15 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
   filtered_.clear();
   row_group_ = unit.row_group;
   row_count_ = next_row_ = 0;
-  is_copy_ = unit.copy != nullptr;
-  if (NeedsNoRead(request_, unit) && !is_copy_ && !live.dead && !live.only) {
+  may_be_reordered_ = reorderer_ != nullptr && !unit.copy && !live.only && unit.file.region().empty();
+  if (NeedsNoRead(request_, unit) && !unit.copy && !live.dead && !live.only) {
     plan_.columns.resize(request_.size());
     return row_count_ = unit.file.row_count();
   }
   footer_ = footers_.Get(bytes_.emplace(chunks_, unit.file, reads_));
   ChooseMeasures(request_, *footer_->schema);
   const RowGroupInfo& group = footer_->row_groups.at(row_group_);
-  const ScanOptions options{.fewer_rows = convert_ == Convert::kAlways,
-                            .any_order = reorderer_ != nullptr && !live.only && unit.file.region().empty()};
+  const ScanOptions options{.fewer_rows = convert_ == Convert::kAlways, .any_order = may_be_reordered_};
   std::optional<UnitPlan> plan;
   if (live.MayBeWithin(group.first_row, group.rows)) plan = PlanUnit(request_, *footer_, unit, *bytes_, options);
   if (plan) plan_ = std::move(*plan);

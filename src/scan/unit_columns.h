@@ -87,7 +87,7 @@ class UnitColumns : public columns::ColumnSource {
   // False, and the entry is dropped, if it is not a form of this row group.
   bool Accept(size_t position, const cache::ChunkId& id, const FileBytes::FormPart& form, const OrderPtr& order);
   cache::Chunk Encode(size_t position);
-  bool TakesNotes() const { return reorderer_ != nullptr && !is_copy_ && plan_.group_rows >= kLeastRowsToReorder; }
+  bool TakesNotes() const { return may_be_reordered_ && plan_.group_rows >= kLeastRowsToReorder; }
   // Null if the column has no form.
   ColumnFilter* FilterOf(size_t position);
   // False at the end of the unit.
@@ -112,7 +112,7 @@ class UnitColumns : public columns::ColumnSource {
   std::optional<OrderedUnit> ordered_;
   ExcludedRows excluded_;
   std::optional<CopyExclusion> copy_exclusion_;
-  bool is_copy_ = false;
+  bool may_be_reordered_ = false;  // Only a unit that stands for its whole row group.
   uint32_t row_group_ = 0;
   uint32_t row_count_ = 0;
   uint32_t next_row_ = 0;

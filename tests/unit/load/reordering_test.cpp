@@ -6,6 +6,7 @@
 #include "columns/decode.h"
 #include "scan/order_advisor.h"
 #include "sql/hidden_columns.h"
+#include "sql/region.pb.h"
 #include "support/eventually.h"
 #include "unit/load/load_fixture.h"
 
@@ -119,6 +120,23 @@ TEST_F(ReorderingTest, AMaskHidesTheSameRowsInEitherOrder) {
     EXPECT_TRUE(scan_masked(period) ==
                 Expected(fmt::format("SELECT i FROM t WHERE k > 70000 AND i % {} > 0 ORDER BY k, i", period)));
   }
+}
+
+TEST_F(ReorderingTest, ScansOfARegionReorderNothing) {
+  sql::pb::Region region;
+  *region.mutable_column() = all()[kKey];
+  region.add_values(7000);
+  columns::Unit unit = Units().at(0);
+  unit.file.set_region(region.SerializeAsString());
+  const scan::ScanRequest request{
+      .columns = {all()[0], all()[kKey]}, .reads = std::make_shared<cache::ReadContext>(), .allows_any_order = true};
+  for (int scan = 0; scan < 5000; ++scan) {
+    const auto source = own_scanner_->NewColumnSource(*oracle_.context, request);
+    ASSERT_NE(source->Start(unit), 0);
+    for (const size_t position : {size_t{0}, kKey}) source->Get(position);
+    source->NoteFilter(kKey, 0.1);
+  }
+  EXPECT_FALSE(ScanAnyOrder({all()[0], all()[kKey]}).key_has_runs);
 }
 
 TEST_F(ReorderingTest, TheOrderOutlivesARestartAndTheLossOfAnyEntry) {

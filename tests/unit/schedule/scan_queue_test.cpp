@@ -179,6 +179,15 @@ TEST_F(ScanQueueTest, AnUnknownShapeThatComputesForLongLeavesWithTheTurnsThatWai
   EXPECT_TRUE(queue.idle(Lane::kShort));
 }
 
+TEST_F(ScanQueueTest, ALongScanRestsOnlyOnceItHasComputedForLong) {
+  Assign(1, 10, true);
+  auto turn = queue.BeginTurn(Lane::kLong, now).value();
+  queue.IsStuck(turn, 1s, kLongLightUnit);
+  EXPECT_FALSE(turn.may_rest());
+  queue.IsStuck(turn, 1s, kRunawayShortUnit);
+  EXPECT_TRUE(turn.may_rest());
+}
+
 TEST_F(ScanQueueTest, BesideLightScansAnUnknownShapeIsTriedOnHalfOfTheThreads) {
   Assign(1, 1, false, true);
   RunTurn();
