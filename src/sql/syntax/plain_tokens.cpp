@@ -34,7 +34,8 @@ size_t CommentLength(std::string_view text) {
 
 size_t QuotedLength(std::string_view text) {
   for (size_t end = 0; (end = text.find(text[0], end + 1)) != std::string_view::npos;) {
-    if (++end == text.size() || text[end] != text[0]) return end;
+    ++end;
+    if (end == text.size() || text[end] != text[0]) return end;
   }
   return 0;
 }
