@@ -31,6 +31,7 @@ class Source:
         self.cluster, self.table, self.chance = cluster, f"source_{seed}_{len(types)}", random.Random(seed)
         self.names = ["n", *(f"c{k}" for k in range(len(types))), "s", "l"]
         self.blobs = [f"c{k}" for k, type in enumerate(types) if type.name == "BLOB"]
+        self.decimals = {f"c{k}": type.name for k, type in enumerate(types) if type.name.startswith("DECIMAL")}
         parts = ", ".join(map(quote, AWKWARD))
         picks = " || ".join(f"[{parts}][(hash(i, {seed}, {k}) % {len(AWKWARD)})::INT + 1]" for k in range(5))
         columns = [f"{column_sql(type, 1000 * seed + k, ROWS)} AS c{k}" for k, type in enumerate(types)]
@@ -42,8 +43,9 @@ class Source:
 
     def texts_of(self, table):
         in_hex = ", ".join(f"'\\x' || hex({name}) AS {name}" for name in self.blobs)
+        with_scale = ", ".join(f"{name}::{type} AS {name}" for name, type in self.decimals.items())
         return self.cluster.sql(
-            f"SELECT COLUMNS(*)::VARCHAR FROM (SELECT * REPLACE ({in_hex}) FROM {table} ORDER BY n)"
+            f"SELECT COLUMNS(*)::VARCHAR FROM (SELECT * REPLACE ({in_hex}, {with_scale}) FROM {table} ORDER BY n)"
         )
 
     def copy_into(self, loads, options, data):

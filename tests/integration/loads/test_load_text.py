@@ -143,7 +143,7 @@ def test_numbers_in_json_keep_their_digits(loads):
         '{"d": 0.12345678901234567891, "h": [98765432109876543210123, null], "code": 2.10, "j": {"k": 1.50}, "b": true}'
     )
     loads.load(loads.csv('s / "' + json.replace('"', '""') + '"'))
-    assert loads.cluster.sql(f"SELECT s.d::TEXT, s.h::TEXT, s.code, s.j::TEXT, s.b FROM {loads.table}") == [
+    assert loads.cluster.sql(f"SELECT trim_scale(s.d)::TEXT, s.h::TEXT, s.code, s.j::TEXT, s.b FROM {loads.table}") == [
         ("0.12345678901234567891", "[98765432109876543210123, NULL]", "2.10", '{"k": 1.50}', True)
     ]
 

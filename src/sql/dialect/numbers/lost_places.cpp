@@ -79,6 +79,7 @@ bool MakesText(const Expression& expression) {
   const auto* lambda = call ? dynamic_cast<const duckdb::ListLambdaBindData*>(call->bind_info.get()) : nullptr;
   if (lambda && lambda->lambda_expr) return HasText(*lambda->lambda_expr);
   if (expression.return_type.id() != duckdb::LogicalTypeId::VARCHAR || IsDocument(expression.return_type)) return false;
+  if (Calls(expression, {"struct_extract"})) return false;
   return Calls(expression, {kOutput}) ||
          AnyOperand(expression, [](const Expression& operand) { return HasDocuments(operand.return_type); });
 }
@@ -99,6 +100,7 @@ class PlaceFinder : public ColumnFacts<Places> {
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value)) {
       return OfColumn(column->binding).value_or(OfStored(type)) == Places::kLost;
     }
+    if (IsStored(value)) return OfStored(type) == Places::kLost;
     if (!duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::DECIMAL)) {
       // DuckDB's own functions make documents in its own way.
       return HasDocuments(type) && AnyOperand(value, [&](const Expression& part) {
@@ -123,6 +125,13 @@ class PlaceFinder : public ColumnFacts<Places> {
   }
 
  private:
+  // A table's column, or a field of one. The fields beside it have no bearing on its places.
+  bool IsStored(const Expression& value) const {
+    if (Calls(value, {"struct_extract"})) return IsStored(*value.Cast<duckdb::BoundFunctionExpression>().children[0]);
+    const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value);
+    return column != nullptr && !OfColumn(column->binding);
+  }
+
   Places Of(const Expression& value) const override { return AreLost(value) ? Places::kLost : Places::kKnown; }
   Places OfStored(const LogicalType& type) const override {
     const auto has_no_declared_scale = [](const LogicalType& part) {
