@@ -49,11 +49,16 @@ std::vector<std::string> DerivedUse::Describe() const {
 bool DerivedUse::GiveUpAfter(const Error& error) {
   // These classes are the store's failures, and damage.
   const bool is_of_files = error.code().starts_with("58") || error.code().starts_with("XX");
-  if (!is_of_files || !was_offered_ || std::exchange(has_given_up_, true)) return false;
+  if (!is_of_files || !was_offered_ || has_given_up_) return false;
+  GiveUp(error.what());
   host_.DropDamaged(error);
-  notes_.clear();
-  if (show_) show_(fmt::format("not used: {}", error.what()));
   return true;
+}
+
+void DerivedUse::GiveUp(std::string_view reason) {
+  has_given_up_ = true;
+  notes_.clear();
+  if (show_) show_(fmt::format("not used: {}", reason));
 }
 
 DerivedUse::Note& DerivedUse::NoteOf(const catalog::TableDefinition& table, const catalog::DerivedSet& set) {

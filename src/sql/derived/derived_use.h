@@ -60,6 +60,7 @@ class DerivedUse {
 
   // Whether the error may be due to a derived file. If so, the statement must start again, and then gets none.
   bool GiveUpAfter(const Error& error);
+  void GiveUp(std::string_view reason);
 
  private:
   struct Note {

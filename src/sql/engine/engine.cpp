@@ -323,6 +323,7 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
   return workspace->Run([&] {
     RequireParameters(parsed, parameters);
     auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
+    workspace->state().makes_table = true;  // Or a char(n) would be padded, and no longer a bare column.
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });

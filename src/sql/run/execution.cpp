@@ -176,8 +176,7 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
     attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan);
     if (!attempt.short_run) attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
   }
-  if (attempt.run) return attempt.run->Next();
-  auto chunk = attempt.short_run();
+  auto chunk = attempt.run ? attempt.run->Next() : attempt.short_run();
   if (chunk) return chunk;
   attempt.ended = true;
   attempt.short_run = nullptr;
@@ -217,6 +216,7 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
       const Error error = embedded::CurrentDuckDbError();
       if (const auto& derived = workspace_.state().context.derived; derived && derived->GiveUpAfter(error)) {
         if (!gave_rows_) continue;
+        // Shuffled rows that a lost worker had are computed again, even this late.
         if (reads_derived_files_) throw Error(kRestartStatement, "{}; run the statement again", error.what());
       }
       if (gave_rows_) throw;
@@ -231,7 +231,13 @@ void Execution::Start() {
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
   auto chunk = WithRestarts([&] {
-    if (reads_derived_files_ && !gave_rows_) HoldRowsBack();
+    if (reads_derived_files_ && !gave_rows_) {
+      HoldRowsBack();
+      if (!attempt_->ended && attempt_->steps.MayYetReadDerivedFiles()) {
+        workspace_.state().context.derived->GiveUp("the result is too large to hold back");
+        throw Error(kRestartStatement, "the statement must start again without derived files");
+      }
+    }
     auto& held = attempt_->held;
     auto next = held.empty() ? NextOfAttempt() : std::move(held.front());
     if (!held.empty()) held.pop_front();

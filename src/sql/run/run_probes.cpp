@@ -32,6 +32,7 @@ ProbeAnswer Run(Workspace& asker, const Probe& probe) {
 std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
   workspace.state().context.settings[kDialectSetting] = NameOf(Dialect::kDuckDb);
   workspace.state().changed_files = probe.inputs;
+  workspace.state().makes_table = true;  // Its rows stand in for a table's, so a char(n) is not padded.
   return std::make_unique<Execution>(workspace, [&workspace, text = probe.text] {
     duckdb::Parser parser;
     parser.ParseQuery(text);

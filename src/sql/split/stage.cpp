@@ -103,8 +103,9 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   }
   if (!exchange) return;
 
-  ForEachOperator(*plan_, [](LogicalOperator& op) {
+  ForEachOperator(*plan_, [this](LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
+    has_other_files_ |= data != nullptr && !data->conditions;
     // Only a scan of all the table's own files has its content.
     if (data != nullptr && (data->scan.driving() || data->files_pruned > 0 || !data->conditions))
       data->scan.clear_content();
@@ -208,6 +209,7 @@ ShuffleSize Stage::WaitForSize() {
 }
 
 void Stage::Close() {
+  has_other_files_ = false;
   for (Branch& branch : branches_) {
     if (branch.stream) branch.final_counters = branch.stream->counters();
     branch.stream.reset();

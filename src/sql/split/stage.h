@@ -44,6 +44,8 @@ class Stage {
   size_t ReadAhead(size_t bytes);
   // Waits until each branch that reads a shuffle lets its output go. Throws only kRestartStatement.
   void AwaitHeldOutput();
+  // Whether output is still to come from files that may be derived ones.
+  bool MayYetReadDerivedFiles() const { return has_other_files_ && !elapsed_; }
   // Of shuffled output; an estimate if it does not run.
   ShuffleSize WaitForSize();
   // Stops what still runs.
@@ -73,6 +75,7 @@ class Stage {
   OperatorPtr plan_;
   Output output_;
   bool may_fuse_;
+  bool has_other_files_ = false;  // Than those that pruning left, in a scan that runs.
   std::vector<Branch> branches_;
   size_t read_branches_ = 0;
   std::deque<std::string> read_ahead_;

@@ -38,6 +38,13 @@ void Steps::AwaitHeldOutputs() {
   }
 }
 
+bool Steps::MayYetReadDerivedFiles() const {
+  return std::ranges::any_of(steps_, [](const auto& step) {
+    const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step);
+    return stage != nullptr && (*stage)->MayYetReadDerivedFiles();
+  });
+}
+
 void Steps::Gather(OperatorPtr& op, Stage::Output output, bool rescanned) {
   op = MakeGatherOperator(StartStage(std::move(op), output), rescanned);
 }

@@ -39,6 +39,7 @@ class Steps {
   // Call it before the first row leaves: from then on the statement cannot start again, so all that a lost worker
   // could take back must be complete.
   void AwaitHeldOutputs();
+  bool MayYetReadDerivedFiles() const;
 
   // For EXPLAIN, if `described`. It also shows what each stage has done so far.
   std::vector<std::string> Describe() const;

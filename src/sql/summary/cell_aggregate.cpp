@@ -39,6 +39,8 @@ std::optional<LogicalType> TypeOfSums(const LogicalType& type) {
                                                              : std::nullopt;
 }
 
+bool HoldsRowsOfCell(const LogicalType& type) { return Value::UINTEGER(UINT32_MAX).DefaultTryCastAs(type); }
+
 ExpressionPtr Constant(Value value) { return make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }
 
 ExpressionPtr OrZero(ExpressionPtr sum) {
@@ -207,7 +209,7 @@ ExpressionPtr CellAggregate::ShareOfValue(Measure::Kind kind, const Expression& 
   };
   if (sums(0)) return Cast(value.Copy(), type);
 
-  const bool counts_rows = sums(1) || (is_constant && kind == Measure::COUNT);
+  const bool counts_rows = (sums(1) && HoldsRowsOfCell(type)) || (is_constant && kind == Measure::COUNT);
   Measure& measure = measures_.emplace_back();
   if (counts_rows) {
     measure.set_type("BIGINT");

@@ -63,6 +63,11 @@ Path PathFromFacts(LogicalOperator& op, uint64_t too_many = UINT64_MAX) {
   return best;
 }
 
+bool GivesConstant(const LogicalOperator& op) {
+  return op.type == LOGICAL_PROJECTION &&
+         std::ranges::any_of(op.expressions, [](const ExpressionPtr& value) { return ColumnsUsedBy(*value).empty(); });
+}
+
 void Expand(ExpressionPtr& expression, const std::map<duckdb::idx_t, const Expressions*>& projections) {
   while (const auto column = BindingOf(*expression)) {
     const auto projection = projections.find(column->table_index);
@@ -132,7 +137,11 @@ void Star::AddJoin(LogicalOperator& join, LogicalOperator& side) {
   sides_.push_back({.is_optional = is_outer, .may_repeat = is_inner || is_outer});
 
   const Path path = PathFromFacts(side);
-  if (!path.empty() && std::ranges::all_of(path, [](const auto* op) { return op->children.size() <= 1; })) {
+  // An outer join turns its side's constants into NULL, so they would not be what Resolved makes of them.
+  const auto can_resolve = [&](const auto* op) {
+    return op->children.size() <= 1 && !(is_outer && GivesConstant(*op));
+  };
+  if (!path.empty() && std::ranges::all_of(path, can_resolve)) {
     sides_.back().table = &path.front()->Cast<duckdb::LogicalGet>();
     for (const LogicalOperator* op : path | std::views::drop(1)) {
       if (op->type == LOGICAL_PROJECTION) {

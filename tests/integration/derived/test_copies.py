@@ -237,6 +237,8 @@ def test_a_dimension_that_is_too_large_for_other_key_sets(shop):
         "SELECT id FROM facts WHERE item = 17",
         "SELECT count(*) FROM items UNION ALL SELECT sum(id) FROM facts WHERE item = 17",
         "SELECT i FROM range(200000) t(i) UNION ALL SELECT id FROM facts WHERE item = 17",
+        "SELECT i, repeat('x', 200) || i FROM range(200000) t(i) UNION ALL SELECT id, note FROM facts WHERE item = 17",
+        "SELECT id, repeat(code, 2) || id FROM facts UNION ALL SELECT id, note FROM facts WHERE item = 17",
     ],
 )
 def test_a_query_that_streams_outlives_a_lost_copy(shop, query):
@@ -249,6 +251,22 @@ def test_a_query_that_streams_outlives_a_lost_copy(shop, query):
     assert sorted(shop.run(query)) == expected
     [(note,)] = shop.run("SELECT arg_max(served_by, started_at) FROM sys.queries WHERE sql = %s", [query])
     assert note.startswith("not used")
+
+
+def test_a_long_result_keeps_a_copy_that_it_has_read_to_the_end(shop):
+    shop.declare(BY_MAKER, OF_MAKER)
+    query = "SELECT repeat('x', 5000) || row_number() OVER (ORDER BY id) FROM facts, range(150) WHERE item = 17"
+    assert sum(len(text) for (text,) in shop.run(query)) > 64 << 20
+    [(note,)] = shop.run("SELECT served_by FROM sys.queries WHERE sql = %s", [query])
+    assert note == "by_maker"
+
+
+def test_a_copy_holds_a_char_column(shop):
+    shop.run("SET dialect = postgres")
+    shop.run("ALTER TABLE facts ADD grade CHAR(4) DEFAULT 'a'")
+    query = "SELECT grade, grade || '|', id FROM facts WHERE item = 17 AND grade = 'a' ORDER BY id"
+    shop.declare("CREATE SORTED COPY by_item AS SELECT id, grade FROM facts ORDER BY item", query)
+    assert shop.check(query)
 
 
 def test_a_lost_mapping_has_the_copy_built_again(shop):

@@ -201,6 +201,33 @@ def test_the_summed_table_may_be_smaller_than_one_that_it_looks_up(db):
     assert checked(db, query) == {"refunded"}
 
 
+def test_a_char_is_stored_without_its_padding(db):
+    db.execute("CREATE TABLE coded AS SELECT channel::char(4) AS code, item::char(6) AS label, amount FROM sales")
+    db.execute("CREATE SUMMARY codes AS SELECT code, sum(amount), max(label) FROM coded GROUP BY 1")
+    db.execute("OPTIMIZE coded")
+    assert checked(db, "SELECT sum(amount) FROM coded WHERE code = 'c1'") == {"codes"}
+    assert checked(db, "SELECT code, max(label), max(label) || '|' FROM coded GROUP BY 1") == {"codes"}
+
+
+def test_a_constant_of_an_outer_join_s_side_tells_whether_there_was_a_partner(db):
+    db.execute("CREATE TABLE lines AS SELECT * FROM sales")
+    db.execute("CREATE SUMMARY totals AS SELECT count(*), count(DISTINCT basket) FROM lines GROUP BY outlet, promo")
+    db.execute("OPTIMIZE lines")
+    joined = "lines LEFT JOIN (SELECT id, true AS listed FROM items) i ON id"
+    assert checked(db, f"SELECT listed, count(*) FROM {joined} = outlet GROUP BY 1") == {"totals"}
+    for query in [
+        f"SELECT listed, count(*) FROM {joined} = item GROUP BY 1",
+        f"SELECT count(*) FROM {joined} = item WHERE listed IS NULL",
+        f"SELECT count(DISTINCT basket) FROM {joined} = outlet AND promo WHERE promo = coalesce(listed, false)",
+    ]:
+        assert checked(db, query) == set()
+
+
+def test_a_sum_of_ones_whose_type_cannot_hold_a_count(db):
+    assert checked(db, "SELECT sum(CASE WHEN promo THEN 1::decimal(18, 17) END) FROM sales") == set()
+    assert checked(db, "SELECT sum(CASE WHEN promo THEN 1.0 END) FROM sales") == {"by_promo"}
+
+
 def test_a_measure_that_fails_on_some_row_fails_no_other_query(db):
     query = "SELECT outlet, sum(line * 500000000000000) FROM sales WHERE day = '2026-01-01' GROUP BY 1"
     db.execute(f"CREATE SUMMARY huge AS {query}")
