@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
+#include "sql/content_names.h"
 
 namespace varve::coordinator {
 namespace {
@@ -38,7 +39,7 @@ class StatementStream : public sql::BatchStream {
 // Equal for fragments that compute the same.
 std::string Identity(const sql::Fragment& fragment) {
   std::string identity = fmt::format("{}:{}", fragment.plan.size(), fragment.plan);
-  for (const catalog::pb::DataFile& file : fragment.files) identity += fmt::format(" {}", file.id());
+  for (const catalog::pb::DataFile& file : fragment.files) identity += sql::ContentName(file);
   for (const sql::ShuffleInput& input : fragment.inputs) identity += fmt::format(" @{}", fmt::ptr(input.shuffle.get()));
   return identity;
 }

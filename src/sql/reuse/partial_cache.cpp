@@ -1,6 +1,7 @@
 #include "sql/reuse/partial_cache.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -35,8 +36,13 @@ struct Tier {
   bool ran_before = false;
   bool has_mixed_group = false;
   std::vector<PartialPtr> partials;
-  std::vector<std::pair<catalog::FileId, uint64_t>> files;
+  std::vector<FileDigest> files;
 };
+
+FileDigest DigestOf(std::string_view key) {
+  const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
+  return {hash.low64, hash.high64};
+}
 
 size_t TierOf(const catalog::pb::DataFile& file) { return file.row_count() >= kLargeFileRows ? 0 : 1; }
 
@@ -108,10 +114,10 @@ class PartialStream : public BatchStream {
   // Returns the positions of the files that are left to scan.
   std::vector<size_t> TakeKept(const std::vector<catalog::pb::DataFile>& files) {
     tiers_ = {};
-    absl::flat_hash_map<std::pair<catalog::FileId, uint64_t>, size_t> uncovered;
+    absl::flat_hash_map<FileDigest, size_t> uncovered;
     for (size_t i = 0; i < files.size(); ++i) {
       auto& listed = tiers_[TierOf(files[i])].files;
-      uncovered[listed.emplace_back(files[i].id(), files[i].birth_version())] = i;
+      uncovered[listed.emplace_back(DigestOf(keys_.files[i]))] = i;
     }
     for (size_t i = 0; i < tiers_.size(); ++i) {
       Tier& tier = tiers_[i];

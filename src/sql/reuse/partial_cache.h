@@ -8,16 +8,18 @@
 
 #include "base/bounded_map.h"
 #include "base/turns.h"
-#include "catalog/ids.h"
 #include "sql/exchange.h"
 #include "sql/reuse/fragment_keys.h"
 
 namespace varve::sql {
 
+// The hash of one of FragmentKeys::files. A file's ID does not say which of its rows were read.
+using FileDigest = std::pair<uint64_t, uint64_t>;
+
 // What a partial aggregate gave for some files, each counted exactly once.
 struct Partial {
   std::vector<std::string> batches;
-  std::vector<std::pair<catalog::FileId, uint64_t>> files;  // Of a roll-up only, with their birth versions.
+  std::vector<FileDigest> files;  // Of a roll-up only.
 };
 
 // Large partials have their own share of the memory, or a few queries of many groups would push out all others.
