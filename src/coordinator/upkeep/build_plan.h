@@ -13,7 +13,7 @@ struct BuildRules {
   bool is_complete = false;  // Also what does not pay for itself is built.
   // As Builder::Decay.
   std::function<double(const catalog::DerivedPart&, const std::vector<catalog::pb::DataFile>&)> decay;
-  // Whether the part has rows of a file that no retained version has.
+  // Whether the part has rows of a file that no retained version of its tables has.
   std::function<bool(const catalog::DerivedPart&)> outlives_source;
 };
 

@@ -1,6 +1,7 @@
 #include "coordinator/upkeep/upkeep.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
@@ -45,6 +46,20 @@ size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) 
     if (member.warehouse() == warehouse) threads += member.threads();
   }
   return std::max<size_t>(threads, 1);
+}
+
+// Those of every version that is kept of these tables.
+absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,
+                                                   const std::vector<catalog::TableId>& tables) {
+  absl::flat_hash_set<catalog::FileId> kept;
+  for (const catalog::TableId table : tables) {
+    const auto* history = catalog.state().tables.Find(table);
+    if (!history) continue;
+    for (const catalog::FileIndex& index : history->indexes()) {
+      for (const catalog::IndexedFile& file : index.Changed(0, catalog.version())) kept.insert(file.data_id());
+    }
+  }
+  return kept;
 }
 
 }  // namespace
@@ -257,12 +272,15 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   const auto plan_set = [&](const catalog::DerivedFiles::Claim& claim, const BuildTools& tools) {
     const auto& set = visit.registry->sets().at(claim.definition);
     Builder& builder = *builders_.at(set->definition->stored.kind());
+    // A table without a claim may have a source for ever, but never reads the part.
+    std::optional<absl::flat_hash_set<catalog::FileId>> kept;
     const BuildRules rules{
         builder.RowsOfFullPart(), builder.MostSourceRows(), visit.is_complete,
         [&](const catalog::DerivedPart& part, const auto& live) { return builder.Decay(*set, part, live, tools); },
         [&](const catalog::DerivedPart& part) {
+          if (!kept) kept = KeptDataFiles(catalog, visit.registry->ClaimantsOf(set->id));
           return std::ranges::any_of(part.stored.sources(),
-                                     [&](const DataFile& file) { return catalog.MaySweep(catalog::DataId(file)); });
+                                     [&](const DataFile& file) { return !kept->contains(catalog::DataId(file)); });
         }};
     // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
     std::vector<DataFile> live = files;

@@ -85,6 +85,28 @@ def test_a_clone_shares_the_files_until_the_last_table_lets_them_go(cluster, tab
     wait_until(lambda: keys.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
 
 
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_table_that_cannot_read_the_files_does_not_keep_them(cluster, kind):
+    """The clone is older than the declaration. The late rows' part is small enough to stay for past versions."""
+    name = f"t{next(NUMBERS)}"
+
+    def listed():
+        keys = cluster.sql(f"SELECT unnest(object_keys) FROM sys.derived WHERE name = 'of_{name}'")
+        return {f"db/{key}" for (key,) in keys}
+
+    rows = f"SELECT * REPLACE (i::INT % 5000 AS shop) FROM ({ROWS.format(400_000)})"
+    cluster.sql(f"CREATE TABLE {name} WITH (retention = '1s', file_rows = 400000) AS {rows}")
+    cluster.sql(f"INSERT INTO {name} SELECT * REPLACE (-1 AS i) FROM ({ROWS.format(20_000)})")
+    cluster.sql(f"CREATE TABLE twin_of_{name} CLONE {name}")
+    cluster.sql(f"CREATE {kind} of_{name} AS {KINDS[kind][0].format(name)}")
+    cluster.sql(f"OPTIMIZE {name}")
+    late = listed()
+    cluster.sql(f"DELETE FROM {name} WHERE i = -1")
+    late -= listed()
+    assert late
+    wait_until(lambda: late.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
+
+
 def test_a_materialized_view_keeps_a_summary(cluster):
     cluster.sql(f"CREATE TABLE viewed AS {ROWS.format(300_000)}")
     cluster.sql("CREATE MATERIALIZED VIEW shops AS SELECT shop, sum(amount) FROM viewed GROUP BY 1")
