@@ -4,6 +4,7 @@ import argparse
 import itertools
 import json
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ FILES_GONE = ("72000", "58P01")
 # The transactions that read rows of a table that they write, and the INSERT that does.
 MAY_CONFLICT = ("row changes", "chain")
 SHOWN_BREACHES = 20
+SERVED_BY = {"read a summary": r"\w+_sums", "read a sorted copy": r"\w+_sorted", "met a spoilt file": "not used"}
 
 # A run with fewer of any of these has shown too little.
 MINIMUMS = {
@@ -50,6 +52,9 @@ MINIMUMS = {
     "reads that outlived their version's retention": 1,
     "compactions": 2,
     "masks": 1,
+    "reads of masked files": 1,
+    "sorts by periods": 2,
+    "derived files spoilt": 2,
     "merges by OPTIMIZE": 2,
     "reads of compacted rows": 10,
     "unknown outcomes": 2,
@@ -58,6 +63,7 @@ MINIMUMS = {
     "queries with reissued files": 1,
     "queries with a shuffle": 5,
     "queries that read a summary": 5,
+    "queries that read a sorted copy": 5,
     "queries that reused some files": 1,
     "queries that reused all files": 1,
 }
@@ -81,6 +87,7 @@ class Checker:
         checks = [
             self._contents.breaches,
             Replay(self._history).breaches,
+            self._derived,
             self._order,
             self._requests,
             self._log,
@@ -107,6 +114,11 @@ class Checker:
         lines += [f"too few: {kind} ({count})" for kind, count in self.shortfalls(scale).items()]
         lines += map(str, self.breaches[:SHOWN_BREACHES])
         return "\n".join([*lines, f"breaches: {dict(Counter(breach.promise for breach in self.breaches)) or 'none'}"])
+
+    def _derived(self):
+        for read in self._history.entries["read"]:
+            if len(set(read.get("sums", ()))) > 1:
+                yield "exact", "the rows, their summary and their sorted copy differ", read
 
     def _order(self):
         history = self._history
@@ -265,8 +277,12 @@ class Checker:
         shuffles = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("shuffles", [])}
         counts["queries with a shuffle"] = len(shuffles)
         counts["queries that made shuffled rows again"] = sum(redone > 0 for _, redone in shuffles)
-        summarised = {query for entry in history.entries["rescheduling"] for (query,) in entry.get("summarised", [])}
-        counts["queries that read a summary"] = len(summarised)
+        served = dict(row for entry in history.entries["rescheduling"] for row in entry.get("served", [])).values()
+        for what, names in SERVED_BY.items():
+            counts[f"queries that {what}"] = sum(bool(re.fullmatch(names, name)) for name in served)
+        counts["reads of masked files"] = sum(read.get("masked", False) for read in history.entries["read"])
+        merges = {(row.version, row.table) for row in history.log if row.operation in (COMPACT, OPTIMIZE)}
+        counts["sorts by periods"] = sum(table in data.SORTED for _, table in merges)
         counts["compactions"] = sum(row.operation == COMPACT for row in history.log)
         counts["merges by OPTIMIZE"] = sum(row.operation == OPTIMIZE for row in history.log)
         untold = len(history.unclaimed) + len(history.unclaimed_repairs)

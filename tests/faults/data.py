@@ -12,10 +12,14 @@ REPAIRED = ("stock", "trial")
 CREATED = FILE_ROWS | {"stock": 200}
 # Compaction sorts these within periods.
 SORTED = ("payments", "stock")
-# The other tables have none, so that their reads still need their own files.
+# Each has a summary, and a copy that is sorted by this column and serves the values below this one.
+SLICES = {"payments": ("i", 20), "shards": ("amount", 50_000), "stock": ("i", 10)}
 DERIVED = [
     f"CREATE SUMMARY {table}_sums AS SELECT batch, count(*), sum(i), sum(amount) FROM {table} GROUP BY batch"
-    for table in ("payments", "shards", "stock")
+    for table in SLICES
+] + [
+    f"CREATE SORTED COPY {table}_sorted AS SELECT batch, i, amount FROM {table} ORDER BY {column}"
+    for table, (column, _) in SLICES.items()
 ]
 
 
@@ -41,6 +45,22 @@ def insert(table, batch, rows):
 
 def insert_values(table, batch, numbers):
     return f"INSERT INTO {table} VALUES " + ", ".join(f"({batch}, {i}, {amount(batch, i)})" for i in numbers)
+
+
+def in_slices(table):
+    """All its rows, of which its sorted copy can give a part."""
+    column, bound = SLICES[table]
+    rows = f"SELECT batch, i, amount FROM {table} WHERE {column}"
+    return f"({rows} < {bound} UNION ALL {rows} >= {bound})"
+
+
+def sums_of(rows):
+    """What `summary` gives for these rows."""
+    sums = {}
+    for batch, i, value, *_ in rows:
+        count, sum_i, sum_amount = sums.get(batch, (0, 0, 0))
+        sums[batch] = count + 1, sum_i + i, sum_amount + value
+    return [[batch, *values] for batch, values in sums.items()]
 
 
 def summary(tables, at="", min_batch=0, slow=False):

@@ -6,6 +6,7 @@ A read is recorded with its `views`: for each query, the `tables`, the `version`
 """
 
 import collections
+import itertools
 import time
 
 from tests.faults import data
@@ -17,11 +18,12 @@ FETCH_ROWS = 5_000
 REMEMBERED_COMMITS = 5_000
 RECENT_S = 0.02
 FAR_AHEAD = 10**9
-# Reuse keeps reads from the workers and the store, and tables this small are shuffled only by force.
+# Reuse and derived files keep reads from the table's files, and tables this small are shuffled only by force.
 SETTINGS = (
-    *["RESET result_reuse; RESET force_exchange"] * 2,
-    "SET result_reuse = off; RESET force_exchange",
-    "SET result_reuse = off; SET force_exchange = shuffle",
+    "RESET result_reuse; RESET force_exchange; RESET derived_files",
+    "RESET result_reuse; RESET force_exchange; SET derived_files = off",
+    "SET result_reuse = off; RESET force_exchange; SET derived_files = off",
+    "SET result_reuse = off; SET force_exchange = shuffle; RESET derived_files",
 )
 
 
@@ -42,6 +44,19 @@ class Readers:
     def scan(self, client):
         tables = client.random.choice(LARGE_SOURCES)
         self._read(client, "scan", lambda entry: self._view(client, entry, tables, slow=True))
+
+    def derived(self, client):
+        table = client.random.choice(["payments", "shards"])
+
+        def body(entry):
+            client.execute(f"SET result_reuse = {client.random.choice(['on', 'off'])}")
+            client.execute("BEGIN")
+            for source in client.random.sample([table, data.in_slices(table)], 2):
+                batches = client.execute(data.summary([source]))
+                entry["views"].append({"tables": [table], "version": client.version(), "batches": batches})
+            client.execute("COMMIT")
+
+        client.run("read", body, form="derived", views=[])
 
     def everything(self, client, coordinator=None, wait_s=0):
         """With a wait, the transaction outlives its version's retention before it reads most of the tables."""
@@ -65,15 +80,10 @@ class Readers:
         def body(entry):
             client.execute("BEGIN")
             client.execute(f"DECLARE piece CURSOR FOR SELECT batch, i, amount FROM {table}")
-            version, sums = client.version(), collections.defaultdict(lambda: [0, 0, 0])
-            rows = client.execute("FETCH 1 FROM piece")
+            version, first = client.version(), client.execute("FETCH 1 FROM piece")
             time.sleep(client.random.uniform(0, 1.5 * self._timing.expiry))
-            while rows:
-                for batch, i, amount in rows:
-                    count, sum_i, sum_amount = sums[batch]
-                    sums[batch] = [count + 1, sum_i + i, sum_amount + amount]
-                rows = client.execute(f"FETCH {FETCH_ROWS} FROM piece")
-            batches = [[batch, *values] for batch, values in sums.items()]
+            rest = iter(lambda: client.execute(f"FETCH {FETCH_ROWS} FROM piece"), [])
+            batches = data.sums_of(itertools.chain(first, itertools.chain.from_iterable(rest)))
             entry["views"].append({"tables": [table], "version": version, "batches": batches})
             client.execute("COMMIT")
 
@@ -143,9 +153,9 @@ class Readers:
                 "SELECT query_id::VARCHAR, units_redone FROM sys.queries "
                 "WHERE state = 'finished' AND shuffled_bytes > 0 AND started_at > now() - INTERVAL 10 SECOND"
             )
-            entry["summarised"] = client.execute(
-                "SELECT query_id::VARCHAR FROM sys.queries "
-                "WHERE state = 'finished' AND served_by ~ '^[a-z]+_sums$' AND started_at > now() - INTERVAL 10 SECOND"
+            entry["served"] = client.execute(
+                "SELECT query_id::VARCHAR, split_part(served_by, ':', 1) FROM sys.queries "
+                "WHERE state = 'finished' AND served_by <> '' AND started_at > now() - INTERVAL 10 SECOND"
             )
 
         client.run("rescheduling", body)

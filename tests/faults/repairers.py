@@ -7,6 +7,7 @@ the `changes` of each version after `at_version`, up to `until`.
 
 import collections
 import time
+import zlib
 
 from tests.faults import data, steps
 
@@ -74,6 +75,21 @@ class Repairers:
         fields = {"form": "repaired", "views": [], "table": table}
         return client.run("read", lambda entry: self._view(client, entry, table), coordinator, **fields)
 
+    def read_derived(self, client):
+        """The model judges the rows, and the summary and the sorted copy must give the `sums` of those rows."""
+
+        def body(entry):
+            client.execute(f"SET result_reuse = {client.random.choice(['on', 'off'])}")
+            client.execute("BEGIN")
+            sums = [data.sums_of(self._view(client, entry, STOCK))]
+            sums += [client.execute(data.summary([source])) for source in (STOCK, data.in_slices(STOCK))]
+            entry["sums"] = [zlib.crc32(repr(sorted(each)).encode()) for each in sums]
+            masks = client.execute(f"SELECT mask_key FROM sys.files WHERE table_name = '{STOCK}' AND masked_rows > 0")
+            entry["masked"] = bool(masks)
+            client.execute("COMMIT")
+
+        client.run("read", body, form="repaired derived", views=[], table=STOCK)
+
     def read_past(self, client):
         if not (past := self._readers.pick_commit(client)):
             return
@@ -115,6 +131,7 @@ class Repairers:
         entry["views"].append({"tables": [table], "version": client.version(), "added": added, "batches": batches})
         if table == STOCK and not at:
             self._added = [name for name, _ in added]
+        return rows
 
     def _changes(self, client, entry):
         source = f"table_changes('{STOCK}', {entry['at_version']}, {entry['until']})"

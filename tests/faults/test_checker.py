@@ -42,6 +42,12 @@ def test_rows_that_nobody_wrote(story, source, batches):
     assert story.broken() == {"exact"}
 
 
+@pytest.mark.parametrize(("sums", "broken"), [([7, 7, 7], set()), ([7, 8, 7], {"exact"}), ([7, 7, 8], {"exact"})])
+def test_a_summary_or_sorted_copy_that_differs_from_the_rows(story, sums, broken):
+    story.read(3, [2, 3], sums=sums)
+    assert story.broken() == broken
+
+
 def test_rows_of_a_later_version(story):
     story.read(3, [2, 3], tables=["orders"], at_version=2)
     assert story.broken() == {"exact"}

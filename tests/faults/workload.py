@@ -20,9 +20,11 @@ from tests.faults.client import Client
 from tests.faults.readers import Readers
 from tests.faults.record import Recorder, Timing, now
 from tests.faults.repairers import Repairers
+from tests.support.derived_loss import spoil_derived
 
 CLEAN_UP_LIMIT_S = 120
 POLL_S = 0.3
+DERIVED_OBJECTS = "SELECT unnest(object_keys) FROM sys.derived"
 
 
 class Workload:
@@ -32,6 +34,7 @@ class Workload:
         self._recorder = Recorder(options.record)
         self._writers = writers.Writers(options.binary)
         self._clients = []
+        self._spoilt = set()  # Each may be missing, or have been written back just after its collection.
         self.stopping = threading.Event()
 
     def run(self):
@@ -68,9 +71,21 @@ class Workload:
         many += [(write.row_by_row, 0.3)]
         homes = [n % len(self._options.dsn) for n in range(self._options.clients)]
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
+        roles += [(read.derived, 0.2, None), (repair.read_derived, 0.2, None), (self._spoil_derived, 1, None)]
         return [
             (self._new_client(f"{task.__name__}-{n}", home), task, pause) for n, (task, pause, home) in enumerate(roles)
         ]
+
+    def _spoil_derived(self, client):
+        def body(entry):
+            if keys := client.execute(DERIVED_OBJECTS):
+                (key,) = client.random.choice(keys)
+                path = f"/{self._options.store.removeprefix('s3://')}/{key}"
+                if spoil_derived(self._options.store_endpoint, path, os.environ, client.random):
+                    self._spoilt.add(key)
+                    entry.update(form="derived files spoilt", key=key)
+
+        client.run("files", body)
 
     def _new_client(self, name, home=None):
         choices = random.Random(f"{self._options.seed} {name}")
@@ -116,6 +131,7 @@ class Workload:
             time.sleep(POLL_S)
             with contextlib.suppress(OSError, http.client.HTTPException):
                 stored = set(store_listing.table_files(self._options.store_endpoint, self._options.store))
+                stored -= self._spoilt
                 before, after = after, self._live_files(client)
                 needed = before & after
                 if needed - stored or before == after == stored:
@@ -125,9 +141,10 @@ class Workload:
     def _live_files(self, client):
         def body(entry):
             entry["rows"] = client.execute("SELECT object_key, mask_key FROM sys.files")
-            entry["rows"] += client.execute("SELECT unnest(object_keys) FROM sys.derived")
+            entry["rows"] += client.execute(DERIVED_OBJECTS)
 
-        return {key for keys in self._until_ok(client.run, "files", body)["rows"] for key in keys if key}
+        rows = self._until_ok(client.run, "files", body)["rows"]
+        return {key for keys in rows for key in keys if key} - self._spoilt
 
     def _until_ok(self, operation, *arguments):
         while (entry := operation(*arguments))["outcome"] != "ok":

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from tests.promises.checker import Checker
 from tests.promises.faults import ACTIONS
+from tests.promises.jobs import coverage, shortfalls
 from tests.promises.run import OutsideCluster, record_here, record_outside
 from tools.namespaces import ISOLATION, why_no_isolation
 
@@ -38,15 +39,16 @@ def parse():
 def check(files, processes):
     events = [json.loads(line) for file in files for line in file.read_text().splitlines()]
     print(dict(sorted(Counter(f"{event['kind']} {event.get('error', '')}".strip() for event in events).items())))
-    paths = (event["paths"] for event in events if "paths" in event)
-    print("At least:", dict(Counter(path for path, _ in {(p, i) for each in paths for p in each for i in each[p]})))
+    print("At least:", dict(coverage(events)))
+    if lacking := shortfalls(events):
+        print("Too little happened. There were no", " and no ".join(lacking))
     counts = Counter()
     for promise, what in Checker(events).breaches(processes):
         counts[promise] += 1
         if counts[promise] <= SHOWN:
             print(f"{promise}: {what}", flush=True)
     print("Breaches:", dict(counts) or 0)
-    return bool(counts)
+    return bool(counts or lacking)
 
 
 def main():

@@ -1,4 +1,4 @@
-"""Records scans of many row groups, repeated requests and both dialects, while faults are aimed at them."""
+"""Records large scans, repeated requests, both dialects, masks and derived files, while faults are aimed at them."""
 
 import argparse
 import contextlib
@@ -16,7 +16,20 @@ from random import Random
 
 import psycopg
 
-from tests.promises.aimed_checker import DIALECTS, REQUESTS, SCANS, SHUFFLES, TEXTS, UNKNOWN, Checker, moments
+from tests.promises.aimed_checker import (
+    DATED,
+    DIALECTS,
+    ERASURES,
+    NEEDED,
+    REQUESTS,
+    SCANS,
+    SHUFFLES,
+    SLICES,
+    TEXTS,
+    UNKNOWN,
+    Checker,
+    moments,
+)
 from tests.promises.clients import GIVE_UP_S, Recorder, plain_rows
 from tests.support.cluster import Cluster, has_ended, wait_until
 from tests.support.sessions import committed_version, version
@@ -26,6 +39,9 @@ FILE_ROWS, LEDGER_ROWS, FIRST_JOB = 4, 1000, 10**6
 SPARED, STRUCK = 0, (1, 2)
 PATHS = """SELECT count(*) FILTER (files_total >= {files} AND files_reissued > 0) AS "scans with reissued files",
     count(*) FILTER (units_redone > 0) AS "shuffles with redone work",
+    count(*) FILTER (state = 'finished' AND served_by = 'by_item') AS "reads of a sorted copy",
+    count(*) FILTER (state = 'finished' AND served_by = 'daily') AS "reads of a summary",
+    (SELECT count(*) FROM sys.history WHERE table_name = 'dated' AND operation = 'OPTIMIZE') AS "sorts by periods",
     count(*) FILTER (files_reused > 0) AS "queries with reuse" FROM sys.queries"""
 
 
@@ -33,6 +49,7 @@ class Run:
     def __init__(self, cluster, recorder, files):
         self.cluster, self.recorder, self.files = cluster, recorder, files
         self.jobs = itertools.count(FIRST_JOB)
+        self.erasures, self.masks, self.dated_versions = itertools.count(), set(), []
         self.committing = {coordinator: threading.Event() for coordinator in STRUCK}
 
     def set_up(self):
@@ -45,6 +62,9 @@ class Run:
         for dialect in DIALECTS:
             with self.cluster.connect(options=f"-c dialect={dialect}") as db:
                 db.execute(f"CREATE VIEW {dialect}_view AS SELECT n, n / 2 AS half FROM ledger")
+        for sql in DATED:
+            self.cluster.sql(sql)
+        self.erase(Random(0))
 
     def exchange(self, kind, coordinator, talk, **event):
         """Records one session, in which `talk` fills the event in."""
@@ -95,6 +115,35 @@ class Run:
 
         for dialect in draw.sample(DIALECTS, 2):
             self.exchange("text", coordinator, talk, text=text, k=k, dialect=dialect, bound=is_bound)
+
+    def read_slice(self, draw, condition):
+        k, past = draw.randrange(100), draw.choice(self.dated_versions) if draw.random() < 0.3 else None
+        source = f"dated AT (VERSION => {past})" if past else "dated"
+
+        def talk(db, event):
+            db.execute(f"SET result_reuse = {draw.choice(['on', 'off'])}")
+            sums = db.execute(f"SELECT count(*), sum(n) FROM {source} WHERE {condition.format(k=k)}")
+            event |= {"answer": plain_rows(sums)[0], "as_of": past or version(db)}
+
+        self.exchange("slice", SPARED, talk, condition=condition, k=k)
+
+    def read_slices(self, draw):
+        for condition in SLICES:
+            self.read_slice(draw, condition)
+
+    def erase(self, draw):
+        job, deadline = next(self.erasures), time.time() + GIVE_UP_S
+
+        def talk(db, event):
+            db.execute(f"SET request_id = '{job}'; SET masks = always")
+            db.execute(f"DELETE FROM dated WHERE n % {ERASURES} = {event['job']}")
+
+        while (event := self.exchange("erase", draw.choice(STRUCK), talk, job=job)).get("error") in UNKNOWN:
+            if time.time() > deadline:
+                break
+        if "version" in event:
+            self.dated_versions.append(event["version"])
+            self.masks.update(self.cluster.sql("SELECT mask_key FROM sys.files WHERE masked_rows > 0"))
 
     def attempt(self, draw, job, shape, *, altered=False, overlaps=False):
         def talk(db, event):
@@ -172,6 +221,7 @@ class Run:
         clients = [(self.scan, 0.05, ("total", "cursor")), (self.scan, 0.05, SHUFFLES)]
         clients += [(self.ask_in_both_dialects, 0.03)] * 3 + [(self.request, 0.1)] * 3
         clients += [(self.strike_workers, 0), (self.strike_coordinator, 1.5)]
+        clients += [(self.read_slices, 0.05), (self.erase, 0.3)]
         with ThreadPoolExecutor(len(clients)) as pool:
             tasks = [pool.submit(repeat, number, *client) for number, client in enumerate(clients)]
             try:
@@ -184,10 +234,13 @@ class Run:
     def finish(self):
         self.scan(Random(0), ["total"])
         self.ask_in_both_dialects(Random(0))
-        commits = self.cluster.sql("SELECT DISTINCT request_id::int, version FROM sys.history WHERE request_id <> ''")
+        self.read_slices(Random(0))
+        named = self.cluster.sql("SELECT DISTINCT request_id::int, version FROM sys.history WHERE request_id <> ''")
+        end = {"commits": [row for row in named if row[0] >= FIRST_JOB], "wide": self.files * FILE_ROWS}
+        end |= {"erasures": [row for row in named if row[0] < FIRST_JOB], "ledger": LEDGER_ROWS}
         with self.cluster.connect(SPARED, row_factory=psycopg.rows.dict_row) as db:
             paths = db.execute(PATHS.format(files=self.files)).fetchone()
-        self.recorder.add(kind="end", commits=commits, paths=paths, wide=self.files * FILE_ROWS, ledger=LEDGER_ROWS)
+        self.recorder.add(kind="end", paths=paths | {"masks": len(self.masks)}, **end)
 
 
 @contextlib.contextmanager
@@ -212,6 +265,7 @@ def main():
         run.finish()
     checker = Checker(run.recorder.events)
     breaches = list(checker.breaches())
+    breaches += [("too little happened", path) for path in NEEDED if not checker.coverage()[path]]
     print(checker.coverage(), *breaches[:10], f"Breaches: {len(breaches)}", sep="\n")
     if not breaches:
         shutil.rmtree(folder)

@@ -2,8 +2,11 @@
 
 from collections import Counter, defaultdict
 
+import numpy as np
+
 LONGEST_S = 60
 UNKNOWN = ("lost", "40003")
+EXCHANGES = ("scan", "text", "try", "slice", "erase")
 
 
 def moments(values):
@@ -69,6 +72,23 @@ REQUESTS = {
 SKIPPED_WHOLE = ("writes", "query first")
 
 
+# `dated` is sorted by periods. Request number j masks its rows of one store, those with n % ERASURES = j.
+DATED_ROWS, ERASURES = 400_000, 20_000
+DATED = (
+    "CREATE TABLE dated WITH (cluster_by = 'period(day, 7), store') AS"
+    f" SELECT n, n // 20000 AS day, n % 100 AS store, n % 997 AS item FROM range({DATED_ROWS}) r(n)",
+    "CREATE SORTED COPY by_item AS SELECT n FROM dated ORDER BY item",
+    "CREATE SUMMARY daily AS SELECT day, store, count(*), sum(n) FROM dated GROUP BY 1, 2",
+    "OPTIMIZE dated",
+)
+SLICES = {
+    "item BETWEEN {k} AND {k} + 30": lambda n, k: (n % 997 >= k) & (n % 997 <= k + 30),
+    "day <> {k} % 20": lambda n, k: n // 20000 != k % 20,
+    "store <= {k} AND n % 3 > 0": lambda n, k: (n % 100 <= k) & (n % 3 > 0),
+}
+NEEDED = ("masks", "sorts by periods", "reads of a sorted copy", "reads of a summary")
+
+
 def is_told(attempt):
     return "version" in attempt
 
@@ -86,15 +106,15 @@ class Checker:
             self.tries[attempt["job"]].append(attempt)
 
     def breaches(self):
-        exchanges = [*self.of["scan"], *self.of["text"], *self.of["try"]]
+        exchanges = [event for kind in EXCHANGES for event in self.of[kind]]
         for event in exchanges:
             if event["received"] - event["sent"] > LONGEST_S:
                 yield "bounded time", event
             if "error" in event and not self.may_fail(event):
                 yield "available", event
         seen = sorted((event["received"], event["version"]) for event in exchanges if is_told(event))[::-1]
-        newest = 0
-        for read in sorted(filter(is_told, self.of["scan"] + self.of["text"]), key=lambda event: event["sent"]):
+        newest, reads = 0, self.of["scan"] + self.of["text"] + self.of["slice"]
+        for read in sorted(filter(is_told, reads), key=lambda event: event["sent"]):
             while seen and seen[-1][0] < read["sent"]:
                 newest = max(newest, seen.pop()[1])
             if read["version"] < newest:
@@ -103,6 +123,9 @@ class Checker:
                 yield "exact", f"not {right}: {read}"
         for job in self.tries.keys() | self.versions.keys():
             yield from self.check_job(self.tries[job], self.versions[job])
+        for erasure in filter(is_told, self.of["erase"]):
+            if [version for job, version in self.end["erasures"] if job == erasure["job"]] != [erasure["version"]]:
+                yield "exactly once", erasure
 
     def may_fail(self, event):
         if event["error"] == "22023":
@@ -115,6 +138,11 @@ class Checker:
         )
 
     def expected(self, read):
+        if read["kind"] == "slice":
+            n = np.arange(DATED_ROWS)
+            erased = np.isin(n % ERASURES, [job for job, version in self.end["erasures"] if version <= read["as_of"]])
+            n = n[SLICES[read["condition"]](n, read["k"]) & ~erased]
+            return [len(n), int(n.sum())]
         booked = [job for job, version in self.end["commits"] if version <= read["version"]]
         if read["kind"] == "scan":
             return SCANS[read["shape"]][1]([*range(self.end["wide"]), *booked], read["k"])
@@ -149,9 +177,7 @@ class Checker:
     def coverage(self):
         """What the faults met. A run in which they met nothing shows nothing."""
         counts = Counter(f"{fault['action']} {fault['node'].partition('-')[0]}" for fault in self.of["fault"])
-        counts.update(
-            f"{kind} {event.get('error', 'ok')}" for kind in ("scan", "text", "try") for event in self.of[kind]
-        )
+        counts.update(f"{kind} {event.get('error', 'ok')}" for kind in EXCHANGES for event in self.of[kind])
         for tries in self.tries.values():
             if (first := next(filter(is_told, tries), None)) and first["overlaps"]:
                 counts[f"lost at its commit, then {self.outcome(first)}"] += 1

@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from collections import Counter
 
 from tests.promises import grants, model
 from tests.promises.clients import Client, plain_rows
@@ -28,16 +29,32 @@ PATHS = {
     "reissued files": "files_reissued > 0",
     "sorted copies": "starts_with(served_by, 'by_')",
     "summaries": "starts_with(served_by, 'daily')",
+    "spoilt derived files": "starts_with(served_by, 'not used')",
     "shuffles": "shuffled_bytes > 0",
     "redone shuffles": "units_redone > 0",
     "bulk loads on workers": BULK,
     "redone bulk loads": f"{BULK} AND files_reissued + units_redone > 0",
 }
+LAYOUTS = {
+    "masks": "SELECT mask_key FROM sys.files WHERE masked_rows > 0",
+    "sorts by periods": "SELECT version FROM sys.history WHERE table_name = 'sales' AND operation = 'COMPACT'",
+}
+# A run without one of these has shown too little.
+NEEDED = (*LAYOUTS, "sorted copies", "summaries")
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
     *("scripter", "warden", "resizer", "historian"),
 )
+
+
+def coverage(events):
+    found = {(path, name) for event in events for path, names in event.get("paths", {}).items() for name in names}
+    return Counter(path for path, _ in found)
+
+
+def shortfalls(events):
+    return sorted(NEEDED - coverage(events).keys())
 
 
 class User(Client):
@@ -301,6 +318,4 @@ class User(Client):
         with self.recorded("coverage") as event:
             found = self.run(f"SELECT {lists} FROM sys.queries WHERE {recent}").fetchone()
             event["paths"] = {path: ids or [] for path, ids in zip(PATHS, found, strict=True)}
-            event["paths"]["masks"] = [
-                key for (key,) in self.run("SELECT mask_key FROM sys.files WHERE masked_rows > 0")
-            ]
+            event["paths"] |= {path: [name for (name,) in self.run(sql)] for path, sql in LAYOUTS.items()}

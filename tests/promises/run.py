@@ -13,9 +13,12 @@ from tests.promises.clients import Recorder, plain_rows
 from tests.promises.faults import Faults
 from tests.promises.grants import GUESTS
 from tests.promises.hosts import BUCKET, PREFIX, Hosts
-from tests.promises.jobs import JOBS, LASTING, User
+from tests.promises.jobs import JOBS, LASTING, User, shortfalls
+from tests.support.derived_loss import spoil_derived
 from tests.support.s3 import signed_request
 from tools.local_cluster import wait_until
+
+OVERTIME_S = 180
 
 
 @dataclass
@@ -36,6 +39,25 @@ def watch_for_stalls(recorder):
     while (start := time.time()) and not recorder.stopping.wait(0.1):
         if time.time() - start > STALL_S:
             recorder.add(kind="fault", name="stall", harmless=False, start=start, end=time.time())
+
+
+def spoil_derived_files(cluster, user):
+    with contextlib.closing(user):
+        while user.rest(4):
+            with user.recorded("control") as event:
+                if keys := plain_rows(user.run("SELECT unnest(object_keys) FROM sys.derived")):
+                    (key,) = user.random.choice(keys)
+                    path = f"/{BUCKET}/{PREFIX}/{key}"
+                    if spoil_derived(cluster.store_endpoint, path, cluster.store_keys, user.random):
+                        event["spoilt"] = key
+
+
+def await_coverage(user):
+    """Sorting and building take a busy machine longer than a short run's faults do."""
+    deadline = time.time() + OVERTIME_S
+    while shortfalls(list(user.recorder.events)) and time.time() < deadline:
+        user.note_coverage()
+        time.sleep(0.5)
 
 
 def stored_files(cluster):
@@ -60,11 +82,14 @@ def finish(cluster, user):
         user.recorder.add(kind="recovery", served=served)
     found = {"leaked": ["the store gave no listing"], "missing": [], "temporary": []}
 
+    # Each may be missing, or have been written back just after its collection.
+    spoilt = {event.get("spoilt") for event in user.recorder.events}
+
     def is_collected():
         with contextlib.suppress(OSError, ElementTree.ParseError):
             files = plain_rows(user.run("SELECT table_name, object_key, mask_key FROM sys.files"))
             files += plain_rows(user.run("SELECT table_name, unnest(object_keys) FROM sys.derived"))
-            live, stored = {key for _, *keys in files for key in keys if key}, stored_files(cluster)
+            live, stored = {key for _, *keys in files for key in keys if key} - spoilt, stored_files(cluster) - spoilt
             temporary = [table for table, *_ in files if table.startswith("pg_temp")]
             found.update(leaked=sorted(stored - live), missing=sorted(live - stored), temporary=temporary)
         return not (found["leaked"] or found["missing"])
@@ -81,15 +106,18 @@ def drive(cluster, recorder, options, inject_faults):
         return User(cluster.dsns, recorder, Random(f"{options.seed} {number}"), rows=options.rows, **login)
 
     password = secrets.token_hex(16)
-    with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(len(JOBS) + len(GUESTS) + 1) as pool:
+    with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(len(JOBS) + len(GUESTS) + 2) as pool:
         first.set_up(password)
         users = [(new_user(number), job) for number, job in enumerate(JOBS)]
         users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
         tasks = [pool.submit(repeat, user, job, options.think) for user, job in users]
         tasks.append(pool.submit(watch_for_stalls, recorder))
+        tasks.append(pool.submit(spoil_derived_files, cluster, new_user("spoiler")))
         print("The clients have started", flush=True)
         try:
             inject_faults()
+            first.close()
+            await_coverage(first)
         finally:
             recorder.stopping.set()
         for task in tasks:

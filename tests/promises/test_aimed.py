@@ -3,7 +3,7 @@
 import pytest
 
 from tests.promises.aimed import prepared_run
-from tests.promises.aimed_checker import Checker
+from tests.promises.aimed_checker import NEEDED, Checker
 
 RAN = {"shape": "writes", "counts": [1, 1], "found": [], "stopped": False, "altered": False}
 SKIPPED = RAN | {"counts": [0, 0]}
@@ -29,6 +29,7 @@ def test_aimed_faults_break_no_promise(records):
     checker = Checker(records[0])
     assert list(checker.breaches()) == []
     assert checker.coverage().keys() >= {"scan ok", "text ok", "try ok", "try 22023", "kill coordinator"}
+    assert [path for path in NEEDED if not checker.coverage()[path]] == []
     assert any(fault["node"].startswith("worker") for fault in checker.of["fault"])
 
 
@@ -47,6 +48,8 @@ def test_a_row_that_the_cluster_loses_is_missed(records):
         ("exactly once", "try", SKIPPED | {"version": 1}),
         ("exactly once", "try", RAN | {"job": 1}),
         ("exact", "text", {"answer": 0.5}),
+        ("exact", "slice", {"as_of": 1, "condition": "day <> {k} % 20"}),
+        ("exactly once", "erase", {"version": 1}),
         ("monotonic", "scan", {"version": 1, "sent": 1e12, "received": 1e12}),
         ("available", "scan", {"error": "40000"}),
         ("bounded time", "scan", {"received": 1e12}),

@@ -11,7 +11,7 @@ import pytest
 from tests.promises import model
 from tests.promises.checker import Checker
 from tests.promises.grants import ROLE
-from tests.promises.jobs import LASTING
+from tests.promises.jobs import LASTING, shortfalls
 from tests.promises.queries import expected
 from tests.promises.writes import applied
 
@@ -58,8 +58,7 @@ def test_a_run_under_faults_keeps_every_promise(events):
     assert list(Checker(events).breaches(processes=4)) == []
     assert {event["query"][0] for event in of(events, "read")} >= set(LASTING)
     assert of(events, "fault")
-    for path in ("masks", "sorted copies", "summaries"):
-        assert any(event["paths"][path] for event in events if "paths" in event), path
+    assert shortfalls(events) == []
 
 
 def plant(promise):
