@@ -7,16 +7,36 @@
 namespace varve::sql {
 namespace {
 
+// The asker's exchange may keep partials by the asker's tables, or write the asker's result to files. It must do
+// neither with a probe's fragments.
+class ProbeExchange : public Exchange {
+ public:
+  explicit ProbeExchange(std::shared_ptr<Exchange> askers) : askers_(std::move(askers)) {}
+
+  std::unique_ptr<BatchStream> Start(Fragment fragment) override {
+    fragment.gives_result = false;
+    return askers_->Start(std::move(fragment));
+  }
+  std::shared_ptr<Shuffle> StartShuffle(Fragment fragment) override {
+    return askers_->StartShuffle(std::move(fragment));
+  }
+  void Restart() override { askers_->Restart(); }
+
+ private:
+  const std::shared_ptr<Exchange> askers_;
+};
+
 ProbeAnswer Run(Workspace& asker, const Probe& probe) {
   const StatementContext& outer = asker.state().context;
   // The answer is shared, so no setting of the session may bear on it.
-  Workspace workspace(asker.database(), {.snapshot = outer.snapshot,
-                                         .exchange = outer.exchange,
-                                         .cancel = outer.cancel,
-                                         .now = outer.now,
-                                         .began_at = outer.began_at,
-                                         .settings = {{kTimeZoneSetting, "UTC"}},
-                                         .operator_bytes = outer.operator_bytes});
+  Workspace workspace(asker.database(),
+                      {.snapshot = outer.snapshot,
+                       .exchange = outer.exchange ? std::make_shared<ProbeExchange>(outer.exchange) : nullptr,
+                       .cancel = outer.cancel,
+                       .now = outer.now,
+                       .began_at = outer.began_at,
+                       .settings = {{kTimeZoneSetting, "UTC"}},
+                       .operator_bytes = outer.operator_bytes});
   return workspace.Run([&] {
     const auto execution = PlanProbe(workspace, probe);
     ProbeAnswer answer;

@@ -134,6 +134,16 @@ def test_a_correction_costs_only_its_cells(db):
     checked(db, query.replace("FROM sales", f"FROM sales AT (VERSION => {before})"))
 
 
+def test_a_query_that_may_be_reused_can_be_the_first_to_check_a_correction(db):
+    db.execute("SET result_reuse = on")
+    for outlet in range(1, 4):
+        query = f"SELECT day, outlet, sum(amount), count(DISTINCT basket), {version(db)} FROM sales GROUP BY 1, 2"
+        db.execute(f"INSERT INTO sales SELECT * FROM sales WHERE basket = {outlet}")
+        db.execute(query)
+        assert db.execute("SELECT served_by FROM sys.queries WHERE sql = %s", [query]).fetchall() == [("daily",)]
+        db.execute("OPTIMIZE sales")
+
+
 def test_classes_hold_only_while_their_tables_agree(cluster, db):
     query = f"SELECT outlet, aisle, sum(amount) FROM {STAR} GROUP BY 1, 2"
     db.execute("UPDATE items SET name = 'renamed' WHERE id = 7")
