@@ -6,4 +6,6 @@
 - **Cause:** the statement is bound twice, first for its keys. Whether both give the same rows was judged by the plan, which does
   not show the calls that the binder evaluates.
 - **Fix:** any volatile function that the binder looks up rules the pruning out.
-- **Test:** `test_a_merge_finds_a_key_that_is_drawn_while_it_is_bound`.
+- **Of the same kind:** a transaction binds its queries again to learn what they read. After `query('... id = ' || random())`
+  it missed the conflict. Such a query now counts as reading every row.
+- **Tests:** tests/integration/writes/test_changes_by_keys.py.

@@ -92,11 +92,11 @@ bool GivesSameRows(LogicalOperator& op) {
 }
 
 // Whether another run could join the table to other rows than this one does.
-bool MayJoinOtherRows(BoundQuery& query) {
+bool MayJoinOtherRows(LogicalOperator& plan, const Stability& stability) {
   bool joins = false;
   // The plan would not show a call that the binder has evaluated, as in a table function's argument.
-  bool varies = StatementState::Find(query.binder->context)->stability.is_volatile;
-  ForEachOperator(*query.plan, [&](LogicalOperator& op) {
+  bool varies = stability.is_volatile;
+  ForEachOperator(plan, [&](LogicalOperator& op) {
     joins |= op.children.size() > 1;
     varies |= !GivesSameRows(op);
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(
@@ -130,6 +130,9 @@ void WatchQuery(LogicalOperator& plan, std::vector<std::shared_ptr<const catalog
 
 void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& scan) {
   auto& bound = query.binder->context.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
+  const Stability& stability = StatementState::Find(query.binder->context)->stability;
+  // A query is bound again to learn what it has read, and this one may then have other conditions.
+  if (stability.is_volatile && stability.computes_sql) scan->reads.children.emplace_back();
   const duckdb::TableCatalogEntry* target = TargetOf(*query.plan);
   if (target == nullptr) return WatchQuery(*query.plan, bound, scan);
   const auto watched = std::make_shared<WatchedTable>(scan, scan->table);
@@ -144,7 +147,7 @@ void WatchChangedTable(BoundQuery& query, const std::shared_ptr<ChangeScan>& sca
     data->table = bound.at(data->slot) = watched;
     ++scans;
   });
-  if (scans > 1 || MayJoinOtherRows(query)) scan->reach = ChangeScan::Reach::kWholeResult;
+  if (scans > 1 || MayJoinOtherRows(*query.plan, stability)) scan->reach = ChangeScan::Reach::kWholeResult;
   if (scan->reach == ChangeScan::Reach::kWholeResult) return;
   const bool deletes = query.plan->type == LogicalOperatorType::LOGICAL_DELETE;
   query.before_pruning = [watched, scan, deletes](BoundQuery& optimised) {

@@ -45,6 +45,7 @@ void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
     if (IsClockFunction(entry.name)) clock_functions.insert(entry.name);
   } else if (entry.type == CatalogType::TABLE_FUNCTION_ENTRY) {
     stable &= std::ranges::contains(kStableTableFunctions, entry.name);
+    computes_sql |= entry.name == "query" || entry.name == "query_table";
   } else if (entry.type == CatalogType::TABLE_ENTRY) {
     stable &= entry.ParentSchema().name != kSystemSchema;
   }

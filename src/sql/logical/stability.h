@@ -17,8 +17,9 @@ struct Stability {
   void NoteExpression(const duckdb::Expression& expression);
 
   bool stable = true;
-  bool is_volatile = false;  // Then even two runs with one now() may differ.
-  bool reads_today = false;  // Then it is stable for a day.
+  bool is_volatile = false;   // Then even two runs with one now() may differ.
+  bool computes_sql = false;  // A part of its text is the value of an expression.
+  bool reads_today = false;   // Then it is stable for a day.
   // Those of its functions that read the clock, although DuckDB calls them consistent and so lets workers run them.
   std::set<std::string> clock_functions;
   bool casts_by_clock = false;  // A time without an offset gets today's.

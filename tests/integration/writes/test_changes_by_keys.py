@@ -71,6 +71,15 @@ def test_a_merge_finds_a_key_that_is_drawn_while_it_is_bound(cluster, table, fun
     assert cluster.sql(f"SELECT count(*) FROM {table}") == [(4 * FILES,)]
 
 
+def test_a_row_conflicts_whose_key_was_drawn_while_its_query_was_bound(cluster, table):
+    with cluster.connect() as db:
+        db.execute("BEGIN")
+        [(key,)] = db.execute(f"FROM query('SELECT id FROM {table} WHERE id = ' || floor(random() * {4 * FILES}))")
+        db.execute(f"INSERT INTO {table} (id) VALUES (-1)")
+        cluster.sql(f"DELETE FROM {table} WHERE id = {key}")
+        assert sqlstate(db, "COMMIT") == "40001"
+
+
 @pytest.mark.parametrize(("arriving", "outcome"), [(1500, None), (3000, None), (1000, "40001"), (2000, "40001")])
 def test_only_a_row_with_one_of_its_keys_conflicts_with_a_merge(cluster, table, arriving, outcome):
     with cluster.connect() as db:
