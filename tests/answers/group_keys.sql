@@ -18,9 +18,15 @@ SELECT store % 2, count(*) FROM sales s WHERE store <> 2 GROUP BY CUBE (s.store 
 --> 1 | 2
 --> 1 | 2
 --> NULL | 2
+
+-- case: two equal columns are two keys
 SELECT store AS a, store AS b FROM sales WHERE store = 1 GROUP BY GROUPING SETS (a, b);
---> 1 | 1
---> 1 | 1
+--> 1 | NULL
+--> NULL | 1
+SELECT store AS a, store AS b, grouping(a, b), store + 1 FROM sales WHERE store = 1 GROUP BY ROLLUP (a, b);
+--> 1 | 1 | 0 | 2
+--> 1 | NULL | 1 | NULL
+--> NULL | NULL | 3 | NULL
 
 -- case: the keys after a repeated one keep their places
 SELECT store // 3, region COLLATE NOCASE, sum(amount) FROM sales s GROUP BY 1, s.store // 3, 2, s.region COLLATE NOCASE;

@@ -1,0 +1,29 @@
+CREATE TABLE t AS SELECT i % 3 AS a, i AS b, 'x' || i % 2 AS s FROM generate_series(1, 9) i;
+
+-- Two equal columns are two keys.
+SELECT a g, a h, count(*) FROM t GROUP BY ROLLUP (1, 2);
+SELECT a g, a h, count(*) FROM t GROUP BY ROLLUP (g, h);
+SELECT a g, a h, count(*) FROM t GROUP BY ROLLUP (a, a);
+SELECT a g, a h, count(*) FROM t GROUP BY ROLLUP (a, 2);
+SELECT a g, a h, count(*) FROM t GROUP BY ROLLUP (2, a);
+SELECT a g, a h, a i, a + 1, grouping(a) FROM t GROUP BY ROLLUP (1, 2);
+SELECT a g, a h, a i, a + 1, grouping(a) FROM t GROUP BY ROLLUP (2, 1);
+SELECT a g, a h, a i, a + 1, grouping(a) FROM t GROUP BY ROLLUP (2, 3);
+SELECT a g, a h, a i, a + 1, grouping(a) FROM t GROUP BY GROUPING SETS (g, h);
+SELECT a g, a h FROM t GROUP BY GROUPING SETS (g, h);
+SELECT a g, a h FROM t GROUP BY CUBE (g, h);
+SELECT a g, a h FROM t GROUP BY g, ROLLUP(h);
+SELECT a + 1 g, a + 1 h, a + 1 i, grouping(a + 1) FROM t GROUP BY ROLLUP (1, 2);
+SELECT a + 1 g, a + 1 h, a + 1 i, grouping(a + 1) FROM t GROUP BY ROLLUP (2, 1);
+SELECT a g, a h FROM t GROUP BY ROLLUP (1, 2) HAVING a IS NOT NULL;
+SELECT a g, a h, sum(b) FROM t GROUP BY 1, 2;
+SELECT a g, t.a h, sum(b) FROM t GROUP BY ROLLUP (a, t.a);
+SELECT a g, a::int h, sum(b) FROM t GROUP BY ROLLUP (a, a::int);
+SELECT a g, a h, sum(b) FROM t GROUP BY GROUPING SETS (1, g, a, 2, h, (h, a));
+SELECT s g, s h, count(DISTINCT a), avg(b) + 0.5 > 5 FROM t GROUP BY CUBE (1, 2);
+SELECT b / 4 g, b / 4 h, sum(b) FROM t GROUP BY ROLLUP (b / 4, 2);
+SELECT b > 4 g, b > 4 h, sum(b) FROM t GROUP BY ROLLUP (1, 2);
+SELECT a, a, sum(b) FROM t GROUP BY ROLLUP (1, 2);
+SELECT * FROM (SELECT a g, a h, rank() OVER (ORDER BY a) FROM t GROUP BY CUBE (2, 1)) q ORDER BY g, -h;
+SELECT * FROM (SELECT a g, a h FROM t GROUP BY CUBE (2, 1) ORDER BY a LIMIT 4) q ORDER BY g, -h;
+SELECT * FROM (SELECT a g, a h, sum(b) FROM t GROUP BY 1, ROLLUP (2)) q WHERE h IS NULL AND g = 1;
