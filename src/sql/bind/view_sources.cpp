@@ -52,8 +52,10 @@ using duckdb::unique_ptr;
 using At = duckdb::optional_ptr<duckdb::BoundAtClause>;
 
 // A column that is gone keeps its place as a call of error() with this, since the view may not need it.
-constexpr std::string_view kGone = "a view reads column ";
+constexpr std::string_view kGone = "a view reads column";
 constexpr std::string_view kOtherFields = "whose fields have changed";
+// The binder makes the whole row of an entry with this tag fail likewise, in PostgreSQL's dialect.
+constexpr const char* kOutdatedRowTag = "outdated row";
 constexpr const char* kFieldCheck = "varve_same_fields";
 // In StatementState::tables, that of the entries which stand in for changed sources.
 constexpr const char* kStandInSchema = "";
@@ -109,7 +111,7 @@ struct Gone {
 using Place = std::variant<size_t, Gone>;
 
 std::string GoneMessage(const pb::ViewSource::Column& column, const pb::ViewSource& source, std::string_view why) {
-  return fmt::format("{}\"{}\" of \"{}\", {}", kGone, column.name(), source.name(), why);
+  return fmt::format("{} \"{}\" of \"{}\", {}", kGone, column.name(), source.name(), why);
 }
 
 // The types that a view lists are those of its creation, so its fields are checked once it is bound.
@@ -242,15 +244,16 @@ CatalogEntry& WithColumnsOf(const pb::ViewSource& source, const catalog::pb::Tab
   const std::vector<Column> today = ColumnsOf(found);
   auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
   std::vector<Place> places;
-  bool is_same = std::cmp_equal(today.size(), source.columns_size()) && IsCalled(found, source.schema(), source.name());
+  bool has_same_row = std::cmp_equal(today.size(), source.columns_size());
+  bool is_same = IsCalled(found, source.schema(), source.name());
   for (const pb::ViewSource::Column& column : source.columns()) {
     const int index = static_cast<int>(places.size());
     const std::string& name = index < tie.columns_size() ? tie.columns(index) : column.name();
     places.push_back(PlaceOf(column, source, name, today, view != nullptr));
-    is_same = is_same && name == column.name() && places.back() == Place(places.size() - 1) &&
-              (!view || column.fields().empty());
+    has_same_row = has_same_row && name == column.name() && places.back() == Place(places.size() - 1);
+    is_same = is_same && (!view || column.fields().empty());
   }
-  if (is_same) return found;
+  if (is_same && has_same_row) return found;
 
   // The same entry each time, since that is how DuckDB notices a view that reads itself.
   const std::string key =
@@ -262,6 +265,10 @@ CatalogEntry& WithColumnsOf(const pb::ViewSource& source, const catalog::pb::Tab
                      : found.ParentCatalog().GetSchema(connection, source.schema());
   entry = view ? Rearranged(*view, parent, source, places)
                : Rearranged(found.Cast<duckdb::TableCatalogEntry>(), parent, source, std::move(places));
+  if (!has_same_row) {
+    entry->tags[kOutdatedRowTag] =
+        fmt::format("{}s of \"{}\" as a whole row, and they have changed; create the view again", kGone, found.name);
+  }
   return *entry;
 }
 

@@ -70,3 +70,34 @@ COMMIT;
 ALTER TABLE c RENAME TO renamed;
 ALTER TABLE renamed RENAME b TO unused;
 SELECT * FROM plain, nested, starred, joined, correlated, staged;
+
+-- A whole row has its table's present columns, or is refused.
+CREATE TABLE w AS SELECT 1 AS a, 2 AS b;
+CREATE VIEW as_json AS SELECT b, to_json(x) FROM w x;
+CREATE VIEW as_text AS SELECT w::text FROM w;
+CREATE VIEW padded AS SELECT to_json(w.*) FROM (VALUES (1), (3)) k(n) LEFT JOIN w ON a = n;
+CREATE VIEW counted AS SELECT count(w) FROM w;
+CREATE VIEW of_subquery AS SELECT to_json(x) FROM (SELECT * FROM w) x;
+CREATE VIEW narrow AS SELECT a FROM w;
+CREATE VIEW of_view AS SELECT json_agg(narrow) FROM narrow;
+ALTER TABLE w RENAME a TO z;
+-- refused 42703
+SELECT * FROM as_json;
+SELECT * FROM counted, of_subquery, of_view;
+ALTER TABLE w RENAME z TO a;
+ALTER TABLE w RENAME TO wider;
+SELECT * FROM as_json, as_text, padded;
+ALTER TABLE wider ADD c int;
+-- refused 42703
+SELECT * FROM as_json;
+-- refused 42703
+SELECT * FROM as_text;
+-- refused 42703
+SELECT * FROM padded;
+SELECT b FROM as_json;
+SELECT * FROM counted, of_subquery, of_view;
+CREATE OR REPLACE VIEW as_json AS SELECT b, to_json(x) FROM wider x;
+SELECT * FROM as_json;
+CREATE OR REPLACE VIEW narrow AS SELECT a, b FROM wider;
+-- refused 42703
+SELECT * FROM of_view;

@@ -33,7 +33,6 @@ BY_POSITION = [
     "SELECT max(COLUMNS('i')) FROM orders",
     "SELECT b FROM orders AS x(a, b)",
     "SELECT #2 FROM orders",
-    "SELECT orders::TEXT FROM orders",
     "SELECT price FROM orders, prices",
     "SELECT (SELECT max(price + qty) FROM orders) FROM prices",
     "WITH o AS (FROM orders) SELECT count(*) FROM (SELECT DISTINCT * FROM o)",
@@ -57,6 +56,17 @@ def test_later_columns_and_another_order_change_no_view(db, change):
     assert [rows(db, f"v{number}") for number in range(len(BY_POSITION))] == before
     db.execute(change)
     assert [rows(db, f"v{number}") for number in range(len(BY_POSITION))] == before
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_whole_row_keeps_its_columns_only_in_duckdbs_dialect(db, change):
+    for dialect in ("duckdb", "postgres"):
+        db.execute(f"SET dialect = {dialect}")
+        db.execute(f"CREATE VIEW in_{dialect} AS SELECT orders::TEXT FROM orders")
+    before = rows(db, "in_duckdb")
+    db.execute(change)
+    assert rows(db, "in_duckdb") == before
+    assert sqlstate(db, "FROM in_postgres") == "42703"
 
 
 def test_a_view_of_a_view_keeps_its_columns(db):
