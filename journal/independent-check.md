@@ -131,6 +131,43 @@ Three faults were planted in the program itself:
 The first form's scans were cheap, and its pauses had fixed lengths, so it seems that no batch ever came late. Scans now
 cost about a second, and a paused worker wakes once its files have been reissued.
 
+## Masks, periods and derived files
+
+Again a model that wrote none of them listed the promises. It read the code only after a breach, and to aim its reads.
+
+| Promise | Checked as |
+|---|---|
+| No masked row comes back: in the past, a clone, a restore, a copy, a summary or a kept result | `exact`; two of three changes mask |
+| A sort by periods changes no row, and catches up with the changes that overtake it | `exact`, `serial writes` |
+| A sorted copy or summary is never stale, also after its dimension changed, and shows no hidden column | `exact`, `grants` |
+| Kept plans, key sets and dropped joins change no answer | `exact`, but no counter shows that they ran |
+| A missing or damaged derived file costs only time | `exact`, `available`: a client deletes them, or flips a bit. Caches hide most |
+| Building makes no version | `history`, `exactly once` |
+| Collection takes no file or mask that a pinned or retained version needs | `retention`, `available` |
+| It leaves no other file, mask or part | `collection`, except for the objects that the client spoilt |
+
+**Not** checked under faults: derived files and orders that Varve chooses itself, materialized views, summaries of distinct
+counts or timestamps, erasure by `OPTIMIZE`, damaged masks, backups, and the limits on room and cores.
+
+The authors' changes to the harnesses weakened no judgement, but left gaps. Summaries took reads from two tables' own files. The
+fault harness had no sorted copy and never read its summary over masks. Nothing counted sorts, no run lost a derived file, and the
+aimed recorder had none of the four.
+
+| Commit | Run | Faults | Answers | From copies; summaries | Masks; sorts | Breaches |
+|---|---|--:|--:|--:|--:|---|
+| e7c9a54 | Seed 101, 90 s | | | 270; 210 | 29 | **1** `collection`: [1060](bugs/1060-part-kept-by-a-stranger.md) |
+| ca3f20d, with that fix | Seed 101, 150 s | 15 | 4,390 | 288; 217 | 46; 34 | 0 |
+| The same | The short run | 3 | 614 | 53; 44 | 8; 5 | **1** `exact`: [1061](bugs/1061-deleted-rows-in-a-roll-up.md) |
+| The same | Seed 111, 45 s, repeats | 10 | 3,025 | 383; 243 | 6; 15 | **11** `exact`, likewise |
+| 1894de5 | Seed 111, 90 s, repeats | 17 | 9,062 | 1,483; 986 | 49; 38 | 0 |
+| 1894de5 | Seed 112, 100 s, repeats, 4.3 million rows | 15 | 5,841 | 544; 289 | 42; 28 | 0 |
+
+In the runs with repeats, seven clients sent a few texts again and again. That found 1061 far more often, so two such clients are
+now in every run. The fault harness missed it in four runs.
+
+With everything on one core, both harnesses still reached their counts. But the short run then had no fault: its ten seconds passed
+while it copied the nodes' disks. They now begin after that copy.
+
 ## The run on separate hosts
 
 Nine virtual machines held the store, three replicas, two coordinators and three hosts of workers, at *Say why late filters

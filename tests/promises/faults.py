@@ -30,13 +30,13 @@ class Faults:
         self.old_disks = hosts.folder / "old-disks"
 
     def run(self, seconds, roles):
+        self.copy_disks()  # On a busy machine this takes as long as a short run.
         draw, end = self.random, time.time() + seconds
         chosen = [(action, role) for role in roles for action in ACTIONS[role]]
         if not self.hosts.is_isolated:
             chosen = [(action, role) for action, role in chosen if not action.startswith(("split", *CUTS))]
         lengths = [length for length in LENGTHS_S if length < seconds / 6]
         while chosen:
-            self.copy_disks()
             for action, role in draw.sample(chosen, len(chosen)):
                 time.sleep(draw.uniform(0.1, 0.5) * lengths[-1] ** 0.7)
                 if (start := time.time()) > end:
@@ -45,6 +45,7 @@ class Faults:
                 self.inject(action, role, name, draw.choice(lengths))
                 fault = {"name": f"{action} {role}", "node": name, "harmless": role in HARMLESS}
                 self.recorder.add(kind="fault", **fault, start=start, end=time.time())
+            self.copy_disks()
         time.sleep(seconds)
 
     def copy_disks(self):

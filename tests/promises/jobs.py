@@ -44,7 +44,7 @@ NEEDED = (*LAYOUTS, "sorted copies", "summaries")
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
-    *("scripter", "warden", "resizer", "historian"),
+    *("scripter", "warden", "resizer", "historian", "wall_display", "wall_display"),
 )
 
 
@@ -141,6 +141,11 @@ class User(Client):
     def brand_manager(self):
         """Scans often by one joined column, so that workers order their rows by it and keep the rows' partners."""
         self.read([self.random.choice(["one_brand"] * 5 + ["brands"]), 0, 9999, self.random.randrange(999)])
+
+    def wall_display(self):
+        """Repeats a few texts that derived files serve, so that their partials are rolled up between changes."""
+        shape = self.random.choice(("one_brand", "one_brand", "tags", "few_tags", "weights"))
+        self.read([shape, 0, 9999, 190], plain=True, **self.draw_past() if self.random.random() < 0.2 else {})
 
     def slider(self):
         """One shape with ever new constants, which share a plan."""
