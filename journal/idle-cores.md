@@ -33,6 +33,20 @@ run were computed anew. The four changes were not measured apart.
 The cost is the doubled median, since the cores are now full. Two cores still idle, presumably as tiles of over 6 s of CPU are
 rightly heavy, and rest. The cure for those is to read fewer rows.
 
+## Once tiles read few rows
+
+With derived files, the same loop on a crowded machine used under 3 cores. Scans of 100 to 800 ms of CPU took 5 to 20 s. One that
+had waited a second for the store, or converted one cold row group, was long and therefore rested. So did compaction and the
+builds of summaries.
+
+| A scan rests once it is long and | Rests in a run of 80 to 100 s |
+|---|--:|
+| Has computed for 75 ms in one unit, or sent 4 MB | 12,276 |
+| **225 ms in one unit, 0.5 s on each thread, or 32 MB; never upkeep** | 41 |
+
+These are single runs, and [another change](skimmed-scans.md) lies between them. The price is that a runaway rests only after
+225 ms, not 10 to 25. `python -m bench.overload.runaways` was not run again.
+
 ## Not built
 
 - **No pacing while a core idles.** Pacing works by leaving cores free for the other processes of a host, so this would undo it.

@@ -11,13 +11,13 @@ std::map<FileId, Bounds> BoundsOfFiles(const Table& table, const Predicate& cond
     if (!node.versions().MayBeLiveAt(all.at)) return;
     const StatsBlock::Matches matches = node.stats().Judge(conditions);
     const std::vector<IndexedFile> files = node.Files();
-    const std::vector<StatsRow> rows = node.is_segment() ? node.stats().Unpack() : std::vector<StatsRow>();
+    const std::vector<Bounds> rows = node.is_segment() ? node.stats().Unpack(column) : std::vector<Bounds>();
     for (size_t i = 0; i < node.size(); ++i) {
       if (matches[i] == Match::kNone) continue;
       if (!node.is_segment()) {
         self(*node.Child(i));
       } else if (files[i].IsLiveAt(all.at)) {
-        found[files[i].id] = rows[i].Find(column);
+        found[files[i].id] = rows[i];
       }
     }
   };

@@ -307,6 +307,15 @@ std::vector<StatsRow> StatsBlock::Unpack() const {
   return unpacked;
 }
 
+std::vector<Bounds> StatsBlock::Unpack(ColumnId column) const {
+  std::vector<Bounds> unpacked(rows());
+  for (const ColumnEntry entry : ColumnsOf(*blob_)) {
+    if (entry.id == column)
+      ForEachRow(*blob_, entry, [&](size_t row, const Bounds& bounds) { unpacked[row] = bounds; });
+  }
+  return unpacked;
+}
+
 StatsRow StatsBlock::Summarize() const {
   const auto columns = ColumnsOf(*blob_);
   StatsRow summary;

@@ -51,6 +51,7 @@ class StatsBlock {
   StatsBlock WithWiderLastRow(const StatsRow& more) const;
 
   std::vector<StatsRow> Unpack() const;
+  std::vector<Bounds> Unpack(ColumnId column) const;
   // One row that encloses them all.
   StatsRow Summarize() const;
   // For each row.

@@ -63,19 +63,6 @@ bool IsPlainPartial(const LogicalOperator& root, const pb::FragmentPlan& plan) {
          std::cmp_equal(aggregate.expressions.size(), plan.exports_size());
 }
 
-// A sort order or derived files leave it so few rows of each file that a batch for each would cost more than the scan.
-bool SkimsManyFiles(const Fragment& fragment, LogicalOperator& root) {
-  constexpr size_t kManyFiles = 8;
-  constexpr uint64_t kRowsWorthABatch = 100'000;
-  bool skims = false;
-  ForEachScan(root, [&](const duckdb::LogicalGet& get, const TableScanData& data, const LogicalOperator&) {
-    if (!data.scan.driving() || !data.table) return;
-    skims = (data.table->definition().options.has_period() || !data.conditions) &&
-            get.estimated_cardinality < kRowsWorthABatch * fragment.files.size();
-  });
-  return skims && fragment.files.size() >= kManyFiles;
-}
-
 // Null if nothing of it may be kept.
 FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
   pb::FragmentPlan plan = ParsePlan(fragment.plan);
@@ -99,7 +86,7 @@ FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
 
 std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Fragment& fragment, LogicalOperator& root) {
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
-  if (fragment.files.size() > kMostKeyedFiles || SkimsManyFiles(fragment, root)) return std::nullopt;
+  if (fragment.files.size() > kMostKeyedFiles) return std::nullopt;
   if (std::ranges::any_of(fragment.files, [](const auto& file) { return !file.region().empty(); })) return std::nullopt;
   FragmentKeys keys{.form = FormOf(connection, fragment)};
   if (!keys.form) return std::nullopt;

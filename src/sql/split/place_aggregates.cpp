@@ -11,6 +11,7 @@
 #include "sql/aggregates/quantiles.h"
 #include "sql/estimates/cardinality.h"
 #include "sql/estimates/key_sources.h"
+#include "sql/estimates/skimmed_scan.h"
 #include "sql/fragment/own_keys.h"
 #include "sql/fragment/whole_scan.h"
 #include "sql/prune/pruning.h"
@@ -225,6 +226,7 @@ bool Placer::PaysToKeep(LogicalOperator& rows, double bytes) const {
   const TableScanData* driving = DrivingScanOf(rows);
   if (!options_.keeps_partials || !driving || bytes >= kKeptFactor * static_cast<double>(options_.gathered_bytes))
     return false;
+  if (SkimsManyFiles(rows, driving->unlisted ? driving->unlisted->files : driving->scan.files_size())) return false;
   return bytes < std::max(kAlwaysKeptBytes, static_cast<double>(RowsInFiles(*driving)) / kRowsPerKeptByte);
 }
 

@@ -10,6 +10,7 @@
 #include "sql/aggregates/mobility.h"
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_filter.h"
+#include "sql/estimates/skimmed_scan.h"
 #include "sql/fragment/fragment_plan.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/join_sides.h"
@@ -141,6 +142,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
   // Its batch may hold only the groups that this query's files chose.
   if (encoded.has_whole_scan()) encoded.set_reusable(false);
+  if (SkimsManyFiles(*plan_, fragment.files.size())) encoded.set_reusable(false);
   fragment.plan = encoded.SerializeAsString();
   if (routed) {
     branch.shuffle = exchange->StartShuffle(std::move(fragment));
