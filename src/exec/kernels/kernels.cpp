@@ -201,7 +201,8 @@ class Fragment : public OpenFragment {
         .filters = filters.get(),
         .reads = setup_.reads,
         .filter_only = FilterOnlyColumns(pipeline_),
-        .allows_any_order = pipeline_.aggregates_rows || !pipeline_.orders.empty() || setup_.plan.routed()};
+        .allows_any_order = !setup_.plan.keeps_file_order() &&
+                            (pipeline_.aggregates_rows || !pipeline_.orders.empty() || setup_.plan.routed())};
     for (const auto& filter : key_filters_) request.key_filters.push_back(filter.get());
     request.Seal();
     request_ = &requests_.emplace_back(std::move(request), std::move(filters)).first;

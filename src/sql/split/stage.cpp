@@ -137,6 +137,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   branch.is_held = !routed && !fragment.inputs.empty();
   fragment.ordered = output_ == Output::kOrdered || output_ == Output::kRanges;
   encoded.set_routed(routed);
+  encoded.set_keeps_file_order(driving && driving->table && driving->table->definition().options.has_period());
   encoded.set_driven_by_partitions(!driving);
   encoded.set_groups_partitions(!driving && GroupsWithKernels());
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
