@@ -319,6 +319,8 @@ void ScanQueue::NoteEmpty(const Turn& turn, std::span<const uint8_t> flags) {
 bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   const Duration elapsed = now - turn.began;
   if (turn.stuck || turn.lane != turn.scan->lane) return true;
+  // Only a batch can show that the scan sends too much to be short.
+  if (turn.lane == Lane::kShort && turn.scan->output_bytes + turn.output_bytes >= kLongOutputBytes) return true;
   if (elapsed < kShortestSlice) return false;
   // Joins that spill are built again in every turn.
   if (turn.lane == Lane::kLong && elapsed < kSliceOverSetup * turn.setup) return false;

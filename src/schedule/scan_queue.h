@@ -81,6 +81,7 @@ class ScanQueue {
     std::vector<uint32_t> prefetched;  // The units that it was last told to prefetch.
     size_t units_of_step = 1;          // Its last step covered so many.
     bool stuck = false;
+    uint64_t output_bytes = 0;  // So far. Its thread sets this before it asks for a unit.
     int64_t booked_bytes = 0;
 
     bool is_short() const;  // Its scan, by now.

@@ -40,6 +40,7 @@ void Parking::Clear() {
   segments_.clear();
   parked_.Clear();
   unparked_.clear();
+  output_bytes_ = 0;
 }
 
 void Parking::Finish(std::string piece, schedule::pb::FromWorker::Batch& batch) {

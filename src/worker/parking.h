@@ -15,8 +15,10 @@ class Parking : public sql::Overflow {
   explicit Parking(exec::ShuffleStore& store) : store_(store) {}
 
   void Add(std::string piece) override;
+  void NoteSize(size_t bytes) override { output_bytes_ = bytes; }
   void Clear() override;
 
+  size_t output_bytes() const { return output_bytes_; }
   bool is_used() const { return !segments_.empty() || !unparked_.empty(); }
   // Adds the last piece, and gives `batch` its output. If the disk was full, that is sent after all.
   void Finish(std::string piece, schedule::pb::FromWorker::Batch& batch);
@@ -26,6 +28,7 @@ class Parking : public sql::Overflow {
   exec::ShuffleStore::Output segments_;
   schedule::pb::FromWorker::Parked parked_;
   std::string unparked_;
+  size_t output_bytes_ = 0;
 };
 
 }  // namespace varve::worker

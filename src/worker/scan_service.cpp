@@ -143,8 +143,8 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
 
 class ScanService::TurnUnits : public columns::UnitSource {
  public:
-  TurnUnits(ScanService& service, schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment)
-      : service_(service), turn_(turn), fragment_(fragment) {}
+  TurnUnits(ScanService& service, schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment, const Parking& parking)
+      : service_(service), turn_(turn), fragment_(fragment), parking_(parking) {}
 
   Duration CpuSinceFirstUnit() const { return cpu_at_first_unit_ ? ThreadCpuTime() - *cpu_at_first_unit_ : 0s; }
 
@@ -164,6 +164,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
     std::unique_lock lock(service_.mutex_);
     service_.queue_.NoteEmpty(turn_, are_empty_);
     are_empty_.clear();
+    turn_.output_bytes = parking_.output_bytes();
     auto step = service_.queue_.NextUnit(turn_, Now());
     service_.WakeThreads();  // The units so far may show that more threads are repaid.
     if (step)
@@ -178,6 +179,7 @@ class ScanService::TurnUnits : public columns::UnitSource {
   ScanService& service_;
   schedule::ScanQueue::Turn& turn_;
   exec::OpenFragment& fragment_;
+  const Parking& parking_;
   std::optional<Duration> cpu_at_first_unit_;
   std::vector<uint8_t> are_empty_;  // Of the last prefetched units, until the queue has been told.
 };
@@ -379,9 +381,9 @@ void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, std::span<const colum
                           schedule::pb::FromWorker::Batch& batch) {
   auto& scan = static_cast<OpenScan&>(*turn.attachment);
   exec::OpenFragment& fragment = scan.Fragment(executor_);
-  TurnUnits units(*this, turn, fragment);
-  units.Prefetch(ahead);  // Before the joins are built, so that the two wait for the store together.
   Parking parking(shuffles_.store());
+  TurnUnits units(*this, turn, fragment, parking);
+  units.Prefetch(ahead);  // Before the joins are built, so that the two wait for the store together.
   if (!work.tally) work.tally = fragment.NewTally();
   if (!work.tally) {
     SetOutput(turn, fragment.RunInPieces(units, &parking), parking, batch);

@@ -245,6 +245,7 @@ BatchWriter::BatchWriter(duckdb::Allocator& allocator, const duckdb::vector<duck
 // The copy fills chunks up after selective filters, and drops the parts of nested values that no row uses.
 void BatchWriter::Append(duckdb::DataChunk& chunk) {
   if (pending_.size() + chunk.size() > pending_.GetCapacity()) Flush();
+  if (overflow_) overflow_->NoteSize(overflowed_bytes_ + stream_.GetPosition());
   if (overflow_ && stream_.GetPosition() >= kOverflowBytes) {
     overflowed_bytes_ += stream_.GetPosition();
     overflow_->Add(std::string(Written(stream_)));

@@ -10,6 +10,8 @@ class Overflow {
   virtual ~Overflow() = default;
   // `piece` is a batch by itself.
   virtual void Add(std::string piece) = 0;
+  // The size of all output so far, handed over or not.
+  virtual void NoteSize(size_t /*bytes*/) {}
   // The run begins again.
   virtual void Clear() = 0;
 };

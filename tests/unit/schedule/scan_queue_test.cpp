@@ -75,6 +75,13 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   bool memory_is_held = false;
 };
 
+TEST_F(ScanQueueTest, AShortTurnEndsOnceItsOutputIsLarge) {
+  Assign(1, 12);
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  while (queue.NextUnit(turn, now)) turn.output_bytes += kLongOutputBytes / 2;
+  EXPECT_EQ(turn.units.size(), 2U);
+}
+
 TEST_F(ScanQueueTest, AFurtherTurnBeginsOnlyIfTheWorkLeftRepaysIt) {
   Assign(1, 12);
   auto first = queue.BeginTurn(Lane::kShort, now).value();
