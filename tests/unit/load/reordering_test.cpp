@@ -130,7 +130,7 @@ TEST_F(ReorderingTest, ScansOfARegionReorderNothing) {
   unit.file.set_region(region.SerializeAsString());
   const scan::ScanRequest request{
       .columns = {all()[0], all()[kKey]}, .reads = std::make_shared<cache::ReadContext>(), .allows_any_order = true};
-  for (int scan = 0; scan < 5000; ++scan) {
+  for (const Instant end = Now() + 4s; Now() < end;) {  // An order is advised only every so often.
     const auto source = own_scanner_->NewColumnSource(*oracle_.context, request);
     ASSERT_NE(source->Start(unit), 0);
     for (const size_t position : {size_t{0}, kKey}) source->Get(position);
