@@ -257,3 +257,16 @@ The first and the last two rows are from the first form of the check.
 - It recorded the errors of `sys.queries` and `sys.history`, but did not judge them. Seed 18 first passed, with five `22000`
   among its counts.
 - No shape had `HAVING` without groups, so it missed a lone worker's wrong answer there, which the oracles found. One has now.
+
+## With masks, periods and derived files, on 33e4b469
+
+One run each, on four cores, found no breach.
+
+| Recorder and seed | Faults | Reads of copies | Of summaries | Masks | Sorts by periods |
+|---|--:|--:|--:|--:|--:|
+| `tests.promises`, 121 | 30 | 1,211 | 531 | 57 | 23 |
+| `tests.faults`, 122 | 24 | 172 | 150 | 72 | 67 |
+| The aimed one, 123 | 56 | 247 | 189 | 420 | 1 |
+
+Derived files were deleted or damaged 57 times, but only 5 queries were seen to meet one. Not under faults: what Varve chooses
+itself, materialized views, summaries of distinct counts or times, damaged masks, and backups.
