@@ -45,7 +45,7 @@ builds of summaries.
 | **225 ms in one unit, 0.5 s on each thread, or 32 MB; never upkeep** | 41 |
 
 These are single runs, and [another change](skimmed-scans.md) lies between them. The price is that a runaway rests only after
-225 ms, not 10 to 25. `python -m bench.overload.runaways` was not run again.
+225 ms, not 10 to 25. [One later run](retail-with-derived-files.md) beside runaways had twice the p99.
 
 ## Not built
 

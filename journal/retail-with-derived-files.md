@@ -21,6 +21,28 @@ and its summaries 0.64, which is 53% more.
 same order for the table, 14 summaries of 113 MB, and a copy of 746 MB. By `sys.queries`, the mean query then took 30.6 ms of CPU, against
 15.5 with the set-up. Suppliers made 12.6 of those, so the copy was probably unfinished.
 
+## 33e4b469 against c63fb75
+
+In turns, for 60 s after 60. Only 33e4b469 had the set-up. All 140 answers that were computed anew agreed, and every write committed.
+
+| Commit | Seed | Queries/s | Cores busy | Worker, ms | Coordinator, ms | Tiles' worst p99, s | A correction's median, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| c63fb75, still filling its cache | 31 | 39.9 | 7.5 | 166.36 | 15.62 | 16.54 | 6.89 |
+| 33e4b469 | 31 | 871.7 | 9.8 | 7.85 | 3.12 | 0.22 | 1.34 |
+| c63fb75 | 32 | 48.9 | 6.7 | 124.36 | 12.54 | 15.84 | 2.24 |
+| 33e4b469 | 32 | 915.1 | 10.1 | 7.83 | 2.98 | 0.22 | 1.20 |
+| c63fb75 | 33 | 50.5 | 7.0 | 123.24 | 14.43 | 18.13 | 2.04 |
+| 33e4b469 | 33 | 773.3 | 10.1 | 8.98 | 3.77 | 0.31 | 1.19 |
+| 33e4b469, asked for 250 | 34 | 248.3 | 4.7 | 12.88 | 5.48 | 0.19 | 1.16 |
+
+No higher open loop was tried. A small load's median rose from 0.30 s to 0.36.
+
+What is left: two idle cores, and a coordinator at twice its goal. On a crowded machine, ad hoc queries made 2.0 ms of a mean of 8.7, and the
+other queries of the chain and of areas 3.3.
+
+**The older dashboards may have paid.** In one run each of `bench.overload.runaways --runs runaways --seconds 16`, the calm median was 23 ms
+against c63fb75's 14, and the p99 beside runaways 355 ms against 168. The cause was not looked for.
+
 ## A wrong guess
 
 Each part had been measured on 10 to 30 million lines, mostly with reuse off and without writes. Their first run together at 200
