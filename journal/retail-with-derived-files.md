@@ -37,6 +37,9 @@ In turns, for 60 s after 60. Only 33e4b469 had the set-up. All 140 answers that 
 
 No higher open loop was tried. A small load's median rose from 0.30 s to 0.36.
 
+Without set-up, one run of 60 s after 540 gave 145.6 a second, at 47.8 ms of the worker and 9.8 of the coordinator. The chosen copy covered
+182 million rows, yet a supplier's totals still took 45 ms over the last minute. Another benchmark ran on other cores early in its warm-up.
+
 What is left: two idle cores, and a coordinator at twice its goal. On a crowded machine, ad hoc queries made 2.0 ms of a mean of 8.7, and the
 other queries of the chain and of areas 3.3.
 
