@@ -4,7 +4,6 @@ import argparse
 import math
 import multiprocessing
 import os
-import subprocess
 import tempfile
 import time
 from collections import Counter
@@ -38,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--data-seed", type=int, default=1)
     add("--seed", type=int, default=1, help="of the users, their queries and the writes")
     add("--prepare", action="store_true", help="only make and load the data")
-    add("--setup", type=Path, help="SQL to run before the traffic")
+    add("--setup", type=Path, help="SQL to run before the traffic; later runs keep its effects")
     add("--rate", type=float, help="queries a second; without it, a closed loop")
     add("--most-ad-hoc", type=float, default=math.inf, help="queries a second; those past it are left out")
     add("--clients", type=int, default=24, help="of a closed loop")
@@ -165,10 +164,7 @@ def main() -> None:
     with nullcontext(RemoteCluster(options.dsns)) if options.dsns else own_cluster(options, cores) as cluster:
         if not options.dsns:
             cluster.resize(options.workers)  # An earlier run may have left another size.
-        first_version = (remote if options.dsns else local).prepare(cluster, retailer)
-        if options.setup:
-            command = [str(cluster.binary), "sql", "--dsn", cluster.dsn]
-            subprocess.run(command, input=options.setup.read_bytes(), check=True)
+        first_version = (remote if options.dsns else local).prepare(cluster, retailer, options.setup)
         if options.cold:
             cluster.empty_caches()
         if not options.prepare:

@@ -104,7 +104,7 @@ def claim(cluster: Cluster, retailer: Retailer) -> None:
         raise SystemExit(f"The database was filled with --lines {lines} --data-seed {seed}.")
 
 
-def prepare(cluster: Cluster, retailer: Retailer) -> int:
+def prepare(cluster: Cluster, retailer: Retailer, setup: Path | None = None) -> int:
     """Fills the tables, from where an earlier call was stopped, or takes back an earlier run's writes. Returns the
     version that then holds. The database remembers it, so the next run may come from another host."""
     claim(cluster, retailer)
@@ -115,7 +115,7 @@ def prepare(cluster: Cluster, retailer: Retailer) -> int:
         fill_sales(cluster, retailer)
         fill_returns(cluster, retailer)
         print(f"Made in {time.monotonic() - began:.0f} s")
-    version = start_afresh(cluster, loaded)
+    version = start_afresh(cluster, loaded, setup)
     cluster.sql("UPDATE retail_source SET loaded_version = %s", [version])
     return version
 
