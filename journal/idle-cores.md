@@ -47,6 +47,16 @@ builds of summaries.
 These are single runs, and [another change](skimmed-scans.md) lies between them. The price is that a runaway rests only after
 225 ms, not 10 to 25. [One later run](retail-with-derived-files.md) beside runaways had twice the p99.
 
+## A second reading
+
+| Found | Shown by | Now |
+|---|---|---|
+| The third change above never took effect: a ticket did not pass the threads on | 90 runs of a shape of 3 ms got 48 places, as on c63fb75 | It does, and they grow with the rows |
+| A saturated worker gave an old scan 25 ms a second, and at that pace it never became long | A unit test | Overtaken scans take turns on a quarter of the threads |
+| 64 runs of a light shape with a terrible constant had all dashboards refused until they ended, also on c63fb75 | `test_overload.py` | After 5 s they count as runaways, and their shape is no longer light |
+| Narrow runaways could have had more stuck turns than a worker replaces | Arithmetic | Among many stuck turns, a new scan gets one thread |
+| Any cancel made a shape heavy, even in the queue, and two ended the trust in new shapes | A unit test expected it | Only after a run of 0.5 s |
+
 ## Not built
 
 - **No pacing while a core idles.** Pacing works by leaving cores free for the other processes of a host, so this would undo it.

@@ -103,7 +103,9 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
   }
   double width = Width(Stage::kOverdue);
   for (auto& [id, entry] : entries_) {
-    if (width >= kOverdueWidth * capacity_.share) return;
+    const bool runs = entry.stage == Stage::kShortRunning || entry.stage == Stage::kOverdue;
+    if (runs && now - entry.since >= kLongHold) entry.is_light = false;
+    if (width >= kOverdueWidth * capacity_.share) continue;
     if (entry.stage != Stage::kShortRunning || now - entry.since < kOverdueAfter) continue;
     entry.stage = Stage::kOverdue;
     width += entry.width;

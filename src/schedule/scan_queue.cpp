@@ -35,12 +35,13 @@ struct ScanQueue::Scan {
   bool dropped = false;
   size_t turns = 0;
   size_t stuck_turns = 0;
-  size_t threads = 0;
+  const ScanQueue* queue = nullptr;
   uint64_t output_bytes = 0;
   uint64_t kept_bytes = 0;
   uint32_t open_units = 0;
   int64_t idle_heartbeats = 0;
 
+  Instant last_begun;
   Instant last_served;
   Duration service{};
   Duration running_time{};
@@ -67,6 +68,9 @@ struct ScanQueue::Scan {
   bool runnable() const {
     if (turns == 0 && open_units > 0) return true;
     if (turns > 0 && unit_time * unstarted.size() < attachment->least_work_of_turn() * (turns + 1)) return false;
+    const size_t threads = queue->threads_;
+    const bool may_be_runaway = stuck_turns > 0 || service == 0s;
+    if (turns > 0 && may_be_runaway && queue->stuck_turns_ >= kManyStuckTurnsPerThread * threads) return false;
     if (is_on_trial && lane == Lane::kShort && 2 * turns >= threads) return false;
     // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
@@ -152,7 +156,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                     .is_on_trial = !assign.is_light() && now - last_light_scan_ < kLightScansAround,
                                     .is_background = assign.is_background(),
                                     .needs_room = assign.needs_room(),
-                                    .threads = threads_,
+                                    .queue = this,
                                     .last_served = now});
   }
   if (!scans_.contains(key)) return;
@@ -246,14 +250,36 @@ bool ScanQueue::has_runnable(Lane lane) const {
 
 std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
   std::shared_ptr<Scan> next;
+  std::shared_ptr<Scan> overtaken;
   for (const auto& [key, scan] : scans_) {
-    if (scan->lane == lane && scan->runnable() && (!next || scan->due() < next->due())) next = scan;
+    if (scan->lane != lane || !scan->runnable()) continue;
+    if (!next || scan->due() < next->due()) next = scan;
+    if (scan->service >= kShortestSlice && (!overtaken || scan->last_begun < overtaken->last_begun)) overtaken = scan;
   }
   if (!next) return std::nullopt;
+  const bool is_owed = overtaken && overtaken != next && owed_[lane] >= kShortestSlice;
+  if (is_owed) {
+    next = overtaken;
+    owed_[lane] -= kShortestSlice;
+  }
   next->idle_heartbeats = 0;
+  next->last_begun = now;
   ++next->turns;
   ++turns_[lane];
-  return Turn{.scan = next, .attachment = next->attachment, .lane = lane, .began = now};
+  return Turn{.scan = next,
+              .attachment = next->attachment,
+              .lane = lane,
+              .began = now,
+              .is_owed = is_owed,
+              .overtakes = overtaken && overtaken != next};
+}
+
+void ScanQueue::SettleShare(const Turn& turn, Duration time) {
+  Duration& owed = owed_[turn.lane];
+  if (turn.overtakes) owed += time / kOvertakingPerOwedTime;
+  if (turn.is_owed) owed -= time - kShortestSlice;
+  const Duration bound = static_cast<int64_t>(threads_) * kLongestSlice;
+  owed = std::clamp(owed, -bound, bound / kOvertakingPerOwedTime);
 }
 
 std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
@@ -341,7 +367,10 @@ bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
   const bool is_stuck = turn.lane == Lane::kLong ? time >= kRunawayUnit
                                                  : cpu >= kLongLightUnit || (turn.is_heavy() && time >= kWatchPeriod);
   if (!is_stuck) return turn.stuck;
-  if (!std::exchange(turn.stuck, true)) ++scan.stuck_turns;
+  if (!std::exchange(turn.stuck, true)) {
+    ++scan.stuck_turns;
+    ++stuck_turns_;
+  }
   --turns_[turn.lane];
   ++turns_[turn.lane = scan.lane];
   return true;
@@ -354,17 +383,24 @@ bool ScanQueue::MaySendUnasked(Turn& turn, size_t bytes) {
   return true;
 }
 
+void ScanQueue::EndTurn(const Turn& turn) {
+  --turns_[turn.lane];
+  if (!turn.stuck) return;
+  --turn.scan->stuck_turns;
+  --stuck_turns_;
+}
+
 void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
   Scan& scan = *turn.scan;
-  --turns_[turn.lane];
+  EndTurn(turn);
   --scan.turns;
   scan.is_on_trial = false;
   scan.booked_bytes -= turn.booked_bytes;
   scan.open_units -= turn.units.size();
+  SettleShare(turn, now - turn.began);
   scan.service += now - turn.began;
   scan.running_time += (now - turn.began) / (scan.turns + 1);
   scan.computing_time += Duration(batch.cpu_us()) / std::max(scan.turns + 1, threads_);
-  scan.stuck_turns -= turn.stuck ? 1 : 0;
   scan.output_bytes += OutputBytes(batch);
   scan.kept_bytes += batch.kept().stored_bytes();
   if (scan.computing_time >= kLongService) scan.is_light = false;
@@ -393,7 +429,7 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
 }
 
 void ScanQueue::Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable) {
-  --turns_[turn.lane];
+  EndTurn(turn);
   if (!turn.scan->dropped) {
     const bool was_crowded_out = error.code() == sqlstate::kOutOfMemory && turn.attachment->WasCrowdedOut();
     SendFailure(turn.scan->key, error, unreadable, was_crowded_out);

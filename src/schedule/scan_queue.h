@@ -74,7 +74,9 @@ class ScanQueue {
     std::shared_ptr<Attachment> attachment;
     Lane lane = Lane::kShort;
     Instant began;
-    Duration setup{};  // Until it took its first unit.
+    bool is_owed = false;    // It comes out of the share of overtaken scans.
+    bool overtakes = false;  // It adds to that share.
+    Duration setup{};        // Until it took its first unit.
     std::optional<Instant> unit_began;
     std::vector<uint32_t> units;       // It may begin with some that an earlier turn has left open.
     uint32_t group = 0;                // Of their files.
@@ -159,6 +161,8 @@ class ScanQueue {
   void YieldToThief(Scan& scan, const pb::ToWorker::Steal& steal, Instant now);
   void YieldAll(Scan& scan);
   bool ShouldMakeWay(const Turn& turn, Instant now) const;
+  void EndTurn(const Turn& turn);
+  void SettleShare(const Turn& turn, Duration time);
   void StartOneThatNeedsRoom(Instant now);
   void Drop(Key key);
   void SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable = std::nullopt,
@@ -176,6 +180,8 @@ class ScanQueue {
   std::map<LinkId, Link> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
+  size_t stuck_turns_ = 0;
+  std::map<Lane, Duration> owed_;  // To the scans that younger ones have overtaken.
   Instant link_free_at_;
   Instant last_batch_;
   Instant last_light_scan_;

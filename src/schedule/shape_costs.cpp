@@ -76,9 +76,11 @@ bool ShapeCosts::IsLight(Shape shape) const {
   return Find(shape).is_light.value_or(newcomers_light_ > kLightShareToTrust);
 }
 
-uint64_t ShapeCosts::MostThreads(Shape shape) const {
-  const std::optional<Duration> cpu = Find(shape).cpu;
-  return cpu && IsLight(shape) ? 1 + static_cast<uint64_t>(*cpu / kShortestSlice) : UINT64_MAX;
+uint64_t ShapeCosts::MostThreads(Shape shape, uint64_t rows) const {
+  const std::optional<Run> last = Find(shape).last_run;
+  if (!last || !IsLight(shape)) return UINT64_MAX;
+  const double growth = static_cast<double>(rows) / static_cast<double>(std::max(last->rows, kFewestRows));
+  return 1 + static_cast<uint64_t>(std::max(growth, 1.0) * last->cpu / kShortestSlice);
 }
 
 ShapeCosts::Known& ShapeCosts::Entry(Shape shape) {

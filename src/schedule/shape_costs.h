@@ -28,19 +28,23 @@ class ShapeCosts {
   void NoteOverdue(Shape shape);
   bool IsLight(Shape shape) const;
 
-  void NoteCpu(Shape shape, Duration cpu) { Entry(shape).cpu = cpu; }
-  // That its last run could have kept busy for a turn each.
-  uint64_t MostThreads(Shape shape) const;
+  void NoteCpu(Shape shape, uint64_t rows, Duration cpu) { Entry(shape).last_run = {rows, cpu}; }
+  // That its last run could have kept busy for a turn each, or more in proportion if this one has more `rows`.
+  uint64_t MostThreads(Shape shape, uint64_t rows) const;
 
   // It is a query that needs a place in the queue, so the next one need not be parsed to be refused.
   void NoteQueued(Shape shape) { Entry(shape).queues = true; }
   bool Queues(Shape shape) const { return Find(shape).queues; }
 
  private:
+  struct Run {
+    uint64_t rows;
+    Duration cpu;
+  };
   struct Known {
     std::optional<double> weight;
     std::optional<bool> is_light;
-    std::optional<Duration> cpu;
+    std::optional<Run> last_run;
     bool queues = false;
   };
 

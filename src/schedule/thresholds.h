@@ -66,8 +66,10 @@ inline constexpr Duration kShortestSlice = 25ms;
 inline constexpr Duration kLeastWorkOfTurn = 2ms;
 // Joins that spill are built again in every turn, which may then spend at most a quarter of its time on that.
 inline constexpr int kSliceOverSetup = 4;
-// Newer scans overtake an old one by at most this much, so it still finishes.
+// Newer scans overtake an old one by at most this much.
 inline constexpr Duration kLongestSetback = 1s;
+// That alone leaves it one slice a second on a saturated worker. So overtaken scans share a quarter of the threads.
+inline constexpr int kOvertakingPerOwedTime = 3;
 // A scan that seemed short is long once it has run for this long, on however many threads: no dashboard does.
 inline constexpr Duration kLongService = 1s;
 // One of a light shape must have computed for as long, or else have run for this: it may be waiting for cold data.
@@ -96,6 +98,8 @@ inline constexpr Duration kRunawayUnit = 2s;
 inline constexpr size_t kStuckTurnsPerThread = 8;
 // Those that began as short may be more than admission lets in, so that short scans always have threads.
 inline constexpr size_t kStuckShortTurnsPerThread = 64;
+// Admission lets in 48 narrow statements for each thread, so past this many a possible runaway gets only one turn.
+inline constexpr size_t kManyStuckTurnsPerThread = 8;
 // A scan that has run out of memory waits up to this long for others to free theirs, and then tries anyway.
 inline constexpr Duration kPatienceForRoom = 30s;
 // A write that others crowd out is tried again for this long. They may never leave, as an open cursor need not.

@@ -29,6 +29,7 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   size_.units += size.units;
   size_.files += size.files;
   size_.is_light = size.is_light;
+  size_.most_threads = size.most_threads;
   away_ = false;
   admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant) {
     is_long_ = queue.IsLong(size_);

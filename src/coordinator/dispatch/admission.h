@@ -53,6 +53,7 @@ class Admission {
     uint64_t threads() const { return threads_; }
     // Whether it has entered that warehouse's queue.
     bool IsAt(const std::string& warehouse) const;
+    bool has_place() const { return admitted_ && !away_; }
     bool waiting() const;
     Duration waited() const;
 

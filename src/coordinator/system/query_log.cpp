@@ -47,7 +47,7 @@ void QueryRun::Admit(schedule::ScanSize size) {
     const std::scoped_lock lock(mutex_, log_.costs_mutex_);
     rows_admitted_ += size.rows;
     size.rows = log_.costs_.Weigh(shape_, size.rows);
-    size.most_threads = log_.costs_.MostThreads(shape_);
+    size.most_threads = log_.costs_.MostThreads(shape_, rows_admitted_);
   }
   ticket_.Enter(size, *cancel_);
 }
@@ -168,7 +168,10 @@ void QueryRun::End(std::string_view code) {
   record_.set_sqlstate(code);
   record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
   if (record_.sql().empty()) return;
-  const bool ran_away = code == sqlstate::kCanceled || code == sqlstate::kOutOfMemory;
+  // Tools cancel the tiles of a page that is left, and a time-out may strike in the queue. Neither says what a run
+  // costs.
+  const bool ran_away =
+      (code == sqlstate::kCanceled && HasRunFor(schedule::kLightCpu, Now())) || code == sqlstate::kOutOfMemory;
   const Duration own_cpu(own_cpu_us_);
   if (!ran_away && (!code.empty() || (rows_admitted_ == 0 && own_cpu < schedule::kLongUnit))) return;
   const Duration cpu = std::max(own_cpu, Duration(workers_cpu_us_ / static_cast<int64_t>(ticket_.threads())));
@@ -176,15 +179,21 @@ void QueryRun::End(std::string_view code) {
   for (const auto& [scan, counters] : scans_) work += Duration(counters.worker_us);
   const std::lock_guard costs_lock(log_.costs_mutex_);
   log_.costs_.NoteIfLight(shape_, !ran_away && cpu <= schedule::kLightCpu);
-  log_.costs_.NoteCpu(shape_, own_cpu + Duration(workers_cpu_us_));
+  log_.costs_.NoteCpu(shape_, rows_admitted_, own_cpu + Duration(workers_cpu_us_));
   if (!ran_away) log_.costs_.Note(shape_, rows_admitted_, work);
 }
 
+bool QueryRun::HasRunFor(Duration time, Instant now) const {
+  return now - started_ >= time && now - started_ - ticket_.waited() >= time;
+}
+
 void QueryRun::NoteIfOverdue(Instant now) {
-  if (now - started_ < schedule::kOverdueAfter) return;
-  const bool has_run_long = now - started_ - ticket_.waited() >= schedule::kOverdueAfter;
+  if (!HasRunFor(schedule::kOverdueAfter, now)) return;
+  const bool has_held_long = HasRunFor(schedule::kLongHold, now) && ticket_.has_place();
   const std::scoped_lock lock(mutex_, log_.costs_mutex_);
-  if (has_run_long && !ended_ && (rows_admitted_ > 0 || log_.costs_.Queues(shape_))) log_.costs_.NoteOverdue(shape_);
+  if (!ended_ && (rows_admitted_ > 0 || log_.costs_.Queues(shape_))) log_.costs_.NoteOverdue(shape_);
+  // A light shape may have been given a terrible constant.
+  if (has_held_long && std::exchange(is_light_, false) == true) log_.costs_.NoteIfLight(shape_, false);
 }
 
 bool QueryRun::ended() const {

@@ -87,6 +87,7 @@ class QueryRun {
   friend class QueryLog;
 
   void EnforceDeadlines(Instant now);
+  bool HasRunFor(Duration time, Instant now) const;
   void NoteIfOverdue(Instant now);
   // Its connection, once, if it has worked on for kLongestIgnoredCancel.
   std::optional<int32_t> TakeIfStuck(Instant now);

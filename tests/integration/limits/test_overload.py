@@ -49,11 +49,14 @@ def count_active(cluster, where="true"):
 
 
 @contextlib.contextmanager
-def endless_queries(cluster, count, coordinators=(0,)):
+def endless_queries(cluster, count, coordinators=(0,), query=ENDLESS, pause_s=0):
     """Gives their connections and the futures of their outcomes, and cancels those that are left."""
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(count) as pool:
         dbs = [stack.enter_context(cluster.connect(coordinators[i % len(coordinators)])) for i in range(count)]
-        futures = [pool.submit(outcome, db, ENDLESS) for db in dbs]
+        futures = []
+        for db in dbs:
+            futures.append(pool.submit(outcome, db, query))
+            time.sleep(pause_s)
         try:
             yield dbs, futures
         finally:
@@ -124,6 +127,18 @@ def test_an_overloaded_warehouse_refuses_and_leaves_the_others_and_the_operator_
             quiet.execute(SUM)
         quiet.execute("SET warehouse = main")
         assert quiet.execute(SUM).fetchall() == TOTAL
+
+
+def test_a_light_shape_with_a_terrible_constant_leaves_threads_for_the_others(make_cluster):
+    cluster = make_cluster(workers=1, worker_threads=4, worker_memory="4GB")
+    make_numbers(cluster)
+    crossed = "SELECT sum(hash(n + i) % 2) >= 0 FROM numbers, range({}) AS r(i)"
+    with cluster.connect(options="-c result_reuse=off -c statement_timeout=60s") as db:
+        for _ in range(3):
+            assert (db.execute(crossed.format(1)).fetchall(), db.execute(SUM).fetchall()) == ([(True,)], TOTAL)
+        terrible = crossed.format(100_000)
+        with endless_queries(cluster, 70, query=terrible, pause_s=0.05):
+            wait_until(lambda: outcome(db, SUM) == TOTAL, "a place and a thread")
 
 
 def test_dropping_a_warehouse_ends_its_running_and_waiting_queries(cluster):

@@ -195,6 +195,16 @@ TEST(FairShareTest, GivesWhatOthersLeaveAndAtLeastAnEqualPart) {
   EXPECT_EQ(schedule::FairShare({100, 0}), 0.5);
 }
 
+TEST_F(AdmissionQueueTest, LightStatementsThatNeverEndComeToCountAsRunaways) {
+  schedule::ScanSize light = kTile;
+  light.is_light = true;
+  Arrive(light, 49);
+  for (int i = 0; i < 4; ++i) Pass(schedule::kOverdueAfter);
+  EXPECT_EQ(running.size(), 48U);
+  Pass(schedule::kLongHold);
+  EXPECT_EQ(running.size(), 49U);
+}
+
 class QueryLogTest : public ::testing::Test {
  protected:
   std::shared_ptr<QueryRun> WithUnread(uint64_t bytes) {
@@ -241,7 +251,21 @@ TEST_F(QueryLogTest, AShapeIsLightWhileItsLastRunWas) {
   EXPECT_TRUE(was_light("FROM t WHERE a IN (4)", 5s));
   EXPECT_FALSE(was_light("FROM t WHERE a IN (5)", 5ms));
   EXPECT_TRUE(was_light("FROM t WHERE a IN (6)", 0ms, sqlstate::kCanceled));
-  EXPECT_FALSE(was_light("FROM t WHERE a IN (7)", 5ms));
+  EXPECT_TRUE(was_light("FROM t WHERE a IN (7)", 0ms, sqlstate::kOutOfMemory));
+  EXPECT_FALSE(was_light("FROM t WHERE a IN (8)", 5ms));
+}
+
+TEST_F(QueryLogTest, ACheapShapeTakesOneThreadsPlaceHoweverManyRowGroupsItHas) {
+  admission.SetSupply({{"main", {.threads = kThreads, .workers = 1}}});
+  const auto demand_of_one = [&] {
+    const auto run = log.Begin("ada", 1, "main", "FROM t");
+    run->Admit(kTile);
+    const double demand = admission.TakeUse().at("main").demand;
+    run->End();
+    return demand;
+  };
+  EXPECT_EQ(demand_of_one(), 1);
+  EXPECT_EQ(demand_of_one(), 1.0 / kThreads);
 }
 
 TEST_F(QueryLogTest, AFullQueueRefusesAKnownShapeUnparsedUnlessItsResultMayBeKept) {

@@ -164,6 +164,22 @@ TEST_F(ScanQueueTest, ShortScansOvertakeALongOneThatStillFinishes) {
   EXPECT_EQ(long_units, 80);
 }
 
+TEST_F(ScanQueueTest, OvertakenScansShareAQuarterOfASaturatedWorker) {
+  for (const uint64_t old : {1, 2}) {
+    Assign(old, 1000, false, true);
+    RunTurn();
+  }
+  std::map<uint64_t, int> units;
+  uint64_t young = 3;
+  Assign(young, 1, false, true);
+  for (const Instant end = now + 8s; now < end;) {
+    const uint64_t scan = RunTurn();
+    units[scan] += sent.back().batch().units_size();
+    if (scan == young) Assign(++young, 1, false, true);
+  }
+  for (const uint64_t old : {1, 2}) EXPECT_NEAR(units[old], 100, 10);
+}
+
 TEST_F(ScanQueueTest, LongScansKeepOffTheThreadsForShortOnes) {
   Assign(1, 1000, true);
   EXPECT_FALSE(queue.BeginTurn(Lane::kShort, now));
@@ -184,6 +200,18 @@ TEST_F(ScanQueueTest, AnUnknownShapeThatComputesForLongLeavesWithTheTurnsThatWai
   EXPECT_TRUE(queue.IsStuck(waiting, 3s, 1ms));
   EXPECT_TRUE(building.is_heavy());
   EXPECT_TRUE(queue.idle(Lane::kShort));
+}
+
+TEST_F(ScanQueueTest, AmongManyStuckTurnsANewScanGetsOnlyOne) {
+  for (uint64_t scan = 1; scan <= kManyStuckTurnsPerThread; ++scan) {
+    Assign(scan, 10, false, true);
+    auto turn = queue.BeginTurn(Lane::kShort, now).value();
+    ASSERT_TRUE(queue.has_runnable(Lane::kShort));
+    ASSERT_TRUE(queue.IsStuck(turn, kLongLightUnit, kLongLightUnit));
+  }
+  Assign(100, 10, false, true);
+  ASSERT_TRUE(queue.BeginTurn(Lane::kShort, now));
+  EXPECT_FALSE(queue.has_runnable(Lane::kShort));
 }
 
 TEST_F(ScanQueueTest, ALongScanRestsOnlyOnceItHasComputedForLong) {

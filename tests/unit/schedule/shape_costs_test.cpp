@@ -49,11 +49,12 @@ TEST(ShapeCostsTest, ANewShapeIsJudgedByThoseBeforeIt) {
 TEST(ShapeCostsTest, OnlyALightShapeThatHasRunIsNarrow) {
   ShapeCosts costs;
   costs.NoteIfLight(kTile, true);
-  EXPECT_EQ(costs.MostThreads(kTile), UINT64_MAX);
-  costs.NoteCpu(kTile, 3ms);
-  EXPECT_EQ(costs.MostThreads(kTile), 1);
+  EXPECT_EQ(costs.MostThreads(kTile, 1000), UINT64_MAX);
+  costs.NoteCpu(kTile, 20'000'000, 3ms);
+  EXPECT_EQ(costs.MostThreads(kTile, 1000), 1);
+  EXPECT_EQ(costs.MostThreads(kTile, 2'000'000'000), 13);
   costs.NoteIfLight(kTile, false);
-  EXPECT_EQ(costs.MostThreads(kTile), UINT64_MAX);
+  EXPECT_EQ(costs.MostThreads(kTile, 1000), UINT64_MAX);
 }
 
 }  // namespace
