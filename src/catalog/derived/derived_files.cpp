@@ -158,8 +158,13 @@ void DerivedFiles::ReleaseTablesIf(const std::function<bool(TableId)>& is_gone) 
   }
 }
 
-void DerivedFiles::DropAllParts() {
+void DerivedFiles::DropPartsUnless(const std::function<bool(TableId)>& reads_them) {
+  std::set<DefinitionId> read;
+  for (const auto& [table, claims] : claims_) {
+    if (reads_them(table)) read.insert_range(claims | std::views::transform(&Claim::definition));
+  }
   for (const DefinitionId id : sets_ | std::views::keys) {
+    if (read.contains(id) || sets_.at(id)->parts.empty()) continue;
     ++revision_;
     for (DerivedSet& set = Editable(id); !set.parts.empty();) Drop(set, set.parts.begin()->first);
   }

@@ -95,7 +95,8 @@ class DerivedFiles {
   DerivedFiles Changed(const pb::DerivedChange& change, FileFates& fates,
                        const std::function<bool(FileId)>& is_new) const;
   void ReleaseTablesIf(const std::function<bool(TableId)>& is_gone);
-  void DropAllParts();
+  // Of each definition that no such table claims. The claims stay.
+  void DropPartsUnless(const std::function<bool(TableId)>& reads_them);
   // Takes back the references of the parts that were dropped by that revision.
   void Collect(uint64_t oldest_read, FileFates& fates);
 

@@ -83,9 +83,11 @@ void ChangeDerived(State& state, const auto& change) {
 void CollectDerived(State& state, const Holds& holds) {
   if (state.derived->revision() == 0) return;
   ChangeDerived(state, [&](DerivedFiles& derived) {
-    derived.ReleaseTablesIf([&](TableId id) {
+    // A dropped table keeps its claims, for UNDROP to pass on.
+    derived.ReleaseTablesIf([&](TableId id) { return !state.tables.Find(id); });
+    derived.DropPartsUnless([&](TableId id) {
       const TableHistory* table = state.tables.Find(id);
-      return !table || table->dropped() != kNever;
+      return table && table->dropped() == kNever;
     });
     derived.Collect(holds.derived_revision, state.files);
   });
@@ -179,7 +181,7 @@ std::vector<pb::Outcome> Catalog::Apply(Slot slot, const pb::Batch& batch) {
 void Catalog::ForgetAllButPresent() {
   State& state = *state_;
   for (const LeaseId lease : state.leases.CountSilence(0)) CloseLease(state, lease);
-  ChangeDerived(state, [](DerivedFiles& derived) { derived.DropAllParts(); });
+  ChangeDerived(state, [](DerivedFiles& derived) { derived.DropPartsUnless([](TableId) { return false; }); });
   state.tables.ExpirePast(version(), state.slot);
   do {
     Collect(state);

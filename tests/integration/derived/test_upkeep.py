@@ -85,6 +85,20 @@ def test_a_clone_shares_the_files_until_the_last_table_lets_them_go(cluster, tab
     wait_until(lambda: keys.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
 
 
+@pytest.mark.parametrize("source_stays", [False, True])
+def test_an_undropped_clone_has_its_files_again(cluster, table, source_stays):
+    twin, witness = f"twin_of_{table.name}", f"witness_of_{table.name}"
+    cluster.sql(f"CREATE TABLE {twin} CLONE {table.name}")
+    cluster.sql(f"CREATE TABLE {witness} WITH (retention = '1s') AS {ROWS.format(300_000)}")
+    keys = {f"db/{key}" for (key,) in cluster.sql(f"SELECT object_key FROM sys.files WHERE table_name = '{witness}'")}
+    for name in [twin, *([] if source_stays else [table.name]), witness]:
+        cluster.sql(f"DROP TABLE {name}")
+    wait_until(lambda: keys.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "a collection")
+    cluster.sql(f"UNDROP TABLE {twin}")
+    query = table.query.replace(table.name, twin)
+    wait_until(lambda: (served_by(cluster, query) or "").startswith(twin), "its files")
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_table_that_cannot_read_the_files_does_not_keep_them(cluster, kind):
     """The clone is older than the declaration. The late rows' part is small enough to stay for past versions."""

@@ -83,7 +83,9 @@ TEST_F(DerivedFilesTest, PartsGoWithTheLastTableThatClaimsThem) {
   Commit({Drop("copy", 2)});
   db.Age(1s);
   EXPECT_EQ(Condemned(), FileIds{file});
-  EXPECT_EQ(CodeOf([&] { Derive({source}); }), "40001");
+  const FileId late = Derive({source});
+  db.Age(1s);
+  EXPECT_TRUE(std::ranges::contains(Condemned(), late));
 }
 
 TEST_F(DerivedFilesTest, ABackupKeepsTheClaimsAlone) {
