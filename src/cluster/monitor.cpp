@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
@@ -103,13 +102,10 @@ struct Monitor::State {
     co_await Exchange(encrypted);
   }
 
-  asio::awaitable<void> AcceptAll(net::Acceptor acceptor) {
-    while (true) {
-      net::Socket socket = co_await net::Accept(acceptor);
-      if (connections == kMaxConnections) continue;
-      ++connections;
-      asio::co_spawn(loop.context(), Serve(std::move(socket)), [this](const std::exception_ptr&) { --connections; });
-    }
+  void Take(net::Socket socket) {
+    if (connections == kMaxConnections) return;
+    const std::shared_ptr<void> counted(&++connections, [this](void*) { --connections; });
+    asio::co_spawn(loop.context(), Serve(std::move(socket)), [counted](const std::exception_ptr&) {});
   }
 
   HealthCheck health;
@@ -134,11 +130,11 @@ Monitor::Monitor(const MonitorOptions& options, const fs::path& dir, HealthCheck
     }
     state_->tls.emplace();
   }
-  net::Acceptor acceptor = net::Listen(state_->loop.context(), options.listen);
-  const std::string address = net::Address{options.listen.host, acceptor.local_endpoint().port()}.ToString();
+  const auto acceptor = std::make_shared<net::Acceptor>(net::Listen(state_->loop.context(), options.listen));
+  const std::string address = net::Address{options.listen.host, acceptor->local_endpoint().port()}.ToString();
   std::ofstream(dir / kAddressFile) << address;  // A full disk need not keep the node from serving.
   spdlog::info("metrics and health on {}", address);
-  asio::co_spawn(state_->loop.context(), state_->AcceptAll(std::move(acceptor)), asio::detached);
+  net::AcceptAll(acceptor, std::bind_front(&State::Take, state_.get()));
 }
 
 Monitor::~Monitor() = default;

@@ -54,13 +54,6 @@ class CallService {
 }  // namespace
 
 struct Server::State {
-  static asio::awaitable<void> AcceptAll(std::shared_ptr<State> self, std::shared_ptr<Acceptor> acceptor) {
-    for (uint64_t number = 0;; ++number) {
-      const auto channel = std::make_shared<Channel>(co_await Accept(*acceptor));
-      Spawn(acceptor->get_executor(), Attend(self, channel, number));
-    }
-  }
-
   static asio::awaitable<void> Attend(std::shared_ptr<State> self, ChannelPtr channel, uint64_t number) {
     self->channels.emplace(number, channel);
     const absl::Cleanup forget = [&] { self->channels.erase(number); };
@@ -108,7 +101,9 @@ Server::Server(EventLoop& loop, const Address& address, std::string secret) : st
   state_->address = {.host = address.host, .port = acceptor->local_endpoint().port()};
   state_->terms.secret = std::move(secret);
   state_->acceptor = acceptor;
-  Spawn(loop.context(), State::AcceptAll(state_, acceptor));
+  AcceptAll(acceptor, [&context = loop.context(), state = state_, number = uint64_t{0}](Socket socket) mutable {
+    Spawn(context, State::Attend(state, std::make_shared<Channel>(std::move(socket)), number++));
+  });
 }
 
 Server::~Server() {

@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "net/accept.h"
+#include "net/spawn.h"
 
 namespace varve::net {
 namespace {
@@ -79,6 +81,18 @@ asio::awaitable<Attempt> TryAfresh(tcp::endpoint endpoint) {
   }
 }
 
+asio::awaitable<void> KeepAccepting(std::shared_ptr<Acceptor> acceptor, std::function<void(int&)> take) {
+  while (true) {
+    const AcceptNext next = AcceptOne(acceptor->native_handle(), take);
+    if (next == AcceptNext::kAtOnce) continue;
+    if (next == AcceptNext::kWhenReadable) {
+      const auto [error] = co_await acceptor->async_wait(Acceptor::wait_read, asio::as_tuple);
+      if (!error) continue;
+    }
+    co_await Sleep(kAcceptRetryDelay);
+  }
+}
+
 }  // namespace
 
 Acceptor Listen(asio::io_context& context, const Address& address) try {
@@ -94,21 +108,17 @@ Acceptor Listen(asio::io_context& context, const Address& address) try {
   throw Error(sqlstate::kConnectionFailure, "cannot listen on {}: {}", address.ToString(), error.code().message());
 }
 
-asio::awaitable<Socket> Accept(Acceptor& acceptor) {
-  while (true) {
-    const tcp protocol = acceptor.local_endpoint().protocol();
-    const int descriptor = accept4(acceptor.native_handle(), nullptr, nullptr, SOCK_CLOEXEC);
-    if (descriptor >= 0) {
-      Socket socket(acceptor.get_executor(), protocol, descriptor);
-      Tune(socket);
-      co_return socket;
-    }
-    if (errno == EAGAIN) {
-      co_await acceptor.async_wait(Acceptor::wait_read);
-    } else {
-      co_await Sleep(kAcceptRetryDelay);
-    }
-  }
+void AcceptAll(std::shared_ptr<Acceptor> acceptor, std::function<void(Socket)> take,
+               std::function<asio::io_context&()> choose_loop) {
+  const auto own_loop = acceptor->get_executor();
+  auto adopt = [own_loop, protocol = acceptor->local_endpoint().protocol(), take = std::move(take),
+                choose_loop = std::move(choose_loop)](int& descriptor) {
+    Socket socket(choose_loop ? choose_loop().get_executor() : own_loop, protocol, descriptor);
+    descriptor = -1;
+    Tune(socket);
+    take(std::move(socket));
+  };
+  Spawn(own_loop, KeepAccepting(std::move(acceptor), std::move(adopt)));
 }
 
 asio::awaitable<Socket> Connect(Address address) {

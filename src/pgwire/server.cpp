@@ -94,15 +94,18 @@ struct Server::State {
     while (!stopping && !awaits_prefix) {
       const std::lock_guard lock(mutex);
       if (connections.size() >= commons.options.max_connections + kSpareSockets) return;
-      std::optional<Socket> socket = listener.Accept();
-      if (!socket) return;
-      int32_t process_id = 0;
-      do {
-        process_id = static_cast<int32_t>(prefix << kPidLowBits | ++last_number);
-      } while (connections.contains(process_id));
-      if (!Watch(socket->descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, process_id)) continue;
-      connections.emplace(process_id, std::make_shared<Connection>(commons, std::move(*socket), process_id));
+      if (!listener.Accept([&](Socket socket) { Take(std::move(socket), prefix); })) return;
     }
+  }
+
+  // Call with the mutex held.
+  void Take(Socket socket, uint32_t prefix) {
+    int32_t process_id = 0;
+    do {
+      process_id = static_cast<int32_t>(prefix << kPidLowBits | ++last_number);
+    } while (connections.contains(process_id));
+    if (!Watch(socket.descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, process_id)) return;
+    connections.emplace(process_id, std::make_shared<Connection>(commons, std::move(socket), process_id));
   }
 
   // Their IDs may name another server's connections too.

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "net/accept.h"
 #include "net/sockets.h"
 
 namespace varve::pgwire {
@@ -113,10 +114,9 @@ Listener::Listener(net::Address address) : address_(std::move(address)), descrip
 
 void Listener::Stop() { shutdown(descriptor(), SHUT_RDWR); }
 
-std::optional<Socket> Listener::Accept() {
-  const int accepted = accept4(descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-  if (accepted < 0) return std::nullopt;
-  return Socket(Descriptor(accepted));
+bool Listener::Accept(absl::FunctionRef<void(Socket)> take) const {
+  const auto adopt = [&](int& accepted) { take(Socket(Descriptor(std::exchange(accepted, -1)))); };
+  return net::AcceptOne(descriptor(), adopt) == net::AcceptNext::kAtOnce;
 }
 
 }  // namespace varve::pgwire

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -57,8 +59,8 @@ class Listener {
  public:
   explicit Listener(net::Address address);
 
-  // Empty if nobody is waiting, or if the process is out of descriptors.
-  std::optional<Socket> Accept();
+  // By the rule of net::AcceptOne. False if nobody is waiting, or if the process is out of descriptors.
+  bool Accept(absl::FunctionRef<void(Socket)> take) const;
   // Clients are refused from now on.
   void Stop();
   // With the port that was bound.

@@ -47,13 +47,18 @@ Child::Child(const std::function<void()>& body) : pid_(fork()) {
 }
 
 Child::~Child() {
+  if (int status = 0; waitpid(pid_, &status, WNOHANG) == pid_) {
+    ADD_FAILURE() << "the child ended by itself, by signal " << (WIFSIGNALED(status) ? WTERMSIG(status) : 0);
+    return;
+  }
   kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
 
 void Child::Pause() const {
   kill(pid_, SIGSTOP);
-  waitpid(pid_, nullptr, WUNTRACED);
+  siginfo_t change;
+  waitid(P_PID, pid_, &change, WSTOPPED | WEXITED | WNOWAIT);
 }
 
 void Child::Resume() const { kill(pid_, SIGCONT); }
