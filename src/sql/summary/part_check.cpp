@@ -1,5 +1,7 @@
 #include "sql/summary/part_check.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "catalog/files/file_bounds.h"
@@ -56,9 +58,13 @@ std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& s
   uint64_t source_rows = 0;
   for (const File* now : sources) {
     source_rows += now->row_count();
-    const File& seen = *std::ranges::find(part.stored.sources(), catalog::DataId(*now), catalog::DataId);
-    if (seen.id() != now->id())
-      doubts.emplace_back([this, &seen, now](const Column& key) { return probes_.DeletedRows(seen, *now, key); });
+    const auto seen = std::ranges::find(part.stored.sources(), catalog::DataId(*now), catalog::DataId);
+    if (seen == part.stored.sources().end()) {
+      spdlog::error("part {} of a summary was offered for file {}, which it lacks", part.stored.id(), now->id());
+      return std::unexpected("it was made from other files");
+    }
+    if (seen->id() != now->id())
+      doubts.emplace_back([this, seen, now](const Column& key) { return probes_.DeletedRows(*seen, *now, key); });
   }
   const bool has_lost_rows = !doubts.empty();
   bool is_known = true;
