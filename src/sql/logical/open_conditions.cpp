@@ -37,8 +37,9 @@ OpenUse UseOf(const Expressions& arguments) {
 }
 
 // A column, or a function of one date or time, as tools write their windows. Others might be dear to compute once for
-// each constant.
+// each constant. An operand is copied as it is, so it must have no open condition of its own.
 bool MayBeOperand(const duckdb::Expression& operand) {
+  if (HasPart(operand, [](const duckdb::Expression& part) { return AsOpenUse(part).has_value(); })) return false;
   bool has_only_times = ColumnsUsedBy(operand).size() == 1;
   duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(
       operand, [&](const duckdb::Expression& column) { has_only_times &= column.return_type.IsTemporal(); });
@@ -128,7 +129,9 @@ void RegisterOpenConditions(duckdb::ExtensionLoader& loader) {
   // The optimiser tries a condition on NULL, to learn whether an outer join can be an inner one. If it has any other
   // constant for the column, it would gain by the condition's.
   const auto evaluate = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb::Vector& result) {
-    VARVE_CHECK(current_opener != nullptr);
+    if (current_opener == nullptr) {
+      embedded::ThrowThroughDuckDb(Error(sqlstate::kInternal, "a kept plan ran without one of its constants"));
+    }
     if (!arguments.GetValue(0, 0).IsNull()) current_opener->misfits_.set(AsOpenUse(state.expr).value().number);
     result.Reference(duckdb::Value(LogicalType::BOOLEAN));
   };

@@ -54,6 +54,17 @@ def test_an_odd_constant_is_planned_by_itself(cluster, session):
     assert count(cluster, "plans_reused") == before + 1
 
 
+@pytest.mark.parametrize(
+    "condition",
+    ["({}) = 't'", "({})::INT = 1", "CASE WHEN {} THEN 1 END IN (1, 2)", "coalesce({}, false) BETWEEN 't' AND 't'"],
+)
+def test_a_condition_can_be_the_operand_of_another(session, condition):
+    session.execute("CREATE TABLE days AS SELECT DATE '2026-03-01' + k AS day FROM t")
+    for day in (4, 9):
+        inner = f"day < '2026-03-0{day}'"
+        assert value(session, f"SELECT count(*) FROM days WHERE {condition.format(inner)}") == day - 2
+
+
 def test_rows_beyond_the_statistics_of_a_kept_plan_are_seen(session):
     query = "SELECT count(DISTINCT k) + count(*) FILTER (v IS NULL OR v > 5000) FROM t WHERE k >= {}"
     assert value(session, query.format(1)) == 100
