@@ -6,11 +6,11 @@ from collections.abc import Callable
 from psycopg.rows import dict_row
 
 from bench.retail.traffic import Reply
-from bench.retail.users import Query
+from bench.retail.users import ANALYSTS_SHAPES, Query
 from tools.local_cluster import Cluster
 
 DEAREST_SHOWN = 14
-Cost = tuple[Query, float, float]  # In ms, of workers and of the coordinator.
+Cost = tuple[Query, float, float, str]  # The ms of workers and of the coordinator, and the savings.
 
 
 def recent_costs(cluster: Cluster, replies: list[Reply]) -> list[Cost]:
@@ -19,7 +19,7 @@ def recent_costs(cluster: Cluster, replies: list[Reply]) -> list[Cost]:
     with cluster.connect() as db:
         records = db.cursor(row_factory=dict_row).execute("SELECT * FROM sys.queries").fetchall()
     return [
-        (query, record["worker_cpu_ms"], record["coordinator_cpu_ms"])
+        (query, record["worker_cpu_ms"], record["coordinator_cpu_ms"], record.get("savings", ""))
         for record in records
         if "worker_cpu_ms" in record and (query := by_text.get(record["sql"]))
     ]
@@ -39,3 +39,9 @@ def report_costs(costs: list[Cost]) -> None:
 
     report_by(lambda query: f"{query.shape}, {query.scope}")
     report_by(lambda query: query.scope)
+    if tiles := [savings for query, _, _, savings in costs if query.shape not in ANALYSTS_SHAPES]:
+        results, plans = (sum(kept in savings for savings in tiles) for kept in ("kept result", "kept plan"))
+        print(
+            f"Kept results served {results / len(tiles):.1%} of the last {len(tiles)} tiles,"
+            f" and kept plans {plans / max(len(tiles) - results, 1):.1%} of the others"
+        )

@@ -7,6 +7,7 @@ import pytest
 from tests.differential.compare import Comparison
 from tests.differential.queries import Query
 from tests.differential.verdicts import EXCUSES, Verdict, overused_excuses
+from tests.support.metrics import SAVINGS
 
 CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 QUERIES = 200
@@ -25,6 +26,9 @@ def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
     assert not overused_excuses(verdicts)
     assert verdicts[Verdict.AGREED] > QUERIES / 2
     assert cluster.sql("SELECT sum(files_reused) > 0 FROM sys.queries") == [(True,)]
+    [(savings,)] = cluster.sql("SELECT string_agg(DISTINCT savings) FROM sys.queries")
+    # These joins are seldom of unique keys. test_random_small_tables.py counts the dropped ones.
+    assert {saving for saving in SAVINGS if saving not in savings} <= {"dropped join"}
     assert cluster.nodes() == nodes
 
 

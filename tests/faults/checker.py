@@ -14,6 +14,7 @@ from tests.faults.contents import Contents, version_read
 from tests.faults.history import COMPACT, COMPACTOR, OPTIMIZE, History, between, outcome_is_unknown
 from tests.faults.record import read_record
 from tests.faults.replay import Replay, is_refusal
+from tests.support.metrics import SAVINGS
 
 # What a fault explains: a queue behind lost workers, a connection that is ended, a part that is down.
 EXCUSED_BY_FAULTS = ("53000", "57P01", "57P03")
@@ -64,6 +65,7 @@ MINIMUMS = {
     "queries with a shuffle": 5,
     "queries that read a summary": 5,
     "queries that read a sorted copy": 5,
+    **{f"queries with a {saving}": 5 for saving in SAVINGS},
     "queries that reused some files": 1,
     "queries that reused all files": 1,
 }
@@ -280,6 +282,8 @@ class Checker:
         served = dict(row for entry in history.entries["rescheduling"] for row in entry.get("served", [])).values()
         for what, names in SERVED_BY.items():
             counts[f"queries that {what}"] = sum(bool(re.fullmatch(names, name)) for name in served)
+        savings = dict(row for entry in history.entries["rescheduling"] for row in entry.get("savings", [])).values()
+        counts.update(f"queries with a {saving}" for names in savings for saving in names.split(", "))
         counts["reads of masked files"] = sum(read.get("masked", False) for read in history.entries["read"])
         merges = {(row.version, row.table) for row in history.log if row.operation in (COMPACT, OPTIMIZE)}
         counts["sorts by periods"] = sum(table in data.SORTED for _, table in merges)

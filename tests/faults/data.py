@@ -54,6 +54,13 @@ def in_slices(table):
     return f"({rows} < {bound} UNION ALL {rows} >= {bound})"
 
 
+def through_joins(table):
+    """All its rows, by way of a join that gives a key set, and of one that is unused and repeats no row."""
+    rows = f"SELECT t.batch, t.i, t.amount FROM {table} t LEFT JOIN chain c ON c.amount = t.i WHERE t.i"
+    keys = "(SELECT amount FROM chain WHERE amount % 8 > 0)"
+    return f"({rows} IN {keys} UNION ALL {rows} NOT IN {keys})"
+
+
 def sums_of(rows):
     """What `summary` gives for these rows."""
     sums = {}

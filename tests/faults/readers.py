@@ -58,6 +58,15 @@ class Readers:
 
         client.run("read", body, form="derived", views=[])
 
+    def joined(self, client):
+        table = client.random.choice(["orders", "shards"])
+
+        def body(entry):
+            batches = client.execute(data.summary([data.through_joins(table)]))
+            entry["views"].append({"tables": [table], "version": client.version(), "batches": batches})
+
+        self._read(client, "key sets", body)
+
     def everything(self, client, coordinator=None, wait_s=0):
         """With a wait, the transaction outlives its version's retention before it reads most of the tables."""
 
@@ -156,6 +165,10 @@ class Readers:
             entry["served"] = client.execute(
                 "SELECT query_id::VARCHAR, split_part(served_by, ':', 1) FROM sys.queries "
                 "WHERE state = 'finished' AND served_by <> '' AND started_at > now() - INTERVAL 10 SECOND"
+            )
+            entry["savings"] = client.execute(
+                "SELECT query_id::VARCHAR, savings FROM sys.queries "
+                "WHERE state = 'finished' AND savings <> '' AND started_at > now() - INTERVAL 3 SECOND"
             )
 
         client.run("rescheduling", body)

@@ -72,6 +72,7 @@ class Workload:
         homes = [n % len(self._options.dsn) for n in range(self._options.clients)]
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
         roles += [(read.derived, 0.2, None), (repair.read_derived, 0.2, None), (self._spoil_derived, 1, None)]
+        roles += [(read.joined, 0.3, None)]
         return [
             (self._new_client(f"{task.__name__}-{n}", home), task, pause) for n, (task, pause, home) in enumerate(roles)
         ]

@@ -7,6 +7,7 @@ from collections import Counter
 from tests.promises import grants, model
 from tests.promises.clients import Client, plain_rows
 from tests.promises.queries import QUERIES
+from tests.support.metrics import SAVINGS
 
 FIRST_NEW_ID = 100_000_000
 IDS_PER_WRITE = 10_000
@@ -34,13 +35,13 @@ PATHS = {
     "redone shuffles": "units_redone > 0",
     "bulk loads on workers": BULK,
     "redone bulk loads": f"{BULK} AND files_reissued + units_redone > 0",
-}
+} | {saving: f"contains(savings, '{saving}')" for saving in SAVINGS}
 LAYOUTS = {
     "masks": "SELECT mask_key FROM sys.files WHERE masked_rows > 0",
     "sorts by periods": "SELECT version FROM sys.history WHERE table_name = 'sales' AND operation = 'COMPACT'",
 }
 # A run without one of these has shown too little.
-NEEDED = (*LAYOUTS, "sorted copies", "summaries")
+NEEDED = (*LAYOUTS, *SAVINGS, "sorted copies", "summaries")
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),

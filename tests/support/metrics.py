@@ -2,6 +2,9 @@
 
 import http.client
 
+# What the column `savings` of sys.queries can list.
+SAVINGS = ("kept result", "kept plan", "key set", "dropped join")
+
 
 def get(address, path):
     connection = http.client.HTTPConnection(address, timeout=10)

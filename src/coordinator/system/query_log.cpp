@@ -3,6 +3,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/savings.h"
+
 namespace varve::coordinator {
 namespace {
 
@@ -66,7 +68,12 @@ void QueryRun::Paced(const std::function<void()>& work) {
   CpuPacer::Work paced(log_.pacer_, [&](Duration cpu) {
     return before + cpu >= schedule::kLongUnit && (before + cpu >= schedule::kLongService || !IsLight());
   });
-  const absl::Cleanup count = [&] { own_cpu_us_ += paced.cpu().count(); };
+  sql::Savings savings;
+  const absl::Cleanup count = [&] {
+    own_cpu_us_ += paced.cpu().count();
+    const std::lock_guard lock(mutex_);
+    record_.set_savings(record_.savings() | savings.bits());
+  };
   work();
   // Workers may share this host, so a statement counts as if it had all of it.
   if (Now() - started_ < schedule::kOverdueAfter && workers_cpu_us_ > 0 && IsLight()) paced.NoteLight(1);

@@ -14,6 +14,7 @@
 #include "catalog/tables/lineage.h"
 #include "catalog/tables/sort_order.h"
 #include "placement/rendezvous.h"
+#include "sql/savings.h"
 
 namespace varve::coordinator {
 namespace {
@@ -129,6 +130,14 @@ Rows Workers(const SystemScope& scope) {
   return rows;
 }
 
+std::string NamesOfSavings(uint32_t bits) {
+  std::string names;
+  for (size_t i = 0; i < sql::kSavingNames.size(); ++i) {
+    if ((bits >> i) % 2 == 1) names.append(names.empty() ? "" : ", ").append(sql::kSavingNames[i]);
+  }
+  return names;
+}
+
 Rows Queries(const SystemScope& scope) {
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Queries()) {
@@ -142,7 +151,7 @@ Rows Queries(const SystemScope& scope) {
       for (const uint64_t counter : query.counters()) rows.back().push_back(ToCell(counter));
       rows.back().append_range(
           Row(static_cast<double>(query.worker_cpu_us()) / 1e3, static_cast<double>(query.coordinator_cpu_us()) / 1e3));
-      rows.back().push_back(NullIfEmpty(query.served_by()));
+      rows.back().append_range(Row(NullIfEmpty(query.served_by()), NamesOfSavings(query.savings())));
     }
   }
   return rows;
@@ -237,7 +246,7 @@ std::vector<Definition> Definitions() {
        {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
   for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
   for (const char* name : {"worker_cpu_ms", "coordinator_cpu_ms"}) queries.columns.emplace_back(name, "DOUBLE");
-  queries.columns.emplace_back("served_by", kText);
+  for (const char* name : {"served_by", "savings"}) queries.columns.emplace_back(name, kText);
   return {
       queries,
       {"history", History,

@@ -11,6 +11,7 @@
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
 #include "sql/logical/statement_state.h"
+#include "sql/savings.h"
 
 namespace varve::sql {
 namespace {
@@ -137,6 +138,7 @@ void FilterTarget(const Link& link) {
   if (!link.replaces_join) filter = duckdb::make_uniq<duckdb::OptionalFilter>(std::move(filter));
   AddFilter(*link.target, link.column, std::move(filter));
   applied.Add();
+  Savings::Note(Saving::kKeySet);
 }
 
 // Other joins may have gone since the link was made, and with them the table that had one of its keys. False if a
@@ -162,6 +164,7 @@ void DropFilteringJoins(OperatorPtr& plan, std::vector<Link>& links) {
       link.replaces_join = true;
       FilterTarget(link);
       dropped.Add();
+      Savings::Note(Saving::kDroppedJoin);
       return 1 - link.small_side;
     }
     return std::nullopt;

@@ -4,6 +4,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
+#include "sql/savings.h"
 #include "sql/split/look_ups.h"
 #include "sql/split/small_sides.h"
 
@@ -68,7 +69,9 @@ bool UniqueKey::Holds(duckdb::ClientContext& connection) const {
   SmallTables* held = SmallTables::Of(connection);
   const auto bound = connection.registered_state->Get<BoundTables>(BoundTables::kKey);
   const auto rows = held != nullptr ? held->Hold(connection, bound->tables.at(slot), columns) : nullptr;
-  return rows && rows->is_unique;
+  if (!rows || !rows->is_unique) return false;
+  Savings::Note(Saving::kDroppedJoin);
+  return true;
 }
 
 std::vector<UniqueKey> DropUnusedJoins(duckdb::ClientContext& connection, OperatorPtr& plan) {

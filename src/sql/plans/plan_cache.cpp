@@ -12,6 +12,7 @@
 #include "sql/plans/kept_plan.h"
 #include "sql/reuse/reuse_key.h"
 #include "sql/run/execution.h"
+#include "sql/savings.h"
 
 namespace varve::sql {
 namespace {
@@ -76,7 +77,10 @@ class PlanCache::Planner {
         known && (known->plan || Now() - known->made < kLongestRefusal)) {
       const ConditionSet before = closed_;
       std::optional<BoundQuery> query = Use(*known);
-      if (query) reused.Add();
+      if (query) {
+        reused.Add();
+        Savings::Note(Saving::kKeptPlan);
+      }
       if (query || !known->plan || before != closed_) return query;
     }
     const auto made = std::make_shared<Entry>(Make(text));

@@ -2,8 +2,10 @@
 
 #include <deque>
 
+#include "base/metrics.h"
 #include "sql/keys/contents.h"
 #include "sql/run/query_cursor.h"
+#include "sql/savings.h"
 #include "sql/split/stage.h"
 #include "sql/wire/batch.h"
 
@@ -35,6 +37,9 @@ std::optional<std::string> ReadIfSmall(Execution& execution, std::deque<Chunk>& 
 }
 
 std::unique_ptr<Cursor> Replay(std::unique_ptr<Workspace> workspace, std::shared_ptr<const KeptResult> result) {
+  static metrics::Counter reused("results_reused_total", "Queries that were given another execution's result");
+  reused.Add();
+  Savings::Note(Saving::kKeptResult);
   StatementState& state = workspace->state();
   state.tables_read.insert_range(result->reads.TablesAt(state.context.snapshot->version()));
   if (state.context.count_reused) state.context.count_reused(result->scanned);
