@@ -1,11 +1,12 @@
-# 1050. A number computed from a quotient can be rounded earlier than in PostgreSQL (open)
+# 1050. A number computed from a quotient can be rounded earlier than in PostgreSQL (open for stored numbers)
 
 - **Found by** a model, while testing 970.
 - **Shown:** `avg(n / 7.0)` of 7, 14 and 28 is 2.3333333333333333, where PostgreSQL has 20 places. Quotients, variances
   and roots of such values are alike, as are those of a bare `numeric` that was written with many zeros at its end.
 - **Cause:** PostgreSQL gives a result no fewer places than its operands have, and each value has its own: `7 / 7.0` has
-  20, `14 / 7.0` has 16, and a stored 1 has none. Here all are `numeric(38, 20)`, whose last zeros are taken to be idle.
-- **Open:** no rule can tell the places from the value or the type, so none was built. Counting all 20 would be wrong
-  for `14 / 7.0` and for nearly every bare `numeric`. Recomputing them from a quotient's operands, as its text does,
-  stops at a subquery, an aggregate or a table. A fix needs a type that stores each value's places.
-- **Test:** `test_a_whole_quotient_passes_on_its_places` in tests/dialect/test_variances.py, which is expected to fail.
+  20, `14 / 7.0` has 16, and a stored 1 has none. Here all were `numeric(38, 20)`, whose last zeros were taken to be idle.
+- **Fix:** within a statement, the plan [computes the places](../row-places.md) beside the value.
+- **Open:** a table stores 38 digits at one scale, so the zeros that a value was written with are gone. No reader can
+  tell them, and refusing every value that might have had some would refuse all of them. Only a file format with each
+  value's places would mend it, and only for rows written later.
+- **Test:** tests/dialect/test_row_places.py. `test_a_table_keeps_the_places_of_each_value` is expected to fail.

@@ -5,8 +5,8 @@
   A variance had 15 digits. An average, product or power under 5e-21 is 0.
 - **Cause:** a type has one scale for all its values, and variances were computed in doubles.
 - **Fix:** roots, powers, logarithms and percentiles [have PostgreSQL's digits](../postgres-last-digits.md), as do
-  variances (bug 970). Text that is made straight from arithmetic, `avg`, `CASE` or `coalesce` has PostgreSQL's zeros. For
-  all other text, `lost_places.cpp` follows through the plan whether a number's places are its type's, and refuses it if not.
+  variances (bug 970). Text has PostgreSQL's zeros wherever the plan can [compute them](../row-places.md).
+  `lost_places.cpp` refuses all other text.
 - **Its cost:** the text of a column without a declared scale now needs `round`, `trim_scale` or `to_char`, even where it
   would have been right. An error was first rejected for that reason; a key or hash that differs in silence is worse.
 - **Not changed:** places past the 20th are rounded, since an exact number has 38 digits, 18 of them before the point. An

@@ -225,7 +225,7 @@ def test_text_has_postgres_zeros_or_is_refused(both, text):
             refused.append(number)
         else:
             assert got == expected, number
-    assert refused == NUMBERS_WITH_PLACES_BY_ROW
+    assert refused == ([] if text in TEXTS[:3] else NUMBERS_WITH_PLACES_BY_ROW)
 
 
 def test_a_column_without_a_scale_becomes_text_only_with_one(both):

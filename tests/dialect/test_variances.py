@@ -95,9 +95,3 @@ def test_workers_send_states(both):
     plan = "\n".join(line for (line,) in both[1].execute("EXPLAIN SELECT stddev(money) FROM spread GROUP BY g"))
     assert "Path: fused" in plan
     assert "stddev" in plan and "(partial)" in plan
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1050: an operand's last zeros are not known")
-@pytest.mark.parametrize("value", ["stddev(n / 7.0)", "avg(n / 7.0)", "sqrt(2 * min(n / 7.0))", "min(n / 7.0) / 0.3"])
-def test_a_whole_quotient_passes_on_its_places(both, value):
-    assert_same(both, f"SELECT round({value}, 20) FROM (VALUES (7), (14), (28)) t(n)")

@@ -63,6 +63,8 @@ constexpr auto kPlainAggregates = std::to_array<PlainAggregate>({
     {"variance", true},
     {"var_pop", true},
     {"var_samp", true},
+    {dialect::kPlacesOfSampleVariance, true},
+    {dialect::kPlacesOfPopulationVariance, true},
     {"sem"},
     {"covar_pop"},
     {"covar_samp"},

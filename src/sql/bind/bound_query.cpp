@@ -16,6 +16,7 @@
 #include "sql/bind/sized_text.h"
 #include "sql/bind/view_sources.h"
 #include "sql/dialect/numbers/lost_places.h"
+#include "sql/dialect/numbers/row_places.h"
 #include "sql/logical/statement_state.h"
 #include "sql/syntax/syntax_tree.h"
 
@@ -99,6 +100,7 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   stability.NotePlan(*planner.plan);
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
   RequireViewsColumns(query);
+  dialect::FollowRowPlaces(*query.binder, query.plan);
   dialect::RefuseTextOfLostPlaces(*query.plan);
   FollowTextLengths(query, statement);
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;

@@ -1,8 +1,6 @@
 #include "sql/bind/sized_text.h"
 
-#include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
-#include <duckdb/function/function_binder.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
@@ -132,16 +130,6 @@ ExpressionPtr AddColumn(duckdb::vector<ExpressionPtr>& columns, duckdb::idx_t ta
   return TextColumn({table, columns.size() - 1});
 }
 
-ExpressionPtr BindAggregate(duckdb::ClientContext& connection, const std::string& name, Expressions texts,
-                            ExpressionPtr filter = nullptr) {
-  auto& entry = duckdb::Catalog::GetSystemCatalog(connection)
-                    .GetEntry<duckdb::AggregateFunctionCatalogEntry>(connection, DEFAULT_SCHEMA, name);
-  const duckdb::vector<duckdb::LogicalType> types(texts.size(), duckdb::LogicalType::VARCHAR);
-  return duckdb::FunctionBinder(connection)
-      .BindAggregateFunction(entry.functions.GetFunctionByArguments(connection, types), std::move(texts),
-                             std::move(filter));
-}
-
 // The first of the padded texts that is `held` but for its trailing spaces. NULL if none is.
 ExpressionPtr FirstAlike(duckdb::ClientContext& connection, const Expression& held, Expressions padded) {
   auto cases = duckdb::make_uniq<duckdb::BoundCaseExpression>(duckdb::LogicalType::VARCHAR);
@@ -228,7 +216,7 @@ class Follower {
     }
     if (auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op); grouping && table == grouping->group_index) {
       // Any row's padding will do, as in PostgreSQL. A grouping set without the key has NULL.
-      auto any = BindAggregate(connection_, "min", ListOf(PaddedCopy(op, *grouping->groups[place])));
+      auto any = dialect::BindAggregate(connection_, "min", ListOf(PaddedCopy(op, *grouping->groups[place])));
       any = AddColumn(op.expressions, grouping->aggregate_index, std::move(any));
       return FirstAlike(connection_, *TextColumn(column), ListOf(std::move(any)));
     }
@@ -407,8 +395,8 @@ class Follower {
     Expressions operands = ListOf(PaddedCopy(op, *call.children[0]));
     const bool compares = IsOneOf(call.function.name, {"min", "max"});
     if (compares) operands.push_back(std::move(call.children[0]));
-    return BindAggregate(connection_, (compares ? "arg_" : "") + call.function.name, std::move(operands),
-                         std::move(call.filter));
+    return dialect::BindAggregate(connection_, (compares ? "arg_" : "") + call.function.name, std::move(operands),
+                                  std::move(call.filter));
   }
 
   // Computed twice, a volatile value would not agree with itself.

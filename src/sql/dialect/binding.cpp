@@ -1,7 +1,10 @@
 #include "sql/dialect/binding.h"
 
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_operator_expression.hpp>
@@ -25,6 +28,16 @@ Bound BindCall(duckdb::ClientContext& connection, const std::string& function, A
                    .BindScalarFunction(DEFAULT_SCHEMA, function, std::move(arguments), error, is_operator);
   if (!call) error.Throw();
   return call;
+}
+
+Bound BindAggregate(duckdb::ClientContext& connection, const std::string& name, Arguments arguments, Bound filter) {
+  auto& entry = duckdb::Catalog::GetSystemCatalog(connection)
+                    .GetEntry<duckdb::AggregateFunctionCatalogEntry>(connection, DEFAULT_SCHEMA, name);
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const Bound& argument : arguments) types.push_back(argument->return_type);
+  return duckdb::FunctionBinder(connection)
+      .BindAggregateFunction(entry.functions.GetFunctionByArguments(connection, types), std::move(arguments),
+                             std::move(filter));
 }
 
 Bound BindUnlessCollated(const std::string& function, duckdb::ClientContext& connection, Arguments& arguments) {

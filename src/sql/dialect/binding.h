@@ -11,15 +11,23 @@ namespace varve::sql::dialect {
 using Bound = duckdb::unique_ptr<duckdb::Expression>;
 using Arguments = duckdb::vector<Bound>;
 
+template <std::convertible_to<Bound>... Argument>
+Arguments ArgumentsOf(Argument... arguments) {
+  Arguments list;
+  (list.push_back(std::move(arguments)), ...);
+  return list;
+}
+
 // Of a scalar function, which must be no macro and must not read the clock or the session. Throws 42883.
 Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Arguments arguments);
 
 template <std::convertible_to<Bound>... Argument>
 Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Argument... arguments) {
-  Arguments list;
-  (list.push_back(std::move(arguments)), ...);
-  return BindCall(connection, function, std::move(list));
+  return BindCall(connection, function, ArgumentsOf(std::move(arguments)...));
 }
+
+Bound BindAggregate(duckdb::ClientContext& connection, const std::string& name, Arguments arguments,
+                    Bound filter = nullptr);
 
 // Null if an argument has a collation of DuckDB's own, such as NOCASE, which only its functions heed.
 Bound BindUnlessCollated(const std::string& function, duckdb::ClientContext& connection, Arguments& arguments);

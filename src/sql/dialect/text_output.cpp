@@ -1,7 +1,6 @@
 #include "sql/dialect/text_output.h"
 
 #include <duckdb/common/type_visitor.hpp>
-#include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
 #include <absl/strings/str_replace.h>
@@ -114,9 +113,7 @@ bool HasOwnOutput(const duckdb::Expression& value) {
 }
 
 Bound BindOutput(duckdb::ClientContext& connection, Bound value) {
-  // The rules for casts know a quotient's places. The dialect is off while they run, and they may call this.
-  const bool is_for_rules = value->return_type.id() == Id::DECIMAL && duckdb::PostgresDialect::IsActive();
-  if (is_for_rules || !HasOwnOutput(*value)) return BindCast(connection, std::move(value), LogicalType::VARCHAR);
+  if (!HasOwnOutput(*value)) return BindCast(connection, std::move(value), LogicalType::VARCHAR);
   const LogicalType with_lists = duckdb::ArrayType::ConvertToList(value->return_type);
   return BindCall(connection, kOutput, BindCast(connection, std::move(value), with_lists));
 }

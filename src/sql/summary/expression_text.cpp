@@ -10,6 +10,7 @@
 #include <array>
 
 #include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/placed_numbers.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/plan_tree.h"
 
@@ -28,6 +29,7 @@ constexpr std::array kFunctions{"+",
                                 "//",
                                 "%",
                                 "abs",
+                                dialect::kPlacesOf,
 
                                 dialect::kCheckedDivide,
                                 dialect::kCheckedIntegerDivide,

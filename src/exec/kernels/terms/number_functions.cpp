@@ -104,8 +104,8 @@ std::unique_ptr<Term> NewRoundedQuotient(Terms& terms, const duckdb::Expression&
   if (quotient == nullptr || quotient->function.name != sql::dialect::kNumericDivide || !IsExact(rounded.return_type))
     return nullptr;
   const duckdb::Value* constant = ValueOf(*quotient->children[1]);
-  if (constant == nullptr) return nullptr;
   const duckdb::Expression& dividend = *quotient->children[0];
+  if (constant == nullptr || dividend.return_type.IsNested() || constant->type().IsNested()) return nullptr;
   const int places = ScaleOf(rounded.return_type);
   const int shift = places - ScaleOf(dividend.return_type) + ScaleOf(constant->type());
   columns::Int128 divisor = columns::ClampedInteger(*constant);

@@ -12,6 +12,7 @@
 #include "sql/dialect/numbers/column_facts.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/place_finder.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -44,6 +45,14 @@ Scale OfDeclared(const LogicalType& type) {
   return duckdb::TypeVisitor::Contains(type, is_widest) ? Scale::kWidest : Scale::kDeclared;
 }
 
+// Such as a year, which is an integer under its cast.
+bool IsFieldOfTime(const duckdb::Expression& number) {
+  return AnyOperand(number, [](const duckdb::Expression& operand) {
+    return operand.return_type.IsTemporal() ||
+           (KindOf(operand.return_type) == Kind::kInteger && IsFieldOfTime(operand));
+  });
+}
+
 class ScaleFinder : public ColumnFacts<Scale> {
   Scale OfStored(const LogicalType&) const override { return Scale::kDeclared; }
   Scale OfEither(Scale one, Scale other) const override { return OfAlternatives(one, other); }
@@ -58,6 +67,7 @@ class ScaleFinder : public ColumnFacts<Scale> {
       return scale == Scale::kDeclared ? OfDeclared(expression.return_type) : scale;
     }
     if (IsWrittenCast(expression)) return OfDeclared(expression.return_type);
+    if (IsFieldOfTime(expression)) return Scale::kComputed;
     // The sum of bigints is a numeric too.
     const bool aggregates =
         expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE || expression.IsWindow();

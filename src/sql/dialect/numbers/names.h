@@ -18,6 +18,9 @@ constexpr const char* kIntervalMicros = "interval_micros";
 
 // It has the states of avg.
 constexpr const char* kNumericAverage = "numeric_avg";
+// (decimal, its places) gives the places of a variance, which are also those of its root.
+constexpr const char* kPlacesOfSampleVariance = "places_of_var_samp";
+constexpr const char* kPlacesOfPopulationVariance = "places_of_var_pop";
 // What either average gives for an exact sum and its count. The third argument has the type of the result.
 constexpr const char* kAverageOfSum = "varve_average_of_sum";
 

@@ -40,10 +40,24 @@ void RedirectBareCast(Syntax& expression) {
   expression = MakeCall(kAsNumeric, std::move(cast.child));
 }
 
+// A quotient has this type already, so the binder would drop the cast that gives it all 20 places.
+void KeepCastToAllPlaces(Syntax& expression) {
+  const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
+  if (cast && cast->cast_type.AuxInfo() && embedded::IsNumericType(cast->cast_type))
+    expression =
+        MakeCall("round", std::move(expression), MakeConstant(duckdb::Value::INTEGER(embedded::kNumericPlaces)));
+}
+
 // These resolve to casts, which must not pass for written ones.
 void ForgetLocation(Syntax& expression) {
   if (AsCall(expression, {"round", "trunc", "floor", "ceil", "ceiling", "sign", "div", "date_part"}))
     expression->SetQueryLocation({});
+}
+
+// It changes no value, but tells that the scale is not declared, wherever the binder says that the cast was written.
+Bound WithOpenScale(Bound number) {
+  const LogicalType type = number->return_type;
+  return duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(number), type, duckdb::DefaultCasts::NopCast);
 }
 
 Bound ResolveBareCast(ClientContext& connection, Arguments& arguments) {
@@ -51,16 +65,14 @@ Bound ResolveBareCast(ClientContext& connection, Arguments& arguments) {
   Bound& operand = arguments[0];
   const LogicalType from = operand->return_type;
   if (IsFloat(KindOf(from))) return BindNumericOfFloat(connection, std::move(operand));
-  if (from.id() == LogicalTypeId::DECIMAL) {
-    // It changes no value, but tells a new table that the column's scale is no longer declared.
-    return duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(operand), from, duckdb::DefaultCasts::NopCast);
-  }
-  if (from.IsIntegral()) return BindCast(connection, std::move(operand), DecimalWith(DigitsOf(from)));
+  if (from.id() == LogicalTypeId::DECIMAL) return WithOpenScale(std::move(operand));
+  if (from.IsIntegral()) return WithOpenScale(BindCast(connection, std::move(operand), DecimalWith(DigitsOf(from))));
   if (const std::optional<duckdb::Value> text = IsText(from) ? ValueOf(connection, *operand) : std::nullopt) {
     if (const duckdb::WrittenNumber number(text->ToString()); number.IsValid()) return BindConstant(number.Exact());
   }
-  return from.id() == LogicalTypeId::BIGNUM ? std::move(operand)
-                                            : BindCast(connection, std::move(operand), embedded::NumericType());
+  return from.id() == LogicalTypeId::BIGNUM
+             ? std::move(operand)
+             : WithOpenScale(BindCast(connection, std::move(operand), embedded::NumericType()));
 }
 
 void BeforeCastToDecimal(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
@@ -94,6 +106,7 @@ void AddNumberCasts(Rules& rules) {
   rules.OnExpression(ReadExponentExactly);
   rules.OnExpression(RedirectBareCast);
   rules.OnExpression(ForgetLocation);
+  rules.OnExpression(KeepCastToAllPlaces);
   rules.Add(kAsNumeric, ResolveBareCast);
   rules.Add("pg_as_compared", ResolveAsCompared);
   rules.AddMacros(R"(CREATE MACRO "pg:nullif"(a, b) AS CASE WHEN a = b THEN NULL ELSE pg_as_compared(a, b) END)");

@@ -3,6 +3,7 @@
 #include <duckdb/common/exception/binder_exception.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <limits>
 
 #include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/exact_column.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/powers.h"
@@ -25,77 +27,13 @@ using duckdb::LogicalType;
 using duckdb::ScalarFunction;
 using duckdb::Vector;
 
-// Reads integers and decimals of any size, since DuckDB's cast to the widest costs more than a product.
-class ExactColumn {
- public:
-  ExactColumn(Vector& column, idx_t count)
-      : type_(column.GetType().InternalType()),
-        places_(DigitsOf(column.GetType()).places),
-        has_idle_zeros_(embedded::IsNumericType(column.GetType())) {
-    column.ToUnifiedFormat(count, format_);
-  }
-
-  bool IsNull(idx_t row) const { return !format_.validity.RowIsValid(format_.sel->get_index(row)); }
-  Decimal operator[](idx_t row) const { return {DigitsAt(format_.sel->get_index(row)), places_}; }
-  // With the places that it would have in PostgreSQL, as far as we know them.
-  Decimal AsShown(idx_t row) const { return has_idle_zeros_ ? Trimmed((*this)[row]) : (*this)[row]; }
-
- private:
-  template <typename T>
-  T At(idx_t index) const {
-    return duckdb::Load<T>(format_.data + index * sizeof(T));
-  }
-
-  Int128 DigitsAt(idx_t index) const {
-    switch (type_) {
-      using enum duckdb::PhysicalType;
-      case INT8:
-        return At<int8_t>(index);
-      case INT16:
-        return At<int16_t>(index);
-      case INT32:
-        return At<int32_t>(index);
-      case INT64:
-        return At<int64_t>(index);
-      case UINT8:
-        return At<uint8_t>(index);
-      case UINT16:
-        return At<uint16_t>(index);
-      case UINT32:
-        return At<uint32_t>(index);
-      case UINT64:
-        return At<uint64_t>(index);
-      default:
-        return ToInt128(At<hugeint_t>(index));
-    }
-  }
-
-  duckdb::PhysicalType type_;
-  int places_;
-  bool has_idle_zeros_;
-  duckdb::UnifiedVectorFormat format_;
-};
-
-// `compute` gets the first and the last column, and a row in which neither is NULL.
-template <typename Result>
-[[gnu::flatten]] void ComputeRows(DataChunk& operands, Vector& result, const auto& compute) {
-  const bool is_constant = operands.AllConstant();
-  const idx_t count = is_constant ? 1 : operands.size();
-  const ExactColumn left(operands.data[0], count);
-  const ExactColumn right(operands.data.back(), count);
-  result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
-  auto* out = duckdb::FlatVector::GetData<Result>(result);
-  for (idx_t row = 0; row < count; ++row) {
-    if (left.IsNull(row) || right.IsNull(row)) {
-      duckdb::FlatVector::SetNull(result, row, true);
-    } else {
-      out[row] = compute(left, right, row);
-    }
-  }
-  if (is_constant) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
-}
-
 void MultiplyRows(DataChunk& operands, ExpressionState&, Vector& result) {
+  if (result.GetType() == PlacedType()) {
+    return ComputePlaced(operands, result, [](Decimal left, Decimal right) {
+      const int places = PlacesThatFit(left.places + right.places, WholeDigits(left) + WholeDigits(right));
+      return Decimal{Multiply(left, right, places), places};
+    });
+  }
   const int places = duckdb::DecimalType::GetScale(result.GetType());
   ComputeRows<hugeint_t>(operands, result, [=](const ExactColumn& left, const ExactColumn& right, idx_t row) {
     return ToHugeint(Multiply(left[row], right[row], places));
@@ -103,6 +41,8 @@ void MultiplyRows(DataChunk& operands, ExpressionState&, Vector& result) {
 }
 
 void DivideRows(DataChunk& operands, ExpressionState&, Vector& result) {
+  if (result.GetType() == PlacedType())
+    return ComputePlaced(operands, result, [](Decimal left, Decimal right) { return Divide(left, right); });
   const int places = duckdb::DecimalType::GetScale(result.GetType());
   ComputeRows<hugeint_t>(operands, result, [=](const ExactColumn& left, const ExactColumn& right, idx_t row) {
     return ToHugeint(Divide(left.AsShown(row), right.AsShown(row), places));
@@ -125,23 +65,9 @@ void ConvertFloats(DataChunk& operands, ExpressionState&, Vector& result) {
   }
 }
 
-ScalarFunction Define(const char* name, size_t operands, duckdb::scalar_function_t compute,
-                      const LogicalType& result = duckdb::LogicalTypeId::DECIMAL) {
-  using Data = duckdb::unique_ptr<duckdb::FunctionData>;
-  ScalarFunction function(name, duckdb::vector<LogicalType>(operands, LogicalType::ANY), result, std::move(compute));
-  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  function.bind = [](duckdb::ClientContext&, ScalarFunction& named, Arguments&) -> Data {
-    throw duckdb::BinderException("No function matches: %s is for plans only", named.name);
-  };
-  // With these two, a call that is read from a plan is not bound again, and keeps its type.
-  function.serialize = [](duckdb::Serializer&, duckdb::optional_ptr<duckdb::FunctionData>, const ScalarFunction&) {};
-  function.deserialize = [](duckdb::Deserializer&, ScalarFunction&) -> Data { return nullptr; };
-  return function;
-}
-
-ScalarFunction Product() { return Define(kNumericMultiply, 2, MultiplyRows); }
-ScalarFunction Quotient() { return Define(kNumericDivide, 2, DivideRows); }
-ScalarFunction Conversion() { return Define(kNumericOfFloat, 1, ConvertFloats); }
+ScalarFunction Product() { return DefineForPlans(kNumericMultiply, 2, MultiplyRows); }
+ScalarFunction Quotient() { return DefineForPlans(kNumericDivide, 2, DivideRows); }
+ScalarFunction Conversion() { return DefineForPlans(kNumericOfFloat, 1, ConvertFloats); }
 
 struct PowerFunction {
   std::string_view name;
@@ -149,8 +75,9 @@ struct PowerFunction {
   Decimal (*compute)(Decimal first, Decimal last);
 
   ScalarFunction ForRows() const {
-    return Define(
+    return DefineForPlans(
         fmt::format("numeric_{}", name).c_str(), operands, [this](DataChunk& input, ExpressionState&, Vector& result) {
+          if (result.GetType() == PlacedType()) return ComputePlaced(input, result, compute);
           ComputeRows<hugeint_t>(input, result, [&](const ExactColumn& first, const ExactColumn& last, idx_t row) {
             return ToHugeint(Rescale(compute(first.AsShown(row), last.AsShown(row)), embedded::kNumericPlaces));
           });
@@ -169,13 +96,26 @@ constexpr auto kPowerFunctions = std::to_array<PowerFunction>({
 
 template <typename... Operand>
 Bound Call(ScalarFunction function, const LogicalType& type, Operand... operands) {
-  Arguments list;
-  (list.push_back(std::move(operands)), ...);
   function.return_type = type;
-  return duckdb::make_uniq<duckdb::BoundFunctionExpression>(type, std::move(function), std::move(list), nullptr);
+  return duckdb::make_uniq<duckdb::BoundFunctionExpression>(type, std::move(function),
+                                                            ArgumentsOf(std::move(operands)...), nullptr);
 }
 
 }  // namespace
+
+ScalarFunction DefineForPlans(const char* name, size_t operands, duckdb::scalar_function_t compute,
+                              const LogicalType& result) {
+  using Data = duckdb::unique_ptr<duckdb::FunctionData>;
+  ScalarFunction function(name, duckdb::vector<LogicalType>(operands, LogicalType::ANY), result, std::move(compute));
+  function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  function.bind = [](duckdb::ClientContext&, ScalarFunction& named, Arguments&) -> Data {
+    throw duckdb::BinderException("No function matches: %s is for plans only", named.name);
+  };
+  // With these two, a call that is read from a plan is not bound again, and keeps its type.
+  function.serialize = [](duckdb::Serializer&, duckdb::optional_ptr<duckdb::FunctionData>, const ScalarFunction&) {};
+  function.deserialize = [](duckdb::Deserializer&, ScalarFunction&) -> Data { return nullptr; };
+  return function;
+}
 
 Bound BindProduct(Bound left, Bound right, int places) {
   return Call(Product(), WidestDecimal(places), std::move(left), std::move(right));
@@ -221,6 +161,11 @@ Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Argume
   } catch (const duckdb::OutOfRangeException&) {
     return nullptr;
   }
+}
+
+bool RoundsByPlaces(std::string_view function) {
+  return function == kNumericDivide || (absl::ConsumePrefix(&function, "numeric_") &&
+                                        std::ranges::contains(kPowerFunctions, function, &PowerFunction::name));
 }
 
 void AddNumericCalls(Rules& rules) {

@@ -5,6 +5,9 @@
 // Calls of the functions that compute in decimal.h's way. SQL cannot name them, since the caller chooses their type.
 namespace varve::sql::dialect {
 
+duckdb::ScalarFunction DefineForPlans(const char* name, size_t operands, duckdb::scalar_function_t compute,
+                                      const duckdb::LogicalType& result = duckdb::LogicalTypeId::DECIMAL);
+
 // Each gives a DECIMAL(38, places).
 Bound BindProduct(Bound left, Bound right, int places);
 Bound BindQuotient(Bound dividend, Bound divisor, int places);
@@ -16,6 +19,9 @@ Bound BindPower(duckdb::ClientContext& connection, std::string_view name, Argume
 
 // As a cast to numeric without a precision: a constant keeps the places that it has.
 Bound BindNumericOfFloat(duckdb::ClientContext& connection, Bound number);
+
+// Whether its result has no fewer places than its operands: a quotient, root, power or logarithm.
+bool RoundsByPlaces(std::string_view function);
 
 // Workers find them by name.
 void AddNumericCalls(Rules& rules);

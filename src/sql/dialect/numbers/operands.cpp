@@ -100,10 +100,10 @@ const Arguments* AsQuotient(const duckdb::Expression& expression) {
   return call != nullptr && call->function.name == kNumericDivide ? &call->children : nullptr;
 }
 
-// A cast that the binder adds has its operand's place in the text, and one that a rule adds has none.
+// A cast that the binder or a rule adds has its operand's place in the text, or none.
 bool IsWrittenCast(const duckdb::Expression& expression) {
   const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&expression);
-  return cast != nullptr && cast->GetQueryLocation().IsValid() &&
+  return cast != nullptr && cast->return_type != cast->child->return_type && cast->GetQueryLocation().IsValid() &&
          cast->GetQueryLocation() != cast->child->GetQueryLocation();
 }
 

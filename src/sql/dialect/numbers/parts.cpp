@@ -15,7 +15,7 @@ void AddNumbers(Rules& rules) {
   AddNumberCasts(rules);
   AddNumberTemplates(rules);
   AddNumericCalls(rules);
-  AddShownPlaces(rules);
+  AddPlacedNumbers(rules);
   AddStatistics(rules);
   AddTimeFields(rules);
 }

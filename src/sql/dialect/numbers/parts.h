@@ -16,7 +16,7 @@ void AddMathFunctions(Rules& rules);
 void AddNumberAggregates(Rules& rules);
 void AddNumberCasts(Rules& rules);
 void AddNumberTemplates(Rules& rules);
-void AddShownPlaces(Rules& rules);
+void AddPlacedNumbers(Rules& rules);
 void AddStatistics(Rules& rules);
 void AddTimeFields(Rules& rules);
 

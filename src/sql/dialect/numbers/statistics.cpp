@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/parts.h"
 #include "sql/dialect/numbers/variances.h"
 
@@ -69,11 +70,18 @@ void Finalize(duckdb::Vector& states, duckdb::AggregateInputData& input, duckdb:
   }
 }
 
+duckdb::AggregateFunction WithPlaces(duckdb::AggregateFunction variance) {
+  variance.arguments = {duckdb::LogicalType::ANY, duckdb::LogicalType::INTEGER};
+  variance.bind = BindVariance;
+  return variance;
+}
+
 void AddReplacement(Rules& rules, const char* name, duckdb::AggregateFunction function,
                     duckdb::bind_aggregate_function_t bind) {
   function.bind = bind;
   duckdb::AggregateFunctionSet overloads(Replacing(name));
-  overloads.AddFunction(std::move(function));
+  overloads.AddFunction(function);
+  if (bind == BindVariance) overloads.AddFunction(WithPlaces(std::move(function)));
   rules.Add(overloads);
 }
 
@@ -93,6 +101,11 @@ void AddStatistics(Rules& rules) {
   }
   for (const char* name : {"stddev", "stddev_samp"}) {
     AddReplacement(rules, name, duckdb::StdDevSampFun::GetFunction(), BindVariance);
+  }
+  for (const char* name : {kPlacesOfSampleVariance, kPlacesOfPopulationVariance}) {
+    duckdb::AggregateFunctionSet overloads(name);
+    overloads.AddFunction(WithPlaces(duckdb::VarSampFun::GetFunction()));
+    rules.Add(overloads);
   }
   Replace<duckdb::VarPopFun, StddevState>(rules, BindVariance);
   Replace<duckdb::StdDevPopFun, StddevState>(rules, BindVariance);

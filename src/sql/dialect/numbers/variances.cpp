@@ -1,5 +1,7 @@
 #include "sql/dialect/numbers/variances.h"
 
+#include <duckdb/common/exception/binder_exception.hpp>
+
 #include <boost/multiprecision/cpp_int.hpp>
 
 #include <algorithm>
@@ -7,6 +9,7 @@
 #include <ranges>
 
 #include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/syntax.h"
 
@@ -72,12 +75,17 @@ struct PowerSums {
   LongSum<2 * kWords + 1> squares;
 };
 
+// Of values that each come with their places.
+struct PlacedSums : PowerSums<2> {
+  int most_places;
+};
+
 struct Statistic : duckdb::FunctionData {
-  Statistic(std::string_view name, const LogicalType& argument)
+  Statistic(std::string_view name, const LogicalType& argument, bool is_given_places)
       : is_root(name.starts_with("stddev")),
         is_of_sample(!name.ends_with("_pop")),
         places(DigitsOf(argument).places),
-        has_idle_zeros(embedded::IsNumericType(argument)) {}
+        has_idle_zeros(is_given_places || embedded::IsNumericType(argument)) {}
   duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Statistic>(*this); }
   bool Equals(const FunctionData& other) const override { return fields() == other.Cast<Statistic>().fields(); }
   std::tuple<bool, bool, int, bool> fields() const { return {is_root, is_of_sample, places, has_idle_zeros}; }
@@ -99,8 +107,9 @@ Decimal FirstDigits(Wide digits, int places) {
   return {static_cast<Int128>(digits), places};
 }
 
-// As PostgreSQL does, it rounds the variance as any quotient, and gives the root of that the same places.
-Int128 Compute(const Statistic& statistic, uint64_t count, Wide sum, Wide squares) {
+// As PostgreSQL does, it rounds the variance as any quotient, and gives the root of that the same places. The
+// result has those, and the digits of embedded::NumericType().
+Decimal Compute(const Statistic& statistic, uint64_t count, Wide sum, Wide squares, int most_places) {
   int places_of_squares = 2 * statistic.places;
   while (statistic.has_idle_zeros && places_of_squares > 0 && sum % 10 == 0 && squares % 100 == 0) {
     sum /= 10;
@@ -109,13 +118,14 @@ Int128 Compute(const Statistic& statistic, uint64_t count, Wide sum, Wide square
   }
   const Wide dividend = squares * count - sum * sum;
   const Int128 divisor = Int128{count} * (statistic.is_of_sample ? count - 1 : count);
-  const int places = std::max(PlacesOfQuotient(FirstDigits(dividend, places_of_squares), {divisor}), places_of_squares);
+  const int places = std::max({PlacesOfQuotient(FirstDigits(dividend, places_of_squares), {divisor}), places_of_squares,
+                               2 * std::min(most_places, kNumericPlaces)});
   // Half of twice the result, rounded up, is the nearest whole number.
   const auto halve = [](const Wide& twice) { return (twice + 1) >> 1; };
   Wide digits = halve(2 * dividend * WideTenToThe(places - places_of_squares) / Wide(divisor));
   if (statistic.is_root) digits = halve(sqrt(4 * digits * WideTenToThe(places)));
   if (places > kNumericPlaces) digits = halve(2 * digits / WideTenToThe(places - kNumericPlaces));
-  return Rescale(FirstDigits(digits, std::min(places, kNumericPlaces)), kNumericPlaces);
+  return {Rescale(FirstDigits(digits, std::min(places, kNumericPlaces)), kNumericPlaces), places};
 }
 
 // The steps of an aggregate, as DuckDB calls them.
@@ -133,18 +143,33 @@ struct Steps {
     for (; rows > 0; --rows) state.Add(value);
   }
 
+  template <typename Value, typename Places, typename State, typename>
+  static void Operation(State& state, const Value& value, const Places& places, duckdb::AggregateBinaryInput&) {
+    state.Add(value);
+    state.most_places = std::max(state.most_places, places);
+  }
+
   template <typename State, typename>
   static void Combine(const State& from, State& to, duckdb::AggregateInputData&) {
+    if constexpr (std::same_as<State, PlacedSums>) to.most_places = std::max(to.most_places, from.most_places);
     to.count += from.count;
     to.sum.Absorb(from.sum);
     to.squares.Absorb(from.squares);
   }
 
-  template <typename, typename State>
-  static void Finalize(State& state, hugeint_t& result, duckdb::AggregateFinalizeData& call) {
+  template <typename Result, typename State>
+  static void Finalize(State& state, Result& result, duckdb::AggregateFinalizeData& call) {
     const auto& statistic = call.input.bind_data->Cast<Statistic>();
     if (state.count <= (statistic.is_of_sample ? 1 : 0)) return call.ReturnNull();
-    result = ToHugeint(Compute(statistic, state.count, state.sum.Magnitude(), state.squares.Magnitude()));
+    int most_places = 0;
+    if constexpr (std::same_as<State, PlacedSums>) most_places = state.most_places;
+    const auto [digits, places] =
+        Compute(statistic, state.count, state.sum.Magnitude(), state.squares.Magnitude(), most_places);
+    if constexpr (std::same_as<Result, hugeint_t>) {
+      result = ToHugeint(digits);
+    } else {
+      result = places;
+    }
   }
 };
 
@@ -162,17 +187,30 @@ AggregateFunction OverExact(const LogicalType& argument) {
   return OverExact(KindOf(argument) == Kind::kInteger ? LogicalType::BIGINT : LogicalType::HUGEINT);
 }
 
+AggregateFunction OverPlaced(std::string_view name, const LogicalType& argument) {
+  const LogicalType places = LogicalType::INTEGER;
+  return name == kPlacesOfSampleVariance || name == kPlacesOfPopulationVariance
+             ? AggregateFunction::BinaryAggregate<PlacedSums, hugeint_t, int32_t, int32_t, Steps>(argument, places,
+                                                                                                  places)
+             : AggregateFunction::BinaryAggregate<PlacedSums, hugeint_t, int32_t, hugeint_t, Steps>(
+                   argument, places, embedded::NumericType());
+}
+
 }  // namespace
 
 duckdb::unique_ptr<duckdb::FunctionData> BindVariance(duckdb::ClientContext&, AggregateFunction& function,
                                                       Arguments& arguments) {
   const LogicalType& argument = arguments[0]->return_type;
-  if (!IsExact(KindOf(argument))) return nullptr;
+  const bool is_given_places = arguments.size() == 2;
+  if (!IsExact(KindOf(argument))) {
+    if (is_given_places) throw duckdb::BinderException("No function matches: only an exact number has places");
+    return nullptr;
+  }
   const std::string name = function.name;
-  function = OverExact(argument);
+  function = is_given_places ? OverPlaced(name, WidestDecimal(DigitsOf(argument).places)) : OverExact(argument);
   function.name = name;
   function.order_dependent = duckdb::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
-  return duckdb::make_uniq<Statistic>(WrittenName(name), argument);
+  return duckdb::make_uniq<Statistic>(WrittenName(name), argument, is_given_places);
 }
 
 }  // namespace varve::sql::dialect

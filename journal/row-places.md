@@ -1,0 +1,44 @@
+# Places that differ from row to row
+
+PostgreSQL rounds a quotient, average, variance or root to no fewer places than its operands have, and each value has its
+own. `7 / 7.0` has 20 and `14 / 7.0` has 16. We took the zeros at an operand's end to be idle, so `avg(n / 7.0)` was rounded too
+early (bug 1050). We had thought that rare. It also struck whenever a sum of quotients happened to end in a zero.
+
+| Option | Verdict |
+|---|---|
+| Count all 20 places | Not built. Wrong for every quotient above 1 |
+| Refuse where the result depends on unknown places | Not built. That is nearly every `avg(a / b)` |
+| A type with its places in each value, everywhere | Not built. Every comparison, hash, kernel and file would have to learn it |
+| Compute on the operands' texts | What text did until now. It stops at a subquery or an aggregate |
+| **Compute the places beside the value, only where they are needed** | Chosen. It also replaces the texts |
+
+`PlaceFinder` says which numbers have places of their own. Inside an expression, such a number becomes a pair of digits and
+places. Between operators it stays a decimal, with an integer column beside it, so joins, groups and shuffles are unchanged.
+A sum's places are the `max` of its rows'. An average of such rows becomes a sum by a count.
+
+`CASE ... ELSE 0` and `coalesce(x, 0)` also have places by row. Following those would add an aggregate to most dashboards'
+ratios, which summaries lack. But only a zero lacks the places, and that changes no rounding, so only text follows them.
+
+## Cost
+
+Milliseconds for 100 groups of 3 million rows, on 2 cores of a busy machine. Each is a median of 7, and the two builds took
+three turns each.
+
+| | Before | After |
+|---|--:|--:|
+| `avg(r) / avg(q)` | 9, 7, 9 | 7, 9, 8 |
+| `sum(CASE WHEN q > 1 THEN r ELSE 0 END) / sum(r)` | 9, 13, 10 | 7, 10, 10 |
+| `sum(r / q)` | 282, 185, 142 | 229, 148, 143 |
+| `avg(r / q)` | 153, 117, 137 | 449, 275, 246 |
+| `avg(r / 100.0)` | 8, 5, 8 | 36, 30, 26 |
+| `stddev(r) / avg(r)` | 20, 14, 19 | 51, 58, 53 |
+| `avg` of a bare `numeric` | 35, 27, 31 | 107, 122, 116 |
+
+Places are not followed through arrays, `INTERSECT`, `EXCEPT`, or into a correlated subquery. Those were answered with the
+wrong last digits, and are now refused. None of 25,000 random statements met that.
+
+## What failed
+
+- A cast was taken for written if its place in the text differed from its operand's. A copied column and a subquery have
+  no place, so the binder's own casts passed for written ones. Now those get none.
+- A kernel for rounded quotients took the pair for an integer, and stopped the worker.

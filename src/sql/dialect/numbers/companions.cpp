@@ -1,0 +1,156 @@
+#include "sql/dialect/numbers/companions.h"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/list.hpp>
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::ColumnBinding;
+using duckdb::idx_t;
+using duckdb::LogicalOperator;
+using duckdb::LogicalType;
+using enum duckdb::LogicalOperatorType;
+
+Bound Column(idx_t table, idx_t index, const LogicalType& type = LogicalType::INTEGER) {
+  return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(type, ColumnBinding(table, index));
+}
+
+Bound Append(idx_t table, Arguments& columns, Bound column) {
+  columns.push_back(std::move(column));
+  return Column(table, columns.size() - 1, columns.back()->return_type);
+}
+
+bool RemovesDuplicates(const LogicalOperator& op) {
+  return op.type == LOGICAL_DISTINCT || (op.type == LOGICAL_UNION && !op.Cast<duckdb::LogicalSetOperation>().setop_all);
+}
+
+}  // namespace
+
+Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe)
+    : binder_(binder), plan_(plan), describe_(std::move(describe)) {
+  Index(*plan);
+}
+
+void Companions::Index(LogicalOperator& op) {
+  for (const auto& child : op.children) Index(*child);
+  for (const idx_t table : op.GetTableIndex()) sources_[table] = &op;
+  if (const auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op)) sources_[with->table_index] = &op;
+  if (RemovesDuplicates(op)) first_widths_[&op] = op.GetColumnBindings().size();
+}
+
+Bound Companions::Of(ColumnBinding column) {
+  if (!added_.contains(column)) {
+    Bound companion = Add(*sources_.at(column.table_index), column);
+    if (!companion) return nullptr;
+    added_[column] = std::move(companion);
+  }
+  return added_.at(column)->Copy();
+}
+
+Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
+  const auto [table, index] = column;
+  switch (source.type) {
+    case LOGICAL_AGGREGATE_AND_GROUP_BY:
+      if (auto& grouping = source.Cast<duckdb::LogicalAggregate>(); table == grouping.group_index) {
+        return AppendCalls(grouping.aggregate_index, source.expressions,
+                           BindAggregate(binder_.context, "max", ArgumentsOf(describe_(*grouping.groups[index]))));
+      }
+      [[fallthrough]];
+    case LOGICAL_WINDOW:
+      return AppendCalls(table, source.expressions, describe_(*source.expressions[index]));
+    case LOGICAL_PROJECTION:
+      return Append(table, source.expressions, describe_(*source.expressions[index]));
+    case LOGICAL_EXPRESSION_GET: {
+      auto& values = source.Cast<duckdb::LogicalExpressionGet>();
+      for (Arguments& row : values.expressions) row.push_back(describe_(*row[index]));
+      values.expr_types.emplace_back(LogicalType::INTEGER);
+      return Column(table, values.expr_types.size() - 1);
+    }
+    case LOGICAL_UNION:
+      return AddToInputs(source, source.children.size(), column,
+                         source.Cast<duckdb::LogicalSetOperation>().column_count);
+    case LOGICAL_MATERIALIZED_CTE:
+    case LOGICAL_RECURSIVE_CTE: {
+      auto& with = source.Cast<duckdb::LogicalCTE>();
+      const auto* recursion = dynamic_cast<duckdb::LogicalRecursiveCTE*>(&source);
+      if (!with.correlated_columns.empty() || (recursion && (!recursion->union_all || !recursion->key_targets.empty())))
+        return nullptr;
+      for (const auto& [_, op] : sources_) {
+        auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(op);
+        if (reader == nullptr || reader->cte_index != table) continue;
+        reader->chunk_types.emplace_back(LogicalType::INTEGER);
+        reader->bound_columns.emplace_back("companion");
+      }
+      // Without a recursion, the binder has counted the columns of the main query.
+      with.column_count = with.children[0]->GetColumnBindings().size();
+      return AddToInputs(source, recursion ? 2 : 1, column, with.column_count);
+    }
+    case LOGICAL_CTE_REF: {
+      Bound companion = Of({source.Cast<duckdb::LogicalCTERef>().cte_index, index});
+      if (companion) companion->Cast<duckdb::BoundColumnRefExpression>().binding.table_index = table;
+      return companion;
+    }
+    default:
+      return nullptr;
+  }
+}
+
+// These operators take columns by position, so each input gets a projection that no other companion widens. A
+// recursion asks for its own companion, so that has its place before it is described.
+Bound Companions::AddToInputs(LogicalOperator& op, size_t inputs, ColumnBinding column, idx_t& width) {
+  for (Operator& input : std::span(op.children).first(inputs)) {
+    if (input->type != LOGICAL_PROJECTION || sources_.contains(input->GetTableIndex()[0])) {
+      Arguments columns = ColumnsOf(*input);
+      columns.resize(width);
+      auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder_.GenerateTableIndex(), std::move(columns));
+      projection->AddChild(std::move(input));
+      input = std::move(projection);
+    }
+    input->expressions.push_back(BindConstant(duckdb::Value(LogicalType::INTEGER)));
+  }
+  const idx_t place = width++;
+  added_[column] = Column(column.table_index, place);
+  for (const Operator& input : std::span(op.children).first(inputs)) {
+    Bound described = describe_(*input->expressions[column.column_index]);
+    input->expressions[place] = std::move(described);
+  }
+  return Column(column.table_index, place);
+}
+
+// Rows that differ only in their companions are still duplicates.
+void Companions::KeepDuplicatesOut(Operator& op) {
+  for (Operator& child : op->children) KeepDuplicatesOut(child);
+  if (!RemovesDuplicates(*op) || op->GetColumnBindings().size() == first_widths_.at(op.get())) return;
+  if (op->type == LOGICAL_DISTINCT) {
+    op->Cast<duckdb::LogicalDistinct>().distinct_type = duckdb::DistinctType::DISTINCT_ON;
+    return;
+  }
+  op->Cast<duckdb::LogicalSetOperation>().setop_all = true;
+  Arguments keys = ColumnsOf(*op);
+  keys.resize(first_widths_.at(op.get()));
+  auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(std::move(keys), duckdb::DistinctType::DISTINCT_ON);
+  distinct->AddChild(std::move(op));
+  op = std::move(distinct);
+}
+
+Bound AppendCalls(idx_t table, Arguments& calls, Bound expression) {
+  if (expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
+      expression->GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW) {
+    return Append(table, calls, std::move(expression));
+  }
+  duckdb::ExpressionIterator::EnumerateChildren(
+      *expression, [&](Bound& operand) { operand = AppendCalls(table, calls, std::move(operand)); });
+  return expression;
+}
+
+Arguments ColumnsOf(LogicalOperator& op) {
+  op.ResolveOperatorTypes();
+  Arguments columns;
+  for (const ColumnBinding& binding : op.GetColumnBindings())
+    columns.push_back(Column(binding.table_index, binding.column_index, op.types[columns.size()]));
+  return columns;
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <duckdb/planner/binder.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/operator/logical_cte.hpp>
+
+#include <map>
+
+#include "sql/dialect/binding.h"
+
+namespace varve::sql::dialect {
+
+// Adds to a bound plan, beside a column, an INTEGER that tells something of each of its values. The companion is
+// visible wherever the column is, and no operator gives other rows for it.
+class Companions {
+ public:
+  using Operator = duckdb::unique_ptr<duckdb::LogicalOperator>;
+  // Gives the companion of an expression. That of an aggregate or window function is made from others of its kind.
+  using Describe = std::function<Bound(const duckdb::Expression&)>;
+
+  Companions(duckdb::Binder& binder, Operator& plan, Describe describe);
+
+  // Null if the column comes from an array, an outer query or a set operation other than UNION.
+  Bound Of(duckdb::ColumnBinding column);
+  // Call it after the last of those.
+  void Finish() { KeepDuplicatesOut(plan_); }
+
+ private:
+  void Index(duckdb::LogicalOperator& op);
+  Bound Add(duckdb::LogicalOperator& source, duckdb::ColumnBinding column);
+  Bound AddToInputs(duckdb::LogicalOperator& op, size_t inputs, duckdb::ColumnBinding column, duckdb::idx_t& width);
+  void KeepDuplicatesOut(Operator& op);
+
+  duckdb::Binder& binder_;
+  Operator& plan_;
+  Describe describe_;
+  std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;  // By table index.
+  std::map<const duckdb::LogicalOperator*, size_t> first_widths_;
+  duckdb::column_binding_map_t<Bound> added_;
+};
+
+// Moves the aggregates or window functions in `expression` to an operator's `calls`, and gives what is left to compute.
+Bound AppendCalls(duckdb::idx_t table, Arguments& calls, Bound expression);
+// References to all its columns.
+Arguments ColumnsOf(duckdb::LogicalOperator& op);
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,183 @@
+#include "sql/dialect/numbers/place_finder.h"
+
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/planner/expression/list.hpp>
+
+#include "embedded/jsonb.h"
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/column_scales.h"
+#include "sql/dialect/numbers/lost_places.h"
+#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/placed_numbers.h"
+#include "sql/dialect/syntax.h"
+#include "sql/dialect/text_output.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::Expression;
+using duckdb::LogicalType;
+using duckdb::LogicalTypeId;
+
+// Whatever is rounded by the places of a zero gets more than these anyway.
+constexpr int kHarmlessPlacesOfZero = 8;
+
+int AllPlacesIn(const LogicalType& type) {
+  int places = 0;
+  duckdb::TypeVisitor::Contains(type, [&](const LogicalType& part) {
+    if (part.id() == LogicalTypeId::DECIMAL) places += DigitsOf(part).places;
+    return false;
+  });
+  return places;
+}
+
+const duckdb::Value* ConstantUnderCasts(const Expression& value) {
+  if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value))
+    return ConstantUnderCasts(*cast->child);
+  const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(&value);
+  return constant ? &constant->value : nullptr;
+}
+
+bool IsNull(const Expression& value) {
+  const duckdb::Value* constant = ConstantUnderCasts(value);
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value);
+  return constant ? constant->IsNull() : cast && cast->child->return_type == LogicalType::SQLNULL;
+}
+
+bool IsZero(const Expression& value) {
+  const duckdb::Value* constant = ConstantUnderCasts(value);
+  return constant && IsExact(KindOf(constant->type())) && DecimalOf(*constant).digits == 0;
+}
+
+bool HasPlaces(const Expression& value) {
+  const LogicalType& type = value.return_type;
+  return (type == PlacedType() || duckdb::TypeVisitor::Contains(type, LogicalTypeId::DECIMAL)) && !IsNull(value);
+}
+
+// Leaves out what only orders, filters or partitions its rows.
+void ForEachInput(const Expression& value, const std::function<void(const Expression&)>& visit) {
+  if (const auto* aggregate = dynamic_cast<const duckdb::BoundAggregateExpression*>(&value)) {
+    if (!aggregate->children.empty()) visit(*aggregate->children[0]);
+  } else if (const auto* window = dynamic_cast<const duckdb::BoundWindowExpression*>(&value)) {
+    if (!window->children.empty()) visit(*window->children[0]);
+    if (window->default_expr) visit(*window->default_expr);
+  } else {
+    duckdb::ExpressionIterator::EnumerateChildren(value, visit);
+  }
+}
+
+}  // namespace
+
+Places PlaceFinder::Of(const Expression& value) const {
+  const Places places = OfSteady(value);
+  // To compute its places would draw it again.
+  return !places.are_shown() && value.IsVolatile() ? Places{.are_of_value = true, .are_lost = true} : places;
+}
+
+Places PlaceFinder::OfSteady(const Expression& value) const {
+  const LogicalType& type = value.return_type;
+  if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
+    return OfColumn(column->binding).value_or(OfStored(type));
+  if (IsStored(value)) return OfStored(type);
+  if (!HasPlaces(value)) {
+    // DuckDB's own functions make documents in its own way.
+    return {.are_lost = HasDocuments(type) && AnyOperand(value, [&](const Expression& part) {
+                          return (Calls(value, {kToJson}) || HasDocuments(part.return_type)) &&
+                                 !OfSteady(part).are_shown();
+                        })};
+  }
+  const bool drops_zeros = embedded::IsNumericType(type);
+  if (Calls(value, {kAnyPlaces})) return {.are_of_value = drops_zeros};
+  if (Calls(value, {kNumericOfFloat})) return {.are_of_value = drops_zeros, .are_lost = drops_zeros};
+  if (FixesPlaces(value)) return {.vary = drops_zeros};
+  if (Calls(value, {"+", "-", "*", "%", kCheckedRemainder, kNumericMultiply})) return OfArithmetic(value);
+
+  Places places = OfOperands(value);
+  const Expression& written = AsWritten(value);
+  if (AllPlacesIn(written.return_type) < AllPlacesIn(type)) {
+    (IsZero(written) && AllPlacesIn(type) <= kHarmlessPlacesOfZero ? places.zero_lacks_them : places.vary) = true;
+  }
+  // Our other functions of numerics give each value the places that its size calls for.
+  places.vary |= NameOf(value).starts_with("numeric_") || IsVariance(value);
+  const bool is_cast = value.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST;
+  if (!places.vary && !is_cast && !AnyOperand(value, HasPlaces)) return OfStored(type);
+  places.vary |= drops_zeros && (!places.are_of_value || Calls(value, {"sum"}));
+  return places;
+}
+
+Places PlaceFinder::OfOperands(const Expression& value) const {
+  std::optional<Places> all;
+  ForEachInput(value, [&](const Expression& input) {
+    if (HasPlaces(input)) all = all ? OfEither(*all, OfSteady(input)) : OfSteady(input);
+  });
+  return all.value_or(Places());
+}
+
+Places PlaceFinder::OfArithmetic(const Expression& number) const {
+  const bool is_product = Calls(number, {"*", kNumericMultiply});
+  Places all{.vary = embedded::IsNumericType(number.return_type)};
+  bool has_coarser_operand = false;
+  ForEachInput(number, [&](const Expression& operand) {
+    all = all | OfSteady(AsWritten(operand));
+    has_coarser_operand |= AllPlacesIn(AsWritten(operand).return_type) < AllPlacesIn(number.return_type);
+  });
+  all.vary |= all.are_of_value || (all.zero_lacks_them && has_coarser_operand && !is_product);
+  return all;
+}
+
+// A table's column, or a field of one. The fields beside it have no bearing on its places.
+bool PlaceFinder::IsStored(const Expression& value) const {
+  if (Calls(value, {"struct_extract"})) return IsStored(*value.Cast<duckdb::BoundFunctionExpression>().children[0]);
+  const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value);
+  return column != nullptr && !OfColumn(column->binding);
+}
+
+Places PlaceFinder::OfStored(const LogicalType& type) const {
+  const bool drops_zeros = duckdb::TypeVisitor::Contains(type, embedded::IsNumericType);
+  const auto adds_zeros = [](const LogicalType& part) {
+    return part.id() == LogicalTypeId::DECIMAL && HasInferredScale(part) && DigitsOf(part).places > 0;
+  };
+  return {.are_of_value = drops_zeros, .are_lost = drops_zeros || duckdb::TypeVisitor::Contains(type, adds_zeros)};
+}
+
+Places PlaceFinder::OfEither(Places one, Places other) const {
+  return one | other | Places{.vary = one.are_of_value != other.are_of_value};
+}
+
+std::string_view NameOf(const Expression& expression) {
+  if (const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression)) return call->function.name;
+  if (const auto* call = dynamic_cast<const duckdb::BoundAggregateExpression*>(&expression))
+    return WrittenName(call->function.name);
+  const auto* window = dynamic_cast<const duckdb::BoundWindowExpression*>(&expression);
+  return window && window->aggregate ? WrittenName(window->aggregate->name) : "";
+}
+
+bool Calls(const Expression& expression, std::initializer_list<std::string_view> names) {
+  return std::ranges::contains(names, NameOf(expression));
+}
+
+bool IsVariance(const Expression& expression) {
+  return embedded::IsNumericType(expression.return_type) &&
+         Calls(expression, {"variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"});
+}
+
+bool FixesPlaces(const Expression& number) {
+  return IsWrittenCast(number) || Calls(number, {"round", "trunc", "floor", "ceil", "ceiling"});
+}
+
+bool HasDocuments(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(
+      type, [](const LogicalType& part) { return part.IsJSONType() || embedded::IsJsonb(part); });
+}
+
+const Expression& AsWritten(const Expression& number) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number);
+  if (cast == nullptr || IsWrittenCast(*cast)) return number;
+  const LogicalType& before = cast->child->return_type;
+  const bool was_exact = duckdb::TypeVisitor::Contains(before, [](const auto& part) { return IsExact(KindOf(part)); });
+  return was_exact && AllPlacesIn(before) <= AllPlacesIn(cast->return_type) ? AsWritten(*cast->child) : number;
+}
+
+}  // namespace varve::sql::dialect

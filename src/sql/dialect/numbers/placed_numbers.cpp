@@ -1,0 +1,118 @@
+#include "sql/dialect/numbers/placed_numbers.h"
+
+#include <duckdb/common/exception/binder_exception.hpp>
+#include <duckdb/parser/written_values.hpp>
+
+#include <fmt/format.h>
+
+#include "sql/dialect/numbers/exact_column.h"
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/parts.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::DataChunk;
+using duckdb::ExpressionState;
+using duckdb::idx_t;
+using duckdb::LogicalType;
+using duckdb::Vector;
+
+Decimal WithPlaces(Decimal number, Decimal wanted) {
+  const int places = PlacesThatFit(static_cast<int>(wanted.digits), WholeDigits(number));
+  return {Rescale(number, places), places};
+}
+
+Decimal Sum(Decimal left, Decimal right) {
+  const int places =
+      PlacesThatFit(std::max(left.places, right.places), std::max(WholeDigits(left), WholeDigits(right)) + 1);
+  const auto sum = duckdb::Hugeint::Add(ToHugeint(Rescale(left, places)), ToHugeint(Rescale(right, places)));
+  return {Rescale({ToInt128(sum), places}, places), places};
+}
+
+Decimal Difference(Decimal left, Decimal right) { return Sum(left, {-right.digits, right.places}); }
+
+Decimal Distance(Decimal left, Decimal right) {
+  const Decimal difference = Difference(left, right);
+  return {std::max(difference.digits, -difference.digits), difference.places};
+}
+
+template <auto kCompute>
+void ForRows(DataChunk& operands, ExpressionState&, Vector& result) {
+  ComputePlaced(operands, result, kCompute);
+}
+
+void WithAllPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
+  // A type with fewer places than an average of bigints was chosen because it holds all digits.
+  const int held = DigitsOf(operands.data[0].GetType()).places;
+  ComputePlaced(operands, result, [=](Decimal number, Decimal wanted) {
+    if (held < embedded::kNumericPlaces - 1 || wanted.digits <= held) return WithPlaces(number, wanted);
+    throw duckdb::OutOfRangeException("a numeric with over %d places cannot become text here; round it", held);
+  });
+}
+
+void PlacesOf(DataChunk& operands, ExpressionState&, Vector& result) {
+  ComputeRows<int32_t>(operands, result, [](const ExactColumn& numbers, const ExactColumn&, idx_t row) {
+    return numbers.AsShown(row).places;
+  });
+}
+
+// SQL can name this one, so that a summary can have it in a measure.
+duckdb::ScalarFunction PlacesOfFunction() {
+  duckdb::ScalarFunction function = DefineForPlans(kPlacesOf, 1, PlacesOf, LogicalType::INTEGER);
+  function.bind = [](duckdb::ClientContext&, duckdb::ScalarFunction&, Arguments& arguments) {
+    if (!IsExact(KindOf(arguments[0]))) throw duckdb::BinderException("%s takes an exact number", kPlacesOf);
+    return duckdb::unique_ptr<duckdb::FunctionData>();
+  };
+  return function;
+}
+
+void PlacesOfText(DataChunk& operands, ExpressionState&, Vector& result) {
+  duckdb::UnaryExecutor::Execute<duckdb::string_t, int32_t>(
+      operands.data[0], result, operands.size(), [](duckdb::string_t text) {
+        const duckdb::WrittenNumber number(text.GetString());
+        const duckdb::Value exact = number.IsValid() ? number.TryExact() : duckdb::Value();
+        return IsExact(KindOf(exact.type())) ? DigitsOf(exact.type()).places : embedded::kMostDigits;
+      });
+}
+
+void TextWithPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
+  ComputeRows<duckdb::string_t>(operands, result, [&](const ExactColumn& numbers, const ExactColumn&, idx_t row) {
+    const Decimal number = numbers.AsShown(row);
+    std::string text = fmt::format("{:0{}}", number.digits, number.places + (number.digits < 0 ? 2 : 1));
+    if (number.places > 0) text.insert(text.size() - number.places, ".");
+    return duckdb::StringVector::AddString(result, text);
+  });
+}
+
+const std::vector<duckdb::ScalarFunction>& Functions() {
+  static const std::vector functions{
+      DefineForPlans(kWithPlaces, 2, ForRows<WithPlaces>, PlacedType()),
+      DefineForPlans(kWithAllPlaces, 2, WithAllPlaces, PlacedType()),
+      DefineForPlans(kPlacedSum, 2, ForRows<Sum>, PlacedType()),
+      DefineForPlans(kPlacedDifference, 2, ForRows<Difference>, PlacedType()),
+      DefineForPlans(kPlacedDistance, 2, ForRows<Distance>, PlacedType()),
+      PlacesOfFunction(),
+      DefineForPlans(kPlacesOfText, 1, PlacesOfText, LogicalType::INTEGER),
+      DefineForPlans(kTextWithPlaces, 1, TextWithPlaces, LogicalType::VARCHAR),
+  };
+  return functions;
+}
+
+}  // namespace
+
+const LogicalType& PlacedType() {
+  static const LogicalType type =
+      LogicalType::STRUCT({{"digits", LogicalType::HUGEINT}, {"places", LogicalType::INTEGER}});
+  return type;
+}
+
+const duckdb::ScalarFunction& PlacedFunction(std::string_view name) {
+  return *std::ranges::find(Functions(), name, &duckdb::ScalarFunction::name);
+}
+
+void AddPlacedNumbers(Rules& rules) {
+  for (const duckdb::ScalarFunction& function : Functions()) rules.Add(function);
+}
+
+}  // namespace varve::sql::dialect

@@ -1,0 +1,288 @@
+#include "sql/dialect/numbers/row_places.h"
+
+#include <duckdb/optimizer/column_binding_replacer.hpp>
+#include <duckdb/planner/expression/list.hpp>
+
+#include "base/error.h"
+#include "sql/dialect/numbers/companions.h"
+#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/numeric_calls.h"
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/place_finder.h"
+#include "sql/dialect/numbers/placed_numbers.h"
+#include "sql/dialect/syntax.h"
+#include "sql/dialect/text_output.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::BoundCaseExpression;
+using duckdb::BoundFunctionExpression;
+using duckdb::BoundWindowExpression;
+using duckdb::Expression;
+using duckdb::ExpressionType;
+using duckdb::LogicalType;
+using Operator = Companions::Operator;
+
+template <typename... Operand>
+Bound Call(std::string_view name, Operand... operands) {
+  const duckdb::ScalarFunction& function = PlacedFunction(name);
+  return duckdb::make_uniq<BoundFunctionExpression>(function.return_type, function, ArgumentsOf(std::move(operands)...),
+                                                    nullptr);
+}
+
+Bound Integer(int number) { return BindConstant(duckdb::Value::INTEGER(number)); }
+
+// The first argument of an aggregate or a window function.
+const Expression& InputOf(const Expression& call) {
+  return *(call.IsWindow() ? call.Cast<BoundWindowExpression>().children
+                           : call.Cast<duckdb::BoundAggregateExpression>().children)[0];
+}
+
+// Another aggregate, with the filter, order and window of `call`.
+Bound OverSameRows(duckdb::ClientContext& connection, const Expression& call, std::string_view name,
+                   Arguments arguments) {
+  Bound result = BindAggregate(connection, std::string(name), std::move(arguments));
+  auto& aggregate = result->Cast<duckdb::BoundAggregateExpression>();
+  Bound copy = call.Copy();
+  if (auto* window = dynamic_cast<BoundWindowExpression*>(copy.get())) {
+    window->return_type = aggregate.return_type;
+    *window->aggregate = aggregate.function;
+    window->bind_info = std::move(aggregate.bind_info);
+    window->children = std::move(aggregate.children);
+    return copy;
+  }
+  auto& model = copy->Cast<duckdb::BoundAggregateExpression>();
+  aggregate.aggr_type = model.aggr_type;
+  aggregate.filter = std::move(model.filter);
+  aggregate.order_bys = std::move(model.order_bys);
+  return result;
+}
+
+Bound AsSumByCount(duckdb::ClientContext& connection, const Expression& average) {
+  const auto over_same_rows = [&](const char* name) {
+    return OverSameRows(connection, average, name, ArgumentsOf(InputOf(average).Copy()));
+  };
+  return BindQuotient(over_same_rows("sum"), over_same_rows("count"), DigitsOf(average.return_type).places);
+}
+
+bool NeedsPlacesOfRows(const PlaceFinder& finder, const Expression& call) {
+  const Places places = finder.Of(InputOf(call));
+  return (places.vary || places.are_of_value) && !call.IsVolatile();
+}
+
+[[noreturn]] void ThrowUnfollowed() {
+  throw Error(sqlstate::kNotSupported,
+              "a numeric whose places differ from row to row loses them on its way here, as through an array or into a "
+              "correlated subquery; first say how many it has, with round(x, 10) or trim_scale(x)");
+}
+
+class Follower {
+ public:
+  Follower(duckdb::Binder& binder, Operator& plan)
+      : connection_(binder.context),
+        companions_(binder, plan, [this](const Expression& number) { return PlacesOf(number); }) {
+    plan->ResolveOperatorTypes();
+    finder_.Visit(*plan);
+  }
+
+  // Gives everything in it that depends on its operands' places those places.
+  void Mend(Expression& expression) {
+    auto* call = dynamic_cast<BoundFunctionExpression*>(&expression);
+    if (call && RoundsByPlaces(call->function.name)) {
+      for (Bound& operand : call->children) {
+        if (operand->return_type != PlacedType() && finder_.Of(*operand).vary) operand = Placed(*operand, kWithPlaces);
+      }
+    } else if (Calls(expression, {kOutput}) && call->children[0]->return_type.id() == duckdb::LogicalTypeId::DECIMAL) {
+      if (const Places places = finder_.Of(*call->children[0]); !places.are_shown() && !places.are_lost) {
+        call->children[0] = Placed(*call->children[0], kWithAllPlaces);
+        call->function = PlacedFunction(kTextWithPlaces);
+      }
+    }
+    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& operand) { Mend(operand); });
+  }
+
+  // Null unless it is a variance of numbers whose places vary.
+  Bound MendedVariance(const Expression& call) {
+    if (!IsVariance(call) || !NeedsPlacesOfRows(finder_, call)) return nullptr;
+    const Expression& number = InputOf(call);
+    return OverSameRows(connection_, call, Replacing(NameOf(call)), ArgumentsOf(number.Copy(), PlacesOf(number)));
+  }
+
+  void Finish() { companions_.Finish(); }
+
+ private:
+  Bound PlacesOf(const Expression& number) {
+    const bool is_of_rows = number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
+                            number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW;
+    Bound places = is_of_rows ? PlacesOfRows(number) : Call(kPlacesOf, Operand(number, kWithPlaces));
+    Mend(*places);
+    return places;
+  }
+
+  Bound PlacesOfRows(const Expression& call) {
+    const Expression& input = InputOf(call);
+    const auto over_same_rows = [&](std::string_view name, auto... others) {
+      return OverSameRows(connection_, call, name, ArgumentsOf(PlacesOf(input), std::move(others)...));
+    };
+    if (Calls(call, {"sum"})) return over_same_rows("max");
+    if (Calls(call, {"min", "max"})) return over_same_rows(fmt::format("arg_{}", NameOf(call)), input.Copy());
+    if (Calls(call, {"first", "last", "any_value"})) return over_same_rows(NameOf(call));
+    if (Calls(call, {kNumericAverage})) return PlacesOf(*AsSumByCount(connection_, call));
+    if (IsVariance(call)) {
+      const char* name = NameOf(call).ends_with("_pop") ? kPlacesOfPopulationVariance : kPlacesOfSampleVariance;
+      return OverSameRows(connection_, call, name, ArgumentsOf(input.Copy(), PlacesOf(input)));
+    }
+    if (!NameOf(call).empty()) ThrowUnfollowed();
+    // Such as lag, which takes one row's value.
+    Bound copy = call.Copy();
+    auto& window = copy->Cast<BoundWindowExpression>();
+    window.return_type = LogicalType::INTEGER;
+    window.children[0] = PlacesOf(input);
+    if (window.default_expr) window.default_expr = PlacesOf(*window.default_expr);
+    return copy;
+  }
+
+  // Something that ExactColumn reads with the places of `given`. `join` joins a column to its companion.
+  Bound Operand(const Expression& given, const char* join) {
+    const Expression& number = AsWritten(given);
+    const Places places = finder_.Of(number);
+    if (number.return_type == PlacedType() || (!places.vary && !places.zero_lacks_them)) return number.Copy();
+    if (FixesPlaces(number)) return Call(join, number.Copy(), Integer(DigitsOf(number.return_type).places));
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number)) {
+      Bound companion = companions_.Of(column->binding);
+      if (!companion) ThrowUnfollowed();
+      return Call(join, number.Copy(), std::move(companion));
+    }
+    if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number)) {
+      return Call(join, number.Copy(),
+                  IsExact(KindOf(cast->child))
+                      ? PlacesOf(*cast->child)
+                      : Call(kPlacesOfText, BindCast(connection_, cast->child->Copy(), LogicalType::VARCHAR)));
+    }
+    const auto* call = dynamic_cast<const BoundFunctionExpression*>(&number);
+    return call ? PlacedCall(*call, join) : PlacedChoice(number.Copy(), join);
+  }
+
+  Bound Placed(const Expression& number, const char* join) {
+    Bound operand = Operand(number, join);
+    return operand->return_type == PlacedType() ? std::move(operand) : Call(kPlacedSum, std::move(operand), Integer(0));
+  }
+
+  Bound PlacedChoice(Bound choice, const char* join) {
+    const auto place = [&](Bound& alternative) { alternative = Placed(*alternative, join); };
+    if (auto* cases = dynamic_cast<BoundCaseExpression*>(choice.get())) {
+      for (duckdb::BoundCaseCheck& check : cases->case_checks) place(check.then_expr);
+      place(cases->else_expr);
+    } else if (choice->GetExpressionType() == ExpressionType::OPERATOR_COALESCE) {
+      std::ranges::for_each(choice->Cast<duckdb::BoundOperatorExpression>().children, place);
+    } else {
+      ThrowUnfollowed();
+    }
+    choice->return_type = PlacedType();
+    return choice;
+  }
+
+  Bound PlacedCall(const BoundFunctionExpression& call, const char* join) {
+    const Arguments& operands = call.children;
+    if (Calls(call, {"+", "-", "abs", "@"})) {
+      const char* name = Calls(call, {"+"}) ? kPlacedSum : Calls(call, {"-"}) ? kPlacedDifference : kPlacedDistance;
+      return Call(name, operands.size() == 2 ? Operand(*operands[0], join) : Integer(0),
+                  Operand(*operands.back(), join));
+    }
+    if (Calls(call, {"%", kCheckedRemainder})) {
+      return Call(join, call.Copy(), BindCall(connection_, "greatest", PlacesOf(*operands[0]), PlacesOf(*operands[1])));
+    }
+    if (Calls(call, {"greatest", "least"})) {
+      auto first_equal = duckdb::make_uniq<BoundCaseExpression>(call.return_type);
+      for (const Bound& operand : operands) {
+        duckdb::BoundCaseCheck& check = first_equal->case_checks.emplace_back();
+        check.when_expr = duckdb::make_uniq<duckdb::BoundComparisonExpression>(ExpressionType::COMPARE_EQUAL,
+                                                                               operand->Copy(), call.Copy());
+        check.then_expr = operand->Copy();
+      }
+      first_equal->else_expr = std::move(first_equal->case_checks.back().then_expr);
+      first_equal->case_checks.pop_back();
+      return PlacedChoice(std::move(first_equal), join);
+    }
+    const bool is_product = Calls(call, {"*", kNumericMultiply});
+    if (!is_product && !RoundsByPlaces(call.function.name)) ThrowUnfollowed();
+    Bound result = is_product ? BindProduct(Operand(*operands[0], join), Operand(*operands[1], join), 0) : call.Copy();
+    result->return_type = result->Cast<BoundFunctionExpression>().function.return_type = PlacedType();
+    return result;
+  }
+
+  duckdb::ClientContext& connection_;
+  PlaceFinder finder_;
+  Companions companions_;
+};
+
+// Inputs come first.
+void ForEachOperator(Operator& op, const std::function<void(Operator&)>& visit) {
+  for (Operator& child : op->children) ForEachOperator(child, visit);
+  visit(op);
+}
+
+std::vector<Expression*> ExpressionsOf(Operator& plan) {
+  std::vector<Expression*> all;
+  ForEachOperator(plan, [&](Operator& op) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(*op, [&](Bound* root) { all.push_back(root->get()); });
+  });
+  return all;
+}
+
+bool MayDependOnPlaces(const Expression& expression) {
+  return RoundsByPlaces(NameOf(expression)) || Calls(expression, {kOutput, kNumericAverage}) ||
+         IsVariance(expression) || AnyOperand(expression, MayDependOnPlaces);
+}
+
+// An average whose rows have places of their own becomes a quotient, in a projection over its operator.
+void SpellOutAverages(duckdb::Binder& binder, Operator& plan) {
+  plan->ResolveOperatorTypes();
+  PlaceFinder finder;
+  finder.Visit(*plan);
+  const auto is_spelled = [&](const Bound& call) {
+    return Calls(*call, {kNumericAverage}) && NeedsPlacesOfRows(finder, *call);
+  };
+  ForEachOperator(plan, [&](Operator& slot) {
+    duckdb::LogicalOperator& op = *slot;
+    if (std::ranges::none_of(op.expressions, is_spelled)) return;
+    const auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op);
+    const duckdb::idx_t table = grouping ? grouping->aggregate_index : op.GetTableIndex()[0];
+    auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(op));
+    duckdb::ColumnBindingReplacer replacer;
+    for (const auto [place, column] : projection->expressions | std::views::enumerate) {
+      const duckdb::ColumnBinding old = column->Cast<duckdb::BoundColumnRefExpression>().binding;
+      replacer.replacement_bindings.emplace_back(old, duckdb::ColumnBinding(projection->table_index, place));
+      if (old.table_index == table && is_spelled(op.expressions[old.column_index]))
+        column = AppendCalls(table, op.expressions, AsSumByCount(binder.context, *op.expressions[old.column_index]));
+    }
+    replacer.stop_operator = projection.get();
+    projection->AddChild(std::move(slot));
+    slot = std::move(projection);
+    replacer.VisitOperator(*plan);
+    plan->ResolveOperatorTypes();
+    finder.Visit(*plan);
+  });
+}
+
+}  // namespace
+
+void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
+  if (std::ranges::none_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); })) return;
+  SpellOutAverages(binder, plan);
+  std::vector<duckdb::LogicalOperator*> operators;
+  ForEachOperator(plan, [&](Operator& op) { operators.push_back(op.get()); });
+  Follower follower(binder, plan);
+  for (duckdb::LogicalOperator* op : operators) {
+    // Companions may be appended meanwhile.
+    for (size_t i = op->expressions.size(); i-- > 0;) {
+      if (Bound mended = follower.MendedVariance(*op->expressions[i])) op->expressions[i] = std::move(mended);
+    }
+  }
+  for (Expression* root : ExpressionsOf(plan)) follower.Mend(*root);
+  follower.Finish();
+  plan->ResolveOperatorTypes();
+}
+
+}  // namespace varve::sql::dialect

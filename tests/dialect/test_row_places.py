@@ -1,0 +1,170 @@
+"""A numeric has places of its own, which decide its text and the rounding of what is computed from it."""
+
+import random
+from collections import Counter
+
+import psycopg
+import pytest
+
+CLUSTER_OPTIONS = {"workers": 2}
+
+
+@pytest.fixture(scope="module")
+def both(cluster, postgres_dsn):
+    """Connections to PostgreSQL and to Varve. Many quotients of the numbers in `t` come out even."""
+    rng = random.Random(1)
+
+    def row(id):
+        values = (
+            ["7", "14", "28", "700000", "0", "-21", "NULL"],
+            ["1.50", "3", "0.07", "42000", "9.99", "NULL"],
+            ["0.5", "2", "1.00000000000000005", "3.00000000000000015", "NULL"],
+        )
+        return f"({id}, {id // 3}, {', '.join(map(rng.choice, values))})"
+
+    loads = [", ".join(row(id) for id in range(first, 90, 2)) for first in (0, 1)]
+    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
+        for db in (postgres, varve):
+            db.execute("CREATE TABLE t (id int, g int, n int, a numeric(12, 2), bare numeric)")
+            for rows in loads:
+                db.execute(f"INSERT INTO t VALUES {rows}")
+        yield postgres, varve
+
+
+def assert_same(both, query):
+    expected, got = (Counter(db.execute(query).fetchall()) for db in both)
+    assert got == expected, query
+
+
+SOURCES = [
+    *("n / 7.0", "a / 100.0", "a / 3 + 1", "-(n / 7.0) * 2", "abs(n / 7.0)", "sqrt(a * 6)", "(n / 7.0) % 11", "a"),
+    *("coalesce(a, 0)", "coalesce(a, 0) + n", "CASE WHEN n > 7 THEN n / 28.0 ELSE a END", "greatest(n / 7.0, 1.5)"),
+    *(
+        "round(a, 20)",
+        "(n || '.0')::numeric(38, 20)",
+        "(n / 7.0)::numeric(38, 20)",
+        "(n || '.000000000000000000')::numeric",
+        "bare",
+        "bare * 2",
+        "n / 7.0 / 2",
+    ),
+]
+# Each has the columns g and x. Which of several equal values PostgreSQL keeps is open, but here they have equal places.
+ROUTES = [
+    "SELECT g, {} AS x FROM t",
+    "SELECT g, sum({}) FILTER (WHERE id <> 4) AS x FROM t GROUP BY ROLLUP (g)",
+    "SELECT g, avg({}) AS x FROM t GROUP BY g",
+    "SELECT g, stddev_pop({}) AS x FROM t GROUP BY g",
+    "SELECT g, min({}) AS x FROM t GROUP BY g",
+    "SELECT min(g) AS g, {} AS x FROM t GROUP BY 2",
+    "SELECT DISTINCT g, {} AS x FROM t",
+    "SELECT g, max({}) OVER (PARTITION BY g) AS x FROM t",
+    "SELECT g, avg({}) OVER (ORDER BY id ROWS 1 PRECEDING) AS x FROM t",
+    "SELECT g, lag({}, 2, 1) OVER (ORDER BY id) AS x FROM t",
+    "SELECT g, {} AS x FROM t UNION ALL VALUES (50, 1), (51, 2.50)",
+    "SELECT g, {} AS x FROM t UNION SELECT 50, 7",
+    "SELECT g, (SELECT {} FROM t WHERE id = o.id + 1) AS x FROM t o",
+    "SELECT g, x FROM t LEFT JOIN (SELECT id, {} AS x FROM t ORDER BY id LIMIT 70) s USING (id)",
+    "WITH s AS MATERIALIZED (SELECT id, g, {} AS x FROM t) SELECT p.g, p.x + q.x AS x FROM s p JOIN s q USING (id)",
+]
+USES = ["x / 0.3", "1000 / nullif(x, 0)", "sqrt(abs(x) * 2)", "avg(x)", "stddev(x)"]
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_result_keeps_the_places_of_its_operands(both, route):
+    for source in SOURCES:
+        for use in USES:
+            groups = "GROUP BY g" if use.endswith("(x)") else ""
+            # The first condition leaves out operands that were themselves rounded to 20 places.
+            rows = f"FROM ({route.format(source)}) s WHERE round(x, 17) = round(x, 20) AND abs(x) > 0.01"
+            if "stddev" not in route or source in ("a", "coalesce(a, 0) + n"):
+                assert_same(both, f"SELECT round({use}, 20) {rows} {groups}")
+
+
+@pytest.mark.parametrize("route", [route for route in ROUTES if "stddev" not in route])
+def test_text_has_the_places_of_its_number(both, route):
+    for source in SOURCES:
+        if "bare" not in source:
+            assert_same(both, f"SELECT x::text FROM ({route.format(source)}) s")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        *(
+            f"SELECT round({value}, 20) FROM (VALUES (7), (14), (28)) v(n)"
+            for value in ("stddev(n / 7.0)", "avg(n / 7.0)", "sqrt(2 * min(n / 7.0))", "min(n / 7.0) / 0.3")
+        ),
+        "SELECT round(stddev(a) / avg(a), 20), variance(a)::text, round(max(a), 20)::text FROM t GROUP BY g",
+        "SELECT g FROM t GROUP BY g HAVING avg(a / 3) > 1 ORDER BY avg(DISTINCT n / 7.0) / 3, g LIMIT 5",
+        "SELECT (CASE WHEN n > 7 THEN a ELSE (SELECT max(n) / 9 FROM t) END)::text FROM t",
+        "SELECT coalesce(a, 100000000000000000) / 3 FROM t",
+        "SELECT count(*), round(sum(x / 3), 9) FROM (SELECT n / 7.0 AS x FROM t UNION SELECT 1) s",
+        "SELECT count(*), round(sum(x / 3), 9) FROM (SELECT DISTINCT coalesce(n / 7.0, 1) AS x FROM t) s",
+        "WITH RECURSIVE r(i, x, y) AS (SELECT 0, n / 7.0, n / 2.0 FROM t WHERE n BETWEEN 1 AND 99 "
+        "UNION ALL SELECT i + 1, y / 3, x / 0.5 FROM r WHERE i < 4) SELECT i, x::text, y FROM r",
+    ],
+)
+def test_as_postgres(both, query):
+    assert_same(both, query)
+
+
+def test_a_write_computes_with_the_same_places(both):
+    means = "(SELECT g, avg(n / 7.0) AS x FROM t GROUP BY g) s"
+    for db in both:
+        db.execute(f"CREATE TABLE w AS SELECT g, (x / 3)::numeric(30, 20) AS y FROM {means} WHERE g < 9")
+        db.execute(f"INSERT INTO w SELECT g, x / 7 FROM {means} WHERE g > 20")
+        db.execute(f"UPDATE w SET y = x / 9 FROM {means} WHERE s.g = w.g AND w.g < 4")
+        db.execute(f"MERGE INTO w USING {means} ON s.g = w.g WHEN NOT MATCHED THEN INSERT VALUES (s.g, x / 0.3)")
+        db.execute(f"DELETE FROM w USING {means} WHERE s.g = w.g AND x / 3 < 0")
+    assert_same(both, "SELECT * FROM w")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT x / 3 FROM (SELECT unnest(array_agg({})) AS x FROM t) s",
+        "SELECT x / 3 FROM (SELECT {} AS x FROM t EXCEPT SELECT 2.000) s",
+        "SELECT (SELECT max(x / (id + 1)) FROM t WHERE id < s.id) FROM (SELECT id, {} AS x FROM t) s",
+    ],
+)
+def test_places_that_cannot_be_followed_are_refused(both, query):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="round"):
+        both[1].execute(query.format("n / 7.0"))
+    assert_same(both, query.format("round(n / 7.0, 3)"))
+
+
+def test_a_random_number_is_drawn_once(both):
+    [(mean,)] = both[1].execute("SELECT avg(CASE WHEN random() < 0.5 THEN (id - id + 7) / 7.0 END) FROM t")
+    assert mean == 1
+
+
+def test_whole_numbers_that_a_table_was_made_from_become_text(both):
+    for db in both:
+        db.execute(
+            "CREATE TABLE made AS SELECT extract(year FROM DATE '2024-01-01' + g) y, sum(n::bigint) s FROM t GROUP BY g"
+        )
+    assert_same(both, "SELECT md5(y::text || '-' || s) FROM made")
+
+
+def test_workers_follow_places_in_kernels(both):
+    both[1].execute("SET fused_kernels = on")
+    for value in ("avg(a / 3)", "stddev(n / 7.0)", "sum(bare) / 3", "stddev(a) / avg(a)"):
+        query = f"SELECT g, round({value}, 20) FROM t GROUP BY g"
+        assert "Path: fused" in str(both[1].execute(f"EXPLAIN {query}").fetchall()), value
+        assert_same(both, query)
+
+
+def test_a_summary_keeps_the_places_of_a_bare_numeric(both):
+    both[1].execute("CREATE SUMMARY means AS SELECT avg(bare) FROM t GROUP BY g")
+    both[1].execute("OPTIMIZE t")
+    query = "SELECT g, avg(bare), sum(bare) / 7 FROM t GROUP BY g"
+    assert "means" in both[1].execute(f"EXPLAIN {query}").fetchall()[-1][0]
+    assert_same(both, query)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1050: a table keeps no zeros at a number's end")
+def test_a_table_keeps_the_places_of_each_value(both):
+    for db in both:
+        db.execute("CREATE TABLE shares AS SELECT n / 7.0 AS x FROM (VALUES (7), (14), (28)) v(n)")
+    assert_same(both, "SELECT avg(x) FROM shares")
