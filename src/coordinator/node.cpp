@@ -209,7 +209,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     state.admission.Tick();
   });
   state.loop.Every(schedule::kSamplePeriod, [&state] {
-    state.monitor.Tick();
+    state.monitor.Tick(state.dispatcher.TakeScannedWarehouses());
     state.AnnounceIfChanged();
   });
   state.loop.Every(TableHolds::kRenewalPeriod, [&state] { state.table_holds.Renew(); });

@@ -46,26 +46,35 @@ bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
 }
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
+  NoteIfEmpty(now);
+  if (entries_.erase(id) == 0 && entries_.size() >= capacity_.statements) return verdicts_.push_back({id, false});
+  const auto [entry, is_new] = entries_.emplace(
+      id, Entry{.stage = Stage::kAwaitingWorkers, .user = user, .width = 1, .since = now, .size = size});
+  if (capacity_.phase != Phase::kResuming) Enqueue(entry, now);
+  Decide(now);
+}
+
+void AdmissionQueue::Enqueue(Entries::iterator entry, Instant now) {
+  const ScanSize size = entry->second.size;
   const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
   const bool is_long = IsLong(size);
-  NoteIfEmpty(now);
-  const bool has_place = entries_.erase(id) > 0 || entries_.size() < capacity_.statements;
-  if (!has_place || (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting)) {
-    verdicts_.push_back({id, false});
-    return;
-  }
-  entries_[id] = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
-                  .user = user,
-                  .is_light = size.is_light,
-                  .width = WidthOf(size),
-                  .since = now,
-                  .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0))};
-  Decide(now);
+  if (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting) return Refuse(entry);
+  entry->second = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
+                   .user = entry->second.user,
+                   .is_light = size.is_light,
+                   .width = WidthOf(size),
+                   .since = now,
+                   .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0))};
 }
 
 void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
   Entry& entry = entries_.try_emplace(id, Entry{.stage = Stage::kOverdue, .since = now}).first->second;
   entry.width = std::max(entry.width, WidthOf(size));
+}
+
+void AdmissionQueue::NoteCold(Id id, Instant now) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.cold_until = now + kColdFor;
+  if (capacity_.phase == Phase::kNew) last_empty_ = now;
 }
 
 void AdmissionQueue::Leave(Id id, Instant now) {
@@ -80,6 +89,11 @@ double AdmissionQueue::demand() const {
 }
 
 void AdmissionQueue::Decide(Instant now) {
+  for (const auto entry : In(Stage::kAwaitingWorkers)) {
+    if (capacity_.phase == Phase::kResuming && now - entry->second.since < kLongestWait) continue;
+    last_empty_ = now;
+    Enqueue(entry, now);
+  }
   MoveOverdueAside(now);
   StartShort(now);
   StartLong(now);
@@ -118,6 +132,7 @@ void AdmissionQueue::StartShort(Instant now) {
   std::map<User, size_t> running;
   std::set<User> with_runaways;
   double width = 0;
+  double of_cold = 0;
   double of_runaways = 0;  // Overdue, and with no room to move aside.
   for (const auto& [id, entry] : entries_) {
     const bool is_running = entry.stage == Stage::kShortRunning;
@@ -125,6 +140,7 @@ void AdmissionQueue::StartShort(Instant now) {
     if (is_overdue && !entry.is_light) with_runaways.insert(entry.user);
     if (!is_running) continue;
     ++running[entry.user];
+    if (now < entry.cold_until && (of_cold += entry.width) <= kColdWidth * capacity_.share) continue;
     width += entry.width;
     if (is_overdue && !entry.is_light) of_runaways += entry.width;
   }

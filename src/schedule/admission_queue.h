@@ -20,6 +20,13 @@ struct ScanSize {
   uint64_t most_threads = UINT64_MAX;  // By that shape too.
 };
 
+// Of a warehouse.
+enum class Phase {
+  kResuming,  // Statements wait for its workers.
+  kNew,       // Its caches may be empty.
+  kSettled,
+};
+
 // Decides when one coordinator's statements may use one warehouse, and which are refused. No I/O and no lock.
 //
 // Limits are in widths. A statement's width is the part of the warehouse's threads that it could keep busy, so a width
@@ -34,6 +41,7 @@ class AdmissionQueue {
     double share = 1;      // Of each limit, for this coordinator.
     size_t statements = kMostStatements;
     uint64_t workers = 1;
+    Phase phase = Phase::kSettled;
   };
 
   struct Verdict {
@@ -51,6 +59,8 @@ class AdmissionQueue {
   void Arrive(Id id, ScanSize size, Instant now, User user = 0);
   // For a statement that was admitted before, and starts another scan or is back from waiting for its client.
   void Continue(Id id, ScanSize size, Instant now);
+  // It is waiting for the store. The next decision takes that into account.
+  void NoteCold(Id id, Instant now);
   void Leave(Id id, Instant now);
   void Tick(Instant now) {
     expected_ = 0;
@@ -66,7 +76,7 @@ class AdmissionQueue {
   bool empty() const { return entries_.empty(); }
 
  private:
-  enum class Stage { kPlanning, kShortWaiting, kShortRunning, kOverdue, kLongWaiting, kLongRunning };
+  enum class Stage { kPlanning, kAwaitingWorkers, kShortWaiting, kShortRunning, kOverdue, kLongWaiting, kLongRunning };
 
   struct Entry {
     Stage stage = Stage::kShortWaiting;
@@ -75,10 +85,13 @@ class AdmissionQueue {
     double width = 0;
     Instant since;  // In this stage.
     Duration setback{};
+    ScanSize size;  // While it awaits workers.
+    Instant cold_until;
   };
   using Entries = std::map<Id, Entry>;
 
   bool HasRoomFor(User user, bool is_light, size_t besides, Instant now);
+  void Enqueue(Entries::iterator entry, Instant now);
   void Decide(Instant now);
   void NoteIfEmpty(Instant now);
   void MoveOverdueAside(Instant now);

@@ -33,14 +33,26 @@ std::optional<uint32_t> ScalingPolicy::Observe(const catalog::pb::Warehouse& war
     --regrets_;
     regrets_changed_ = now;
   }
+  if (samples_.empty() || sample.was_used || !sample.complete) idle_since_ = now;
   samples_.push_back(sample);
   while (std::ssize(samples_) > CalmSamples()) samples_.pop_front();
 
-  const uint32_t size = Larger().or_else([this] { return Smaller(); }).value_or(warehouse.size());
-  const uint32_t allowed = std::clamp(size, warehouse.min_size(), warehouse.max_size());
-  if (allowed == warehouse.size()) return std::nullopt;
+  const uint32_t size = Wanted(now);
+  if (size == warehouse.size()) return std::nullopt;
   samples_.clear();
-  return allowed;
+  if (warehouse.size() == 0) asked_to_resume_ = now;
+  return size;
+}
+
+uint32_t ScalingPolicy::Wanted(Instant now) const {
+  if (warehouse_.size() == 0) {
+    return samples_.back().was_used && now - asked_to_resume_ >= kResumeAgainAfter ? warehouse_.size_when_resumed() : 0;
+  }
+  const Duration patience(warehouse_.suspend_after_us());
+  if (patience > 0s && now - idle_since_ >= patience) return 0;
+  if (!warehouse_.has_max_size()) return warehouse_.size();
+  const uint32_t size = Larger().or_else([this] { return Smaller(); }).value_or(warehouse_.size());
+  return std::clamp(size, warehouse_.min_size(), warehouse_.max_size());
 }
 
 // Whoever made the change, so that all coordinators come to the same regret.

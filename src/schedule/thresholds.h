@@ -262,6 +262,11 @@ inline constexpr size_t kMostLongWaiting = 64;
 // A statement that seemed short gives up its place after this long, and runs on beside the others.
 inline constexpr Duration kOverdueAfter = 1s;
 inline constexpr double kOverdueWidth = 32;
+// Statements that wait for the store leave so many places to others, for as long as heartbeats say so.
+inline constexpr double kColdWidth = 64;
+inline constexpr Duration kColdFor = 4 * kHeartbeatPeriod;
+// For this long after a warehouse had no worker, a queue behind cold statements is no overload.
+inline constexpr Duration kLongestColdStart = 30s;
 
 // Smaller statements overtake a waiting one by at most this much.
 inline constexpr Duration kLongestOvertaking = 1s;
@@ -300,5 +305,10 @@ inline constexpr Duration kShortestCalm = 30s;
 inline constexpr Duration kRegretWithin = 30min;
 inline constexpr int kMostRegrets = 5;
 inline constexpr Duration kForgetRegretAfter = 1h;
+// By then, a commit has shown in the roster.
+inline constexpr Duration kResumeAgainAfter = 1s;
+// Once a resumed warehouse has one worker, statements wait this long for the others. It would fetch their files in
+// vain.
+inline constexpr Duration kWaitForAllResumed = 5s;
 
 }  // namespace varve::schedule

@@ -21,7 +21,7 @@ STALL_S = 3
 LONGEST_S = 150
 SESSION_S = 30  # From the last write of a temporary table until it is dropped, with slack.
 ORPHANS_LAST_S = 660
-UNSENT = ("COMPACT", "ALTER WAREHOUSE")
+UNSENT = ("COMPACT", "ALTER WAREHOUSE", "RESIZE WAREHOUSE naps FROM 1 TO 0", "RESIZE WAREHOUSE naps FROM 0 TO 1")
 EXCHANGES = ("read", "write", "rollback", "control", "history", "coverage")
 
 

@@ -108,10 +108,10 @@ class Client:
             "warehouse": "solo" if draw.random() < 0.3 and not plain else "main",
         }
 
-    def read(self, query, *, stay=False, plain=False, fetch=None, **context):
+    def read(self, query, *, stay=False, plain=False, fetch=None, warehouse=None, **context):
         """`context` may have `as_of`, or `at_us` for a time; the `snapshot` of a transaction; and `private` steps,
         which only this session sees. `fetch` runs the SQL in place of a single statement."""
-        settings = self.draw_settings(plain)
+        settings = self.draw_settings(plain) | ({"warehouse": warehouse} if warehouse else {})
         template, constants = QUERIES[query[0]][0], dict(zip("abk", query[1:], strict=True))
         bound = [name for name in constants if f"{{{name}}}" in template]
         bound = bound if self.random.random() < 0.3 and not (plain or fetch) else []

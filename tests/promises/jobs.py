@@ -39,13 +39,14 @@ PATHS = {
 LAYOUTS = {
     "masks": "SELECT mask_key FROM sys.files WHERE masked_rows > 0",
     "sorts by periods": "SELECT version FROM sys.history WHERE table_name = 'sales' AND operation = 'COMPACT'",
+    "resumed warehouses": "SELECT version FROM sys.history WHERE contains(operation, 'naps FROM 0')",
 }
 # A run without one of these has shown too little.
 NEEDED = (*LAYOUTS, *SAVINGS, "sorted copies", "summaries")
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
-    *("scripter", "warden", "resizer", "historian", "wall_display", "wall_display"),
+    *("scripter", "warden", "resizer", "waker", "historian", "wall_display", "wall_display"),
 )
 
 
@@ -82,6 +83,7 @@ class User(Client):
             f"CREATE ROLE {grants.ROLE}",
             "CREATE WAREHOUSE solo SIZE = 1",  # One worker finishes a whole query by itself.
             "GRANT READ ON WAREHOUSE solo TO PUBLIC",
+            "CREATE WAREHOUSE naps SUSPEND_AFTER = '500ms'",
         ):
             self.run(sql)
         self.recorder.add(kind="set up", version=self.version())
@@ -310,6 +312,10 @@ class User(Client):
     def resizer(self):
         if self.rest(8):
             self.control(f"ALTER WAREHOUSE main SET SIZE = {self.random.randint(LEAST_WORKERS, MOST_WORKERS)}")
+
+    def waker(self):
+        self.read(self.draw_query(DASHBOARDS), warehouse="naps")
+        self.rest(2)
 
     def historian(self):
         """The history forgets, and must not change."""

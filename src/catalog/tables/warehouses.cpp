@@ -49,10 +49,28 @@ void Resize(pb::Warehouse& warehouse, const pb::Warehouse& wanted) {
   warehouse.set_max_size(max);
 }
 
+void Configure(pb::Warehouse& warehouse, const pb::Warehouse& wanted) {
+  const bool names_size = wanted.has_size() || wanted.has_min_size() || wanted.has_max_size();
+  if (names_size || !wanted.has_suspend_after_us()) Resize(warehouse, wanted);
+  if (wanted.has_suspend_after_us()) warehouse.set_suspend_after_us(wanted.suspend_after_us());
+}
+
+void Resume(pb::Warehouse& warehouse) {
+  if (warehouse.size() == 0) warehouse.set_size(warehouse.size_when_resumed());
+  warehouse.clear_size_when_resumed();
+}
+
 void Alter(pb::Warehouse& warehouse, const pb::Warehouse& wanted) {
+  const bool is_current = wanted.revision() == warehouse.revision();
   if (!wanted.has_revision()) {
-    Resize(warehouse, wanted);
-  } else if (wanted.revision() == warehouse.revision() && warehouse.has_max_size()) {
+    Resume(warehouse);
+    Configure(warehouse, wanted);
+  } else if (is_current && warehouse.size() == 0) {
+    Resume(warehouse);
+  } else if (is_current && wanted.size() == 0 && warehouse.suspend_after_us() > 0) {
+    warehouse.set_size_when_resumed(warehouse.size());
+    warehouse.set_size(0);
+  } else if (is_current && warehouse.has_max_size()) {
     warehouse.set_size(std::clamp(wanted.size(), warehouse.min_size(), warehouse.max_size()));
   } else {
     throw Error(sqlstate::kWriteConflict, "warehouse \"{}\" has changed meanwhile", warehouse.name());
@@ -71,7 +89,7 @@ void Create(Warehouses& warehouses, const pb::Warehouse& wanted) {
   warehouse.set_name(Lowercase(wanted.name()));
   warehouse.set_size(1);
   CheckName(warehouse.name());
-  Resize(warehouse, wanted);
+  Configure(warehouse, wanted);
   const auto place = std::ranges::lower_bound(warehouses, warehouse.name(), {}, &pb::Warehouse::name);
   if (place != warehouses.end() && place->name() == warehouse.name()) {
     throw Error(sqlstate::kDuplicateObject, "warehouse \"{}\" already exists", warehouse.name());

@@ -31,13 +31,11 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   size_.is_light = size.is_light;
   size_.most_threads = size.most_threads;
   away_ = false;
-  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant) {
-    is_long_ = queue.IsLong(size_);
-    threads_ = std::clamp<uint64_t>(size_.units, 1, queue.threads());
-  });
   if (admitted_) {
-    return admission_.Change(warehouse_,
-                             [&](schedule::AdmissionQueue& queue, Instant now) { queue.Continue(id_, size_, now); });
+    return admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
+      Judge(queue);
+      queue.Continue(id_, size_, now);
+    });
   }
   id_ = planning_id_.exchange(0);
   if (id_ == 0) id_ = ++admission_.last_id_;
@@ -74,6 +72,19 @@ void Admission::Ticket::SetAway(bool away) {
 void Admission::Ticket::NoteWork(Duration work) {
   const std::lock_guard lock(admission_.work_mutex_);
   admission_.work_[warehouse_] += work;
+}
+
+// Each of its workers may say so.
+void Admission::Ticket::NoteCold() {
+  if (Now() - last_cold_.load() < schedule::kHeartbeatPeriod) return;
+  last_cold_ = Now();
+  const std::lock_guard lock(admission_.mutex_);
+  admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) { queue.NoteCold(id_, now); });
+}
+
+void Admission::Ticket::Judge(const schedule::AdmissionQueue& queue) {
+  is_long_ = queue.IsLong(size_);
+  threads_ = std::clamp<uint64_t>(size_.units, 1, queue.threads());
 }
 
 bool Admission::Ticket::IsAt(const std::string& warehouse) const {
@@ -127,11 +138,13 @@ void Admission::Change(const std::string& warehouse,
   queue.SetCapacity({.threads = std::max<uint64_t>(supply.threads, 1),
                      .share = supply.share,
                      .statements = std::min(schedule::kMostStatements, kMostAtAllWarehouses / queues_.size()),
-                     .workers = std::max<uint64_t>(supply.workers, 1)});
+                     .workers = std::max<uint64_t>(supply.workers, 1),
+                     .phase = supply.phase});
   const Instant now = Now();
   change(queue, now);
   for (const auto [id, admitted] : queue.TakeVerdicts()) {
     Ticket& ticket = *waiting_.extract(id).mapped();
+    ticket.Judge(queue);
     ticket.admitted_ = admitted;
     ticket.waited_ = now - ticket.arrived_;
     ticket.decided_.notify_one();

@@ -24,6 +24,7 @@ class Admission {
     uint64_t threads = 0;
     double share = 1;
     uint64_t workers = 0;
+    schedule::Phase phase = schedule::Phase::kSettled;
   };
 
   // What this coordinator's statements ask of a warehouse.
@@ -46,6 +47,9 @@ class Admission {
     // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
     void SetAway(bool away);
     void NoteWork(Duration work);
+    // It is waiting for the store.
+    void NoteCold();
+    bool was_cold() const { return last_cold_.load() != Instant(); }
 
     // Judged by its scans so far.
     bool is_long() const { return is_long_; }
@@ -60,11 +64,14 @@ class Admission {
    private:
     friend class Admission;
 
+    void Judge(const schedule::AdmissionQueue& queue);
+
     Admission& admission_;
     const std::string warehouse_;
     const schedule::AdmissionQueue::User user_;
     bool is_long_ = false;
     std::atomic<uint64_t> threads_ = 1;
+    std::atomic<Instant> last_cold_ = Instant();
     // These change only under the admission's lock.
     schedule::AdmissionQueue::Id id_ = 0;
     std::atomic<schedule::AdmissionQueue::Id> planning_id_ = 0;

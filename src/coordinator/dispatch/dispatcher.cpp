@@ -47,6 +47,7 @@ struct Dispatcher::Inbox {
 
   const memory::Owner owner = memory::CurrentOwner();
   Watcher watcher;
+  std::string warehouse;
   bool is_stage = false;
   bool shuffled = false;
 
@@ -132,8 +133,10 @@ Dispatcher::Handle::Handle(Dispatcher& dispatcher, schedule::ScanRequest request
   inbox->watcher = std::move(watcher);
   inbox->is_stage = inbox->held = request.query != 0;
   inbox->shuffled = request.shuffled;
+  inbox->warehouse = request.warehouse;
   dispatcher.loop_.Post([&dispatcher, id = id, inbox = inbox, request = std::move(request)] mutable {
     dispatcher.inboxes_[id] = inbox;
+    dispatcher.scanned_warehouses_.insert(inbox->warehouse);
     dispatcher.scheduler_.Start(id, std::move(request), Now());
     dispatcher.KeepTicking();
   });
@@ -241,6 +244,18 @@ void Dispatcher::OnRoster(const placement::Roster& roster) {
   }
 }
 
+std::set<std::string> Dispatcher::TakeScannedWarehouses() {
+  for (const auto& [scan, inbox] : inboxes_) scanned_warehouses_.insert(inbox->warehouse);
+  return std::exchange(scanned_warehouses_, {});
+}
+
+void Dispatcher::NoteColdScans(const schedule::pb::FromWorker::Status& status) {
+  for (const auto& progress : status.progress()) {
+    const auto inbox = progress.is_cold() ? inboxes_.find(progress.scan()) : inboxes_.end();
+    if (inbox != inboxes_.end() && inbox->second->watcher.on_cold) inbox->second->watcher.on_cold();
+  }
+}
+
 void Dispatcher::Connect(Connection& connection) {
   const placement::pb::Member& member = connection.member;
   net::LinkHandlers handlers;
@@ -253,6 +268,7 @@ void Dispatcher::Connect(Connection& connection) {
   handlers.on_message = [this, &connection](const net::LinkPtr&, std::string bytes) {
     schedule::pb::FromWorker message;
     if (!message.ParseFromString(bytes)) throw Error(sqlstate::kProtocolViolation, "malformed scan message");
+    NoteColdScans(message.status());
     if (message.batch().has_parked()) return FetchParked(connection, std::move(message));
     scheduler_.Receive(connection.id, std::move(message), Now());
   };

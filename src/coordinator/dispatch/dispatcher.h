@@ -28,6 +28,8 @@ class Dispatcher : schedule::StageEffects {
     std::function<void(schedule::ScanId, const sql::ScanCounters&)> on_counters;  // A scan's totals so far.
     std::function<void(uint64_t bytes)> on_output_taken;  // It no longer waits in memory for its reader.
     std::function<void(Duration cpu)> on_batch;
+    // With each heartbeat of a worker at which the scan waits for its bytes.
+    std::function<void()> on_cold;
   };
 
   // Large outputs wait for their readers in `parked_memory_bytes`, and beyond that in `folders`.
@@ -37,6 +39,8 @@ class Dispatcher : schedule::StageEffects {
 
   // On the loop.
   void OnRoster(const placement::Roster& roster);
+  // On the loop too. Those that have had a scan since the last call.
+  std::set<std::string> TakeScannedWarehouses();
   // The rest is thread-safe. A fragment's inputs come from StartShuffle, and need `folders` for a result that is held.
   std::unique_ptr<sql::BatchStream> Start(schedule::ScanRequest request, std::shared_ptr<const Cancellation> cancel,
                                           Watcher watcher = {}, ScratchPool* folders = nullptr);
@@ -72,6 +76,7 @@ class Dispatcher : schedule::StageEffects {
   void FetchParked(const Connection& connection, schedule::pb::FromWorker message);
   void OnFetched();
   void StopNeedlessFetches();
+  void NoteColdScans(const schedule::pb::FromWorker::Status& status);
   void Connect(Connection& connection);
   void Disconnected(Connection& connection);
   void KeepTicking();
@@ -91,6 +96,7 @@ class Dispatcher : schedule::StageEffects {
   bool stops_scheduled_ = false;
   schedule::WorkerId last_worker_ = schedule::kNobody;
   std::map<schedule::ScanId, std::shared_ptr<Inbox>> inboxes_;
+  std::set<std::string> scanned_warehouses_;
   bool tick_scheduled_ = false;
 
   struct Fetch {

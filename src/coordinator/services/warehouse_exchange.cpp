@@ -115,7 +115,7 @@ class DispatchingExchange : public sql::Exchange {
 
   Dispatcher::Watcher Watcher() const {
     return {std::bind_front(&QueryRun::SetCounters, run_), std::bind_front(&QueryRun::NoteOutputRead, run_),
-            std::bind_front(&QueryRun::NoteWorkersCpu, run_)};
+            std::bind_front(&QueryRun::NoteWorkersCpu, run_), [run = run_] { run->ticket().NoteCold(); }};
   }
 
   const Services& services_;

@@ -32,6 +32,13 @@ pb::LoadReport::Load LoadOn(const std::string& warehouse, const pb::LoadReport& 
   return found == report.warehouses().end() ? pb::LoadReport::Load() : found->second;
 }
 
+schedule::Phase PhaseOf(const catalog::pb::Warehouse& warehouse, Staff staff, Duration staffed_for) {
+  const bool lacks_workers = warehouse.size() == 0 || staff.workers < warehouse.size();
+  if (warehouse.suspend_after_us() > 0 && lacks_workers && staffed_for < schedule::kWaitForAllResumed)
+    return schedule::Phase::kResuming;
+  return staffed_for < schedule::kLongestColdStart ? schedule::Phase::kNew : schedule::Phase::kSettled;
+}
+
 }  // namespace
 
 LoadMonitor::~LoadMonitor() { stopping_.Cancel(Error(sqlstate::kShutdown, "the coordinator is stopping")); }
@@ -46,20 +53,21 @@ void LoadMonitor::Serve(net::Server& server) {
   });
 }
 
-void LoadMonitor::Tick() {
+void LoadMonitor::Tick(const std::set<std::string>& scanned) {
   const Instant now = Now();
   const auto roster = cluster_.roster();
-  const pb::LoadReport own = OwnReport(now);
+  const pb::LoadReport own = OwnReport(scanned, now);
   cluster_.CallCoordinators(kLoadService, own.SerializeAsString());
   const auto others = OthersReports(*roster, now);
 
   std::map<std::string, Staff> ready = ReadyStaff(*roster);
   std::map<std::string, Admission::Supply> supply;
-  std::map<std::string, schedule::ScalingPolicy> policies;
+  std::map<std::string, Watched> all_watched;
   for (const catalog::pb::Warehouse& warehouse : roster->warehouses) {
     const std::string& name = warehouse.name();
     const Staff staff = ready[name];
-    schedule::ScalingPolicy::Sample sample{staff.workers, LoadOn(name, own).demand(), 0, roster->settled};
+    schedule::ScalingPolicy::Sample sample{staff.workers, LoadOn(name, own).demand(), 0, roster->settled,
+                                           LoadOn(name, own).was_used()};
     double busy_threads = LoadOn(name, own).busy_threads();
     std::vector<double> demands;
     for (const auto& other : others) {
@@ -68,19 +76,22 @@ void LoadMonitor::Tick() {
       const auto load = LoadOn(name, *other);
       demands.push_back(load.demand());
       sample.demand += load.demand();
+      sample.was_used |= load.was_used();
       busy_threads += load.busy_threads();
     }
-    supply[name] = {staff.threads, schedule::FairShare(std::move(demands)), staff.workers};
-    if (!warehouse.has_max_size()) continue;
+    Watched& watched = all_watched[name] = std::move(watched_[name]);
+    if (staff.workers == 0 || warehouse.size() == 0) watched.last_unstaffed = now;
+    supply[name] = {staff.threads, schedule::FairShare(std::move(demands)), staff.workers,
+                    PhaseOf(warehouse, staff, now - watched.last_unstaffed)};
+    if (!warehouse.has_max_size() && warehouse.suspend_after_us() == 0) continue;
     sample.utilization = busy_threads / static_cast<double>(std::max<uint64_t>(staff.threads, 1));
-    schedule::ScalingPolicy& policy = policies[name] = std::move(policies_[name]);
-    if (const auto size = policy.Observe(warehouse, sample, now)) AskForSize(warehouse, *size);
+    if (const auto size = watched.policy.Observe(warehouse, sample, now)) AskForSize(warehouse, *size);
   }
   admission_.SetSupply(std::move(supply));
-  policies_ = std::move(policies);
+  watched_ = std::move(all_watched);
 }
 
-pb::LoadReport LoadMonitor::OwnReport(Instant now) {
+pb::LoadReport LoadMonitor::OwnReport(const std::set<std::string>& scanned, Instant now) {
   const Duration elapsed = std::max(now - std::exchange(last_tick_, now), schedule::kSamplePeriod);
   pb::LoadReport report;
   report.set_coordinator(cluster_.name());
@@ -88,7 +99,9 @@ pb::LoadReport LoadMonitor::OwnReport(Instant now) {
     pb::LoadReport::Load& load = (*report.mutable_warehouses())[warehouse];
     load.set_demand(use.demand);
     load.set_busy_threads(1.0 * use.work / elapsed);
+    load.set_was_used(use.demand > 0);
   }
+  for (const std::string& warehouse : scanned) (*report.mutable_warehouses())[warehouse].set_was_used(true);
   return report;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/thread_pool.h"
@@ -22,8 +23,8 @@ class LoadMonitor {
   ~LoadMonitor();
 
   void Serve(net::Server& server);
-  // Call every schedule::kSamplePeriod, on one thread.
-  void Tick();
+  // Call every schedule::kSamplePeriod, on one thread, with the warehouses that have had scans meanwhile.
+  void Tick(const std::set<std::string>& scanned);
 
  private:
   struct Heard {
@@ -31,7 +32,12 @@ class LoadMonitor {
     Instant when;
   };
 
-  pb::LoadReport OwnReport(Instant now);
+  struct Watched {
+    schedule::ScalingPolicy policy;
+    Instant last_unstaffed;
+  };
+
+  pb::LoadReport OwnReport(const std::set<std::string>& scanned, Instant now);
   // Null for each listed coordinator that has been silent.
   std::vector<std::optional<pb::LoadReport>> OthersReports(const placement::Roster& roster, Instant now);
   void AskForSize(const catalog::pb::Warehouse& warehouse, uint32_t size);
@@ -40,7 +46,7 @@ class LoadMonitor {
   ClusterView& cluster_;
   meta::Client& meta_;
   Instant last_tick_ = Now();
-  std::map<std::string, schedule::ScalingPolicy> policies_;
+  std::map<std::string, Watched> watched_;
 
   std::mutex mutex_;
   std::map<std::string, Heard> heard_;

@@ -195,7 +195,7 @@ bool QueryRun::HasRunFor(Duration time, Instant now) const {
 }
 
 void QueryRun::NoteIfOverdue(Instant now) {
-  if (!HasRunFor(schedule::kOverdueAfter, now)) return;
+  if (ticket_.was_cold() || !HasRunFor(schedule::kOverdueAfter, now)) return;
   const bool has_held_long = HasRunFor(schedule::kLongHold, now) && ticket_.has_place();
   const std::scoped_lock lock(mutex_, log_.costs_mutex_);
   if (!ended_ && (rows_admitted_ > 0 || log_.costs_.Queues(shape_))) log_.costs_.NoteOverdue(shape_);

@@ -113,8 +113,9 @@ Rows Warehouses(const SystemScope& scope) {
   Rows rows;
   for (const auto& warehouse : scope.snapshot->Warehouses()) {
     const bool scales = warehouse.has_max_size();
-    rows.push_back(Row(warehouse.name(), warehouse.size(), scales ? warehouse.min_size() : warehouse.size(),
-                       scales ? warehouse.max_size() : warehouse.size()));
+    const uint32_t awake = std::max(warehouse.size(), warehouse.size_when_resumed());
+    rows.push_back(Row(warehouse.name(), warehouse.size(), scales ? warehouse.min_size() : awake,
+                       scales ? warehouse.max_size() : awake, FormatDuration(Duration(warehouse.suspend_after_us()))));
   }
   return rows;
 }
@@ -264,7 +265,7 @@ std::vector<Definition> Definitions() {
        {{"table_name", kText}, {"name", kText}, {"kind", kText}, {"declared", "BOOLEAN"}, {"definition", kText},
         {"rows_covered", kNumber}, {"row_count", kNumber}, {"file_count", kNumber}, {"bytes", kNumber},
         {"error", kText}, {"object_keys", "VARCHAR[]"}}},
-      {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}}},
+      {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}, {"suspend_after", kText}}},
       {"workers", Workers,
        {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},
         {"threads", kNumber}}},

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/text.h"
+#include "base/units.h"
 #include "catalog/names.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
@@ -199,8 +200,13 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
   warehouse.set_name(Lowercase(statement.name));
   if (statement.options.empty()) warehouse.set_size(1);
   for (const auto& [name, value] : statement.options) {
+    if (name == "suspend_after") {
+      warehouse.set_suspend_after_us(ParseDuration(value.value_or(""), 1s).count());
+      continue;
+    }
     if (name != "size" && name != "min_size" && name != "max_size") {
-      throw Error(sqlstate::kNotSupported, "a warehouse has no option \"{}\", only SIZE, MIN_SIZE and MAX_SIZE", name);
+      throw Error(sqlstate::kNotSupported,
+                  "a warehouse has no option \"{}\", only SIZE, MIN_SIZE, MAX_SIZE and SUSPEND_AFTER", name);
     }
     const uint32_t workers = std::min<uint64_t>(ParseCount(name, value.value_or("")), UINT32_MAX);
     if (name == "size") warehouse.set_size(workers);

@@ -205,6 +205,30 @@ TEST_F(AdmissionQueueTest, LightStatementsThatNeverEndComeToCountAsRunaways) {
   EXPECT_EQ(running.size(), 49U);
 }
 
+TEST_F(AdmissionQueueTest, ColdStatementsLeaveTheirPlacesToOthersWhileTheyWait) {
+  Arrive(kTile, 20);
+  for (const Id id : {1, 2, 3}) queue.NoteCold(id, now);
+  Pass(0s);
+  EXPECT_EQ(running.size(), 19U);
+  Pass(schedule::kColdFor);
+  FinishOldest();
+  EXPECT_EQ(running.size(), 18U);
+}
+
+TEST_F(AdmissionQueueTest, AQueueBehindColdStatementsIsCutOnlyOnceTheWarehouseIsNoLongerNew) {
+  const auto refusals_in = [&](schedule::Phase phase) {
+    queue.SetCapacity({.threads = kThreads, .phase = phase});
+    for (int second = 0; second < 5; ++second) {
+      queue.NoteCold(1, now);
+      Pass(1s);
+    }
+    return refused.size();
+  };
+  Arrive(kTile, 300);
+  EXPECT_EQ(refusals_in(schedule::Phase::kNew), 0U);
+  EXPECT_GT(refusals_in(schedule::Phase::kSettled), 100U);
+}
+
 class QueryLogTest : public ::testing::Test {
  protected:
   std::shared_ptr<QueryRun> WithUnread(uint64_t bytes) {

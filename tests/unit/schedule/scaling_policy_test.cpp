@@ -112,5 +112,17 @@ TEST_F(ScalingPolicyTest, StopsFollowingALoadThatComesBackEveryFewMinutes) {
   EXPECT_LE(cycles(15), 2U);
 }
 
+TEST_F(ScalingPolicyTest, SuspendsOnlyOnceAllCoordinatorsHaveBeenIdleAndResumesAtTheFirstUse) {
+  const auto hold = [&](Duration time, bool complete, bool was_used) {
+    return Run(time, [&] { return Sample{.complete = complete, .was_used = was_used}; });
+  };
+  warehouse.set_suspend_after_us(Duration(1min).count());
+  warehouse.set_size_when_resumed(8);
+  EXPECT_EQ(hold(2min, false, false), Sizes());
+  EXPECT_EQ(hold(59s, true, false), Sizes());
+  EXPECT_EQ(hold(1h, true, false), Sizes({0}));
+  EXPECT_EQ(hold(kPeriod, false, true), Sizes({8}));
+}
+
 }  // namespace
 }  // namespace varve::schedule
