@@ -20,6 +20,11 @@ constexpr uint64_t kSmallerBy = 8;
 // A part is built again with its new neighbours only if that grows it by half, so a row is built a few times.
 constexpr uint64_t kMergesUpTo = 2;
 constexpr uint64_t kLiveBytesForEachPastByte = 4;
+// A query pays for each part, and a key with many values shrinks only large ones. So parts grow with their table.
+constexpr double kUsualParts = 64;
+constexpr double kMostGrowthOfSummary = 16;
+// One worker sorts such a part.
+constexpr double kMostGrowthOfCopy = 4;
 
 uint64_t RowsOf(const auto& files) {
   uint64_t rows = 0;
@@ -135,8 +140,12 @@ std::vector<PlannedBuild> PlanBuilds(const catalog::DerivedSet& set, const std::
     lanes[largest_of(piece.build.sources) * kSmallerBy < largest ? 1 : 0].push_back(std::move(piece));
   }
   const uint64_t fewest_rows = rules.is_complete ? 0 : std::min(kFewestRows, RowsOf(files) / kSmallestShareOfTable);
-  const double most_rows = std::min(static_cast<double>(rules.most_source_rows),
-                                    static_cast<double>(rules.full_part_rows) / DensityOf(set).rows);
+  const double usual_rows = static_cast<double>(rules.most_source_rows);
+  const double growth = std::max(1.0, static_cast<double>(RowsOf(files)) / kUsualParts / usual_rows);
+  const bool is_copy = set.definition && set.definition->stored.kind() == catalog::pb::DerivedDefinition::SORTED_COPY;
+  const double own_rows =
+      static_cast<double>(rules.full_part_rows) * std::min(growth, is_copy ? kMostGrowthOfCopy : kMostGrowthOfSummary);
+  const double most_rows = std::min(usual_rows * growth, own_rows / DensityOf(set).rows);
   std::vector<PlannedBuild> builds;
   for (const auto& lane : lanes) Gather(lane, fewest_rows, static_cast<uint64_t>(most_rows), builds);
   return builds;

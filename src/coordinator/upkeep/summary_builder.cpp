@@ -59,7 +59,10 @@ class SummaryBuilder : public Builder {
   double Decay(const catalog::DerivedSet& set, const catalog::DerivedPart& part,
                const std::vector<catalog::pb::DataFile>& live, const BuildTools& tools) override {
     const bool looks_up = !sql::FactsOf(part).digests().empty() || part.stored.files().empty();
-    if (!looks_up && HasSources(part, live)) return 0;
+    const bool counts =
+        std::ranges::contains(sql::SummaryOf(set).measures(), sql::Measure::DISTINCT_COUNT, &sql::Measure::kind);
+    if (!looks_up && !counts && HasSources(part, live)) return 0;
+    if (std::cmp_less(live.size(), part.stored.sources_size())) return 1;
     return sql::SummaryWork(tools.services.engine, tools.Context(), *tools.table, sql::SummaryOf(set))
         .Decay(part, live);
   }

@@ -9,7 +9,7 @@
 namespace varve::sql {
 
 // Of a table that gives a copy its order. The coordinator must hold and filter its columns.
-inline constexpr uint64_t kMostLookedUpRows = 1 << 21;
+inline constexpr uint64_t kMostLookedUpRows = 1 << 22;
 
 inline pb::CopySpec SpecOfCopy(const catalog::pb::DerivedDefinition& definition) {
   pb::CopySpec spec;

@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "embedded/column_type.h"
 #include "sql/split/options.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/part_check.h"
@@ -49,8 +50,10 @@ void SummaryWork::Check(const std::vector<const catalog::pb::DataFile*>& files, 
 std::optional<pb::SummaryFacts> SummaryWork::FindFacts(const catalog::DerivedPart* same_rows) const {
   std::optional<pb::SummaryFacts> facts;
   Check({}, [&](PartCheck& check) {
-    if (const auto& digests = check.DigestsOf(summary_))
-      facts.emplace().mutable_digests()->Assign(digests->begin(), digests->end());
+    const auto& digests = check.DigestsOf(summary_);
+    if (!digests) return;
+    facts.emplace();
+    for (const auto& digest : *digests) facts->add_digests(*digest);
   });
   for (const Measure& measure : summary_.measures()) {
     if (!facts || measure.kind() != Measure::DISTINCT_COUNT || summary_.keys().empty()) continue;
@@ -69,8 +72,7 @@ std::optional<pb::SummaryFacts> SummaryWork::FindFacts(const catalog::DerivedPar
 
 std::unique_ptr<Cursor> SummaryWork::Cells() const { return Run({CellsQuery(summary_, table_.definition())}); }
 
-// A value that changes its class changes the buckets of both. So the values of the changed buckets make whole classes,
-// before and after.
+// The members of the classes that any has left or joined make whole classes, before and after.
 std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same_rows,
                                                 const pb::SummaryFacts& facts) const {
   constexpr size_t kMostMembers = 1 << 14;
@@ -79,12 +81,14 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
   int position = 0;
   for (const SummaryKey& key : summary_.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
-      const auto buckets = ChangedBuckets(FactsOf(same_rows).digests(position), facts.digests(position));
-      ++position;
-      if (buckets && buckets->empty()) continue;
-      if (!buckets || std::exchange(changed, key.column_id()) != 0) return nullptr;
+      const std::string& seen = FactsOf(same_rows).digests(position);
+      const std::string& digest = facts.digests(position++);
+      if (seen == digest) continue;
+      const auto column = std::ranges::find(table_.definition().columns, key.column_id(), &catalog::pb::Column::id);
+      const auto moved = CompareDigests(seen, digest, embedded::ParseType(column->type()));
+      if (!moved || !moved->are_in_both || std::exchange(changed, key.column_id()) != 0) return nullptr;
       engine_.WithProbes(context_, [&](Probes& probes) {
-        members = probes.Members(look_up, std::bind_front(&SummaryWork::FindTable, this), *buckets);
+        members = probes.Members(look_up, std::bind_front(&SummaryWork::FindTable, this), moved->classes);
       });
     }
   }
@@ -114,14 +118,19 @@ uint64_t SummaryWork::CountCells() const {
 double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const {
   // Every query reads a gap's rows, so a small share of them repays building the part again.
   constexpr double kWeightOfGap = 4;
+  // So that a part is built again well before its digests differ by more than they can tell.
+  constexpr double kDecayOfMovedMember = 0.008;
   std::vector<const catalog::pb::DataFile*> files;
   double rows = 1;
   for (const catalog::pb::DataFile& file : live) rows += static_cast<double>(files.emplace_back(&file)->row_count());
   double decay = 0;
   Check(files, [&](PartCheck& check) {
+    check.CompareFiles(summary_);
     if (!check.DigestsOf(summary_)) return;  // Building would not help.
     const auto gap = check.GapOf(summary_, part, files);
-    decay = gap ? std::min(1.0, kWeightOfGap * static_cast<double>(gap->rows) / rows) : 1;
+    decay = gap ? std::min(1.0, std::max(kWeightOfGap * static_cast<double>(gap->rows) / rows,
+                                         kDecayOfMovedMember * static_cast<double>(gap->moved_members)))
+                : 1;
   });
   return decay;
 }

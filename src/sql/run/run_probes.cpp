@@ -62,7 +62,7 @@ std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
 
 Probes ProbesFor(Workspace& workspace, Duration patience) {
   return {workspace.database()->probe_answers(), std::bind_front(Run, std::ref(workspace)),
-          workspace.state().context.cancel.get(), Now() + patience};
+          workspace.state().context.cancel.get(), patience};
 }
 
 }  // namespace varve::sql

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "catalog/files/masked_file.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/queries.h"
@@ -104,6 +105,17 @@ Message Parsed(const std::string& bytes) {
   Message message;
   if (!message.ParseFromString(bytes)) throw Error(sqlstate::kCorrupt, "the description of a summary is damaged");
   return message;
+}
+
+struct DecodedPart {
+  pb::SummaryFacts facts;
+  absl::flat_hash_map<catalog::FileId, const catalog::pb::DataFile*> sources;
+};
+
+DecodedPart DecodePart(const catalog::pb::DerivedPart& stored) {
+  DecodedPart part{Parsed<pb::SummaryFacts>(stored.facts())};
+  for (const catalog::pb::DataFile& source : stored.sources()) part.sources[catalog::DataId(source)] = &source;
+  return part;
 }
 
 }  // namespace
@@ -204,8 +216,12 @@ const pb::Summary& SummaryOf(const catalog::DerivedSet& set) {
   return set.definition->Decoded([](const auto& stored) { return SummaryOf(stored); });
 }
 
-const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part) {
-  return part.Decoded([](const auto& stored) { return Parsed<pb::SummaryFacts>(stored.facts()); });
+const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part) { return part.Decoded(DecodePart).facts; }
+
+const catalog::pb::DataFile* FindSource(const catalog::DerivedPart& part, catalog::FileId data_file) {
+  const auto& sources = part.Decoded(DecodePart).sources;
+  const auto found = sources.find(data_file);
+  return found == sources.end() ? nullptr : found->second;
 }
 
 }  // namespace varve::sql

@@ -39,5 +39,7 @@ catalog::pb::DerivedDefinition DefineSummary(pb::Summary summary, const catalog:
 pb::Summary SummaryOf(const catalog::pb::DerivedDefinition& definition);
 const pb::Summary& SummaryOf(const catalog::DerivedSet& set);
 const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part);
+// The entry of the same data file, as the part saw it. Null if it was not made from that.
+const catalog::pb::DataFile* FindSource(const catalog::DerivedPart& part, catalog::FileId data_file);
 
 }  // namespace varve::sql

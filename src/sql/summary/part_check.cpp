@@ -4,44 +4,22 @@
 
 #include <algorithm>
 
-#include "catalog/files/file_bounds.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
-#include "sql/kernels/pipeline.h"
 
 namespace varve::sql {
-namespace {
 
-using catalog::Bounds;
 using catalog::pb::Column;
 
-// Values that lie all over the table would have each file compared with every other.
-constexpr uint64_t kMostRowsToCompare = 1 << 27;
-
-bool MayShare(const Bounds& one, const Bounds& other) {
-  const auto is_below = [](const Bounds& low, const Bounds& high) {
-    return low.Has(Bounds::kOnlyNulls) ||
-           (low.Has(Bounds::kHasMax) && high.Has(Bounds::kHasMin) && low.max.view() < high.min.view());
-  };
-  return !is_below(one, other) && !is_below(other, one);
-}
-
-bool CanBoundRegion(const Column& column) {
-  const duckdb::LogicalType type = embedded::ParseType(column.type());
-  return type == duckdb::LogicalType::DATE || (type.IsIntegral() && kernels::IsNarrowInteger(type));
-}
-
-}  // namespace
-
-const std::optional<std::vector<std::string>>& PartCheck::DigestsOf(const pb::Summary& summary) {
+const std::optional<PartCheck::Digests>& PartCheck::DigestsOf(const pb::Summary& summary) {
   const auto [entry, is_new] = digests_.try_emplace(&summary);
   if (!is_new) return entry->second;
-  std::vector<std::string> digests;
+  Digests digests;
   for (const SummaryKey& key : summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
       auto digest = probes_.Digest(look_up, find_);
       if (!digest) return entry->second;
-      digests.push_back(*std::move(digest));
+      digests.push_back(std::move(digest));
     }
   }
   return entry->second = std::move(digests);
@@ -50,16 +28,15 @@ const std::optional<std::vector<std::string>>& PartCheck::DigestsOf(const pb::Su
 std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& summary,
                                                             const catalog::DerivedPart& part,
                                                             const std::vector<const File*>& sources) {
-  const auto& digests = DigestsOf(summary);
-  if (!digests || !std::ranges::equal(*digests, FactsOf(part).digests()))
-    return std::unexpected("a table that it looks up has changed");
-
+  constexpr const char* kTableChanged = "a table that it looks up has changed";
   std::vector<Doubt> doubts;
+  size_t moved_members = 0;
+  if (!AddMoved(summary, part, doubts, moved_members)) return std::unexpected(kTableChanged);
   uint64_t source_rows = 0;
   for (const File* now : sources) {
     source_rows += now->row_count();
-    const auto seen = std::ranges::find(part.stored.sources(), catalog::DataId(*now), catalog::DataId);
-    if (seen == part.stored.sources().end()) {
+    const File* seen = FindSource(part, catalog::DataId(*now));
+    if (seen == nullptr) {
       spdlog::error("part {} of a summary was offered for file {}, which it lacks", part.stored.id(), now->id());
       return std::unexpected("it was made from other files");
     }
@@ -70,52 +47,97 @@ std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& s
   bool is_known = true;
   for (const Measure& measure : summary.measures()) {
     if (measure.kind() == Measure::DISTINCT_COUNT)
-      is_known = is_known && AddSharing(ColumnOf(measure.column_ids(0)), sources, doubts);
+      is_known = is_known && AddSharing(ColumnOf(measure.column_ids(0)), part, sources, doubts);
   }
-  if (auto gap = is_known ? Enclose(summary, doubts, source_rows) : std::nullopt) return *std::move(gap);
+  if (auto gap = is_known ? Enclose(summary, doubts, source_rows) : std::nullopt) {
+    gap->moved_members = moved_members;
+    return *std::move(gap);
+  }
+  if (moved_members > 0) return std::unexpected(kTableChanged);
   return std::unexpected(has_lost_rows ? "its rows have changed" : "other files may have values that it counts");
 }
 
-bool PartCheck::AddSharing(const Column& counted, const std::vector<const File*>& sources, std::vector<Doubt>& doubts) {
-  auto& bounds = bounds_[counted.id()];
-  if (bounds.empty()) {
-    auto by_id = catalog::BoundsOfFiles(table_, {}, counted.id());
-    for (const File* file : files_) bounds[file] = by_id[file->id()];
-  }
-  for (const File* source : sources) {
-    const Bounds& own = bounds.at(source);
-    std::vector<const File*> others;
-    uint64_t rows = 0;
-    for (const auto& [other, range] : bounds) {
-      if (!MayShare(own, range) || std::ranges::contains(sources, other)) continue;
-      others.push_back(other);
-      rows += other->row_count();
-    }
-    if (others.empty()) continue;
-    const auto sharing = rows <= kMostRowsToCompare ? probes_.Sharing(*source, others, counted) : std::nullopt;
-    if (!sharing) return false;
-    for (const File* other : *sharing) {
-      doubts.emplace_back([this, source, other, &counted](const Column& key) {
-        return probes_.SharedRows(*source, *other, counted, key);
+// A cell holds unless it has a row of a member that has moved. Its other members are still in one class, and one of
+// them stands for it.
+bool PartCheck::AddMoved(const pb::Summary& summary, const catalog::DerivedPart& part, std::vector<Doubt>& doubts,
+                         size_t& members) {
+  const auto& digests = DigestsOf(summary);
+  const auto& seen = FactsOf(part).digests();
+  if (!digests || std::cmp_not_equal(digests->size(), seen.size())) return false;
+  int position = 0;
+  for (const SummaryKey& key : summary.keys()) {
+    for (const int end = position + key.look_ups_size(); position < end; ++position) {
+      const std::string& digest = *(*digests)[position];
+      if (digest == seen[position]) continue;
+      const Column& column = ColumnOf(key.column_id());
+      const auto [entry, is_new] = moved_.try_emplace({column.id(), &digest, seen[position]});
+      std::optional<MovedMembers>& moved = entry->second;
+      if (is_new) moved = CompareDigests(digest, seen[position], embedded::ParseType(column.type()));
+      if (!moved) return false;
+      members += moved->members.size();
+      doubts.emplace_back([this, &part, &column, &values = moved->members](const Column& by) {
+        return probes_.RowsWith(part, column, values, by);
       });
     }
   }
   return true;
 }
 
+const PartCheck::Sharers& PartCheck::SharersOf(const Column& counted) {
+  const auto [entry, is_new] = sharers_.try_emplace(counted.id());
+  Sharers& sharers = entry->second;
+  if (is_new) sharers.all = FindSharedValues(probes_, table_, counted, files_);
+  if (!is_new || !sharers.all) return sharers;
+  for (const File* file : files_) {
+    const SharedValues::OfFile& shared = sharers.all->files.at(catalog::DataId(*file));
+    if (shared.is_crowded || !shared.others.empty()) sharers.listed[catalog::DataId(*file)] = file;
+    sharers.crowded += shared.is_crowded ? 1 : 0;
+  }
+  return sharers;
+}
+
+void PartCheck::CompareFiles(const pb::Summary& summary) {
+  for (const Measure& measure : summary.measures()) {
+    if (measure.kind() == Measure::DISTINCT_COUNT) SharersOf(ColumnOf(measure.column_ids(0)));
+  }
+}
+
+bool PartCheck::AddSharing(const Column& counted, const catalog::DerivedPart& part,
+                           const std::vector<const File*>& sources, std::vector<Doubt>& doubts) {
+  if (sources.size() == files_.size()) return true;
+  const Sharers& sharers = SharersOf(counted);
+  if (!sharers.all) return false;
+  size_t crowded = 0;
+  for (const File* source : sources) {
+    if (!sharers.listed.contains(catalog::DataId(*source))) continue;
+    const SharedValues::OfFile& shared = sharers.all->files.at(catalog::DataId(*source));
+    crowded += shared.is_crowded ? 1 : 0;
+    for (const catalog::FileId id : shared.others) {
+      const auto listed = sharers.listed.find(id);
+      if (listed == sharers.listed.end() || FindSource(part, id) != nullptr) continue;
+      doubts.emplace_back([this, source, other = listed->second, &counted](const Column& key) {
+        return probes_.SharedRows(*source, *other, counted, key);
+      });
+    }
+  }
+  return crowded == 0 || crowded == sharers.crowded;
+}
+
 std::optional<PartCheck::Gap> PartCheck::Enclose(const pb::Summary& summary, const std::vector<Doubt>& doubts,
                                                  uint64_t source_rows) const {
   // Unless the files are sorted by the key, it is tested in all their rows, each for a part of a row's usual cost.
-  // Those that pass then lie scattered.
+  // Those that pass then lie scattered. A later sort key has runs, which are tested sooner.
   constexpr uint64_t kTestsPerRow = 4;
+  constexpr uint64_t kTestsOfRunsPerRow = 16;
   constexpr uint64_t kCostOfScatteredRow = 2;
   if (doubts.empty()) return Gap();
   const auto& order = table_.definition().options.cluster_by();
   std::vector<std::pair<uint64_t, catalog::ColumnId>> candidates;
   for (const SummaryKey& key : summary.keys()) {
-    if (!key.is_whole() || !CanBoundRegion(ColumnOf(key.column_id()))) continue;
-    candidates.emplace_back(!order.empty() && order[0] == key.column_id() ? 0 : source_rows / kTestsPerRow,
-                            key.column_id());
+    if (!key.is_whole() || !IsIntegerOrDate(embedded::ParseType(ColumnOf(key.column_id()).type()))) continue;
+    const auto place = std::ranges::find(order, key.column_id());
+    const uint64_t tests = source_rows / (place == order.end() ? kTestsPerRow : kTestsOfRunsPerRow);
+    candidates.emplace_back(!order.empty() && place == order.begin() ? 0 : tests, key.column_id());
   }
   std::ranges::sort(candidates);
   std::optional<Gap> best;

@@ -5,12 +5,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/metrics.h"
 #include "base/text.h"
 #include "catalog/files/masked_file.h"
+#include "embedded/column_type.h"
 #include "sql/hidden_columns.h"
-#include "sql/summary/queries.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::sql {
@@ -20,14 +21,22 @@ using File = Probes::File;
 using Column = Probes::Column;
 
 constexpr uint64_t kMostRowsToDigest = 1 << 22;
+// The digest of such a file is kept by itself, so that a change of its table costs only the changed rows.
+constexpr uint64_t kRowsOfLargeFile = 1 << 15;
 constexpr size_t kMostTouchedValues = 4096;
 
-// All that decides which values a file gives for it.
-std::string NameOf(const Column& column) {
+File Except(File entry, const File& other) {
+  *entry.mutable_except() = other;
+  return entry;
+}
+
+}  // namespace
+
+std::string NameOfProbed(const Column& column) {
   return fmt::format("{} {} {} {:?}", column.id(), column.type(), column.has_absent_value(), column.absent_value());
 }
 
-pb::TableScan Input(const std::vector<File>& files, const std::vector<Column>& columns) {
+pb::TableScan ProbeInput(const std::vector<File>& files, const std::vector<Column>& columns) {
   pb::TableScan scan;
   scan.mutable_columns()->Assign(columns.begin(), columns.end());
   scan.mutable_files()->Assign(files.begin(), files.end());
@@ -35,49 +44,49 @@ pb::TableScan Input(const std::vector<File>& files, const std::vector<Column>& c
   return scan;
 }
 
-File Except(File entry, const File& other) {
-  *entry.mutable_except() = other;
-  return entry;
-}
-
 // The tables of a look-up and its further ones, with the columns that those read.
-struct LookedUp {
+struct Probes::LookedUp {
+  struct Table {
+    const SummaryLookUp* look_up = nullptr;
+    std::vector<File> files;
+    std::vector<Column> columns;
+  };
+
   // False if one is missing or too large.
-  bool Add(const SummaryLookUp& look_up, const Probes::FindTable& find) {
+  bool Add(const SummaryLookUp& look_up, const FindTable& find) {
     const auto table = find(look_up);
     if (!table || table->definition().kind != catalog::pb::TABLE || table->row_count() > kMostRowsToDigest)
       return false;
     std::set<std::string> names(look_up.columns().begin(), look_up.columns().end());
     names.insert(look_up.key());
     for (const SummaryLookUp& next : look_up.further()) names.insert(next.from());
-    auto& [files, columns] = tables[&look_up];
+    Table& added = tables.emplace_back(&look_up);
     for (const Column& column : table->definition().columns) {
-      if (!names.contains(Lowercase(column.name()))) continue;
-      question += fmt::format(" {:?} {}", column.name(), NameOf(columns.emplace_back(column)));
+      if (names.contains(Lowercase(column.name()))) added.columns.push_back(column);
+      if (tables.size() == 1 && Lowercase(column.name()) == look_up.key()) key = embedded::ParseType(column.type());
     }
-    for (catalog::LiveFile& live : table->Prune({}))
-      question += fmt::format(",{}", files.emplace_back(std::move(live.file)).id());
-    question += ';';
-    return columns.size() == names.size() &&
+    for (catalog::LiveFile& live : table->Prune({})) added.files.push_back(std::move(live.file));
+    return added.columns.size() == names.size() &&
            std::ranges::all_of(look_up.further(), [&](const auto& next) { return Add(next, find); });
   }
 
-  std::string question;
-  std::map<const SummaryLookUp*, std::pair<std::vector<File>, std::vector<Column>>> tables;
+  std::vector<Table> tables;
+  duckdb::LogicalType key;  // Of the first.
 };
-
-}  // namespace
 
 std::shared_ptr<const ProbeAnswer> Probes::Ask(const std::string& question, const std::function<Probe()>& probe) {
   static metrics::Counter probes("summary_probes_total", "Queries that found out where a summary holds");
-  if (auto known = answers_.by_question_.Find(question)) return known;
+  if (auto known = Find<ProbeAnswer>(question)) return known;
   {
     std::unique_lock lock(answers_.mutex_);
+    // Nobody waits for a probe that has already outlasted their patience.
+    const auto running = answers_.under_way_.find(question);
+    const Instant began = running == answers_.under_way_.end() ? began_ : std::min(began_, running->second);
     const bool is_free =
-        answers_.answered_.wait_for(lock, cancel_ ? cancel_->token() : std::stop_token(), deadline_ - Now(),
+        answers_.answered_.wait_for(lock, cancel_ ? cancel_->token() : std::stop_token(), began + patience_ - Now(),
                                     [&] { return !answers_.under_way_.contains(question); });
-    if (auto known = answers_.by_question_.Find(question); known || !is_free || Now() >= deadline_) return known;
-    answers_.under_way_.insert(question);
+    if (auto known = Find<ProbeAnswer>(question); known || !is_free || Now() >= began_ + patience_) return known;
+    answers_.under_way_.emplace(question, Now());
   }
   const absl::Cleanup end = [&] {
     const std::lock_guard lock(answers_.mutex_);
@@ -89,7 +98,7 @@ std::shared_ptr<const ProbeAnswer> Probes::Ask(const std::string& question, cons
     const ProbeAnswer own = run_(probe());
     const memory::WorkingFor shared(memory::kNobody);
     const auto answer = std::make_shared<const ProbeAnswer>(own);
-    Keep(question, answer);
+    Keep(question, answer, std::span(own).size_bytes());
     return answer;
   } catch (const Error& error) {
     if (cancel_) cancel_->ThrowIfCanceled();
@@ -99,25 +108,53 @@ std::shared_ptr<const ProbeAnswer> Probes::Ask(const std::string& question, cons
   }
 }
 
-void Probes::Keep(const std::string& question, std::shared_ptr<const ProbeAnswer> answer) {
+void Probes::Keep(const std::string& subject, std::shared_ptr<const void> finding, size_t bytes) {
   constexpr size_t kBytesOfEntry = 200;
-  const bool is_text = answer->size() == 1 && answer->front().type() == duckdb::LogicalType::VARCHAR;
-  const size_t bytes = (is_text ? answer->front().ToString().size() : 0) + kBytesOfEntry + 2 * question.size() +
-                       std::span(*answer).size_bytes();
-  answers_.by_question_.Insert(question, std::move(answer), bytes);
+  answers_.by_question_.Insert(subject, std::move(finding), kBytesOfEntry + 2 * subject.size() + bytes);
 }
 
-std::shared_ptr<const ProbeAnswer> Probes::AskOfTables(const std::string& question, const SummaryLookUp& look_up,
-                                                       const FindTable& find,
+std::optional<std::string> Probes::NameOfVersion(const catalog::Table& table) {
+  const catalog::TableDefinition& definition = table.definition();
+  return table.last_change().transform([&](catalog::Version version) {
+    return fmt::format(" {}@{}.{}", definition.id, version, definition.columns_changed);
+  });
+}
+
+std::shared_ptr<const std::string> Probes::OfLookUp(std::string subject, const SummaryLookUp& look_up,
+                                                    const FindTable& find,
+                                                    const std::function<std::optional<std::string>(LookedUp&)>& make) {
+  const auto add_versions = [&](this const auto& self, const SummaryLookUp& one) -> bool {
+    const auto table = find(one);
+    const std::optional<std::string> version = table ? NameOfVersion(*table) : std::nullopt;
+    subject += version.value_or("");
+    return version && std::ranges::all_of(one.further(), self);
+  };
+  const bool has_versions = add_versions(look_up);
+  subject += ';' + look_up.SerializeAsString();
+  if (auto known = has_versions ? Find<std::string>(subject) : nullptr) return known;
+  LookedUp found;
+  const std::optional<std::string> text = found.Add(look_up, find) ? make(found) : std::nullopt;
+  if (!text) return nullptr;
+  const memory::WorkingFor shared(memory::kNobody);
+  auto kept = std::make_shared<const std::string>(*text);
+  if (has_versions) Keep(subject, kept, kept->size());
+  return kept;
+}
+
+std::shared_ptr<const ProbeAnswer> Probes::AskOfTables(const std::string& question, const LookedUp& found,
                                                        const std::function<std::string(const TableText&)>& query) {
-  LookedUp found{.question = question + look_up.SerializeAsString()};
-  if (!found.Add(look_up, find)) return nullptr;
-  return Ask(found.question, [&] {
+  std::string whole = question + found.tables[0].look_up->SerializeAsString();
+  for (const LookedUp::Table& table : found.tables) {
+    for (const Column& column : table.columns) whole += fmt::format(" {:?} {}", column.name(), NameOfProbed(column));
+    for (const File& file : table.files) whole += fmt::format(",{}-{}", file.id(), file.except().id());
+    whole += ';';
+  }
+  return Ask(whole, [&] {
     Probe probe;
     probe.text = query([&](const SummaryLookUp& one) {
-      const auto& [files, columns] = found.tables.at(&one);
-      probe.inputs.push_back(Input(files, columns));
-      const auto names = columns | std::views::transform(&Column::name) | std::views::transform(QuotedName);
+      const LookedUp::Table& table = *std::ranges::find(found.tables, &one, &LookedUp::Table::look_up);
+      probe.inputs.push_back(ProbeInput(table.files, table.columns));
+      const auto names = table.columns | std::views::transform(&Column::name) | std::views::transform(QuotedName);
       return fmt::format("(FROM (FROM varve_changed_files({})) AS input({}))", probe.inputs.size() - 1,
                          fmt::join(names, ", "));
     });
@@ -125,63 +162,73 @@ std::shared_ptr<const ProbeAnswer> Probes::AskOfTables(const std::string& questi
   });
 }
 
-std::optional<std::string> Probes::Digest(const SummaryLookUp& look_up, const FindTable& find) {
-  const auto answer =
-      AskOfTables("digest ", look_up, find, [&](const TableText& text) { return DigestQuery(look_up, text); });
-  return answer && !answer->at(0).IsNull() ? std::optional(answer->at(0).ToString()) : std::nullopt;
+bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find) {
+  return OfLookUp("is_unique", look_up, find, [&](const LookedUp& found) {
+           const auto answer = AskOfTables("unique ", found, [&](const TableText& text) {
+             return fmt::format("SELECT count(*) = count(DISTINCT member) FROM ({})", ClassesQuery(look_up, text));
+           });
+           return answer && answer->at(0).GetValue<bool>() ? std::optional<std::string>("") : std::nullopt;
+         }) != nullptr;
+}
+
+std::shared_ptr<const std::string> Probes::Digest(const SummaryLookUp& look_up, const FindTable& find) {
+  return OfLookUp("digest", look_up, find, [&](LookedUp& found) -> std::optional<std::string> {
+    if (!IsUnique(look_up, find)) return std::nullopt;
+    // The masked rows of a large file are in two pieces, and so in none.
+    std::vector<std::vector<File>> pieces(1);
+    for (const File& entry : found.tables[0].files) {
+      if (catalog::StoredRows(entry) < kRowsOfLargeFile) {
+        pieces[0].push_back(entry);
+        continue;
+      }
+      pieces.push_back({catalog::Unmasked(entry)});
+      if (entry.has_mask()) pieces[0].push_back(Except(catalog::Unmasked(entry), entry));
+    }
+    std::string digest = EmptyDigest(found.key);
+    for (std::vector<File>& piece : pieces) {
+      if (piece.empty()) continue;
+      found.tables[0].files = std::move(piece);
+      const auto numbers =
+          AskOfTables("entries ", found, [&](const TableText& text) { return DigestQuery(look_up, found.key, text); });
+      if (!numbers) return std::nullopt;
+      AddToDigest(digest, *numbers);
+    }
+    return digest;
+  });
 }
 
 std::shared_ptr<const ProbeAnswer> Probes::Members(const SummaryLookUp& look_up, const FindTable& find,
-                                                   const std::set<int>& buckets) {
-  return AskOfTables(fmt::format("members {} ", buckets), look_up, find,
-                     [&](const TableText& text) { return MembersQuery(look_up, text, buckets); });
-}
-
-std::optional<std::vector<const File*>> Probes::Sharing(const File& file, const std::vector<const File*>& others,
-                                                        const Column& column) {
-  // One entry lists all files that this one has been compared with, each as its ID, negated if they share nothing.
-  const std::string subject = fmt::format("sharing {} {}", catalog::DataId(file), NameOf(column));
-  static const auto kNone = std::make_shared<const ProbeAnswer>();
-  std::shared_ptr<const ProbeAnswer> compared = answers_.by_question_.Find(subject);
-  if (!compared) compared = kNone;
-  const auto ids = *compared | std::views::transform(duckdb::BigIntValue::Get) | std::ranges::to<std::vector>();
-  const auto id_of = [](const File& one) { return static_cast<int64_t>(catalog::DataId(one)); };
-  std::vector<const File*> sharing;
-  std::vector<const File*> unknown;
-  for (const File* other : others) {
-    if (std::ranges::contains(ids, -id_of(*other))) continue;
-    (std::ranges::contains(ids, id_of(*other)) ? sharing : unknown).push_back(other);
-  }
-  if (unknown.empty()) return sharing;
-
-  std::vector<File> files;
-  files.reserve(unknown.size());
-  for (const File* other : unknown) files.push_back(catalog::Unmasked(*other));
-  const auto found = Ask(fmt::format("{} with {}", subject, files | std::views::transform(id_of)), [&] {
-    return Probe{"SELECT DISTINCT c1 FROM varve_changed_files(0) WHERE c0 IN (FROM varve_changed_files(1))",
-                 {Input(files, {column, HiddenColumn(kFileColumn)}), Input({catalog::Unmasked(file)}, {column})}};
-  });
-  if (!found) return std::nullopt;
-  constexpr ptrdiff_t kMostCompared = 512;
-  const memory::WorkingFor shared(memory::kNobody);
-  auto all =
-      std::make_shared<ProbeAnswer>(compared->end() - std::min(std::ssize(*compared), kMostCompared), compared->end());
-  for (const File* other : unknown) {
-    const bool shares = std::ranges::contains(*found, id_of(*other), duckdb::BigIntValue::Get);
-    if (shares) sharing.push_back(other);
-    all->push_back(duckdb::Value::BIGINT(shares ? id_of(*other) : -id_of(*other)));
-  }
-  Keep(subject, std::move(all));
-  return sharing;
+                                                   const std::vector<int64_t>& classes) {
+  LookedUp found;
+  if (!found.Add(look_up, find)) return nullptr;
+  return AskOfTables(fmt::format("members {} ", classes), found,
+                     [&](const TableText& text) { return MembersQuery(look_up, text, classes); });
 }
 
 std::optional<Probes::Touched> Probes::SharedRows(const File& file, const File& other, const Column& column,
                                                   const Column& key) {
   return AskForRows(
-      fmt::format("shared {} {} {}", catalog::DataId(file), catalog::DataId(other), NameOf(column)), file, key, [&] {
-        return Probe{"SELECT c0 FROM varve_changed_files(0) WHERE c1 IN (FROM varve_changed_files(1))",
-                     {Input({catalog::Unmasked(file)}, {key, column}), Input({catalog::Unmasked(other)}, {column})}};
+      fmt::format("shared {} {} {}", catalog::DataId(file), catalog::DataId(other), NameOfProbed(column)), key, [&] {
+        return Probe{
+            "SELECT c0 FROM varve_changed_files(1) WHERE c1 IN (FROM varve_changed_files(0))",
+            {ProbeInput({catalog::Unmasked(other)}, {column}), ProbeInput({catalog::Unmasked(file)}, {key, column})}};
       });
+}
+
+std::optional<Probes::Touched> Probes::RowsWith(const catalog::DerivedPart& part, const Column& column,
+                                                const std::vector<int64_t>& values, const Column& key) {
+  const auto ids = part.stored.sources() | std::views::transform(catalog::DataId) | std::ranges::to<std::vector>();
+  const std::string_view sources(reinterpret_cast<const char*>(ids.data()), std::span(ids).size_bytes());
+  return AskForRows(fmt::format("with {} {} {} {}", values, NameOfProbed(column), ids.size(), sources), key, [&] {
+    const auto literal = [&](int64_t value) {
+      return column.type() == "DATE" ? fmt::format("DATE '1970-01-01' + {}", value) : fmt::to_string(value);
+    };
+    const auto files =
+        part.stored.sources() | std::views::transform(catalog::Unmasked) | std::ranges::to<std::vector>();
+    return Probe{fmt::format("SELECT c0 FROM varve_changed_files(0) WHERE c1 IN ({})",
+                             fmt::join(values | std::views::transform(literal), ", ")),
+                 {ProbeInput(files, {key, column})}};
+  });
 }
 
 std::optional<Probes::Touched> Probes::DeletedRows(const File& before, const File& now, const Column& key) {
@@ -189,27 +236,28 @@ std::optional<Probes::Touched> Probes::DeletedRows(const File& before, const Fil
   // After a restore, or in a clone, a mask need not hold all positions of an earlier one.
   if (before.has_mask()) {
     const auto revived = Ask(fmt::format("revived {} {}", before.id(), now.id()), [&] {
-      return Probe{"FROM varve_changed_files(0) LIMIT 1", {Input({Except(now, before)}, {HiddenColumn(kRowColumn)})}};
+      return Probe{"FROM varve_changed_files(0) LIMIT 1",
+                   {ProbeInput({Except(now, before)}, {HiddenColumn(kRowColumn)})}};
     });
     if (!revived || !revived->empty()) return std::nullopt;
   }
-  return AskForRows(fmt::format("deleted {} {}", before.id(), now.id()), now, key,
-                    [&] { return Probe{"FROM varve_changed_files(0)", {Input({Except(before, now)}, {key})}}; });
+  return AskForRows(fmt::format("deleted {} {}", before.id(), now.id()), key, [&] {
+    return Probe{"FROM varve_changed_files(0)",
+                 {ProbeInput({Except(before, now)}, {key}), ProbeInput({catalog::Unmasked(now)}, {key})}};
+  });
 }
 
-std::optional<Probes::Touched> Probes::AskForRows(const std::string& question, const File& file, const Column& key,
+std::optional<Probes::Touched> Probes::AskForRows(const std::string& question, const Column& key,
                                                   const std::function<Probe()>& keys) {
   // The number of rows comes first, and then the values.
-  const auto answer = Ask(question + " by " + NameOf(key), [&] {
+  const auto answer = Ask(question + " by " + NameOfProbed(key), [&] {
     Probe probe = keys();
     probe.text = fmt::format(
-        "SELECT unnest(list_prepend(coalesce(sum(n), 0)::BIGINT, list(({})::BIGINT))) FROM ("
+        "SELECT unnest(list_prepend(coalesce(sum(n), 0)::BIGINT, list({}))) FROM ("
         "SELECT c0, count(*) AS n FROM varve_changed_files({}) AS stored SEMI JOIN (SELECT DISTINCT c0 AS wanted FROM "
         "({})) "
         "ON c0 IS NOT DISTINCT FROM wanted GROUP BY c0 LIMIT {})",
-        key.type() == "DATE" ? "CASE WHEN isfinite(c0) THEN c0 - DATE '1970-01-01' END" : "c0", probe.inputs.size(),
-        probe.text, kMostTouchedValues);
-    probe.inputs.push_back(Input({catalog::Unmasked(file)}, {key}));
+        IntegerText("c0", embedded::ParseType(key.type())), probe.inputs.size() - 1, probe.text, kMostTouchedValues);
     return probe;
   });
   if (!answer || answer->size() > kMostTouchedValues || std::ranges::any_of(*answer, &duckdb::Value::IsNull))

@@ -1,6 +1,5 @@
 #include "sql/summary/queries.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -60,20 +59,6 @@ Joins FromFacts(const catalog::TableDefinition& table) {
       table.columns | std::views::transform(&catalog::pb::Column::id) | std::views::transform(TextOfColumn);
   return {TableByName, fmt::format("{}.{} AS facts({})", QuotedName(table.name.schema), QuotedName(table.name.name),
                                    fmt::join(ids, ", "))};
-}
-
-// Gives each value that finds a row, with a text for its class, and that class's bucket.
-std::string FoundQuery(const SummaryLookUp& look_up, const TableText& table_text) {
-  constexpr int kBuckets = 128;
-  Joins joins{table_text};
-  Texts found;
-  joins.Add(look_up, "", found);
-  // With their lengths, the texts of two rows are equal only if their values are.
-  for (std::string& value : found) value = fmt::format("strlen({0}::VARCHAR), ':', {0}::VARCHAR, ','", value);
-  return fmt::format(
-      "SELECT *, md5_number_lower(class) % {} AS bucket FROM (SELECT d0.{} AS member, concat({}) AS class FROM {}) "
-      "WHERE member IS NOT NULL",
-      kBuckets, QuotedName(look_up.key()), fmt::join(found, ", "), joins.from);
 }
 
 }  // namespace
@@ -137,31 +122,14 @@ std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinit
   return fmt::format("SELECT {} FROM ({}{})", fmt::join(tests, ", "), count, FromFacts(table).from);
 }
 
-std::string DigestQuery(const SummaryLookUp& look_up, const TableText& table_text) {
-  return fmt::format(R"(
-      WITH found AS MATERIALIZED ({})
-      SELECT CASE WHEN count(*) = count(DISTINCT member) THEN concat(bit_xor(md5_number(member::VARCHAR)), (
-        SELECT string_agg(concat(' ', bucket, ':', content), '' ORDER BY bucket)
-        FROM (SELECT bucket, bit_xor(md5_number_lower(concat(class, member))) AS content FROM found GROUP BY 1))) END
-      FROM found)",
-                     FoundQuery(look_up, table_text));
-}
-
-std::optional<std::set<int>> ChangedBuckets(std::string_view digest, std::string_view other) {
-  const auto words = [](std::string_view text) -> std::set<std::string> { return absl::StrSplit(text, ' '); };
-  Texts differing;
-  std::ranges::set_symmetric_difference(words(digest), words(other), std::back_inserter(differing));
-  std::set<int> buckets;
-  for (const std::string& word : differing) {
-    if (!word.contains(':')) return std::nullopt;
-    buckets.insert(std::stoi(word));
-  }
-  return buckets;
-}
-
-std::string MembersQuery(const SummaryLookUp& look_up, const TableText& table_text, const std::set<int>& buckets) {
-  return fmt::format("SELECT member FROM ({}) WHERE bucket IN ({})", FoundQuery(look_up, table_text),
-                     fmt::join(buckets, ", "));
+std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text) {
+  Joins joins{table_text};
+  Texts found;
+  joins.Add(look_up, "", found);
+  // With their lengths, the texts of two rows are equal only if their values are.
+  for (std::string& value : found) value = fmt::format("strlen({0}::VARCHAR), ':', {0}::VARCHAR, ','", value);
+  return fmt::format("SELECT d0.{0} AS member, concat({1}) AS class FROM {2} WHERE d0.{0} IS NOT NULL",
+                     QuotedName(look_up.key()), fmt::join(found, ", "), joins.from);
 }
 
 }  // namespace varve::sql

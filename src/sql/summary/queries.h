@@ -22,11 +22,7 @@ std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinitio
                        const std::string& condition = "true");
 // Gives a row with a BOOLEAN for each key: whether some value of the column occurs in several of its classes.
 std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinition& table, catalog::ColumnId counted);
-// Gives a text that names all that the look-up finds for any value, or NULL if it can find several rows for one.
-std::string DigestQuery(const SummaryLookUp& look_up, const TableText& table_text);
-// A digest has a hash for each *bucket* of classes. Gives those that differ, unless the values that find a row do.
-std::optional<std::set<int>> ChangedBuckets(std::string_view digest, std::string_view other);
-// Gives the values whose class is in one of the buckets.
-std::string MembersQuery(const SummaryLookUp& look_up, const TableText& table_text, const std::set<int>& buckets);
+// Gives each `member` for which the look-up finds a row, with a text for its `class`.
+std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text);
 
 }  // namespace varve::sql

@@ -26,15 +26,12 @@ constexpr double kMostCellsPerRow = 0.5;
 // The rows that a sorted copy gives go on to the joins, while a filter drops most cells.
 constexpr double kCellsPerCopiedRow = 3;
 
-// In a timestamp column.
-struct Cuts {
-  std::optional<std::vector<int64_t>> times;
-  std::map<catalog::FileId, catalog::Bounds> bounds;  // By data file, once they are needed.
-};
+// A query waits for probes about as long as a core would take to read these rows in their place.
+constexpr uint64_t kRowsForEachMicrosecond = 2000;
+
+using BoundsByDataFile = absl::flat_hash_map<catalog::FileId, catalog::Bounds>;
 
 struct Offer {
-  double density() const { return static_cast<double>(cells) / static_cast<double>(rows + 1); }
-
   const DerivedSet* set = nullptr;
   const DerivedPart* part = nullptr;
   std::vector<const DataFile*> sources;  // Those that the scan lists.
@@ -44,6 +41,26 @@ struct Offer {
 
 std::vector<const DataFile*> FilesOf(const pb::TableScan& scan) {
   return {scan.files().pointer_begin(), scan.files().pointer_end()};
+}
+
+uint64_t CellsOf(const DerivedPart& part) {
+  uint64_t cells = 0;
+  for (const auto& file : part.stored.files()) cells += file.file().row_count();
+  return cells;
+}
+
+// Cells for each row, by a few of the files' parts.
+double DensityOf(const DerivedSet& set, const std::vector<const DataFile*>& files) {
+  constexpr size_t kSamples = 4;
+  uint64_t cells = 1;
+  uint64_t rows = 1;
+  for (const DataFile* file : files | std::views::stride(files.size() / kSamples + 1)) {
+    const DerivedPart* part = set.PartOf(*file);
+    if (part == nullptr) continue;
+    cells += CellsOf(*part);
+    for (const DataFile& source : part->stored.sources()) rows += source.row_count();
+  }
+  return static_cast<double>(cells) / static_cast<double>(rows);
 }
 
 class Chooser {
@@ -61,52 +78,71 @@ class Chooser {
 
   void NoteCuts(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan, duckdb::LogicalGet& scan) {
     for (const SummaryKey& key : needs_.summary().keys()) {
-      if (key.grain() != 0) cuts_[key.column_id()].times = FindCuts(connection, plan, scan, key.column_id());
+      if (key.grain() != 0) cuts_[key.column_id()] = FindCuts(connection, plan, scan, key.column_id());
     }
   }
 
   bool Swap(double share) {
-    std::vector<Offer> offers;
+    std::vector<const DataFile*> left = FilesOf(data_.scan);
+    std::vector<std::pair<double, const DerivedSet*>> sets;
     for (const DerivedSet* set : derived_.SetsFor(table_->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
-      if (Covers(SummaryOf(*set), needs_.summary())) AddOffers(*set, offers);
+      if (Covers(SummaryOf(*set), needs_.summary())) sets.emplace_back(DensityOf(*set, left), set);
     }
-    std::ranges::stable_sort(offers, {}, &Offer::density);
-    std::map<const DerivedSet*, std::pair<size_t, std::string>> outcomes;
-    for (const Offer& offer : offers) {
-      if (std::ranges::any_of(offer.sources, [&](const DataFile* file) { return replaced_.contains(file); })) continue;
-      auto& [files, reason] = outcomes[offer.set];
-      if (auto gap = Judge(offer, share)) {
-        Take(offer, std::move(gap->region));
-        files += offer.sources.size();
-      } else {
-        reason = std::move(gap).error();
-      }
-    }
-    for (const auto& [set, outcome] : outcomes) {
-      if (outcome.first > 0) derived_.NoteServed(table_->definition(), *set, outcome.first);
-      if (outcome.first == 0) derived_.NoteUnused(table_->definition(), *set, outcome.second);
-    }
-    if (replaced_.empty()) return false;
-    for (DataFile& file : *data_.scan.mutable_files()) {
-      if (!replaced_.contains(&file)) files_.Add(std::move(file));
-    }
+    std::ranges::stable_sort(sets, {}, [](const auto& entry) { return entry.first; });
+    probes_.RaisePatience(std::chrono::microseconds(RowsInFiles(data_) / kRowsForEachMicrosecond));
+    for (const DerivedSet* set : sets | std::views::values) Serve(*set, share, left);
+    if (std::cmp_equal(left.size(), data_.scan.files_size())) return false;
+    for (const DataFile* file : left) *files_.Add() = *file;
     *data_.scan.mutable_files() = std::move(files_);
     return true;
   }
 
  private:
-  void AddOffers(const DerivedSet& set, std::vector<Offer>& offers) const {
-    absl::flat_hash_map<const DerivedPart*, size_t> places;
-    for (const DataFile& file : data_.scan.files()) {
-      const DerivedPart* part = set.PartOf(file);
-      if (part == nullptr) continue;
-      const auto [place, is_new] = places.try_emplace(part, offers.size());
-      Offer& offer = is_new ? offers.emplace_back(&set, part) : offers[place->second];
-      offer.sources.push_back(&file);
-      offer.rows += file.row_count();
-      for (const auto& cells : part->stored.files()) offer.cells += is_new ? cells.file().row_count() : 0;
+  // Takes the files that the set serves out of `left`.
+  void Serve(const DerivedSet& set, double share, std::vector<const DataFile*>& left) {
+    const size_t before = left.size();
+    std::string reason = std::cmp_equal(before, data_.scan.files_size()) ? "it is not yet built for these files" : "";
+    for (const Offer& offer : TakeOffers(set, left)) {
+      if (HasServedSource(offer)) {
+        left.append_range(offer.sources);
+      } else if (auto gap = Judge(offer, share)) {
+        Take(offer, std::move(gap->region));
+      } else {
+        reason = std::move(gap).error();
+        left.append_range(offer.sources);
+      }
     }
-    if (places.empty()) derived_.NoteUnused(table_->definition(), set, "it is not yet built for these files");
+    if (left.size() < before) {
+      derived_.NoteServed(table_->definition(), set, before - left.size());
+      serving_.push_back(&set);
+    } else if (!reason.empty()) {
+      derived_.NoteUnused(table_->definition(), set, reason);
+    }
+  }
+
+  // Leaves the files that have no part.
+  static std::vector<Offer> TakeOffers(const DerivedSet& set, std::vector<const DataFile*>& files) {
+    std::vector<Offer> offers;
+    absl::flat_hash_map<const DerivedPart*, size_t> places;
+    size_t place = 0;
+    std::erase_if(files, [&](const DataFile* file) {
+      const DerivedPart* part = set.PartOf(*file);
+      if (part == nullptr) return false;
+      if (offers.empty() || offers[place].part != part) place = places.try_emplace(part, offers.size()).first->second;
+      if (place == offers.size()) offers.push_back({.set = &set, .part = part, .cells = CellsOf(*part)});
+      offers[place].sources.push_back(file);
+      offers[place].rows += file->row_count();
+      return true;
+    });
+    return offers;
+  }
+
+  bool HasServedSource(const Offer& offer) const {
+    if (std::cmp_equal(offer.sources.size(), offer.part->stored.sources_size())) return false;
+    return std::ranges::any_of(serving_, [&](const DerivedSet* earlier) {
+      return std::ranges::any_of(offer.part->stored.sources(),
+                                 [&](const DataFile& source) { return taken_.contains(earlier->PartOf(source)); });
+    });
   }
 
   std::expected<PartCheck::Gap, std::string> Judge(const Offer& offer, double share) {
@@ -128,35 +164,58 @@ class Chooser {
   void Take(const Offer& offer, pb::Region region) {
     static metrics::Counter regions("summary_regions_total",
                                     "Parts of summaries that were read with some rows beside them");
-    replaced_.insert(offer.sources.begin(), offer.sources.end());
+    taken_.insert(offer.part);
     const auto add = [&](DataFile file) {
       if (!region.values().empty()) file.set_region(region.SerializeAsString());
       files_.Add(std::move(file));
     };
     if (!region.values().empty()) {
       regions.Add();
-      for (const DataFile* source : offer.sources) add(*source);
+      for (const DataFile* source : SourcesWithin(region, offer.sources)) add(*source);
     }
     region.set_is_outside(true);
     for (const auto& cells : offer.part->stored.files()) add(cells.file());
   }
 
+  std::vector<const DataFile*> SourcesWithin(const pb::Region& region, std::vector<const DataFile*> sources) {
+    std::vector<std::string> keys;
+    for (const int64_t value : region.values()) keys.push_back(embedded::OrderKey(duckdb::Value::BIGINT(value)));
+    std::erase_if(sources, [&](const DataFile* source) {
+      const catalog::Bounds bounds = BoundsOf(*source, region.column().id());
+      if (!bounds.Has(catalog::Bounds::kHasMin) || !bounds.Has(catalog::Bounds::kHasMax)) return false;
+      const auto first = std::ranges::lower_bound(keys, bounds.min.view());
+      return first == keys.end() || *first > bounds.max.view();
+    });
+    return sources;
+  }
+
+  // They prove nothing for a file that this version lacks.
+  catalog::Bounds BoundsOf(const DataFile& entry, catalog::ColumnId column) {
+    auto& all = bounds_[column];
+    if (!all) {
+      all = probes_.OfVersion(fmt::format("bounds {}", column), *table_, [&] {
+        auto by_entry = catalog::BoundsOfFiles(*table_, {}, column);
+        BoundsByDataFile bounds;
+        for (const catalog::LiveFile& live : table_->Prune({}))
+          bounds[catalog::DataId(live.file)] = by_entry[live.file.id()];
+        return bounds;
+      });
+    }
+    const auto found = all->find(catalog::DataId(entry));
+    return found == all->end() ? catalog::Bounds() : found->second;
+  }
+
   bool KeepsClassesWhole(const Offer& offer) {
-    for (auto& [column, cuts] : cuts_) {
+    for (const auto& [column, cuts] : cuts_) {
       const int64_t micros = FindKey(SummaryOf(*offer.set).keys(), column)->grain() * duckdb::Interval::MICROS_PER_SEC;
       if (micros == 0) continue;
-      if (!cuts.times) return false;
-      for (const int64_t time : *cuts.times) {
+      if (!cuts) return false;
+      for (const int64_t time : *cuts) {
         if (time % micros == 0) continue;
-        if (cuts.bounds.empty()) {
-          auto by_entry = catalog::BoundsOfFiles(*table_, {}, column);
-          for (const catalog::LiveFile& live : table_->Prune({}))
-            cuts.bounds[catalog::DataId(live.file)] = by_entry[live.file.id()];
-        }
         const std::string cut = embedded::OrderKey(duckdb::Value::TIMESTAMP(duckdb::timestamp_t(time)));
         const auto has_none = [&](const catalog::Predicate& side) {
           return std::ranges::all_of(offer.part->stored.sources(), [&](const DataFile& source) {
-            return cuts.bounds[catalog::DataId(source)].Judge(side) == catalog::Match::kNone;
+            return BoundsOf(source, column).Judge(side) == catalog::Match::kNone;
           });
         };
         constexpr auto kRange = catalog::Predicate::Kind::kRange;
@@ -182,11 +241,13 @@ class Chooser {
     const auto& sources = offer.part->stored.sources();
     if (std::cmp_equal(offer.sources.size(), sources.size())) return true;
     if (!live_) {
-      live_.emplace();
       // A shortcut drops files whose rows may pass.
-      if (std::cmp_equal(table_->Prune(data_.conditions.value()).size(), data_.scan.files_size())) {
-        for (const catalog::LiveFile& live : table_->Prune({})) live_->insert(catalog::DataId(live.file));
-      }
+      if (std::cmp_not_equal(table_->Count(data_.conditions.value()).files, data_.scan.files_size())) return false;
+      live_ = probes_.OfVersion("live", *table_, [&] {
+        absl::flat_hash_set<catalog::FileId> ids;
+        for (const catalog::LiveFile& live : table_->Prune({})) ids.insert(catalog::DataId(live.file));
+        return ids;
+      });
     }
     return std::ranges::all_of(sources,
                                [&](const DataFile& source) { return live_->contains(catalog::DataId(source)); });
@@ -197,7 +258,7 @@ class Chooser {
     return joins_repeat_nothing_.emplace(std::ranges::all_of(needs_.joins(), [&](const pb::SummaryNeeds::Join& join) {
       SummaryLookUp look_up;
       look_up.set_key(join.key());
-      return !join.must_be_unique() || probes_.Digest(look_up, [&](const auto&) { return TableOf(join); });
+      return !join.must_be_unique() || probes_.IsUnique(look_up, [&](const auto&) { return TableOf(join); });
     }));
   }
 
@@ -231,10 +292,12 @@ class Chooser {
   const std::shared_ptr<const catalog::Table> table_;
   pb::SummaryNeeds needs_;
   PartCheck check_;
-  std::map<catalog::ColumnId, Cuts> cuts_;
-  std::optional<absl::flat_hash_set<catalog::FileId>> live_;
+  std::map<catalog::ColumnId, std::optional<std::vector<int64_t>>> cuts_;  // In timestamp columns.
+  std::map<catalog::ColumnId, std::shared_ptr<const BoundsByDataFile>> bounds_;
+  std::shared_ptr<const absl::flat_hash_set<catalog::FileId>> live_;
   std::optional<bool> joins_repeat_nothing_;
-  absl::flat_hash_set<const DataFile*> replaced_;
+  std::vector<const DerivedSet*> serving_;
+  absl::flat_hash_set<const DerivedPart*> taken_;
   google::protobuf::RepeatedPtrField<DataFile> files_;
 };
 

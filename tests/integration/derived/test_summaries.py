@@ -176,6 +176,47 @@ def test_classes_hold_only_while_their_tables_agree(cluster, db):
         assert checked(db, query) == {"by_aisle"}
 
 
+def test_a_moved_member_costs_only_the_outlets_that_have_it(db):
+    db.execute("INSERT INTO items SELECT n, n % 6, 'rare' FROM range(100, 50000) r(n)")
+    db.execute("UPDATE sales SET item = 100 + line % 3 WHERE outlet = 3 AND line % 7 = 0")
+    db.execute("UPDATE sales SET item = 99 WHERE outlet = 4 AND line % 7 = 0")
+    db.execute("OPTIMIZE sales")
+    before = version(db)
+    queries = [
+        f"SELECT outlet, aisle, {SUMS} FROM {STAR} GROUP BY 1, 2",
+        f"SELECT week, count(DISTINCT basket) FROM {STAR} WHERE aisle = 'aisle 1' GROUP BY 1",
+    ]
+    with db.transaction(force_rollback=True):
+        for change in [
+            "UPDATE items SET kind = 0 WHERE id = 100",
+            "UPDATE items SET kind = 1 WHERE id IN (101, 700, 701)",
+            "DELETE FROM items WHERE id = 102",
+            "INSERT INTO items VALUES (99, 4, 'listed at last')",
+        ]:
+            db.execute(change)
+            assert [checked(db, query) for query in queries] == [{"by_aisle"}] * 2, change
+        db.execute("UPDATE items SET kind = 0 WHERE id BETWEEN 100 AND 999")
+        assert checked(db, queries[0]) == set()
+    db.execute("UPDATE items SET kind = 0 WHERE id = 100")
+    db.execute("OPTIMIZE sales")
+    assert checked(db, queries[0].replace("items i", f"items i AT (VERSION => {before})")) == {"by_aisle"}
+
+
+def test_counts_add_up_again_once_a_repeated_load_is_taken_back(db):
+    rows = "SELECT n AS visit, floor(n / 1000)::int AS door FROM range({}, {}) r(n)"
+    db.execute(f"CREATE TABLE visits WITH (auto_compact = false) AS {rows.format(0, 1_200_000)}")
+    db.execute("CREATE SUMMARY doors AS SELECT count(DISTINCT visit) FROM visits GROUP BY door")
+    db.execute("OPTIMIZE visits")
+    query = "SELECT count(DISTINCT visit) FROM visits"
+    with db.transaction(force_rollback=True):
+        db.execute(f"INSERT INTO visits {rows.format(0, 300_000)}")
+        assert checked(db, query) == set()
+    with db.transaction(force_rollback=True):
+        for first in (1_199_990, 1_199_995, 1_300_000):
+            db.execute(f"INSERT INTO visits {rows.format(first, first + 20)}")
+            assert checked(db, query) == {"doors"}
+
+
 def test_a_declaration_s_conditions_and_joins_lose_no_rows(db):
     for name in SUMMARIES:
         db.execute(f"DROP SUMMARY {name}")
@@ -335,6 +376,9 @@ def random_write(rng, step, versions):
 def test_random_queries_under_random_writes(cluster, db, seed):
     regions = count(cluster, "summary_regions")
     rng = random.Random(seed)
+    db.execute("INSERT INTO items VALUES (-1, 0, 'the least, so it stands for its class')")
+    db.execute("UPDATE sales SET item = CASE WHEN promo THEN -1 ELSE 50 END WHERE outlet = 2 AND units = 1")
+    db.execute("OPTIMIZE sales")
     versions = [version(db)]
     served = Counter()
     repeated = [random_query(rng), random_query(rng), "SELECT day, count(DISTINCT basket) FROM sales GROUP BY 1"]
@@ -346,8 +390,25 @@ def test_random_queries_under_random_writes(cluster, db, seed):
         db.execute(f"SET force_exchange = {rng.choice(['off', 'off', 'shuffle', 'broadcast'])}")
         if rng.random() < 0.25:
             db.execute(f"SET as_of = {rng.choice(versions)}")
-        for query in repeated + [random_query(rng) for _ in range(10)]:
+        queries = repeated + [random_query(rng) for _ in range(10)]
+        for query in queries:
             served["DISTINCT basket" in query] += bool(checked(db, query))
         db.execute("RESET as_of")
-    assert served[True] > 10 and served[False] > 40, served
+        with db.transaction(force_rollback=True):
+            db.execute(f"UPDATE items SET kind = {step % 6} WHERE id = -1")
+            db.execute(f"INSERT INTO items VALUES (50, {step % 5}, 'rare')")
+            served["moved"] += sum("by_aisle" in checked(db, query) for query in queries if "aisle" in query)
+    assert served[True] > 10 and served[False] > 40 and served["moved"] > 0, served
     assert count(cluster, "summary_regions") > regions
+
+
+def test_a_join_can_look_up_the_rows_of_a_region_or_of_a_mask(db):
+    db.execute("CREATE TABLE visits AS SELECT (n % 13)::int AS place, n % 2 AS door FROM range(90000) r(n)")
+    before = version(db)
+    db.execute("DELETE FROM sales WHERE outlet = 4 AND day = '2026-01-03' AND amount > 500")
+    deleted = 40_000 - db.execute("SELECT count(*) FROM sales").fetchone()[0]
+    query = f"SELECT count(*) FROM visits JOIN table_changes('sales', {before}, {version(db)}) ON outlet = place"
+    assert db.execute(query).fetchone() == (deleted * len(range(4, 90000, 13)),)
+    query = """SELECT door, max(amount) FROM (SELECT * FROM visits UNION ALL SELECT * FROM visits) v
+               JOIN sales ON outlet = place WHERE channel = 'c1' AND day = '2026-01-03' GROUP BY 1"""
+    assert checked(db, query) == {"daily"}

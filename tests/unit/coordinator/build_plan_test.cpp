@@ -58,6 +58,13 @@ class BuildPlanTest : public ::testing::Test {
                    [this](const auto&) { return is_past_gone; }};
 };
 
+TEST_F(BuildPlanTest, ALargerTableHasLargerPartsAndNoMore) {
+  Load(2 * kMillion, 960);
+  Build();
+  EXPECT_EQ(set().parts.size(), 64);
+  EXPECT_EQ(Build(), 0);
+}
+
 TEST_F(BuildPlanTest, ATrickleIsBuiltAFewTimesIntoFewParts) {
   uint64_t built = 0;
   for (int load = 0; load < 1000; ++load) {

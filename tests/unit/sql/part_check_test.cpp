@@ -26,7 +26,7 @@ TEST_F(PartCheckTest, APartServesNoFileThatItWasNotMadeFrom) {
   catalog::pb::DerivedPart stored;
   *stored.add_sources() = live[0].file;
   const catalog::DerivedPart part(stored);
-  Probes probes(answers_, nullptr, nullptr, Now());
+  Probes probes(answers_, nullptr, nullptr, 0s);
   PartCheck check(probes, *table, {&live[0].file, &live[1].file}, nullptr);
   const pb::Summary summary;
   EXPECT_TRUE(check.GapOf(summary, part, {&live[0].file}));

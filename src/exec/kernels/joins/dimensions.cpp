@@ -172,9 +172,11 @@ class Dimensions::Loading {
     return integer_key_;
   }
 
-  // The entry of a sorted copy has only an estimate.
+  // An entry that stands for some rows of a file has only an estimate.
   uint64_t CountRows() const {
-    const auto is_exact = [](const catalog::pb::DataFile& file) { return file.copy_reading().empty(); };
+    const auto is_exact = [](const catalog::pb::DataFile& file) {
+      return file.copy_reading().empty() && file.region().empty() && !file.has_except();
+    };
     if (std::ranges::all_of(ScanOf(relation_).scan.files(), is_exact)) return sql::RowsInFiles(ScanOf(relation_));
     const auto source =
         owner_.scanner_.NewColumnSource(context_, {.columns = {catalog::pb::Column()}, .reads = reads_});
