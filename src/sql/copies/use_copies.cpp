@@ -1,9 +1,12 @@
 #include "sql/copies/use_copies.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
 
+#include "base/bounded_map.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/integer_set.h"
 #include "embedded/key_set_filter.h"
@@ -13,6 +16,7 @@
 #include "sql/copies/key_classes.h"
 #include "sql/derived/copy_order.h"
 #include "sql/hidden_columns.h"
+#include "sql/keys/scattered_keys.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/watched_table.h"
 
@@ -28,6 +32,9 @@ constexpr double kCostOfRowGroup = 4096;
 constexpr double kLeastGain = 2;
 // Of the table's sort key, for a condition whose values cannot be counted.
 constexpr double kGuessedShare = 0.1;
+// Of key sets that were found to touch too many classes.
+constexpr size_t kMostWideSets = 4096;
+constexpr size_t kRangesWorthRemembering = 256;
 
 bool Restricts(const Predicate& condition, catalog::ColumnId column) {
   const auto restricts = [&](const Predicate& child) { return Restricts(child, column); };
@@ -36,9 +43,17 @@ bool Restricts(const Predicate& condition, catalog::ColumnId column) {
   return condition.column == column && condition.kind != Predicate::Kind::kIsNotNull;
 }
 
-Predicate ConditionOnClasses(const KeyClasses& mapping, const embedded::IntegerSet& keys) {
+Predicate ConditionOnClasses(const KeyClasses& mapping, uint64_t mapping_name, const embedded::IntegerSet& keys) {
+  // To mistake another set for one of these only forgoes the copy, so a rough name will do.
+  static auto& too_wide = *new BoundedMap<uint64_t, bool>(kMostWideSets);
+  const auto& ranges = keys.ranges;
+  const bool is_large = ranges.size() > kRangesWorthRemembering;
+  const uint64_t name =
+      is_large ? absl::HashOf(mapping_name, ranges.size(), ranges[ranges.size() / 2].low, ranges.back().low) : 0;
+  if (is_large && too_wide.Find(name)) return {};
   const auto as_pair = [](const auto& range) { return std::pair(range.low, range.high); };
-  const auto touched = mapping.TouchedBy(std::ranges::to<std::vector>(keys.ranges | std::views::transform(as_pair)));
+  const auto touched = mapping.TouchedBy(std::ranges::to<std::vector>(ranges | std::views::transform(as_pair)));
+  if (is_large && !touched) too_wide.Insert(name, std::make_shared<bool>(), 1);
   if (!touched) return {};
   Predicate any{.kind = Predicate::Kind::kOr};
   const auto bound = [](int32_t number) { return Predicate::Bound{embedded::OrderKey(duckdb::Value::BIGINT(number))}; };
@@ -70,7 +85,7 @@ class Chooser {
   void Consider(const catalog::DerivedSet& set) {
     const pb::Attribute& lead = LeadOfCopy(set);
     const bool looks_up = !lead.look_ups().empty();
-    const std::optional<embedded::IntegerSet> keys = looks_up ? KeysOf(lead.column_id()) : std::nullopt;
+    const auto keys = looks_up ? KeysOf(lead.column_id()) : nullptr;
     if (looks_up ? !keys : !Restricts(*data_.conditions, lead.column_id())) {
       return derived_.NoteUnused(table_, set, "no condition limits what it is sorted by");
     }
@@ -81,7 +96,7 @@ class Chooser {
     const auto on_classes = [&](const DataFile& mapping) -> const Predicate& {
       const auto [known, is_new] = by_mapping.try_emplace(mapping.footer_checksum());
       const auto classes = is_new ? KeyClasses::Read(mapping, derived_.host()) : nullptr;
-      if (classes) known->second = ConditionOnClasses(*classes, *keys);
+      if (classes) known->second = ConditionOnClasses(*classes, mapping.footer_checksum(), *keys);
       return known->second;
     };
     std::map<catalog::PartId, Offer> offers = FilesByPart(set);
@@ -135,13 +150,16 @@ class Chooser {
   }
 
  private:
-  std::optional<embedded::IntegerSet> KeysOf(catalog::ColumnId column) const {
+  // Valid while the scan's filters are.
+  std::shared_ptr<const embedded::IntegerSet> KeysOf(catalog::ColumnId column) const {
     for (const auto& [index, filter] : get_.table_filters.filters) {
       if (duckdb::IsVirtualColumn(index) || data_.scan.columns(static_cast<int>(index)).id() != column) continue;
       const duckdb::LogicalType& type = get_.GetColumnType(duckdb::ColumnIndex(index));
-      if (embedded::SuitsKeySet(type)) return embedded::IntegersPassing(*filter, type);
+      if (const embedded::IntegerSet* own = OptionalKeySetOf(*filter)) return {std::shared_ptr<void>(), own};
+      auto keys = embedded::SuitsKeySet(type) ? embedded::IntegersPassing(*filter, type) : std::nullopt;
+      if (keys) return std::make_shared<embedded::IntegerSet>(*std::move(keys));
     }
-    return std::nullopt;
+    return nullptr;
   }
 
   std::optional<std::string> ColumnLackingIn(const catalog::pb::DerivedDefinition& definition) const {
@@ -157,10 +175,13 @@ class Chooser {
 
   std::map<catalog::PartId, Offer> FilesByPart(const catalog::DerivedSet& set) const {
     std::map<catalog::PartId, Offer> offers;
+    Offer* last = nullptr;  // Neighbours are mostly of one part.
     for (int place = 0; place < data_.scan.files_size(); ++place) {
       const DataFile& file = data_.scan.files(place);
       const catalog::DerivedPart* part = file.region().empty() ? set.PartOf(file) : nullptr;
-      if (part) offers.try_emplace(part->stored.id(), &set, part).first->second.files.push_back(place);
+      if (part == nullptr) continue;
+      if (!last || last->part != part) last = &offers.try_emplace(part->stored.id(), &set, part).first->second;
+      last->files.push_back(place);
     }
     return offers;
   }
@@ -171,7 +192,7 @@ class Chooser {
     const catalog::ColumnId column = table_.options.cluster_by(0);
     if (!Restricts(*data_.conditions, column)) return 1;
     const catalog::pb::ColumnStats all = Unwatched(data_.table)->Summarize(column);
-    const std::optional<embedded::IntegerSet> keys = KeysOf(column);
+    const auto keys = KeysOf(column);
     if (!keys || !all.has_min() || !all.has_max()) return kGuessedShare;
     const auto min = embedded::FromOrderKey(all.min(), duckdb::LogicalType::BIGINT);
     const auto max = embedded::FromOrderKey(all.max(), duckdb::LogicalType::BIGINT);
@@ -202,12 +223,13 @@ class Chooser {
   // A source that the scan does not list may be pruned, served elsewhere or not in this version.
   pb::CopyReading SourcesOf(const Offer& offer) const {
     pb::CopyReading reading;
+    absl::flat_hash_map<catalog::FileId, int> places(offer.files.size());
+    for (const int place : offer.files) places.emplace(catalog::DataId(data_.scan.files(place)), place);
     for (const auto [number, source] : std::views::enumerate(offer.part->stored.sources())) {
-      const auto listed = std::ranges::find(offer.files, catalog::DataId(source),
-                                            [&](int place) { return catalog::DataId(data_.scan.files(place)); });
-      if (listed == offer.files.end()) {
+      const auto listed = places.find(catalog::DataId(source));
+      if (listed == places.end()) {
         reading.add_dropped_sources(number);
-      } else if (const DataFile& entry = data_.scan.files(*listed); entry.has_mask()) {
+      } else if (const DataFile& entry = data_.scan.files(listed->second); entry.has_mask()) {
         pb::CopyReading::MaskedSource& masked = *reading.add_masked_sources();
         masked.set_number(number);
         *masked.mutable_entry() = entry;

@@ -210,7 +210,7 @@ struct Engine::State {
       : database(std::make_shared<PlanningDatabase>(options)),
         planning(options.memory_bytes),
         reuse(options.reuse_bytes),
-        small_tables(std::make_shared<SmallTables>(options.memory_bytes / 8)) {
+        small_tables(std::make_shared<SmallTables>(options.memory_bytes / 3)) {
     duckdb::keeps_quoted_columns_text = IsBindingOldView;
     duckdb::quoted_value_reader = [](duckdb::ClientContext& connection, const std::string& text,
                                      const LogicalType& type) {

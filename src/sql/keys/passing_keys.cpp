@@ -8,6 +8,7 @@
 #include "base/crypto.h"
 #include "base/metrics.h"
 #include "embedded/integers.h"
+#include "embedded/key_set_filter.h"
 #include "pgtypes/object_reference.h"
 #include "sql/logical/clock.h"
 #include "sql/logical/column_replacement.h"
@@ -70,6 +71,22 @@ class Filters {
     }
     for (const ExpressionPtr& test : Above()) tests.push_back(OverHeld(*test));
     return tests;
+  }
+
+  // Rows among which are all that pass, as a RowIndex numbers them. Empty if no index helps.
+  std::optional<std::vector<uint32_t>> FindCandidates(const HeldRows& table) const {
+    std::optional<std::vector<uint32_t>> rows;
+    if (table.indexes.empty()) return rows;
+    for (const auto& [column, filter] : origin_.scan->table_filters.filters) {
+      const duckdb::LogicalType& type = origin_.scan->returned_types[column];
+      if (rows || !embedded::SuitsKeySet(type)) continue;
+      if (const auto values = embedded::IntegersPassing(*filter, type))
+        rows = table.indexes[Held(column)].Find(*values);
+    }
+    for (const KeyLimit& limit : limits_) {
+      if (!rows) rows = table.indexes[Held(limit.column)].Find(limit.keys->keys);
+    }
+    return rows;
   }
 
   size_t Held(duckdb::idx_t position) const { return std::distance(positions_.begin(), positions_.find(position)); }
@@ -163,6 +180,7 @@ bool MayVary(const ExpressionPtr& test) {
 std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, SmallTables& held, const KeyOrigin& origin,
                                           std::span<const KeyLimit> limits) {
   static metrics::Counter reused("key_sets_reused_total", "Sets of a small table's keys that were found kept");
+  static metrics::Counter indexed("key_sets_indexed_total", "Sets of a table's keys that were found by an index");
   const Filters filters(origin, limits);
   const std::shared_ptr<const HeldRows> table =
       held.Hold(connection, origin.table(), filters.Columns(), /*needs_chunks=*/true);
@@ -181,9 +199,15 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
   try {
     std::deque<duckdb::ExpressionExecutor> executors;
     for (const ExpressionPtr& test : tests) executors.emplace_back(connection, *test);
-    for (Rows rows; const duckdb::DataChunk& chunk : table->chunks) {
-      rows.resize(chunk.size());
+    const std::optional<std::vector<uint32_t>> candidates = filters.FindCandidates(*table);
+    if (candidates) indexed.Add();
+    size_t next = 0;
+    for (Rows rows; const auto [number, chunk] : std::views::enumerate(table->chunks)) {
+      rows.resize(candidates ? 0 : chunk.size());
       std::iota(rows.begin(), rows.end(), 0);
+      for (; candidates && next < candidates->size() && (*candidates)[next] / STANDARD_VECTOR_SIZE == number; ++next)
+        rows.push_back((*candidates)[next] % STANDARD_VECTOR_SIZE);
+      if (rows.empty()) continue;
       for (const auto& [limit, allowed] : std::views::zip(limits, members)) {
         size_t count = 0;
         ForEachKey(chunk.data[filters.Held(limit.column)], rows, [&](duckdb::sel_t row, int64_t key) {

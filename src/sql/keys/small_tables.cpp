@@ -2,6 +2,8 @@
 
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
 #include "base/crypto.h"
 #include "base/hash.h"
 #include "base/metrics.h"
@@ -19,7 +21,9 @@ using RowHash = unsigned __int128;
 
 constexpr size_t kShareOfKeySets = 4;
 // One set of columns takes at most this share of the room for all.
-constexpr size_t kSetsThatFit = 8;
+constexpr size_t kSetsThatFit = 4;
+// Fewer are all tested in a tenth of a millisecond.
+constexpr size_t kFewestIndexedChunks = 16;
 constexpr size_t kBytesPerEntry = 512;
 
 // Sums the rows' hashes. Their secret is the process's own, so that no writer can aim at a sum.
@@ -41,7 +45,7 @@ class ContentHasher {
   // Two rows that only hash alike count as a repeat, which is the safe side.
   void Finish(HeldRows& rows) {
     rows.content = fmt::format("{:032x}", sum_);
-    std::ranges::sort(without_nulls_);
+    boost::sort::spreadsort::integer_sort(without_nulls_.begin(), without_nulls_.end());
     rows.is_unique = std::ranges::adjacent_find(without_nulls_) == without_nulls_.end();
   }
 
@@ -118,6 +122,10 @@ size_t Fetch(duckdb::ClientContext& connection, OperatorPtr scan, bool keeps_chu
     }
   }
   hasher.Finish(rows);
+  for (size_t column = 0; rows.chunks.size() >= kFewestIndexedChunks && column < types.size(); ++column) {
+    rows.indexes.emplace_back(rows.chunks, column);
+    bytes += rows.chunks.size() * STANDARD_VECTOR_SIZE * RowIndex::kBytesPerRow;
+  }
   return bytes;
 }
 

@@ -10,6 +10,7 @@
 #include "base/bounded_map.h"
 #include "base/turns.h"
 #include "embedded/integer_set.h"
+#include "sql/keys/row_index.h"
 #include "sql/watched_table.h"
 
 namespace varve::sql {
@@ -19,7 +20,8 @@ struct HeldRows {
   std::deque<duckdb::DataChunk> chunks;  // Flat. None unless the table IsSmall, or they were asked for.
   // Equal for the same rows in any order, so it outlasts a write to other columns. Empty if they were too wide to hold.
   std::string content;
-  bool is_unique = false;  // No two rows without a NULL have the same bytes.
+  bool is_unique = false;        // No two rows without a NULL have the same bytes.
+  std::deque<RowIndex> indexes;  // One for each column, if the rows are many.
 };
 
 // The keys of the rows of a small table that pass some filters.
@@ -35,7 +37,7 @@ struct KeySet {
 class SmallTables {
  public:
   // Of a table that is only tested for repeated keys.
-  static constexpr uint64_t kMostTestedRows = 1 << 21;
+  static constexpr uint64_t kMostTestedRows = 1 << 23;
 
   explicit SmallTables(size_t capacity_bytes);
 

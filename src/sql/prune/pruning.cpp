@@ -34,6 +34,8 @@ constexpr size_t kMaxListedValues = 64;
 // Listing a range costs about as much as judging this many files.
 constexpr uint64_t kFilesPerRange = 4;
 constexpr uint64_t kAlwaysListedRanges = 64;
+// Taking more ranges together closes nearly all their gaps.
+constexpr uint64_t kMostUsefulTogether = 16;
 // Among fewer files there is little to gain.
 constexpr uint64_t kMinClusteredFiles = 4;
 // Trying a value costs the coordinator about as much as scanning this many rows costs a worker.
@@ -69,7 +71,8 @@ Predicate AmongKeys(catalog::ColumnId column, std::vector<std::string> keys) {
 
 // Neighbours are taken together if there are too many for a table of so many files.
 Predicate AmongIntegers(catalog::ColumnId column, const embedded::IntegerSet& set, uint64_t files) {
-  const size_t together = 1 + set.ranges.size() / (kAlwaysListedRanges + files / kFilesPerRange);
+  size_t together = 1 + set.ranges.size() / (kAlwaysListedRanges + files / kFilesPerRange);
+  if (together > kMostUsefulTogether) together = 1 + set.ranges.size() / kAlwaysListedRanges;
   std::vector<Predicate> ranges;
   for (const auto part : std::views::chunk(set.ranges, static_cast<ptrdiff_t>(together))) {
     ranges.push_back(Between(column, KeyOf(part.front().low), KeyOf(part.back().high)));

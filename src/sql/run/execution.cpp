@@ -12,6 +12,7 @@
 #include "sql/keys/contents.h"
 #include "sql/keys/key_sets.h"
 #include "sql/keys/outer_joins.h"
+#include "sql/keys/scattered_keys.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
@@ -142,6 +143,7 @@ void Execution::ChooseFiles() {
   ListFiles(*query_.plan, options_.listed_files);
   Probes probes = ProbesFor(workspace_, kPatienceForProbes);
   reads_derived_files_ = UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
+  WidenScatteredKeySets(*query_.plan);
 }
 
 void Execution::Split(Exchange* exchange) {

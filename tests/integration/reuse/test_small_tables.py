@@ -1,5 +1,6 @@
 """What the coordinator saves by knowing small tables. test_random_small_tables.py checks the answers."""
 
+import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -109,3 +110,52 @@ def test_queries_at_once_share_a_fetch(cluster, db):
     with ThreadPoolExecutor(5) as pool:
         assert list(pool.map(ask, range(5))) == [[(840,)]] * 5
     assert count(cluster, "small_table_fetches") == before + 1
+
+
+@pytest.fixture
+def many_items(db):
+    db.execute("""
+        CREATE TABLE parts AS SELECT i::int AS part, nullif((hash(i) % 3000)::int - 1500, 7) AS maker,
+          (hash(-i) % 2000)::int - 1000 AS grade, i % 3 AS size, i AS lot FROM range(90000) r(i);
+        ALTER TABLE parts ALTER grade TYPE bigint; UPDATE parts SET grade = grade * 9000000000000000;
+        CREATE TABLE makers AS SELECT i::int - 1500 AS maker, i % 700 AS town FROM range(3000) r(i);
+        CREATE TABLE uses AS SELECT (hash(i) % 95000)::int AS part, i AS amount FROM range(200000) r(i);
+        CREATE VIEW used AS SELECT * FROM uses LEFT JOIN parts USING (part) LEFT JOIN makers USING (maker)""")
+    return db
+
+
+def with_and_without_key_sets(db, query):
+    with_them = answer(db, query)
+    db.execute("SET pruning = off")
+    without = answer(db, query)
+    db.execute("RESET pruning")
+    return with_them, without
+
+
+def test_an_index_finds_the_keys_among_many_rows(cluster, many_items):
+    rng = random.Random(1)
+    before = count(cluster, "key_sets_indexed")
+    for number in range(120):
+        a, b = rng.randint(-1502, 1502), rng.randint(-1001, 1001)
+        conditions = [
+            f"maker = {a}",
+            f"maker IN ({a}, {b}, 7) AND size = 1",
+            f"maker BETWEEN {a} AND {a + rng.choice([3, 300])}",
+            f"(maker = {a} OR maker IS NULL)",
+            f"town = {abs(b) % 700} AND size <> 2",
+            f"grade = {b * 9_000_000_000_000_000}",
+        ]
+        query = f"SELECT count(*), sum(amount) FROM used WHERE {conditions[number % 6]}"
+        found, expected = with_and_without_key_sets(many_items, query)
+        assert found == expected, query
+        if number % 25 == 0:
+            many_items.execute(f"UPDATE parts SET maker = maker + 1 WHERE part % 50 = {number % 49}")
+    assert count(cluster, "key_sets_indexed") - before >= 60
+
+
+def test_scattered_keys_are_not_sent_beside_their_join(many_items):
+    query = "SELECT count(*), sum(amount) FROM used WHERE {}"
+    for condition, is_sent in [("size = 1", False), ("size = 1 AND lot NOT BETWEEN 9000 AND 80000", True)]:
+        assert ("varve_in_keys" in plan(many_items, query.format(condition))) == is_sent
+        found, expected = with_and_without_key_sets(many_items, query.format(condition))
+        assert found == expected
