@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/strings/str_cat.h>
 #include <fmt/format.h>
 
 #include <string>
@@ -18,8 +19,8 @@ inline std::string ContentName(const catalog::pb::DataFile& file) {
 
 // After a rollback, another column gets the same ID.
 inline std::string ContentName(const catalog::pb::Column& column) {
-  return fmt::format("{}/{}:{:?}:{}:{:?} ", column.id(), column.measure(), column.type(), column.has_absent_value(),
-                     column.absent_value());
+  return absl::StrCat(column.id(), "/", column.measure(), "/", column.type().size(), "/", column.absent_value().size(),
+                      column.has_absent_value() ? "=" : ":", column.type(), column.absent_value(), " ");
 }
 
 }  // namespace varve::sql

@@ -39,7 +39,10 @@ pb::DerivedDefinition DefineDerived(pb::DerivedDefinition::Kind kind, const Tabl
 
 bool Fits(const pb::DerivedDefinition& definition, const TableDefinition& table) {
   return std::ranges::all_of(definition.columns(), [&](const pb::Column& used) {
-    const auto column = std::ranges::find(table.columns, used.id(), &pb::Column::id);
+    // Unless some were dropped, the IDs count the columns.
+    auto column = table.columns.begin() + std::min<ptrdiff_t>(used.id() - 1, std::ssize(table.columns));
+    if (column == table.columns.end() || column->id() != used.id())
+      column = std::ranges::find(table.columns, used.id(), &pb::Column::id);
     return column != table.columns.end() && column->type() == used.type() &&
            column->has_absent_value() == used.has_absent_value() && column->absent_value() == used.absent_value();
   });

@@ -23,12 +23,21 @@ std::optional<Key> KeyAtLeast(std::string_view text) {
   return key;
 }
 
+// Most keys have a few bytes, which takes less than a call of memcmp.
+int Compare(const Key& key, std::string_view other) {
+  for (size_t i = 0, end = std::min<size_t>(key.size, other.size()); i < end; ++i) {
+    if (key.bytes[i] != other[i])
+      return static_cast<unsigned char>(key.bytes[i]) - static_cast<unsigned char>(other[i]);
+  }
+  return static_cast<int>(key.size > other.size()) - static_cast<int>(key.size < other.size());
+}
+
 bool Above(const Key& key, const Predicate::Bound& lower) {
-  return lower.inclusive ? key.view() >= lower.key : key.view() > lower.key;
+  return Compare(key, lower.key) >= (lower.inclusive ? 0 : 1);
 }
 
 bool Below(const Key& key, const Predicate::Bound& upper) {
-  return upper.inclusive ? key.view() <= upper.key : key.view() < upper.key;
+  return Compare(key, upper.key) <= (upper.inclusive ? 0 : -1);
 }
 
 }  // namespace

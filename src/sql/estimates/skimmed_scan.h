@@ -4,15 +4,16 @@
 
 namespace varve::sql {
 
-// Whether a sort order or derived files leave the scan that drives `rows` so few rows of each of its many `files` that
+// Whether a sort order or derived files leave the scan that drives `rows` so few rows of each of its `files` that
 // keeping a partial aggregate of each would cost more than the scan. See journal/skimmed-scans.md.
-inline bool SkimsManyFiles(duckdb::LogicalOperator& rows, size_t files) {
-  if (!rows.children.empty()) return SkimsManyFiles(*rows.children[0], files);
+inline bool SkimsFiles(duckdb::LogicalOperator& rows, size_t files) {
+  if (!rows.children.empty()) return SkimsFiles(*rows.children[0], files);
   constexpr size_t kManyFiles = 8;
   constexpr uint64_t kRowsWorthABatch = 100'000;
   const TableScanData* data = AsTableScan(rows);
-  return data && data->table && (data->table->definition().options.has_period() || !data->conditions) &&
-         files >= kManyFiles && rows.estimated_cardinality < kRowsWorthABatch * files;
+  return data && data->table &&
+         ((data->table->definition().options.has_period() && files >= kManyFiles) || !data->conditions) &&
+         rows.estimated_cardinality < kRowsWorthABatch * files;
 }
 
 }  // namespace varve::sql

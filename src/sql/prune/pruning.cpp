@@ -376,6 +376,7 @@ void NoteFiles(duckdb::LogicalGet& get, TableScanData& data) {
 
 void List(TableScanData& data, std::vector<catalog::LiveFile> files) {
   data.unlisted.reset();
+  data.scan.mutable_files()->Reserve(data.scan.files_size() + static_cast<int>(files.size()));
   for (catalog::LiveFile& live : files) *data.scan.add_files() = std::move(live.file);
 }
 

@@ -100,6 +100,10 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
     if (data.scan.driving()) {
       table = data.table.get();
       conditions = ListScanConditions(get, parent);
+      // The table's statistics prove nothing about derived files.
+      for (ScanCondition& condition : conditions) {
+        if (!data.conditions) condition.judgement.reset();
+      }
       return;
     }
     const std::vector<ScanCondition> own = ListScanConditions(get, parent);

@@ -7,7 +7,9 @@ namespace varve::sql {
 ReuseKey::ReuseKey(const StatementState& statement, std::string_view text,
                    std::span<const pgtypes::Parameter> parameters)
     : statement_(&statement), client_facts_(statement.context.client.read_so_far().size()) {
+  constexpr size_t kUsualBytesOfSettings = 2048;
   std::string all;
+  all.reserve(text.size() + kUsualBytesOfSettings);
   const auto add_number = [&](uint64_t number) { all.append(reinterpret_cast<const char*>(&number), sizeof(number)); };
   const auto add = [&](std::string_view field) {
     add_number(field.size());

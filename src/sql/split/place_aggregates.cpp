@@ -226,7 +226,7 @@ bool Placer::PaysToKeep(LogicalOperator& rows, double bytes) const {
   const TableScanData* driving = DrivingScanOf(rows);
   if (!options_.keeps_partials || !driving || bytes >= kKeptFactor * static_cast<double>(options_.gathered_bytes))
     return false;
-  if (SkimsManyFiles(rows, driving->unlisted ? driving->unlisted->files : driving->scan.files_size())) return false;
+  if (SkimsFiles(rows, driving->unlisted ? driving->unlisted->files : driving->scan.files_size())) return false;
   return bytes < std::max(kAlwaysKeptBytes, static_cast<double>(RowsInFiles(*driving)) / kRowsPerKeptByte);
 }
 

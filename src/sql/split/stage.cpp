@@ -143,7 +143,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
   // Its batch may hold only the groups that this query's files chose.
   if (encoded.has_whole_scan()) encoded.set_reusable(false);
-  if (SkimsManyFiles(*plan_, fragment.files.size())) encoded.set_reusable(false);
+  if (SkimsFiles(*plan_, fragment.files.size())) encoded.set_reusable(false);
   fragment.plan = encoded.SerializeAsString();
   if (routed) {
     branch.shuffle = exchange->StartShuffle(std::move(fragment));
