@@ -7,6 +7,7 @@ WORKLOADS = {
     "retail": ("retail", "a reporting portal beside loads and corrections: the workload of record"),
     "dashboards": ("dashboards", "eight shapes on a sorted table, beside DuckDB and ClickHouse"),
     "unclustered": ("unclustered", "dashboards with text keys and a large dimension, in order of arrival"),
+    "tiers": ("retail.tiers", "the retail portal with more hot data than memory"),
     "trips": ("schemas.trips", "thirty shapes on a ride-hailing firm's data"),
     "parcels": ("schemas.parcels", "forty on a carrier's"),
     "plays": ("schemas.plays", "forty on a video service's"),

@@ -39,6 +39,7 @@ set_source_files_properties(sql/fragment/fragment_plan.cpp PROPERTIES
 # Or clang would first find the other RE2 that pyarrow installs.
 set_source_files_properties(sql/dialect/regex_functions.cpp sql/dialect/regex_syntax.cpp PROPERTIES
   COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/re2)
+target_link_libraries(varve_cache PRIVATE hwy::hwy)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 target_link_libraries(varve_pgwire PRIVATE ICU::uc ICU::data)

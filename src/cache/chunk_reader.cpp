@@ -176,7 +176,7 @@ struct ChunkReader::State {
     } else {
       cache.NoteMiss(id.form);
       cache.NoteMiss(EntryName(id));
-      cache.Offer(name, found);
+      cache.Offer(name, found, /*awaits_form=*/!found.is_form && !id.form.empty());
     }
     return found;
   } catch (...) {

@@ -26,26 +26,23 @@ constexpr timespec kLongestWait{.tv_nsec = 20'000'000};
 
 struct DirectReads::Read {
   // The address, the offset and the length must be multiples of the disk's block.
-  Read(uint64_t key, StoredSpan wanted, File opened)
-      : key(key), span{wanted.begin / kDiskBlockBytes * kDiskBlockBytes, wanted.end}, file(std::move(opened)) {
-    const size_t length = WholeDiskBlocks(span.size());
-    size_t room = length + kDiskBlockBytes;
-    buffer = std::make_unique_for_overwrite<char[]>(room);
-    start = buffer.get();
-    std::align(kDiskBlockBytes, length, start, room);
+  Read(uint64_t key, StoredSpan wanted, const Site& site)
+      : key(key),
+        span{wanted.begin / kDiskBlockBytes * kDiskBlockBytes, wanted.end},
+        file(site.extent->OpenDirect()),
+        buffer(span.size()) {
     request.aio_data = reinterpret_cast<uintptr_t>(this);
     request.aio_lio_opcode = IOCB_CMD_PREAD;
-    request.aio_fildes = file->descriptor();
-    request.aio_buf = reinterpret_cast<uintptr_t>(start);
-    request.aio_nbytes = length;
-    request.aio_offset = static_cast<int64_t>(span.begin);
+    request.aio_fildes = file ? file->descriptor() : -1;
+    request.aio_buf = reinterpret_cast<uintptr_t>(buffer.data);
+    request.aio_nbytes = WholeDiskBlocks(span.size());
+    request.aio_offset = static_cast<int64_t>(site.InExtent(span).begin);
   }
 
   const uint64_t key;
   const StoredSpan span;
-  std::optional<File> file;  // Until it is sent.
-  std::unique_ptr<char[]> buffer;
-  void* start = nullptr;
+  std::shared_ptr<const File> file;  // Until it is sent.
+  const BlockBuffer buffer;
   iocb request{};
   int tickets = 0;
   std::optional<int64_t> result;
@@ -60,16 +57,17 @@ class DirectReads::Queue : public std::enable_shared_from_this<Queue> {
     if (context_ != 0) syscall(SYS_io_destroy, context_);
   }
 
-  Ticket Start(uint64_t key, StoredSpan span, absl::FunctionRef<File()> open) {
+  Ticket Start(uint64_t key, StoredSpan span, const Site& site) {
     std::unique_lock lock(mutex_);
     if (const std::shared_ptr<Read> earlier = Find(key, span)) return Issue(earlier, lock);
     if (!std::exchange(is_set_up_, true)) syscall(SYS_io_setup, kMostInFlight, &context_);
     if (in_flight_.size() >= kMostInFlight / 2) Collect(lock, {});
-    if (context_ == 0 || bytes_ + span.size() > most_bytes_ || in_flight_.size() + unsent_.size() >= kMostInFlight) {
-      return nullptr;
-    }
+    if (context_ == 0 || bytes_ + span.size() > most_bytes_) return nullptr;
+    // Waiting for a place costs less than a read that nobody has started.
+    while (in_flight_.size() + kReadsInBatch > kMostInFlight) AwaitSome(lock);
     lock.unlock();
-    const auto read = std::make_shared<Read>(key, span, open());
+    const auto read = std::make_shared<Read>(key, span, site);
+    if (!read->file) return nullptr;
     lock.lock();
     wanted_.emplace(key, read);
     bytes_ += read->span.size();
@@ -86,10 +84,10 @@ class DirectReads::Queue : public std::enable_shared_from_this<Queue> {
     const std::shared_ptr<Read> read = Find(key, span);
     if (!read) return std::nullopt;
     if (std::ranges::contains(unsent_, read)) Send(lock);
-    while (!read->result) is_collecting_ ? collected_.wait(lock) : Collect(lock, kLongestWait);
+    while (!read->result) AwaitSome(lock);
     if (in_flight_.empty()) Send(lock);
     if (std::cmp_less(*read->result, read->span.size())) return std::nullopt;
-    return StoredBytes{{{static_cast<const char*>(read->start), read->span.size()}, read}, read->span.begin};
+    return StoredBytes{{{read->buffer.data, read->span.size()}, read}, read->span.begin};
   }
 
   void Tidy() {
@@ -122,7 +120,7 @@ class DirectReads::Queue : public std::enable_shared_from_this<Queue> {
     if (std::erase(unsent_, read) != 0) Finish(*read, -1);
   }
 
-  // These two let go of the lock meanwhile.
+  // These three let go of the lock meanwhile.
   void Send(Lock& lock) {
     if (unsent_.empty()) return;
     const std::vector<std::shared_ptr<Read>> batch = std::exchange(unsent_, {});
@@ -149,6 +147,8 @@ class DirectReads::Queue : public std::enable_shared_from_this<Queue> {
     collected_.notify_all();
   }
 
+  void AwaitSome(Lock& lock) { is_collecting_ ? collected_.wait(lock) : Collect(lock, kLongestWait); }
+
   void Finish(Read& read, int64_t result) {
     read.result = result;
     in_flight_.erase(uint64_t{read.request.aio_data});
@@ -168,8 +168,8 @@ class DirectReads::Queue : public std::enable_shared_from_this<Queue> {
 
 DirectReads::DirectReads(uint64_t most_bytes) : queue_(std::make_shared<Queue>(most_bytes)) {}
 
-DirectReads::Ticket DirectReads::Start(uint64_t key, StoredSpan span, absl::FunctionRef<File()> open) {
-  return queue_->Start(key, span, open);
+DirectReads::Ticket DirectReads::Start(uint64_t key, StoredSpan span, const Site& site) {
+  return queue_->Start(key, span, site);
 }
 
 std::optional<StoredBytes> DirectReads::Await(uint64_t key, StoredSpan span) { return queue_->Await(key, span); }

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
 #include <memory>
 #include <optional>
 
-#include "base/files.h"
-#include "cache/entry_blocks.h"
+#include "cache/entry_folder.h"
 
 namespace varve::cache {
 
@@ -21,8 +18,8 @@ class DirectReads {
   explicit DirectReads(uint64_t most_bytes);
 
   // Joins a read of `key` that covers `span`, if there is one. Null if too much is waiting, or the system cannot make
-  // such reads. `open` gives the file, with O_DIRECT, and may throw.
-  Ticket Start(uint64_t key, StoredSpan span, absl::FunctionRef<File()> open);
+  // such reads. `site` is written. Throws if its file cannot be opened.
+  Ticket Start(uint64_t key, StoredSpan span, const Site& site);
   // Waits for a read of `key` that covers `span`. Empty if there is none, or it failed.
   std::optional<StoredBytes> Await(uint64_t key, StoredSpan span);
   // Frees the finished reads that nobody waits for.

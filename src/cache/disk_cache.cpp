@@ -1,5 +1,6 @@
 #include "cache/disk_cache.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -16,22 +17,32 @@ namespace varve::cache {
 namespace {
 
 constexpr uint64_t kMemoryOverheadPerEntry = 256;
-// Once memory is full, only one in so many reads from the disk enters it. Otherwise scans of more than fits would evict
-// each entry just before its next use, and take the lock exclusively for each read. Hot entries still get in soonest.
-constexpr uint32_t kReadsPerPromotion = 8;
-constexpr uint32_t kPartialReadsPerPromotion = 128;
-constexpr float kShareReadWhole = 0.5;
+// A request takes the disk as long as this many bytes do.
+constexpr uint64_t kCostOfRequest = 32 << 10;
+// Once memory is full, an entry enters it when its recent reads have cost so many times its size. Otherwise scans of
+// more than fits would evict each entry just before its next use.
+constexpr uint64_t kCostToEarnMemory = 4;
+// Those costs are halved whenever all reads together have cost so many times the size of the tier.
+constexpr uint64_t kCostPerHalving = 16;
+// A smaller cache is meant to miss, so its size bounds the memory too.
+constexpr uint64_t kLeastRealCapacity = 32 << 20;
 // Up to this size a read costs mostly the request, and a second copy costs little.
 constexpr uint64_t kSmallEntryBytes = 32 << 10;
 // An entry is at least so many times as large as a head that is kept.
 constexpr uint64_t kBytesPerHeadByte = 8;
 // By then the system has written a new file, before which it cannot drop its pages.
 constexpr Duration kSecondCopyKeptFor = 40s;
+// The room that one query gives back is soon taken by the next, and is not for just any entry.
+constexpr Duration kMemoryScarceFor = 10s;
 constexpr Duration kTooSmallFor = 1min;
 constexpr Duration kThrashingFor = 20s;
 constexpr size_t kMostHotVictims = 1 << 14;
 // Writing every miss to a disk that thrashes doubles its cost, and evicts entries before their next use.
 constexpr uint32_t kMissesPerWrite = 16;
+constexpr uint64_t kExtentBytes = 8 << 20;
+constexpr uint64_t kLeastExtents = 128;
+constexpr Duration kWaitForForm = 3s;
+constexpr uint64_t kMemoryPerUnwrittenByte = 8;
 constexpr size_t kMostSecondCopiesListed = 1 << 16;
 
 bool OneIn(uint32_t count) {
@@ -41,7 +52,12 @@ bool OneIn(uint32_t count) {
 
 void ReadAll(BlockReader& reader) { reader.Read(0, reader.content().bytes.size()); }
 
-std::string HeadName(EntryFile file) { return {reinterpret_cast<const char*>(&file.id), sizeof file.id}; }
+std::string HeadName(const StoredEntry& entry) { return {reinterpret_cast<const char*>(&entry.id), sizeof entry.id}; }
+
+StoredSpan SpanToRead(const StoredEntry& entry, Portion portion, const std::optional<Chunk>& head) {
+  return head ? SpanOf(portion, head->bytes, entry.content_bytes, entry.stored_bytes)
+              : StoredSpan{0, entry.stored_bytes};
+}
 
 uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
@@ -49,39 +65,67 @@ uint64_t SubtractOrZero(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
 DiskCache::DiskCache(const DiskCacheOptions& options)
     : options_(options),
-      folder_(options.dir, options.scope),
       in_memory_(OwnMemory(), kSmallEntryBytes),
-      on_disk_(options.capacity_bytes) {
+      on_disk_(options.capacity_bytes),
+      folder_(options.dir, options.scope,
+              {WholeDiskBlocks(std::min(options.capacity_bytes / kLeastExtents, kExtentBytes)),
+               OwnMemory() / kMemoryPerUnwrittenByte},
+              std::bind_front(&DiskCache::Forget, this)) {
   Restore();
 }
 
 DiskCache::Place DiskCache::Locate(std::string_view name) const {
   const std::shared_lock lock(mutex_);
   if (const Chunk* chunk = in_memory_.Find(name)) return {.in_memory = *chunk};
-  const EntryFile* file = on_disk_.Find(name);
-  if (file == nullptr) return {};
-  const uint64_t bytes = file->content_bytes + kMemoryOverheadPerEntry;
-  return {.on_disk = *file, .fits_in_memory = in_memory_.Admits(bytes) && in_memory_.bytes() + bytes <= MemoryLimit()};
+  const StoredEntryPtr* entry = on_disk_.Find(name);
+  if (entry == nullptr) return {};
+  const uint64_t bytes = (*entry)->content_bytes + kMemoryOverheadPerEntry;
+  return {.on_disk = *entry,
+          .fits_in_memory = Now() >= memory_scarce_until_ && in_memory_.bytes() + bytes <= MemoryLimit()};
 }
 
-std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand,
-                                         ReadParts read) try {
+std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, const StoredEntryPtr& entry,
+                                         const std::optional<Chunk>& head, StoredSpan span, ReadParts read) try {
   const memory::WorkingFor shared(memory::kNobody);
-  BlockReader reader = folder_.Open(name, file, at_hand);
-  read(reader);
-  return reader.content();
+  std::optional<BlockReader> reader = folder_.Open(name, *entry, {head, direct_reads_.Await(entry->id, span)});
+  if (!reader) return std::nullopt;
+  read(*reader);
+  return reader->content();
 } catch (const Error& fault) {
-  if (Forget(name, file)) NoteDiskFault(fault);
+  Forget(name, entry, fault);
   return std::nullopt;
 }
 
-std::optional<Chunk> DiskCache::ReadWhole(std::string_view name, EntryFile file) {
-  const memory::WorkingFor shared(memory::kNobody);
-  return ReadDisk(name, file, {.read_ahead = direct_reads_.Await(file.id, {0, file.stored_bytes})}, ReadAll);
+std::optional<Chunk> DiskCache::ReadWhole(std::string_view name, const StoredEntryPtr& entry) {
+  return ReadDisk(name, entry, std::nullopt, {0, entry->stored_bytes}, ReadAll);
 }
 
-std::optional<Chunk> DiskCache::FindHead(EntryFile file) const {
-  const std::string name = HeadName(file);
+void DiskCache::CountRead(StoredEntry& entry, uint64_t bytes) {
+  entry.cost_of_reads += kCostOfRequest + bytes;
+  if ((cost_since_halving_ += kCostOfRequest + bytes) < kCostPerHalving * OwnMemory() || OwnMemory() == 0) return;
+  const std::shared_lock lock(mutex_);
+  uint64_t cost = cost_since_halving_;
+  if (cost < kCostPerHalving * in_memory_.bytes() || !cost_since_halving_.compare_exchange_strong(cost, 0)) return;
+  on_disk_.ForEach(
+      [](std::string_view, const StoredEntryPtr& other, Heat) { other->cost_of_reads = other->cost_of_reads / 2; });
+}
+
+bool DiskCache::HasEarnedMemory(const Place& place) const {
+  const uint64_t bytes = place.on_disk->content_bytes;
+  return in_memory_.Admits(bytes + kMemoryOverheadPerEntry) &&
+         (place.fits_in_memory || bytes <= kSmallEntryBytes ||
+          place.on_disk->cost_of_reads >= kCostToEarnMemory * bytes);
+}
+
+std::optional<Chunk> DiskCache::Promote(std::string_view name, const StoredEntryPtr& entry) {
+  entry->cost_of_reads = 0;
+  std::optional<Chunk> chunk = ReadWhole(name, entry);
+  if (chunk) KeepInMemory(name, *chunk);
+  return chunk;
+}
+
+std::optional<Chunk> DiskCache::FindHead(const StoredEntry& entry) const {
+  const std::string name = HeadName(entry);
   const std::shared_lock lock(mutex_);
   const Chunk* head = in_memory_.Find(name);
   in_memory_.Touch(name);
@@ -89,63 +133,48 @@ std::optional<Chunk> DiskCache::FindHead(EntryFile file) const {
 }
 
 std::optional<Chunk> DiskCache::Get(std::string_view name) {
-  const auto [in_memory, file, fits] = Locate(name);
-  if (!file) return in_memory;
-  std::optional<Chunk> chunk = ReadWhole(name, *file);
-  if (chunk && (fits || file->content_bytes <= kSmallEntryBytes || OneIn(kReadsPerPromotion)))
-    KeepInMemory(name, *chunk);
-  return chunk;
+  const Place place = Locate(name);
+  if (!place.on_disk) return place.in_memory;
+  if (HasEarnedMemory(place)) return Promote(name, place.on_disk);
+  CountRead(*place.on_disk, place.on_disk->stored_bytes);
+  return ReadWhole(name, place.on_disk);
 }
 
 std::optional<Chunk> DiskCache::Peek(std::string_view name) {
   const Place place = Locate(name);
-  return place.on_disk ? ReadWhole(name, *place.on_disk) : place.in_memory;
+  return place.on_disk ? ReadWhole(name, place.on_disk) : place.in_memory;
 }
 
 std::optional<DiskCache::Part> DiskCache::GetPart(std::string_view name, Portion portion, ReadParts read) {
-  auto [chunk, file, fits] = Locate(name);
-  if (!file) return chunk ? std::optional(Part{std::move(*chunk)}) : std::nullopt;
-  const memory::WorkingFor shared(memory::kNobody);
-  BlockReader::AtHand at_hand{.head = FindHead(*file)};
-  const StoredSpan all{0, file->stored_bytes};
-  at_hand.read_ahead = direct_reads_.Await(
-      file->id, at_hand.head ? SpanOf(portion, at_hand.head->bytes, file->content_bytes, file->stored_bytes) : all);
-  const bool has_all = at_hand.read_ahead && at_hand.read_ahead->span().Covers(all);
-  // Reading ahead has drawn the same lot.
-  const bool is_drawn = at_hand.read_ahead ? has_all && OneIn(kReadsPerPromotion) : OneIn(kPartialReadsPerPromotion);
-  if (fits || file->content_bytes <= kSmallEntryBytes || is_drawn) {
-    chunk = ReadDisk(name, *file, {.read_ahead = at_hand.read_ahead}, ReadAll);
-    if (chunk) KeepInMemory(name, *chunk);
-    return chunk ? std::optional(Part{std::move(*chunk)}) : std::nullopt;
+  Place place = Locate(name);
+  if (!place.on_disk || HasEarnedMemory(place)) {
+    if (place.on_disk) place.in_memory = Promote(name, place.on_disk);
+    return place.in_memory ? std::optional(Part{std::move(*place.in_memory)}) : std::nullopt;
   }
-  chunk = ReadDisk(name, *file, at_hand, [&](BlockReader& reader) {
+  const memory::WorkingFor shared(memory::kNobody);
+  StoredEntry& entry = *place.on_disk;
+  const std::optional<Chunk> known_head = FindHead(entry);
+  const StoredSpan span = SpanToRead(entry, portion, known_head);
+  CountRead(entry, span.size());
+  std::optional<Chunk> chunk = ReadDisk(name, place.on_disk, known_head, span, [&](BlockReader& reader) {
     read(reader);
-    if (at_hand.head) return;
+    if (known_head) return;
     std::string head = reader.Head();
-    if (head.empty() || head.size() * kBytesPerHeadByte > file->content_bytes) return;
-    KeepInMemory(HeadName(*file), Chunk::Of(std::move(head)), {.uses = Heat::kHotUses});
+    if (head.size() * kBytesPerHeadByte > entry.content_bytes) return;
+    KeepInMemory(HeadName(entry), Chunk::Of(std::move(head)), {.uses = Heat::kHotUses});
   });
   return chunk ? std::optional(Part{std::move(*chunk), false}) : std::nullopt;
 }
 
 DirectReads::Ticket DiskCache::ReadAhead(std::string_view name, Portion portion) try {
   const Place place = Locate(name);
-  if (!place.on_disk) return nullptr;
-  const EntryFile file = *place.on_disk;
-  if (place.fits_in_memory || file.stored_bytes <= 2 * kSmallEntryBytes || portion.to - portion.from > kShareReadWhole)
-    portion = {};
-  // IDs are random, so the same entries keep to the page cache.
-  const bool has_place = static_cast<uint32_t>(file.id) < share_in_page_cache_ * 0x1p32;
-  const std::optional<Chunk> head = has_place || portion.is_whole() ? std::nullopt : FindHead(file);
-  if (!has_place && (head || portion.is_whole())) {
-    const StoredSpan span =
-        head && !(in_memory_.Admits(file.content_bytes) && OneIn(kPartialReadsPerPromotion / kReadsPerPromotion))
-            ? SpanOf(portion, head->bytes, file.content_bytes, file.stored_bytes)
-            : StoredSpan{0, file.stored_bytes};
-    const auto open = [&] { return folder_.OpenPastPageCache(name, file); };
-    if (DirectReads::Ticket ticket = direct_reads_.Start(file.id, span, open)) return ticket;
-  }
-  folder_.ReadAhead(name, file, portion);
+  const std::shared_ptr<const Site> site = place.on_disk ? place.on_disk->site.load() : nullptr;
+  if (!site || !site->extent) return nullptr;
+  const StoredEntry& entry = *place.on_disk;
+  const bool takes_all = portion.is_whole() || HasEarnedMemory(place);
+  const StoredSpan span = SpanToRead(entry, portion, takes_all ? std::nullopt : FindHead(entry));
+  if (folder_.IsDirect(*site->extent)) return direct_reads_.Start(entry.id, span, *site);
+  site->extent->Advise(site->InExtent(span), POSIX_FADV_WILLNEED);
   return nullptr;
 } catch (const Error& fault) {
   spdlog::debug("cannot read ahead: {}", fault.what());  // The read meets the same fault.
@@ -155,11 +184,12 @@ DirectReads::Ticket DiskCache::ReadAhead(std::string_view name, Portion portion)
 void DiskCache::FitPageCache(uint64_t room_bytes) {
   uint64_t hot_bytes = 0;
   const std::shared_lock lock(mutex_);
-  on_disk_.ForEach(
-      [&](std::string_view, EntryFile file, Heat heat) { hot_bytes += heat.hot() ? file.stored_bytes : 0; });
+  on_disk_.ForEach([&](std::string_view, const StoredEntryPtr& entry, Heat heat) {
+    hot_bytes += heat.hot() ? entry->stored_bytes : 0;
+  });
   // Those in memory need no place there. Packed, they take about half as much.
   const uint64_t wanted = SubtractOrZero(hot_bytes, in_memory_.bytes() / 2);
-  share_in_page_cache_ = static_cast<double>(room_bytes) / static_cast<double>(wanted + 1);
+  folder_.SetShareInPageCache(static_cast<double>(room_bytes) / static_cast<double>(wanted + 1));
 }
 
 bool DiskCache::Touch(std::string_view name, bool joined) {
@@ -189,8 +219,13 @@ void DiskCache::Put(std::string_view name, const Chunk& chunk, Heat heat) {
   KeepInMemory(name, chunk, heat);
 }
 
-void DiskCache::Offer(std::string_view name, const Chunk& chunk) {
-  IsThrashing(Now()) && !OneIn(kMissesPerWrite) ? KeepInMemory(name, chunk) : Put(name, chunk);
+void DiskCache::Offer(std::string_view name, const Chunk& chunk, bool awaits_form) {
+  const memory::WorkingFor shared(memory::kNobody);
+  const bool is_taken = !IsThrashing(Now()) || OneIn(kMissesPerWrite);
+  if (const StoredEntryPtr entry = is_taken ? ListOnDisk(name, chunk.bytes, {}) : nullptr) {
+    awaits_form ? folder_.PutOff(name, entry) : folder_.Write(name, entry);
+  }
+  KeepInMemory(name, chunk);
 }
 
 void DiskCache::NoteMiss(std::string_view name) {
@@ -237,25 +272,23 @@ void DiskCache::Erase(std::string_view name) {
   std::unique_lock lock(mutex_);
   in_memory_.Erase(name);
   ++memory_losses_;
-  const EntryFile* found = on_disk_.Find(name);
+  const StoredEntryPtr* found = on_disk_.Find(name);
   if (found == nullptr) return;
-  const EntryFile file = *found;
+  const StoredEntryPtr entry = *found;
   on_disk_.Erase(name);
   lock.unlock();
-  folder_.Remove(name, file);
+  folder_.Remove(*entry);
 }
 
-void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat) try {
+void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat) {
   const memory::WorkingFor shared(memory::kNobody);
-  VARVE_CHECK(name.size() <= kMaxNameBytes);
-  KeepOnDisk(name, content, heat);
-} catch (const std::filesystem::filesystem_error& fault) {
-  NoteDiskFault(fault);
+  if (const StoredEntryPtr entry = ListOnDisk(name, content, heat)) folder_.Write(name, entry);
 }
 
 void DiskCache::ForEach(const std::function<void(std::string_view, uint64_t, Heat)>& visit) const {
   const std::shared_lock lock(mutex_);
-  on_disk_.ForEach([&](std::string_view name, EntryFile file, Heat heat) { visit(name, file.content_bytes, heat); });
+  on_disk_.ForEach(
+      [&](std::string_view name, const StoredEntryPtr& entry, Heat heat) { visit(name, entry->content_bytes, heat); });
 }
 
 void DiskCache::Cool() {
@@ -265,17 +298,18 @@ void DiskCache::Cool() {
 
 void DiskCache::DropSecondCopies(Instant now) {
   direct_reads_.Tidy();
-  std::vector<std::pair<std::string, EntryFile>> settled;
+  folder_.WritePutOff(now - kWaitForForm);
+  std::vector<std::pair<std::string, StoredEntryPtr>> settled;
   std::vector<Chunk> freed_after_unlocking;
   std::unique_lock lock(mutex_);
   for (; !new_in_memory_.empty() && now - new_in_memory_.front().first >= kSecondCopyKeptFor;
        new_in_memory_.pop_front()) {
     std::string& name = new_in_memory_.front().second;
-    const EntryFile* file = on_disk_.Find(name);
+    const StoredEntryPtr* entry = on_disk_.Find(name);
     const Chunk* copy = in_memory_.Find(name);
-    if (file == nullptr || copy == nullptr) continue;
+    if (entry == nullptr || copy == nullptr) continue;
     if (on_disk_.HeatOf(name).hot()) {
-      settled.emplace_back(std::move(name), *file);
+      settled.emplace_back(std::move(name), *entry);
       continue;
     }
     freed_after_unlocking.push_back(*copy);
@@ -283,11 +317,12 @@ void DiskCache::DropSecondCopies(Instant now) {
     ++memory_losses_;
   }
   lock.unlock();
-  for (const auto& [name, file] : settled) {
+  for (const auto& [name, entry] : settled) {
     try {
-      folder_.DropFromPageCache(name, file);
+      const std::shared_ptr<const Site> site = entry->site;
+      if (site && site->extent) site->extent->Advise(site->span, POSIX_FADV_DONTNEED);
     } catch (const Error& fault) {
-      if (Forget(name, file)) NoteDiskFault(fault);
+      Forget(name, entry, fault);
     }
   }
 }
@@ -305,13 +340,17 @@ std::shared_ptr<void> DiskCache::LendMemory() {
   return {this, [](DiskCache* cache) { --cache->loans_; }};
 }
 
+uint64_t DiskCache::MostMemory() const {
+  return options_.capacity_bytes < kLeastRealCapacity ? options_.capacity_bytes : UINT64_MAX;
+}
+
 uint64_t DiskCache::LeastMemory() const { return loans_ > 0 ? OwnMemory() / 8 : OwnMemory(); }
 
 uint64_t DiskCache::MemoryLimit() const {
   if (!options_.spare_memory) return OwnMemory();
   // Queries get the last of it, so that ordinary ones never wait for the tier to yield.
   const uint64_t possible = SubtractOrZero(in_memory_.bytes() + options_.spare_memory(), options_.memory_bytes / 2);
-  return std::clamp(possible, LeastMemory(), options_.capacity_bytes);
+  return std::clamp(possible, LeastMemory(), MostMemory());
 }
 
 uint64_t DiskCache::memory_bytes() const {
@@ -325,11 +364,11 @@ uint64_t DiskCache::disk_bytes() const {
 }
 
 void DiskCache::Restore() try {
-  for (auto& [name, file] : folder_.List()) {
-    if (on_disk_.Find(name) != nullptr || !on_disk_.Admits(file.stored_bytes)) {
-      folder_.Remove(name, file);
+  for (auto& [name, entry] : folder_.List()) {
+    if (on_disk_.Find(name) != nullptr || !on_disk_.Admits(entry->stored_bytes)) {
+      folder_.Remove(*entry);
     } else {
-      on_disk_.Insert(std::move(name), file.DiskBytes(), file, {.uses = Heat::kHotUses});
+      on_disk_.Insert(std::move(name), entry->DiskBytes(), entry, {.uses = Heat::kHotUses});
     }
   }
   ShrinkDisk(options_.capacity_bytes);
@@ -354,43 +393,36 @@ void DiskCache::KeepInMemory(std::string_view name, const Chunk& chunk, Heat hea
 std::vector<Chunk> DiskCache::ShrinkMemory(uint64_t limit) {
   std::vector<Chunk> freed;
   while (auto evicted = in_memory_.EvictAbove(limit)) freed.push_back(std::move(evicted->value));
-  if (!freed.empty()) ++memory_losses_;
+  if (freed.empty()) return freed;
+  ++memory_losses_;
+  memory_scarce_until_ = Now() + kMemoryScarceFor;
   return freed;
 }
 
-void DiskCache::KeepOnDisk(std::string_view name, std::string_view content, Heat heat) {
-  const std::string stored = folder_.Encode(name, content, IsColumnEntry(name));
-  const EntryFile file{.id = RandomId(), .content_bytes = content.size(), .stored_bytes = stored.size()};
-  if (!on_disk_.Admits(file.DiskBytes()) || !Reserve(file.DiskBytes())) return;
-  bool keep = true;
-  try {
-    folder_.Write(name, file, stored);
-  } catch (const std::exception& fault) {
-    NoteDiskFault(fault);
-    keep = false;
-  }
-  {
-    const std::lock_guard lock(mutex_);
-    bytes_being_written_ -= file.DiskBytes();
-    keep = keep && on_disk_.Find(name) == nullptr;
-    if (keep) on_disk_.Insert(std::string(name), file.DiskBytes(), file, heat);
-  }
-  if (!keep) folder_.Remove(name, file);
-}
-
-bool DiskCache::Reserve(uint64_t bytes) {
+StoredEntryPtr DiskCache::ListOnDisk(std::string_view name, std::string_view content, Heat heat) try {
+  VARVE_CHECK(name.size() <= kMaxNameBytes);
   const uint64_t reachable = SubtractOrZero(disk_bytes() + folder_.FreeBytes(), options_.spare_disk_bytes);
-  std::unique_lock lock(mutex_);
-  const uint64_t room = SubtractOrZero(std::min(options_.capacity_bytes, reachable), bytes_being_written_);
-  const uint64_t reserved = bytes <= room ? bytes : 0;
-  bytes_being_written_ += reserved;
-  lock.unlock();
-  ShrinkDisk(room - reserved);
-  return reserved > 0;
+  const uint64_t room = std::min(options_.capacity_bytes, reachable);
+  StoredEntryPtr entry = folder_.Encode(name, content);
+  const uint64_t bytes = entry->DiskBytes();
+  // Another thread may take the room first.
+  for (; on_disk_.Admits(bytes) && bytes <= room; ShrinkDisk(room - bytes)) {
+    const std::lock_guard lock(mutex_);
+    if (on_disk_.Find(name) != nullptr) break;
+    if (on_disk_.bytes() + bytes > room) continue;
+    on_disk_.Insert(std::string(name), bytes, entry, heat);
+    return entry;
+  }
+  folder_.Remove(*entry);
+  ShrinkDisk(room);
+  return nullptr;
+} catch (const std::filesystem::filesystem_error& fault) {
+  NoteDiskFault(fault);
+  return nullptr;
 }
 
 void DiskCache::ShrinkDisk(uint64_t limit) {
-  std::vector<EvictionMap<EntryFile>::Evicted> victims;
+  std::vector<EvictionMap<StoredEntryPtr>::Evicted> victims;
   {
     const std::lock_guard lock(mutex_);
     while (auto evicted = on_disk_.EvictAbove(limit)) {
@@ -399,20 +431,21 @@ void DiskCache::ShrinkDisk(uint64_t limit) {
       victims.push_back(std::move(*evicted));
     }
   }
-  for (const auto& [name, file, heat] : victims) {
-    folder_.Remove(name, file);
+  for (const auto& [name, entry, heat] : victims) {
+    folder_.Remove(*entry);
     if (heat.hot()) too_small_until_ = Now() + kTooSmallFor;
   }
 }
 
-bool DiskCache::Forget(std::string_view name, EntryFile file) {
+void DiskCache::Forget(std::string_view name, const StoredEntryPtr& entry, const std::exception& fault) {
   const memory::WorkingFor shared(memory::kNobody);
-  folder_.Remove(name, file);
-  const std::lock_guard lock(mutex_);
-  const EntryFile* current = on_disk_.Find(name);
-  if (current == nullptr || current->id != file.id) return false;
+  folder_.Remove(*entry);
+  std::unique_lock lock(mutex_);
+  const StoredEntryPtr* current = on_disk_.Find(name);
+  if (current == nullptr || *current != entry) return;  // It had been evicted anyway.
   on_disk_.Erase(name);
-  return true;
+  lock.unlock();
+  NoteDiskFault(fault);
 }
 
 void DiskCache::NoteDiskFault(const std::exception& fault) {

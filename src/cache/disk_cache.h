@@ -26,7 +26,7 @@ namespace varve::cache {
 struct DiskCacheOptions {
   std::filesystem::path dir;
   uint64_t capacity_bytes = 0;
-  // The hottest entries are also kept in memory, already verified. Never more than `capacity_bytes`.
+  // The hottest entries are also kept in memory, already verified.
   uint64_t memory_bytes = 256 << 20;
   // If set, gives the memory that the process has to spare. The tier grows into that, and yields it on demand.
   std::function<uint64_t()> spare_memory;
@@ -65,7 +65,8 @@ class DiskCache {
   // Keeps `chunk` if it can.
   void Put(std::string_view name, const Chunk& chunk, Heat heat = {});
   // The same for a miss, but while the disk thrashes it takes only a few of them.
-  void Offer(std::string_view name, const Chunk& chunk);
+  // One that `awaits_form` counts as being on the disk, but is written only if it is not replaced within seconds.
+  void Offer(std::string_view name, const Chunk& chunk, bool awaits_form = false);
   // Not on the disk.
   void KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat = {});
   // Keeps `chunk` with the heat of `old_name`, and then drops that entry from each tier that took the new one. The disk
@@ -84,7 +85,7 @@ class DiskCache {
   // Makes the uses so far count half, so that yesterday's favourites do not stay the hottest.
   void Cool();
   // Of each entry that has stayed in memory for a while, drops the system's copy or, if it was not used again, its own.
-  // Call it every few seconds.
+  // Call it every few seconds. It also writes the chunks whose forms have not come.
   void DropSecondCopies(Instant now);
   // From now on, about so much of the hot entries is read through the system's page cache. The others are read ahead
   // past it, which takes far less CPU than a miss there, and evicts nothing.
@@ -94,8 +95,8 @@ class DiskCache {
   // While the result lives, it yields most of its own memory too.
   std::shared_ptr<void> LendMemory();
 
-  // Whether an entry of this size is small enough for the disk.
-  bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes); }
+  // Whether an entry of this size is small enough for either tier.
+  bool Admits(uint64_t bytes) const { return on_disk_.Admits(bytes) || in_memory_.Admits(bytes); }
   // Whether the disk has lately had to evict an entry that was still hot.
   bool IsTooSmall(Instant now) const { return now < too_small_until_.load(); }
   // Whether such an entry has lately been missed, too. Then each new one pushes out another that will be.
@@ -111,49 +112,53 @@ class DiskCache {
   // Where an entry is: one or neither of the first two is set.
   struct Place {
     std::optional<Chunk> in_memory;
-    std::optional<EntryFile> on_disk;
-    bool fits_in_memory = false;  // Without evicting.
+    StoredEntryPtr on_disk;
+    bool fits_in_memory = false;  // Without evicting, now or soon.
   };
 
   void Restore();
   Place Locate(std::string_view name) const;
-  std::optional<Chunk> ReadDisk(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand,
-                                ReadParts read);
-  std::optional<Chunk> ReadWhole(std::string_view name, EntryFile file);
+  // `span` is what the read probably takes.
+  std::optional<Chunk> ReadDisk(std::string_view name, const StoredEntryPtr& entry, const std::optional<Chunk>& head,
+                                StoredSpan span, ReadParts read);
+  std::optional<Chunk> ReadWhole(std::string_view name, const StoredEntryPtr& entry);
+  void CountRead(StoredEntry& entry, uint64_t bytes);
+  // Whether the next read of an entry that is on the disk should bring it into memory.
+  bool HasEarnedMemory(const Place& place) const;
+  std::optional<Chunk> Promote(std::string_view name, const StoredEntryPtr& entry);
   // Of an entry that was lately read in part.
-  std::optional<Chunk> FindHead(EntryFile file) const;
+  std::optional<Chunk> FindHead(const StoredEntry& entry) const;
   // Gives whether the new entry is in each tier that the old one was in.
   bool KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk);
-  uint64_t OwnMemory() const { return std::min(options_.memory_bytes, options_.capacity_bytes); }
+  uint64_t MostMemory() const;
+  uint64_t OwnMemory() const { return std::min(options_.memory_bytes, MostMemory()); }
   uint64_t LeastMemory() const;
   // Call it with the lock held.
   uint64_t MemoryLimit() const;
   // Call it with the lock held, and free the result without.
   std::vector<Chunk> ShrinkMemory(uint64_t limit);
-  void KeepOnDisk(std::string_view name, std::string_view content, Heat heat);
-  // Evicts until `bytes` more fit, and counts them as being written.
-  bool Reserve(uint64_t bytes);
+  // Null unless the entry was taken. It has yet to be written.
+  StoredEntryPtr ListOnDisk(std::string_view name, std::string_view content, Heat heat);
   void ShrinkDisk(uint64_t limit);
-  // False if the file had been evicted anyway.
-  bool Forget(std::string_view name, EntryFile file);
+  void Forget(std::string_view name, const StoredEntryPtr& entry, const std::exception& fault);
   void NoteDiskFault(const std::exception& fault);
 
   const DiskCacheOptions options_;
-  const EntryFolder folder_;
   std::atomic<uint64_t> disk_faults_ = 0;
   std::atomic<uint64_t> memory_losses_ = 0;
   std::atomic<int> loans_ = 0;
   std::atomic<Instant> too_small_until_ = Instant();
   std::atomic<Instant> thrashing_until_ = Instant();
-  std::atomic<double> share_in_page_cache_ = 1;
+  std::atomic<uint64_t> cost_since_halving_ = 0;
   DirectReads direct_reads_{options_.memory_bytes / 4};
 
   mutable std::shared_mutex mutex_;  // Hits share it. Never held during I/O.
   EvictionMap<Chunk> in_memory_;
-  EvictionMap<EntryFile> on_disk_;
-  uint64_t bytes_being_written_ = 0;
+  EvictionMap<StoredEntryPtr> on_disk_;
+  Instant memory_scarce_until_;
   absl::flat_hash_set<uint64_t> hot_victims_;  // The hashes of their names.
   std::deque<std::pair<Instant, std::string>> new_in_memory_;
+  EntryFolder folder_;  // Its last writes use what is above.
   memory::Yielder yielder_{std::bind_front(&DiskCache::Yield, this)};
 };
 

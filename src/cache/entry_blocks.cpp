@@ -26,6 +26,10 @@ uint64_t Checksum(uint64_t seed, size_t block, std::string_view stored) {
 
 }  // namespace
 
+BlockBuffer::BlockBuffer(size_t bytes)
+    : owner(std::make_unique_for_overwrite<char[]>(WholeDiskBlocks(bytes) + kDiskBlockBytes)),
+      data(owner.get() + (-reinterpret_cast<uintptr_t>(owner.get()) % kDiskBlockBytes)) {}
+
 uint64_t BlockTableBytes(uint64_t content_bytes) {
   return BlockCount(content_bytes) * kWordsPerBlock * sizeof(uint64_t);
 }
@@ -35,9 +39,11 @@ std::string EncodeBlocks(uint64_t seed, std::string_view content, bool packs) {
   file.reserve(file.size() + content.size());
   for (size_t block = 0; block < BlockCount(content.size()); ++block) {
     const std::string_view plain = content.substr(block * kEntryBlockBytes, kEntryBlockBytes);
-    const std::optional<std::string> packed = packs ? Pack(plain) : std::nullopt;
-    const std::string_view stored = packed ? *packed : plain;
-    file.append(stored);
+    const size_t start = file.size();
+    if (packs) Pack(content, block * kEntryBlockBytes, block * kEntryBlockBytes + plain.size(), file);
+    // A block that is as long as its content is not packed.
+    if (!packs || file.size() - start >= plain.size()) file.erase(start).append(plain);
+    const std::string_view stored = std::string_view(file).substr(start);
     const uint64_t words[kWordsPerBlock] = {file.size(), Checksum(seed, block, stored)};
     std::memcpy(file.data() + block * sizeof words, words, sizeof words);
   }
@@ -59,27 +65,25 @@ StoredSpan SpanOf(Portion portion, std::string_view head, uint64_t content_bytes
   return {begin, std::max(begin, end_of(BlockCount(std::min(place(portion.to) + kPortionSlack, content_bytes))))};
 }
 
-BlockReader::BlockReader(std::function<File()> open, const AtHand& at_hand, uint64_t seed, uint64_t content_bytes,
-                         uint64_t stored_bytes)
-    : open_(std::move(open)), read_ahead_(at_hand.read_ahead), seed_(seed), stored_bytes_(stored_bytes) {
-  // Before allocating: the sizes come from the file's name, which may be damaged too.
+BlockReader::BlockReader(Fetch fetch, AtHand at_hand, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes)
+    : fetch_(std::move(fetch)), fetched_(std::move(at_hand.read_ahead)), seed_(seed), stored_bytes_(stored_bytes) {
+  // Before allocating: the sizes may be damaged too.
   const uint64_t table_bytes = BlockTableBytes(content_bytes);
-  if (table_bytes > stored_bytes || (!at_hand.head && !read_ahead_ && Opened().Size() != stored_bytes)) ThrowDamaged();
+  if (table_bytes > stored_bytes) ThrowDamaged();
   done_.resize(BlockCount(content_bytes));
   buffer_ = std::make_unique_for_overwrite<char[]>(content_bytes);
   content_ = {{buffer_.get(), content_bytes}, buffer_};
-  if (!at_hand.head) return;
   table_.resize(done_.size() * kWordsPerBlock);
-  std::memcpy(table_.data(), at_hand.head->bytes.data(), table_bytes);
-  start_bytes_ = at_hand.head->bytes.copy(buffer_.get(), content_bytes, table_bytes);
+  // Finding a part without the head would take three requests, which cost more than all of a usual entry.
+  const std::string_view start = at_hand.head ? at_hand.head->bytes : ReadStored(0, stored_bytes);
+  std::memcpy(table_.data(), start.data(), table_bytes);
+  if (at_hand.head) start_bytes_ = start.copy(buffer_.get(), content_bytes, table_bytes);
 }
 
 std::string BlockReader::Head() const {
   return std::string(reinterpret_cast<const char*>(table_.data()), table_.size() * sizeof(uint64_t))
       .append(content_.bytes.substr(0, start_bytes_));
 }
-
-const File& BlockReader::Opened() { return file_ ? *file_ : file_.emplace(open_()); }
 
 void BlockReader::Read(uint64_t begin, uint64_t end) {
   if (end != 0 && end <= start_bytes_) return;
@@ -89,17 +93,8 @@ void BlockReader::Read(uint64_t begin, uint64_t end) {
   while (first < limit && done_[first]) ++first;
   if (first >= limit) return;
 
-  // All of an entry takes one request to the disk, and a part takes another for the table.
-  const bool is_whole = table_.empty() && first == 0 && limit == done_.size();
-  std::string_view stored;
-  if (table_.empty()) {
-    const uint64_t table_bytes = BlockTableBytes(content_.bytes.size());
-    stored = ReadStored(0, is_whole ? stored_bytes_ : table_bytes);
-    table_.resize(done_.size() * kWordsPerBlock);
-    std::memcpy(table_.data(), stored.data(), table_bytes);
-  }
-  const uint64_t offset = is_whole ? 0 : StartOf(first);
-  if (!is_whole) stored = ReadStored(offset, StartOf(limit));
+  const uint64_t offset = StartOf(first);
+  const std::string_view stored = ReadStored(offset, StartOf(limit));
   for (size_t block = first; block < limit; ++block) {
     if (StartOf(block) > StartOf(block + 1) || StartOf(block + 1) > offset + stored.size()) ThrowDamaged();
     Decode(block, stored.substr(StartOf(block) - offset, StartOf(block + 1) - StartOf(block)));
@@ -108,11 +103,8 @@ void BlockReader::Read(uint64_t begin, uint64_t end) {
 
 std::string_view BlockReader::ReadStored(uint64_t begin, uint64_t end) {
   if (begin > end || end > stored_bytes_) ThrowDamaged();
-  if (read_ahead_ && read_ahead_->span().Covers({begin, end}))
-    return read_ahead_->bytes.substr(begin - read_ahead_->offset, end - begin);
-  stored_ = std::make_unique_for_overwrite<char[]>(end - begin);
-  Opened().ReadAt(begin, {stored_.get(), end - begin});
-  return {stored_.get(), end - begin};
+  if (!fetched_ || !fetched_->span().Covers({begin, end})) fetched_ = StoredBytes{fetch_({begin, end}), begin};
+  return fetched_->bytes.substr(begin - fetched_->offset, end - begin);
 }
 
 void BlockReader::Decode(size_t block, std::string_view stored) {

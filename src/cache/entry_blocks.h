@@ -8,10 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/files.h"
 #include "cache/chunk.h"
 
-// How an entry lies in its file: a table of blocks, then the blocks. Each is packed and checksummed by itself, so a
+// How an entry is stored: a table of blocks, then the blocks. Each is packed and checksummed by itself, so a
 // reader of a few rows reads and checks only their blocks.
 namespace varve::cache {
 
@@ -23,6 +22,14 @@ inline uint64_t WholeDiskBlocks(uint64_t bytes) {
   return (bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
 }
 
+// Whole blocks at an address that transfers past the page cache accept.
+struct BlockBuffer {
+  explicit BlockBuffer(size_t bytes);
+
+  std::shared_ptr<char[]> owner;
+  char* data;
+};
+
 // Roughly which part of an entry, in shares of its size. What a head holds does not count.
 struct Portion {
   bool is_whole() const { return from == 0 && to == 1; }
@@ -31,7 +38,7 @@ struct Portion {
   float to = 1;
 };
 
-// Of an entry's file.
+// Of an entry's stored bytes.
 struct StoredSpan {
   uint64_t size() const { return end - begin; }
   bool Covers(StoredSpan other) const { return begin <= other.begin && other.end <= end; }
@@ -56,14 +63,14 @@ StoredSpan SpanOf(Portion portion, std::string_view head, uint64_t content_bytes
 // Checks a private copy of what it reads: mapped bytes could change, or vanish, after the check. Damage throws.
 class BlockReader {
  public:
-  // What spares opening the file, as far as it goes.
+  // What spares a fetch, as far as it goes.
   struct AtHand {
     std::optional<Chunk> head;
     std::optional<StoredBytes> read_ahead;
   };
-  BlockReader(std::function<File()> open, const AtHand& at_hand, uint64_t seed, uint64_t content_bytes,
-              uint64_t stored_bytes);
-  // From all of a file's bytes.
+  using Fetch = std::function<Chunk(StoredSpan)>;
+  BlockReader(Fetch fetch, AtHand at_hand, uint64_t seed, uint64_t content_bytes, uint64_t stored_bytes);
+  // From all of the stored bytes.
   BlockReader(const Chunk& stored, uint64_t seed, uint64_t content_bytes)
       : BlockReader(nullptr, {.read_ahead = StoredBytes{stored}}, seed, content_bytes, stored.bytes.size()) {}
 
@@ -78,20 +85,17 @@ class BlockReader {
   // Valid until the next call.
   std::string_view ReadStored(uint64_t begin, uint64_t end);
   void Decode(size_t block, std::string_view stored);
-  const File& Opened();
   uint64_t StartOf(size_t block) const;
 
-  const std::function<File()> open_;
-  std::optional<File> file_;
-  const std::optional<StoredBytes> read_ahead_;
+  const Fetch fetch_;
+  std::optional<StoredBytes> fetched_;
   const uint64_t seed_;
   const uint64_t stored_bytes_;
-  std::vector<uint64_t> table_;  // Each block's end in the file, and its checksum.
+  std::vector<uint64_t> table_;  // Each block's end, and its checksum.
   std::vector<bool> done_;
   uint64_t start_bytes_ = 0;  // Of the content, which have been asked for or were in the head.
   std::shared_ptr<char[]> buffer_;
   Chunk content_;
-  std::unique_ptr<char[]> stored_;
 };
 
 }  // namespace varve::cache

@@ -1,118 +1,113 @@
 #include "cache/entry_folder.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <boost/algorithm/hex.hpp>
-#include <cinttypes>
-#include <cstdio>
-
+#include "base/crypto.h"
 #include "base/error.h"
-#include "base/files.h"
 #include "base/hash.h"
+#include "cache/entry_name.h"
 
 namespace varve::cache {
-namespace {
 
 namespace fs = std::filesystem;
 
-// Ends the name of each file in this format.
-constexpr std::string_view kFormatSuffix = ".2";
-// The system may cut a larger request for read-ahead short.
-constexpr uint64_t kMostAskedAtOnce = 128 << 10;
-
-// ID-CONTENT_BYTES-STORED_BYTES-NAME, all in hex.
-std::string FileName(std::string_view name, EntryFile file) {
-  std::string text = fmt::format("{:016x}-{:x}-{:x}-", file.id, file.content_bytes, file.stored_bytes);
-  boost::algorithm::hex_lower(name, std::back_inserter(text));
-  return text;
+Site::~Site() {
+  if (extent && is_removed) extent->Release(span);
 }
 
-std::optional<std::pair<std::string, EntryFile>> ParseFileName(const std::string& text) try {
-  EntryFile file;
-  int name_start = 0;
-  // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): the result is checked by writing it out again.
-  std::sscanf(text.c_str(), "%" SCNx64 "-%" SCNx64 "-%" SCNx64 "-%n", &file.id, &file.content_bytes, &file.stored_bytes,
-              &name_start);
-  std::string name = boost::algorithm::unhex(text.substr(name_start));
-  if (FileName(name, file) != text) return std::nullopt;
-  return std::pair(std::move(name), file);
-} catch (const boost::algorithm::hex_decode_error&) {
-  return std::nullopt;
-}
+EntryFolder::EntryFolder(fs::path dir, std::string_view scope, Sizes sizes, OnLost on_lost)
+    : dir_(std::move(dir)), scope_hash_(HashBytes(scope)), sizes_(sizes), on_lost_(std::move(on_lost)) {}
 
-}  // namespace
-
-EntryFolder::EntryFolder(fs::path dir, std::string_view scope) : dir_(std::move(dir)), scope_hash_(HashBytes(scope)) {}
-
-std::vector<std::pair<std::string, EntryFile>> EntryFolder::List() const {
+std::vector<std::pair<std::string, StoredEntryPtr>> EntryFolder::List() const {
   fs::create_directories(dir_);
-  std::vector<std::pair<std::string, EntryFile>> entries;
-  for (const fs::directory_entry& found : fs::directory_iterator(dir_)) {
-    auto entry = ParseFileName(found.path().stem());
-    if (entry && found.path().extension() == kFormatSuffix) {
-      entries.push_back(std::move(*entry));
-    } else if (entry) {
-      unlink(found.path().c_str());
-    }
+  std::vector<std::pair<std::string, StoredEntryPtr>> entries;
+  for (auto& [name, content_bytes, span, extent] : Extent::ListAll(dir_, scope_hash_)) {
+    auto site = std::make_shared<const Site>("", std::move(extent), span);
+    entries.emplace_back(std::move(name),
+                         std::make_shared<StoredEntry>(RandomId(), content_bytes, span.size(), std::move(site)));
   }
   return entries;
 }
 
-File EntryFolder::OpenPastPageCache(std::string_view name, EntryFile file) const {
-  return {PathOf(name, file), O_RDONLY | O_DIRECT};
+StoredEntryPtr EntryFolder::Encode(std::string_view name, std::string_view content) {
+  const auto site =
+      std::make_shared<const Site>(EncodeBlocks(SeedOf(name, content.size()), content, IsColumnEntry(name)));
+  auto entry = std::make_shared<StoredEntry>(RandomId(), content.size(), site->unwritten.size(), site);
+  unwritten_bytes_ += static_cast<int64_t>(entry->DiskBytes());
+  return entry;
 }
 
-BlockReader EntryFolder::Open(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand) const {
-  const auto open = [=, this] {
-    File opened(PathOf(name, file), O_RDONLY);
-    posix_fadvise(opened.descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on past a part.
-    return opened;
+void EntryFolder::Write(std::string_view name, const StoredEntryPtr& entry) try {
+  std::shared_ptr<const Site> in_memory = entry->site;
+  if (!in_memory) return;
+  const std::shared_ptr<const Site> on_disk = Reserve(entry->stored_bytes);
+  on_disk->is_removed = true;
+  on_disk->extent->Write(scope_hash_, {std::string(name), entry->content_bytes, on_disk->span}, in_memory->unwritten);
+  on_disk->is_removed = false;
+  if (entry->site.compare_exchange_strong(in_memory, on_disk)) {
+    unwritten_bytes_ -= static_cast<int64_t>(entry->DiskBytes());
+  } else {
+    on_disk->is_removed = true;
+  }
+} catch (const Error& fault) {
+  on_lost_(name, entry, fault);
+}
+
+void EntryFolder::PutOff(std::string_view name, const StoredEntryPtr& entry) {
+  std::unique_lock lock(waiting_mutex_);
+  waiting_.emplace_back(std::string(name), entry, Now());
+  lock.unlock();
+  WritePutOff(Instant::min());
+}
+
+void EntryFolder::WritePutOff(Instant before) {
+  const auto is_due = [&](const Waiting& oldest) {
+    return oldest.since < before || !oldest.entry->site.load() ||
+           std::cmp_greater(unwritten_bytes_.load(), sizes_.most_unwritten_bytes);
   };
-  return {open, at_hand, SeedOf(name, file.content_bytes), file.content_bytes, file.stored_bytes};
+  for (std::unique_lock lock(waiting_mutex_); !waiting_.empty() && is_due(waiting_.front()); lock.lock()) {
+    const Waiting due = std::move(waiting_.front());
+    waiting_.pop_front();
+    lock.unlock();
+    Write(due.name, due.entry);
+  }
 }
 
-void EntryFolder::ReadAhead(std::string_view name, EntryFile file, Portion portion) const {
-  const File opened(PathOf(name, file), O_RDONLY);
-  const auto ask = [&](uint64_t begin, uint64_t end) {
-    for (end = std::min(end, file.stored_bytes); begin < end; begin += kMostAskedAtOnce) {
-      posix_fadvise(opened.descriptor(), static_cast<off_t>(begin),
-                    static_cast<off_t>(std::min(kMostAskedAtOnce, end - begin)), POSIX_FADV_WILLNEED);
-    }
+void EntryFolder::Remove(StoredEntry& entry) {
+  const std::shared_ptr<const Site> site = entry.site.exchange(nullptr);
+  if (!site) return;
+  site->is_removed = true;
+  if (!site->extent) unwritten_bytes_ -= static_cast<int64_t>(entry.DiskBytes());
+}
+
+std::optional<BlockReader> EntryFolder::Open(std::string_view name, const StoredEntry& entry,
+                                             BlockReader::AtHand at_hand) const {
+  std::shared_ptr<const Site> site = entry.site;
+  if (!site) return std::nullopt;
+  auto fetch = [this, site = std::move(site)](StoredSpan part) -> Chunk {
+    if (!site->extent) return {std::string_view(site->unwritten).substr(part.begin, part.size()), site};
+    return site->extent->Read(site->InExtent(part), IsDirect(*site->extent));
   };
-  const auto offset_of = [&](double share) {
-    return static_cast<uint64_t>(share * static_cast<double>(file.stored_bytes));
-  };
-  const uint64_t begin = std::max(offset_of(portion.from), kEntryBlockBytes) - kEntryBlockBytes;
-  if (begin != 0) ask(0, BlockTableBytes(file.content_bytes) + kEntryBlockBytes);
-  ask(begin, offset_of(portion.to) + kEntryBlockBytes);
+  return std::make_optional<BlockReader>(std::move(fetch), std::move(at_hand), SeedOf(name, entry.content_bytes),
+                                         entry.content_bytes, entry.stored_bytes);
 }
-
-void EntryFolder::DropFromPageCache(std::string_view name, EntryFile file) const {
-  posix_fadvise(File(PathOf(name, file), O_RDONLY).descriptor(), 0, 0, POSIX_FADV_DONTNEED);
-}
-
-std::string EntryFolder::Encode(std::string_view name, std::string_view content, bool packs) const {
-  return EncodeBlocks(SeedOf(name, content.size()), content, packs);
-}
-
-void EntryFolder::Write(std::string_view name, EntryFile file, std::string_view stored) const {
-  File(PathOf(name, file), O_WRONLY | O_CREAT | O_EXCL).Write(stored);
-}
-
-void EntryFolder::Remove(std::string_view name, EntryFile file) const noexcept { unlink(PathOf(name, file).c_str()); }
 
 uint64_t EntryFolder::FreeBytes() const {
   fs::create_directories(dir_);
-  return fs::space(dir_).available;
-}
-
-std::string EntryFolder::PathOf(std::string_view name, EntryFile file) const {
-  return dir_.native() + "/" + FileName(name, file).append(kFormatSuffix);
+  return std::max<int64_t>(static_cast<int64_t>(fs::space(dir_).available) - unwritten_bytes_, 0);
 }
 
 uint64_t EntryFolder::SeedOf(std::string_view name, uint64_t content_bytes) const {
   return MixBits(MixBits(scope_hash_ ^ HashBytes(name)) ^ content_bytes);
+}
+
+std::shared_ptr<const Site> EntryFolder::Reserve(uint64_t bytes) {
+  std::unique_lock lock(filling_mutex_);
+  if (const auto span = filling_ ? filling_->Reserve(bytes) : std::nullopt)
+    return std::make_shared<Site>("", filling_, *span);
+  const auto full = std::exchange(filling_, Extent::Create(dir_, std::max(bytes, sizes_.extent_bytes)));
+  auto site = std::make_shared<Site>("", filling_, filling_->Reserve(bytes).value());
+  lock.unlock();
+  if (full && IsDirect(*full)) full->StartWriteBack();
+  return site;
 }
 
 }  // namespace varve::cache

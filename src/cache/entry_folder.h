@@ -1,57 +1,99 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
+#include "base/time.h"
 #include "cache/entry_blocks.h"
+#include "cache/extent.h"
 
 namespace varve::cache {
 
-inline constexpr size_t kMaxNameBytes = 100;
+// Where an entry's stored bytes are. They stay there while this is held.
+struct Site {
+  ~Site();
+  StoredSpan InExtent(StoredSpan part) const { return {span.begin + part.begin, span.begin + part.end}; }
 
-// One writing of an entry. The ID is new each time, so that removing an old file can never hit its successor.
-struct EntryFile {
-  uint64_t id = 0;
-  uint64_t content_bytes = 0;
-  uint64_t stored_bytes = 0;
-
-  uint64_t DiskBytes() const { return WholeDiskBlocks(stored_bytes); }
+  std::string unwritten;
+  std::shared_ptr<Extent> extent;  // Null until they are written.
+  StoredSpan span;
+  mutable std::atomic<bool> is_removed = false;
 };
 
-// The cache's files, one for each entry. Nothing is synced or staged: whatever a crash or the disk does to a file,
-// its checksums tell. Thread-safe. Failures throw.
+// One writing of an entry.
+struct StoredEntry {
+  uint64_t DiskBytes() const { return WholeDiskBlocks(stored_bytes); }
+
+  const uint64_t id;  // New each time, so that nothing that is kept of one writing is taken for the next.
+  const uint64_t content_bytes;
+  const uint64_t stored_bytes;
+  std::atomic<std::shared_ptr<const Site>> site;  // Null once it is removed.
+  std::atomic<uint64_t> cost_of_reads = 0;        // For DiskCache.
+};
+using StoredEntryPtr = std::shared_ptr<StoredEntry>;
+
+// The cache's files. New entries are added to one extent until that is full. Thread-safe.
 class EntryFolder {
  public:
-  // Files that were written under another `scope` fail their checksums.
-  EntryFolder(std::filesystem::path dir, std::string_view scope);
+  using OnLost = std::function<void(std::string_view name, const StoredEntryPtr&, const std::exception&)>;
 
-  // Reads file names only. It removes the entries of another format, and leaves files that are not the cache's alone.
-  std::vector<std::pair<std::string, EntryFile>> List() const;
-  // `name` must outlive the result.
-  BlockReader Open(std::string_view name, EntryFile file, const BlockReader::AtHand& at_hand) const;
-  // Not every file system allows it.
-  File OpenPastPageCache(std::string_view name, EntryFile file) const;
-  // Has the system read the start of the file and about that portion into its page cache, without waiting for them.
-  void ReadAhead(std::string_view name, EntryFile file, Portion portion) const;
-  void DropFromPageCache(std::string_view name, EntryFile file) const;
-  // Gives what Write stores.
-  std::string Encode(std::string_view name, std::string_view content, bool packs) const;
-  void Write(std::string_view name, EntryFile file, std::string_view stored) const;
-  void Remove(std::string_view name, EntryFile file) const noexcept;
-  // Creates the folder if it is missing.
+  struct Sizes {
+    uint64_t extent_bytes = 0;
+    uint64_t most_unwritten_bytes = 0;
+  };
+
+  // Files that were written under another `scope` fail their checksums. `on_lost` hears of failed writes.
+  EntryFolder(std::filesystem::path dir, std::string_view scope, Sizes sizes, OnLost on_lost);
+  ~EntryFolder() { WritePutOff(Instant::max()); }
+
+  // What an earlier process left, the newest first. Throws if the folder fails.
+  std::vector<std::pair<std::string, StoredEntryPtr>> List() const;
+  // The caller owes a Write, PutOff or Remove.
+  StoredEntryPtr Encode(std::string_view name, std::string_view content);
+  void Write(std::string_view name, const StoredEntryPtr& entry);
+  // For an entry that may soon be removed. It waits for WritePutOff, or until too many bytes do.
+  void PutOff(std::string_view name, const StoredEntryPtr& entry);
+  void WritePutOff(Instant before);
+  void Remove(StoredEntry& entry);
+  // Reading throws if the entry is damaged. Empty if it is removed.
+  std::optional<BlockReader> Open(std::string_view name, const StoredEntry& entry, BlockReader::AtHand at_hand) const;
+
+  // The other extents are read past the page cache.
+  void SetShareInPageCache(double share) { share_in_page_cache_ = share; }
+  bool IsDirect(const Extent& extent) const { return extent.lot() >= share_in_page_cache_; }
+  // Creates the folder if it is missing, and throws if that fails.
   uint64_t FreeBytes() const;
 
  private:
-  std::string PathOf(std::string_view name, EntryFile file) const;
+  struct Waiting {
+    std::string name;
+    StoredEntryPtr entry;
+    Instant since;
+  };
+
   uint64_t SeedOf(std::string_view name, uint64_t content_bytes) const;
+  std::shared_ptr<const Site> Reserve(uint64_t bytes);
 
   const std::filesystem::path dir_;
   const uint64_t scope_hash_;
+  const Sizes sizes_;
+  const OnLost on_lost_;
+  std::atomic<double> share_in_page_cache_ = 1;
+  std::atomic<int64_t> unwritten_bytes_ = 0;
+
+  std::mutex filling_mutex_;
+  std::shared_ptr<Extent> filling_;
+  std::mutex waiting_mutex_;
+  std::deque<Waiting> waiting_;  // Some may have been removed.
 };
 
 }  // namespace varve::cache

@@ -1,17 +1,24 @@
 #pragma once
 
-#include <optional>
+#include <array>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
 
-// Drops the bits that are zero in every 64-bit word of a block. For arrays of narrow codes, of any width, that is bit
-// packing, and undoing it costs less than reading and checking the bytes that it saves.
+// Packs each array of an entry by its kind, for the disk and for other workers.
 namespace varve::cache {
 
-// Empty if it would save little, or this CPU has no fast way.
-std::optional<std::string> Pack(std::string_view content);
-// `content` has the original size. False if `packed` does not fill it exactly.
+// The last bytes of an entry that is to be packed. A wrong list costs only room.
+struct EntryArray {
+  uint64_t end : 56 = 0;
+  uint64_t word_bytes : 8 = 0;  // 0 unless it holds unsigned numbers.
+};
+using EntryArrays = std::array<EntryArray, 6>;
+
+// Appends `content` from `begin` up to `end`, which is at most 32 KB. It may take more room than they do.
+void Pack(std::string_view content, size_t begin, size_t end, std::string& out);
+// False if `packed` does not fill `content` exactly.
 bool Unpack(std::string_view packed, std::span<char> content);
 
 }  // namespace varve::cache

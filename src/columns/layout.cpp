@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "cache/packing.h"
+
 namespace varve::columns {
 namespace {
 
@@ -22,13 +24,23 @@ Layout::Layout(const Header& header) : total(0) {
   validity = place(header.nulls == 0 ? 0 : (rows + 63) / 64 * sizeof(uint64_t));
   run_ends = place(header.runs * sizeof(uint32_t));
   string_offsets = place(header.strings == 0 ? 0 : (header.strings + size_t{1}) * sizeof(uint32_t));
-  data = place((header.is_sparse != 0 ? rows - header.nulls : header.runs == 0 ? rows : header.runs) * header.width);
   string_bytes = place(header.string_bytes);
-  place(kSlackBytes);
+  data = place((header.is_sparse != 0 ? rows - header.nulls : header.runs == 0 ? rows : header.runs) * header.width);
+  place(kSlackBytes + sizeof(cache::EntryArrays));
 }
 
 Entry::Entry(const Header& header) : layout(header), bytes_(layout.total, '\0') {
   std::memcpy(bytes_.data(), &header, sizeof header);
+  // Zones pack best as halves of their numbers, most of which are zero.
+  const cache::EntryArrays arrays = {{
+      {layout.zones, 0},
+      {layout.validity, sizeof(uint32_t)},
+      {layout.run_ends, 1},
+      {layout.string_bytes, sizeof(uint32_t)},
+      {layout.data, 0},
+      {layout.total - kSlackBytes - sizeof arrays, header.encoding == Encoding::kPlain ? 0U : header.width},
+  }};
+  std::memcpy(&bytes_[layout.total - sizeof arrays], &arrays, sizeof arrays);
 }
 
 std::optional<Header> HeaderOf(std::string_view entry) {

@@ -7,11 +7,11 @@
 #include "cache/chunk.h"
 #include "columns/column.h"
 
-// How a column lies in a cache entry: a header, then its arrays, all little-endian.
+// How a column lies in a cache entry: a header, its arrays, all little-endian, and their list for the packer.
 namespace varve::columns {
 
 // Part of every entry's name, so that no worker is ever given a layout that it does not know.
-inline constexpr uint8_t kLayoutVersion = 2;
+inline constexpr uint8_t kLayoutVersion = 3;
 
 struct Header {
   int64_t base = 0;
@@ -33,7 +33,7 @@ struct Layout {
   explicit Layout(const Header& header);
 
   size_t zone_count = 0;
-  size_t zones, validity, run_ends, string_offsets, data, string_bytes, total;
+  size_t zones, validity, run_ends, string_offsets, string_bytes, data, total;
 };
 
 // A zeroed entry with its header, for an encoder to fill.

@@ -92,7 +92,6 @@ void ReadPart(cache::BlockReader& entry, RowRange rows) {
   }
   entry.Read(0, layout.data);
   entry.Read(layout.data + size_t{rows.first} * header->width, layout.data + size_t{rows.end} * header->width);
-  if (header->strings != 0) entry.Read(layout.string_bytes, layout.total);
 }
 
 void PrefetchPart(std::string_view entry, RowRange rows) {

@@ -245,7 +245,9 @@ std::optional<cache::Chunk> UnitColumns::ReadInFileOrder(size_t position, const 
     found = bytes_->Read({id.file, id.range}, chunk.checksum);
   }
   const uint64_t most_bytes = chunk.uncompressed_bytes + kMostBytesPerRow * plan_.group_rows;
-  const bool keep = !is_last_read_ && chunks_.Deserves(found, most_bytes);
+  // A form that is made anyway takes no more of the disk than its chunk.
+  const bool keep = !is_last_read_ && (convert_ == Convert::kAlways ? chunks_.cache().Admits(most_bytes)
+                                                                    : chunks_.Deserves(found, most_bytes));
   slots_[position].pages = std::move(found);
   if (!keep && convert_ == Convert::kIfKept) return std::nullopt;
   const memory::WorkingFor owner(keep ? memory::kNobody : memory::CurrentOwner());

@@ -168,41 +168,50 @@ Seeds Slices() {
 // A file's name, a line break and its content. Whatever they are, only what was written can be read.
 void ReadEntry(std::string_view input) {
   static const ScratchDir dir;
-  const cache::EntryFolder folder(dir.path(), "scope");
+  static const cache::EntryFolder folder(dir.path(), "scope", {}, nullptr);
   const std::string_view name = input.substr(0, input.find('\n'));
   if (name.empty() || name.size() > NAME_MAX || name.find_first_of("/\0"s) != std::string::npos || name[0] == '.')
     return;
   std::ofstream(dir.path() / name) << input.substr(std::min(input.size(), name.size() + 1));
   const absl::Cleanup remove = [&] { std::filesystem::remove(dir.path() / name); };
   for (const auto& [entry, file] : folder.List()) {
-    cache::BlockReader reader = folder.Open(entry, file, {});
-    reader.Read(0, file.content_bytes);
+    cache::BlockReader reader = folder.Open(entry, *file, {}).value();
+    reader.Read(0, file->content_bytes);
     VARVE_CHECK(reader.content().bytes == "content");
   }
 }
 
 Seeds Entries() {
   const ScratchDir dir;
-  const cache::EntryFolder folder(dir.path(), "scope");
-  const std::string stored = folder.Encode("name", "content", false);
-  folder.Write("name", {1, 7, stored.size()}, stored);
+  cache::EntryFolder folder(dir.path(), "scope", {}, nullptr);
+  folder.Write("name", folder.Encode("name", "content"));
   const std::filesystem::path file = *std::filesystem::directory_iterator(dir.path());
   return {file.filename().string() + "\n" + ReadFile(file)};
 }
 
 void Unpack(std::string_view input) {
-  if (const auto packed = cache::Pack(input)) {
-    std::string content(input.size(), '\0');
-    VARVE_CHECK(cache::Unpack(*packed, content) && content == input);
-  }
+  const std::string_view plain = input.substr(0, cache::kEntryBlockBytes);
+  std::string packed;
+  cache::Pack(plain, 0, plain.size(), packed);
+  std::string unpacked(plain.size(), '\0');
+  VARVE_CHECK(cache::Unpack(packed, unpacked) && unpacked == plain);
   const size_t pages = TakeByte(input);
   std::vector<char> content(pages * 256 + TakeByte(input));
   cache::Unpack(input, content);
 }
 
 Seeds Packed() {
-  const std::string narrow(4096, '\1');
-  return {narrow, "\x10\0"s + cache::Pack(narrow).value_or("")};
+  Seeds seeds;
+  for (const uint64_t word_bytes : {0, 1, 2, 4, 8}) {
+    const cache::EntryArrays arrays = {{{4096 - sizeof arrays, word_bytes}}};
+    std::string& words = seeds.emplace_back(2000, '\1');
+    words.resize(arrays[0].end, '\x7f');
+    words.append(reinterpret_cast<const char*>(&arrays), sizeof arrays);
+    std::string packed = "\x10\0"s;
+    cache::Pack(words, 0, words.size(), packed);
+    seeds.push_back(std::move(packed));
+  }
+  return seeds;
 }
 
 // The cache's checksum vouches for a scan-ready form's arrays. So the input is checked as a header, and then gives the

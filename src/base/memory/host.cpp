@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <limits>
@@ -45,6 +46,8 @@ uint64_t HostBytes() {
 }
 
 uint64_t PageCacheRoom(uint64_t own_bytes) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  if (const char* given = std::getenv("VARVE_PAGE_CACHE_MB")) return std::strtoull(given, nullptr, 10) << 20;
   const uint64_t host = HostBytes();
   // Other files need some too.
   return std::min(AvailableBytes(), host - std::min(host, own_bytes)) / 4 * 3;

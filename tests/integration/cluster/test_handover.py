@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.disk_cache import FORM, cached_names
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
 FILES = 48
@@ -164,7 +165,7 @@ def test_an_owner_converts_the_hot_columns_of_a_new_file_unasked(loaded):
         cluster.sql("SELECT max(h % 7) FROM t")
 
     def forms():
-        return len(list(cluster.node("worker-main-0").dir.rglob(f"*-*-*-{b's'.hex()}*")))
+        return len(cached_names(cluster.node("worker-main-0"), FORM))
 
     assert forms() == FILES
     cluster.sql(f"INSERT INTO t {FILL} LIMIT {ROWS // FILES}")

@@ -6,6 +6,7 @@ import duckdb
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.disk_cache import BUCKET_RUNS, ROW_ORDER, cached_names
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
 FILES = 4
@@ -42,8 +43,7 @@ def test_answers_and_writes_are_the_same_after_reordering(make_cluster):
 
     def is_reordered():
         check()
-        # A note of its order is the entry of a file whose name starts with "o".
-        return len(list(cluster.nodes("worker")[0].dir.rglob("*-*-*-6f*"))) >= FILES
+        return len(cached_names(cluster.nodes("worker")[0], ROW_ORDER)) >= FILES
 
     wait_until(is_reordered, "every file to be reordered")
     check()
@@ -98,8 +98,8 @@ def test_an_order_by_a_joined_table_survives_its_changes_and_a_handover(make_clu
             assert cluster.sql(ordered.replace("items", items)) == expected, query
 
     def bucket_runs(worker):
-        """Entries whose name starts with "b", which scans keep of row groups in such an order."""
-        return {path.name.split("-")[3] for path in cluster.nodes("worker")[worker].dir.rglob("*-*-*-62*")}
+        """Scans keep those of row groups in such an order."""
+        return cached_names(cluster.nodes("worker")[worker], BUCKET_RUNS)
 
     change("""CREATE TABLE items AS SELECT KEY(range) AS item, nullif('k' || range * 31 % 20, 'k11') AS kind,
               range * range % 97 AS weight FROM range(4900) WHERE range % 50 != 9""")

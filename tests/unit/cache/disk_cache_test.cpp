@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kEntryBytes = 8000;
 constexpr uint64_t kEntryDiskBytes = 8192;
 constexpr int kEntriesThatFit = 100;
+constexpr int kListLineBytes = 128;  // A file ends with one for each entry.
 
 std::string NameOf(int entry) { return fmt::format("../entry\xff/{}", entry); }
 
@@ -64,6 +66,20 @@ class DiskCacheTest : public ::testing::Test {
   std::vector<fs::path> Files() const {
     std::error_code missing;
     return {fs::directory_iterator(options_.dir, missing), {}};
+  }
+
+  // As the file system counts them.
+  uint64_t AllocatedBytes() const {
+    uint64_t bytes = 0;
+    for (struct stat status{}; const fs::path& file : Files())
+      bytes += stat(file.c_str(), &status) == 0 ? status.st_blocks * 512 : 0;
+    return bytes;
+  }
+
+  // With enough room for entries to share extents.
+  void OpenLarge() {
+    options_.capacity_bytes = options_.memory_bytes = 64 << 20;
+    Open();
   }
 
   ScratchDir dir_;
@@ -208,6 +224,107 @@ TEST_F(DiskCacheTest, DiscardsTheEntriesOfAnotherFormat) {
   EXPECT_EQ(cache_->disk_bytes(), 0U);
 }
 
+TEST_F(DiskCacheTest, DiscardsTheFilesOfEarlierReleases) {
+  fs::create_directories(options_.dir);
+  for (const char* suffix : {"", ".2"})
+    ReplaceFile(options_.dir / fmt::format("00a1b2c3d4e5f607-7-17-6e616d65{}", suffix), "old");
+  Open();
+  EXPECT_TRUE(Files().empty());
+}
+
+TEST_F(DiskCacheTest, EntriesShareFilesAndEachGivesItsRoomBackForGood) {
+  constexpr int kEntries = 1000;
+  OpenLarge();
+  Hits(0, kEntries);
+  EXPECT_LT(Files().size(), kEntries / 10U);
+  for (int entry = 1; entry < kEntries; entry += 2) cache_->Erase(NameOf(entry));
+  EXPECT_EQ(cache_->disk_bytes(), kEntries / 2 * kEntryDiskBytes);
+  EXPECT_LT(AllocatedBytes(), cache_->disk_bytes() / 5 * 6);
+  Open();
+  for (int entry = 0; entry < kEntries; ++entry) EXPECT_EQ(Use(entry), entry % 2 == 0) << entry;
+  cache_->EraseIf([](std::string_view) { return true; });
+  EXPECT_TRUE(Files().empty());
+}
+
+TEST_F(DiskCacheTest, DamageToASharedFileCostsOnlyTheEntryThatItHits) {
+  OpenLarge();
+  Hits(0, 50);
+  ASSERT_EQ(Files().size(), 1U);
+  kDamages[1](Files()[0]);
+  std::fstream(Files()[0]).seekp(-20, std::ios::end).put('x');  // In the last entry's line.
+  Open();
+  EXPECT_EQ(Hits(0, 50), 48);
+  EXPECT_EQ(Hits(0, 50), 50);
+}
+
+TEST_F(DiskCacheTest, TheFileThatIsBeingFilledHealsToo) {
+  options_.capacity_bytes = 64 << 20;
+  Open();
+  for (const Damage& damage : kDamages) {
+    cache_->EraseIf([](std::string_view) { return true; });
+    Hits(0, 10);
+    std::ranges::for_each(Files(), damage);
+    EXPECT_LT(Hits(0, 10), 10);
+    EXPECT_EQ(Hits(0, 10), 10);
+  }
+}
+
+TEST_F(DiskCacheTest, AChunkIsWrittenOnlyIfItsFormDoesNotCome) {
+  OpenLarge();
+  for (const int entry : {1, 2}) cache_->Offer(NameOf(entry), Chunk::Of(ContentOf(entry)), /*awaits_form=*/true);
+  cache_->DropSecondCopies(Now() - 1min);
+  EXPECT_TRUE(Files().empty());
+  cache_->Replace(NameOf(1), NameOf(3), Chunk::Of(ContentOf(3)));
+  cache_->DropSecondCopies(Now() + 1min);
+  const std::string written = ReadFile(Files().at(0));
+  EXPECT_EQ(written.find(ContentOf(1)), std::string::npos);
+  EXPECT_LT(written.find(ContentOf(3)), kEntryDiskBytes);
+  EXPECT_LT(written.find(ContentOf(2)), 2 * kEntryDiskBytes);
+}
+
+TEST_F(DiskCacheTest, FewChunksWaitForTheirFormsAndAStopWritesThem) {
+  options_.memory_bytes = 40 * kEntryDiskBytes;
+  Open();
+  for (int entry = 0; entry < 80; ++entry) cache_->Offer(NameOf(entry), Chunk::Of(ContentOf(entry)), true);
+  EXPECT_EQ(Files().size(), 75U);
+  for (int entry = 100; entry < 200; ++entry) cache_->KeepInMemory(NameOf(entry), Chunk::Of(ContentOf(entry)));
+  ASSERT_EQ(cache_->TierOf(NameOf(79)), DiskCache::Tier::kDisk);
+  EXPECT_TRUE(Use(79));
+  Open();
+  EXPECT_EQ(Hits(0, 80), 80);
+}
+
+TEST_F(DiskCacheTest, ASmallOrFullDiskTakesNothingFromMemory) {
+  constexpr int kEntries = 100;
+  const Chunk content = Chunk::Of(std::string(1 << 20, 'x'));
+  options_.capacity_bytes = 32 << 20;
+  options_.memory_bytes = 128 << 20;
+  for (const uint64_t spare : {uint64_t{0}, fs::space(dir_.path()).capacity}) {
+    options_.spare_disk_bytes = spare;
+    Open();
+    for (int entry = 0; entry < kEntries; ++entry) cache_->Offer(NameOf(entry), content);
+    for (int entry = 0; entry < kEntries; ++entry) EXPECT_EQ(cache_->TierOf(NameOf(entry)), DiskCache::Tier::kMemory);
+  }
+}
+
+TEST_F(DiskCacheTest, WritersReadersAndErasersLeaveNoFileBehind) {
+  options_.memory_bytes = options_.capacity_bytes;
+  Open();
+  std::vector<std::jthread> users(6);
+  for (unsigned seed = 0; seed < users.size(); ++seed) {
+    users[seed] = std::jthread([&, random = std::mt19937(seed)]() mutable {
+      for (int step = 0; step < 2000; ++step) {
+        Use(static_cast<int>(random() % 300));
+        cache_->Erase(NameOf(static_cast<int>(random() % 300)));
+      }
+    });
+  }
+  users.clear();
+  EXPECT_FALSE(Files().empty());
+  cache_->EraseIf([](std::string_view) { return true; });
+  EXPECT_TRUE(Files().empty());
+}
+
 TEST_F(DiskCacheTest, ReadsAndChecksOnlyThePartsThatAreAskedFor) {
   std::string content(10 * kEntryBlockBytes + 5, '\0');
   // Some blocks are packed and some are not.
@@ -216,7 +333,6 @@ TEST_F(DiskCacheTest, ReadsAndChecksOnlyThePartsThatAreAskedFor) {
   }
   Open();
   const std::string name = EntryName(EntryKind::kColumn, 1, "");
-  // One read in many is of the whole entry, and it then misses if any block is damaged.
   const auto part = [&](size_t begin, size_t end) -> std::optional<std::string> {
     const auto found = cache_->GetPart(name, {}, [&](BlockReader& reader) { reader.Read(begin, end); });
     return found ? std::optional(std::string(found->bytes.substr(begin, end - begin))) : std::nullopt;
@@ -229,11 +345,11 @@ TEST_F(DiskCacheTest, ReadsAndChecksOnlyThePartsThatAreAskedFor) {
   for (int round = 0; round < 20; ++round) {
     cache_->Erase(name);
     cache_->Adopt(name, content, {});
-    std::fstream(Files().at(0)).seekp(-100, std::ios::end) << "damage";
+    std::fstream(Files().at(0)).seekp(-100 - kListLineBytes, std::ios::end) << "damage";
     served += part(30000, 50000) == content.substr(30000, 20000);
     EXPECT_FALSE(part(content.size() - 1000, content.size()));
   }
-  EXPECT_GE(served, 10);
+  EXPECT_EQ(served, 20);
 }
 
 TEST_F(DiskCacheTest, ALoopOverMoreThanFitsInMemoryStillHitsThere) {
@@ -313,8 +429,7 @@ TEST_F(DiskCacheTest, APartThatWasReadAheadNeedsNoFurtherRequestAndIsCheckedToo)
       cache_->Erase(name);
       cache_->Adopt(name, content, {});
       const Portion portion{from, from + 0.125F};
-      // The first read of a part leaves the entry's head in memory, but a few reads are of all.
-      for (int read = 0; read < 6; ++read) ASSERT_TRUE(reads_right({0.5, 0.51}));
+      ASSERT_TRUE(reads_right({0.5, 0.51}));  // This leaves the entry's head in memory.
       const fs::path file = Files().at(0);
       if (is_damaged) std::fstream(file).seekp(static_cast<int64_t>((from + 0.06) * fs::file_size(file))) << "damage";
       const auto ticket = cache_->ReadAhead(name, portion);

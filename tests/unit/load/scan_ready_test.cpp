@@ -272,7 +272,11 @@ TEST_F(ColumnsTest, DamagedFormsAreMadeAgain) {
   const auto worker = NewWorker(64 << 20, 0);
   const Lines expected = Expected("FROM t");
   const std::vector<std::function<void(const std::filesystem::path&)>> damages = {
-      [](const auto& path) { std::fstream(path).seekp(std::filesystem::file_size(path) / 2) << "damage"; },
+      [](const auto& path) {
+        // Forms share files, and each starts at a block.
+        for (size_t at = 40; at < std::filesystem::file_size(path); at += cache::kDiskBlockBytes)
+          std::fstream(path).seekp(at) << "damage";
+      },
       [](const auto& path) { std::filesystem::resize_file(path, 100); },
       [](const auto& path) { std::filesystem::remove(path); },
   };

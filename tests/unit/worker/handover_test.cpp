@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "cache/entry_name.h"
-#include "cache/packing.h"
 #include "worker/handover/shelf.h"
 
 namespace varve::worker {
@@ -187,7 +186,7 @@ TEST(Shelf, FormsTravelPacked) {
   leaver.cache.Adopt(name, codes, {2});
   const uint64_t sent = GiveAll(leaver, heir);
   EXPECT_EQ(heir.cache.Get(name).value_or(cache::Chunk()).bytes, codes);
-  EXPECT_EQ(sent < codes.size() / 2, cache::Pack(codes).has_value());
+  EXPECT_LT(sent, codes.size() / 2);
 }
 
 TEST(Shelf, ANewNoteOfAFilesOrderReplacesAnOldOne) {
