@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from tests.faults import data, steps
 from tests.faults.contents import Contents, version_read
-from tests.faults.history import COMPACT, COMPACTOR, OPTIMIZE, History, between, outcome_is_unknown
+from tests.faults.history import COMPACT, COMPACTOR, OPTIMIZE, History, between, is_chosen_order, outcome_is_unknown
 from tests.faults.record import read_record
 from tests.faults.replay import Replay, is_refusal
 from tests.support.metrics import SAVINGS
@@ -25,6 +25,7 @@ FILES_GONE = ("72000", "58P01")
 MAY_CONFLICT = ("row changes", "chain")
 SHOWN_BREACHES = 20
 SERVED_BY = {"read a summary": r"\w+_sums", "read a sorted copy": r"\w+_sorted", "met a spoilt file": "not used"}
+SERVED_BY |= {f"read a chosen {kind}": rf"{data.VISITS}_{kind}_\w+" for kind in ("summary", "copy")}
 
 # A run with fewer of any of these has shown too little.
 MINIMUMS = {
@@ -69,6 +70,12 @@ MINIMUMS = {
     "queries that reused some files": 1,
     "queries that reused all files": 1,
 }
+MINIMUMS_OF_CHOICES = {
+    "chosen orders": 1,
+    "sorts by a chosen order": 1,
+    "queries that read a chosen summary": 5,
+    "queries that read a chosen copy": 5,
+}
 
 
 @dataclass(frozen=True)
@@ -101,7 +108,8 @@ class Checker:
         self.counts = self._count()
 
     def shortfalls(self, scale=1):
-        few = {kind: self.counts[kind] for kind, least in MINIMUMS.items() if self.counts[kind] < least * scale}
+        minimums = MINIMUMS | (MINIMUMS_OF_CHOICES if self._history.entries["settings"][0].get("chosen") else {})
+        few = {kind: self.counts[kind] for kind, least in minimums.items() if self.counts[kind] < least * scale}
         return few | {f"{name} outside a stall": 0 for name in self._hidden_by_stalls()}
 
     def _hidden_by_stalls(self):
@@ -287,6 +295,10 @@ class Checker:
         counts["reads of masked files"] = sum(read.get("masked", False) for read in history.entries["read"])
         merges = {(row.version, row.table) for row in history.log if row.operation in (COMPACT, OPTIMIZE)}
         counts["sorts by periods"] = sum(table in data.SORTED for _, table in merges)
+        orders = [row.version for row in history.log if is_chosen_order(row)]
+        counts["chosen orders"] = len(orders)
+        first_order = min(orders, default=math.inf)
+        counts["sorts by a chosen order"] = sum(table == data.VISITS and at > first_order for at, table in merges)
         counts["compactions"] = sum(row.operation == COMPACT for row in history.log)
         counts["merges by OPTIMIZE"] = sum(row.operation == OPTIMIZE for row in history.log)
         untold = len(history.unclaimed) + len(history.unclaimed_repairs)

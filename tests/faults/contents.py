@@ -32,7 +32,7 @@ class Contents:
 
     def breaches(self):
         for read in self._history.entries["read"]:
-            for view in (view for view in read["views"] if view["tables"][0] in data.FILE_ROWS):
+            for view in (view for view in read["views"] if view["tables"][0] in (*data.FILE_ROWS, data.VISITS)):
                 if (version := version_read(self._history, read, view)) is not None:
                     yield from ((promise, text, read) for promise, text in self._check(view, version))
         yield from self._pair_off()
@@ -73,7 +73,9 @@ class Contents:
                 yield "serial writes", "two writers of `chain` did not run as if in turn"
             return
         for batch in seen.keys() & (expected | unsure):
-            if seen[batch] != (whole := data.digest(batch, history.writes[batch].adds[tables[0]])):
+            rows = history.writes[batch].adds[tables[0]]
+            whole = data.digest_of_key(rows, *view["only"]) if "only" in view else data.digest(batch, rows)
+            if seen[batch] != whole:
                 yield "exact", f"batch {batch} has the sums {seen[batch]}, not {whole}"
 
     def _pair_off(self):

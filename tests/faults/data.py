@@ -22,6 +22,11 @@ DERIVED = [
     for table, (column, _) in SLICES.items()
 ]
 
+# Only in runs with --chosen. It is large enough for Varve to choose its order, a sorted copy and summaries.
+VISITS, VISIT_ROWS = "visits", 4_100_000
+VISIT_KEYS = {"shop": 40, "item": 501}  # Each is `i` modulo its number.
+CREATE_VISITS = f"CREATE TABLE {VISITS} ({COLUMNS}, day DATE, shop INTEGER, item INTEGER, a BIGINT, b BIGINT, c BIGINT)"
+
 
 def amount(batch, i):
     return (7 * i * i + batch) % MODULUS
@@ -32,6 +37,12 @@ def digest(batch, rows):
     return [rows, rows * (rows - 1) // 2, sum(amount(batch, i) for i in range(rows))]
 
 
+def digest_of_key(rows, key, value):
+    """Of a batch's visits with that value."""
+    numbers = range(value, rows, VISIT_KEYS[key])
+    return [len(numbers), sum(numbers)]
+
+
 def as_csv(batch, numbers):
     return "batch,i,amount\n" + "".join(f"{batch},{i},{amount(batch, i)}\n" for i in numbers)
 
@@ -40,7 +51,11 @@ def insert(table, batch, rows):
     """A row of `chain` holds the number of rows before it, so its writers read their target."""
     if table == "chain":
         return f"INSERT INTO chain SELECT {batch}, 0, count(*) FROM chain"
-    return f"INSERT INTO {table} SELECT {batch}, i, (7 * i * i + {batch}) % {MODULUS} FROM range({rows}) t(i)"
+    values = [str(batch), "i", f"(7 * i * i + {batch}) % {MODULUS}"]
+    if table == VISITS:
+        values += ["DATE '2026-01-05' + (i >> 17)::INTEGER", *(f"i % {count}" for count in VISIT_KEYS.values())]
+        values += [f"hash(i + {salt}) >> 24" for salt in range(3)]  # These make room for a copy in the budget.
+    return f"INSERT INTO {table} SELECT {', '.join(values)} FROM range({rows}) t(i)"
 
 
 def insert_values(table, batch, numbers):

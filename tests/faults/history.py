@@ -194,8 +194,13 @@ def changes_nothing(row):
 
 
 def is_plain_compaction(row):
-    is_ours = row.table in (*data.FILE_ROWS, *data.REPAIRED)
-    return (row.operation, row.user) == (COMPACT, COMPACTOR) and is_ours and changes_nothing(row)
+    is_ours = row.table in (*data.FILE_ROWS, *data.REPAIRED, data.VISITS)
+    is_merge = (row.operation, row.user) == (COMPACT, COMPACTOR) and is_ours
+    return (is_merge or is_chosen_order(row)) and changes_nothing(row)
+
+
+def is_chosen_order(row):
+    return (row.operation, row.user, row.table) == ("CLUSTER", "upkeep", data.VISITS)
 
 
 def first_after(version, lists):

@@ -67,6 +67,21 @@ class Readers:
 
         self._read(client, "key sets", body)
 
+    def visits(self, client):
+        """Most are for one shop, which earns the table's order. No summary serves the sum of an item's distinct `i`."""
+        [key] = client.random.choices([*data.VISIT_KEYS, None], [4, 3, 3])
+        view, query = {"tables": [data.VISITS]}, data.summary([data.VISITS])
+        if key:
+            view["only"] = key, client.random.randrange(data.VISIT_KEYS[key])
+            sums = "count(*), sum(DISTINCT i)::BIGINT"
+            query = f"SELECT batch, {sums} FROM {data.VISITS} WHERE {key} = {view['only'][1]} GROUP BY batch"
+
+        def body(entry):
+            client.execute("SET result_reuse = off")
+            entry["views"].append(view | {"batches": client.execute(query), "version": client.version()})
+
+        client.run("read", body, form="visits", views=[])
+
     def everything(self, client, coordinator=None, wait_s=0):
         """With a wait, the transaction outlives its version's retention before it reads most of the tables."""
 

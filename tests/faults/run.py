@@ -79,7 +79,7 @@ class Run:
         options, cluster = self._options, self._cluster
         flags = {"binary": options.binary, "store": STORE, "store_endpoint": cluster.endpoint, "record": self._record}
         flags |= {"seed": options.seed, "clients": options.clients, **dataclasses.asdict(self._timing)}
-        command = [sys.executable, "-m", "tests.faults.workload", *to_flags(flags)]
+        command = [sys.executable, "-m", "tests.faults.workload", *to_flags(flags), *["--chosen"] * options.chosen]
         process = subprocess.Popen([*command, *(f"--dsn={dsn}" for dsn in cluster.dsns)], env=cluster.env)
         try:
             yield
@@ -135,6 +135,7 @@ def main():
     parser.add_argument("--mix", choices=MIXES, default="all")
     parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
     parser.add_argument("--clients", type=int, default=2, help="of each of the 15 busy kinds")
+    parser.add_argument("--chosen", action="store_true", help="also a large table, whose layout Varve chooses")
     parser.add_argument("--longest-fault", type=float, default=8, help="seconds")
     parser.add_argument("--minio", action="store_true", help="MinIO in place of the stand-in store")
     parser.add_argument("--power-loss", action="store_true", help="the store's disk loses power too; needs root")

@@ -11,10 +11,14 @@ from tests.faults.history import STALL
 from tools.namespaces import why_no_isolation
 
 
-@pytest.mark.parametrize(("mix", "seed"), [("harmless", 1), ("disruptive", 2)])
-def test_the_promises_hold_through_faults(tmp_path, mix, seed):
+@pytest.mark.parametrize(
+    ("mix", "seed", "more"),
+    [("harmless", 1, []), ("disruptive", 2, []), ("disruptive", 3, ["--chosen"])],
+    ids=["harmless-1", "disruptive-2", "chosen-3"],
+)
+def test_the_promises_hold_through_faults(tmp_path, mix, seed, more):
     folder = tmp_path / "run"
-    command = [sys.executable, "-m", "tests.faults.run", f"--dir={folder}", f"--mix={mix}", f"--seed={seed}"]
+    command = [sys.executable, "-m", "tests.faults.run", f"--dir={folder}", f"--mix={mix}", f"--seed={seed}", *more]
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     assert result.returncode == 0, f"{result.stdout}\nThe record and the logs are in {folder}"
     shutil.rmtree(folder)

@@ -38,12 +38,19 @@ class Workload:
         self.stopping = threading.Event()
 
     def run(self):
-        self._note("settings", timing=dataclasses.asdict(self._timing), coordinators=len(self._options.dsn))
+        self._note(
+            "settings",
+            timing=dataclasses.asdict(self._timing),
+            coordinators=len(self._options.dsn),
+            chosen=self._options.chosen,
+        )
         auditor = self._new_client("auditor")
         self._readers = Readers(self._timing, self._writers.create_tables(auditor)["version"])
         self._repairers = Repairers(self._writers, self._readers, self._timing)
         self._writers.fill(auditor, "shards", writers.SHARD_ROWS)
         self._writers.fill(auditor, "bulk", writers.BULK_ROWS)
+        if self._options.chosen:
+            self._writers.create_visits(auditor)
         self._note("ready")
         threads = [self._start(self._repeat, *role) for role in self._roles()]
         self.stopping.wait(self._options.seconds)
@@ -73,6 +80,8 @@ class Workload:
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
         roles += [(read.derived, 0.2, None), (repair.read_derived, 0.2, None), (self._spoil_derived, 1, None)]
         roles += [(read.joined, 0.3, None)]
+        if self._options.chosen:
+            roles += [(write.add_visits, 2, None), *((read.visits, 0.05, home) for home in 2 * homes)]
         return [
             (self._new_client(f"{task.__name__}-{n}", home), task, pause) for n, (task, pause, home) in enumerate(roles)
         ]
@@ -166,6 +175,7 @@ def main():
     parser.add_argument("--seconds", type=float)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--clients", type=int, default=2, help="of each of the 15 busy kinds")
+    parser.add_argument("--chosen", action="store_true", help="also a large table, whose layout Varve chooses")
     for field in dataclasses.fields(Timing):
         parser.add_argument("--" + field.name.replace("_", "-"), type=float, default=field.default, help="seconds")
     workload = Workload(parser.parse_args())

@@ -44,6 +44,14 @@ class Writers:
         statements += [f"ALTER TABLE {table} SET (cluster_by = 'period(batch, 16), amount')" for table in data.SORTED]
         return self.send(client, self.new("create", clears=list(data.CREATED)), statements + data.DERIVED)
 
+    def create_visits(self, client):
+        self.send(client, self.new("create", clears=[data.VISITS]), [data.CREATE_VISITS])
+        self.fill(client, data.VISITS, data.VISIT_ROWS)
+
+    def add_visits(self, client):
+        """Each batch has every value of each key."""
+        self.send(client, self.new("more visits", {data.VISITS: client.random.randint(600, 9_000)}))
+
     def insert(self, client):
         adds = {client.random.choice(["orders", "payments"]): client.random.randint(1, 300)}
         self.send(client, self.new("insert", adds, named=client.random.random() < 0.5))
