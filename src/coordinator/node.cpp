@@ -198,7 +198,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                                     options.advertised_host);
   state.temporary_schemas.set_incarnation(state.self.incarnation());
   state.file_names.Serve(*state.server, state.self.address());
-  state.compactor.emplace(state.services, options.name);
+  state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::IsHurried, &state.upkeep));
   state.upkeep.Start();
   state.checksum_recorder.emplace(state.meta, store);
   state.AnnounceIfChanged();

@@ -140,15 +140,20 @@ struct Loader::State {
     throw Error(sqlstate::kBadFile, "{}: its first line must name the columns, but is empty", files.front().name);
   }
 
-  Sorter NewSorter(const catalog::TableDefinition& table, const std::filesystem::path& dir,
-                   const Cancellation& cancel) {
-    return SorterFor(table, sort_limits, resources.encoders, dir, cancel);
+  SortLimits SortLimitsFor(const WriteTarget& target) const {
+    SortLimits limits = sort_limits;
+    limits.gives_way = !target.is_hurried;
+    return limits;
+  }
+
+  Sorter NewSorter(const WriteTarget& target, const std::filesystem::path& dir, const Cancellation& cancel) {
+    return SorterFor(target.table, SortLimitsFor(target), resources.EncodersFor(target), dir, cancel);
   }
 
   std::vector<catalog::pb::NewFile> WritePieces(LoadSession& session, const std::vector<Piece>& pieces,
                                                 const WriteTarget& target, const std::filesystem::path& dir) {
     TableWriter writer(session, resources, target, dir);
-    Sorter sorter = NewSorter(target.table, dir, session.cancel());
+    Sorter sorter = NewSorter(target, dir, session.cancel());
     for (const Piece& piece : pieces) {
       for (const std::string& query : piece.queries) {
         if (piece.in_order) {
@@ -277,7 +282,7 @@ std::vector<catalog::pb::NewFile> Loader::WriteSorted(const std::function<void(c
                                                       const WriteTarget& target, const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     TableWriter writer(session, state_->resources, target, dir);
-    Sorter sorter = state_->NewSorter(target.table, dir, cancel);
+    Sorter sorter = state_->NewSorter(target, dir, cancel);
     const auto add = [&](const RowSource& rows) {
       for (; duckdb::DataChunk* chunk = rows(); sorter.Add(*chunk)) cancel.ThrowIfCanceled();
     };
@@ -298,8 +303,8 @@ std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowShare>
                                                        RowOrigins& origins, const WriteTarget& target,
                                                        const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
-    const SortLimits& limits = state_->sort_limits;
-    PeriodSort sort(target.table, limits, state_->resources.encoders, dir, cancel);
+    const SortLimits limits = state_->SortLimitsFor(target);
+    PeriodSort sort(target.table, limits, state_->resources.EncodersFor(target), dir, cancel);
     const size_t threads = std::min(shares.size(), limits.threads);
     std::optional<Turns::Turn> turn;
     if (shares.size() > 1)

@@ -314,7 +314,7 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
     if (query.may_scan) context.before_planning = [&call] { call.run->Approach(); };
     auto answer = services_.engine.Answer(query, call.parameters, std::move(context));
     services_.queries.NoteMayBeKept(call.statement.text);
-    if (query.may_scan) services_.upkeep.traffic().Offer(query, call.parameters, settings().all());
+    if (query.may_scan) services_.upkeep.traffic().Offer(query, call.parameters, settings().all(), call.run);
     return answer;
   };
   sql::StatementContext context = ContextOfQuery(call);

@@ -1,7 +1,9 @@
 #include "coordinator/upkeep/choice.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
+#include <unordered_map>
 #include <valarray>
 
 #include "base/error.h"
@@ -15,10 +17,10 @@ using Costs = std::valarray<double>;  // In rows read, for each sample.
 
 // Sizes are shares of the table's.
 constexpr double kBudget = 0.5;
-constexpr double kRoomForSummaries = 0.08;
-// Each definition costs a scan of all new rows, and a test in each plan, however small it is.
+constexpr double kRoomForSummaries = 0.05;
+// Each copy costs a scan of all new rows, and a test in each plan, however small it is.
 constexpr double kSizeOfUpkeep = 0.02;
-constexpr size_t kMostDefinitions = 16;
+constexpr size_t kMostCopies = 4;
 // Of the rows that a query spans: the cost of opening their files, which nothing spares.
 constexpr double kLeastShare = 0.002;
 // What any query costs besides its scan.
@@ -26,17 +28,18 @@ constexpr double kFixedRows = 100'000;
 // Of the cost that is left, for a tiny one. The gap between the two keeps the choice from flapping.
 constexpr double kGainToAdd = 0.006;
 constexpr double kGainToKeep = 0.002;
+// Any change voids the plans that are kept for the table.
+constexpr double kCostToChange = 0.96;
 constexpr double kCostToStartAnew = 0.85;
 constexpr size_t kFewestSamplesServed = 5;
 // A copy leaves out the columns that less of its gain needs.
-constexpr double kGainOfColumn = 0.01;
-constexpr double kBytesOfPosition = 4;
-constexpr double kBytesOfCellsColumn = 2.5;
-constexpr size_t kSeeds = 4;
-// A summary grows by a need if that gains this share of what the summary gains for each byte.
-constexpr double kWorthOfGrowth = 0.25;
+constexpr double kGainOfColumn = 0.005;
+constexpr double kBytesOfPosition = 1.5;
+// The first parts of a summary are small, and so less compact than it will be.
+constexpr double kBuiltToMeasure = 0.25;
+constexpr size_t kMostDemands = 1000;
 
-struct Option {
+struct Option {  // A sorted copy.
   Definition definition;
   double size = 0;
   Costs costs;
@@ -62,143 +65,214 @@ double ShareRead(const sql::ScanNeed& scan, const Attribute& key) {
   double share = 1;
   for (const auto& filter : scan.filters) {
     if (!Determines(key, filter.attribute)) continue;
-    // The keys that pass lie apart, and the more of them there are, the less is skipped between their runs.
-    constexpr double kKeysInReach = 16;
+    // The keys that pass lie apart, so each further one costs a piece of every part.
+    constexpr double kShareOfPiece = 0.001;
     const auto depth = static_cast<size_t>(key.look_ups_size());
     const double keys = depth < filter.keys.size() ? filter.share * static_cast<double>(filter.keys[depth]) : 1;
-    share = std::min(share, filter.share * std::max(1.0, keys / kKeysInReach));
+    share = std::min(share, filter.share + kShareOfPiece * std::max(0.0, keys - 1));
   }
   return share;
 }
 
 class Chooser {
  public:
-  explicit Chooser(const Situation& situation)
-      : situation_(situation), samples_(situation.samples), plain_(samples_.size()) {
+  Chooser(const Situation& situation, SummaryRules& rules)
+      : situation_(situation), rules_(rules), samples_(situation.samples), plain_(samples_.size()) {
     Attribute own_order;
     if (!situation.table.options.cluster_by().empty()) own_order.set_column_id(situation.table.options.cluster_by(0));
-    std::map<catalog::DefinitionId, size_t> places;
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       plain_[index] = Cost(index, ShareRead(sample.scan, own_order));
       if (!sample.summary) continue;
-      const size_t place = places.try_emplace(catalog::IdOf(*sample.summary), needs_.size()).first->second;
-      if (place == needs_.size()) needs_.push_back({&*sample.summary, DensityOf(*sample.summary)});
-      needs_[place].samples.push_back(index);
+      const auto [need, is_new] = needs_.try_emplace(catalog::IdOf(*sample.summary));
+      if (is_new) need->second.wish = rules.WishOf(*sample.summary);
+      need->second.samples.push_back(index);
     }
-    for (const Definition& definition : situation.fixed) fixed_.push_back(OptionOf(definition));
+    for (const Definitions* some : {&situation.fixed, &situation.chosen}) {
+      for (const Definition& held : *some) {
+        const auto [density, share] = BuiltOf(held);
+        if (held.kind() == Definition::SORTED_COPY) {
+          bytes_of_column_ = std::max(bytes_of_column_, (density.bytes - kBytesOfPosition) / held.columns_size());
+        } else if (share > kBuiltToMeasure) {
+          measured_[rules.TraitsOf(held)] = density;
+        }
+      }
+    }
+    fixed_ = PlanOf(situation.fixed);
+    with_fixed_ = CostsOf(fixed_);
   }
 
-  Definitions Choose() const {
-    std::vector<Option> before;
-    for (const Definition& definition : situation_.chosen) before.push_back(OptionOf(definition));
-    const std::vector<Option> amended = Improved(before, {});
-    const std::vector<Option> anew = before.empty() ? amended : Improved({}, before);
-    const auto& best = CostsWith(anew).sum() < kCostToStartAnew * CostsWith(amended).sum() ? anew : amended;
-    return best | std::views::transform(&Option::definition) | std::ranges::to<std::vector>();
+  Choice Choose() const {
+    const Plan before = PlanOf(situation_.chosen);
+    // A copy that was chosen from fewer samples lacks their rare columns.
+    std::vector<Option> kept = before.copies;
+    std::erase_if(kept, [&](const Option& copy) { return BuiltOf(copy.definition).share == 0; });
+    Thin(kept, with_fixed_);
+    Plan best = Around(kept, before.summaries, ThinSummaries);
+    const auto consider = [&](Plan other, double most_cost) {
+      if (Total(other) < (situation_.built.empty() ? 1 : most_cost) * Total(best)) best = std::move(other);
+    };
+    consider(WithMoreCopies(kept, before.summaries), kCostToChange);
+    if (!kept.empty()) consider(WithMoreCopies({}, before.summaries), kCostToStartAnew);
+    if (!before.summaries.empty()) consider(Around(best.copies, {}), kCostToStartAnew);
+
+    Choice choice{.gain = 1 - Total(best) / Least(CostsOf(before, /*as_built=*/true), with_fixed_).sum()};
+    for (const Option& copy : best.copies) choice.definitions.push_back(copy.definition);
+    for (const SummaryPick& pick : best.summaries)
+      choice.definitions.push_back(pick.definition ? *pick.definition : rules_.Define(pick.traits));
+    return choice;
   }
 
  private:
   struct Need {
-    const Definition* summary;
-    Density density;
+    std::optional<Wish> wish;
     std::vector<size_t> samples;
+  };
+  struct Plan {
+    std::vector<Option> copies;
+    std::vector<SummaryPick> summaries;
   };
 
   double Cost(size_t sample, double share) const {
     return kFixedRows + static_cast<double>(samples_[sample].scan.rows) * (share + kLeastShare);
   }
-  double SummaryCost(size_t sample, const Density& density) const {
-    return Cost(sample, 0) + plain_[sample] * density.rows;
-  }
   double SizeOf(const Density& density) const { return density.bytes / situation_.bytes_for_each_row; }
+  double Total(const Plan& plan) const { return Least(CostsOf(plan), with_fixed_).sum(); }
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
 
-  Density DensityOf(const Definition& definition) const {
-    if (const auto known = situation_.measured.find(catalog::IdOf(definition)); known != situation_.measured.end())
-      return known->second;
-    const double columns = definition.columns_size();
-    if (definition.kind() == Definition::SORTED_COPY) {
-      return {1, kBytesOfPosition +
-                     situation_.bytes_for_each_row * columns / static_cast<double>(situation_.table.columns.size())};
-    }
-    const double cells = situation_.summaries.cells_for_each_row(definition);
-    return {cells, cells * (columns + 1) * kBytesOfCellsColumn};
+  Situation::Built BuiltOf(const Definition& definition) const {
+    const auto known = situation_.built.find(catalog::IdOf(definition));
+    return known != situation_.built.end() ? known->second : Situation::Built{.share = 0};
   }
 
-  Option OptionOf(const Definition& definition) const {
-    const Density density = DensityOf(definition);
-    Option option{definition, SizeOf(density), plain_};
-    if (definition.kind() == Definition::SUMMARY) {
-      for (const Need& need : needs_) {
-        if (!situation_.summaries.serves(definition, *need.summary)) continue;
-        for (const size_t sample : need.samples) option.costs[sample] = SummaryCost(sample, density);
-      }
-      return option;
-    }
+  Density Estimate(const Traits& traits, bool may_query) const {
+    const auto known = measured_.find(traits);
+    return known != measured_.end() ? known->second : rules_.Estimate(traits, may_query);
+  }
+
+  double SizeOfCopy(const Definition& copy) const {
+    const auto [density, share] = BuiltOf(copy);
+    return SizeOf(share > 0 ? density : Density{1, kBytesOfPosition + bytes_of_column_ * copy.columns_size()});
+  }
+
+  Option OptionOf(const Definition& copy) const {
+    Option option{copy, SizeOfCopy(copy), plain_};
     sql::pb::CopySpec spec;
-    VARVE_CHECK(spec.ParseFromString(definition.spec()));
+    VARVE_CHECK(spec.ParseFromString(copy.spec()));
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
-      if (!std::ranges::includes(definition.columns(), sample.scan.columns, {}, &catalog::pb::Column::id)) continue;
+      if (!std::ranges::includes(copy.columns(), sample.scan.columns, {}, &catalog::pb::Column::id)) continue;
       option.costs[index] = Cost(index, ShareRead(sample.scan, spec.order(0)));
     }
     return option;
   }
 
-  Costs CostsWith(const std::vector<Option>& options, const Option* without = nullptr) const {
-    Costs costs = plain_;
-    for (const auto* some : {&fixed_, &options}) {
-      for (const Option& option : *some) {
-        if (&option != without) costs = Least(costs, option.costs);
+  Plan PlanOf(const Definitions& definitions) const {
+    Plan plan;
+    for (const Definition& definition : definitions) {
+      if (definition.kind() == Definition::SORTED_COPY) {
+        plan.copies.push_back(OptionOf(definition));
+        continue;
       }
+      const Traits traits = rules_.TraitsOf(definition);
+      plan.summaries.emplace_back(traits, Estimate(traits, true), BuiltOf(definition).share, definition);
+    }
+    return plan;
+  }
+
+  Costs CostsOf(const Plan& plan, bool as_built = false) const {
+    Costs costs = plain_;
+    const auto offer = [&](size_t sample, double cost, double built) {
+      costs[sample] = std::min(costs[sample], as_built ? std::lerp(plain_[sample], cost, built) : cost);
+    };
+    for (const Option& copy : plan.copies) {
+      const double built = BuiltOf(copy.definition).share;
+      for (size_t sample = 0; sample < costs.size(); ++sample) offer(sample, copy.costs[sample], built);
+    }
+    for (const auto& [pick, need] : std::views::cartesian_product(plan.summaries, needs_ | std::views::values)) {
+      if (!need.wish || !need.wish->IsMetBy(pick.traits)) continue;
+      for (const size_t sample : need.samples)
+        offer(sample, Cost(sample, 0) + plain_[sample] * pick.density.rows, pick.built);
     }
     return costs;
   }
 
-  double RoomBeside(const std::vector<Option>& options) const {
-    double room = kBudget;
-    for (const auto* some : {&fixed_, &options}) {
-      for (const Option& option : *some) room -= option.size;
+  // The dearest come first.
+  std::vector<Demand> DemandsAt(const Costs& costs) const {
+    std::vector<Demand> demands;
+    for (const Need& need : needs_ | std::views::values) {
+      if (!need.wish) continue;
+      std::map<int, Demand> by_cost;
+      for (const size_t sample : need.samples) {
+        Demand& demand = by_cost.try_emplace(std::ilogb(costs[sample]), *need.wish).first->second;
+        ++demand.samples;
+        demand.cost += costs[sample];
+        demand.least_cost += Cost(sample, 0);
+        demand.rows += plain_[sample];
+      }
+      demands.append_range(by_cost | std::views::values);
     }
+    std::ranges::stable_sort(demands, std::greater(), [](const Demand& one) { return one.cost - one.least_cost; });
+    demands.resize(std::min(demands.size(), kMostDemands));
+    return demands;
+  }
+
+  // The summaries that suit these copies, and those of the copies that they leave a use.
+  Plan Around(std::vector<Option> copies, std::vector<SummaryPick> summaries,
+              decltype(&ImproveSummaries) search = ImproveSummaries) const {
+    const Costs costs = CostsWith(copies);
+    const std::vector<Demand> demands = DemandsAt(costs);
+    SummaryMarket market{demands, costs.sum(), situation_.bytes_for_each_row, RoomBeside(copies),
+                         std::bind_front(&Chooser::Estimate, this)};
+    for (const Demand& demand : demands) market.other_cost -= demand.cost;
+    Plan plan{.summaries = search(market, std::move(summaries))};
+    Thin(copies, Least(CostsOf(plan), with_fixed_));
+    plan.copies = std::move(copies);
+    return plan;
+  }
+
+  Costs CostsWith(const std::vector<Option>& copies) const { return Least(CostsOf({copies}), with_fixed_); }
+
+  double RoomBeside(const std::vector<Option>& copies) const {
+    double room = kBudget;
+    for (const auto* some : {&fixed_.copies, &copies}) {
+      for (const Option& copy : *some) room -= copy.size;
+    }
+    for (const SummaryPick& pick : fixed_.summaries) room -= SizeOf(pick.density);
     return room;
   }
 
-  // Copies come first: they also serve the queries that no sample has shown, and writes cost them little.
-  std::vector<Option> Improved(std::vector<Option> options, const std::vector<Option>& built) const {
-    Thin(options);
-    for (const Definition::Kind kind : {Definition::SORTED_COPY, Definition::SUMMARY}) {
-      for (size_t step = 0; step < 2 * kMostDefinitions && options.size() < kMostDefinitions; ++step) {
-        std::optional<Option> best = BestBeside(options, built, kind);
-        if (!best) break;
-        options.push_back(*std::move(best));
-        Thin(options);
-      }
+  // Each must earn its room against the summaries that could have it.
+  Plan WithMoreCopies(std::vector<Option> copies, const std::vector<SummaryPick>& summaries) const {
+    Plan best = Around(copies, summaries);
+    while (copies.size() < kMostCopies) {
+      const Costs now = CostsWith(copies);
+      const double room = RoomBeside(copies);
+      std::vector<Option> offers = Copies(now, room - kRoomForSummaries);
+      std::erase_if(offers, [&](const Option& offer) {
+        return offer.size > room || Costs(now[2.0 * offer.costs < now]).size() < kFewestSamplesServed;
+      });
+      if (offers.empty()) break;
+      const auto worth = [&](const Option& offer) { return Gain(offer, now) / Price(offer); };
+      copies.push_back(*std::ranges::max_element(offers, {}, worth));
+      Plan more = Around(copies, summaries);
+      if (Total(more) >= (1 - kGainToAdd * Price(copies.back())) * Total(best)) break;
+      best = std::move(more);
     }
-    return options;
-  }
-
-  std::optional<Option> BestBeside(const std::vector<Option>& options, std::vector<Option> offers,
-                                   Definition::Kind kind) const {
-    const Costs now = CostsWith(options);
-    const double room = RoomBeside(options) - (kind == Definition::SUMMARY ? 0 : kRoomForSummaries);
-    offers.append_range(kind == Definition::SUMMARY ? Summaries(now, room) : Copies(now, room));
-    std::erase_if(offers, [&](const Option& offer) {
-      return offer.definition.kind() != kind || offer.size > room ||
-             Gain(offer, now) < kGainToAdd * Price(offer) * now.sum() ||
-             Costs(now[2.0 * offer.costs < now]).size() < kFewestSamplesServed;
-    });
-    if (offers.empty()) return std::nullopt;
-    return *std::ranges::max_element(offers, {}, [&](const Option& offer) { return Gain(offer, now) / Price(offer); });
+    return best;
   }
 
   // Drops what the others have made idle, and the least worthy while they are over the budget.
-  void Thin(std::vector<Option>& options) const {
-    while (!options.empty()) {
-      const double cost = CostsWith(options).sum();
-      std::vector<double> gains;
-      gains.reserve(options.size());
-      for (const Option& option : options) gains.push_back((CostsWith(options, &option).sum() - cost) / Price(option));
-      if (std::ranges::min(gains) > kGainToKeep * cost && RoomBeside(options) >= 0) return;
-      options.erase(options.begin() + (std::ranges::min_element(gains) - gains.begin()));
+  void Thin(std::vector<Option>& copies, const Costs& without_copies) const {
+    const auto cost_without = [&](const Option* left_out) {
+      Costs costs = without_copies;
+      for (const Option& copy : copies) costs = &copy == left_out ? costs : Least(costs, copy.costs);
+      return costs.sum();
+    };
+    while (!copies.empty()) {
+      const double cost = cost_without(nullptr);
+      const auto worth = [&](const Option& copy) { return (cost_without(&copy) - cost) / Price(copy); };
+      const auto least = std::ranges::min_element(copies, {}, worth);
+      if (worth(*least) > kGainToKeep * cost && RoomBeside(copies) >= 0) return;
+      copies.erase(least);
     }
   }
 
@@ -223,7 +297,6 @@ class Chooser {
   Definition CopyBy(const Attribute& key, const Costs& now, double room) const {
     sql::pb::CopySpec spec;
     *spec.add_order() = key;
-    if (!key.look_ups().empty()) spec.add_order()->set_column_id(key.column_id());
     std::map<catalog::ColumnId, double> gains;
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double cost = Cost(index, ShareRead(sample.scan, key));
@@ -239,68 +312,30 @@ class Chooser {
     Definition copy = define();
     for (const catalog::ColumnId column : wanted) {
       columns.insert(column);
-      if (gains[column] < kGainOfColumn * gains[key.column_id()] || SizeOf(DensityOf(define())) > room) break;
+      if (gains[column] < kGainOfColumn * gains[key.column_id()] || SizeOfCopy(define()) > room) break;
       copy = define();
     }
     return copy;
   }
 
-  double GainOf(const std::vector<const Need*>& served, const Density& density, const Costs& now) const {
-    double gain = 0;
-    for (const Need* need : served) {
-      for (const size_t sample : need->samples) gain += std::max(0.0, now[sample] - SummaryCost(sample, density));
-    }
-    return gain;
-  }
-
-  // The worthiest needs, each grown by the others that it can serve at little more cost.
-  std::vector<Option> Summaries(const Costs& now, double room) const {
-    std::multimap<double, const Need*, std::greater<>> by_worth;
-    for (const Need& need : needs_) {
-      const double gain = GainOf({&need}, need.density, now);
-      if (gain > 0 && SizeOf(need.density) <= room)
-        by_worth.emplace(gain / (SizeOf(need.density) + kSizeOfUpkeep), &need);
-    }
-    std::vector<Option> options;
-    std::set<const Need*> covered;
-    for (const Need* seed : by_worth | std::views::values) {
-      if (options.size() == kSeeds || covered.contains(seed)) continue;
-      Definition summary = *seed->summary;
-      std::vector<const Need*> served = {seed};
-      double gain = GainOf(served, seed->density, now);
-      double size = SizeOf(seed->density);
-      for (const Need* need : by_worth | std::views::values) {
-        auto wider = need == seed ? std::nullopt : situation_.summaries.serving_both(summary, *need->summary);
-        if (!wider) continue;
-        served.push_back(need);
-        const Density density = DensityOf(*wider);
-        const double more = GainOf(served, density, now) - gain;
-        if (more <= 0 || SizeOf(density) > room ||
-            more * (size + kSizeOfUpkeep) < kWorthOfGrowth * gain * (SizeOf(density) - size)) {
-          served.pop_back();
-          continue;
-        }
-        summary = *std::move(wider);
-        gain += more;
-        size = SizeOf(density);
-      }
-      covered.insert_range(served);
-      options.push_back(OptionOf(summary));
-    }
-    return options;
-  }
-
   const Situation& situation_;
+  SummaryRules& rules_;
   const std::span<const Sample> samples_;
+  double bytes_of_column_ = situation_.bytes_for_each_row / static_cast<double>(situation_.table.columns.size());
   Costs plain_;  // With the table alone.
-  std::vector<Need> needs_;
-  std::vector<Option> fixed_;
+  std::map<catalog::DefinitionId, Need> needs_;
+  std::unordered_map<Traits, Density> measured_;
+  Plan fixed_;
+  Costs with_fixed_;
 };
 
 }  // namespace
 
-Definitions ChooseDerived(const Situation& situation) {
-  return situation.samples.empty() ? Definitions() : Chooser(situation).Choose();
+Choice ChooseDerived(const Situation& situation, SummaryRules& rules) {
+  double room = kBudget * situation.bytes_for_each_row;
+  for (const catalog::DefinitionId id : situation.fixed | std::views::transform(catalog::IdOf))
+    room -= situation.built.contains(id) ? situation.built.at(id).density.bytes : 0;
+  return situation.samples.empty() || room <= 0 ? Choice() : Chooser(situation, rules).Choose();
 }
 
 }  // namespace varve::coordinator

@@ -80,6 +80,7 @@ exec::pb::WritePlan PlanOf(const BuildJob& job, const BuildTools& tools) {
   exec::pb::WritePlan plan;
   *plan.mutable_namer() = tools.ticket.namer();
   *plan.mutable_columns() = definition.columns();
+  plan.set_is_hurried(job.is_hurried);
   exec::pb::CopyPlan& copy = *plan.mutable_copy();
   const auto sort_by_new = [&](catalog::ColumnId id) {
     catalog::pb::Column& column = *plan.add_columns();

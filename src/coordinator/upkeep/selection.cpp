@@ -41,8 +41,21 @@ Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& 
   return chosen;
 }
 
-Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
-                          std::vector<Sample> samples, Soundings& soundings) {
+std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
+                                                      const catalog::DerivedFiles& registry) {
+  std::map<catalog::DefinitionId, double> shares;
+  for (const catalog::LiveFile& live : table.Prune({})) {
+    for (const auto& claim : registry.ClaimsOf(table.definition().id)) {
+      if (!registry.sets().at(claim.definition)->PartOf(live.file)) continue;
+      shares[claim.definition] += static_cast<double>(live.file.row_count()) / static_cast<double>(table.row_count());
+    }
+  }
+  return shares;
+}
+
+Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
+                     const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples,
+                     Soundings& soundings) {
   const catalog::TableDefinition& table = tools.table->definition();
   const auto is_gone = [&](catalog::ColumnId id) {
     return !std::ranges::contains(table.columns, id, &catalog::pb::Column::id);
@@ -54,20 +67,20 @@ Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& 
   if (soundings.size() > kMostSoundings) soundings.clear();
   for (Sample& sample : samples) SettleDistinctCounts(sample, tools, soundings);
   Situation situation{table, BytesForEachRow(*tools.table), samples, std::move(required)};
-  situation.summaries = RulesOfSummaries(tools, soundings);
   situation.can_sort_by = [&](const sql::pb::Attribute& key) { return sql::CanSortBy(key, table); };
-  for (const auto& claim : registry.ClaimsOf(table.id)) {
-    const catalog::DerivedSet& set = *registry.sets().at(claim.definition);
-    if (!set.parts.empty()) situation.measured[set.id] = DensityOf(set);
-  }
+  for (const auto& [id, share] : SharesCovered(*tools.table, registry))
+    situation.built[id] = {DensityOf(*registry.sets().at(id)), share};
   Definitions selected = UsedElsewhere(tools.services.cluster, table, registry);
   situation.chosen = ChosenFor(table, registry);
+  for (Definitions* some : {&selected, &situation.chosen})
+    std::erase_if(*some, [&](const Definition& old) { return retiring.contains(catalog::IdOf(old)); });
   std::erase_if(situation.chosen, [&](const Definition& old) {
     return std::ranges::contains(selected, catalog::IdOf(old), catalog::IdOf);
   });
   situation.fixed.append_range(selected);
-  selected.append_range(ChooseDerived(situation));
-  return selected;
+  Choice choice = ChooseDerived(situation, *RulesOfSummaries(situation, tools, soundings));
+  choice.definitions.append_range(selected);
+  return choice;
 }
 
 std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,

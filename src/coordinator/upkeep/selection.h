@@ -4,13 +4,19 @@
 
 namespace varve::coordinator {
 
+// Of the table's rows, for each of its definitions that covers any.
+std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
+                                                      const catalog::DerivedFiles& registry);
+
 // Those chosen for the table that have lately served another coordinator, whose traffic may differ.
 Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& table,
                           const catalog::DerivedFiles& registry);
 
-// Those, and what ChooseDerived adds to them, given what the table's derived files have measured.
-Definitions SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
-                          std::vector<Sample> samples, Soundings& soundings);
+// Those, and what ChooseDerived adds to them, given what the table's derived files have measured. The `retiring`
+// ones count as dropped.
+Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
+                     const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples,
+                     Soundings& soundings);
 
 // The summaries that the snapshot's materialized views need, by table.
 std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,

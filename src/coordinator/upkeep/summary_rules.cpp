@@ -1,7 +1,8 @@
 #include "coordinator/upkeep/summary_rules.h"
 
-#include <cmath>
+#include <unordered_map>
 
+#include "coordinator/upkeep/spread.h"
 #include "sql/engine/summary_work.h"
 #include "sql/summary/definitions.h"
 
@@ -11,7 +12,12 @@ namespace {
 using Definition = catalog::pb::DerivedDefinition;
 using sql::pb::Summary;
 
-constexpr uint64_t kSoundedRows = sql::kSourceRowsOfPart / 2;
+constexpr uint64_t kSoundedRows = 1 << 23;
+constexpr size_t kSamplesForEachUse = 300;
+constexpr size_t kMostMeasures = 24;
+constexpr double kGrowthToWhole = 1.5;
+constexpr double kBytesOfKey = 0.3;
+constexpr double kBytesOfMeasure = 1.8;
 
 sql::SummaryKey WholeKey(catalog::ColumnId column) {
   sql::SummaryKey key;
@@ -42,27 +48,26 @@ std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table) {
 }
 
 struct Sounder {
-  double Ask(const std::string& question, const Summary& summary,
-             const std::function<double(const sql::SummaryWork&)>& count) const {
+  // Empty if it cannot be counted.
+  const std::vector<double>& Ask(const std::string& question, const Summary& summary,
+                                 const std::function<std::vector<double>(const sql::SummaryWork&)>& count) const {
     // A table that has doubled is asked again.
     const std::string key =
         fmt::format("{} {} {} {}", tools.table->definition().id, std::bit_width(tools.table->row_count()), question,
                     summary.SerializeAsString());
     if (const auto known = soundings.find(key); known != soundings.end()) return known->second;
-    double answer = INFINITY;
+    std::vector<double> answer;
     try {
       answer = count({tools.services.engine, tools.ContextOver(FilesToSound(*tools.table)), *tools.table, summary});
     } catch (const Error& error) {
       // What fails for its SQL or its data could not be built either.
       if (error.code().starts_with('5')) throw;
     }
-    return soundings[key] = answer;
+    return soundings[key] = std::move(answer);
   }
 
-  double ClassesOf(const sql::SummaryKey& key) const {
-    Summary only;
-    *only.add_keys() = key;
-    return Ask("classes", only, [](const sql::SummaryWork& work) { return static_cast<double>(work.CountCells()); });
+  Spread ClassesOf(const Summary& one_key) const {
+    return SpreadOfSizes(Ask("classes", one_key, &sql::SummaryWork::SizesOfCells));
   }
 
   // Whether rows that agree in `counted` may differ in `column`.
@@ -72,61 +77,187 @@ struct Sounder {
     sql::Measure& measure = *only.add_measures();
     measure.set_kind(sql::Measure::DISTINCT_COUNT);
     measure.add_column_ids(counted);
-    return Ask("spreads", only,
-               [](const sql::SummaryWork& work) { return work.FindFacts(nullptr).value_or({}).spreads_size(); }) > 0;
-  }
-
-  // A query is taken to pin the keys that it needs.
-  bool CountsAddUp(const Summary& held, const Summary& needed) const {
-    return std::ranges::all_of(CountedIn(needed), [&](catalog::ColumnId counted) {
-      return sql::Refines(held.keys(), WholeKey(counted)) ||
-             std::ranges::all_of(held.keys(), [&](const sql::SummaryKey& key) {
-               return sql::Refines(needed.keys(), key) || !Spreads(counted, key.column_id());
-             });
-    });
-  }
-
-  bool Serves(const Definition& summary, const Definition& need) const {
-    const auto id = &catalog::pb::Column::id;
-    if (!std::ranges::includes(summary.columns(), need.columns(), {}, id, id)) return false;
-    const Summary held = sql::SummaryOf(summary);
-    const Summary needed = sql::SummaryOf(need);
-    return sql::Covers(held, needed) && CountsAddUp(held, needed);
-  }
-
-  std::optional<Definition> ServingBoth(const Definition& one, const Definition& other) const {
-    const Summary first = sql::SummaryOf(one);
-    const Summary second = sql::SummaryOf(other);
-    Summary both = first;
-    both.MergeFrom(second);
-    sql::Normalize(both);
-    if (!CountsAddUp(both, first) || !CountsAddUp(both, second)) return std::nullopt;
-    return sql::DefineSummary(std::move(both), tools.table->definition());
-  }
-
-  // As if the keys were independent and even, which errs towards too many.
-  double CellsForEachRow(const Definition& definition) const {
-    double possible = 1 / Ask("rows", {}, [&](const sql::SummaryWork&) {
-                        double rows = 1;
-                        for (const auto& file : FilesToSound(*tools.table))
-                          rows += static_cast<double>(file.row_count());
-                        return rows;
-                      });
-    for (const Summary summary = sql::SummaryOf(definition); const sql::SummaryKey& key : summary.keys())
-      possible *= std::max(1.0, ClassesOf(key));
-    return std::isinf(possible) ? 1 : -possible * std::expm1(-1 / possible);
+    const auto count = [](const sql::SummaryWork& work) {
+      return std::vector<double>(1, work.FindFacts(nullptr).value_or({}).spreads_size());
+    };
+    return counted != column && Ask("spreads", only, count) != std::vector{0.0};
   }
 
   const BuildTools& tools;
   Soundings& soundings;
 };
 
+// Each way to one column that it reads, or to a table in which it needs only a match.
+std::vector<sql::SummaryLookUp> WaysOf(const sql::SummaryLookUp& look_up) {
+  sql::SummaryLookUp bare = look_up;
+  bare.clear_columns();
+  bare.clear_further();
+  std::vector<sql::SummaryLookUp> ways;
+  for (const std::string& column : look_up.columns()) ways.emplace_back(bare).add_columns(column);
+  for (const sql::SummaryLookUp& next : look_up.further()) {
+    for (sql::SummaryLookUp& way : WaysOf(next)) *ways.emplace_back(bare).add_further() = std::move(way);
+  }
+  return ways.empty() ? std::vector{bare} : ways;
+}
+
+// Each trait is a summary with just one key or measure.
+std::vector<Summary> Split(const Summary& summary) {
+  std::vector<Summary> traits;
+  for (const sql::SummaryKey& key : summary.keys()) {
+    sql::SummaryKey bare = key;
+    bare.clear_look_ups();
+    if (key.is_whole() || key.grain() != 0) *traits.emplace_back().add_keys() = bare;
+    bare.clear_grain();
+    for (sql::SummaryLookUp& way : key.look_ups() | std::views::transform(WaysOf) | std::views::join)
+      *(*traits.emplace_back().add_keys() = bare).add_look_ups() = std::move(way);
+  }
+  for (const sql::Measure& measure : summary.measures()) *traits.emplace_back().add_measures() = measure;
+  return traits;
+}
+
+class SoundedRules : public SummaryRules {
+ public:
+  SoundedRules(const Situation& situation, const Sounder& sounder) : sounder_(sounder), table_(situation.table) {
+    // Of what was asked only now and then, such as a sum with a constant of its own, little will be asked again.
+    const size_t fewest = std::max<size_t>(2, situation.samples.size() / kSamplesForEachUse);
+    std::map<std::string, size_t> uses;
+    const auto note = [&](const Definition& definition, size_t times) {
+      for (Summary& trait : Split(sql::SummaryOf(definition))) {
+        uses[trait.SerializeAsString()] += times;
+        if (trait.keys().empty() || trait.keys(0).is_whole()) continue;
+        *trait.mutable_keys(0) = WholeKey(trait.keys(0).column_id());
+        uses[trait.SerializeAsString()] += times;
+      }
+    };
+    for (const Sample& sample : situation.samples) {
+      if (sample.summary) note(*sample.summary, 1);
+    }
+    for (const Definitions* some : {&situation.fixed, &situation.chosen}) {
+      for (const Definition& held : *some) {
+        if (held.kind() == Definition::SUMMARY) note(held, fewest);
+      }
+    }
+    std::vector<std::pair<std::string, size_t>> ranked(std::from_range, uses);
+    std::ranges::stable_sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
+    for (const auto& [bytes, times] : ranked | std::views::take(Traits().size())) {
+      if (times < fewest) break;
+      numbers_[bytes] = traits_.size();
+      VARVE_CHECK(traits_.emplace_back().ParseFromString(bytes));
+      for (const auto& key : traits_.back().keys()) of_column_[key.column_id()].set(traits_.size() - 1);
+    }
+    for (const Summary& trait : traits_) implied_.push_back(CoveredBy(trait));
+  }
+
+  Traits TraitsOf(const Definition& summary) override { return CoveredBy(sql::SummaryOf(summary)); }
+
+  std::optional<Wish> WishOf(const Definition& need) override {
+    const Summary needed = sql::SummaryOf(need);
+    Wish wish;
+    for (const Summary& trait : Split(needed)) {
+      const auto number = numbers_.find(trait.SerializeAsString());
+      if (number == numbers_.end()) return std::nullopt;
+      wish.needed.set(number->second);
+      wish.preferred |= implied_[number->second];
+    }
+    if (Estimate(wish.preferred, false).rows > kMostCellsForEachRow) return std::nullopt;
+    // A query is taken to pin the keys that it needs.
+    for (const catalog::ColumnId counted : CountedIn(needed)) {
+      for (const auto& [column, traits] : of_column_) {
+        if (sounder_.Spreads(counted, column)) wish.spoilers |= traits & ~wish.preferred;
+      }
+    }
+    // The column itself serves more queries, and no changed dimension outdates it. The table's sort key also encloses
+    // corrections, and its cells are skipped like rows.
+    for (const sql::SummaryKey& key : needed.keys()) {
+      const Traits& whole = of_column_.at(key.column_id());
+      const auto& order = table_.options.cluster_by();
+      const bool is_cheap = (!order.empty() && order[0] == key.column_id() && table_.options.has_period()) ||
+                            Estimate(whole, false).rows < kGrowthToWhole * Estimate(wish.needed & whole, false).rows;
+      if (is_cheap && (whole & wish.spoilers).none()) wish.preferred |= whole;
+    }
+    return wish;
+  }
+
+  // As if the columns were independent, which errs towards too many cells.
+  Density Estimate(const Traits& traits, bool may_query) override {
+    Traits keys;
+    double columns = 1;
+    for (const Traits& own : of_column_ | std::views::values) {
+      keys |= traits & own;
+      columns += (traits & own).any() ? 1 : 0;
+    }
+    auto& known = cells_[may_query ? 1 : 0];
+    if (!known.contains(keys)) known.emplace(keys, CellsForEachRow(keys, may_query));
+    const double cells = known.at(keys);
+    const size_t measures = (traits & ~keys).count();
+    return {measures > kMostMeasures ? 1 : cells,
+            cells * (kBytesOfKey * columns + kBytesOfMeasure * static_cast<double>(measures))};
+  }
+
+  Definition Define(const Traits& traits) override { return sql::DefineSummary(Joined(traits), table_); }
+
+ private:
+  auto Each(const Traits& traits) const {
+    return std::views::iota(size_t{0}, traits_.size()) | std::views::filter([traits](size_t i) { return traits[i]; });
+  }
+
+  Traits CoveredBy(const Summary& held) const {
+    Traits covered;
+    for (const auto& [number, trait] : std::views::enumerate(traits_)) covered[number] = sql::Covers(held, trait);
+    return covered;
+  }
+
+  // Without those that follow from others.
+  Traits Finest(Traits traits) const {
+    for (const size_t number : Each(traits)) {
+      if (traits[number]) (traits &= ~implied_[number]).set(number);
+    }
+    return traits;
+  }
+
+  Summary Joined(const Traits& traits) const {
+    Summary all;
+    for (const size_t number : Each(Finest(traits))) all.MergeFrom(traits_[number]);
+    sql::Normalize(all);
+    return all;
+  }
+
+  const Spread& ClassesOf(const Traits& of_one_column) {
+    if (!classes_.contains(of_one_column)) classes_.emplace(of_one_column, sounder_.ClassesOf(Joined(of_one_column)));
+    return classes_.at(of_one_column);
+  }
+
+  double CellsForEachRow(const Traits& keys, bool may_query) {
+    Spread cells = {{1, 1}};
+    for (const Traits& of_column : of_column_ | std::views::values) {
+      if ((keys & of_column).none()) continue;
+      Traits own = Finest(keys & of_column);
+      if (!may_query && !classes_.contains(own)) {
+        const auto classes = [&](size_t number) { return ClassesMet(ClassesOf(Traits().set(number)), rows_); };
+        own = Traits().set(std::ranges::max(Each(own), {}, classes));
+      }
+      cells = Crossed(cells, ClassesOf(own));
+    }
+    return cells.empty() ? 1 : ClassesMet(cells, rows_) / rows_;
+  }
+
+  const Sounder sounder_;
+  const catalog::TableDefinition& table_;
+  const double rows_ = std::ranges::fold_left(
+      FilesToSound(*sounder_.tools.table) | std::views::transform(&catalog::pb::DataFile::row_count), 1.0, std::plus());
+  std::vector<Summary> traits_;
+  std::vector<Traits> implied_;  // By each, which includes itself.
+  std::map<std::string, size_t> numbers_;
+  std::map<catalog::ColumnId, Traits> of_column_;
+  std::unordered_map<Traits, Spread> classes_;
+  std::array<std::unordered_map<Traits, double>, 2> cells_;
+};
+
 }  // namespace
 
-SummaryRules RulesOfSummaries(const BuildTools& tools, Soundings& soundings) {
-  const Sounder sounder{tools, soundings};
-  return {std::bind_front(&Sounder::Serves, sounder), std::bind_front(&Sounder::ServingBoth, sounder),
-          std::bind_front(&Sounder::CellsForEachRow, sounder)};
+std::unique_ptr<SummaryRules> RulesOfSummaries(const Situation& situation, const BuildTools& tools,
+                                               Soundings& soundings) {
+  return std::make_unique<SoundedRules>(situation, Sounder{tools, soundings});
 }
 
 void SettleDistinctCounts(Sample& sample, const BuildTools& tools, Soundings& soundings) {

@@ -11,10 +11,12 @@ namespace {
 // A smaller table is scanned whole in a few milliseconds.
 constexpr uint64_t kFewestRows = 4'000'000;
 constexpr size_t kFewestNews = 250;
-constexpr size_t kKeptSamples = 3000;
-constexpr Duration kShortestPause = 20ms;
-// The pause after a sample, in multiples of the CPU time that it took.
-constexpr int kPauseForEachWork = 30;
+constexpr size_t kKeptSamples = 6000;
+constexpr size_t kKeptSpendings = 100;
+constexpr Duration kShortestPause = 10ms;
+// The pause after a sample, in multiples of the CPU time that it took. The first holds until enough are kept.
+constexpr int kFirstPauseForEachWork = 8;
+constexpr int kPauseForEachWork = 60;
 constexpr Duration kAbandonedAfter = 7 * 24h;
 
 }  // namespace
@@ -22,11 +24,14 @@ constexpr Duration kAbandonedAfter = 7 * 24h;
 void Traffic::Start() { thread_ = std::jthread(std::bind_front(&Traffic::Work, this)); }
 
 void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
-                    const sql::SettingValues& settings) {
+                    const sql::SettingValues& settings, const std::shared_ptr<QueryRun>& run) {
+  runs_since_sample_.fetch_add(1, std::memory_order_relaxed);
   if (Now() < next_sample_.load() || settings.at(sql::kDerivedFilesSetting) == "off") return;
   Offered offered{query, {parameters.begin(), parameters.end()}, settings};
   const std::lock_guard lock(mutex_);
-  if (next_sample_.exchange(Instant::max()) != Instant::max()) offered_ = std::move(offered);
+  if (next_sample_.exchange(Instant::max()) == Instant::max()) return;
+  offered.spending = {run, runs_since_sample_.exchange(0), std::exchange(last_sample_, Now())};
+  offered_ = std::move(offered);
   has_offer_.notify_one();
 }
 
@@ -39,20 +44,22 @@ void Traffic::Work(const std::stop_token& stop) {
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
     const Duration before = ThreadCpuTime();
+    int pause = kPauseForEachWork;
     try {
-      Study(std::move(offered), cancel);
+      if (Study(std::move(offered), cancel)) pause = kFirstPauseForEachWork;
     } catch (...) {
       spdlog::debug("cannot study a query: {}", CurrentError().what());
     }
-    next_sample_ = Now() + std::max(kShortestPause, kPauseForEachWork * (ThreadCpuTime() - before));
+    next_sample_ = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
   }
 }
 
-void Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
+bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
   const auto snapshot = services_.meta.Pin("upkeep", meta::PinScope::kTablesRead, *cancel);
   sql::QueryNeeds needs = services_.engine.NeedsOf(
       offered.query, offered.parameters, ContextOfUpkeep(services_, snapshot, cancel, std::move(offered.settings)));
   const std::lock_guard lock(mutex_);
+  bool wants_more = false;
   for (const auto& [table, scan] : needs.scans) {
     if (table->row_count() < kFewestRows || catalog::IsTemporary(table->definition().name.schema)) continue;
     OfTable& seen = tables_[table->definition().id];
@@ -68,7 +75,21 @@ void Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
     if (seen.samples.size() > kKeptSamples) seen.samples.pop_front();
     ++seen.news;
     seen.last_read = Now();
+    wants_more |= seen.samples.size() < kKeptSamples;
+    if (seen.spendings.empty() || seen.spendings.back().run != offered.spending.run)
+      seen.spendings.push_back(offered.spending);
+    if (seen.spendings.size() > kKeptSpendings) seen.spendings.pop_front();
   }
+  return wants_more;
+}
+
+double Traffic::CoresSpentOn(catalog::TableId table) {
+  const std::lock_guard lock(mutex_);
+  if (!tables_.contains(table)) return 0;
+  const std::deque<Spending>& spendings = tables_.at(table).spendings;
+  std::chrono::duration<double> cpu{};
+  for (const Spending& spending : spendings) cpu += Duration(spending.run->Record().worker_cpu_us() * spending.runs);
+  return cpu / (Now() - spendings.front().since);
 }
 
 std::map<catalog::TableId, std::vector<Sample>> Traffic::TakeNews() {
@@ -76,7 +97,7 @@ std::map<catalog::TableId, std::vector<Sample>> Traffic::TakeNews() {
   const std::lock_guard lock(mutex_);
   std::erase_if(tables_, [](const auto& entry) { return Now() > entry.second.last_read + kAbandonedAfter; });
   for (auto& [table, seen] : tables_) {
-    if (seen.news < std::max(kFewestNews, seen.samples.size() / 2)) continue;
+    if (seen.news < std::max(kFewestNews, seen.samples.size() / 4)) continue;
     seen.news = 0;
     news[table].assign_range(seen.samples);
   }

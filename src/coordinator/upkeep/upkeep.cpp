@@ -29,12 +29,20 @@ constexpr int kPauseForEachLook = 30;
 constexpr Duration kSearchPeriod = 3s;
 // No job starts later in a visit, since its plan has aged and other tables wait.
 constexpr Duration kLongestVisit = 5s;
+constexpr Duration kLongestHurriedVisit = 20s;
 constexpr double kShareOfCores = 0.1;
 constexpr Duration kMostCredit = 30s;
 // With so much of a table unserved, its queries cost more than building does.
 constexpr double kUrgentShare = 0.02;
 constexpr size_t kThreadsForEachJob = 4;
-constexpr size_t kMostJobsAtOnce = 8;
+constexpr size_t kMostJobsAtOnce = 64;
+// Upkeep hurries for a choice that spares so much of queries that take so many of the cores.
+constexpr double kMajorGain = 0.2;
+constexpr double kBusyShareOfCores = 0.1;
+constexpr double kUnsortedShare = 0.05;
+constexpr Duration kHurry = 5min;
+constexpr double kCoveredEnough = 0.95;
+constexpr Duration kLongestRetirement = 10min;
 constexpr Duration kFirstPause = 1s;
 constexpr Duration kLongestPause = 10min;
 // The first part of a set shows how large the others may be.
@@ -46,6 +54,17 @@ size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) 
     if (member.warehouse() == warehouse) threads += member.threads();
   }
   return std::max<size_t>(threads, 1);
+}
+
+uint64_t UnsortedRows(const catalog::Table& table) {
+  uint64_t rows = 0;
+  for (const auto unsorted = FilesAwaitingSort(table); const catalog::LiveFile& live : table.Prune({}))
+    rows += unsorted.contains(live.file.id()) ? live.file.row_count() : 0;
+  return rows;
+}
+
+bool IsBeingSorted(const catalog::Table& table) {
+  return static_cast<double>(UnsortedRows(table)) > kUnsortedShare * static_cast<double>(table.row_count());
 }
 
 // Those of every version that is kept of these tables.
@@ -91,6 +110,7 @@ struct Upkeep::Visit {
 
 struct Upkeep::Task {
   JobKey key() const { return {job.set->id, job.sources.front().id()}; }
+  bool is_summary() const { return job.set->definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY; }
 
   BuildJob job;
   bool is_urgent = false;
@@ -131,6 +151,7 @@ void Upkeep::Work(const std::stop_token& stop) {
       if (Now() < next_search) return;
       tables = FindTables(cancel);
       next_search = Now() + kSearchPeriod;
+      EndTransitions(cancel);
     });
     attempt([&] {
       for (auto& [id, samples] : traffic_.TakeNews()) attempt([&] { Choose(id, std::move(samples), cancel); });
@@ -197,19 +218,95 @@ void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const C
     Transaction transaction(services_.meta, unsorted.snapshot);
     transaction.Stage({*std::move(order)});
     transaction.Commit(kName, {}, cancel);
+    HurryIfBusy(*VisitOf(table, cancel).table);
   }
   VisitOf(table, cancel).WithTools(*this, false, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
-    const Definitions required = RequiredFor(tools.table->definition());
+    std::unique_lock lock(mutex_);
+    const auto retiring = transitions_[table].retiring;
+    lock.unlock();
     const Instant began = Now();
-    const auto change =
-        ChangeOfClaims(*registry, table, required, SelectDerived(tools, *registry, required, samples, soundings_));
-    Commit(change, cancel);
-    if (change.ByteSizeLong() == 0) return;
-    spdlog::info("chose {} and dropped {} derived files of {}, from {} samples in {}", change.claim_size(),
-                 change.release_size(), catalog::DisplayName(tools.table->definition().name), samples.size(),
-                 std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began));
+    Choice choice =
+        SelectDerived(tools, *registry, RequiredFor(tools.table->definition()), retiring, samples, soundings_);
+    spdlog::info("weighed {} samples of {} in {}: what is not built yet would spare {:.0f}%", samples.size(),
+                 catalog::DisplayName(tools.table->definition().name),
+                 std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);
+    if (choice.gain >= kMajorGain || IsBeingSorted(*tools.table)) HurryIfBusy(*tools.table);
+    Adopt(tools, *registry, std::move(choice));
   });
+}
+
+void Upkeep::HurryIfBusy(const catalog::Table& table) {
+  const auto roster = services_.cluster.roster();
+  const auto coordinators =
+      std::ranges::count(roster->members, placement::pb::Member::COORDINATOR, &placement::pb::Member::role);
+  const bool is_busy = traffic_.CoresSpentOn(table.definition().id) * static_cast<double>(coordinators) >=
+                       kBusyShareOfCores * static_cast<double>(ThreadsOf(*roster, catalog::kDefaultWarehouse));
+  const uint64_t unsorted_rows = IsBeingSorted(table) ? UnsortedRows(table) : 0;
+  const std::lock_guard lock(mutex_);
+  Transition& transition = transitions_[table.definition().id];
+  // Queries get few cores during a hurry. One that waits for a sort must end if that makes no progress.
+  const bool is_stuck = transition.unsorted_rows != 0 && unsorted_rows >= transition.unsorted_rows;
+  if (is_stuck || (!is_busy && Now() > transition.hurry_until)) return;
+  transition.hurry_until = Now() + kHurry;
+  transition.unsorted_rows = unsorted_rows;
+}
+
+bool Upkeep::IsHurried(catalog::TableId table) {
+  const std::lock_guard lock(mutex_);
+  return transitions_.contains(table) && Now() < transitions_.at(table).hurry_until;
+}
+
+void Upkeep::Adopt(const BuildTools& tools, const catalog::DerivedFiles& registry, Choice choice) {
+  const catalog::TableDefinition& table = tools.table->definition();
+  auto covered = SharesCovered(*tools.table, registry);
+  const auto wanted = choice.definitions | std::views::transform(catalog::IdOf) | std::ranges::to<std::set>();
+  auto unbuilt = wanted;
+  std::erase_if(unbuilt, [&](catalog::DefinitionId id) { return covered[id] >= kCoveredEnough; });
+  std::set<catalog::DefinitionId> retiring;
+  for (const auto& old : unbuilt.empty() ? Definitions() : ChosenFor(table, registry)) {
+    if (wanted.contains(catalog::IdOf(old)) || covered[catalog::IdOf(old)] == 0) continue;
+    retiring.insert(catalog::IdOf(old));
+    choice.definitions.push_back(old);
+  }
+  const auto change = ChangeOfClaims(registry, table.id, RequiredFor(table), choice.definitions);
+  Commit(change, *tools.cancel);
+  if (change.ByteSizeLong() != 0) {
+    spdlog::info("chose {} and dropped {} derived files of {}", change.claim_size(), change.release_size(),
+                 catalog::DisplayName(table.name));
+  }
+  const std::lock_guard lock(mutex_);
+  Transition& transition = transitions_[table.id];
+  std::erase_if(unbuilt, [&](catalog::DefinitionId id) {
+    return choice.gain >= kMajorGain || (covered[id] > 0 && !transition.minor.contains(id));
+  });
+  transition.minor = std::move(unbuilt);
+  if (transition.retiring.empty()) transition.retire_by = Now() + kLongestRetirement;
+  transition.retiring = std::move(retiring);
+}
+
+void Upkeep::EndTransitions(const Cancellation& cancel) {
+  std::unique_lock lock(mutex_);
+  const auto transitions = transitions_;
+  lock.unlock();
+  for (const auto& [id, transition] : transitions) {
+    if (transition.retiring.empty() && transition.minor.empty()) continue;
+    const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
+    const auto live = snapshot->ListTables(snapshot->version());
+    if (std::ranges::contains(live, id, &catalog::TableDefinition::id)) {
+      const auto table = snapshot->FindTableById(id, snapshot->version());
+      const auto registry = services_.meta.PinDerived();
+      Definitions staying = ChosenFor(table->definition(), *registry);
+      std::erase_if(staying, [&](const auto& each) { return transition.retiring.contains(catalog::IdOf(each)); });
+      auto covered = SharesCovered(*table, *registry);
+      const auto is_built = [&](const auto& each) { return covered[catalog::IdOf(each)] >= kCoveredEnough; };
+      if (Now() < transition.retire_by && !std::ranges::all_of(staying, is_built)) continue;
+      Commit(ChangeOfClaims(*registry, id, RequiredFor(table->definition()), staying), cancel);
+    }
+    const std::lock_guard again(mutex_);
+    transitions_[id].retiring.clear();
+    transitions_[id].minor.clear();
+  }
 }
 
 void Upkeep::Complete(const catalog::TableName& name, const std::string& warehouse, const Cancellation& cancel) {
@@ -241,11 +338,14 @@ bool Upkeep::Tend(Visit visit) {
   const std::vector<Task> tasks = PlanTasks(visit);
   const size_t threads = ThreadsOf(*services_.cluster.roster(), visit.warehouse);
   const bool is_urgent = std::ranges::any_of(tasks, &Task::is_urgent);
-  const size_t at_once = visit.is_complete ? threads / 2 : is_urgent ? threads / kThreadsForEachJob : 1;
-  const Instant deadline = visit.is_complete ? Instant::max() : Now() + kLongestVisit;
+  const bool is_hurried = is_urgent && IsHurried(table.id);
+  const size_t at_once = visit.is_complete || is_hurried ? (threads + 1) / 2
+                         : is_urgent                     ? threads / kThreadsForEachJob
+                                                         : 1;
+  const Instant deadline =
+      visit.is_complete ? Instant::max() : Now() + (is_hurried ? kLongestHurriedVisit : kLongestVisit);
   std::atomic<bool> has_built = false;
-  InParallel(tasks.size(), std::min(at_once, kMostJobsAtOnce), [&](size_t index, size_t) {
-    const Task& task = tasks[index];
+  const auto attempt = [&](const Task& task) {
     if (const std::lock_guard due(mutex_); Now() > deadline || (!task.is_urgent && Now() < paid_until_)) return;
     try {
       Build(visit, task);
@@ -257,6 +357,14 @@ bool Upkeep::Tend(Visit visit) {
       NoteFailure(task.key(), CurrentError());
       if (visit.is_complete && task.is_declared) throw;
     }
+  };
+  // A copy's job takes ten times as long as a summary's, which mostly waits. So neither kind queues behind the other.
+  std::array<std::vector<const Task*>, 2> queues;
+  const std::array widths = {is_hurried ? 2 * at_once : at_once, at_once};
+  for (const Task& task : tasks) queues[task.is_urgent && !task.is_summary() ? 1 : 0].push_back(&task);
+  InParallel(queues.size(), queues[1].empty() ? 1 : queues.size(), [&](size_t queue, size_t) {
+    InParallel(queues[queue].size(), std::min(widths[queue], kMostJobsAtOnce),
+               [&](size_t index, size_t) { attempt(*queues[queue][index]); });
   });
   return has_built;
 }
@@ -269,6 +377,12 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   std::vector<Task> tasks;
   catalog::pb::DerivedChange drops;
   const auto unsorted = visit.is_complete ? std::set<catalog::FileId>() : FilesAwaitingSort(*visit.table);
+  std::unique_lock lock(mutex_);
+  const Transition transition = transitions_[table];
+  lock.unlock();
+  const bool is_hurried = !visit.is_complete && Now() < transition.hurry_until;
+  // The sort has the cores, and would outdate what is built. Meanwhile more samples make the choice surer.
+  if (is_hurried && IsBeingSorted(*visit.table)) return {};
   const auto plan_set = [&](const catalog::DerivedFiles::Claim& claim, const BuildTools& tools) {
     const auto& set = visit.registry->sets().at(claim.definition);
     Builder& builder = *builders_.at(set->definition->stored.kind());
@@ -298,15 +412,19 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     for (const catalog::PartId part : PlanDrops(*set, live, rules)) drops.add_drop_parts(part);
 
     std::vector<PlannedBuild> builds = PlanBuilds(*set, own, rules);
-    // A summary that the traffic needs soon repays building it twice.
-    if (!claim.is_chosen || set->definition->stored.kind() != catalog::pb::DerivedDefinition::SUMMARY) {
+    if (transition.retiring.contains(set->id))
+      std::erase_if(builds, [&](const PlannedBuild& build) { return !set->PartOf(build.sources.front()); });
+    // Beside a slow sort, a summary that the traffic needs repays building it twice.
+    if (is_hurried || !claim.is_chosen || set->definition->stored.kind() != catalog::pb::DerivedDefinition::SUMMARY) {
       std::erase_if(builds, [&](const PlannedBuild& build) {
         return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted.contains(file.id()); });
       });
     }
     const double unserved =
         std::ranges::fold_left(builds | std::views::transform(&PlannedBuild::unserved_rows), 0.0, std::plus());
-    const bool is_urgent = visit.is_complete || unserved > kUrgentShare * static_cast<double>(visit.table->row_count());
+    const bool is_urgent =
+        visit.is_complete || (!transition.minor.contains(set->id) &&
+                              unserved > kUrgentShare * static_cast<double>(visit.table->row_count()));
     if (set->parts.empty() && !builds.empty()) builds = {std::ranges::max(builds, {}, &PlannedBuild::rows)};
     for (PlannedBuild& build : builds | std::views::reverse) {
       BuildJob job{set, std::move(build.sources)};
@@ -314,6 +432,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
         const auto* part = set->PartOf(source);
         if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
       }
+      job.is_hurried = is_hurried && is_urgent;
       tasks.push_back({std::move(job), is_urgent, !claim.is_chosen, build.unserved_rows});
     }
   };
@@ -322,15 +441,15 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   });
   Commit(std::move(drops), visit.cancel);
 
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   std::erase_if(failures_, [](const auto& entry) { return Now() > entry.second.next_try + kLongestPause; });
   std::erase_if(tasks, [&](const Task& task) {
     return !visit.is_complete && failures_.contains(task.key()) && Now() < failures_.at(task.key()).next_try;
   });
-  // Refreshes never end, so they follow the rows that have no part at all. Summaries are the cheaper to build.
+  // Refreshes never end, so they follow the rows that have no part at all.
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
     return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(),
-                      task.job.set->definition->stored.kind(), task.is_urgent ? 0 : task.unserved_rows);
+                      task.is_urgent ? 0 : task.unserved_rows);
   });
   return tasks;
 }

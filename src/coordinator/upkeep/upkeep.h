@@ -27,6 +27,9 @@ class Upkeep : public sql::DerivedHost {
 
   Traffic& traffic() { return traffic_; }
 
+  // Whether its queries cost so much, for want of what was chosen, that sorting and building should not give way.
+  bool IsHurried(catalog::TableId table);
+
   // For OPTIMIZE: builds all that the table's present files lack, on that warehouse.
   void Complete(const catalog::TableName& table, const std::string& warehouse, const Cancellation& cancel);
 
@@ -42,6 +45,14 @@ class Upkeep : public sql::DerivedHost {
     Duration pause{};
     Instant next_try;
   };
+  // How a table gets from what it has to what was last chosen.
+  struct Transition {
+    Instant hurry_until;
+    uint64_t unsorted_rows = 0;                // When the hurry was last renewed.
+    std::set<catalog::DefinitionId> minor;     // These gain too little to be built urgently.
+    std::set<catalog::DefinitionId> retiring;  // These serve until the others are built.
+    Instant retire_by;
+  };
   using JobKey = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
 
   void Work(const std::stop_token& stop);
@@ -51,6 +62,9 @@ class Upkeep : public sql::DerivedHost {
   Definitions RequiredFor(const catalog::TableDefinition& table);
   Visit VisitOf(catalog::TableId table, const Cancellation& cancel) const;
   void Choose(catalog::TableId table, std::vector<Sample> samples, const Cancellation& cancel);
+  void HurryIfBusy(const catalog::Table& table);
+  void Adopt(const BuildTools& tools, const catalog::DerivedFiles& registry, Choice choice);
+  void EndTransitions(const Cancellation& cancel);
   void DropReported(const Cancellation& cancel);
   // Returns whether it built anything.
   bool Tend(Visit visit);
@@ -71,6 +85,7 @@ class Upkeep : public sql::DerivedHost {
   std::set<catalog::PartId> damaged_;
   std::map<catalog::TableId, Definitions> needs_of_views_;
   uint64_t schema_of_needs_ = 0;  // A hash of what they rest on.
+  std::map<catalog::TableId, Transition> transitions_;
   std::map<JobKey, Failure> failures_;
   Instant paid_until_;  // Work that is not urgent waits until then, and so keeps to its share of the cores.
   std::jthread thread_;

@@ -77,6 +77,7 @@ std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
   const auto first = std::views::take(asked ? kFilesSeenByOptimize : std::max(kMostGroupsUnasked, rewrites_at_once));
   std::vector<MergeTask> tasks;
   exec::pb::WritePlan plan = RewritePlan(definition, /*sorted=*/true);
+  plan.set_is_hurried(is_hurried);
   sorts_anew = false;
   if (time == nullptr) {
     plan.mutable_options()->clear_period();

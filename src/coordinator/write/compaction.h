@@ -46,6 +46,7 @@ struct Compaction {
   const size_t rewrites_at_once;
   const std::string user;
   const size_t workers;
+  bool is_hurried = false;  // See WritePlan.
 
   catalog::Version newest_version = 0;  // That it has committed or seen.
   // While set, only the files born by `born_by` and those in `written` are considered.

@@ -38,9 +38,11 @@ class BackgroundExchange : public sql::Exchange {
 
 }  // namespace
 
-Compactor::Compactor(const Services& services, std::string coordinator_name)
+Compactor::Compactor(const Services& services, std::string coordinator_name,
+                     std::function<bool(catalog::TableId)> is_hurried)
     : services_(services),
       name_(std::move(coordinator_name)),
+      is_hurried_(std::move(is_hurried)),
       next_search_(Now() + kFirstSearch),
       thread_(std::bind_front(&Compactor::Work, this)) {}
 
@@ -104,6 +106,7 @@ bool Compactor::Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const 
     Compaction compaction{services_, exchange, *cancel_, Effort::kWorthwhile, kRewritesPerWorker * workers,
                           kName,     workers};
     const catalog::TableId id = table->definition().id;
+    compaction.is_hurried = is_hurried_(id);
     if (compaction.RunRound(snapshot, *table)) return true;
     // After a failure, as of a damaged file, the table waits for the next search.
     if (unchecked_.erase(id) != 0 && compaction.AddChecksums(snapshot, *table)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -13,7 +14,7 @@ namespace varve::coordinator {
 // disagree about that, the catalog refuses the second one's commit. Its thread also drops abandoned temporary tables.
 class Compactor {
  public:
-  Compactor(const Services& services, std::string coordinator_name);
+  Compactor(const Services& services, std::string coordinator_name, std::function<bool(catalog::TableId)> is_hurried);
 
  private:
   void Work(const std::stop_token& stop);
@@ -23,6 +24,7 @@ class Compactor {
 
   const Services& services_;
   const std::string name_;
+  const std::function<bool(catalog::TableId)> is_hurried_;
   const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
   std::map<catalog::TableId, catalog::Version> settled_;  // The last change of each table that had nothing to do.
   std::set<catalog::TableId> unchecked_;                  // Those that were found to have files without checksums.

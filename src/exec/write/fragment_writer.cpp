@@ -1,5 +1,8 @@
 #include "exec/write/fragment_writer.h"
 
+#include <future>
+
+#include "base/cancel_scope.h"
 #include "embedded/instance.h"
 #include "exec/write/copied_rows.h"
 #include "exec/write/period_rewrite.h"
@@ -74,6 +77,13 @@ class FragmentWriter::OneTask : public OpenFragment {
 
   std::string Run(columns::UnitSource& units) override {
     if (!units.Next()) return {};
+    return plan_.is_hurried() ? writer_.AtPriorityOfQueries([&] { return Write(); }) : Write();
+  }
+
+  void Prefetch(const columns::Unit&) override {}
+
+ private:
+  std::string Write() {
     if (plan_.only_updated_rows()) return embedded::IntoDuckDb([&] { return GiveUpdatedRows(); });
     const std::shared_ptr<void> loan = writer_.options_.borrow_memory();
     if (plan_.has_copy()) return embedded::IntoDuckDb([&] { return Copy(); });
@@ -81,9 +91,6 @@ class FragmentWriter::OneTask : public OpenFragment {
     return embedded::IntoDuckDb([&] { return plan_.has_store_input() ? Load() : ListFiles(Rewrite()); });
   }
 
-  void Prefetch(const columns::Unit&) override {}
-
- private:
   std::string Load() {
     load::Loader& loader = writer_.loader();
     const auto bucket = writer_.options_.open_bucket(plan_.store_input().bucket());
@@ -184,6 +191,18 @@ std::shared_ptr<OpenFragment> FragmentWriter::Open(pb::WritePlan plan, std::shar
   return std::make_shared<OneTask>(*this, std::move(plan), std::move(reads));
 }
 
+std::string FragmentWriter::AtPriorityOfQueries(const std::function<std::string()>& work) {
+  const auto as_caller = [&work, owner = memory::CurrentOwner(), cancel = CancelScope::Current()] {
+    const memory::WorkingFor scope(owner);
+    const CancelScope statement(cancel);
+    return work();
+  };
+  std::packaged_task start([&] { return std::async(std::launch::async, as_caller); });
+  auto started = start.get_future();
+  starter_.Submit(std::move(start));
+  return started.get().get();
+}
+
 load::Loader& FragmentWriter::loader() {
   std::call_once(loader_made_, [&] { loader_.emplace(options_.loader, options_.store); });
   return *loader_;
@@ -192,7 +211,8 @@ load::Loader& FragmentWriter::loader() {
 load::WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
   return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
           .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); },
-          .warms_first = !plan.inputs().empty() && !plan.has_shape()};
+          .warms_first = !plan.inputs().empty() && !plan.has_shape(),
+          .is_hurried = plan.is_hurried()};
 }
 
 }  // namespace varve::exec

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/thread_pool.h"
 #include "exec/fragment/open_fragment.h"
 #include "exec/write/worker_writes.h"
 #include "scan/file_scanner.h"
@@ -26,12 +27,15 @@ class FragmentWriter {
   class OneTask;
   class Insertion;
 
+  // A thread cannot raise its priority again, nor that of those which it starts.
+  std::string AtPriorityOfQueries(const std::function<std::string()>& work);
   load::Loader& loader();
   load::WriteTarget TargetOf(const pb::WritePlan& plan) const;
 
   const WorkerWrites options_;
   duckdb::DatabaseInstance& database_;
   scan::FileScanner& scanner_;
+  ThreadPool starter_ = ThreadPool::ForTransfers(1);  // Its thread has the priority that the worker began with.
   std::once_flag loader_made_;
   std::optional<load::Loader> loader_;  // Most workers never need its threads and memory.
 };

@@ -167,7 +167,7 @@ void Sorter::Merge(std::span<const Run> runs, const Work& work, const Take& take
   for (const KeyRange& range : CutIntoRanges(runs, limits_.run_bytes / 2)) {
     cancel_.ThrowIfCanceled();
     tasks.Submit(0, [this, runs, range, &work] {
-      RunBehindQueries();
+      if (limits_.gives_way) RunBehindQueries();
       Buffer buffer = Borrow();
       auto result = work(*buffer, ReadSorted(runs, range, *buffer));
       GiveBack(std::move(buffer));

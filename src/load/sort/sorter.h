@@ -21,6 +21,7 @@ struct SortLimits {
   size_t threads = 1;
   uint64_t run_bytes = 0;   // A thread's memory is a few times this, however many rows there are.
   size_t most_runs = 1024;  // Past this, some are merged first.
+  bool gives_way = true;    // To queries.
 };
 
 // Sorts any number of rows. Each thread that adds rows sorts them a run at a time, into a scratch file. Then threads

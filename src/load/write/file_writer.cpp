@@ -39,6 +39,13 @@ void AppendChecksums(duckdb::ParquetWriter& writer, const duckdb_parquet::RowGro
 
 }  // namespace
 
+ThreadPool& WriteResources::EncodersFor(const WriteTarget& target) {
+  if (!target.is_hurried) return encoders;
+  // Made by a hurried caller, since a pool starts its first thread at once.
+  std::call_once(hurried_encoders_made, [&] { hurried_encoders.emplace(encoder_threads); });
+  return hurried_encoders.value();
+}
+
 FileWriter::FileWriter(duckdb::ClientContext& context, WriteResources& resources, const WriteTarget& target,
                        std::filesystem::path scratch_dir, const Cancellation& cancel)
     : context_(context),

@@ -15,12 +15,16 @@ namespace varve::load {
 
 // What the loads of one process share.
 struct WriteResources {
+  ThreadPool& EncodersFor(const WriteTarget& target);
+
   std::shared_ptr<store::ObjectStore> store;
   size_t encoder_threads = 1;
   uint64_t encoder_bytes = 0;  // For each load: the decoded rows that may wait or be at work.
   WrittenFileWatcher on_file;
   ThreadPool encoders{encoder_threads};
   ThreadPool uploaders = ThreadPool::ForTransfers(kUploadThreads);
+  std::once_flag hurried_encoders_made;
+  std::optional<ThreadPool> hurried_encoders;
 
   static constexpr size_t kUploadThreads = 256;
 };

@@ -62,7 +62,7 @@ void RowGroupLine::EndRowGroup() {
   gathered_rows_ = 0;
   encodings_.Submit(std::exchange(gathered_bytes_, 0),
                     [this, ends_file, chunks = std::exchange(gathered_, {})] mutable {
-                      RunBehindQueries();
+                      if (limits_.gives_way) RunBehindQueries();
                       return Encoded{encoder_.Encode(std::move(chunks)), ends_file};
                     });
 }

@@ -15,6 +15,7 @@ struct EncodingLimits {
   // Of the decoded rows that wait or are at work. Encoding them takes about four times as much.
   uint64_t bytes = 0;
   uint64_t file_rows = UINT64_MAX;
+  bool gives_way = true;  // To queries.
 };
 
 // Cuts a stream of rows into row groups, has them encoded in parallel, and gives them out in order. For one thread.

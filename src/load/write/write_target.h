@@ -19,6 +19,8 @@ struct WriteTarget {
   std::function<catalog::FileId()> new_file_id;  // Thread-safe.
   // No user waits for these files, and they replace warm ones. So the write ends only once their owners have them.
   bool warms_first = false;
+  // Its threads do not run behind queries. Nor must the caller's, since they inherit its priority.
+  bool is_hurried = false;
 };
 
 // Gives rows that are valid until its next call, and null at the end.

@@ -110,9 +110,17 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
               {earlier}});
 }
 
-uint64_t SummaryWork::CountCells() const {
-  const auto count = Run({fmt::format("SELECT count(*) FROM ({})", CellsQuery(summary_, table_.definition()))});
-  return count->NextChunk()->GetValue(0, 0).GetValue<uint64_t>();
+std::vector<double> SummaryWork::SizesOfCells() const {
+  pb::Summary counting = summary_;
+  counting.add_measures()->set_type("DOUBLE");
+  const auto cursor =
+      Run({fmt::format("SELECT unnest([count(*), sum(n)]) FROM (SELECT #{} AS n FROM ({})) GROUP BY floor(log2(n))",
+                       counting.keys_size() + 2, CellsQuery(counting, table_.definition()))});
+  std::vector<double> sizes;
+  while (const duckdb::DataChunk* chunk = cursor->NextChunk()) {
+    for (size_t row = 0; row < chunk->size(); ++row) sizes.push_back(chunk->GetValue(0, row).GetValue<double>());
+  }
+  return sizes;
 }
 
 double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const {

@@ -19,7 +19,8 @@ class SummaryWork {
   // The same, computed only for the classes that have changed since that part. Null unless those are few, and of one
   // key.
   std::unique_ptr<Cursor> CellsSince(const catalog::DerivedPart& same_rows, const pb::SummaryFacts& facts) const;
-  uint64_t CountCells() const;
+  // For cells of like size: their number, then their rows. The summary must have no measures.
+  std::vector<double> SizesOfCells() const;
 
   // The share of its use that the part has lost, if its data files now have these entries.
   double Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const;

@@ -4,6 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <ranges>
+
+#include "coordinator/upkeep/spread.h"
 
 namespace varve::coordinator {
 namespace {
@@ -12,21 +15,31 @@ using Definition = catalog::pb::DerivedDefinition;
 using Names = std::set<std::string>;
 
 // A summary's spec is its keys, as letters. Each has 10 values, and a million cells are as many as the rows.
-class ChoiceTest : public ::testing::Test {
+// A need with `d` counts distinct values, which `s` spoils.
+class ChoiceTest : public ::testing::Test, public SummaryRules {
+ public:
+  Traits TraitsOf(const Definition& summary) override {
+    Traits traits;
+    for (const char key : summary.spec()) traits.set(key);
+    return traits;
+  }
+  std::optional<Wish> WishOf(const Definition& need) override {
+    const Traits traits = TraitsOf(need);
+    return Wish{traits, traits, Traits().set('s', traits['d'] && !traits['s'])};
+  }
+  Density Estimate(const Traits& traits, bool) override {
+    const double cells = std::min(1.0, std::pow(10, traits.count()) / 1e6);
+    return {cells, 10 * cells};
+  }
+  Definition Define(const Traits& traits) override {
+    return Summary(
+        {std::from_range, std::views::iota('a', '{') | std::views::filter([&](char key) { return traits[key]; })});
+  }
+
  protected:
   ChoiceTest() {
     for (catalog::ColumnId id = 1; id <= 20; ++id) table.columns.emplace_back().set_id(id);
     situation.can_sort_by = [](const auto&) { return true; };
-    situation.summaries = {
-        [](const Definition& summary, const Definition& need) {
-          return std::ranges::includes(summary.spec(), need.spec());
-        },
-        [this](const Definition& one, const Definition& other) {
-          std::string keys;
-          std::ranges::set_union(one.spec(), other.spec(), std::back_inserter(keys));
-          return Summary(keys);
-        },
-        [](const Definition& summary) { return std::min(1.0, std::pow(10, summary.spec().size()) / 1e6); }};
   }
 
   Definition Summary(const std::string& keys) const {
@@ -46,9 +59,14 @@ class ChoiceTest : public ::testing::Test {
 
   Names Choose() {
     situation.samples = samples;
-    situation.chosen = ChooseDerived(situation);
+    const Choice choice = ChooseDerived(situation, *this);
+    situation.chosen = choice.definitions;
+    gain = choice.gain;
     Names names;
     for (const Definition& each : situation.chosen) {
+      const Density of_copy{1, 1.5 + 5 * each.columns_size()};
+      situation.built.try_emplace(catalog::IdOf(each),
+                                  each.kind() == Definition::SUMMARY ? Estimate(TraitsOf(each), true) : of_copy);
       sql::pb::CopySpec spec;
       names.insert(each.kind() == Definition::SUMMARY || !spec.ParseFromString(each.spec())
                        ? each.spec()
@@ -61,6 +79,7 @@ class ChoiceTest : public ::testing::Test {
   catalog::TableDefinition table;
   std::vector<Sample> samples;
   Situation situation{table, 100};
+  double gain = 0;
 };
 
 TEST_F(ChoiceTest, ACopyLeavesOutRareColumnsAndTheTablesOwnOrder) {
@@ -105,8 +124,39 @@ TEST_F(ChoiceTest, WhatIsUnusedDeclaredOrMeasuredTooLargeIsDropped) {
   EXPECT_EQ(Choose().size(), 4);
   samples.resize(300);
   situation.fixed = {Summary("abcd")};
-  situation.measured[catalog::IdOf(Summary("efgh"))] = {.rows = 1, .bytes = 10};
+  situation.built[catalog::IdOf(Summary("efgh"))].density = {.rows = 1, .bytes = 10};
   EXPECT_EQ(Choose(), Names{"ijkl"});
+}
+
+TEST_F(ChoiceTest, AKeyThatSpoilsDistinctCountsGetsASummaryOfItsOwn) {
+  for (const char* keys : {"ad", "as"}) Group(100, keys);
+  EXPECT_EQ(Choose(), (Names{"ad", "as"}));
+}
+
+TEST_F(ChoiceTest, WhatIsBuiltChangesOnlyForARealGain) {
+  Group(3000, "ab");
+  Filter(50, 8, {8}, 1);
+  EXPECT_EQ(Choose(), Names{"ab"});
+  EXPECT_GT(gain, 0.9);
+  Group(1, "ac");
+  EXPECT_EQ(Choose(), Names{"ab"});
+  EXPECT_NEAR(gain, 0, 1e-9);
+  Group(3, "ac");
+  EXPECT_NE(Choose(), Names{"ab"});
+  EXPECT_LT(gain, 0.1);
+}
+
+TEST_F(ChoiceTest, ACopyGainsTheColumnsThatTheFirstSamplesLacked) {
+  Filter(200, 2, {2, 3});
+  EXPECT_EQ(Choose(), Names{"[2, 3] by 2"});
+  Filter(4, 2, {2, 4, 5});
+  EXPECT_EQ(Choose(), Names{"[2, 3, 4, 5] by 2"});
+}
+
+TEST(SpreadTest, RareClassesAddFewCells) {
+  const Spread even = SpreadOfSizes(std::array{1000.0, 1e5});
+  EXPECT_NEAR(ClassesMet(Crossed(even, SpreadOfSizes(std::array{2.0, 1e5})), 1e5), 2000, 1);
+  EXPECT_NEAR(ClassesMet(Crossed(even, SpreadOfSizes(std::array{1.0, 99'900.0, 1.0, 100.0})), 1e5), 1095, 1);
 }
 
 }  // namespace
