@@ -50,3 +50,19 @@ against c63fb75's 14, and the p99 beside runaways 355 ms against 168. The cause 
 
 Each part had been measured on 10 to 30 million lines, mostly with reuse off and without writes. Their first run together at 200
 million, cold and on a crowded machine, gave 35 queries a second. What cost most lay between the parts.
+
+## What the older workloads paid
+
+c63fb75 and 7495b9b8 took three turns each on a machine of their own, whose host was busy during the first two. Both were on defaults, with
+one worker on 12 cores and files in memory. The dashboards ran on one half of the machine, and the rest on the other. All answers were checked.
+
+| | c63fb75 | 7495b9b8 |
+|---|---|---|
+| `bench dashboards` at 100 million rows, queries/s: three loops of 8 s a turn | 822, 1163, 1207; 948, 852, 983; 1161, 1161, 1366 | 866, 1021, 1297; 1381, 1334, 2268; 2324, 2235, 2501 |
+| TPC-H at scale 10, s | 1.97, 1.38, 1.20 | 2.10, 1.77, 1.19 |
+| Its CPU, s | 9.2, 8.6, 8.2 | 9.7, 9.2, 7.8 |
+| A load of 50 million rows, s | timed out making its data, 9.7, 7.7 | 7.1, 9.3, 7.3 |
+| A small insert's median, ms | not reached, 261, 264 | 261, 251, 273 |
+
+So none has clearly lost. The dashboards gained from turn to turn, presumably as summaries were chosen and built. The slower calm
+median of the runaways' workload came from a chosen summary with a measure for each of 700 constants.
