@@ -3,10 +3,11 @@
 import contextlib
 import itertools
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
+from queue import SimpleQueue
 
 import psycopg
 
@@ -18,7 +19,9 @@ from tools.local_cluster import Cluster, Connection
 
 DAYS_OF_RETURNS_AN_INSERT = 28
 # Files are placed by hash, so it takes several for each worker to reach them all.
-LANES_A_WORKER = 4
+MOST_LANES_A_WORKER = 16
+# An insert that has made its rows waits for the earlier ones to commit, and must not leave its worker idle.
+INSERTS_A_THREAD = 3
 # A lane must fit in one row group, since each row group's baskets become a file of their own.
 BASKETS_A_NUMBER = 5
 
@@ -30,20 +33,27 @@ def connect_as_duckdb(cluster: Cluster, number: int = 0) -> Connection:
     return db
 
 
-def append_in_order(cluster: Cluster, table: str, queries: Iterable[str], at_once: int) -> None:
+def append_in_order[T](
+    cluster: Cluster,
+    table: str,
+    pieces: Iterable[T],
+    at_once: int,
+    query_of: Callable[[T], contextlib.AbstractContextManager[str]],
+) -> None:
     """The inserts run side by side but commit in turn, so whatever stops them leaves a prefix of the rows."""
 
-    def insert(number: int, query: str, previous: Future[None] | None) -> None:
+    def insert(number: int, piece: T, previous: Future[None] | None) -> None:
         with connect_as_duckdb(cluster, number) as db, db.transaction():
-            db.execute(f"INSERT INTO {table} {query}".encode())
+            with query_of(piece) as query:
+                db.execute(f"INSERT INTO {table} {query}".encode())
             if previous:
                 previous.result()
 
     pool = ThreadPoolExecutor(at_once)
     try:
         inserts: list[Future[None]] = []
-        for number, query in enumerate(queries):
-            inserts.append(pool.submit(insert, number, query, inserts[-1] if inserts else None))
+        for number, piece in enumerate(pieces):
+            inserts.append(pool.submit(insert, number, piece, inserts[-1] if inserts else None))
         for done, one in enumerate(inserts, 1):
             one.result()
             if done % 100 == 0:
@@ -57,26 +67,47 @@ def create_empty(cluster: Cluster, table: str, query: str) -> None:
         db.execute(f"CREATE TABLE IF NOT EXISTS {table} AS FROM ({query}) LIMIT 0".encode())
 
 
-def fill_sales(cluster: Cluster, retailer: Retailer, step: int = BASKETS_A_FILE) -> None:
-    """Each insert makes `step` consecutive baskets from one lane of the numbers. A lane is one file, so that the rows
-    of distant baskets never share a file."""
-    create_empty(cluster, "sales", retailer.sales_query("range(1)"))
-    [(made,)] = cluster.sql("SELECT coalesce(max(basket_id) + 1, 0) FROM sales")
-    [(workers, threads)] = cluster.sql("SELECT count(*), sum(threads) FROM sys.workers WHERE warehouse = 'main'")
-    if not workers:
+def make_lanes(cluster: Cluster, step: int) -> list[int]:
+    """Fills the table of numbers, in lanes of one file each. Names a lane of each worker once for each of its threads,
+    and once more, since an insert also waits for the store."""
+    threads = dict(cluster.sql("SELECT name, threads FROM sys.workers WHERE warehouse = 'main'"))
+    if not threads:
         raise SystemExit("The warehouse main has no workers to make the rows.")
-    firsts = range(made, retailer.baskets, step)
-    lanes = min(LANES_A_WORKER * workers, len(firsts))
     cluster.sql("CREATE OR REPLACE TABLE basket_numbers (lane INTEGER, n BIGINT)")
     cluster.sql("ALTER TABLE basket_numbers SET (auto_compact = false)")
-    numbers = (f"SELECT {lane}, range FROM range(0, {step}, {BASKETS_A_NUMBER})" for lane in range(lanes))
-    append_in_order(cluster, "basket_numbers", numbers, len(cluster.dsns))
-    baskets = (
-        f"""(SELECT unnest(range({first} + n, least({first + BASKETS_A_NUMBER} + n, {end})))
-            FROM basket_numbers WHERE lane = {number % lanes})"""
-        for number, (first, end) in enumerate(itertools.pairwise([*firsts, retailer.baskets]))
-    )
-    append_in_order(cluster, "sales", map(retailer.sales_query, baskets), int(threads))
+    for more in itertools.batched(range(MOST_LANES_A_WORKER * len(threads)), len(threads)):
+        numbers = (f"SELECT {lane}, range FROM range(0, {step}, {BASKETS_A_NUMBER})" for lane in more)
+        append_in_order(cluster, "basket_numbers", numbers, len(cluster.dsns), contextlib.nullcontext)
+        files = cluster.sql("SELECT owner FROM sys.files WHERE table_name = 'basket_numbers' ORDER BY added_version")
+        lane_of = {owner: lane for lane, (owner,) in enumerate(files) if owner in threads}
+        if len(lane_of) == len(threads):
+            break
+    turns = sorted((turn, lane) for owner, lane in lane_of.items() for turn in range(threads[owner] + 1))
+    return [lane for _, lane in turns]
+
+
+def fill_sales(cluster: Cluster, retailer: Retailer, step: int = BASKETS_A_FILE) -> None:
+    """Each insert makes `step` consecutive baskets from one lane of the numbers, so that the rows of distant baskets
+    never share a file. It runs on the lane's owner, so it takes the lane that was free first."""
+    create_empty(cluster, "sales", retailer.sales_query("range(1)"))
+    [(made,)] = cluster.sql("SELECT coalesce(max(basket_id) + 1, 0) FROM sales")
+    free_lanes = SimpleQueue[int]()
+    for lane in make_lanes(cluster, step):
+        free_lanes.put(lane)
+
+    @contextlib.contextmanager
+    def on_free_lane(first: int) -> Iterator[str]:
+        lane, end = free_lanes.get(), min(first + step, retailer.baskets)
+        try:
+            yield retailer.sales_query(
+                f"""(SELECT unnest(range({first} + n, least({first + BASKETS_A_NUMBER} + n, {end})))
+                    FROM basket_numbers WHERE lane = {lane})"""
+            )
+        finally:
+            free_lanes.put(lane)
+
+    firsts = range(made, retailer.baskets, step)
+    append_in_order(cluster, "sales", firsts, INSERTS_A_THREAD * free_lanes.qsize(), on_free_lane)
     cluster.sql("DROP TABLE basket_numbers")
 
 
@@ -89,7 +120,7 @@ def fill_returns(cluster: Cluster, retailer: Retailer) -> None:
         sales = f"(FROM sales WHERE sale_date BETWEEN '{first - timedelta(MOST_DAYS_TO_RETURN)}' AND '{last}')"
         queries.append(retailer.returns_query(sales, f"return_date BETWEEN '{first}' AND '{last}'"))
         first = last + timedelta(1)
-    append_in_order(cluster, "returns", queries, len(cluster.dsns))
+    append_in_order(cluster, "returns", queries, len(cluster.dsns), contextlib.nullcontext)
 
 
 def claim(cluster: Cluster, retailer: Retailer) -> None:
