@@ -211,3 +211,27 @@ def test_workers_on_full_disks_answer_queries_and_leave_writing_to_one_with_room
     for _ in range(8):
         hosts.sql("UPDATE t SET x = x + 1")
     assert hosts.sql("SELECT count(*), min(x) FROM t") == [(100_000, 8)]
+
+
+def test_the_benchmarks_router_spreads_files_over_stores_and_lets_them_be_collected(hosts):
+    def objects(store):
+        return sum(path.is_file() for path in (hosts.folder / store / "data/objects").rglob("*"))
+
+    stores = {name: f"{hosts.host(n)}:9000" for n, name in enumerate(["store", "second", "third"], 1)}
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    router = [sys.executable, "-m", "bench.hosts.store_router", f"--port={port}", "--store", hosts.store["store"]]
+    hosts.processes["router"] = subprocess.Popen([*router, *stores.values()])
+    hosts.cluster["store_endpoint"] = f"http://127.0.0.1:{port}"
+    for name, address in stores.items():
+        hosts.start("store", name, listen=address)
+    for i in range(3):
+        hosts.start("meta", f"meta-{i}", index=i, retention="1s", gc_interval="300ms")
+    hosts.start_coordinator()
+    hosts.start("host", "host", listen=hosts.host(30), worker_threads=2)
+    hosts.await_workers(["worker-main-0"])
+    hosts.sql("CREATE TABLE t WITH (file_rows = 10, auto_compact = false) AS FROM range(12000) r(n)")
+    assert hosts.sql("SELECT count(DISTINCT n) FROM t") == [(12000,)]
+    assert min(objects("second"), objects("third")) > 300
+    hosts.sql("DROP TABLE t")
+    wait_until(lambda: objects("second") + objects("third") == 0, "the files to be collected")
