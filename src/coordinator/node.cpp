@@ -186,6 +186,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.cluster.Serve(*state.server);
   state.signals.Serve(*state.server);
   state.table_holds.Serve(*state.server);
+  state.optimized_tables.Serve(*state.server);
   state.monitor.Serve(*state.server);
   state.directory.emplace(state.loop, options.replicas, options.secret,
                           [&state](std::shared_ptr<const placement::Roster> roster) {

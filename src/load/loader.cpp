@@ -299,7 +299,7 @@ std::unique_ptr<MaskWriter> Loader::NewMaskWriter() {
   return std::make_unique<MaskWriter>(state_->resources, state_->scratch.path());
 }
 
-std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowShare> shares, const PeriodCuts& cuts,
+std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowSource> shares, const PeriodCuts& cuts,
                                                        RowOrigins& origins, const WriteTarget& target,
                                                        const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
@@ -309,8 +309,7 @@ std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowShare>
     std::optional<Turns::Turn> turn;
     if (shares.size() > 1)
       turn.emplace(state_->sort_readers, cancel, static_cast<double>(threads) / static_cast<double>(limits.threads));
-    InParallel(shares.size(), threads,
-               [&](size_t share, size_t) { sort.Add(shares[share].rows, shares[share].first_row); });
+    InParallel(shares.size(), threads, [&](size_t share, size_t) { sort.Add(shares[share]); });
     state_->AwaitTurnToDrain(sort.sorter(), turn, cancel);
     TableWriter writer(session, state_->resources, target, dir);
     return sort.Write(cuts, writer, origins);

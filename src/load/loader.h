@@ -27,11 +27,6 @@ class RowOrigins;
 struct SplicedRowGroup;
 using RowGroupSource = std::function<std::optional<SplicedRowGroup>()>;
 
-struct RowShare {
-  RowSource rows;
-  uint64_t first_row = 0;  // How many the shares before it have.
-};
-
 struct RowSink {
   std::function<void(const RowSource&)> add;
   std::function<void()> start_again;
@@ -81,8 +76,8 @@ class Loader {
   // Sorts by cluster_by the rows that `make` gives to its sink.
   std::vector<catalog::pb::NewFile> WriteSorted(const std::function<void(const RowSink&)>& make,
                                                 const WriteTarget& target, const Cancellation& cancel);
-  // Sorts by the table's period and cluster_by. The shares are read in parallel.
-  std::vector<catalog::pb::NewFile> WritePeriods(std::span<const RowShare> shares, const PeriodCuts& cuts,
+  // Sorts by the table's period and cluster_by. The shares are read in parallel. See PeriodSort::Add.
+  std::vector<catalog::pb::NewFile> WritePeriods(std::span<const RowSource> shares, const PeriodCuts& cuts,
                                                  RowOrigins& origins, const WriteTarget& target,
                                                  const Cancellation& cancel);
   // At most one file, with these row groups.

@@ -28,25 +28,21 @@ PeriodSort::PeriodSort(const catalog::TableDefinition& table, const SortLimits& 
       types_(TypesWithNumbers(table)),
       sorter_(types_, KeysAfterPeriod(table), limits, pool, scratch_dir, cancel) {}
 
-void PeriodSort::Add(const RowSource& rows, uint64_t first_row) {
+void PeriodSort::Add(const RowSource& rows) {
   const size_t time = std::ranges::find(table_.columns, table_.options.period().column_id(), &catalog::pb::Column::id) -
                       table_.columns.begin();
   duckdb::DataChunk numbered;
   numbered.InitializeEmpty(types_);
   duckdb::Vector periods(duckdb::LogicalType::BIGINT);
-  duckdb::Vector origins(duckdb::LogicalType::BIGINT);
   numbered.data[table_.columns.size()].Reference(periods);
-  numbered.data.back().Reference(origins);
   std::map<int64_t, uint64_t> counts;
   while (duckdb::DataChunk* chunk = rows()) {
     cancel_.ThrowIfCanceled();
     NumberPeriods(table_, chunk->data[time], chunk->size(), periods);
     const std::span numbers(duckdb::FlatVector::GetData<int64_t>(periods), chunk->size());
     for (const auto run : numbers | std::views::chunk_by(std::equal_to())) counts[run.front()] += run.size();
-    for (size_t i = 0; i < chunk->ColumnCount(); ++i) numbered.data[i].Reference(chunk->data[i]);
-    std::ranges::iota(std::span(duckdb::FlatVector::GetData<int64_t>(origins), chunk->size()),
-                      static_cast<int64_t>(first_row));
-    first_row += chunk->size();
+    for (size_t i = 0; i < table_.columns.size(); ++i) numbered.data[i].Reference(chunk->data[i]);
+    numbered.data.back().Reference(chunk->data.back());
     numbered.SetCardinality(chunk->size());
     sorter_.Add(numbered);
   }

@@ -17,8 +17,8 @@ class PeriodSort {
   PeriodSort(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
              const std::filesystem::path& scratch_dir, const Cancellation& cancel);
 
-  // Thread-safe. The rows are numbered from `first_row` on.
-  void Add(const RowSource& rows, uint64_t first_row);
+  // Thread-safe. After the table's columns, each row has a BIGINT: its number for RowOrigins.
+  void Add(const RowSource& rows);
   Sorter& sorter() { return sorter_; }
   std::vector<catalog::pb::NewFile> Write(const PeriodCuts& cuts, TableWriter& writer, RowOrigins& origins);
 

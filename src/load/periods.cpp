@@ -15,6 +15,7 @@ constexpr int64_t kSecondsPerDay = 86'400;
 constexpr int64_t kFirstMonday = 4;
 // A period with a smaller share of the write's largest is likely to be the late rows of one that is still to come.
 constexpr uint64_t kMostUnevenness = 8;
+constexpr int kCutsAcrossRange = 16;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 int64_t DivideDown(int64_t value, int64_t divisor) { return (value / divisor) - (value % divisor < 0 ? 1 : 0); }
@@ -104,6 +105,31 @@ void NumberPeriods(const catalog::TableDefinition& table, duckdb::Vector& times,
     default:
       return number(int64_t{});
   }
+}
+
+std::vector<std::string> CutsAcross(const catalog::pb::Column& column,
+                                    const std::pair<std::string, std::string>& range) {
+  std::vector keys = {range.first, range.second};
+  const auto low = embedded::FromOrderKey(range.first, duckdb::LogicalType::BIGINT);
+  const auto high = embedded::FromOrderKey(range.second, duckdb::LogicalType::BIGINT);
+  if (low && high && duckdb::TypeIsIntegral(embedded::ParseType(column.type()).InternalType())) {
+    const __int128 first = low->GetValue<int64_t>();
+    for (int step = 1; step < kCutsAcrossRange; ++step) {
+      const __int128 value = first + ((high->GetValue<int64_t>() - first) * step / kCutsAcrossRange);
+      keys.push_back(embedded::OrderKey(duckdb::Value::BIGINT(static_cast<int64_t>(value))));
+    }
+  }
+  if (!ValueOfCut(column, range.first) || !ValueOfCut(column, range.second)) keys.clear();
+  return keys;
+}
+
+std::optional<duckdb::Value> ValueOfCut(const catalog::pb::Column& column, const std::string& key) {
+  const duckdb::LogicalType type = embedded::ParseType(column.type());
+  if (!embedded::HasOrderKeys(type) || type.InternalType() != duckdb::PhysicalType::VARCHAR)
+    return embedded::FromOrderKey(key, type);
+  duckdb::Value bytes = duckdb::Value::BLOB_RAW(key);
+  bytes.Reinterpret(type);
+  return bytes;
 }
 
 std::vector<PeriodFile> CutIntoFiles(const std::map<int64_t, uint64_t>& rows, const PeriodCuts& cuts,

@@ -9,8 +9,9 @@
 #include "catalog/snapshot.h"
 
 namespace duckdb {
+class Value;
 class Vector;
-}
+}  // namespace duckdb
 
 // A table may be ordered by the period of a time column, and within each period by cluster_by. Loads then keep the
 // order of arrival, and compaction sorts.
@@ -27,6 +28,12 @@ bool LoadsAreSorted(const catalog::pb::TableOptions& options);
 
 // Fills the flat BIGINT vector `periods`. NULL is in the last period.
 void NumberPeriods(const catalog::TableDefinition& table, duckdb::Vector& times, size_t count, duckdb::Vector& periods);
+
+// Order keys at which a merge can be cut, spread over a range of the column's keys as evenly as its type allows.
+std::vector<std::string> CutsAcross(const catalog::pb::Column& column,
+                                    const std::pair<std::string, std::string>& range);
+// Empty unless it is such a key. The value is only for comparisons: text may end inside a character.
+std::optional<duckdb::Value> ValueOfCut(const catalog::pb::Column& column, const std::string& key);
 
 // Which periods of a write get files of their own. The others share files, so that a few late rows make few.
 struct PeriodCuts {

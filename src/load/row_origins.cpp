@@ -39,16 +39,18 @@ std::string RowOrigins::Finish() && {
   return bytes_.size() > most_bytes_ ? "" : std::move(bytes_);
 }
 
-std::vector<uint64_t> FollowRows(std::string_view origins, std::span<const uint64_t> rows) {
+std::vector<uint64_t> FollowRows(std::span<const std::string> origins, std::span<const uint64_t> rows) {
   std::vector<uint64_t> moved;
-  CodedInputStream in(reinterpret_cast<const uint8_t*>(origins.data()), static_cast<int>(origins.size()));
-  uint64_t distance = 0;
-  uint64_t length = 0;
-  for (uint64_t end = 0, place = 0; in.ReadVarint64(&distance) && in.ReadVarint64(&length); place += length) {
-    const uint64_t begin = end + WireFormatLite::ZigZagDecode64(distance);
-    end = begin + length;
-    for (auto row = std::ranges::lower_bound(rows, begin); row != rows.end() && *row < end; ++row) {
-      moved.push_back(place + *row - begin);
+  for (uint64_t place = 0; const std::string& runs : origins) {
+    CodedInputStream in(reinterpret_cast<const uint8_t*>(runs.data()), static_cast<int>(runs.size()));
+    uint64_t distance = 0;
+    uint64_t length = 0;
+    for (uint64_t end = 0; in.ReadVarint64(&distance) && in.ReadVarint64(&length); place += length) {
+      const uint64_t begin = end + WireFormatLite::ZigZagDecode64(distance);
+      end = begin + length;
+      for (auto row = std::ranges::lower_bound(rows, begin); row != rows.end() && *row < end; ++row) {
+        moved.push_back(place + *row - begin);
+      }
     }
   }
   if (moved.size() != rows.size())

@@ -3,12 +3,12 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 namespace varve::load {
 
-// Records where a sort's rows came from: for each, in the new order, its number in the old one.
+// Records where a sort's rows came from: for each, in the new order, its position in the input files, counted
+// through all of them and with their deleted rows.
 class RowOrigins {
  public:
   explicit RowOrigins(size_t most_bytes) : most_bytes_(most_bytes) {}
@@ -27,7 +27,7 @@ class RowOrigins {
   int64_t end_ = 0;
 };
 
-// The new numbers of the rows that had these. Both ascend.
-std::vector<uint64_t> FollowRows(std::string_view origins, std::span<const uint64_t> rows);
+// The new numbers of the rows that had these, through the outputs of several sorts. Both ascend.
+std::vector<uint64_t> FollowRows(std::span<const std::string> origins, std::span<const uint64_t> rows);
 
 }  // namespace varve::load

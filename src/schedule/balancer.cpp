@@ -38,6 +38,18 @@ std::span<const WorkerId> Balancer::HoldersOf(catalog::FileId file) const {
   return found == holders_.end() ? std::span<const WorkerId>() : found->second;
 }
 
+WorkerId Balancer::PlaceTask(uint64_t scan, const Workers& workers, const Owners& owners) {
+  EndTask(scan);
+  if (owners.size() == 0) return kNobody;
+  absl::flat_hash_map<WorkerId, double> counts;
+  for (const WorkerId worker : tasks_ | std::views::values) ++counts[worker];
+  const auto in_turn = [&](size_t turn) { return owners.InTurn(MixBits(scan) + turn); };
+  return tasks_[scan] = std::ranges::min(
+             std::views::iota(0UZ, owners.size()) | std::views::transform(in_turn), {}, [&](WorkerId id) {
+               return (counts[id] + 1) / static_cast<double>(std::max<size_t>(workers.at(id).threads, 1));
+             });
+}
+
 std::vector<Balancer::Order> Balancer::Plan(const Workers& workers, Instant now) {
   if (now < next_plan_) return {};
   next_plan_ = now + kBalancingPeriod;

@@ -11,6 +11,9 @@
 
 namespace varve::schedule {
 
+// The file ID of a unit that stands for a long task which any worker can do as well as another.
+inline constexpr catalog::FileId kUnownedFile = UINT64_MAX;
+
 // Evens out the load that hashing leaves uneven: it has the hottest files of a worker that stays busier than the others
 // copied to quieter ones, a file at a time, and knows who has which copy. Coordinators do not agree on this. They see
 // the same loads and rank workers alike, so they mostly ask for the same copies, and each learns of the others' from
@@ -31,6 +34,11 @@ class Balancer {
 
   // Besides its owner.
   std::span<const WorkerId> HoldersOf(catalog::FileId file) const;
+
+  // Gives a scan's unowned unit to the worker that has the fewest such for each thread, until it is placed again or
+  // ends.
+  WorkerId PlaceTask(uint64_t scan, const Workers& workers, const Owners& owners);
+  void EndTask(uint64_t scan) { tasks_.erase(scan); }
 
  private:
   struct Account {
@@ -53,6 +61,7 @@ class Balancer {
   std::map<WorkerId, Account> accounts_;
   absl::flat_hash_map<catalog::FileId, std::vector<WorkerId>> holders_;
   std::map<catalog::FileId, Instant> settling_until_;
+  std::map<uint64_t, WorkerId> tasks_;
   Instant next_plan_;
 };
 

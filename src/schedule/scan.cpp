@@ -280,6 +280,7 @@ void Scan::Stop() {
   message.mutable_stop();
   for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
   attempts_.clear();
+  if (writes_) balancer_.EndTask(id_);
   ended_ = true;
 }
 
@@ -315,7 +316,9 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
   for (const std::span<const UnitId> units_of_file : by_file) {
     const size_t file = ledger_.FileIndex(units_of_file.front());
     const catalog::FileId id = catalog::DataId(ledger_.files()[file]);
-    const WorkerId owner = partitions ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(id);
+    const WorkerId owner = partitions ? owners.InTurn(stage_->task.query() + units_of_file.front())
+                           : id == kUnownedFile && chosen == kNobody ? balancer_.PlaceTask(id_, workers_, owners)
+                                                                     : owners.Of(id);
     WorkerId holder = chosen == kNobody ? owner : chosen;
     if (chosen == kNobody && owner != kNobody && !lacks_copies(units_of_file))
       holder = LeastLoaded(file, units_of_file.size(), owner, owners, assignments);

@@ -6,7 +6,13 @@
 
 #include "catalog/ids.h"
 
+namespace varve::net {
+class Server;
+}
+
 namespace varve::coordinator {
+
+class ClusterView;
 
 // The tables on which this coordinator is running OPTIMIZE, whose work the background should not repeat. Thread-safe.
 class OptimizedTables {
@@ -20,12 +26,14 @@ class OptimizedTables {
             }};
   }
 
-  bool Contains(catalog::TableId table) const {
-    const std::lock_guard lock(mutex_);
-    return tables_.contains(table);
-  }
+  // Lets the other coordinators ask this one.
+  void Serve(net::Server& server) const;
+  // Whether this coordinator has it, or another that answers.
+  bool AnyContains(catalog::TableId table, ClusterView& cluster) const;
 
  private:
+  bool Contains(catalog::TableId table) const;
+
   mutable std::mutex mutex_;
   std::multiset<catalog::TableId> tables_;
 };

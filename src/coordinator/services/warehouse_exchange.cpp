@@ -95,7 +95,7 @@ class DispatchingExchange : public sql::Exchange {
 
  private:
   schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
-    RequireWarehouse(*snapshot_, warehouse_);
+    if (snapshot_) RequireWarehouse(*snapshot_, warehouse_);
     fragment.is_background = !is_admitted;
     if (is_admitted && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
@@ -119,7 +119,7 @@ class DispatchingExchange : public sql::Exchange {
   }
 
   const Services& services_;
-  const std::shared_ptr<catalog::Snapshot> snapshot_;
+  const std::shared_ptr<catalog::Snapshot> snapshot_;  // Null if the caller has found the warehouse.
   const std::string warehouse_;
   const bool stealing_;
   const std::shared_ptr<QueryRun> run_;

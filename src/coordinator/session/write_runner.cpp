@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/bulk_load.h"
@@ -180,7 +181,9 @@ void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
   lookup.set_search_path(state_.SearchPath());
   const catalog::TableDefinition table = lookup.Require(optimize.table);
   lookup.rights().Require(catalog::pb::WRITE, table);
-  const auto exchange = state_.Context(call.run).exchange;
+  RequireWarehouse(*lookup.base(), state_.settings().warehouse());
+  // A snapshot would keep all the table's old files until the last is replaced.
+  const auto exchange = WarehouseExchange(services_, nullptr, state_.settings(), call.run);
   if (follows_reads) {
     transaction.writes().optimized[table.id] = table.name;
   } else {

@@ -4,11 +4,10 @@
 #include <mutex>
 #include <ranges>
 
-#include "base/crypto.h"
 #include "base/in_parallel.h"
 #include "exec/executor.h"
 #include "exec/write/store_input.h"
-#include "placement/rendezvous.h"
+#include "schedule/balancer.h"
 
 namespace varve::coordinator {
 namespace {
@@ -25,7 +24,6 @@ constexpr uint64_t kBytesPerObject = 256 << 10;
 constexpr Duration kTimeToStart = 2s;
 constexpr uint64_t kBytesPerMicrosecond = 8;
 constexpr size_t kMostNotices = 20;
-constexpr catalog::FileId kFirstUnusedId = catalog::FileId{1} << 62;
 
 using Share = std::span<const store::ObjectInfo>;
 
@@ -46,22 +44,7 @@ std::vector<Share> CutIntoShares(const Listing& listing, size_t lanes) {
   return shares;
 }
 
-// A unit goes to the owner of its file. Hashing a few shares would load the workers unevenly, so this finds an ID
-// for each of them, and a lane uses one for all its shares.
-std::vector<catalog::FileId> OneIdForEach(std::span<const std::string> workers) {
-  const std::vector seeds(std::from_range, workers | std::views::transform(placement::SeedOf));
-  std::vector<catalog::FileId> ids;
-  std::vector<bool> served(seeds.size());
-  // Loads of few shares should not all go to the same workers.
-  for (catalog::FileId id = kFirstUnusedId + (RandomId() >> 4); ids.size() < seeds.size(); ++id) {
-    const size_t owner = placement::Owner(id, seeds);
-    if (!served[owner]) ids.push_back(id);
-    served[owner] = true;
-  }
-  return ids;
-}
-
-sql::Fragment FragmentOf(exec::pb::WritePlan plan, const Listing& listing, Share share, catalog::FileId id) {
+sql::Fragment FragmentOf(exec::pb::WritePlan plan, const Listing& listing, Share share) {
   uint64_t bytes = 0;
   for (const store::ObjectInfo& object : share) {
     exec::pb::StoreInput::Object& named = *plan.mutable_store_input()->add_objects();
@@ -74,7 +57,7 @@ sql::Fragment FragmentOf(exec::pb::WritePlan plan, const Listing& listing, Share
   sql::Fragment fragment{.plan = exec::WithWriting({}, plan),
                          .batch_time = kTimeToStart + Duration(bytes / kBytesPerMicrosecond)};
   catalog::pb::DataFile& unit = fragment.files.emplace_back();
-  unit.set_id(id);
+  unit.set_id(schedule::kUnownedFile);
   unit.set_row_groups(1);
   // A byte of a load costs more than a row of a scan.
   unit.set_row_count(bytes);
@@ -99,17 +82,14 @@ Loaded LoadOnWorkers(sql::Exchange& exchange, std::span<const std::string> worke
   plan.mutable_store_input()->set_bucket(listing.pattern.bucket);
   const size_t lanes = std::min(kLanesPerWorker * workers.size(), kMostLanes);
   const std::vector<Share> shares = CutIntoShares(listing, lanes);
-  const std::vector<catalog::FileId> ids = OneIdForEach(workers);
   std::vector<exec::pb::Written> results(shares.size());
   std::mutex starting;
-  InParallel(shares.size(), lanes, [&](size_t share, size_t lane) {
-    sql::Fragment fragment = FragmentOf(plan, listing, shares[share], ids[lane % ids.size()]);
+  InParallel(shares.size(), lanes, [&](size_t share, size_t) {
+    sql::Fragment fragment = FragmentOf(plan, listing, shares[share]);
     std::unique_lock lock(starting);
     const std::unique_ptr<sql::BatchStream> batches = exchange.Start(std::move(fragment));
     lock.unlock();
-    const std::optional<std::string> batch = batches->Next();
-    VARVE_CHECK(batch);
-    results[share] = ParseWritten(*batch);
+    results[share] = AwaitWritten(*batches);
     if (results[share].has_changed_object()) FailChanged(results[share].changed_object());
   });
 

@@ -14,24 +14,10 @@ namespace {
 // With more dead rows, the outputs would be rewritten at once.
 constexpr uint64_t kRowsPerDeadRow = 16;
 
-// The numbers, among the rows that `before` leaves, of those that `after` deletes too. Empty if it revives any.
-std::optional<std::vector<uint64_t>> NewlyDead(std::span<const uint32_t> before, std::span<const uint32_t> after) {
-  std::vector<uint64_t> rows;
-  size_t passed = 0;
-  for (const uint32_t position : after) {
-    if (passed < before.size() && before[passed] == position) {
-      ++passed;
-    } else {
-      rows.push_back(position - passed);
-    }
-  }
-  return passed == before.size() ? std::optional(std::move(rows)) : std::nullopt;
-}
-
 }  // namespace
 
 std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
-                                std::span<const catalog::pb::NewFile> outputs, std::string_view origins,
+                                std::span<const catalog::pb::NewFile> outputs, std::span<const std::string> origins,
                                 const catalog::FileDiff& since, const ReadMask& read_mask) {
   std::set<catalog::FileId> removed;
   for (const catalog::LiveFile& live : since.removed) removed.insert(live.file.id());
@@ -46,20 +32,23 @@ std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
   CaughtUp result;
   std::vector<uint64_t> dead;
   for (uint64_t end = 0; const catalog::LiveFile& input : inputs) {
-    const uint64_t first = std::exchange(end, end + input.file.row_count());
+    const uint64_t first = std::exchange(end, end + catalog::StoredRows(input.file));
     if (!removed.contains(input.file.id())) {
       result.inputs.push_back(input);
       continue;
     }
     const auto successor = successors.find(catalog::DataId(input.file));
-    const auto rows =
-        successor == successors.end() ? std::nullopt : NewlyDead(mask_of(input), mask_of(successor->second));
-    if (dead.size() + (rows ? rows->size() : end - first) > most_dead) return std::nullopt;
-    if (rows) {
+    const std::vector<uint32_t> before = mask_of(input);
+    std::vector<uint32_t> after = successor == successors.end() ? std::vector<uint32_t>() : mask_of(successor->second);
+    const bool only_lost_rows = successor != successors.end() && std::ranges::includes(after, before);
+    if (dead.size() + (only_lost_rows ? after.size() : end - first) - before.size() > most_dead) return std::nullopt;
+    if (only_lost_rows) {
       result.inputs.push_back(successor->second);
-      for (const uint64_t row : *rows) dead.push_back(first + row);
     } else {
-      dead.append_range(std::views::iota(first, end));
+      after.assign_range(std::views::iota(uint32_t{0}, static_cast<uint32_t>(end - first)));
+    }
+    for (const uint32_t position : after) {
+      if (!std::ranges::binary_search(before, position)) dead.push_back(first + position);
     }
   }
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 #include <span>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "catalog/snapshot.h"
@@ -21,9 +21,9 @@ using ReadMask = std::function<std::vector<uint32_t>(const catalog::pb::DataFile
 
 // The outputs then have exactly the live rows of the inputs. An input whose successor is anything but a larger mask is
 // left out, and all its rows are masked. Empty if that would mask too many to be worth it. For `origins`, see
-// load::RowOrigins; it numbers the live rows of `inputs`, in order.
+// load::RowOrigins; there is one for each slice of the keys.
 std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
-                                std::span<const catalog::pb::NewFile> outputs, std::string_view origins,
+                                std::span<const catalog::pb::NewFile> outputs, std::span<const std::string> origins,
                                 const catalog::FileDiff& since, const ReadMask& read_mask);
 
 }  // namespace varve::coordinator

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
 #include <ranges>
 
+#include "base/in_parallel.h"
+#include "base/metrics.h"
 #include "catalog/files/masked_file.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/write/catch_up.h"
@@ -29,12 +32,34 @@ constexpr size_t kOriginBytesAtOnce = 384 << 20;
 
 // Its upload is its own, so that the files of a lost race are swept at once.
 struct Merge {
-  Merge(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot)
-      : transaction(services.meta, std::move(snapshot)), ticket(services.file_names, transaction.upload()) {}
+  Merge(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot, size_t slices)
+      : transaction(services.meta, std::move(snapshot)),
+        ticket(services.file_names, transaction.upload()),
+        outputs(slices),
+        origins(slices),
+        unfinished(slices) {}
 
   Transaction transaction;
   FileNames::Ticket ticket;
+  // Of each slice.
+  std::vector<NewFiles> outputs;
+  std::vector<std::string> origins;
+  size_t unfinished;
 };
+
+sql::Fragment FragmentOfSlice(const MergeTask& task, size_t slice, const Merge& merge, size_t origin_bytes) {
+  exec::pb::WritePlan plan = task.plan;
+  *plan.mutable_namer() = merge.ticket.namer();
+  for (const catalog::LiveFile& live : task.files) {
+    exec::pb::RewriteInput& input = *plan.add_inputs();
+    *input.mutable_file() = live.file;
+    input.set_end_row(catalog::StoredRows(live.file));
+  }
+  plan.set_most_origin_bytes(origin_bytes);
+  if (slice > 0) plan.mutable_slice()->set_from(task.cuts[slice - 1]);
+  if (slice < task.cuts.size()) plan.mutable_slice()->set_below(task.cuts[slice]);
+  return FragmentOf(plan, task.cuts.size() + 1);
+}
 
 std::vector<DatedFile> Dated(std::vector<catalog::RangedFile> files, const catalog::pb::TableOptions& options) {
   std::vector<DatedFile> dated;
@@ -46,6 +71,24 @@ std::vector<DatedFile> Dated(std::vector<catalog::RangedFile> files, const catal
   return dated;
 }
 
+std::vector<catalog::RangedFile> FilesToPlan(const catalog::Table& table, size_t most) {
+  const auto& keys = table.definition().options.cluster_by();
+  const catalog::pb::Column* const time = load::PeriodColumn(table.definition());
+  return catalog::NewestFiles(
+      table, keys.empty() ? 0 : keys[0], most,
+      time != nullptr ? std::vector{time->id(), load::kSpanColumn} : std::vector<catalog::ColumnId>());
+}
+
+PeriodPlan PlanPeriodsOf(const catalog::TableDefinition& table, std::vector<catalog::RangedFile> files, Effort effort,
+                         size_t workers) {
+  const auto cuts_across = [&](const std::pair<std::string, std::string>& range) {
+    return load::CutsAcross(*std::ranges::find(table.columns, table.options.cluster_by(0), &catalog::pb::Column::id),
+                            range);
+  };
+  return PlanPeriods(Dated(std::move(files), table.options), table.options, effort,
+                     kSortsPerWorker * std::max<size_t>(workers, 1), cuts_across);
+}
+
 bool LostARace(const Error& error) {
   return error.code() == sqlstate::kWriteConflict || error.code() == sqlstate::kUndefinedTable;
 }
@@ -53,23 +96,16 @@ bool LostARace(const Error& error) {
 }  // namespace
 
 std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table) {
-  const catalog::pb::TableOptions& options = table.definition().options;
-  std::set<catalog::FileId> files;
-  if (options.manual_compaction() || load::PeriodColumn(table.definition()) == nullptr) return files;
-  for (const catalog::RangedFile& file : catalog::NewestFiles(table, load::kSpanColumn, kFilesSeenUnasked)) {
-    if (IsLarge(file.live) && !(file.range && load::SpanOf(*file.range, options))) files.insert(file.live.file.id());
-  }
-  return files;
+  const catalog::TableDefinition& definition = table.definition();
+  if (definition.options.manual_compaction() || load::PeriodColumn(definition) == nullptr) return {};
+  return PlanPeriodsOf(definition, FilesToPlan(table, kFilesSeenUnasked), Effort::kWorthwhile, 1).awaiting_sort;
 }
 
 std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
   const catalog::TableDefinition& definition = table.definition();
   const catalog::pb::TableOptions& options = definition.options;
   const bool asked = effort == Effort::kComplete;
-  const catalog::pb::Column* const time = load::PeriodColumn(definition);
-  auto files = catalog::NewestFiles(
-      table, options.cluster_by().empty() ? 0 : options.cluster_by(0), asked ? kFilesSeenByOptimize : kFilesSeenUnasked,
-      time != nullptr ? std::vector{time->id(), load::kSpanColumn} : std::vector<catalog::ColumnId>());
+  auto files = FilesToPlan(table, asked ? kFilesSeenByOptimize : kFilesSeenUnasked);
   std::erase_if(files, [&](const catalog::RangedFile& ranged) {
     return born_by && ranged.live.file.birth_version() > *born_by &&
            !written.contains(catalog::DataId(ranged.live.file));
@@ -79,20 +115,20 @@ std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
   exec::pb::WritePlan plan = RewritePlan(definition, /*sorted=*/true);
   plan.set_is_hurried(is_hurried);
   sorts_anew = false;
-  if (time == nullptr) {
+  if (load::PeriodColumn(definition) == nullptr) {
     plan.mutable_options()->clear_period();
     for (auto& group : PlanCompaction(std::move(files), options, effort) | first)
       tasks.emplace_back(std::move(group), plan);
     return tasks;
   }
-  PeriodPlan periods =
-      PlanPeriods(Dated(std::move(files), options), options, effort, kSortsPerWorker * std::max<size_t>(workers, 1));
+  PeriodPlan periods = PlanPeriodsOf(definition, std::move(files), effort, workers);
   sorts_anew = periods.sorts_anew;
   plan.mutable_options()->set_file_rows(periods.file_rows);
   for (PeriodGroup& group : periods.groups | first) {
     // Rows with equal keys then stay in the order of their arrival.
     std::ranges::stable_sort(group.files, {}, [](const catalog::LiveFile& live) { return live.file.birth_version(); });
-    exec::pb::PeriodCuts& cuts = *tasks.emplace_back(std::move(group.files), plan).plan.mutable_period_cuts();
+    exec::pb::PeriodCuts& cuts =
+        *tasks.emplace_back(std::move(group.files), plan, std::move(group.cuts)).plan.mutable_period_cuts();
     cuts.set_fewest_rows(group.fewest_rows);
     cuts.set_fewest_joining(group.fewest_joining);
     if (group.fewest_joining != UINT64_MAX)
@@ -104,9 +140,10 @@ std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
 bool Compaction::RunRound(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table) {
   std::vector<MergeTask> tasks = Plan(table);
   // Small loads must still be merged meanwhile, since OPTIMIZE leaves newer files alone.
-  if (effort == Effort::kWorthwhile && services.optimized_tables.Contains(table.definition().id)) {
-    std::erase_if(tasks, [](const MergeTask& task) { return std::ranges::any_of(task.files, IsLarge); });
-  }
+  const auto is_large = [](const MergeTask& task) { return std::ranges::any_of(task.files, IsLarge); };
+  leaves_work = effort == Effort::kWorthwhile && std::ranges::any_of(tasks, is_large) &&
+                services.optimized_tables.AnyContains(table.definition().id, services.cluster);
+  if (leaves_work) std::erase_if(tasks, is_large);
   return Rewrite(snapshot, table.definition(), std::move(tasks));
 }
 
@@ -120,24 +157,43 @@ bool Compaction::AddChecksums(const std::shared_ptr<catalog::Snapshot>& snapshot
 
 bool Compaction::Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableDefinition& definition,
                          std::vector<MergeTask> tasks) {
-  Rewrites rewrites(exchange, rewrites_at_once);
-  for (auto& [group, plan] : tasks) {
-    const auto merge = std::make_shared<Merge>(services, snapshot);
-    *plan.mutable_namer() = merge->ticket.namer();
-    for (const catalog::LiveFile& live : group) {
-      exec::pb::RewriteInput& input = *plan.add_inputs();
-      *input.mutable_file() = live.file;
-      input.set_end_row(catalog::StoredRows(live.file));
-    }
-    plan.set_most_origin_bytes(
-        std::min(kMostOriginBytes, kOriginBytesAtOnce / std::min(rewrites_at_once, tasks.size())));
-    rewrites.StartForRows(plan, [&, merge](const exec::pb::Written& result) {
-      for (const catalog::pb::NewFile& file : result.files()) written.insert(file.file().id());
-      if (Commit(merge->transaction, definition, group, {std::from_range, result.files()})) return;
-      if (!CommitCaughtUp(merge->transaction, definition, group, result)) sorts_anew = false;
-    });
+  std::vector<std::pair<size_t, size_t>> slices;
+  size_t most_cuts = 0;
+  for (const auto& [number, task] : std::views::enumerate(tasks)) {
+    for (size_t slice = 0; slice <= task.cuts.size(); ++slice) slices.emplace_back(number, slice);
+    most_cuts = std::max(most_cuts, task.cuts.size());
   }
-  rewrites.Finish();
+  // Each large sort spills to its worker's disk.
+  const size_t at_once = std::min(
+      {slices.size(), rewrites_at_once, sorts_anew ? kSortsPerWorker * std::max<size_t>(workers, 1) : SIZE_MAX});
+  std::vector<std::shared_ptr<Merge>> merges(tasks.size());
+  std::mutex mutex;
+  InParallel(slices.size(), at_once, [&](size_t item, size_t) {
+    const auto [number, slice] = slices[item];
+    const MergeTask& task = tasks[number];
+    std::unique_lock lock(mutex);
+    if (!merges[number]) merges[number] = std::make_shared<Merge>(services, snapshot, task.cuts.size() + 1);
+    const std::shared_ptr<Merge> merge = merges[number];
+    const size_t origin_bytes = std::min(kMostOriginBytes, kOriginBytesAtOnce / (at_once + most_cuts));
+    const auto batches = exchange.Start(FragmentOfSlice(task, slice, *merge, origin_bytes));
+    lock.unlock();
+    exec::pb::Written result = AwaitWritten(*batches);
+    lock.lock();
+    for (const catalog::pb::NewFile& file : result.files()) written.insert(file.file().id());
+    merge->outputs[slice].assign_range(result.files());
+    merge->origins[slice] = std::move(*result.mutable_origins());
+    if (--merge->unfinished > 0) return;
+    merges[number].reset();
+    static metrics::Counter wide("wide_merges_total", "Merges of a period that several workers shared by its keys");
+    if (!task.cuts.empty()) {
+      wide.Add();
+      spdlog::info("merged {} files of {} in {} slices", task.files.size(), catalog::DisplayName(definition.name),
+                   merge->outputs.size());
+    }
+    const NewFiles outputs(std::from_range, merge->outputs | std::views::join);
+    if (Commit(merge->transaction, definition, task.files, outputs)) return;
+    if (!CommitCaughtUp(merge->transaction, definition, task.files, outputs, merge->origins)) sorts_anew = false;
+  });
   return !tasks.empty();
 }
 
@@ -158,11 +214,11 @@ bool Compaction::Commit(Transaction& transaction, const catalog::TableDefinition
 
 // A sort takes longer than the time between two repairs of a busy table, so starting again might never end.
 bool Compaction::CommitCaughtUp(Transaction& transaction, const catalog::TableDefinition& definition,
-                                const std::vector<catalog::LiveFile>& inputs, const exec::pb::Written& result) {
+                                const std::vector<catalog::LiveFile>& inputs, const NewFiles& sorted,
+                                std::span<const std::string> origins) {
   const std::shared_ptr<const catalog::Table> before =
       transaction.base()->FindTable(definition.name, transaction.version());
-  const NewFiles sorted(std::from_range, result.files());
-  for (int attempt = 0; attempt < kMostCatchUps && !result.origins().empty(); ++attempt) {
+  for (int attempt = 0; attempt < kMostCatchUps && std::ranges::none_of(origins, &std::string::empty); ++attempt) {
     transaction.Rebase(services.meta.Pin(user, meta::PinScope::kTablesRead, cancel));
     const auto now = transaction.Find(definition.name);
     if (!now || now->definition().id != definition.id ||
@@ -170,7 +226,7 @@ bool Compaction::CommitCaughtUp(Transaction& transaction, const catalog::TableDe
       return false;
     NewFiles outputs;
     const std::unique_ptr<load::MaskWriter> masks = services.loader.NewMaskWriter();
-    auto caught_up = CatchUp(inputs, sorted, result.origins(), catalog::DiffFiles(before.get(), now.get()),
+    auto caught_up = CatchUp(inputs, sorted, origins, catalog::DiffFiles(before.get(), now.get()),
                              std::bind_front(&load::MaskWriter::Read, masks.get()));
     if (!caught_up) return false;
     for (const auto& [file, dead] : std::views::zip(sorted, caught_up->dead)) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "coordinator/services/services.h"
@@ -20,6 +21,7 @@ std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table);
 struct MergeTask {
   std::vector<catalog::LiveFile> files;
   exec::pb::WritePlan plan;
+  std::vector<std::string> cuts;  // See WideMerge.
 };
 
 // Has workers merge and sort a table's files, and commits each set of them as a version of its own.
@@ -35,7 +37,8 @@ struct Compaction {
   bool Commit(Transaction& transaction, const catalog::TableDefinition& definition,
               const std::vector<catalog::LiveFile>& inputs, const std::vector<catalog::pb::NewFile>& outputs);
   bool CommitCaughtUp(Transaction& transaction, const catalog::TableDefinition& definition,
-                      const std::vector<catalog::LiveFile>& inputs, const exec::pb::Written& result);
+                      const std::vector<catalog::LiveFile>& inputs, const std::vector<catalog::pb::NewFile>& sorted,
+                      std::span<const std::string> origins);
   // OPTIMIZE: rounds until nothing is left to do among the files that the table had at first, and their successors.
   void Complete(const catalog::TableName& name, const std::string& pin_holder);
 
@@ -52,7 +55,8 @@ struct Compaction {
   // While set, only the files born by `born_by` and those in `written` are considered.
   std::optional<catalog::Version> born_by;
   std::set<catalog::FileId> written;
-  bool sorts_anew = false;  // The last round did. See PeriodPlan.
+  bool sorts_anew = false;   // The last round did. See PeriodPlan.
+  bool leaves_work = false;  // The last round did, to an OPTIMIZE.
 };
 
 }  // namespace varve::coordinator

@@ -49,11 +49,7 @@ class Planner {
       : options_(options), effort_(effort), small_files_(small_files) {}
 
   std::vector<Group> Plan(std::vector<RangedFile> files) && {
-    for (RangedFile& file : files) {
-      if (!file.range) continue;
-      for (std::string* key : {&file.range->first, &file.range->second}) *key = key->substr(0, kTrustedKeyBytes);
-    }
-    std::ranges::stable_sort(files, {}, &RangedFile::range);
+    SortByRange(files);
     const auto large =
         std::ranges::stable_partition(files, [&](const RangedFile& file) { return IsSmall(file, options_); });
     MergeSmall({files.begin(), large.begin()});
@@ -131,6 +127,14 @@ double Load(const RangedFile& ranged) {
 bool IsSmall(const RangedFile& file, const catalog::pb::TableOptions& options) {
   const auto rows = static_cast<double>(file.live.file.row_count());
   return Load(file) < kSmall && (options.file_rows() == 0 || rows < kSmall * static_cast<double>(options.file_rows()));
+}
+
+void SortByRange(std::vector<RangedFile>& files) {
+  for (RangedFile& file : files) {
+    if (!file.range) continue;
+    for (std::string* key : {&file.range->first, &file.range->second}) *key = key->substr(0, kTrustedKeyBytes);
+  }
+  std::ranges::stable_sort(files, {}, &RangedFile::range);
 }
 
 bool WantsFolding(const catalog::pb::DataFile& file, Effort effort) {

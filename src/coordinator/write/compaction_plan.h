@@ -19,6 +19,9 @@ inline constexpr size_t kMostInputs = 1024;
 double Load(const catalog::RangedFile& ranged);
 bool IsSmall(const catalog::RangedFile& file, const catalog::pb::TableOptions& options);
 
+// Those without a range come first. It shortens the bounds to what can be trusted.
+void SortByRange(std::vector<catalog::RangedFile>& files);
+
 // Whether to rewrite it just to be rid of its deleted rows.
 bool WantsFolding(const catalog::pb::DataFile& file, Effort effort);
 

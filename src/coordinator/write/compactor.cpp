@@ -113,7 +113,7 @@ bool Compactor::Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const 
       unchecked_.insert(id);
       return true;
     }
-    if (!services_.optimized_tables.Contains(id)) settled_[id] = table->last_change().value_or(0);
+    if (!compaction.leaves_work) settled_[id] = table->last_change().value_or(0);
   } catch (const Error& error) {
     cancel_->ThrowIfCanceled();
     spdlog::warn("cannot compact {} just now: {}", catalog::DisplayName(name), error.what());

@@ -26,6 +26,8 @@ constexpr uint64_t kQuietShare = 4;
 constexpr size_t kSmallFilesOfOpenPeriod = 4;
 // A sort takes shared files along, up to this share of its rows.
 constexpr uint64_t kCarriedShare = 8;
+// Workers wait for the last sort of a round, but its inputs are collected only after it.
+constexpr size_t kSortsOfLaneInLongRound = 4;
 
 uint64_t RowsOf(const DatedFile& file) { return file.keyed.live.file.row_count(); }
 
@@ -33,6 +35,10 @@ uint64_t RowsOf(std::span<const DatedFile> files) {
   uint64_t rows = 0;
   for (const DatedFile& file : files) rows += RowsOf(file);
   return rows;
+}
+
+bool Meet(const catalog::RangedFile::Range& a, const catalog::RangedFile::Range& b) {
+  return a && b && a->first <= b->second && b->first <= a->second;
 }
 
 std::vector<catalog::RangedFile> Keyed(std::span<const DatedFile> files) {
@@ -50,7 +56,9 @@ uint64_t FileRows(std::span<const DatedFile> files, const catalog::pb::TableOpti
 
 class Planner {
  public:
-  Planner(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort) : effort_(effort) {
+  Planner(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
+          const KeysAcross& keys_across)
+      : effort_(effort), keys_across_(keys_across) {
     plan_.file_rows = FileRows(files, options);
     sizes_.set_file_rows(plan_.file_rows);
     for (DatedFile& file : files) {
@@ -66,6 +74,8 @@ class Planner {
   }
 
   PeriodPlan Plan(size_t lanes) && {
+    // Wide periods are merged afterwards in any case, so their sorts need not hand late rows on.
+    if (effort_ == Effort::kComplete && IsWide(full_period_)) lanes *= kSortsOfLaneInLongRound;
     SortUnsorted(lanes);
     plan_.sorts_anew = !plan_.groups.empty();
     if (effort_ == Effort::kWorthwhile) {
@@ -74,11 +84,15 @@ class Planner {
       SplitShared();
     }
     // Otherwise more rows are about to join the periods.
-    if (effort_ == Effort::kWorthwhile || plan_.groups.empty()) MergePeriods();
+    if (effort_ == Effort::kWorthwhile || plan_.groups.empty()) MergePeriods(lanes);
     return std::move(plan_);
   }
 
  private:
+  bool IsWide(uint64_t rows) const {
+    return static_cast<double>(rows) > kSortLoad * static_cast<double>(plan_.file_rows);
+  }
+
   void AddMixed(std::vector<catalog::LiveFile> files, uint64_t fewest_joining = UINT64_MAX) {
     plan_.groups.push_back({std::move(files), std::max(kFewestRows, full_period_ / kLeastShare), fewest_joining});
   }
@@ -95,7 +109,11 @@ class Planner {
     const auto large = std::ranges::stable_partition(unsorted_, waits);
     std::ranges::stable_sort(large, {}, [](const DatedFile& file) { return file.times ? file.times->second : ""; });
     double total = 0;
-    for (const DatedFile& file : large) total += Load(file.keyed);
+    for (const DatedFile& file : large) {
+      total += Load(file.keyed);
+      plan_.awaiting_sort.insert(file.keyed.live.file.id());
+      unsorted_times_.push_back(file.times);
+    }
     lanes = std::min(lanes, static_cast<size_t>(total / kSortLoad) + 1);
     for (size_t lane = lanes; lane-- > 0;) {
       const auto first = large.begin() + static_cast<ptrdiff_t>(large.size() * lane / lanes);
@@ -113,10 +131,7 @@ class Planner {
     std::vector<catalog::LiveFile> group = Live(files);
     uint64_t room = RowsOf(files) / kCarriedShare;
     std::erase_if(shared_, [&](const DatedFile& late) {
-      const auto meets = [&](const DatedFile& file) {
-        return file.times && late.times && file.times->first <= late.times->second &&
-               late.times->first <= file.times->second;
-      };
+      const auto meets = [&](const DatedFile& file) { return Meet(file.times, late.times); };
       if (RowsOf(late) > room || std::ranges::none_of(files, meets)) return false;
       room -= RowsOf(late);
       group.push_back(late.keyed.live);
@@ -167,33 +182,50 @@ class Planner {
 
   bool IsQuiet(std::span<const DatedFile> files) const {
     catalog::Version changed = 0;
-    double load = 0;
-    for (const DatedFile& file : files) {
-      changed = std::max(changed, file.keyed.live.file.birth_version());
-      load += Load(file.keyed);
-    }
+    for (const DatedFile& file : files) changed = std::max(changed, file.keyed.live.file.birth_version());
     const auto later = rows_born_.upper_bound(changed);
-    // To remove every overlap from a larger period takes several passes.
-    return load <= kSortLoad && later != rows_born_.end() && later->second >= RowsOf(files) / kQuietShare;
+    return later != rows_born_.end() && later->second >= RowsOf(files) / kQuietShare;
   }
 
-  void MergePeriods() {
+  void MergePeriods(size_t lanes) {
     for (const std::vector<DatedFile>& files : settled_ | std::views::values | std::views::reverse) {
-      const Effort effort = IsQuiet(files) ? Effort::kComplete : effort_;
-      for (auto& group : PlanCompaction(Keyed(files), sizes_, effort, kSmallFilesOfOpenPeriod)) {
+      if (IsWide(full_period_) && std::ranges::any_of(unsorted_times_, std::bind_front(Meet, files[0].times))) {
+        for (const DatedFile& file : files) plan_.awaiting_sort.insert(file.keyed.live.file.id());
+        continue;
+      }
+      std::vector<catalog::RangedFile> keyed = Keyed(files);
+      const bool is_wide = IsWide(RowsOf(files));
+      if (is_wide) AddWide(PlanWideMerges(keyed, {plan_.file_rows, effort_, IsQuiet(files), keys_across_}), lanes);
+      const Effort effort = IsQuiet(files) && !is_wide ? Effort::kComplete : effort_;
+      for (auto& group : PlanCompaction(std::move(keyed), sizes_, effort, kSmallFilesOfOpenPeriod)) {
         // Quiet is no reason to fold a small mask.
         if (group.size() > 1 || WantsFolding(group[0].file, effort_)) plan_.groups.push_back({std::move(group)});
       }
     }
   }
 
+  void AddWide(std::vector<WideMerge> merges, size_t lanes) {
+    for (auto& [files, cuts] : merges) {
+      for (const catalog::LiveFile& live : files) plan_.awaiting_sort.insert(live.file.id());
+      if (!cuts.empty()) {
+        if (slices_ >= lanes) continue;
+        slices_ += cuts.size() + 1;
+        plan_.sorts_anew = true;
+      }
+      plan_.groups.push_back({.files = std::move(files), .cuts = std::move(cuts)});
+    }
+  }
+
   const Effort effort_;
+  const KeysAcross& keys_across_;
   catalog::pb::TableOptions sizes_;
   std::vector<DatedFile> unsorted_;
   std::vector<DatedFile> shared_;
   std::map<int64_t, std::vector<DatedFile>> settled_;
-  std::map<catalog::Version, uint64_t> rows_born_;  // In the files of that version and of later ones.
+  std::map<catalog::Version, uint64_t> rows_born_;          // In the files of that version and of later ones.
+  std::vector<catalog::RangedFile::Range> unsorted_times_;  // Of the large files.
   uint64_t full_period_ = 0;
+  size_t slices_ = 0;
   PeriodPlan plan_;
 };
 
@@ -202,8 +234,8 @@ class Planner {
 bool IsLarge(const catalog::LiveFile& live) { return live.file.row_count() >= kLargeRows; }
 
 PeriodPlan PlanPeriods(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
-                       size_t lanes) {
-  return Planner(std::move(files), options, effort).Plan(lanes);
+                       size_t lanes, const KeysAcross& keys_across) {
+  return Planner(std::move(files), options, effort, keys_across).Plan(lanes);
 }
 
 }  // namespace varve::coordinator

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
-#include "coordinator/write/compaction_plan.h"
+#include "coordinator/write/wide_merge.h"
 #include "load/periods.h"
 
 namespace varve::coordinator {
@@ -18,21 +20,23 @@ struct PeriodGroup {
   std::vector<catalog::LiveFile> files;
   uint64_t fewest_rows = 1;  // See load::PeriodCuts.
   uint64_t fewest_joining = UINT64_MAX;
+  std::vector<std::string> cuts;  // See WideMerge.
 };
 
 struct PeriodPlan {
   std::vector<PeriodGroup> groups;
   uint64_t file_rows = 0;
   std::vector<int64_t> settled;
-  // Some large files are sorted for the first time, which takes as many rounds as the table is large.
+  // Some large files or periods are sorted for the first time, which takes as many rounds as the table is large.
   bool sorts_anew = false;
+  std::set<catalog::FileId> awaiting_sort;  // Of that kind, in this round or a later one.
 };
 
 // Such a file is sorted at once, if it is not yet.
 bool IsLarge(const catalog::LiveFile& live);
 
-// PlanCompaction for a table with a period. Large unsorted files are taken in up to `lanes` groups a round.
+// PlanCompaction for a table with a period. The workers can do `lanes` large sorts at once.
 PeriodPlan PlanPeriods(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
-                       size_t lanes);
+                       size_t lanes, const KeysAcross& keys_across);
 
 }  // namespace varve::coordinator

@@ -4,6 +4,7 @@
 #include "catalog/files/removed_files.h"
 #include "coordinator/transaction/operations.h"
 #include "exec/executor.h"
+#include "schedule/balancer.h"
 
 namespace varve::coordinator {
 namespace {
@@ -15,10 +16,15 @@ constexpr uint64_t kValuesPerMicrosecond = 8;
 
 }  // namespace
 
-sql::Fragment FragmentOf(const exec::pb::WritePlan& plan) {
+sql::Fragment FragmentOf(const exec::pb::WritePlan& plan, size_t slices) {
   uint64_t rows = 0;
   for (const exec::pb::RewriteInput& input : plan.inputs()) rows += input.end_row() - input.begin_row();
+  rows /= slices;
   sql::Fragment fragment{.plan = exec::WithWriting({}, plan), .files = {plan.inputs(0).file()}};
+  if (plan.inputs_size() > 1) {
+    fragment.files[0].clear_mask();
+    fragment.files[0].set_id(schedule::kUnownedFile);
+  }
   fragment.files[0].set_row_groups(1);
   fragment.files[0].set_row_count(rows);
   fragment.batch_time = kTimeToStore + Duration(rows * plan.columns_size() / kValuesPerMicrosecond);
@@ -59,6 +65,12 @@ exec::pb::Written ParseWritten(const std::string& batch) {
   return written;
 }
 
+exec::pb::Written AwaitWritten(sql::BatchStream& batches) {
+  const std::optional<std::string> batch = batches.Next();
+  VARVE_CHECK(batch);
+  return ParseWritten(*batch);
+}
+
 void Rewrites::Start(const exec::pb::WritePlan& plan, std::function<void(NewFiles)> done) {
   StartForRows(
       plan, [done = std::move(done)](const exec::pb::Written& written) { done({std::from_range, written.files()}); });
@@ -80,9 +92,7 @@ void Rewrites::FinishOldest() {
   const Running oldest = std::move(running_.front());
   running_.pop_front();
   bytes_ -= oldest.bytes;
-  const std::optional<std::string> batch = oldest.batches->Next();
-  VARVE_CHECK(batch);
-  oldest.done(ParseWritten(*batch));
+  oldest.done(AwaitWritten(*oldest.batches));
 }
 
 }  // namespace varve::coordinator

@@ -24,11 +24,13 @@ exec::pb::WritePlan RewritePlan(const catalog::TableDefinition& table, bool sort
 catalog::pb::Operation RewriteOperation(const catalog::TableDefinition& table, const char* label,
                                         const std::vector<catalog::LiveFile>& removed, const NewFiles& added);
 
-// Of a plan with inputs. It goes to the owner of the first.
-sql::Fragment FragmentOf(const exec::pb::WritePlan& plan);
+// Of a plan with inputs, that takes one of so many slices of their keys. With a single input it goes to its owner.
+sql::Fragment FragmentOf(const exec::pb::WritePlan& plan, size_t slices = 1);
 
 // Throws XX001 unless `batch` is the output of a fragment that writes.
 exec::pb::Written ParseWritten(const std::string& batch);
+// Of a fragment with one unit.
+exec::pb::Written AwaitWritten(sql::BatchStream& batches);
 
 // Has workers run plans with inputs, several at a time. Each is a scan of one unit, so its files are those of the one
 // batch that the ledger accepts. For one thread.

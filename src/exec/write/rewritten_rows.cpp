@@ -1,8 +1,11 @@
 #include "exec/write/rewritten_rows.h"
 
+#include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/null_filter.hpp>
 
 #include "embedded/column_type.h"
+#include "load/periods.h"
 #include "scan/masks.h"
 #include "sql/hidden_columns.h"
 
@@ -35,6 +38,27 @@ duckdb::vector<LogicalType> ChangeTypes(const pb::WritePlan& plan) {
   return types;
 }
 
+duckdb::TableFilterSet FiltersOfSlice(const pb::WritePlan& plan) {
+  duckdb::TableFilterSet filters;
+  if (!plan.has_slice()) return filters;
+  const auto key = std::ranges::find(plan.columns(), plan.options().cluster_by(0), &catalog::pb::Column::id);
+  const duckdb::ColumnIndex column(key - plan.columns().begin());
+  const auto compared = [&](duckdb::ExpressionType comparison, const std::string& cut) {
+    return duckdb::make_uniq<duckdb::ConstantFilter>(comparison, load::ValueOfCut(*key, cut).value());
+  };
+  const auto from = [&] { return compared(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, plan.slice().from()); };
+  if (plan.slice().has_below()) {
+    filters.PushFilter(column, compared(duckdb::ExpressionType::COMPARE_LESSTHAN, plan.slice().below()));
+    if (plan.slice().has_from()) filters.PushFilter(column, from());
+    return filters;
+  }
+  auto highest = duckdb::make_uniq<duckdb::ConjunctionOrFilter>();
+  highest->child_filters.push_back(from());
+  highest->child_filters.push_back(duckdb::make_uniq<duckdb::IsNullFilter>());
+  filters.PushFilter(column, std::move(highest));
+  return filters;
+}
+
 [[noreturn]] void FailOnMissingRow() {
   throw Error(sqlstate::kInternal, "internal error: a change names a row that its file does not have");
 }
@@ -65,12 +89,14 @@ RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, scan::FileScann
       scanner_(scanner),
       unread_(std::move(unread)),
       connection_(database),
+      key_range_(FiltersOfSlice(plan)),
       request_{.columns = {plan.columns().begin(), plan.columns().end()}, .reads = std::move(reads)} {
   duckdb::vector<LogicalType> types = TypesOf(plan);
   result_.InitializeEmpty(types);
   changes_.Initialize(*connection_.context, ChangeTypes(plan));
 
   request_.is_last_read = true;
+  if (plan.has_slice()) request_.filters = &key_range_;
   request_.columns.push_back(sql::HiddenColumn(sql::kRowColumn));
   types.emplace_back(LogicalType::BIGINT);
   read_.Initialize(*connection_.context, types);
@@ -141,7 +167,7 @@ bool RewrittenRows::ReadChunk() {
 void RewrittenRows::StartInput() {
   const pb::RewriteInput& input = plan_.inputs(position_.input);
   reader_.reset();
-  row_range_.filters.clear();
+  row_range_ = FiltersOfSlice(plan_);
   const auto bound = [&](duckdb::ExpressionType comparison, uint64_t row) {
     row_range_.PushFilter(
         duckdb::ColumnIndex(plan_.columns_size()),

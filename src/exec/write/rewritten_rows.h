@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "exec/write/write_plan.pb.h"
@@ -31,7 +32,12 @@ class RewrittenRows {
   // With the plan's columns. Valid until the next call; null at the end.
   duckdb::DataChunk* Next();
   // Of the rows that Next gave last.
+  int input() const { return position_.input; }
   uint32_t row_group() const { return position_.row_group; }
+  // Only for a plan without changes.
+  std::span<const int64_t> positions() const {
+    return {duckdb::FlatVector::GetData<int64_t>(read_.data.back()), read_.size()};
+  }
 
  private:
   void WantOnlyUpdatedRows();
@@ -48,8 +54,9 @@ class RewrittenRows {
   scan::FileScanner& scanner_;
   const UnreadColumns unread_;
   duckdb::Connection connection_;
-  duckdb::TableFilterSet row_range_;
-  scan::ScanRequest request_;  // The plan's columns, then the row's number.
+  duckdb::TableFilterSet key_range_;
+  duckdb::TableFilterSet row_range_;  // And the range of keys.
+  scan::ScanRequest request_;         // The plan's columns, then the row's number.
   std::unique_ptr<scan::UnitReader> reader_;
 
   struct Position {

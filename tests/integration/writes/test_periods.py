@@ -10,6 +10,7 @@ import duckdb
 import pytest
 
 from tests.support.bucket import Bucket
+from tests.support.metrics import count
 from tests.support.sessions import answer, sqlstate, version
 from tools.local_cluster import wait_until
 
@@ -47,7 +48,11 @@ def stored_keys(cluster, db, keys):
     bucket, path = Bucket(cluster, "varve"), cluster.dir / "file.parquet"
     for (key,) in db.execute("SELECT object_key FROM sys.files WHERE table_name = 't'").fetchall():
         path.write_bytes(bucket.request("GET", next(stored for stored in bucket.list("") if stored.endswith(key))))
-        yield duckdb.execute(f"SET TimeZone = 'UTC'; SELECT {keys} FROM read_parquet(?)", [str(path)]).fetchall()
+        yield (
+            duckdb.connect()
+            .execute(f"SET TimeZone = 'UTC'; SELECT {keys} FROM read_parquet(?)", [str(path)])
+            .fetchall()
+        )
 
 
 @pytest.mark.parametrize("time", ["DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_NS"])
@@ -69,6 +74,38 @@ def test_optimize_gives_each_week_its_own_sorted_files(cluster, db, time):
     optimized = version(db)
     db.execute("OPTIMIZE t")
     assert version(db) == optimized
+
+
+@pytest.mark.parametrize(
+    "outlet",
+    [
+        "(k - 500)::SMALLINT",
+        "(k - 500) * 18000000000000000",
+        "(k::HUGEINT << 100)::DECIMAL(38, 0)",
+        "(k / 8)::DECIMAL(9, 3)",
+        "DATE '1969-01-01' + k::INT",
+        "if(k = 7, 'nan', k / 3 - 100)::DOUBLE",
+        "md5(k::TEXT)::UUID",
+        "chr(1000 + k::INT) || repeat('€', 30)",
+        "unhex(md5(k::TEXT))",
+    ],
+)
+def test_workers_share_the_merge_of_a_large_period_by_its_keys(cluster, db, outlet):
+    db.execute("SET dialect = duckdb")
+    rows = f"""SELECT n, DATE '2026-01-05' + n::INT % 7 AS day, {outlet} AS outlet, 'note ' || n AS note
+        FROM (SELECT n, nullif(hash(n) % 1000, 3)::BIGINT AS k FROM range(60000) r(n))"""
+    db.execute(f"""CREATE TABLE t WITH (cluster_by = 'period(day, 7), outlet', file_rows = 2000, auto_compact = false)
+        AS {rows} WHERE n % 2 = 0""")
+    db.execute("OPTIMIZE t")
+    db.execute(f"INSERT INTO t {rows} WHERE n % 2 = 1; SET masks = always; DELETE FROM t WHERE n % 500 = 0")
+    before, merges = content(db), count(cluster, "wide_merges")
+    db.execute("OPTIMIZE t")
+    assert (content(db), count(cluster, "wide_merges")) == (before, merges + 1)
+    files = sorted(
+        stored_keys(cluster, db, "outlet IS NULL, outlet::TEXT = 'nan', if(outlet::TEXT = 'nan', NULL, outlet)")
+    )
+    keys = [key for file in files for key in file]
+    assert keys == sorted(keys)
 
 
 def test_periods_with_few_rows_share_a_file_however_odd_their_dates(cluster, db):
@@ -162,6 +199,7 @@ def test_a_sort_catches_up_with_the_changes_that_overtook_it(make_cluster):
     with ThreadPoolExecutor() as pool:
         optimized = pool.submit(sorter.execute, "OPTIMIZE t")
         wait_until(lambda: answer(db, "FROM sys.queries WHERE sql = 'OPTIMIZE t' AND elapsed_ms > 200"), "the sort")
+        assert len(answer(db, "FROM sys.pins JOIN sys.queries USING (query_id) WHERE sql = 'OPTIMIZE t'")) == 1
         db.execute("UPDATE t SET note = 'mended' WHERE n % 333 = 0 AND n > 0; DELETE FROM t WHERE n = 7")
         db.execute("SET masks = never; UPDATE t SET note = 'rewritten' WHERE n = -1")
         expected = content(db)
@@ -186,10 +224,13 @@ def test_every_version_holds_while_sorts_race_with_random_changes(make_cluster, 
         expected[version(db)] = plain.execute(digest).fetchall()
 
     def keep_sorting():
-        for keys in itertools.cycle(["period(day, 7), outlet", "period(n, 9000), day", "period(day, 1), note"]):
+        # The second time, the one long period is merged with the rows that have come since, in slices.
+        orders = ["period(day, 7), outlet", "period(n, 9000), day", "period(day, 1), note"]
+        orders += 2 * ["period(n, 900000), note"]
+        for keys in itertools.cycle(orders):
             if done.is_set():
                 return
-            cluster.sql(f"ALTER TABLE t SET (cluster_by = '{keys}', file_rows = 5000)")
+            cluster.sql(f"ALTER TABLE t SET (cluster_by = '{keys}', file_rows = 2500)")
             cluster.sql("OPTIMIZE t")
 
     def catch_ups():
@@ -202,7 +243,7 @@ def test_every_version_holds_while_sorts_race_with_random_changes(make_cluster, 
         sorter = pool.submit(keep_sorting)
         try:
             for step in range(1500):
-                if step >= 150 and catch_ups() >= 10:
+                if step >= 150 and catch_ups() >= 10 and count(cluster, "wide_merges") >= 3:
                     break
                 rows, chance = f"n % 997 = {rng.randrange(997)} AND outlet < {rng.choice([1, 40])}", rng.random()
                 db.execute(f"SET masks = {'always' if rng.random() < 0.9 else 'never'}")
@@ -224,6 +265,7 @@ def test_every_version_holds_while_sorts_race_with_random_changes(make_cluster, 
             done.set()
         sorter.result()
     assert catch_ups() >= 10
+    assert count(cluster, "wide_merges") >= 3
     cluster.empty_caches()
     with cluster.connect() as db:
         assert {at: answer(db, f"{digest} AT (VERSION => {at})") for at in expected} == expected

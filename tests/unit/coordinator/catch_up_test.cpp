@@ -44,22 +44,30 @@ class CatchUpTest : public testing::Test {
     return rows;
   }
 
-  // Sorts the rows by a random key with so many values, into files of 300.
+  // Sorts the rows by a random key with so many values, in slices of 600 and into files of 300.
   std::optional<CaughtUp> Compact(const std::vector<catalog::LiveFile>& inputs, const catalog::FileDiff& since,
                                   uint32_t values) {
-    const std::vector<Row> rows = LiveRows(inputs);
+    std::map<int64_t, Row> rows;
+    for (int64_t first = 0; const catalog::LiveFile& input : inputs) {
+      for (const Row& row : LiveRows({input})) rows[first + row.second] = row;
+      first += static_cast<int64_t>(catalog::StoredRows(input.file));
+    }
     std::multimap<uint32_t, int64_t> by_key;
-    for (int64_t row = 0; row < std::ssize(rows); ++row) by_key.emplace(random_() % values, row);
-    load::RowOrigins origins(SIZE_MAX);
+    for (const int64_t row : rows | std::views::keys) by_key.emplace(random_() % values, row);
+    std::vector<std::string> origins;
     std::vector<catalog::pb::NewFile> outputs;
     sorted_.clear();
     for (const auto order = std::ranges::to<std::vector>(by_key | std::views::values);
-         const auto file : order | std::views::chunk(300)) {
-      origins.Add(file);
-      *outputs.emplace_back().mutable_file() = Plain(file.size()).file;
-      sorted_.emplace_back(std::from_range, file | std::views::transform([&](int64_t row) { return rows[row]; }));
+         const auto slice : order | std::views::chunk(600)) {
+      load::RowOrigins of_slice(SIZE_MAX);
+      for (const auto file : slice | std::views::chunk(300)) {
+        of_slice.Add(file);
+        *outputs.emplace_back().mutable_file() = Plain(file.size()).file;
+        sorted_.emplace_back(std::from_range, file | std::views::transform([&](int64_t row) { return rows[row]; }));
+      }
+      origins.push_back(std::move(of_slice).Finish());
     }
-    return CatchUp(inputs, outputs, std::move(origins).Finish(), since, [&](const catalog::pb::DataFile& entry) {
+    return CatchUp(inputs, outputs, origins, since, [&](const catalog::pb::DataFile& entry) {
       return std::ranges::to<std::vector>(masks_.at(entry.id()));
     });
   }

@@ -43,7 +43,7 @@ class Model {
   // Returns the number of rounds that had work.
   int Settle(Effort effort) {
     for (int rounds = 0;; ++rounds) {
-      const PeriodPlan plan = PlanPeriods(Describe(), {}, effort, 2);
+      const PeriodPlan plan = PlanPeriods(Describe(), {}, effort, 2, &KeysAcross);
       if (plan.groups.empty() || rounds == 200) return rounds;
       for (const PeriodGroup& group : plan.groups) Rewrite(group, plan);
     }
@@ -69,15 +69,24 @@ class Model {
   std::map<catalog::FileId, File> files;
   size_t arrived = 0;
   size_t rewritten = 0;
+  size_t largest_sort = 0;
   size_t reach = 4;
 
  private:
+  static std::string KeyOf(int64_t value) { return fmt::format("{}", 500'000 + value); }
+
+  static std::vector<std::string> KeysAcross(const std::pair<std::string, std::string>& range) {
+    const int low = std::stoi(range.first);
+    const auto key = [&](int step) { return std::to_string(low + ((std::stoi(range.second) - low) * step / 16)); };
+    return {std::from_range, std::views::iota(0, 17) | std::views::transform(key)};
+  }
+
   std::vector<DatedFile> Describe() const {
     std::vector<DatedFile> described;
     for (const auto& [id, file] : files) {
       const auto range = [&](auto field) {
         const auto [min, max] = std::ranges::minmax(file.samples | std::views::transform(field));
-        return std::pair(fmt::format("{}", 500'000 + min), fmt::format("{}", 500'000 + max));
+        return std::pair(KeyOf(min), KeyOf(max));
       };
       DatedFile& dated =
           described.emplace_back(catalog::RangedFile{.range = range(&Sample::key)}, range(&Sample::period), file.span);
@@ -99,13 +108,22 @@ class Model {
     }
     std::ranges::sort(samples);
     rewritten += samples.size();
+    ++version_;
+    const auto slice_of = [&](const Sample& sample) { return std::ranges::upper_bound(group.cuts, KeyOf(sample.key)); };
+    const auto together = [&](const Sample& a, const Sample& b) {
+      return group.cuts.empty() || slice_of(a) == slice_of(b);
+    };
+    for (const auto slice : samples | std::views::chunk_by(together)) Write(slice, group, plan);
+  }
+
+  void Write(std::span<const Sample> samples, const PeriodGroup& group, const PeriodPlan& plan) {
+    largest_sort = std::max(largest_sort, samples.size());
     std::map<int64_t, uint64_t> rows;
     for (const Sample& sample : samples) rows[sample.period] += kRowsPerSample;
-    ++version_;
     const load::PeriodCuts cuts{group.fewest_rows, plan.settled, group.fewest_joining};
     for (uint64_t done = 0; const load::PeriodFile& file : load::CutIntoFiles(rows, cuts, plan.file_rows)) {
       const size_t begin = done / kRowsPerSample;
-      const auto part = std::span(samples).subspan(begin, ((done += file.rows) / kRowsPerSample) - begin);
+      const auto part = samples.subspan(begin, ((done += file.rows) / kRowsPerSample) - begin);
       files[++last_id_] = {{part.begin(), part.end()}, file.span, version_};
     }
   }
@@ -122,6 +140,23 @@ TEST(PeriodPlanTest, ATableInOrderOfArrivalIsSortedInLittleMoreThanOnePass) {
   EXPECT_TRUE(model.IsOneRun());
   EXPECT_LT(model.rewrites_per_row(), 1.4);
   EXPECT_EQ(model.Settle(Effort::kWorthwhile), 0);
+}
+
+TEST(PeriodPlanTest, PeriodsOfManyFilesAreSortedInTwoPassesOfSmallSorts) {
+  for (const size_t files_of_period : {12, 120}) {
+    for (const Effort effort : {Effort::kComplete, Effort::kWorthwhile}) {
+      SCOPED_TRACE(fmt::format("{} files a period, effort {}", files_of_period, std::to_underlying(effort)));
+      Model model;
+      for (size_t file = 0; file < 6 * files_of_period; ++file)
+        model.Arrive(Model::kFullSamples, files_of_period * Model::kFullSamples, 0.01);
+      EXPECT_LT(model.Settle(effort), 100);
+      EXPECT_TRUE(effort == Effort::kWorthwhile || model.IsOneRun());
+      fmt::println("{} files: {:.2f} rewrites, {} files for a key", files_of_period, model.rewrites_per_row(),
+                   model.FilesThatMayHold({3, 400}));
+      EXPECT_LT(model.rewrites_per_row(), 2.3);
+      EXPECT_LT(model.largest_sort, 9 * Model::kFullSamples);
+    }
+  }
 }
 
 TEST(PeriodPlanTest, AnyTableEndsAsOneRun) {

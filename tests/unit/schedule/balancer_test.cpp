@@ -55,6 +55,16 @@ TEST_F(BalancerTest, CopiesTheHottestFileToAQuietWorkerAndWaitsForTheEffect) {
   EXPECT_TRUE(balancer.HoldersOf(kHot).empty());
 }
 
+TEST_F(BalancerTest, TasksGoWhereTheFewestAreForEachThread) {
+  workers = {{1, {.name = "a", .threads = 1}}, {2, {.name = "b", .threads = 3}}, {3, {.name = "c", .silent = true}}};
+  const auto place = [&](uint64_t scan) { return balancer.PlaceTask(scan, workers, Owners(workers, "")); };
+  std::multimap<WorkerId, uint64_t> placed;
+  for (uint64_t scan = 1; scan <= 8; ++scan) placed.emplace(place(scan), scan);
+  EXPECT_EQ(std::pair(placed.count(1), placed.count(2)), std::pair(2UZ, 6UZ));
+  balancer.EndTask(placed.find(1)->second);
+  EXPECT_EQ(place(9), 1);
+}
+
 TEST(HeldCopies, ComeOneAtATimeWithinABudgetAndLapseUnused) {
   HeldCopies held(100);
   const Instant now(1h);
