@@ -21,6 +21,7 @@ from tests.promises.aimed_checker import (
     DIALECTS,
     ERASURES,
     NEEDED,
+    RANKED,
     REQUESTS,
     SCANS,
     SHUFFLES,
@@ -32,6 +33,7 @@ from tests.promises.aimed_checker import (
 )
 from tests.promises.clients import GIVE_UP_S, Recorder, plain_rows
 from tests.support.cluster import Cluster, has_ended, wait_until
+from tests.support.metrics import metrics
 from tests.support.sessions import committed_version, version
 
 FILE_ROWS, LEDGER_ROWS, FIRST_JOB = 4, 1000, 10**6
@@ -62,7 +64,7 @@ class Run:
         for dialect in DIALECTS:
             with self.cluster.connect(options=f"-c dialect={dialect}") as db:
                 db.execute(f"CREATE VIEW {dialect}_view AS SELECT n, n / 2 AS half FROM ledger")
-        for sql in DATED:
+        for sql in (*DATED, RANKED, "OPTIMIZE ranked"):
             self.cluster.sql(sql)
         self.erase(Random(0))
 
@@ -130,6 +132,14 @@ class Run:
     def read_slices(self, draw):
         for condition in SLICES:
             self.read_slice(draw, condition)
+
+    def merge(self, draw):
+        def talk(db, event):
+            db.execute(f"SET masks = always; UPDATE ranked SET rank = 996 - rank WHERE n % 90 = {draw.randrange(90)}")
+            db.execute("OPTIMIZE ranked")
+            event["answer"] = plain_rows(db.execute("SELECT count(*), count(DISTINCT n) FROM ranked"))[0]
+
+        self.exchange("merge", SPARED, talk)
 
     def erase(self, draw):
         job, deadline = next(self.erasures), time.time() + GIVE_UP_S
@@ -221,7 +231,7 @@ class Run:
         clients = [(self.scan, 0.05, ("total", "cursor")), (self.scan, 0.05, SHUFFLES)]
         clients += [(self.ask_in_both_dialects, 0.03)] * 3 + [(self.request, 0.1)] * 3
         clients += [(self.strike_workers, 0), (self.strike_coordinator, 1.5)]
-        clients += [(self.read_slices, 0.05), (self.erase, 0.3)]
+        clients += [(self.read_slices, 0.05), (self.erase, 0.3), (self.merge, 0.5)]
         with ThreadPoolExecutor(len(clients)) as pool:
             tasks = [pool.submit(repeat, number, *client) for number, client in enumerate(clients)]
             try:
@@ -240,6 +250,7 @@ class Run:
         end |= {"erasures": [row for row in named if row[0] < FIRST_JOB], "ledger": LEDGER_ROWS}
         with self.cluster.connect(SPARED, row_factory=psycopg.rows.dict_row) as db:
             paths = db.execute(PATHS.format(files=self.files)).fetchone()
+        paths["wide merges"] = metrics(self.cluster.node(f"coordinator-{SPARED}")).get("varve_wide_merges_total", 0)
         self.recorder.add(kind="end", paths=paths | {"masks": len(self.masks)}, **end)
 
 

@@ -6,7 +6,7 @@ import numpy as np
 
 LONGEST_S = 60
 UNKNOWN = ("lost", "40003")
-EXCHANGES = ("scan", "text", "try", "slice", "erase")
+EXCHANGES = ("scan", "text", "try", "slice", "erase", "merge")
 
 
 def moments(values):
@@ -86,7 +86,11 @@ SLICES = {
     "day <> {k} % 20": lambda n, k: n // 20000 != k % 20,
     "store <= {k} AND n % 3 > 0": lambda n, k: (n % 100 <= k) & (n % 3 > 0),
 }
-NEEDED = ("masks", "sorts by periods", "reads of a sorted copy", "reads of a summary")
+# Its one period has many files, and a change of ranks leaves rows that belong in all of them.
+RANKED_ROWS = 8000
+RANKED = f"""CREATE TABLE ranked WITH (cluster_by = 'period(n, 100000), rank', file_rows = 500, auto_compact = false)
+    AS SELECT n + 4 AS n, n % 997 AS rank FROM range({RANKED_ROWS}) r(n)"""
+NEEDED = ("masks", "wide merges", "sorts by periods", "reads of a sorted copy", "reads of a summary")
 
 
 def is_told(attempt):
@@ -113,7 +117,7 @@ class Checker:
             if "error" in event and not self.may_fail(event):
                 yield "available", event
         seen = sorted((event["received"], event["version"]) for event in exchanges if is_told(event))[::-1]
-        newest, reads = 0, self.of["scan"] + self.of["text"] + self.of["slice"]
+        newest, reads = 0, self.of["scan"] + self.of["text"] + self.of["slice"] + self.of["merge"]
         for read in sorted(filter(is_told, reads), key=lambda event: event["sent"]):
             while seen and seen[-1][0] < read["sent"]:
                 newest = max(newest, seen.pop()[1])
@@ -138,6 +142,8 @@ class Checker:
         )
 
     def expected(self, read):
+        if read["kind"] == "merge":
+            return [RANKED_ROWS, RANKED_ROWS]
         if read["kind"] == "slice":
             n = np.arange(DATED_ROWS)
             erased = np.isin(n % ERASURES, [job for job, version in self.end["erasures"] if version <= read["as_of"]])
