@@ -3,12 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "coordinator/upkeep/build_plan.h"
+#include "coordinator/write/bulk_load.h"
+#include "coordinator/write/insertion.h"
 #include "sql/engine/summary_work.h"
 #include "sql/summary/definitions.h"
 #include "sql/summary/queries.h"
 
 namespace varve::coordinator {
 namespace {
+
+// Fewer cells cost a coordinator less than a further shuffle costs the workers.
+constexpr double kFewestCellsForWorkers = 500'000;
 
 bool HasSources(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& entries) {
   constexpr auto kId = &catalog::pb::DataFile::id;
@@ -21,6 +27,35 @@ const catalog::DerivedPart* PartOfSameRows(const BuildJob& job) {
   return is_same ? job.replaced[0] : nullptr;
 }
 
+// Empty if `compute` gives no cursor.
+std::optional<NewFiles> WriteCells(
+    const BuildJob& job, const BuildTools& tools, sql::StatementContext context,
+    const std::function<std::unique_ptr<sql::Cursor>(const sql::SummaryWork&)>& compute) {
+  static metrics::Counter by_workers("summary_files_of_workers_total", "Files of summaries that workers wrote");
+  const sql::pb::Summary& summary = sql::SummaryOf(*job.set);
+  const catalog::TableDefinition layout = sql::LayoutOfCells(summary, tools.table->definition());
+  double rows = 0;
+  for (const catalog::pb::DataFile& source : job.sources) rows += static_cast<double>(source.row_count());
+  std::shared_ptr<WritingExchange> writing;
+  if (!job.set->parts.empty() && rows * DensityOf(*job.set).rows >= kFewestCellsForWorkers) {
+    std::vector<std::string> keys;
+    for (const catalog::ColumnId key : layout.options.cluster_by())
+      keys.push_back(std::ranges::find(layout.columns, key, &catalog::pb::Column::id)->name());
+    writing = WritingExchange::Into(context, std::move(keys),
+                                    ReadyWorkers(tools.services, catalog::kDefaultWarehouse).size());
+    writing->plan = PlanOf(layout, tools.ticket);
+  }
+  const auto cells = compute(sql::SummaryWork(tools.services.engine, std::move(context), *tools.table, summary));
+  if (!cells) return std::nullopt;
+  NewFiles files =
+      tools.services.loader.WriteRows(*cells, {layout, [&] { return tools.upload.NewFileId(); }}, *tools.cancel);
+  if (writing) {
+    by_workers.Add(writing->files.size());
+    files.append_range(writing->files);
+  }
+  return files;
+}
+
 class SummaryBuilder : public Builder {
  public:
   uint64_t RowsOfFullPart() const override { return sql::kCellsOfPart; }
@@ -28,23 +63,19 @@ class SummaryBuilder : public Builder {
 
   catalog::pb::DerivedPart Build(const BuildJob& job, const BuildTools& tools) override {
     const sql::pb::Summary& summary = sql::SummaryOf(*job.set);
-    const sql::SummaryWork work(tools.services.engine, tools.ContextOver(job.sources), *tools.table, summary);
+    const sql::StatementContext context = tools.ContextOver(job.sources);
+    const sql::SummaryWork work(tools.services.engine, context, *tools.table, summary);
     catalog::pb::DerivedPart part;
     const catalog::DerivedPart* earlier = PartOfSameRows(job);
     const std::optional<sql::pb::SummaryFacts> facts = work.FindFacts(earlier);
     if (!facts) return part;
     part.set_facts(facts->SerializeAsString());
-    const load::WriteTarget target{sql::LayoutOfCells(summary, tools.table->definition()),
-                                   [&] { return tools.upload.NewFileId(); }};
-    const auto write = [&](sql::Cursor& cells) {
-      for (auto& file : tools.services.loader.WriteRows(cells, target, *tools.cancel))
-        *part.add_files() = std::move(file);
-    };
+    const auto since = [&](const sql::SummaryWork& writing) { return writing.CellsSince(*earlier, *facts); };
     try {
-      if (const auto cells = earlier ? work.CellsSince(*earlier, *facts) : nullptr) {
+      if (const auto files = earlier ? WriteCells(job, tools, context, since) : std::nullopt) {
         static metrics::Counter refreshed("summary_refreshes_total",
                                           "Parts of summaries of which only changed classes were computed");
-        write(*cells);
+        part.mutable_files()->Assign(files->begin(), files->end());
         refreshed.Add();
         return part;
       }
@@ -52,7 +83,8 @@ class SummaryBuilder : public Builder {
       tools.cancel->ThrowIfCanceled();
       spdlog::warn("a summary is built without its earlier cells: {}", error.what());
     }
-    write(*work.Cells());
+    const NewFiles files = WriteCells(job, tools, context, &sql::SummaryWork::Cells).value();
+    part.mutable_files()->Assign(files.begin(), files.end());
     return part;
   }
 

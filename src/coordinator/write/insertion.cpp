@@ -13,72 +13,68 @@ constexpr size_t kFewestToSort = 3;
 
 }  // namespace
 
-// Has the fragment that gives the result write it, and keeps the files of its accepted batches.
-class Insertion::WritingExchange : public sql::Exchange {
+// It starts when it is first read: a new table's columns are known only once its query is planned.
+class WritingExchange::Stream : public sql::BatchStream {
  public:
-  explicit WritingExchange(std::shared_ptr<sql::Exchange> workers) : workers_(std::move(workers)) {}
+  Stream(WritingExchange& exchange, sql::Fragment fragment) : exchange_(exchange), fragment_(std::move(fragment)) {}
 
-  std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
-    if (!fragment.gives_result) return workers_->Start(std::move(fragment));
-    return std::make_unique<Stream>(*this, std::move(fragment));
+  std::optional<std::string> Next() override {
+    if (!batches_) Start();
+    std::optional<std::string> batch = batches_->Next();
+    if (!batch || !writes_) return batch;
+    exec::pb::Written written = ParseWritten(*batch);
+    exchange_.files.append_range(written.files());
+    return std::move(*written.mutable_rows());
   }
 
-  std::shared_ptr<sql::Shuffle> StartShuffle(sql::Fragment fragment) override {
-    return workers_->StartShuffle(std::move(fragment));
-  }
-
-  void Restart() override {
-    files.clear();
-    workers_->Restart();
-  }
-
-  std::optional<exec::pb::WritePlan> plan;
-  NewFiles files;
+  sql::ScanCounters counters() const override { return batches_ ? batches_->counters() : sql::ScanCounters(); }
 
  private:
-  // It starts when it is first read: a new table's columns are known only once its query is planned.
-  class Stream : public sql::BatchStream {
-   public:
-    Stream(WritingExchange& exchange, sql::Fragment fragment) : exchange_(exchange), fragment_(std::move(fragment)) {}
-
-    std::optional<std::string> Next() override {
-      if (!batches_) Start();
-      std::optional<std::string> batch = batches_->Next();
-      if (!batch || !writes_) return batch;
-      exec::pb::Written written = ParseWritten(*batch);
-      exchange_.files.append_range(written.files());
-      return std::move(*written.mutable_rows());
+  void Start() {
+    writes_ = exchange_.plan && (fragment_.ordered || !load::LoadsAreSorted(exchange_.plan->options()));
+    if (writes_) {
+      exchange_.plan->set_by_ranges(fragment_.ordered);
+      fragment_.plan = exec::WithWriting(std::move(fragment_.plan), *exchange_.plan);
+      fragment_.batch_time = kWritingBatchTime;
     }
+    batches_ = exchange_.workers_->Start(std::move(fragment_));
+  }
 
-    sql::ScanCounters counters() const override { return batches_ ? batches_->counters() : sql::ScanCounters(); }
-
-   private:
-    void Start() {
-      writes_ = exchange_.plan && (fragment_.ordered || !load::LoadsAreSorted(exchange_.plan->options()));
-      if (writes_) {
-        exchange_.plan->set_by_ranges(fragment_.ordered);
-        fragment_.plan = exec::WithWriting(std::move(fragment_.plan), *exchange_.plan);
-        fragment_.batch_time = kWritingBatchTime;
-      }
-      batches_ = exchange_.workers_->Start(std::move(fragment_));
-    }
-
-    WritingExchange& exchange_;
-    sql::Fragment fragment_;
-    std::unique_ptr<sql::BatchStream> batches_;
-    bool writes_ = false;
-  };
-
-  const std::shared_ptr<sql::Exchange> workers_;
+  WritingExchange& exchange_;
+  sql::Fragment fragment_;
+  std::unique_ptr<sql::BatchStream> batches_;
+  bool writes_ = false;
 };
+
+std::shared_ptr<WritingExchange> WritingExchange::Into(sql::StatementContext& context,
+                                                       std::vector<std::string> cluster_by, size_t workers) {
+  if (workers >= kFewestToSort) context.cluster_by = std::move(cluster_by);
+  auto exchange = std::make_shared<WritingExchange>(context.exchange);
+  context.exchange = exchange;
+  return exchange;
+}
+
+std::unique_ptr<sql::BatchStream> WritingExchange::Start(sql::Fragment fragment) {
+  if (!fragment.gives_result) return workers_->Start(std::move(fragment));
+  return std::make_unique<Stream>(*this, std::move(fragment));
+}
+
+std::shared_ptr<sql::Shuffle> WritingExchange::StartShuffle(sql::Fragment fragment) {
+  return workers_->StartShuffle(std::move(fragment));
+}
+
+void WritingExchange::Restart() {
+  files.clear();
+  workers_->Restart();
+}
 
 Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sql::Query& query,
                      std::shared_ptr<const catalog::Table> target, std::vector<std::string> cluster_by)
     : tools_(tools), upload_(transaction.upload()), ticket_(tools.services.file_names, upload_) {
   sql::StatementContext context = tools.new_context();
   cancel_ = context.cancel;
-  if (ReadyWorkers(tools.services, tools.warehouse).size() >= kFewestToSort) context.cluster_by = std::move(cluster_by);
-  context.exchange = exchange_ = std::make_shared<WritingExchange>(context.exchange);
+  exchange_ =
+      WritingExchange::Into(context, std::move(cluster_by), ReadyWorkers(tools.services, tools.warehouse).size());
   const auto scan = context.change = target ? std::make_shared<sql::ChangeScan>(std::move(target)) : nullptr;
   rows_ = tools.services.engine.Execute(query, tools.parameters, std::move(context));
   if (scan) {

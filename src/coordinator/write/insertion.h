@@ -1,12 +1,35 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
 #include "coordinator/write/write_tools.h"
 
 namespace varve::coordinator {
+
+// Has the fragment that gives a query's result write it, and keeps the files of its accepted batches. Rows that are not
+// written so still reach the query's cursor.
+class WritingExchange : public sql::Exchange {
+ public:
+  explicit WritingExchange(std::shared_ptr<sql::Exchange> workers) : workers_(std::move(workers)) {}
+  // Puts one in front of the context's exchange. `cluster_by` names the result's columns that the files are sorted by.
+  static std::shared_ptr<WritingExchange> Into(sql::StatementContext& context, std::vector<std::string> cluster_by,
+                                               size_t workers);
+
+  std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override;
+  std::shared_ptr<sql::Shuffle> StartShuffle(sql::Fragment fragment) override;
+  void Restart() override;
+
+  std::optional<exec::pb::WritePlan> plan;  // To be set before the cursor is read.
+  NewFiles files;
+
+ private:
+  class Stream;
+
+  const std::shared_ptr<sql::Exchange> workers_;
+};
 
 // The query of an INSERT or a CREATE TABLE AS on its way into files. Workers write them if they compute the whole
 // result; the coordinator writes whatever rows reach it.
@@ -22,8 +45,6 @@ class Insertion {
   NewFiles Write(const catalog::TableDefinition& table);
 
  private:
-  class WritingExchange;
-
   const WriteTools& tools_;
   meta::Upload& upload_;
   const FileNames::Ticket ticket_;

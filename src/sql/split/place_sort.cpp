@@ -135,7 +135,9 @@ void Placer::PlaceClustered(OperatorPtr& plan, Distribution rows, std::span<cons
   }
   // So that a key with most of the rows is cut too.
   orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, Call(binder_, "random", {}));
-  const bool is_few = IsFew(static_cast<double>(plan->estimated_cardinality) / kClusteredOverSortedRows);
+  // Whoever bounds the estimates knows the size better, and has asked for this.
+  const bool is_few = options_.most_groups == UINT64_MAX &&
+                      IsFew(static_cast<double>(plan->estimated_cardinality) / kClusteredOverSortedRows);
   if (!is_few && ShuffleByRanges(plan, rows, orders)) return steps_.Gather(plan, Stage::Output::kRanges);
   Gather(plan, rows);
 }

@@ -105,6 +105,9 @@ std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinitio
     columns.push_back(key.is_whole() ? groups.back() : fmt::format("min(facts.{})", TextOfColumn(key.column_id())));
   }
   for (const Measure& measure : summary.measures()) columns.push_back(CallOf(measure) + "::" + measure.type());
+  for (const catalog::TableDefinition layout = LayoutOfCells(summary, table);
+       auto [text, column] : std::views::zip(columns, layout.columns))
+    text += " AS " + column.name();
   const std::string ending =
       groups.empty() ? "HAVING count(*) > 0" : fmt::format("GROUP BY {}", fmt::join(groups, ", "));
   return fmt::format("SELECT {} FROM {} WHERE {} {}", fmt::join(columns, ", "), joins.from, condition, ending);

@@ -412,3 +412,24 @@ def test_a_join_can_look_up_the_rows_of_a_region_or_of_a_mask(db):
     query = """SELECT door, max(amount) FROM (SELECT * FROM visits UNION ALL SELECT * FROM visits) v
                JOIN sales ON outlet = place WHERE channel = 'c1' AND day = '2026-01-03' GROUP BY 1"""
     assert checked(db, query) == {"daily"}
+
+
+def test_workers_write_the_parts_of_a_large_summary(make_cluster):
+    cluster = make_cluster(workers=3)
+    with cluster.connect() as db:
+        db.execute("""SET result_reuse = off;
+            CREATE TABLE items AS SELECT n::int AS id, (n % 400)::int AS kind FROM range(800) r(n);
+            CREATE TABLE t WITH (file_rows = 500000) AS SELECT (n % 700)::int AS outlet,
+                (hash(n) % 800)::int AS item, floor(n / 2000000)::int AS day, n FROM range(8000000) r(n);
+            CREATE SUMMARY large AS SELECT sum(n) FROM t JOIN items ON id = item GROUP BY day, outlet, kind""")
+        query = "SELECT kind, day, sum(n) FROM t JOIN items ON id = item WHERE outlet <> 5 GROUP BY 1, 2 ORDER BY 1, 2"
+        for change in ["SELECT 1", "UPDATE items SET kind = 9 WHERE id = 3"]:
+            db.execute(change)
+            db.execute("OPTIMIZE t")
+            assert count(cluster, "summary_files_of_workers") > 0
+            answers = []
+            for derived in ["on", "off"]:
+                db.execute(f"SET derived_files = {derived}")
+                answers.append(db.execute(query).fetchall())
+            assert answers[0] == answers[1]
+        assert db.execute("SELECT count(*) FROM sys.queries WHERE served_by = 'large'").fetchone() == (2,)
