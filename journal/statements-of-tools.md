@@ -29,3 +29,8 @@ refused); Cube 19 of 19; Ibis 19 of 19; Superset 32 of 33 (its cost estimate is 
 
 dbt's PostgreSQL adapter is not on conda-forge and came from its public source, so CI runs Cube instead. Grafana is not
 on conda-forge either. It, Metabase, DBeaver and Npgsql were not run.
+
+Later `EXPLAIN` got a cost: the rows of the files to read, at PostgreSQL's 0.01 each. `DROP COLUMN ... CASCADE` binds the
+table's views before and after, and drops those that it broke, since a view lists all its source's columns and not the
+used ones. dbt itself was not run again, as no registry in reach has its adapter. `tests/dialect/cases/dbt.sql` has
+statements like its own, sent by a user who is no administrator.

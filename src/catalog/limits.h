@@ -37,6 +37,7 @@ inline constexpr uint64_t kMinHistoryVersions = 10'000;
 inline constexpr size_t kMaxHistoryRows = 1'000'000;
 
 inline constexpr size_t kMaxViewBytes = 1 << 20;
+inline constexpr size_t kMaxPolicyBytes = 256 << 10;  // Of one table.
 inline constexpr size_t kMaxCommentBytes = 4096;
 inline constexpr size_t kMaxDefaultBytes = 4096;
 inline constexpr size_t kMaxVersionsInChanges = 100'000;

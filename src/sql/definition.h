@@ -38,6 +38,7 @@ struct ColumnChange {
   std::string name;
   catalog::pb::Column to;  // The new column, or the one property that changes.
   Dialect dialect = Dialect::kDuckDb;
+  bool cascade = false;  // The views and policies that need a dropped column go too.
 };
 
 struct AlterColumns {
@@ -145,6 +146,17 @@ struct ChangeRoles {
   std::vector<std::string> users;
 };
 
+// What ALTER POLICY leaves out stays as it is.
+struct ChangePolicy {
+  enum class Verb { kCreate, kAlter, kDrop, kEnable, kDisable };
+  Verb verb = Verb::kCreate;
+  bool if_exists = false;
+  catalog::TableName table;
+  catalog::pb::Policy policy;      // Its conditions have only their text and dialect.
+  std::vector<std::string> roles;  // An empty name is CURRENT_USER.
+  std::string new_name;
+};
+
 struct SetComment {
   catalog::TableName object;
   std::optional<catalog::pb::ObjectKind> kind;  // Empty for a column.
@@ -155,7 +167,8 @@ struct SetComment {
 struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
-               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze, DeclareDerived>
+               DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze, DeclareDerived,
+               ChangePolicy>
       action;
 
   // The query whose parameters are the statement's, if there is one.

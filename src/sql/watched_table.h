@@ -10,6 +10,10 @@ namespace varve::sql {
 
 using TableColumns = std::vector<catalog::pb::Column>;
 
+// The content of these is the digest of the test by which policies show a user rows. It can change while the table does
+// not.
+inline const TableColumns kVisibleRows;
+
 // A table that notes what a statement learns of it, since a kept result holds only while all that stays true.
 class WatchedContent {
  public:

@@ -36,6 +36,9 @@ def differences(postgres, varve, script):
 @pytest.mark.parametrize("file", CASES, ids=lambda file: file.stem)
 def test_as_in_postgres(cluster, postgres_dsn, file):
     script = f'CREATE SCHEMA "{file.stem}";\nSET search_path = "{file.stem}";\n{file.read_text()}'
-    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
+    login = {"user": "builder", "password": "pw"} if file.stem == "dbt" else {}
+    if login:
+        cluster.sql("CREATE USER builder PASSWORD 'pw'; GRANT CREATE ON DATABASE varve TO builder")
+    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect(**login) as varve:
         found = list(differences(postgres, varve, script))
     assert not found, "\n".join(found)

@@ -39,7 +39,7 @@ MINIMUMS = {
     "refill": 5,
     "resize": 2,
     "rollback": 2,
-    **dict.fromkeys(["append", "optimize", "repaired", "repaired past"], 5),
+    **dict.fromkeys(["append", "optimize", "repaired", "repaired past", "under a policy"], 5),
     **dict.fromkeys([*steps.SQL.keys() - {"append"}, "row changes", "changes"], 1),
     "query": 20,
     "join": 10,

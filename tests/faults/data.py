@@ -21,6 +21,10 @@ DERIVED = [
     f"CREATE SORTED COPY {table}_sorted AS SELECT batch, i, amount FROM {table} ORDER BY {column}"
     for table, (column, _) in SLICES.items()
 ]
+# A policy shows this user the rows of `stock` and of its clones whose `i` is among these, which change with `chain`.
+GUEST = {"user": "guest", "password": "guest-password"}
+SHOWN = "SELECT amount * 3 % 32 FROM chain ORDER BY amount DESC LIMIT 12"
+POLICY = ["ALTER TABLE stock ENABLE ROW LEVEL SECURITY", f"CREATE POLICY some ON stock USING (i IN ({SHOWN}))"]
 
 # Only in runs with --chosen. It is large enough for Varve to choose its order, a sorted copy and summaries.
 VISITS, VISIT_ROWS = "visits", 4_100_000

@@ -20,6 +20,10 @@ CHANGED_VERSIONS = 40
 MOSTLY_RETAINED = (6, 3, 1)
 
 
+def checksums(results):
+    return [zlib.crc32(repr(sorted(rows)).encode()) for rows in results]
+
+
 class Repairers:
     def __init__(self, writers, readers, timing):
         self._writers, self._readers, self._timing = writers, readers, timing
@@ -83,12 +87,26 @@ class Repairers:
             client.execute("BEGIN")
             sums = [data.sums_of(self._view(client, entry, STOCK))]
             sums += [client.execute(data.summary([source])) for source in (STOCK, data.in_slices(STOCK))]
-            entry["sums"] = [zlib.crc32(repr(sorted(each)).encode()) for each in sums]
+            entry["sums"] = checksums(sums)
             masks = client.execute(f"SELECT mask_key FROM sys.files WHERE table_name = '{STOCK}' AND masked_rows > 0")
             entry["masked"] = bool(masks)
             client.execute("COMMIT")
 
         client.run("read", body, form="repaired derived", views=[], table=STOCK)
+
+    def read_as_guest(self, client):
+        """The model judges the rows that the policy leaves, and the sorted copy must give their `sums`."""
+        table = client.random.choices([STOCK, TRIAL], [2, 1])[0]
+
+        def body(entry):
+            client.execute(f"SET result_reuse = {client.random.choice(['on', 'off'])}")
+            client.execute("BEGIN")
+            shown = [i for (i,) in client.execute(data.SHOWN)]
+            sums = data.sums_of(self._view(client, entry, table, shown=shown)), client.execute(data.summary([table]))
+            entry["sums"] = checksums(sums)
+            client.execute("COMMIT")
+
+        client.run("read", body, form="under a policy", views=[], table=table)
 
     def read_past(self, client):
         if not (past := self._readers.pick_commit(client)):
@@ -123,12 +141,14 @@ class Repairers:
             self._newest_batch = write["batch"]
         return entry
 
-    def _view(self, client, entry, table, at=""):
+    def _view(self, client, entry, table, at="", **fields):
         rows = client.execute(f"SELECT batch, i, amount, _loaded_version, * FROM {table} {at}")
         skipped = steps.FIXED + 3
         added = [[column.name, TYPES[column.type_code]] for column in client.columns[skipped:]]
         batches = steps.fingerprint(row[: steps.FIXED] + row[skipped:] for row in rows)
-        entry["views"].append({"tables": [table], "version": client.version(), "added": added, "batches": batches})
+        entry["views"].append(
+            {"tables": [table], "version": client.version(), "added": added, "batches": batches} | fields
+        )
         if table == STOCK and not at:
             self._added = [name for name, _ in added]
         return rows

@@ -132,7 +132,8 @@ class Replay:
             return "exact", "a table was read that did not exist"
         if view["added"] != [list(column) for column in table.added]:
             return "exact", f"the added columns are {view['added']}, not {table.added}"
-        return difference("batches", view["batches"], steps.fingerprint(table.rows))
+        rows = [row for row in table.rows if row[1] in view["shown"]] if "shown" in view else table.rows
+        return difference("batches", view["batches"], steps.fingerprint(rows))
 
     def _changes(self, after, until, view, states):
         signed_rows = (

@@ -15,7 +15,9 @@ import threading
 import time
 import traceback
 
-from tests.faults import store_listing, writers
+from psycopg.conninfo import make_conninfo
+
+from tests.faults import data, store_listing, writers
 from tests.faults.client import Client
 from tests.faults.readers import Readers
 from tests.faults.record import Recorder, Timing, now
@@ -84,7 +86,7 @@ class Workload:
             roles += [(write.add_visits, 2, None), *((read.visits, 0.05, home) for home in 2 * homes)]
         return [
             (self._new_client(f"{task.__name__}-{n}", home), task, pause) for n, (task, pause, home) in enumerate(roles)
-        ]
+        ] + [(self._new_client("guest", **data.GUEST), repair.read_as_guest, 0.2)]
 
     def _spoil_derived(self, client):
         def body(entry):
@@ -97,9 +99,10 @@ class Workload:
 
         client.run("files", body)
 
-    def _new_client(self, name, home=None):
+    def _new_client(self, name, home=None, **login):
         choices = random.Random(f"{self._options.seed} {name}")
-        self._clients.append(Client(name, self._options.dsn, self._recorder, choices, home))
+        dsns = [make_conninfo(dsn, **login) for dsn in self._options.dsn]
+        self._clients.append(Client(name, dsns, self._recorder, choices, home))
         return self._clients[-1]
 
     def _repeat(self, client, task, pause_s):

@@ -42,7 +42,10 @@ class Writers:
         for table, rows in data.CREATED.items():
             statements += [f"CREATE TABLE {table} ({data.COLUMNS})", f"ALTER TABLE {table} SET (file_rows = {rows})"]
         statements += [f"ALTER TABLE {table} SET (cluster_by = 'period(batch, 16), amount')" for table in data.SORTED]
-        return self.send(client, self.new("create", clears=list(data.CREATED)), statements + data.DERIVED)
+        created = self.send(client, self.new("create", clears=data.CREATED), statements + data.DERIVED + data.POLICY)
+        guest = ["CREATE USER {user} PASSWORD '{password}'", "GRANT READ ON SCHEMA public TO {user}"]
+        self.send(client, self.new("create"), [statement.format_map(data.GUEST) for statement in guest])
+        return created
 
     def create_visits(self, client):
         self.send(client, self.new("create", clears=[data.VISITS]), [data.CREATE_VISITS])

@@ -1,6 +1,7 @@
 #include "catalog/access/access_draft.h"
 
 #include "base/error.h"
+#include "catalog/access/policies.h"
 #include "catalog/names.h"
 
 namespace varve::catalog {
@@ -24,13 +25,22 @@ void AccessDraft::Authorize(const pb::Operation& operation) const {
   if (const pb::UserChange& change = operation.change_user(); operation.has_change_user()) {
     const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ && !change.has_admin();
     if (!own_password) rights_.RequireAdmin("create, change or drop users");
+    const auto is_own_limit = [&](const pb::SettingDefault& old) {
+      return old.user() == writer_ && IsLimit(old.name());
+    };
+    const bool resets_all = change.has_setting() && change.setting().name().empty();
+    if (resets_all ? std::ranges::any_of(before_->defaults(), is_own_limit) : IsLimit(change.setting().name()))
+      rights_.RequireAdmin("change a limit");
   }
   if (operation.has_change_role()) rights_.RequireAdmin("grant or revoke roles");
   if (IsTemporary(operation.table().schema())) return;
   if (operation.has_create_warehouse()) rights_.RequireAdmin("create warehouses");
   if (operation.has_alter_warehouse()) rights_.Require(pb::WRITE, OnWarehouse(operation.alter_warehouse().name()));
   if (operation.has_drop_warehouse()) rights_.Require(pb::ADMIN, OnWarehouse(operation.drop_warehouse().name()));
-  if (operation.create_table().kind() == pb::SCHEMA) rights_.RequireAdmin("create schemas");
+  if (operation.create_table().kind() == pb::SCHEMA) {
+    if (rights_.On(OnDatabase()) < pb::WRITE) rights_.RequireAdmin("create schemas without CREATE on the database");
+    return;
+  }
   if (operation.clone().undrop() && rules_ > 0) return;
   if (operation.has_create_table() || operation.has_clone()) {
     rights_.Require(pb::WRITE, OnSchemaOrDefault(operation.table().schema()));
@@ -41,7 +51,10 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
   if (rights_.is_admin()) return;
   const bool changes_only_rows =
       operation.has_append() || operation.has_rewrite() || operation.has_truncate() || operation.has_restore();
-  if (changes_only_rows) return rights_.RequireToWrite(operation.label(), table);
+  if (changes_only_rows) {
+    rights_.RequireToWrite(operation.label(), table);
+    return RequireObeyed(operation, table, rights_);
+  }
   rights_.Require(pb::ADMIN, table);
   if (!operation.has_rename()) return;
   const pb::Grant target = OnSchemaOrDefault(operation.rename().schema());
@@ -113,8 +126,12 @@ void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
     }
   }
   pb::GrantChange administer;
+  administer.set_user(writer_);
   administer.mutable_grant()->set_level(pb::ADMIN);
-  if (!rights_.is_admin()) SetLevel(table, writer_, administer);
+  if (rights_.is_admin()) return;
+  const TableDefinition& made = table.definition;
+  if (made.kind == pb::SCHEMA && !IsTemporary(made.name.schema)) return Grant(administer, OnSchema(made.name.schema));
+  SetLevel(table, writer_, administer);
 }
 
 void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version dropped) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "catalog/access/policies.h"
 #include "catalog/access/rights.h"
 #include "catalog/access/visibility.h"
 #include "catalog/files/table_files.h"
@@ -89,12 +90,15 @@ class RestrictedSnapshot final : public Snapshot {
     const bool is_admin = visibility_.rights().is_admin() && (!newer || newer->rights().is_admin());
     std::vector<HistoryEntry> entries = base_->History();
     std::map<TableId, bool> readable;
+    std::set<TableId> ruled;
     std::erase_if(entries, [&](const HistoryEntry& entry) {
       const TableId id = entry.table_id;
       if (id == 0) return !is_admin && entry.user_name != user_.name;
       const auto [known, is_new] = readable.try_emplace(id);
       if (is_new) known->second = visibility_.OpensAnyVersion(id) && (!newer || newer->OpensAnyVersion(id));
-      return !known->second;
+      if (is_new && (visibility_.HidesRowsOf(id) || (newer && newer->HidesRowsOf(id)))) ruled.insert(id);
+      // Even the user's own OPTIMIZE counts all rows.
+      return !known->second || (ruled.contains(id) && (entry.user_name != user_.name || entry.operation == "OPTIMIZE"));
     });
     return entries;
   }
@@ -125,15 +129,23 @@ class RestrictedSnapshot final : public Snapshot {
     const std::set<ColumnId> open = visibility_.OpenColumns(whole, at, purpose);
     if (open.empty()) visibility_.Refuse(whole, at);
     if (const auto newer = RevokingVisibility(whole, at, open)) newer->Refuse(whole, at);
-    if (open.size() == whole.columns.size()) return table;
+    std::optional<pb::RowRule> rule = visibility_.RuleOf(whole, at);
+    if (const std::shared_ptr<Visibility> newer = newer_visibility_) {
+      const std::optional<pb::RowRule> next = newer->RuleOf(whole, at);
+      if (next && !(rule && AreSame(*rule, *next))) RefuseChangedPolicies(whole);
+    }
+    if (open.size() == whole.columns.size() && !rule) return table;
     const auto definition = std::make_shared<TableDefinition>(whole);
+    if (rule) *definition->options.mutable_row_rule() = *std::move(rule);
     KeepOnly(open, *definition);
     return MakeTable(definition, table->files());
   }
 
-  std::shared_ptr<const Table> Whole(std::shared_ptr<const Table> table, Version at) {
-    if (Visible(table, at, Purpose::kRead) != table) visibility_.Refuse(table->definition(), at);
-    return table;
+  std::shared_ptr<const Table> Whole(const std::shared_ptr<const Table>& table, Version at) {
+    auto seen = Visible(table, at, Purpose::kRead);
+    if (seen && seen->definition().columns.size() < table->definition().columns.size())
+      visibility_.Refuse(table->definition(), at);
+    return seen;
   }
 
   const std::shared_ptr<Snapshot> base_;

@@ -71,6 +71,10 @@ bool Rights::HasRole(const std::string& name) const {
   return is_admin() || std::ranges::contains(roles_ | std::views::keys, name, &pb::User::name);
 }
 
+bool Rights::HasRoleWithId(uint64_t id) const {
+  return std::ranges::contains(roles_ | std::views::keys, id, &pb::User::id);
+}
+
 void Rights::Require(pb::Level level, const pb::Grant& object) const {
   if (On(object) < level) Refuse(level, Lowercase(pb::Grant::Scope_Name(object.scope())), object.name());
 }

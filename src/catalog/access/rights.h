@@ -32,6 +32,8 @@ class Rights {
   // Those that are granted one by one.
   std::set<ColumnId> ColumnsOf(TableId table) const;
   bool HasRole(const std::string& name) const;
+  // Of the user, a role of theirs, or everyone.
+  bool HasRoleWithId(uint64_t id) const;
 
   // For a schema or a warehouse.
   void Require(pb::Level level, const pb::Grant& object) const;

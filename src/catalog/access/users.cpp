@@ -53,6 +53,8 @@ pb::Grant OnColumn(TableId table, ColumnId column) {
 pb::Grant OnSchema(const std::string& schema) { return OnName(pb::Grant::SCHEMA, schema); }
 pb::Grant OnWarehouse(const std::string& warehouse) { return OnName(pb::Grant::WAREHOUSE, warehouse); }
 
+pb::Grant OnDatabase() { return OnName(pb::Grant::DATABASE, "varve"); }
+
 const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object) {
   const int place = PlaceOf(user, object);
   const bool found = place < user.grants_size() && ObjectOf(user.grants(place)) == ObjectOf(object);
@@ -176,7 +178,13 @@ void Users::Apply(const pb::RoleChange& change, Version version) {
 
 std::map<std::string, std::string> Users::DefaultsFor(const std::string& user) const {
   std::map<std::string, std::string> values;
-  for (const std::string& holder : {std::string(kEveryone), std::string(), user}) {
+  std::vector<std::string> holders = {kEveryone, "", user};
+  if (const pb::User* known = Find(user)) {
+    for (const pb::User* role : WithRoles(*known) | std::views::keys | std::views::reverse) {
+      if (role->id() != 0) holders.push_back(role->name());
+    }
+  }
+  for (const std::string& holder : holders) {
     for (const auto& setting : std::ranges::equal_range(*defaults_, holder, {}, &pb::SettingDefault::user)) {
       values[setting.name()] = setting.value();
     }

@@ -31,6 +31,14 @@ pb::Grant OnTable(TableId table);
 pb::Grant OnColumn(TableId table, ColumnId column);
 pb::Grant OnSchema(const std::string& schema);
 pb::Grant OnWarehouse(const std::string& warehouse);
+pb::Grant OnDatabase();
+
+// These settings are limits, which only an administrator can change.
+inline constexpr const char* kMaxTimeoutSetting = "max_statement_timeout";
+inline constexpr const char* kMaxStatementsSetting = "max_statements";
+inline bool IsLimit(std::string_view setting) {
+  return setting == kMaxTimeoutSetting || setting == kMaxStatementsSetting;
+}
 
 const pb::Grant* FindGrant(const pb::User& user, const pb::Grant& object);
 pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
@@ -59,8 +67,8 @@ class Users {
   // The user, everyone, and their roles at any depth, each with the version since which it has counted.
   std::vector<std::pair<const pb::User*, Version>> WithRoles(const pb::User& user) const;
 
-  // By the settings' names: the defaults that the database was made with, over them its present ones, and over those
-  // the user's own.
+  // By the settings' names: the defaults that the database was made with, over them its present ones, then those of
+  // the user's roles, the nearest last, and over those the user's own.
   std::map<std::string, std::string> DefaultsFor(const std::string& user) const;
   // Sorted by user and name.
   const std::vector<pb::SettingDefault>& defaults() const { return *defaults_; }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/access/policies.h"
 #include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
 
@@ -86,6 +87,16 @@ std::set<ColumnId> Visibility::GrantedColumns(const TableDefinition& table, Vers
   }
   return open;
 }
+
+std::optional<pb::RowRule> Visibility::RuleOf(const TableDefinition& table, Version at) {
+  if (rights_.is_admin()) return std::nullopt;
+  const Lineage* lineage = at < today_ ? LineageOf(table.id) : nullptr;
+  if (!lineage) return RuleFor(rights_, table);
+  if (rights_.On(*lineage) == pb::ADMIN) return std::nullopt;
+  return RuleFor(rights_, table, TodaysSecurity(snapshot_, today_, *lineage, table));
+}
+
+bool Visibility::HidesRowsOf(TableId table) { return RuleOf({.id = table}, 0).has_value(); }
 
 bool Visibility::OpensAnyVersion(TableId table) {
   if (rights_.is_admin()) return true;

@@ -26,6 +26,9 @@ class Visibility {
 
   // The columns that are open of `table`, which is as version `at` had it. Empty if it is closed.
   std::set<ColumnId> OpenColumns(const TableDefinition& table, Version at, Purpose purpose);
+  // Empty if today's policies leave all its rows open.
+  std::optional<pb::RowRule> RuleOf(const TableDefinition& table, Version at);
+  bool HidesRowsOf(TableId table);
   // Whether a grant on more than its columns opens some version.
   bool OpensAnyVersion(TableId table);
   // Throws 42501.

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "catalog/access/access_draft.h"
+#include "catalog/access/policies.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
 #include "catalog/tables/column_trail.h"
@@ -71,7 +72,8 @@ class Drafter {
     for (TableChange& change : changes_) {
       if (change.base && !HaveSameSources(change.definition, change.base->definition())) {
         change.redefined = true;
-        if (change.labels.empty()) change.labels.emplace_back("ALTER VIEW");
+        if (change.labels.empty())
+          change.labels.emplace_back(IsTied(change.definition) ? "ALTER VIEW" : "ALTER POLICY");
       }
       const bool leaves_no_trace = change.labels.empty() || (change.dropped && !change.base);
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
@@ -88,6 +90,7 @@ class Drafter {
                                                    : Create(NewDefinition(name, operation.create_table()));
       const bool inherits = !operation.has_clone() || IsTemporary(operation.clone().source().schema());
       if (rules_ > 0 && operation.keeps_grants() && inherits && last_dropped_) RequireSameOptions(*last_dropped_);
+      if (operation.keeps_grants() && last_dropped_) RequireSamePolicies(*last_dropped_);
       access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
       if (operation.keeps_grants())
         ties_.Point(std::exchange(of_last_dropped_, {}), ViewTies::Live(created.definition.name));
@@ -96,7 +99,8 @@ class Drafter {
     TableChange& change = Existing(operation.table());
     if (!IsPastTemporary(change.definition)) access_.Authorize(operation, change.definition);
     const bool names_columns = operation.set_comment().column_id() != 0 || operation.set_options().cluster_by() ||
-                               operation.has_set_key() || operation.has_set_derived();
+                               operation.has_set_key() || operation.has_set_derived() ||
+                               operation.has_set_row_security();
     if (rules_ > 0 && names_columns) RequireSameColumns(change);
     if (operation.has_drop_table()) {
       Drop(change);
@@ -130,7 +134,8 @@ class Drafter {
     access_.rights().Require(pb::ADMIN, object);
     if (object.scope() == pb::Grant::SCHEMA) {
       SchemaSpelling(object.name());
-    } else if (!std::ranges::contains(draft_.warehouses, object.name(), &pb::Warehouse::name)) {
+    } else if (object.scope() == pb::Grant::WAREHOUSE &&
+               !std::ranges::contains(draft_.warehouses, object.name(), &pb::Warehouse::name)) {
       throw Error(sqlstate::kUndefinedObject, "warehouse \"{}\" does not exist", object.name());
     }
     access_.Grant(change, object);
@@ -148,6 +153,7 @@ class Drafter {
 
   // Replicas may guess heirs differently, so a guess counts only when the write is staged.
   void RequireOnSource(pb::Level level, const TableDefinition& source) {
+    if (source.options.has_row_rule()) RefuseUnderPolicies("clone or restore", source);
     const Lineage* lineage = lineages_.Of(source.id);
     const Rights& rights = access_.rights();
     if (!lineage) return rights.Require(level, source);
@@ -159,6 +165,7 @@ class Drafter {
   void RestoreTable(TableChange& change, const pb::Operation::Restore& restore) {
     const auto source = Past(restore.source_id(), restore.version());
     RequireOnSource(pb::READ, source->definition());
+    RequireSamePolicies(change);
     const bool is_foreign = source->definition().id != change.definition.id;
     const Version epoch = change.definition.epoch;
     RestoreTies(change.definition, source->definition(), restore.version());
@@ -172,8 +179,8 @@ class Drafter {
   // A view gets back the columns that it had then. A younger one finds those of a replaced table by name.
   void RestoreTies(const TableDefinition& table, const TableDefinition& past, Version at) {
     for (const auto& [view, place] : ColumnTiesTo(table)) {
-      pb::TableRef& tie = *view->options.mutable_sources(place);
-      const auto then = view->id != 0 ? base_.Past(view->id, at) : nullptr;
+      pb::TableRef& tie = *TiesOf(*view)[place];
+      const auto then = view->id != 0 && IsTied(*view) ? base_.Past(view->id, at) : nullptr;
       const pb::TableRef* old = then ? &then->definition().options.sources(place) : nullptr;
       if (old && KeyOf(NameOf(*old)) == KeyOf(past.name)) {
         *tie.mutable_columns() = old->columns();
@@ -191,7 +198,7 @@ class Drafter {
     };
     if (std::ranges::equal(before, change.definition.columns, is_kept)) return;
     for (const auto& [view, place] : ColumnTiesTo(change.definition)) {
-      FollowColumns(*view->options.mutable_sources(place), before, change.definition.columns);
+      FollowColumns(*TiesOf(*view)[place], before, change.definition.columns);
     }
   }
 
@@ -201,10 +208,9 @@ class Drafter {
     for (const TableName& view : base_.ViewsTiedTo(live)) Find(view);
     std::vector<std::pair<TableDefinition*, int>> ties;
     for (TableChange& view : changes_) {
-      if (view.dropped || !IsTied(view.definition)) continue;
-      for (int place = 0; place < view.definition.options.sources_size(); ++place) {
-        const pb::TableRef& source = view.definition.options.sources(place);
-        if (source.columns().empty() || ViewTies::KeyFor(source) != ViewTies::KeyFor(live)) continue;
+      if (view.dropped) continue;
+      for (const auto [place, source] : TiesOf(view.definition) | std::views::enumerate) {
+        if (source->columns().empty() || ViewTies::KeyFor(*source) != ViewTies::KeyFor(live)) continue;
         ties.emplace_back(&view.definition, place);
       }
     }
@@ -221,11 +227,31 @@ class Drafter {
     if (operation.has_set_columns()) AlterColumns(change, operation.set_columns());
     if (operation.has_set_key()) SetKey(change, operation.set_key());
     if (operation.has_set_derived()) SetDerived(change, operation.set_derived());
+    if (operation.has_set_row_security()) SetRowSecurity(change, operation.set_row_security());
     if (operation.has_rewrite()) {
       change.Rewrite(operation.rewrite(), writer_saw_, born,
                      [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
     }
     if (operation.has_restore()) RestoreTable(change, operation.restore());
+  }
+
+  void SetRowSecurity(TableChange& change, const pb::RowSecurity& security) {
+    RequireSamePolicies(change);
+    CheckRowSecurity(security);
+    change.definition.options.clear_row_security();
+    if (security.ByteSizeLong() > 0) *change.definition.options.mutable_row_security() = security;
+    change.redefined = true;
+    if (base_.is_commit()) CheckSources(change.definition);
+    ties_ = {};  // Some were in the old policies.
+    for (TableChange& known : changes_) ties_.Add(known.definition);
+  }
+
+  void RequireSamePolicies(const TableChange& change) const {
+    if (!base_.is_commit() || !change.base || change.base->last_change() <= writer_saw_) return;
+    const auto seen = base_.Past(change.definition.id, writer_saw_);
+    const pb::RowSecurity& now = change.base->definition().options.row_security();
+    if (AreSame(seen ? seen->definition().options.row_security() : pb::RowSecurity(), now)) return;
+    RefuseChangedPolicies(change.definition);
   }
 
   void RequireSameColumns(const TableChange& change) const {
@@ -305,14 +331,15 @@ class Drafter {
     TableChange& change = changes_.emplace_back(nullptr, version_);
     named_[KeyOf(definition.name)] = &change;
     change.definition = std::move(definition);
-    if (base_.is_commit() && IsTied(change.definition)) CheckSources(change.definition);
+    if (base_.is_commit()) CheckSources(change.definition);
     ties_.Add(change.definition);
     return change;
   }
 
   // Another write may have renamed or dropped one since the view's query was bound.
   void CheckSources(TableDefinition& view) {
-    for (pb::TableRef& source : *view.options.mutable_sources()) {
+    for (pb::TableRef* tie : TiesOf(view)) {
+      pb::TableRef& source = *tie;
       if (source.id() != 0) continue;
       const TableChange* holder = Find(NameOf(source));
       // It may also be built in, and then the view does not ask for it.
@@ -354,6 +381,8 @@ class Drafter {
     definition.options.clear_on_commit();
     if (!clone.undrop()) definition.options.clear_keys();  // Their names are taken.
     if (!clone.undrop()) definition.options.clear_derived();
+    // The writer adds today's, which that version may lack.
+    if (!clone.undrop()) definition.options.clear_row_security();
     TableChange& change = Create(std::move(definition));
     change.Restore(past ? past->files() : FilesAsSeen(*own));
     if (clone.undrop()) {

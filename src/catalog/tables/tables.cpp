@@ -23,7 +23,7 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
   for (const auto& names : saved.forgotten_names()) hashes_known_from_[names.hash()] = names.known_from();
   for (const auto& table : saved.tables()) tables_.emplace(table.id(), TableHistory::Load(table, blobs));
   for (const auto& [id, table] : tables_) {
-    if (table.dropped() == kNever && !table.Sources().empty()) tied_views_.Add(table.At(kNever - 1)->definition());
+    if (table.dropped() == kNever) tied_views_.Add(table.At(kNever - 1)->definition());
   }
   CountDefinitions();
 }
@@ -71,7 +71,7 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   definition_bytes_ -= table.definition_bytes();
   table.Apply(change, version);
   if (change.base) tied_views_.Remove(change.base->definition());
-  if (!change.dropped && IsTied(change.definition)) tied_views_.Add(table.At(version)->definition());
+  if (!change.dropped && !TiesOf(change.definition).empty()) tied_views_.Add(table.At(version)->definition());
   if (rules > 0 && change.dropped) table.PackDefinitions();
   definition_bytes_ += table.definition_bytes();
   return id;

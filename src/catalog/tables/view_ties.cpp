@@ -2,9 +2,29 @@
 
 #include <algorithm>
 
+#include <utility>
 #include "base/text.h"
 
 namespace varve::catalog {
+
+std::vector<pb::TableRef*> TiesOf(TableDefinition& object) {
+  std::vector<pb::TableRef*> ties;
+  for (const pb::TableRef* tie : TiesOf(std::as_const(object))) ties.push_back(const_cast<pb::TableRef*>(tie));
+  return ties;
+}
+
+std::vector<const pb::TableRef*> TiesOf(const TableDefinition& object) {
+  std::vector<const pb::TableRef*> ties;
+  const auto add = [&](const auto& sources) {
+    ties.insert(ties.end(), sources.pointer_begin(), sources.pointer_end());
+  };
+  if (IsTied(object)) add(object.options.sources());
+  for (const pb::Policy& policy : object.options.row_security().policies()) {
+    add(policy.old_rows().sources());
+    add(policy.new_rows().sources());
+  }
+  return ties;
+}
 
 pb::TableRef ViewTies::Live(const TableName& name) {
   pb::TableRef source;
@@ -24,8 +44,7 @@ ViewTies::Key ViewTies::KeyFor(const pb::TableRef& source) {
 }
 
 void ViewTies::Add(TableDefinition& object) {
-  if (!IsTied(object)) return;
-  for (pb::TableRef& source : *object.options.mutable_sources()) sources_[KeyFor(source)].push_back(&source);
+  for (pb::TableRef* source : TiesOf(object)) sources_[KeyFor(*source)].push_back(source);
 }
 
 ViewTies::Sources ViewTies::Take(const pb::TableRef& source) {
@@ -47,15 +66,13 @@ void ViewTies::Point(const Sources& sources, const pb::TableRef& to) {
 }
 
 void TiedViews::Add(const TableDefinition& object) {
-  if (!IsTied(object)) return;
-  for (const pb::TableRef& source : object.options.sources())
-    views_.emplace(ViewTies::KeyFor(source), KeyOf(object.name), object.id);
+  for (const pb::TableRef* source : TiesOf(object))
+    views_.emplace(ViewTies::KeyFor(*source), KeyOf(object.name), object.id);
 }
 
 void TiedViews::Remove(const TableDefinition& object) {
-  if (!IsTied(object)) return;
-  for (const pb::TableRef& source : object.options.sources())
-    views_.erase({ViewTies::KeyFor(source), KeyOf(object.name), object.id});
+  for (const pb::TableRef* source : TiesOf(object))
+    views_.erase({ViewTies::KeyFor(*source), KeyOf(object.name), object.id});
 }
 
 std::vector<TableName> TiedViews::Of(const pb::TableRef& source) const {
@@ -77,10 +94,12 @@ void FollowColumns(pb::TableRef& source, std::span<const pb::Column> before, std
 }
 
 bool HaveSameSources(const TableDefinition& a, const TableDefinition& b) {
-  return std::ranges::equal(a.options.sources(), b.options.sources(), [](const pb::TableRef& x, const pb::TableRef& y) {
+  const auto are_same = [](const pb::TableRef& x, const pb::TableRef& y) {
     return x.schema() == y.schema() && x.name() == y.name() && x.id() == y.id() &&
            std::ranges::equal(x.columns(), y.columns());
-  });
+  };
+  if (a.kind == pb::VIEW) return std::ranges::equal(a.options.sources(), b.options.sources(), are_same);
+  return std::ranges::equal(TiesOf(a), TiesOf(b), [&](const auto* x, const auto* y) { return are_same(*x, *y); });
 }
 
 }  // namespace varve::catalog

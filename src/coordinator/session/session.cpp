@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "coordinator/session/statement_kinds.h"
+#include "coordinator/settings/option_values.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/export.h"
 #include "coordinator/write/rows_read.h"
@@ -103,6 +104,10 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
   TimeBudget budget{settings().statement_timeout()};
   Outcome outcome;
   WorkFor(call.run, current_run_, budget, [&] {
+    const uint64_t most = AsCount(settings().Show(catalog::kMaxStatementsSetting)).value_or(0);
+    const sql::Query* query = QueryOf(statement);
+    // A user at the limit can still roll back, look and cancel.
+    if (most > 0 && (Writes(statement) || (query && query->may_scan))) services_.queries.CountAgainst(most, *call.run);
     state_.CatchUpBefore(statement, *call.run);
     outcome = savepoint() == 0 ? Dispatch(call) : DispatchUnderSavepoint(call);
   });
@@ -330,8 +335,8 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
 }
 
 std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
-  return services_.queries.Begin(state_.user().name, state_.process_id(), settings().warehouse(), sql,
-                                 state_.user().id);
+  return services_.queries.Begin(state_.user().name, state_.process_id(), settings().warehouse(), sql, state_.user().id,
+                                 settings().Show("application_name"));
 }
 
 void Session::Complete(const std::shared_ptr<QueryRun>& run, const std::function<void()>& work) {

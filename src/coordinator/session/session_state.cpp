@@ -81,6 +81,8 @@ void SessionState::Set(const sql::Set& set, const Call& call) {
 
 std::optional<std::string> SessionState::Resolve(const std::string& setting, const std::optional<std::string>& value,
                                                  QueryRun& run) {
+  if (catalog::IsLimit(setting))
+    throw Error(sqlstate::kNotAllowed, "{} is a limit, which an administrator sets with ALTER USER", setting);
   // SET is no query, so it does not take its transaction's snapshot.
   const auto newest = [&] { return work() ? work()->snapshot() : Pin(run, meta::PinScope::kTablesRead); };
   if (value && setting == "warehouse") RequireWarehouse(*newest(), Lowercase(*value));

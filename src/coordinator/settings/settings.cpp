@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/access/users.h"
 #include "coordinator/settings/option_values.h"
 #include "pgwire/client_encoding.h"
 #include "sql/search_path.h"
@@ -51,6 +52,8 @@ std::string Schemas(const std::string&, const std::string& value) {
 std::string Encoding(const std::string&, const std::string& value) { return pgwire::ClientEncoding::NameOf(value); }
 std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
 
+std::string Count(const std::string& name, const std::string& value) { return std::to_string(ParseCount(name, value)); }
+
 // Dates are read only if they start with their year, so the order changes nothing.
 std::string DateStyle(const std::string& name, const std::string& value) {
   std::string order = "MDY";
@@ -95,6 +98,8 @@ const std::map<std::string, Definition>& Definitions() {
       {sql::kForceExchangeSetting, {"off", ExchangeKind}},
       {"work_stealing", {"on", Switch}},
       {"statement_timeout", {"0", Timeout}},
+      {catalog::kMaxTimeoutSetting, {"0", Timeout}},
+      {catalog::kMaxStatementsSetting, {"0", Count}},
       {"lock_timeout", {"0", Timeout}},  // There are no locks to wait for.
       {"idle_in_transaction_session_timeout", SpelledAs("0", {"0"})},
       {"idle_session_timeout", SpelledAs("0", {"0"})},
@@ -187,6 +192,10 @@ std::map<std::string, std::string> Settings::Reported() const {
 
 std::optional<catalog::Version> Settings::as_of() const { return AsCount(Show("as_of")); }
 
-Duration Settings::statement_timeout() const { return ParseDuration(Show("statement_timeout")); }
+Duration Settings::statement_timeout() const {
+  const Duration chosen = ParseDuration(Show("statement_timeout"));
+  const Duration limit = ParseDuration(Show(catalog::kMaxTimeoutSetting));
+  return chosen == 0s || limit == 0s ? std::max(chosen, limit) : std::min(chosen, limit);
+}
 
 }  // namespace varve::coordinator

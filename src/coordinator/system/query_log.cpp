@@ -171,6 +171,7 @@ void QueryRun::End(std::string_view code) {
   ticket_.SetAway(true);
   const std::lock_guard lock(mutex_);
   if (std::exchange(ended_, true)) return;
+  place_of_user_ = nullptr;
   record_.set_elapsed_us((Now() - started_).count());
   record_.set_sqlstate(code);
   record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
@@ -225,15 +226,25 @@ pb::QueryRecord QueryRun::Record() const {
 }
 
 std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, const std::string& warehouse,
-                                          std::string_view sql, uint64_t user_id) {
+                                          std::string_view sql, uint64_t user_id, std::string_view application) {
   pb::QueryRecord record;
   record.set_query_id(fmt::format("{:08x}-{}", process_tag_, ++last_number_));
   record.set_user_name(user);
   record.set_user_id(user_id);
+  record.set_application_name(application);
   record.set_pid(pid);
   record.set_warehouse(warehouse);
   record.set_sql(CutAtCharacter(sql, kKeptSqlBytes));
   return Add(std::move(record));
+}
+
+void QueryLog::CountAgainst(uint64_t most, QueryRun& run) {
+  const std::scoped_lock lock(mutex_, run.mutex_);
+  const auto& places = places_by_user_.try_emplace(run.record_.user_id(), std::make_shared<bool>()).first->second;
+  if (std::cmp_greater(places.use_count(), most)) {
+    throw Error(sqlstate::kOverloaded, "user \"{}\" may run only {} statements at once", run.record_.user_name(), most);
+  }
+  run.place_of_user_ = places;
 }
 
 std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) {

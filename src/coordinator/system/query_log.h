@@ -114,6 +114,7 @@ class QueryRun {
   std::optional<Instant> stuck_at_;
   bool working_ = false;
   bool awaits_client_ = false;
+  std::shared_ptr<void> place_of_user_;
   bool ended_ = false;
 };
 
@@ -144,7 +145,9 @@ class QueryLog {
       : admission_(admission), limits_(limits), pacer_(limits.cores), history_(history) {}
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
-                                  std::string_view sql, uint64_t user_id = 0);
+                                  std::string_view sql, uint64_t user_id = 0, std::string_view application = {});
+  // Throws 53000 if its user already has so many runs that were counted and have not ended.
+  void CountAgainst(uint64_t most, QueryRun& run);
   // For work that sys.queries does not show. Like any run, it must be ended.
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
   bool IsRefusing() const { return admission_.has_full_queue() || Now() - last_refusal_.load() < kRefusingFor; }
@@ -182,6 +185,7 @@ class QueryLog {
   std::atomic<Instant> last_refusal_;
   SeenTexts seen_;
   mutable std::mutex mutex_;
+  std::map<uint64_t, std::shared_ptr<bool>> places_by_user_;  // Each counted run holds a copy.
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;
 };

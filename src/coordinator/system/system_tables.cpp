@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/access/policies.h"
 #include "catalog/access/rights.h"
 #include "catalog/access/users.h"
 #include "catalog/files/masked_file.h"
@@ -38,6 +39,15 @@ Cell NullIfEmpty(const std::string& text) { return text.empty() ? std::nullopt :
 
 bool MaySee(const SystemScope& scope, const std::string& user) { return scope.only_user.value_or(user) == user; }
 
+bool HidesRows(const catalog::Table& table) { return table.definition().options.has_row_rule(); }
+
+bool IsBoundByPolicies(const SystemScope& scope) {
+  if (!scope.only_user) return false;
+  const catalog::Rights rights(scope.snapshot->users(), {*scope.only_user, scope.user_id});
+  return std::ranges::any_of(scope.snapshot->ListTables(scope.snapshot->now()),
+                             [&](const auto& table) { return catalog::RuleFor(rights, table).has_value(); });
+}
+
 Rows History(const SystemScope& scope) {
   Rows rows;
   for (const catalog::HistoryEntry& entry : scope.snapshot->History()) {
@@ -56,7 +66,8 @@ Rows Tables(const SystemScope& scope) {
     const std::vector<std::string> keys = catalog::OrderItems(options, [&](catalog::ColumnId id) {
       return std::ranges::find(definition.columns, id, &catalog::pb::Column::id)->name();
     });
-    rows.push_back(Row(catalog::DisplayName(definition.name), table->row_count(), table->file_count(),
+    const auto count = [&](uint64_t number) { return HidesRows(*table) ? Cell() : ToCell(number); };
+    rows.push_back(Row(catalog::DisplayName(definition.name), count(table->row_count()), count(table->file_count()),
                        NullIfEmpty(fmt::to_string(fmt::join(keys, ", "))),
                        options.has_retention_us() ? Cell(FormatDuration(Duration(options.retention_us()))) : Cell(),
                        options.file_rows() > 0 ? ToCell(options.file_rows()) : Cell(), !options.manual_compaction()));
@@ -76,6 +87,7 @@ Rows Files(const SystemScope& scope) {
   Rows rows;
   for (const catalog::TableDefinition& definition : scope.snapshot->ListTables(scope.version)) {
     const auto table = scope.snapshot->FindTable(definition.name, scope.version);
+    if (HidesRows(*table)) continue;
     if (rows.size() + table->file_count() > kMaxListedFiles) {
       throw Error(sqlstate::kLimitExceeded, "sys.files lists at most {} files; sys.tables has each table's count",
                   kMaxListedFiles);
@@ -95,7 +107,9 @@ Rows Files(const SystemScope& scope) {
 Rows Derived(const SystemScope& scope) {
   Rows rows;
   for (const catalog::TableDefinition& table : scope.snapshot->ListTables(scope.version)) {
-    for (const sql::DerivedState& state : scope.derived->List(*scope.snapshot->FindTable(table.name, scope.version))) {
+    const auto found = scope.snapshot->FindTable(table.name, scope.version);
+    if (HidesRows(*found)) continue;
+    for (const sql::DerivedState& state : scope.derived->List(*found)) {
       // These two may tell of other tables, and of other users' queries.
       const Cell definition = scope.only_user ? Cell() : state.definition;
       const Cell error = scope.only_user ? Cell() : NullIfEmpty(state.error);
@@ -140,6 +154,8 @@ std::string NamesOfSavings(uint32_t bits) {
 }
 
 Rows Queries(const SystemScope& scope) {
+  // What a condition prunes tells of the values in all rows.
+  const bool shows_counters = !IsBoundByPolicies(scope);
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Queries()) {
     for (const pb::QueryRecord& query : activity.queries()) {
@@ -149,10 +165,11 @@ Rows Queries(const SystemScope& scope) {
                          static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),
                          Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate()), query.pid(),
                          static_cast<double>(query.queued_us()) / 1e3));
-      for (const uint64_t counter : query.counters()) rows.back().push_back(ToCell(counter));
+      for (const uint64_t counter : query.counters()) rows.back().push_back(shows_counters ? ToCell(counter) : Cell());
       rows.back().append_range(
           Row(static_cast<double>(query.worker_cpu_us()) / 1e3, static_cast<double>(query.coordinator_cpu_us()) / 1e3));
-      rows.back().append_range(Row(NullIfEmpty(query.served_by()), NamesOfSavings(query.savings())));
+      rows.back().append_range(
+          Row(NullIfEmpty(query.served_by()), NamesOfSavings(query.savings()), query.application_name()));
     }
   }
   return rows;
@@ -247,7 +264,7 @@ std::vector<Definition> Definitions() {
        {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
   for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
   for (const char* name : {"worker_cpu_ms", "coordinator_cpu_ms"}) queries.columns.emplace_back(name, "DOUBLE");
-  for (const char* name : {"served_by", "savings"}) queries.columns.emplace_back(name, kText);
+  for (const char* name : {"served_by", "savings", "application_name"}) queries.columns.emplace_back(name, kText);
   return {
       queries,
       {"history", History,

@@ -17,6 +17,7 @@ Operation NewOperation(const TableDefinition& table, std::string_view label) {
   Operation operation;
   *operation.mutable_table() = RefOf(table);
   operation.set_label(label);
+  if (table.options.has_row_rule()) *operation.mutable_obeyed() = table.options.row_rule();
   return operation;
 }
 

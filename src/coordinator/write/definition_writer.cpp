@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "coordinator/settings/setting_defaults.h"
 #include "coordinator/transaction/operations.h"
@@ -10,10 +11,12 @@
 #include "coordinator/write/column_changes.h"
 #include "coordinator/write/derived_changes.h"
 #include "coordinator/write/key_changes.h"
+#include "coordinator/write/policy_changes.h"
 #include "coordinator/write/removals.h"
 #include "coordinator/write/writes.h"
 #include "sql/engine/clock_defaults.h"
 #include "sql/engine/constant_defaults.h"
+#include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
 
@@ -49,11 +52,53 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
     const TableDefinition table = transaction_.Require(statement.table);
     std::vector<catalog::pb::Column> columns = ChangedColumns(table, changes);
     std::ranges::for_each(columns, settle);
+    const auto cascading = std::ranges::find(changes, true, &sql::ColumnChange::cascade);
+    const bool cascade = cascading != changes.end();
+    for (const catalog::pb::Column& old : table.columns) {
+      if (!std::ranges::contains(columns, old.id(), &catalog::pb::Column::id))
+        DropPoliciesOn(transaction_, table.name, old.id(), cascade);
+    }
+    const bool reaches_views = cascade && cascading->dialect == sql::Dialect::kPostgres;
+    const auto broken_before = reaches_views ? BrokenViewsOf(table.name) : std::set<catalog::NameKey>();
     Operation operation = NewOperation(table, "ALTER TABLE");
     operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
     transaction_.Stage({operation});
+    for (const catalog::NameKey& name : reaches_views ? BrokenViewsOf(table.name) : broken_before) {
+      const auto view = broken_before.contains(name) ? nullptr : transaction_.Find({name.first, name.second});
+      if (view) StageDrop(transaction_, view->definition(), /*cascade=*/true);
+    }
   }
   for (const sql::DeclaredKey& key : statement.new_keys) StageNewKey(transaction_, statement.table, key);
+}
+
+std::set<catalog::NameKey> DefinitionWriter::BrokenViewsOf(const TableName& table) {
+  std::set<catalog::NameKey> broken;
+  for (const TableDefinition& view : transaction_.snapshot()->ListObjects(transaction_.snapshot()->now())) {
+    const auto is_table = [&](const auto& source) {
+      return catalog::KeyOf({source.schema(), source.name()}) == KeyOf(table);
+    };
+    if (std::ranges::none_of(view.options.sources(), is_table)) continue;
+    const std::string text = fmt::format("CREATE VIEW trial AS FROM {}.{}", sql::QuotedName(view.name.schema),
+                                         sql::QuotedName(view.name.name));
+    try {
+      engine_.DefineView(std::get<sql::CreateView>(std::get<sql::Definition>(sql::Parse(text).at(0).body).action),
+                         context_());
+    } catch (const Error& error) {
+      if (!error.code().starts_with("42")) throw;
+      if (error.code() == sqlstate::kUndefinedColumn) broken.insert(KeyOf(view.name));
+    }
+  }
+  return broken;
+}
+
+void DefinitionWriter::Stage(const sql::ChangePolicy& statement) {
+  if (statement.if_exists && !transaction_.Find(statement.table)) return;
+  const TableDefinition table = transaction_.Require(statement.table);
+  transaction_.rights().Require(catalog::pb::ADMIN, table);
+  sql::ChangePolicy defined = statement;
+  for (auto* condition : catalog::ConditionsOf(defined.policy)) engine_.DefineCondition(*condition, table, context_());
+  std::ranges::replace(defined.roles, "", context_().client.user());
+  StagePolicyChange(transaction_, table, defined);
 }
 
 void DefinitionWriter::Stage(const sql::DropIndex& statement) { StageIndexRemoval(transaction_, statement); }
@@ -97,6 +142,9 @@ void DefinitionWriter::Stage(const sql::RestoreTable& statement) {
   operation.mutable_restore()->set_source_id(source->definition().id);
   operation.mutable_restore()->set_version(version);
   transaction_.Stage({operation});
+  const bool is_own = source->definition().id == table.id;
+  KeepPolicies(transaction_, table.name, &table,
+               is_own ? table.options.row_security() : TodaysSecurity(transaction_, source->definition()));
 }
 
 void DefinitionWriter::Stage(const sql::CloneTable& statement) {
@@ -105,6 +153,11 @@ void DefinitionWriter::Stage(const sql::CloneTable& statement) {
   const auto existing = transaction_.Find(name);
   if (existing && statement.if_not_exists) return;
   const Operation::Clone clone = CloneSource(statement);
+  const catalog::pb::RowSecurity of_source =
+      statement.at
+          ? TodaysSecurity(transaction_,
+                           transaction_.committed().FindTableById(clone.source().id(), clone.version())->definition())
+          : transaction_.Require(statement.source).options.row_security();
   std::vector<Operation> operations;
   if (existing && statement.or_replace) {
     const TableDefinition replaced = transaction_.Require(name);
@@ -124,6 +177,7 @@ void DefinitionWriter::Stage(const sql::CloneTable& statement) {
     }
   }
   transaction_.Stage(std::move(operations));
+  KeepPolicies(transaction_, name, existing ? &existing->definition() : nullptr, of_source);
 }
 
 Operation::Clone DefinitionWriter::CloneSource(const sql::CloneTable& statement) {

@@ -35,7 +35,10 @@ class DefinitionWriter {
   void Stage(const sql::DropIndex& statement);
   void Stage(const sql::Analyze& statement);
   void Stage(const sql::DeclareDerived& statement);
+  void Stage(const sql::ChangePolicy& statement);
 
+  // The views of a table that the user can see, and that need a column which it lacks.
+  std::set<catalog::NameKey> BrokenViewsOf(const catalog::TableName& table);
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);
 

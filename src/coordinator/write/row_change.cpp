@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/crypto.h"
+#include "catalog/access/policies.h"
 #include "coordinator/write/masking.h"
 
 namespace varve::coordinator {
@@ -22,7 +23,7 @@ std::set<catalog::FileId> IdsOf(const std::vector<LiveFile>& files) {
 }
 
 bool SameLayout(const catalog::TableDefinition& a, const catalog::TableDefinition& b) {
-  return a.id == b.id && a.columns_changed == b.columns_changed;
+  return a.id == b.id && a.columns_changed == b.columns_changed && catalog::HaveSameRule(a, b);
 }
 
 bool MovesRows(const catalog::TableDefinition& table, const sql::pb::ChangeShape& shape) {

@@ -14,6 +14,7 @@
 #include "coordinator/write/key_changes.h"
 #include "coordinator/write/load_notices.h"
 #include "coordinator/write/masking.h"
+#include "coordinator/write/policy_changes.h"
 #include "coordinator/write/removals.h"
 #include "coordinator/write/table_options.h"
 #include "sql/engine/clock_defaults.h"
@@ -106,6 +107,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
   if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
   transaction_.Stage(std::move(operations));
+  if (existing) KeepPolicies(transaction_, name, &*existing);
   for (const sql::DeclaredKey& key : statement.keys) StageNewKey(transaction_, name, key);
   return CountRows(files);
 }
@@ -158,6 +160,8 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::optional<TableDefinition> table = spool_->may_create_table() && !Find(statement.table)
                                              ? std::nullopt
                                              : std::optional(Require(statement.table, "LOAD"));
+  if (table && table->options.has_row_rule())
+    throw Error(sqlstate::kNotSupported, "COPY FROM is not supported under row policies; use INSERT");
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
   if (spool_->notice()) notify(*spool_->notice());
   if (!table) {

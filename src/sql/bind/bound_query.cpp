@@ -18,6 +18,7 @@
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/row_places.h"
 #include "sql/logical/statement_state.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -33,6 +34,20 @@ Plan Project(duckdb::Binder& binder, Expressions columns, Plan input) {
   auto projection = make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), std::move(columns));
   projection->children.push_back(std::move(input));
   return projection;
+}
+
+void CheckInsertedRows(duckdb::Binder& binder, Plan& rows, const duckdb::TableCatalogEntry& table) {
+  catalog::Snapshot& snapshot = *StatementState::Find(binder.context)->context.snapshot;
+  const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
+  const catalog::TableDefinition& definition = stored->definition();
+  if (!definition.options.has_row_rule()) return;
+  const catalog::pb::RowRule& rule = definition.options.row_rule();
+  Expressions columns = ColumnsOf(*rows);
+  auto test = TestOver(binder.context, {rule, catalog::pb::Policy::INSERT, true}, [&](size_t place) {
+    return columns.at(table.GetColumn(ColumnOfRule(rule, place).name()).Physical().index)->Copy();
+  });
+  columns[0] = Checked(binder.context, std::move(columns[0]), std::move(test), table.name);
+  rows = Project(binder, std::move(columns), std::move(rows));
 }
 
 // DuckDB has matched and cast the given columns. In place of the insertion goes a projection that orders them and adds
@@ -57,7 +72,9 @@ void KeepInsertedRows(BoundQuery& query) {
   const auto names = insert.table.GetColumns().GetColumnNames();
   query.names.assign(names.begin(), names.end());
   query.types = insert.table.GetTypes();
+  const duckdb::TableCatalogEntry& table = insert.table;
   *node = Project(*query.binder, std::move(columns), std::move(insert.children[0]));
+  CheckInsertedRows(*query.binder, *node, table);
 }
 
 // x = ANY($n) is how drivers send a list. As a subquery it would be a join; as x IN (...) it prunes files.
@@ -97,12 +114,8 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   if (!planner.plan || !planner.properties.bound_all_parameters) {
     throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
   }
-  stability.NotePlan(*planner.plan);
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
-  RequireViewsColumns(query);
-  dialect::FollowRowPlaces(*query.binder, query.plan);
-  dialect::RefuseTextOfLostPlaces(*query.plan);
-  FollowTextLengths(query, statement);
+  FinishBinding(query, statement);
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
   if (scan) WatchChangedTable(query, scan);
   if (statement.type == duckdb::StatementType::SELECT_STATEMENT) return query;
@@ -113,6 +126,17 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
     KeepChangedRows(query, *scan);
   }
   return query;
+}
+
+void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
+  Stability& stability = StatementState::Find(query.binder->context)->stability;
+  stability.NotePlan(*query.plan);
+  if (stability.shows_bounds && !RuledTables(query.binder->context).empty())
+    throw Error(sqlstate::kNotAllowed, "permission denied: stats and bitstring_agg would show what row policies hide");
+  RequireViewsColumns(query);
+  dialect::FollowRowPlaces(*query.binder, query.plan);
+  dialect::RefuseTextOfLostPlaces(*query.plan);
+  FollowTextLengths(query, statement);
 }
 
 void ChangeResult(BoundQuery& query, const ColumnChanger& change) {

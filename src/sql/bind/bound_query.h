@@ -31,6 +31,9 @@ struct BoundQuery {
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                      ParameterValues parameters);
 
+// What every plan needs that comes from DuckDB's binder. BindQuery does it.
+void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement);
+
 // Puts what `change` makes of each column, and of its position, in the column's place.
 using ColumnChanger =
     std::function<duckdb::unique_ptr<duckdb::Expression>(duckdb::unique_ptr<duckdb::Expression>, size_t)>;

@@ -14,10 +14,12 @@
 #include "base/error.h"
 #include "sql/bind/sized_text.h"
 #include "sql/logical/plan_tree.h"
+#include "sql/row_rules/ruled_scans.h"
 
 namespace varve::sql {
 namespace {
 
+using catalog::pb::Policy;
 using duckdb::ExpressionType;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
@@ -40,6 +42,8 @@ struct Change {
   const duckdb::TableCatalogEntry& table;
   Expressions row_id;
   std::vector<Action> actions;
+  const pb::TableScan* ruled = nullptr;  // The table's scan, if it has a rule.
+  Expressions old_values;                // Of the rule's columns.
 };
 
 ExpressionPtr Constant(Value value) { return make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }
@@ -65,6 +69,11 @@ ExpressionPtr Both(ExpressionPtr left, ExpressionPtr right) {
 ExpressionPtr OnlyIf(ExpressionPtr condition, ExpressionPtr value) {
   ExpressionPtr null = Constant(Value(value->return_type));
   return make_uniq<duckdb::BoundCaseExpression>(std::move(condition), std::move(value), std::move(null));
+}
+
+ExpressionPtr IsAction(ExpressionPtr chosen, size_t number) {
+  return make_uniq<duckdb::BoundComparisonExpression>(ExpressionType::COMPARE_EQUAL, std::move(chosen),
+                                                      Constant(Value::INTEGER(static_cast<int32_t>(number))));
 }
 
 void AssignColumns(Action& action, const duckdb::vector<duckdb::PhysicalIndex>& columns, Expressions& values,
@@ -204,6 +213,7 @@ void ReplaceColumns(Change& change, const Bindings& columns, const Expressions& 
         });
   };
   std::ranges::for_each(change.row_id, replace_in);
+  std::ranges::for_each(change.old_values, replace_in);
   for (Action& action : change.actions) {
     replace_in(action.condition);
     replace_in(action.message);
@@ -227,12 +237,56 @@ ExpressionPtr ChooseMergeAction(duckdb::Binder& binder, OperatorPtr& plan, Chang
   for (size_t i = 0; i < change.actions.size(); ++i) {
     for (ExpressionPtr& value : change.actions[i].values | std::views::values) {
       if (duckdb::TypeVisitor::Contains(value->return_type, duckdb::LogicalTypeId::ARRAY)) continue;  // See Pick.
-      auto is_chosen = make_uniq<duckdb::BoundComparisonExpression>(
-          ExpressionType::COMPARE_EQUAL, columns.back()->Copy(), Constant(Value::INTEGER(static_cast<int32_t>(i))));
-      value = OnlyIf(std::move(is_chosen), std::move(value));
+      value = OnlyIf(IsAction(columns.back()->Copy(), i), std::move(value));
     }
   }
   return std::move(columns.back());
+}
+
+duckdb::LogicalGet* ScanThatGives(LogicalOperator& op, duckdb::ColumnBinding column) {
+  if (std::ranges::contains(op.GetTableIndex(), column.table_index)) {
+    if (AsTableScan(op)) return &op.Cast<duckdb::LogicalGet>();
+    column = ColumnsUsedBy(*op.expressions.at(column.column_index)).at(0);
+  }
+  for (const OperatorPtr& child : op.children) {
+    if (auto* scan = ScanThatGives(*child, column)) return scan;
+  }
+  return nullptr;
+}
+
+// As in PostgreSQL, the policies for SELECT count only if the statement reads a column. MERGE finds its rows by those
+// alone, and fails if it may not change one.
+void HeedRule(LogicalOperator& input, Change& change, LogicalOperatorType statement) {
+  duckdb::LogicalGet* found = ScanThatGives(input, ColumnsUsedBy(*change.row_id[0]).at(0));
+  VARVE_CHECK(found != nullptr);
+  pb::TableScan& scan = AsTableScan(*found)->scan;
+  if (!scan.has_row_rule()) return;
+  if (statement != LogicalOperatorType::LOGICAL_MERGE_INTO) {
+    if (std::ranges::all_of(found->GetColumnIds(), &duckdb::ColumnIndex::IsVirtualColumn)) scan.clear_ruled_commands();
+    scan.add_ruled_commands(statement == LogicalOperatorType::LOGICAL_DELETE ? Policy::DELETE : Policy::UPDATE);
+  }
+  if (statement == LogicalOperatorType::LOGICAL_DELETE) return;
+  change.ruled = &scan;
+  VARVE_CHECK(input.type == LogicalOperatorType::LOGICAL_PROJECTION);
+  for (int place = 0; place < scan.row_rule().columns_size(); ++place) {
+    input.expressions.push_back(RuleColumn(*found, place));
+    change.old_values.push_back(ColumnOf(input, input.expressions.size() - 1));
+  }
+}
+
+using ValueAt = std::function<ExpressionPtr(size_t place_in_rule)>;
+
+ExpressionPtr IsAllowed(duckdb::ClientContext& connection, const pb::TableScan& scan, MergeActionType action,
+                        const ValueAt& old_value, const ValueAt& new_value) {
+  const catalog::pb::RowRule& rule = scan.row_rule();
+  if (action == MergeActionType::MERGE_INSERT) return TestOver(connection, {rule, Policy::INSERT, true}, new_value);
+  if (action == MergeActionType::MERGE_DELETE) return TestOver(connection, {rule, Policy::DELETE}, old_value);
+  if (action != MergeActionType::MERGE_UPDATE) return Constant(Value::BOOLEAN(true));
+  ExpressionPtr test = TestOver(connection, {rule, Policy::UPDATE, true}, new_value);
+  if (std::ranges::contains(scan.ruled_commands(), Policy::SELECT))
+    test = Both(std::move(test), TestOver(connection, {rule, Policy::SELECT}, new_value));
+  if (std::ranges::contains(scan.ruled_commands(), Policy::UPDATE)) return test;
+  return Both(std::move(test), TestOver(connection, {rule, Policy::UPDATE}, old_value));
 }
 
 // Two steps, so that a condition is evaluated once: the action's number beside every action's values, then the values
@@ -254,6 +308,8 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
                            lengths.at(column)));
     }
   }
+  const size_t first_old = all.size();
+  all.append_range(change.old_values | std::views::as_rvalue);
   Project(binder, plan, std::move(all));
   plan->ResolveOperatorTypes();
   const auto at = [types = plan->types, bindings = plan->GetColumnBindings()](size_t index) -> ExpressionPtr {
@@ -265,6 +321,23 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
 
   Expressions chosen;
   for (size_t i = 0; i <= kActionColumn; ++i) chosen.push_back(at(i));
+  if (change.ruled) {
+    auto allowed = make_uniq<duckdb::BoundCaseExpression>(LogicalType::BOOLEAN);
+    for (size_t i = 0; i < change.actions.size(); ++i) {
+      const auto old_value = [&](size_t place) { return at(first_old + place); };
+      const auto new_value = [&](size_t place) {
+        const size_t column =
+            change.table.GetColumn(ColumnOfRule(change.ruled->row_rule(), place).name()).Physical().index;
+        if (!change.actions[i].values.contains(column)) return old_value(place);
+        return at(std::ranges::find(choices.at(column), i, &std::pair<size_t, size_t>::first)->second);
+      };
+      allowed->case_checks.push_back(
+          {IsAction(at(kActionColumn), i),
+           IsAllowed(binder.context, *change.ruled, change.actions[i].type, old_value, new_value)});
+    }
+    allowed->else_expr = Constant(Value::BOOLEAN(false));
+    chosen.back() = Checked(binder.context, std::move(chosen.back()), std::move(allowed), change.table.name);
+  }
   for (const auto& places : choices | std::views::values) {
     ExpressionPtr first = at(places.front().second);
     if (places.size() == 1) {
@@ -306,6 +379,7 @@ void KeepChangedRows(BoundQuery& query, ChangeScan& scan) {
   const OperatorPtr statement = std::move(*node);
   Change change = ReadChange(*statement);
   *node = std::move(statement->children[0]);
+  HeedRule(**node, change, statement->type);
 
   scan.shape = ShapeOf(change.actions);
   if (statement->type == LogicalOperatorType::LOGICAL_MERGE_INTO) {

@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/access/policies.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/changed_files.h"
@@ -20,6 +21,7 @@
 #include "sql/hidden_columns.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parse/grammar.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/table_scan.h"
 
 namespace varve::sql {
@@ -60,6 +62,16 @@ std::shared_ptr<const catalog::Table> TableOfEmptyRange(catalog::Snapshot& snaps
   return snapshot.FindTable(name, snapshot.now());
 }
 
+// One rule must do for all versions, though another table may have had the name.
+void RequireOneRule(const TableDefinition& last, const catalog::Table* earlier) {
+  if (earlier == nullptr || !earlier->definition().options.has_row_rule()) return;
+  const catalog::pb::RowRule& rule = earlier->definition().options.row_rule();
+  for (int place = 0; place < rule.columns_size(); ++place) ColumnOfRule(rule, place);
+  if (!last.options.has_row_rule() ||
+      !std::ranges::equal(rule.policies(), last.options.row_rule().policies(), catalog::AreSame))
+    catalog::RefuseUnderPolicies("list changes across a renaming of", earlier->definition());
+}
+
 std::optional<Range> RangeOf(catalog::Snapshot& snapshot, const catalog::TableName& name, catalog::Version after,
                              catalog::Version through) {
   const bool empty = after == through && through <= snapshot.version();
@@ -72,6 +84,9 @@ std::optional<Range> RangeOf(catalog::Snapshot& snapshot, const catalog::TableNa
     if (!has_rows()) table = change->before;
   }
   if (!has_rows()) return std::nullopt;
+  for (const catalog::VersionChange& change : changes) {
+    for (const auto& side : {change.before, change.after}) RequireOneRule(table->definition(), side.get());
+  }
   return Range{table->definition(), GroupChangedFiles(table->definition(), changes)};
 }
 
@@ -100,6 +115,17 @@ pb::TableScan ScanOf(const Range& range, const ChangedFiles& changed) {
   pb::TableScan scan;
   scan.set_table_name(range.table.name.name);
   scan.mutable_columns()->Assign(changed.columns.begin(), changed.columns.end());
+  GiveRule(scan, range.table);
+  for (int place = 0; place < scan.row_rule().columns_size(); ++place) {
+    catalog::pb::Column& column = *scan.mutable_row_rule()->mutable_columns(place);
+    const auto shown = std::ranges::find(range.table.columns, column.id(), &catalog::pb::Column::id);
+    if (shown == range.table.columns.end()) {
+      embedded::ThrowThroughDuckDb(Error(
+          sqlstate::kNotAllowed,
+          "permission denied: table_changes needs READ on column \"{}\", which a row policy uses", column.name()));
+    }
+    column = changed.columns.at(shown - range.table.columns.begin());
+  }
   *scan.add_columns() = HiddenColumn(kChangeColumn);
   scan.mutable_files()->Assign(changed.files.begin(), changed.files.end());
   for (const catalog::pb::DataFile& file : changed.files)

@@ -14,6 +14,7 @@
 #include "embedded/instance.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/statement_state.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/table_scan.h"
 
 namespace varve::sql {
@@ -71,6 +72,7 @@ class TableEntry : public ReadOnlyEntry {
     data->scan.set_table_name(name);
     data->scan.mutable_columns()->Assign(definition.columns.begin(), definition.columns.end());
     data->scan.set_estimated_rows(data->table->row_count());
+    GiveRule(data->scan, definition);
     bind_data = std::move(data);
 
     TableFunction function = TableScanFunction();

@@ -145,12 +145,12 @@ size_t LengthOfName(std::span<const Token> tokens, const char* start) {
   return last->text.data() + length - start;
 }
 
-// Ties the stored tables and views that are read in the present. The offsets of mentions are in `text`.
+// The offsets of mentions are in `text`.
 void TieSources(pb::ViewSources& all, std::string_view text, duckdb::SQLStatement& copy, const StatementState& state) {
+  MarkTiedSources(all, state);
   std::map<catalog::NameKey, int> places;
   for (int place = 0; place < all.sources_size(); ++place) {
-    pb::ViewSource& source = *all.mutable_sources(place);
-    source.set_is_tied(!source.columns().empty() && source.version() > state.context.snapshot->version());
+    const pb::ViewSource& source = all.sources(place);
     if (source.is_tied()) places[catalog::KeyOf({source.schema(), source.name()})] = place;
   }
   const std::vector<Token> tokens = Tokenize(text);
@@ -169,6 +169,30 @@ void TieSources(pb::ViewSources& all, std::string_view text, duckdb::SQLStatemen
     mention.set_source(place->second);
     mention.set_has_alias(!table.alias.empty());
   }}.Visit(copy);
+}
+
+// What reads the source under its old columns' names. Empty if it is called as the query calls it, and they are too.
+std::string ShownSource(const pb::ViewSource& written, const catalog::pb::TableRef& now, bool has_alias) {
+  if (catalog::IsDropped(now)) return "";
+  const std::string table = fmt::format("{}.{}", QuotedWithCase(now.schema()), QuotedWithCase(now.name()));
+  const std::string alias = has_alias ? "" : " AS " + QuotedWithCase(written.name());
+  std::vector<std::string> columns;
+  bool has_renamed = false;
+  for (const auto& [column, name] : std::views::zip(written.columns(), now.columns())) {
+    if (name.empty()) continue;
+    has_renamed |= name != column.name();
+    columns.push_back(QuotedWithCase(name) + (name == column.name() ? "" : " AS " + QuotedWithCase(column.name())));
+  }
+  if (has_renamed) return fmt::format("(SELECT {} FROM {}){}", fmt::join(columns, ", "), table, alias);
+  if (now.name() != written.name()) return table + alias;
+  return now.schema() == written.schema() ? "" : table;
+}
+
+}  // namespace
+
+void MarkTiedSources(pb::ViewSources& sources, const StatementState& state) {
+  for (pb::ViewSource& source : *sources.mutable_sources())
+    source.set_is_tied(!source.columns().empty() && source.version() > state.context.snapshot->version());
 }
 
 catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state) {
@@ -191,25 +215,6 @@ catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const Sta
   }
   return options;
 }
-
-// What reads the source under its old columns' names. Empty if it is called as the query calls it, and they are too.
-std::string ShownSource(const pb::ViewSource& written, const catalog::pb::TableRef& now, bool has_alias) {
-  if (catalog::IsDropped(now)) return "";
-  const std::string table = fmt::format("{}.{}", QuotedWithCase(now.schema()), QuotedWithCase(now.name()));
-  const std::string alias = has_alias ? "" : " AS " + QuotedWithCase(written.name());
-  std::vector<std::string> columns;
-  bool has_renamed = false;
-  for (const auto& [column, name] : std::views::zip(written.columns(), now.columns())) {
-    if (name.empty()) continue;
-    has_renamed |= name != column.name();
-    columns.push_back(QuotedWithCase(name) + (name == column.name() ? "" : " AS " + QuotedWithCase(column.name())));
-  }
-  if (has_renamed) return fmt::format("(SELECT {} FROM {}){}", fmt::join(columns, ", "), table, alias);
-  if (now.name() != written.name()) return table + alias;
-  return now.schema() == written.schema() ? "" : table;
-}
-
-}  // namespace
 
 ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   const ParsedQuery& query = *view.query.parsed;

@@ -4,12 +4,20 @@
 
 #include <memory>
 
+#include "sql/bind/view_sources.pb.h"
 #include "sql/definition.h"
+#include "sql/logical/statement_state.h"
 
 namespace varve::sql {
 
 // Binds the query, and so throws whatever reading the view would.
 ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view);
+
+// The stored tables and views that are read in the present.
+void MarkTiedSources(pb::ViewSources& sources, const StatementState& state);
+
+// What the catalog keeps of the sources.
+catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state);
 
 // As it is shown to users.
 std::string QueryOfView(const catalog::TableDefinition& view);

@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "embedded/instance.h"
+#include "embedded/row_check.h"
 #include "pgtypes/nested_text.h"
 #include "pgtypes/parameter.h"
 #include "sql/dialect/by_row.h"
@@ -163,6 +164,7 @@ void AddTextCasts(Rules& rules) {
   rules.Add("pg_bytes", ResolveBytes);
   rules.Add(ByRow("pg_respell_bytes", {LogicalType::VARCHAR}, LogicalType::VARCHAR, RespellBytes));
   rules.Add(embedded::FitTextFunction());
+  rules.Add(embedded::RowCheckFunction());
   rules.OnExpression(CutToLength);
   rules.Add(Replacing("||"), ResolveJoinOfBytes);
   for (const char* name : {"concat", "concat_ws"}) rules.Add(Replacing(name), ResolveConcat);

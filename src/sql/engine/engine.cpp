@@ -29,8 +29,11 @@
 #include "sql/parse/trees.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plans/plan_cache.h"
+#include "sql/policies/bound_condition.h"
+#include "sql/policies/row_tests.h"
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/signature_cache.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/run/execution.h"
 #include "sql/run/live_bounds.h"
 #include "sql/run/query_cursor.h"
@@ -48,10 +51,12 @@ constexpr size_t kMaxResultColumns = 32767;  // The protocol counts them in 16 b
 
 // What planning keeps for later statements.
 struct Planning {
-  explicit Planning(uint64_t memory_bytes) : plans(memory_bytes / 4), signatures(memory_bytes / 128) {}
+  explicit Planning(uint64_t memory_bytes)
+      : plans(memory_bytes / 4), signatures(memory_bytes / 128), row_tests(memory_bytes / 32) {}
 
   PlanCache plans;
   SignatureCache signatures;
+  mutable RowTests row_tests;
 };
 
 void CheckColumnCount(size_t count) {
@@ -179,9 +184,10 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
   const auto read_by_pivots = workspace.state().tables_read;
   auto [signature, values] = ReadParameters(kept.signatures, workspace, query, parameters);
   workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
+  const auto bound_user = kept.row_tests.FindUser(workspace.state().context.client);
   const PlanCache::Request request{.query = meant,
                                    .parameters = values,
-                                   .wishes = WishesOf(signature),
+                                   .wishes = WishesOf(signature) + (bound_user ? bound_user->roles : ""),
                                    .bind = [&connection, &query, signature, values](const duckdb::SQLStatement& tree) {
                                      return BindAsDescribed(connection, query, tree, values, signature);
                                    }};
@@ -221,8 +227,10 @@ struct Engine::State {
 
   std::unique_ptr<Workspace> Open(StatementContext context, std::string text = {}) const {
     context.small_tables = small_tables;
-    return embedded::IntoDuckDb(
+    auto workspace = embedded::IntoDuckDb(
         [&] { return std::make_unique<Workspace>(database, std::move(context), std::move(text)); });
+    planning.row_tests.Serve(*workspace);
+    return workspace;
   }
 
   // A prepared statement keeps its dialect, whatever the session's has become.
@@ -294,7 +302,9 @@ std::unique_ptr<Cursor> Engine::Answer(const Query& query, std::span<const pgtyp
   if (!Reuse::IsAllowed(context)) return Execute(query, parameters, std::move(context));
   const ParsedQuery& parsed = *query.parsed;
   auto opened = state_->Open(std::move(context), parsed);
-  const ReuseKey key(opened->state(), parsed.plain_text(), parameters);
+  const auto user = state_->planning.row_tests.FindUser(opened->state().context.client);
+  const std::string own_text = user ? user->name + '\0' + parsed.plain_text() : "";
+  const ReuseKey key(opened->state(), user ? own_text : parsed.plain_text(), parameters);
   return state_->reuse.Answer(key, std::move(opened), [&](Workspace& workspace) {
     return Plan(state_->planning, workspace, query, parameters);
   });
@@ -308,6 +318,11 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
     const auto execution = Plan(state_->planning, *workspace, explain.query, parameters);
     const Duration planning = Now() - began;
     std::vector<std::string> lines = execution->Explain(explain.analyze);
+    // The plan follows from the bounds of all rows, and would show them.
+    if (const std::set<std::string> ruled = RuledTables(workspace->connection()); !ruled.empty()) {
+      lines.erase(lines.begin(), lines.end() - (explain.analyze ? 1 : 0));
+      lines.insert(lines.begin(), fmt::format("Row policies hide the plan: {}", fmt::join(ruled, ", ")));
+    }
     if (!explain.analyze) return lines;
     const Duration running = Now() - began - planning;
     lines.push_back(fmt::format("Planning time: {:.3f} ms", Milliseconds(planning)));
@@ -325,6 +340,8 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
     workspace->state().makes_table = true;  // Or a char(n) would be padded, and no longer a bare column.
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
+    if (!RuledTables(workspace->connection()).empty())
+      throw Error(sqlstate::kNotAllowed, "permission denied: derived files would hold rows that policies hide");
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });
 }
@@ -338,6 +355,12 @@ void Engine::WithProbes(StatementContext context, const std::function<void(Probe
 ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
   const auto workspace = state_->Open(std::move(context), *view.query.parsed);
   return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });
+}
+
+void Engine::DefineCondition(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
+                             StatementContext context) {
+  const auto workspace = state_->Open(std::move(context));
+  workspace->Run([&] { sql::DefineCondition(workspace->connection(), condition, table); });
 }
 
 catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,

@@ -49,6 +49,10 @@ class Engine {
   void WithProbes(StatementContext context, const std::function<void(Probes&)>& use);
 
   ViewText DefineView(const CreateView& view, StatementContext context);
+
+  // Completes a condition that has only its text and dialect. Throws whatever binding it does.
+  void DefineCondition(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
+                       StatementContext context);
   // Throws 22023 for a time in the future, but leaves it to the reader of a table to check a version.
   catalog::Version Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
                             StatementContext context);

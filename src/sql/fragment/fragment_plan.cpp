@@ -142,7 +142,10 @@ void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::Fragment
 std::string SerializeNarrowly(LogicalOperator& root) {
   std::list<NarrowedScan> scans;
   ForEachOperator(root, [&](LogicalOperator& op) {
-    if (AsTableScan(op)) scans.emplace_back(op.Cast<duckdb::LogicalGet>());
+    if (!AsTableScan(op)) return;
+    if (AsTableScan(op)->scan.has_row_rule())
+      throw Error(sqlstate::kInternal, "internal error: a scan has skipped its row policies");
+    scans.emplace_back(op.Cast<duckdb::LogicalGet>());
   });
   return SerializeNode(root);
 }

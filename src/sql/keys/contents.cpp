@@ -2,6 +2,7 @@
 
 #include "sql/keys/small_tables.h"
 #include "sql/logical/statement_state.h"
+#include "sql/row_rules/row_test.h"
 #include "sql/split/look_ups.h"
 #include "sql/split/small_sides.h"
 
@@ -11,18 +12,7 @@ namespace {
 // Fetching more values after each write would cost more than most queries that it could spare.
 constexpr uint64_t kMostValues = 1 << 20;
 
-}  // namespace
-
-std::string ContentOf(duckdb::ClientContext& connection, const std::shared_ptr<const catalog::Table>& table,
-                      const TableColumns& columns) {
-  SmallTables* held = SmallTables::Of(connection);
-  const auto rows = held != nullptr ? held->Hold(connection, table, columns) : nullptr;
-  return rows ? rows->content : "";
-}
-
-void NameContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
-  if (StatementState::Find(connection)->context.Setting(kReuseSetting) != "on") return;
-  const uint64_t largest = RowsOfLargestTable(plan);
+void NameContentsBut(uint64_t largest, duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
     if (data == nullptr || !data->table || !data->table->last_change() || !IsSmall(*data->table)) return;
@@ -30,7 +20,7 @@ void NameContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& pl
     if (!data->scan.summary_needs().empty()) return;
     const auto& read = op.Cast<duckdb::LogicalGet>().GetColumnIds();
     const uint64_t rows = data->table->row_count();
-    if (rows == largest || rows * read.size() > kMostValues) return;
+    if (read.empty() || rows == largest || rows * read.size() > kMostValues) return;
     TableColumns columns;
     for (const duckdb::ColumnIndex& column : read) {
       if (column.IsVirtualColumn()) return;
@@ -40,6 +30,26 @@ void NameContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& pl
     data->scan.set_content(ContentOf(connection, data->table, columns));
     if (!data->scan.content().empty()) data->table = Unwatched(data->table);
   });
+}
+
+}  // namespace
+
+std::string ContentOf(duckdb::ClientContext& connection, const std::shared_ptr<const catalog::Table>& table,
+                      const TableColumns& columns) {
+  if (const catalog::pb::TableOptions& options = table->definition().options; columns.empty() && options.has_row_rule())
+    return StatementState::Find(connection)->find_row_test({options.row_rule()})->digest;
+  SmallTables* held = SmallTables::Of(connection);
+  const auto rows = held != nullptr ? held->Hold(connection, table, columns) : nullptr;
+  return rows ? rows->content : "";
+}
+
+void NameContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
+  if (StatementState::Find(connection)->context.Setting(kReuseSetting) != "on") return;
+  NameContentsBut(RowsOfLargestTable(plan), connection, plan);
+}
+
+void NameAllContents(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
+  NameContentsBut(UINT64_MAX, connection, plan);
 }
 
 }  // namespace varve::sql

@@ -10,6 +10,7 @@
 #include "sql/keys/passing_keys.h"
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/scan_filters.h"
 #include "sql/logical/statement_state.h"
 #include "sql/savings.h"
 
@@ -121,15 +122,6 @@ bool TryToReplaceJoin(const Link& link, const ColumnUses& uses) {
   if (!std::ranges::all_of(uses, is_key)) return false;
   for (auto* use : uses) use->binding = other->binding;
   return true;
-}
-
-// Those who read a scan's filters expect no AND within an AND.
-void AddFilter(LogicalGet& scan, duckdb::idx_t column, duckdb::unique_ptr<duckdb::TableFilter> filter) {
-  if (filter->filter_type != duckdb::TableFilterType::CONJUNCTION_AND) {
-    return scan.table_filters.PushFilter(duckdb::ColumnIndex(column), std::move(filter));
-  }
-  for (auto& part : filter->Cast<duckdb::ConjunctionAndFilter>().child_filters)
-    AddFilter(scan, column, std::move(part));
 }
 
 void FilterTarget(const Link& link) {

@@ -21,6 +21,8 @@ namespace varve::sql {
 namespace pg {
 class Objects;
 }
+struct RowTest;
+struct RowQuestion;
 
 // What a connection knows while it serves one statement, and forgets afterwards. Our catalog and functions keep nothing
 // themselves, so a statement cannot see another's.
@@ -51,6 +53,9 @@ struct StatementState : duckdb::ClientContextState {
   duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> types;
   std::shared_ptr<const pg::Objects> pg_objects;
   std::vector<pb::TableScan> changed_files;  // What the queries that stand for table_changes read.
+  // What policies come to for this statement. It may run their subqueries.
+  std::function<std::shared_ptr<const RowTest>(const RowQuestion&)> find_row_test;
+  std::map<std::string, std::shared_ptr<const RowTest>> row_tests;  // Its answers so far.
 };
 
 }  // namespace varve::sql

@@ -106,6 +106,7 @@ void ReadObjects(TokenReader& reader, ChangeGrants& statement) {
 struct OtherPrivileges {
   bool usage = false;
   bool of_database = false;
+  bool create = false;
 };
 
 void ReadPrivilege(TokenReader& reader, ChangeGrants& statement, OtherPrivileges& others) {
@@ -117,6 +118,8 @@ void ReadPrivilege(TokenReader& reader, ChangeGrants& statement, OtherPrivileges
     others.usage = true;
   } else if (word == "CONNECT" || word == "TEMP" || word == "TEMPORARY") {
     others.of_database = true;
+  } else if (word == "CREATE") {
+    others.create = true;
   } else if (word == "ALL") {
     reader.Accept({"privileges"});
     level = statement.revoke ? catalog::pb::READ : catalog::pb::ADMIN;
@@ -142,10 +145,14 @@ ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
     throw Error(sqlstate::kNotSupported, "every user has USAGE, CONNECT and TEMPORARY; revoke READ instead");
   }
   reader.Expect({"on"});
-  if (others.of_database) {
+  if (others.create && !reader.At({"database"}))
+    throw Error(sqlstate::kNotSupported, "CREATE is a privilege on the database; on a schema, grant WRITE");
+  if (others.of_database || others.create) {
     reader.Expect({"database"});
     if (statement.level != catalog::pb::NONE || statement.actions != 0) Unsupported("that grant on a database");
     TargetName(reader.Name(), "", "");
+    if (others.create)
+      statement = {revoke, revoke ? catalog::pb::READ : catalog::pb::WRITE, Grant::DATABASE, {{"", kDatabaseName}}};
   } else {
     ReadObjects(reader, statement);
   }

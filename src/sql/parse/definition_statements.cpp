@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "catalog/tables/definition.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/keys.h"
 #include "sql/syntax/parsed_query.h"
@@ -25,6 +26,15 @@ catalog::pb::Column ParseColumn(std::string_view definition, Dialect dialect) {
   return std::get<CreateTable>(ParseByDuckDb(fmt::format("CREATE TABLE t ({}\n)", definition), dialect)).columns.at(0);
 }
 
+// Whether what follows USING says only what happens without it.
+bool ReadsPlainCast(TokenReader& reader, const ColumnChange& change) try {
+  if (reader.Name() != change.name) return false;
+  if (!reader.Accept({"::"})) return reader.AtEnd() || reader.At({","});
+  return catalog::SameColumn(ParseColumn(fmt::format("c {}", ReadClause(reader)), reader.dialect()), change.to);
+} catch (const std::exception&) {
+  return false;
+}
+
 ColumnChange ParseAlterColumn(TokenReader& reader) {
   ColumnChange change{.name = reader.Name()};
   const bool drops = reader.Accept({"drop", "not", "null"});
@@ -44,7 +54,7 @@ ColumnChange ParseAlterColumn(TokenReader& reader) {
   }
   change.verb = ColumnChange::Verb::kSetType;
   change.to = ParseColumn(fmt::format("c {}", ReadClause(reader, {"using", "not", "null"})), reader.dialect());
-  if (reader.At({"using"})) Unsupported("ALTER COLUMN ... USING");
+  if (reader.Accept({"using"}) && !ReadsPlainCast(reader, change)) Unsupported("USING with more than column::type");
   return change;
 }
 
@@ -60,7 +70,8 @@ ColumnChange ParseColumnChange(TokenReader& reader) {
     change = {.verb = of_key ? kDropKey : kDrop,
               .optional = reader.Accept({"if", "exists"}),
               .name = reader.Name(),
-              .dialect = reader.dialect()};
+              .dialect = reader.dialect(),
+              .cascade = reader.At({"cascade"})};
     reader.AcceptAnyOf({"cascade", "restrict"});
   } else if (verb == "rename") {
     change = {.verb = kRename, .name = reader.Name()};

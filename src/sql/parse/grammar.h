@@ -16,6 +16,7 @@ std::optional<StatementBody> ParseSessionStatement(TokenReader& reader);
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader);
 std::optional<Definition> ParseDefinition(TokenReader& reader);
 std::optional<Definition> ParseAccessStatement(TokenReader& reader);
+std::optional<Definition> ParsePolicyStatement(TokenReader& reader);
 
 // The text that may be shown and kept.
 std::string WithoutPassword(std::string_view text, const StatementBody& body);

@@ -347,6 +347,9 @@ void InstallFunctions(ClientContext& connection) {
       [](const Call& call) { return Value(FormatType(call.oid(0), call.oid(1)).value_or("???")); });
   add("varve_column_privilege", Types{kRole.type(), kClass.type(), text, text}, flag, ColumnPrivilege);
   add("varve_constraint_text", Types{number}, text, ConstraintDefinition);
+  add("varve_database_privilege", Types{kRole.type(), text}, flag, [](const Call& call) {
+    return Allows(call.objects().RightsOf(call.oid(0)).On(catalog::OnDatabase()), call.text(1));
+  });
   add("varve_index_text", Types{kClass.type(), number}, text, IndexDefinition);
   add("varve_split_name", Types{text, flag}, LogicalType::LIST(text), SplitName);
   add("varve_is_member", Types{kRole.type(), kRole.type()}, flag, HasRole);

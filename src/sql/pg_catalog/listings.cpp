@@ -44,7 +44,8 @@ Rows Relations(ClientContext* connection) {
                  Number(relation.schema),
                  relation.is_index ? "i" : kind,
                  Number(table.columns.size()),
-                 Value::BOOLEAN(has_index)};
+                 Value::BOOLEAN(has_index),
+                 Value::BOOLEAN(table.options.row_security().is_enabled())};
   }
 }
 
@@ -123,6 +124,23 @@ Rows Keys(ClientContext* connection) {
                  Places(key.columns),
                  Number(key.referenced),
                  Places(key.referenced_columns)};
+  }
+}
+
+Rows Policies(ClientContext* connection) {
+  for (const auto& [oid, relation] : Objects::Of(*connection).relations) {
+    for (const catalog::pb::Policy& policy : relation.definition->options.row_security().policies()) {
+      duckdb::vector<Value> roles;
+      for (const uint64_t id : policy.role_ids()) roles.push_back(Number(id == 0 ? 0 : kFirstRoleOid + id));
+      Row row{Number(oid),
+              policy.name(),
+              catalog::pb::Policy::Command_Name(policy.command()),
+              Value::BOOLEAN(!policy.is_restrictive()),
+              Value::LIST(LogicalType::BIGINT, std::move(roles)),
+              policy.has_old_rows() ? Value(policy.old_rows().text()) : Value(),
+              policy.has_new_rows() ? Value(policy.new_rows().text()) : Value()};
+      co_yield std::move(row);
+    }
   }
 }
 
@@ -221,7 +239,7 @@ Rows Statements(ClientContext* connection) {
     if (table.name != "queries") continue;
     for (const TextRow& cells : table.rows()) {
       Row row;
-      for (const char* name : {"pid", "user_name", "state", "started_at", "sql"}) {
+      for (const char* name : {"pid", "user_name", "state", "started_at", "sql", "application_name"}) {
         const auto place = std::ranges::find(table.columns, name, &decltype(table.columns)::value_type::first);
         const auto& cell = cells.at(place - table.columns.begin());
         row.push_back(cell ? Value(*cell) : Value());
@@ -240,7 +258,8 @@ struct Listing {
 const std::vector<Listing>& Listings() {
   static const std::vector<Listing> listings = {
       {"schemas", Schemas, "STRUCT(oid oid, name text)"},
-      {"relations", Relations, "STRUCT(oid oid, name text, namespace oid, kind text, width int2, has_index bool)"},
+      {"relations", Relations,
+       "STRUCT(oid oid, name text, namespace oid, kind text, width int2, has_index bool, has_rules bool)"},
       {"columns", Columns,
        "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool, "
        "default_sql text)"},
@@ -251,11 +270,14 @@ const std::vector<Listing>& Listings() {
       {"keys", Keys,
        "STRUCT(oid oid, name text, kind text, namespace oid, schema_name text, relation oid, table_name text, places "
        "int2[], referenced oid, referenced_places int2[])"},
+      {"policies", Policies,
+       "STRUCT(relation oid, name text, command text, permissive bool, roles oid[], old_rows text, new_rows text)"},
       {"grants", Grants, "STRUCT(relation oid, grantor text, grantee text, privileges text[], may_grant bool)"},
       {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool, can_log_in bool)"},
       {"memberships", Memberships, "STRUCT(roleid oid, member oid)"},
       {"comments", Comments, "STRUCT(objoid oid, classoid oid, objsubid int4, description text)"},
-      {"statements", Statements, "STRUCT(pid int4, user_name text, state text, started_at timestamptz, sql text)"},
+      {"statements", Statements,
+       "STRUCT(pid int4, user_name text, state text, started_at timestamptz, sql text, application text)"},
       {"settings", Settings, "STRUCT(name text, setting text)"},
   };
   return listings;

@@ -220,7 +220,8 @@ std::shared_ptr<const catalog::Table> Objects::StoredTable(Oid relation) const {
   if (found == relations.end() || found->second.built_in || found->second.is_index) return nullptr;
   const catalog::TableDefinition& table = *found->second.definition;
   if (table.kind != catalog::pb::TABLE) return nullptr;
-  return state.context.snapshot->FindTable(table.name, state.default_version());
+  auto stored = state.context.snapshot->FindTable(table.name, state.default_version());
+  return stored && stored->definition().options.has_row_rule() ? nullptr : stored;
 }
 
 catalog::Rights Objects::RightsOf(Oid role) const {

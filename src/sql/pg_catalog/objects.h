@@ -56,7 +56,7 @@ class Objects {
   bool IsVisible(const Relation& relation) const;
   // As in SQL, with its schema if it needs that.
   std::string NameOf(const Relation& relation) const;
-  // Null unless it is a table with files.
+  // Null unless it is a table with files, all of whose rows the user may see.
   std::shared_ptr<const catalog::Table> StoredTable(Oid relation) const;
   // Throws 42704.
   catalog::Rights RightsOf(Oid role) const;

@@ -5,6 +5,7 @@
 #include "base/bounded_map.h"
 #include "base/crypto.h"
 #include "base/error.h"
+#include "catalog/access/policies.h"
 #include "catalog/tables/definition.h"
 #include "catalog/tables/view_ties.h"
 #include "sql/reuse/coarse_bounds.h"
@@ -29,17 +30,19 @@ std::string DigestOf(const catalog::FileCount& count) { return fmt::format("{} {
 
 bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
   return a.id == b.id && a.view_query == b.view_query && catalog::HaveSameSources(a, b) &&
-         std::ranges::equal(a.columns, b.columns, catalog::SameColumn);
+         std::ranges::equal(a.columns, b.columns, catalog::SameColumn) && catalog::HaveSameRule(a, b);
 }
 
 // Thousands of plans and results rest on the same few definitions.
 std::shared_ptr<const TableDefinition> Shared(const TableDefinition& definition) {
   static BoundedMap<catalog::TableId, TableDefinition> latest(kSharedDefinitionBytes);
-  if (auto known = latest.Find(definition.id); known && AreAlike(*known, definition)) return known;
+  // Users of different rules would push out each other's.
+  const uint64_t key = definition.id ^ (definition.options.row_rule().ByteSizeLong() << 40);
+  if (auto known = latest.Find(key); known && AreAlike(*known, definition)) return known;
   const auto copy = std::make_shared<const TableDefinition>(definition);
   size_t bytes = sizeof(definition) + definition.view_query.size();
   for (const catalog::pb::Column& column : definition.columns) bytes += column.SpaceUsedLong();
-  latest.Insert(definition.id, copy, bytes);
+  latest.Insert(key, copy, bytes);
   return copy;
 }
 
@@ -65,6 +68,11 @@ bool TableReads::Lookup::Holds(const std::shared_ptr<const Table>& table, const 
   if (table == nullptr || !definition) return table == nullptr && !definition;
   const std::optional<catalog::Version> change = table->last_change();
   if (!change || !AreAlike(table->definition(), *definition)) return false;
+  const auto has_changed = [&](const Content& content) {
+    return !content_of || content_of(table, content.columns) != content.digest;
+  };
+  if (std::ranges::any_of(contents, [&](const Content& one) { return one.columns.empty() && has_changed(one); }))
+    return false;
   if (*change == *checked_change) return true;
   for (const auto& [column, summary] : summaries) {
     if (!ProveTheSame(summary, CoarseSummary(*table, column))) return false;
@@ -72,9 +80,7 @@ bool TableReads::Lookup::Holds(const std::shared_ptr<const Table>& table, const 
   for (const Pruning& pruning : prunings) {
     if (pruning.ask(*table, pruning.predicate) != pruning.answer) return false;
   }
-  for (const Content& content : contents) {
-    if (!content_of || content_of(table, content.columns) != content.digest) return false;
-  }
+  if (std::ranges::any_of(contents, has_changed)) return false;
   *checked_change = *change;
   return true;
 }

@@ -74,6 +74,8 @@ class RecordingSnapshot : public catalog::Snapshot {
   // So far. Empty if the statement saw uncommitted changes, or asked what cannot be asked again cheaply.
   const std::optional<TableReads>& reads() const { return *reads_; }
 
+  const std::shared_ptr<catalog::Snapshot>& behind() const { return snapshot_; }
+
   catalog::Version version() const override { return snapshot_->version(); }
   catalog::Version now() const override { return snapshot_->now(); }
   std::shared_ptr<const catalog::Table> FindTable(const catalog::TableName& name, catalog::Version at) override;

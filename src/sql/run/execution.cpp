@@ -16,6 +16,7 @@
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
 #include "sql/run/run_probes.h"
@@ -133,6 +134,7 @@ Execution::~Execution() = default;
 void Execution::ChooseFiles() {
   query_ = plan_();
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
+  ApplyRowRules(workspace_.connection(), query_.plan);
   if (query_.before_pruning) query_.before_pruning(query_);
   ApplyKeySets(workspace_.connection(), query_.plan);
   NameContents(workspace_.connection(), *query_.plan);
@@ -252,6 +254,11 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
 
 std::vector<std::string> Execution::Explain(bool analyze) {
   explained_ = true;
+  // Tools read it as they do PostgreSQL's, where a row costs a hundredth.
+  double cost = 0;
+  ForEachOperator(*query_.plan, [&](duckdb::LogicalOperator& op) {
+    if (const TableScanData* data = AsTableScan(op)) cost += static_cast<double>(RowsInFiles(*data)) / 100;
+  });
   uint64_t rows = 0;
   if (analyze) {
     while (const auto chunk = Next()) rows += chunk->size();
@@ -259,6 +266,7 @@ std::vector<std::string> Execution::Explain(bool analyze) {
     Split(nullptr);
   }
   std::vector<std::string> lines = attempt_->last_step;
+  lines.front() += fmt::format("  (cost=0.00..{:.2f})", cost);
   lines.append_range(attempt_->steps.Describe());
   if (const auto& derived = workspace_.state().context.derived) lines.append_range(derived->Describe());
   if (analyze) lines.push_back(fmt::format("Rows: {}", rows));

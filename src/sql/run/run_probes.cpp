@@ -27,16 +27,8 @@ class ProbeExchange : public Exchange {
 };
 
 ProbeAnswer Run(Workspace& asker, const Probe& probe) {
-  const StatementContext& outer = asker.state().context;
   // The answer is shared, so no setting of the session may bear on it.
-  Workspace workspace(asker.database(),
-                      {.snapshot = outer.snapshot,
-                       .exchange = outer.exchange ? std::make_shared<ProbeExchange>(outer.exchange) : nullptr,
-                       .cancel = outer.cancel,
-                       .now = outer.now,
-                       .began_at = outer.began_at,
-                       .settings = {{kTimeZoneSetting, "UTC"}},
-                       .operator_bytes = outer.operator_bytes});
+  Workspace workspace(asker.database(), ContextBeside(asker.state().context));
   return workspace.Run([&] {
     const auto execution = PlanProbe(workspace, probe);
     ProbeAnswer answer;
@@ -48,6 +40,16 @@ ProbeAnswer Run(Workspace& asker, const Probe& probe) {
 }
 
 }  // namespace
+
+StatementContext ContextBeside(const StatementContext& outer) {
+  return {.snapshot = outer.snapshot,
+          .exchange = outer.exchange ? std::make_shared<ProbeExchange>(outer.exchange) : nullptr,
+          .cancel = outer.cancel,
+          .now = outer.now,
+          .began_at = outer.began_at,
+          .settings = {{kTimeZoneSetting, "UTC"}},
+          .operator_bytes = outer.operator_bytes};
+}
 
 std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
   workspace.state().context.settings[kDialectSetting] = NameOf(Dialect::kDuckDb);

@@ -5,6 +5,9 @@
 
 namespace varve::sql {
 
+// For a query that a statement runs while it is planned. It has nothing of the session.
+StatementContext ContextBeside(const StatementContext& outer);
+
 // In a workspace that serves nothing else. The plan names the probe's files, so it is never kept.
 std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe);
 

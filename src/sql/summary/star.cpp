@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "sql/kernels/pipeline.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/summary/expression_text.h"
 
 namespace varve::sql {
@@ -123,6 +124,12 @@ std::optional<Star> Star::Of(LogicalOperator& input, uint64_t too_many) {
     }
   }
   std::ranges::reverse(star.spine_);
+  std::vector tables = {&star.facts()};
+  tables.append_range(star.sides_ | std::views::transform(&Side::table));
+  for (duckdb::LogicalGet* table : tables) {
+    for (ExpressionPtr& column : table ? ColumnsThatHideRows(*table) : Expressions())
+      star.conditions_.push_back({std::move(column)});
+  }
   while (std::erase_if(star.conditions_, [&](const Condition& condition) { return star.Link(condition); }) > 0) {
   }
   return star;

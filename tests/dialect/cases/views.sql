@@ -101,3 +101,17 @@ SELECT * FROM as_json;
 CREATE OR REPLACE VIEW narrow AS SELECT a, b FROM wider;
 -- refused 42703
 SELECT * FROM of_view;
+-- CASCADE takes along just the views that need a dropped column.
+CREATE TABLE cut AS SELECT 1 AS a, 2 AS b;
+CREATE VIEW cut_selects AS SELECT a, b FROM cut;
+CREATE VIEW cut_filters AS SELECT a FROM cut WHERE b > 0;
+CREATE VIEW cut_star AS SELECT * FROM cut;
+CREATE VIEW "cut Above" AS SELECT s.a FROM cut_selects s, cut;
+CREATE VIEW cut_spared AS SELECT a FROM cut;
+ALTER TABLE cut RENAME b TO c;
+ALTER TABLE cut DROP COLUMN c CASCADE;
+SELECT viewname FROM pg_views WHERE viewname LIKE 'cut%';
+SELECT * FROM cut_spared;
+CREATE TABLE widened AS SELECT 1::int2 AS a, 2 AS b;
+ALTER TABLE widened ALTER a TYPE int USING a, ALTER b TYPE int8 USING b::bigint;
+SELECT a * 100000, b * 2000000000 FROM widened;

@@ -151,3 +151,49 @@ def test_derived_files_change_no_answer(cluster, seed):
         db.execute(f"DROP SCHEMA {run.schema} CASCADE")
     print(run.served)
     assert all(run.served[name.split()[-1]] > 0 for name in DECLARED), run.served
+
+
+class RunWithPolicies(Run):
+    """A reader gets what the administrator does who applies the policies' conditions by hand."""
+
+    FACTS = (
+        "shop IN (SELECT maker FROM makers WHERE land IN ('Land 1', 'Land 4'))",
+        "item IN (SELECT item FROM items WHERE maker = 8)",
+        "client = 77",
+        "shop = 2 OR qty > 4",
+        "true",
+    )
+    DAYS = ("week <> 2", "dayofweek(day) < 5", "true")
+
+    def __init__(self, db, seed, reader):
+        super().__init__(db, seed)
+        self.reader = reader
+        self.run(f"GRANT READ ON SCHEMA {self.schema} TO reader")
+        reader.execute(f"SET search_path = {self.schema}")
+        for table in "facts", "days":
+            self.run(f"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON {table}")
+
+    def step(self):
+        pick = self.random.choice
+        facts, days = pick(self.FACTS), pick(self.DAYS)
+        self.run(f"ALTER POLICY p ON facts USING ({facts}); ALTER POLICY p ON days USING ({days})")
+        self.run(pick([self.row_change(), "OPTIMIZE facts"]))
+        self.run("SET derived_files = off; SET result_reuse = off")
+        by_hand = (
+            f"WITH facts AS (FROM {self.schema}.facts WHERE {facts}), days AS (FROM {self.schema}.days WHERE {days})"
+        )
+        for query in (self.query() for _ in range(QUERIES_A_WRITE)):
+            assert self.reader.execute(query).fetchall() == self.run(f"{by_hand} {query}").fetchall(), (by_hand, query)
+        self.run("SET derived_files = on")
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_derived_files_cross_no_policy(cluster, seed):
+    cluster.sql("DROP USER IF EXISTS reader; CREATE USER reader PASSWORD 'pw'")
+    with cluster.connect() as db, cluster.connect(user="reader", password="pw") as reader:
+        run = RunWithPolicies(db, 1000 + seed, reader)
+        for _ in range(WRITES):
+            run.step()
+        served = str(cluster.sql(f"SELECT served_by FROM sys.queries WHERE pid = {reader.info.backend_pid}"))
+        db.execute(f"DROP SCHEMA {run.schema} CASCADE")
+    assert all(name.split()[-1] in served for name in DECLARED)

@@ -162,10 +162,59 @@ class Scenario:
         past = rng.choice(self.versions[2:]) if rng.random() < 0.1 else None
         rows = f"(SELECT {keys}, {aggregates} FROM {{}} {join} WHERE {where} GROUP BY ALL)"
         query = f"SELECT COLUMNS(*)::TEXT FROM {rows} ORDER BY ALL"
-        expected = self.plain.execute(query.format(f"sales_{past}" if past else "sales")).fetchall()
-        query = query.format(f"sales AT (VERSION => {past})" if past else "sales")
-        assert self.off.execute(query).fetchall() == expected, query
-        assert self.on.execute(query).fetchall() == expected, query
+        self.compare(query, f"sales_{past}" if past else "sales", f"sales AT (VERSION => {past})" if past else "sales")
+
+    def compare(self, query, plain_source, source):
+        expected = self.plain.execute(query.format(plain_source)).fetchall()
+        for session in self.off, self.on:
+            assert session.execute(query.format(source)).fetchall() == expected, query.format(source)
+
+
+class ScenarioWithPolicies(Scenario):
+    """Each region's manager, who is called after it, sends the same text as the others."""
+
+    CONDITIONS = (
+        "shop IN (SELECT s.shop FROM shops s WHERE region = current_user)",
+        "EXISTS (FROM shops s WHERE region = current_user AND s.shop = sales.shop) AND day > DATE '2026-03-04'",
+        "'r' || buyer % 3 = current_user OR day = DATE '2026-03-08'",
+    )
+
+    def __init__(self, cluster, seed):
+        super().__init__(cluster, seed)
+        self.on.execute(f"GRANT READ ON SCHEMA s{seed} TO PUBLIC; CREATE POLICY own ON sales")
+        self.on.execute("ALTER TABLE sales ENABLE ROW LEVEL SECURITY")
+        self.alter()
+        self.managers = {}
+        for name in "r1", "r2":
+            self.on.execute(f"CREATE USER IF NOT EXISTS {name} PASSWORD 'pw'")
+            self.managers[name] = cluster.connect(user=name, password="pw", options=f"-c search_path=s{seed}")
+
+    def alter(self):
+        self.condition = self.rng.choice(self.CONDITIONS)
+        self.on.execute(f"ALTER POLICY own ON sales USING ({self.condition})")
+
+    def travel(self):
+        self.change_shops()
+
+    def compare(self, query, plain_source, source):
+        super().compare(query, plain_source, source)
+        for name, session in self.managers.items():
+            visible = f"(FROM {plain_source} AS sales WHERE {self.condition.replace('current_user', repr(name))})"
+            expected = self.plain.execute(query.format(visible)).fetchall()
+            assert session.execute(query.format(source)).fetchall() == expected, (name, visible, query)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_reuse_never_crosses_a_policy(cluster, seed):
+    scenario = ScenarioWithPolicies(cluster, 2000 + seed)
+    with scenario.on, scenario.off, scenario.managers["r1"] as manager, scenario.managers["r2"]:
+        for _ in range(STEPS):
+            scenario.step()
+            for _ in range(QUERIES_PER_STEP):
+                scenario.check_a_query()
+        kinds = scenario.on.execute(f"""SELECT count_if(files_reused = 0), count_if(files_reused = files_counted)
+            FROM sys.queries WHERE pid = {manager.info.backend_pid} AND files_counted > 0""").fetchone()
+    assert min(kinds) >= 10, "too few queries reused none or all of their files"
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -72,6 +72,12 @@ def test_a_cursor_with_hold_ends_with_a_commit_that_fails(cluster, savepoint, co
         assert db.execute("FETCH earlier").fetchall() == [(1,)]
 
 
+def test_a_plan_starts_with_the_cost_that_superset_looks_for(cluster):
+    cluster.sql("CREATE TABLE costly WITH (file_rows = 500, cluster_by = 'i') AS FROM range(1000) r(i)")
+    assert cluster.sql("EXPLAIN SELECT sum(i) FROM costly")[0][0].endswith("(cost=0.00..10.00)")
+    assert cluster.sql("EXPLAIN SELECT sum(i) FROM costly WHERE i < 9")[0][0].endswith("(cost=0.00..5.00)")
+
+
 def test_the_steps_of_an_incremental_model(cluster):
     with cluster.connect() as db:
         db.execute("""BEGIN; CREATE TABLE "varve"."public"."m__dbt_tmp" AS (SELECT 1 AS id, 'old' AS v);

@@ -35,10 +35,11 @@ CREATE MACRO has_any_column_privilege(t, p) AS has_column_privilege(t, '', p),
   (u, t, p) AS has_column_privilege(u, t, '', p);
 CREATE MACRO has_schema_privilege(s, p) AS varve_schema_privilege(current_user, s::regnamespace, p),
   (u, s, p) AS varve_schema_privilege(u::regrole, s::regnamespace, p);
-CREATE MACRO has_database_privilege(d, p) AS has_schema_privilege('pg_catalog', p),
-  (u, d, p) AS has_schema_privilege(u, 'pg_catalog', p);
+CREATE MACRO has_database_privilege(d, p) AS varve_database_privilege(current_user, p),
+  (u, d, p) AS varve_database_privilege(u::regrole, p);
 CREATE MACRO varve_has_role(u, r) AS
-  has_database_privilege(u, 'varve', 'CREATE') OR coalesce(varve_is_member(u::regrole, try_cast(r AS regrole)), false);
+  has_schema_privilege(u, 'pg_catalog', 'CREATE')
+  OR coalesce(varve_is_member(u::regrole, try_cast(r AS regrole)), false);
 CREATE MACRO pg_has_role(r, p) AS varve_has_role(current_user, r),
   (u, r, p) AS varve_has_role(u, r);
 CREATE MACRO pg_type_is_visible(type) AS CASE WHEN format_type(type, NULL) <> '???' THEN true END;
@@ -109,7 +110,7 @@ CREATE VIEW pg_class AS SELECT oid, name AS relname, namespace AS relnamespace, 
   false AS relhasrules,
   -- psql looks for foreign keys only in tables with triggers.
   oid IN (SELECT unnest([relation, referenced]) FROM varve_catalog('keys') WHERE referenced > 0) AS relhastriggers,
-  false AS relhassubclass, false AS relrowsecurity,
+  false AS relhassubclass, has_rules AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, if(kind = 'r', 'd', 'n') AS relreplident,
   false AS relispartition, 0::oid AS relrewrite, NULL::text[] AS relacl, NULL::text[] AS reloptions,
   NULL::text AS relpartbound
@@ -187,8 +188,19 @@ CREATE VIEW pg_settings AS SELECT *, NULL::text AS unit, NULL::text AS category,
   NULL::text AS extra_desc, NULL::text AS context, NULL::text AS vartype, NULL::text AS source
   FROM (FROM varve_catalog('settings') UNION ALL SELECT 'max_index_keys', '32');
 CREATE VIEW pg_tables AS SELECT nspname AS schemaname, relname AS tablename, 'varve' AS tableowner,
-  NULL::text AS "tablespace", relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+  NULL::text AS "tablespace", relhasindex AS hasindexes, false AS hasrules, false AS hastriggers,
+  relrowsecurity AS rowsecurity
   FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+CREATE VIEW pg_policy AS SELECT 0::oid AS oid, name AS polname, relation AS polrelid,
+  CASE command WHEN 'ALL' THEN '*' WHEN 'SELECT' THEN 'r' WHEN 'INSERT' THEN 'a' WHEN 'UPDATE' THEN 'w' ELSE 'd' END
+  AS polcmd, permissive AS polpermissive, roles AS polroles, old_rows AS polqual, new_rows AS polwithcheck
+  FROM varve_catalog('policies');
+CREATE VIEW pg_policies AS SELECT s.name AS schemaname, t.name AS tablename, p.name AS policyname,
+  if(p.permissive, 'PERMISSIVE', 'RESTRICTIVE') AS permissive,
+  (SELECT list(r.name ORDER BY r.name) FROM (SELECT oid, name FROM varve_catalog('roles') UNION ALL SELECT 0, 'public') r
+    WHERE list_contains(p.roles, r.oid)) AS roles, command AS cmd, old_rows AS qual, new_rows AS with_check
+  FROM varve_catalog('policies') p JOIN varve_catalog('relations') t ON t.oid = relation
+  JOIN varve_catalog('schemas') s ON s.oid = namespace;
 CREATE VIEW pg_views AS SELECT nspname AS schemaname, relname AS viewname, 'varve' AS viewowner,
   pg_get_viewdef(c.oid) AS definition
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
@@ -196,7 +208,7 @@ CREATE VIEW pg_matviews AS SELECT nspname AS schemaname, relname AS matviewname,
   NULL::text AS tablespace, false AS hasindexes, true AS ispopulated, pg_get_viewdef(c.oid) AS definition
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
 CREATE VIEW pg_stat_activity AS SELECT 5::oid AS datid, 'varve' AS datname, pid, NULL::int4 AS leader_pid,
-  r.oid AS usesysid, user_name AS usename, NULL::text AS application_name, NULL::text AS client_addr,
+  r.oid AS usesysid, user_name AS usename, application AS application_name, NULL::text AS client_addr,
   NULL::text AS client_hostname, NULL::int4 AS client_port, NULL::timestamptz AS backend_start,
   NULL::timestamptz AS xact_start, started_at AS query_start, started_at AS state_change,
   if(state = 'queued', 'IPC', NULL) AS wait_event_type, if(state = 'queued', 'WarehouseQueue', NULL) AS wait_event,
@@ -306,9 +318,6 @@ constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>
     {"pg_language", "oid oid, lanname text"},
     {"pg_opclass", "oid opcmethod oid, opcname text, opcnamespace opcowner opcfamily opcintype oid, opcdefault bool"},
     {"pg_partitioned_table", "partrelid oid, partstrat text, partnatts int2, partattrs int2[]"},
-    {"pg_policies", "schemaname tablename policyname permissive text, roles text[], cmd qual with_check text"},
-    {"pg_policy",
-     "oid oid, polname text, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual polwithcheck text"},
     {"pg_publication", "oid oid, pubname text, pubowner oid, puballtables bool"},
     {"pg_publication_namespace", "oid pnpubid pnnspid oid"},
     {"pg_publication_rel", "oid prpubid prrelid oid, prqual text, prattrs int2[]"},

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "coordinator/transaction/transaction.h"
+#include "sql/definition.h"
+
+namespace varve::coordinator {
+
+// The statement's conditions must have been defined for `table`, and its roles named.
+void StagePolicyChange(Transaction& transaction, const catalog::TableDefinition& table,
+                       const sql::ChangePolicy& statement);
+
+// Those that govern a version of a table, with its column IDs.
+catalog::pb::RowSecurity TodaysSecurity(const Transaction& transaction, const catalog::TableDefinition& past);
+
+// For a table that has just been created or restored. It keeps the policies that it had `before`, if it had any, and
+// otherwise gets those of its rows' source. Throws 2BP01 if one needs a column that it lacks.
+void KeepPolicies(Transaction& transaction, const catalog::TableName& name, const catalog::TableDefinition* before,
+                  catalog::pb::RowSecurity of_source = {});
+
+// Before a column is dropped. Without `cascade`, throws 2BP01 if a policy needs it.
+void DropPoliciesOn(Transaction& transaction, const catalog::TableName& name, catalog::ColumnId column, bool cascade);
+
+}  // namespace varve::coordinator

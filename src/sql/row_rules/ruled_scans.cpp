@@ -1,0 +1,234 @@
+#include "sql/row_rules/ruled_scans.h"
+
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+#include <duckdb/planner/filter/expression_filter.hpp>
+#include <duckdb/planner/may_fail.hpp>
+#include <duckdb/planner/operator/logical_empty_result.hpp>
+#include <duckdb/planner/operator/logical_filter.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/metrics.h"
+#include "embedded/column_type.h"
+#include "embedded/integer_set.h"
+#include "embedded/key_set_filter.h"
+#include "embedded/row_check.h"
+#include "sql/dialect/binding.h"
+#include "sql/logical/column_replacement.h"
+#include "sql/logical/expression_parts.h"
+#include "sql/logical/scan_filters.h"
+#include "sql/logical/statement_state.h"
+#include "sql/watched_table.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::pb::Policy;
+using duckdb::LogicalGet;
+using FilterPtr = duckdb::unique_ptr<duckdb::TableFilter>;
+
+constexpr double kGuessedShare = 0.2;
+
+ExpressionPtr ReadColumn(LogicalGet& scan, duckdb::idx_t position) {
+  auto& ids = scan.GetMutableColumnIds();
+  const size_t index = std::ranges::find(ids, position, &duckdb::ColumnIndex::GetPrimaryIndex) - ids.begin();
+  ids.resize(std::max(ids.size(), index + 1));
+  ids[index] = duckdb::ColumnIndex(position);  // The query may have needed only some fields of a struct.
+  return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(scan.GetColumnType(ids[index]),
+                                                             duckdb::ColumnBinding(scan.table_index, index));
+}
+
+duckdb::idx_t PositionOf(LogicalGet& scan, size_t place) {
+  pb::TableScan& read = AsTableScan(scan)->scan;
+  const catalog::pb::Column& column = ColumnOfRule(read.row_rule(), place);
+  const auto is_same = [&](const auto& own) { return own.id() == column.id() && own.measure() == 0; };
+  const auto position = std::ranges::find_if(read.columns(), is_same) - read.columns().begin();
+  if (position == read.columns_size()) {
+    scan.names.push_back(column.name());
+    scan.returned_types.push_back(embedded::ParseType(column.type()));
+    *read.add_columns() = column;
+  }
+  return position;
+}
+
+// A scan applies its filters in any order, so those that can fail must leave it.
+void TakeFallibleParts(FilterPtr& filter, const duckdb::Expression& column, Expressions& taken) {
+  if (filter->filter_type == duckdb::TableFilterType::CONJUNCTION_AND) {
+    auto& parts = filter->Cast<duckdb::ConjunctionAndFilter>().child_filters;
+    for (FilterPtr& part : parts) TakeFallibleParts(part, column, taken);
+    std::erase(parts, nullptr);
+    if (parts.empty()) filter = nullptr;
+  } else if (filter->filter_type == duckdb::TableFilterType::EXPRESSION_FILTER &&
+             MayFail(*filter->Cast<duckdb::ExpressionFilter>().expr)) {
+    taken.push_back(std::exchange(filter, nullptr)->ToExpression(column));
+  }
+}
+
+Expressions TakeFallibleFilters(LogicalGet& scan) {
+  Expressions taken;
+  for (auto& [position, filter] : scan.table_filters.filters)
+    TakeFallibleParts(filter, *ReadColumn(scan, position), taken);
+  std::erase_if(scan.table_filters.filters, [](const auto& entry) { return !entry.second; });
+  return taken;
+}
+
+double SharePassing(LogicalGet& scan, duckdb::idx_t position, const duckdb::TableFilter& filter) {
+  const TableScanData& data = *AsTableScan(scan);
+  const auto keys = data.table ? embedded::IntegersPassing(filter, scan.returned_types[position]) : std::nullopt;
+  if (!keys) return kGuessedShare;
+  double count = 0;
+  for (const auto [low, high] : keys->ranges) count += static_cast<double>(high) - static_cast<double>(low) + 1;
+  const catalog::ColumnId column = data.scan.columns(static_cast<int>(position)).id();
+  return std::min(1.0, count / static_cast<double>(1 + Unwatched(data.table)->Summarize(column).distinct_count()));
+}
+
+// Leaves only the scan, which then gives just the columns that its filter did. Returns the filter's terms.
+Expressions DissolveFilter(OperatorPtr& op) {
+  const Bindings given = op->GetColumnBindings();
+  Expressions terms = std::move(op->expressions);
+  if (!op->children.empty()) {
+    if (op->has_estimated_cardinality) op->children[0]->SetEstimatedCardinality(op->estimated_cardinality);
+    op = OperatorPtr(std::move(op->children[0]));
+  }
+  auto& scan = op->Cast<LogicalGet>();
+  if (scan.GetColumnIds().empty()) scan.AddColumnId(scan.GetAnyColumn());
+  scan.projection_ids.assign_range(given | std::views::transform(&duckdb::ColumnBinding::column_index));
+  return terms;
+}
+
+// Parents name columns by position, so the last filter gives just those that the scan gave.
+void PutFiltersAbove(OperatorPtr& op, std::array<Expressions, 2> filters) {
+  auto& scan = op->Cast<LogicalGet>();
+  const size_t given = scan.projection_ids.size();
+  for (Expressions& terms : filters) {
+    if (terms.empty()) continue;
+    for (const ExpressionPtr& term : terms) {
+      for (const duckdb::ColumnBinding& column : ColumnsUsedBy(*term)) {
+        if (!std::ranges::contains(scan.projection_ids, column.column_index))
+          scan.projection_ids.push_back(column.column_index);
+      }
+    }
+    PutAbove(op, duckdb::make_uniq<duckdb::LogicalFilter>());
+    op->expressions = std::move(terms);
+    op->SetEstimatedCardinality(scan.estimated_cardinality);
+  }
+  if (scan.projection_ids.size() > given)
+    op->Cast<duckdb::LogicalFilter>().projection_map.append_range(std::views::iota(size_t{0}, given));
+}
+
+void ApplyRule(duckdb::ClientContext& connection, OperatorPtr& op) {
+  static metrics::Counter applied("row_rules_applied_total", "Scans that were limited by row policies");
+  applied.Add();
+  Expressions above = DissolveFilter(op);
+  auto& scan = op->Cast<LogicalGet>();
+  TableScanData& data = *AsTableScan(scan);
+  Expressions own = TakeFallibleFilters(scan);
+  Expressions rest;  // Only the first filter prunes, so it gets all that is safe there.
+  for (ExpressionPtr& term : above) (MayFail(*term) ? own : rest).push_back(std::move(term));
+  auto rows = static_cast<double>(scan.EstimateCardinality(connection));
+  for (const int command : data.scan.ruled_commands()) {
+    const auto test =
+        StatementState::Find(connection)->find_row_test({data.scan.row_rule(), static_cast<Policy::Command>(command)});
+    if (const auto* watched = dynamic_cast<const WatchedContent*>(data.table.get()))
+      watched->NoteContent(kVisibleRows, test->digest);
+    if (test->passes_none) {
+      op = duckdb::make_uniq<duckdb::LogicalEmptyResult>(std::move(op));
+      return;
+    }
+    for (const auto& [place, filter] : test->filters.filters) {
+      const duckdb::idx_t position = PositionOf(scan, place);
+      ReadColumn(scan, position);
+      AddFilter(scan, position, filter->Copy());
+      rows *= SharePassing(scan, position, *filter);
+    }
+    for (const ExpressionPtr& term : test->rest) {
+      ReplaceColumns(rest.emplace_back(term->Copy()),
+                     [&](duckdb::ColumnBinding column) { return RuleColumn(scan, column.column_index); });
+    }
+  }
+  scan.SetEstimatedCardinality(1 + static_cast<duckdb::idx_t>(rows));
+  data.scan.clear_row_rule();
+  data.scan.clear_ruled_commands();
+  PutFiltersAbove(op, {std::move(rest), std::move(own)});
+  op->ResolveOperatorTypes();
+}
+
+}  // namespace
+
+bool MayFail(const duckdb::Expression& term) {
+  return HasPart(term, [](const duckdb::Expression& part) {
+    const duckdb::ExpressionClass kind = part.GetExpressionClass();
+    return (kind == duckdb::ExpressionClass::BOUND_FUNCTION || kind == duckdb::ExpressionClass::BOUND_CAST) &&
+           !embedded::KeySetOf(part) && duckdb::MayFailOnSomeRows(part);
+  });
+}
+
+const Policy::Condition* ConditionFor(const Policy& policy, const RowQuestion& question) {
+  if (policy.command() != Policy::ALL && policy.command() != question.command) return nullptr;
+  if (question.is_of_new_rows && policy.has_new_rows()) return &policy.new_rows();
+  return policy.has_old_rows() ? &policy.old_rows() : nullptr;
+}
+
+const catalog::pb::Column& ColumnOfRule(const catalog::pb::RowRule& rule, size_t place) {
+  const catalog::pb::Column& column = rule.columns().at(static_cast<int>(place));
+  if (!column.type().empty()) return column;
+  throw Error(sqlstate::kNotAllowed, "permission denied: a row policy needs column \"{}\", which that version lacks",
+              column.name());
+}
+
+void GiveRule(pb::TableScan& scan, const catalog::TableDefinition& table) {
+  if (!table.options.has_row_rule()) return;
+  *scan.mutable_row_rule() = table.options.row_rule();
+  scan.add_ruled_commands(Policy::SELECT);
+}
+
+std::set<std::string> RuledTables(duckdb::ClientContext& connection) {
+  std::set<std::string> names;
+  for (const auto& table : connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables) {
+    if (table && table->definition().options.has_row_rule()) names.insert(table->definition().name.name);
+  }
+  for (const pb::TableScan& scan : StatementState::Find(connection)->changed_files) {
+    if (scan.has_row_rule()) names.insert(scan.table_name());
+  }
+  return names;
+}
+
+ExpressionPtr RuleColumn(LogicalGet& scan, size_t place) { return ReadColumn(scan, PositionOf(scan, place)); }
+
+Expressions ColumnsThatHideRows(LogicalGet& scan) {
+  const catalog::pb::RowRule& rule = AsTableScan(scan)->scan.row_rule();
+  Expressions columns;
+  for (const Policy& policy : rule.policies()) {
+    const Policy::Condition* condition = ConditionFor(policy, {rule});
+    if (condition == nullptr) continue;
+    for (const uint32_t place : condition->columns()) columns.push_back(RuleColumn(scan, place));
+  }
+  return columns;
+}
+
+ExpressionPtr TestOver(duckdb::ClientContext& connection, const RowQuestion& question,
+                       const std::function<ExpressionPtr(size_t)>& column_at) {
+  ExpressionPtr test = StatementState::Find(connection)->find_row_test(question)->whole->Copy();
+  ReplaceColumns(test, [&](duckdb::ColumnBinding column) { return column_at(column.column_index); });
+  return test;
+}
+
+ExpressionPtr Checked(duckdb::ClientContext& connection, ExpressionPtr value, ExpressionPtr test,
+                      std::string_view table) {
+  const std::string message = fmt::format("a row violates the row policies of table \"{}\"", table);
+  return dialect::BindCall(connection, embedded::kRowCheckFunction, std::move(value), std::move(test),
+                           dialect::BindConstant(duckdb::Value(message)));
+}
+
+void ApplyRowRules(duckdb::ClientContext& connection, OperatorPtr& plan) {
+  const bool is_filter = plan->type == duckdb::LogicalOperatorType::LOGICAL_FILTER;
+  const TableScanData* data = AsTableScan(is_filter ? *plan->children[0] : *plan);
+  if (data != nullptr && data->scan.has_row_rule()) return ApplyRule(connection, plan);
+  for (OperatorPtr& child : plan->children) ApplyRowRules(connection, child);
+}
+
+}  // namespace varve::sql
