@@ -23,6 +23,7 @@ import psycopg
 
 COMMAND_TIMEOUT_S = 600
 WAIT_TIMEOUT_S = 120
+STORED_NAME_WITHIN_BYTES = 128
 
 type Connection = psycopg.Connection[tuple[Any, ...]]
 type StrPath = str | Path
@@ -137,12 +138,19 @@ class Cluster:
     def down(self) -> None:
         self.varve("down")
 
-    def empty_caches(self) -> None:
-        """Restarts the cluster, so that the next reads go to the store even for files that were just written."""
+    def empty_caches(self, *, forget: bool = True) -> None:
+        """Restarts the cluster, so that the next reads go to the store even for files that were just written.
+
+        With `forget`, a stand-in store also loses the workers' notes of what was hot.
+        """
         folders = [node.dir for node in self.nodes("worker")]
         self.down()
         for folder in folders:
             shutil.rmtree(folder)
+        for stored in list(self.dir.glob("store/**/objects/*")) if forget else ():
+            with stored.open("rb") as content:
+                if b"/meta/hot/" in content.read(STORED_NAME_WITHIN_BYTES):
+                    stored.unlink()
         self.up()
 
     def close(self) -> None:

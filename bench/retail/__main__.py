@@ -166,7 +166,7 @@ def main() -> None:
             cluster.resize(options.workers)  # An earlier run may have left another size.
         first_version = (remote if options.dsns else local).prepare(cluster, retailer, options.setup)
         if options.cold:
-            cluster.empty_caches()
+            cluster.empty_caches(forget=False)
         if not options.prepare:
             measure(cluster, retailer, Portal(retailer, first_version, options.seed), options)
 

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "base/thread_pool.h"
+#include "base/waiting.h"
 #include "cache/old_files.h"
 
 namespace varve::cache {
@@ -17,7 +18,8 @@ namespace {
 // Each fetch has a thread. Prefetches get only some, so that a reader who waits never queues behind them.
 constexpr size_t kMaxFetches = 224;
 constexpr size_t kMaxFetchesUnawaited = 192;
-constexpr size_t kMaxFetchesForPrefetch = 128;
+constexpr size_t kMaxFetchesForPrefetch = 96;
+constexpr size_t kMostChunksInTurn = 64;
 // Between these, they take a quarter as much again as the chunks in memory.
 constexpr uint64_t kLeastBytesForPrefetch = 8 << 20;
 constexpr uint64_t kMaxBytesForPrefetch = 128 << 20;
@@ -27,6 +29,9 @@ constexpr uint64_t kLookaheadDivisor = 32;
 constexpr uint64_t kLeastDiskLookahead = 4 << 20;
 constexpr uint64_t kMostDiskLookahead = 16 << 20;
 constexpr uint64_t kDiskLookaheadDivisor = 64;
+// A request costs about as much as reading this in vain.
+constexpr uint64_t kLongestGapInRange = 64 << 10;
+constexpr uint64_t kLongestRange = 4 << 20;
 // Until the disk is this full, a form pushes nothing out.
 constexpr uint64_t kRoomyDivisor = 2;
 
@@ -46,6 +51,32 @@ bool IsJoined(const ChunkId& id, const ReadContext& context) { return context.is
 struct ScanAhead {
   std::weak_ptr<ReadContext> context;
   Lookahead chunks;
+};
+
+// Chunks of one file that one request can fetch, in the file's order.
+using Neighbours = std::vector<ChunkId>;
+
+uint64_t EndOf(const ChunkId& id) { return id.range.offset + id.range.length; }
+
+std::vector<Neighbours> GroupNeighbours(std::vector<ChunkId> ids) {
+  std::ranges::sort(ids, {}, [](const ChunkId& id) { return std::pair(id.file, id.range.offset); });
+  const auto joins = [](const Neighbours& group, const ChunkId& id) {
+    const uint64_t end = EndOf(group.back());
+    return id.file == group.back().file && id.old_file_bytes == 0 && id.range.offset >= end &&
+           id.range.offset - end <= kLongestGapInRange && EndOf(id) - group.front().range.offset <= kLongestRange;
+  };
+  std::vector<Neighbours> groups;
+  for (ChunkId& id : ids) {
+    if (groups.empty() || !joins(groups.back(), id)) groups.emplace_back();
+    groups.back().push_back(std::move(id));
+  }
+  return groups;
+}
+
+// Covers some neighbours, and is read when the first of them is needed from the store.
+struct SharedRange {
+  store::ByteRange range;
+  std::string bytes;
 };
 
 struct Fetch {
@@ -77,10 +108,11 @@ struct ChunkReader::State {
     const memory::WorkingFor shared(memory::kNobody);
     const std::string name = FetchName(id);
     const std::stop_token stop = context->cancel.token();
+    const Waiting waiting;
     std::unique_lock lock(mutex);
-    fetch_ended.wait(lock, stop, [&] { return fetches.size() < kMaxFetches || fetches.contains(name); });
+    fetch_ended.wait(lock, stop, [&] { return fetches_in_pool < kMaxFetches || fetches.contains(name); });
     context->cancel.ThrowIfCanceled();
-    if (!fetches.contains(name)) StartFetch(id, name, context);
+    if (fetches.try_emplace(name, std::make_shared<Fetch>()).second) StartFetch({id}, context);
     const std::shared_ptr<Fetch> fetch = fetches.at(name);
     fetch->finished.wait(lock, stop, [&] { return fetch->outcome.has_value(); });
     context->cancel.ThrowIfCanceled();
@@ -88,25 +120,54 @@ struct ChunkReader::State {
     return **fetch->outcome;
   }
 
-  // Call with the mutex held.
-  void StartFetch(const ChunkId& id, const std::string& name, const std::shared_ptr<ReadContext>& context) {
-    fetches.emplace(name, std::make_shared<Fetch>());
-    bytes_in_flight += id.range.length;
-    pool.Submit([this, id, name, context] {
-      std::expected<Found, Error> outcome = Obtain(id, *context);
+  // Call these two with the mutex held. This one leaves those that nobody fetches yet, and the caller must.
+  void Claim(Neighbours& ids) {
+    std::erase_if(
+        ids, [&](const ChunkId& id) { return !fetches.try_emplace(FetchName(id), std::make_shared<Fetch>()).second; });
+  }
+
+  void StartFetch(Neighbours claimed, const std::shared_ptr<ReadContext>& context) {
+    const uint64_t bytes = EndOf(claimed.back()) - claimed.front().range.offset;
+    ++fetches_in_pool;
+    bytes_in_flight += bytes;
+    pool.Submit([this, claimed = std::move(claimed), bytes, context] {
+      std::span<const ChunkId> rest = claimed;
+      FetchSome(rest, *context);
       const std::lock_guard lock(mutex);
-      const std::shared_ptr<Fetch> fetch = fetches.extract(name).mapped();
-      bytes_in_flight -= id.range.length;
-      fetch->outcome = std::move(outcome);
-      fetch->finished.notify_all();
+      // A peer had the first, and is asked for the others at once.
+      for (const ChunkId& id : rest) StartFetch({id}, context);
+      --fetches_in_pool;
+      bytes_in_flight -= bytes;
       fetch_ended.notify_all();
       FetchAhead();
     });
   }
 
+  // Ends the fetch of the first, and of all if that takes the store or fails. Drops those from `claimed`.
+  std::optional<Error> FetchSome(std::span<const ChunkId>& claimed, ReadContext& context) {
+    SharedRange shared{{claimed.front().range.offset, EndOf(claimed.back()) - claimed.front().range.offset}};
+    std::expected<Found, Error> outcome;
+    do {
+      if (outcome) outcome = Obtain(claimed.front(), context, shared);
+      const std::lock_guard lock(mutex);
+      const std::shared_ptr<Fetch> fetch = fetches.extract(FetchName(claimed.front())).mapped();
+      fetch->outcome = outcome;
+      fetch->finished.notify_all();
+      claimed = claimed.subspan(1);
+    } while (!claimed.empty() && (!outcome || !shared.bytes.empty()));
+    return outcome ? std::nullopt : std::optional(outcome.error());
+  }
+
   DiskCache::Tier TierOf(const ChunkId& id) const {
     const DiskCache::Tier of_form = cache.TierOf(id.form);
     return of_form != DiskCache::Tier::kNone ? of_form : cache.TierOf(EntryName(id));
+  }
+
+  std::vector<ChunkId> Missing(std::span<const ChunkId> ids) const {
+    std::vector<ChunkId> missing;
+    std::ranges::copy_if(ids, std::back_inserter(missing),
+                         [&](const ChunkId& id) { return TierOf(id) == DiskCache::Tier::kNone; });
+    return missing;
   }
 
   // Makes `change` to what the scan will read from the disk, and asks the disk for as much of it as is now due.
@@ -126,9 +187,12 @@ struct ChunkReader::State {
   }
 
   // Call these three with the mutex held.
-  void StartUnlessBusy(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
-    const std::string name = FetchName(id);
-    if (fetches.size() < kMaxFetchesUnawaited && !fetches.contains(name)) StartFetch(id, name, context);
+  void StartUnlessBusy(std::vector<ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
+    for (Neighbours& group : GroupNeighbours(std::move(ids))) {
+      if (fetches_in_pool >= kMaxFetchesUnawaited) return;
+      Claim(group);
+      if (!group.empty()) StartFetch(std::move(group), context);
+    }
   }
 
   Lookahead& LookaheadOf(const std::shared_ptr<ReadContext>& context) {
@@ -144,15 +208,21 @@ struct ChunkReader::State {
   // The scans take turns, so a large one does not hold up the others.
   void FetchAhead() {
     for (size_t idle = 0; idle < scans.size();) {
-      if (fetches.size() >= kMaxFetchesForPrefetch || bytes_in_flight >= max_bytes_for_prefetch) return;
+      if (fetches_in_pool >= kMaxFetchesForPrefetch || bytes_in_flight >= max_bytes_for_prefetch) return;
       const std::shared_ptr<ReadContext> context = scans.front().context.lock();
       if (!context || context->cancel.canceled() || scans.front().chunks.empty()) {
         scans.pop_front();
         continue;
       }
-      const std::optional<ChunkId> id = scans.front().chunks.Next();
-      if (id) StartUnlessBusy(*id, context);
-      idle = id ? 0 : idle + 1;
+      std::vector<ChunkId> due;
+      for (uint64_t bytes = 0; bytes < kLongestRange && due.size() < kMostChunksInTurn;) {
+        std::optional<ChunkId> id = scans.front().chunks.Next();
+        if (!id) break;
+        bytes += id->range.length;
+        due.push_back(std::move(*id));
+      }
+      idle = due.empty() ? idle + 1 : 0;
+      StartUnlessBusy(std::move(due), context);
       scans.splice(scans.end(), scans, scans.begin());
     }
   }
@@ -161,11 +231,17 @@ struct ChunkReader::State {
     return id.old_file_bytes != 0 ? old_files.Fetch(*store, id) : store->GetRange(catalog::DataKey(id.file), id.range);
   }
 
-  std::expected<Found, Error> Obtain(const ChunkId& id, ReadContext& context) try {
+  std::string FromStore(const ChunkId& id, SharedRange& shared) {
+    if (shared.range.length == id.range.length) return FromStore(id);
+    if (shared.bytes.empty()) shared.bytes = FromStore({id.file, shared.range});
+    return shared.bytes.substr(std::min(id.range.offset - shared.range.offset, shared.bytes.size()), id.range.length);
+  }
+
+  std::expected<Found, Error> Obtain(const ChunkId& id, ReadContext& context, SharedRange& shared) try {
     // An earlier fetch may have ended since the caller missed.
     if (std::optional<Found> cached = Get(id)) return std::move(*cached);
-    const std::optional<Found> from_peer = AskPeer(id, context);
-    Found found = from_peer ? *from_peer : Found{Chunk::Of(FromStore(id))};
+    const std::optional<Found> from_peer = shared.bytes.empty() ? AskPeer(id, context) : std::nullopt;
+    Found found = from_peer ? *from_peer : Found{Chunk::Of(FromStore(id, shared))};
     if (!found.is_form && found.bytes.size() != id.range.length) {
       throw Error(sqlstate::kCorrupt, "{} is shorter than its catalog entry says", catalog::DataKey(id.file));
     }
@@ -191,7 +267,8 @@ struct ChunkReader::State {
   std::mutex mutex;
   std::condition_variable_any fetch_ended;
   std::unordered_map<std::string, std::shared_ptr<Fetch>> fetches;
-  uint64_t bytes_in_flight = 0;
+  size_t fetches_in_pool = 0;
+  uint64_t bytes_in_flight = 0;  // Of those.
   std::list<ScanAhead> scans;
   ThreadPool pool = ThreadPool::ForTransfers(kMaxFetches);  // Last, since its tasks use the rest.
 };
@@ -229,6 +306,7 @@ void ChunkReader::Replace(const ChunkId& id, const Chunk& form) { state_->cache.
 
 void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
   const memory::WorkingFor shared(memory::kNobody);
+  std::vector<ChunkId> missing;
   for (const ChunkId& id : ids) {
     const DiskCache::Tier tier = state_->TierOf(id);
     if (tier == DiskCache::Tier::kMemory || context->cancel.canceled()) continue;
@@ -236,24 +314,35 @@ void ChunkReader::Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<R
       state_->ReadDiskAhead(*context, [&](Lookahead& chunks) { chunks.Add(id); });
       continue;
     }
-    // The rest of the scan waits for its joined tables.
-    const bool is_urgent = IsJoined(id, *context);
-    const std::lock_guard lock(state_->mutex);
-    if (is_urgent && state_->bytes_in_flight < state_->max_bytes_for_prefetch) {
-      state_->StartUnlessBusy(id, context);
-    } else {
-      state_->LookaheadOf(context).Add(id);
-      state_->FetchAhead();
-    }
+    missing.push_back(id);
   }
+  if (missing.empty()) return;
+  // The rest of the scan waits for its joined tables.
+  const bool is_urgent = IsJoined(missing.front(), *context);
+  const std::lock_guard lock(state_->mutex);
+  if (is_urgent && state_->bytes_in_flight < state_->max_bytes_for_prefetch)
+    return state_->StartUnlessBusy(std::move(missing), context);
+  for (Lookahead& ahead = state_->LookaheadOf(context); const ChunkId& id : missing) ahead.Add(id);
+  state_->FetchAhead();
 }
 
 void ChunkReader::FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context) {
   const memory::WorkingFor shared(memory::kNobody);
-  for (const ChunkId& id : ids) {
-    if (state_->TierOf(id) != DiskCache::Tier::kNone || context->cancel.canceled()) continue;
-    const std::lock_guard lock(state_->mutex);
-    state_->StartUnlessBusy(id, context);
+  std::vector<ChunkId> missing = state_->Missing(ids);
+  if (missing.empty() || context->cancel.canceled()) return;
+  const std::lock_guard lock(state_->mutex);
+  state_->StartUnlessBusy(std::move(missing), context);
+}
+
+void ChunkReader::FetchHere(std::span<const ChunkId> ids, ReadContext& context) {
+  const memory::WorkingFor shared(memory::kNobody);
+  for (Neighbours& group : GroupNeighbours(state_->Missing(ids))) {
+    std::unique_lock lock(state_->mutex);
+    state_->Claim(group);
+    lock.unlock();
+    for (std::span<const ChunkId> rest = group; !rest.empty();) {
+      if (const std::optional<Error> error = state_->FetchSome(rest, context)) throw Error(*error);
+    }
   }
 }
 

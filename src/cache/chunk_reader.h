@@ -36,6 +36,7 @@ struct ReadContext {
   std::function<bool(catalog::FileId)> is_joined;
   // If set, says whether a file's chunks are kept in memory only, since other workers' disks have them.
   std::function<bool(catalog::FileId)> is_borrowed;
+  bool is_for_statement = false;  // Only such reads show what is hot.
   Cancellation cancel;
 
   // The reader's own notes. The flags spare a warm scan the locks.
@@ -48,7 +49,8 @@ struct ReadContext {
 using ChunkReaderOptions = DiskCacheOptions;
 
 // Reads table files through the bounded, checksummed cache on the local disk. A damaged, full or missing disk costs
-// store reads and nothing else. Concurrent misses share one fetch, which no reader's cancel aborts. Thread-safe.
+// store reads and nothing else. Concurrent misses share one fetch, which no reader's cancel aborts, and neighbouring
+// chunks share one request. Thread-safe.
 class ChunkReader {
  public:
   ChunkReader(const ChunkReaderOptions& options, std::shared_ptr<store::ObjectStore> store);
@@ -64,6 +66,8 @@ class ChunkReader {
   // in order, and only as far ahead of the scan as the cache has room for. It reads ahead from the disk too.
   void FetchNow(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
   void Prefetch(std::span<const ChunkId> ids, const std::shared_ptr<ReadContext>& context);
+  // Fetches them on this thread, so it takes no place of a scan's fetches. Readers share it.
+  void FetchHere(std::span<const ChunkId> ids, ReadContext& context);
   // The scan has come to this part of the file, so what was prefetched of it no longer holds back the rest.
   // Hold the result while reading that part.
   Lookahead::Held Pass(catalog::FileId file, store::ByteRange range, const std::shared_ptr<ReadContext>& context);

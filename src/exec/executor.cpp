@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/waiting.h"
 #include "embedded/instance.h"
 #include "embedded/key_set_filter.h"
 #include "exec/batch_merger.h"
@@ -60,7 +61,7 @@ class Fragment : public OpenFragment {
 
  private:
   void BuildJoinsOnce() {
-    const std::lock_guard build_lock(build_mutex_);
+    const auto build_lock = LockWaiting(build_mutex_);
     if (build_error_) throw Error(*build_error_);
     if (std::exchange(built_, true)) return;
     try {
@@ -143,7 +144,7 @@ Executor::Executor(ExecutorOptions options, cache::ChunkReader& reader)
 
 Executor::~Executor() = default;
 
-void Executor::Prepare(const catalog::pb::DataFile& file) { state_->scanner.Prepare(file); }
+scan::Residence& Executor::residence() { return state_->scanner.residence(); }
 
 std::shared_ptr<OpenFragment> Executor::Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
                                              std::shared_ptr<ShuffleSession> shuffles) {

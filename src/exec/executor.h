@@ -9,6 +9,10 @@
 #include "exec/fragment/open_fragment.h"
 #include "exec/write/worker_writes.h"
 
+namespace varve::scan {
+class Residence;
+}
+
 namespace varve::exec {
 
 class ShuffleSession;
@@ -29,8 +33,7 @@ class Executor {
   // A plan that reads or makes a shuffle needs `shuffles`; the batches of one that makes it are pb::KeptOutput.
   std::shared_ptr<OpenFragment> Open(const std::string& plan, std::shared_ptr<cache::ReadContext> reads,
                                      std::shared_ptr<ShuffleSession> shuffles = nullptr);
-  // Readies a new file, whose chunks are in the cache, for its first query. Does not wait.
-  void Prepare(const catalog::pb::DataFile& file);
+  scan::Residence& residence();
 
  private:
   struct State;

@@ -45,6 +45,8 @@ class FileBytes {
   void Prefetch(std::span<const cache::ChunkId> ids);
   void Reach(store::ByteRange row_group, std::span<const cache::ChunkId> wanted);
   void FetchTogether(std::span<const cache::ChunkId> wanted);
+  // This one blocks. The file is not one chunk.
+  void FetchHere(std::span<const cache::ChunkId> ids) { reader_.FetchHere(AllMarked(ids), *reads_); }
   // The forms of a small file's columns are kept in memory only: each would take a block of the disk, and is quickly
   // made again.
   void Keep(const cache::ChunkId& id, const cache::Chunk& form);

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -14,6 +13,7 @@
 #include "scan/footer_cache.h"
 #include "scan/region_rows.h"
 #include "scan/reorderer.h"
+#include "scan/residence.h"
 #include "scan/row_group_reader.h"
 #include "scan/unit_plan.h"
 #include "sql/hidden_columns.h"
@@ -23,7 +23,6 @@ namespace {
 
 constexpr size_t kFooterThreads = 32;
 constexpr size_t kMaxPrefetchesAwaitingFooters = 1024;
-constexpr size_t kMaxFilesToPrepare = 64;
 
 struct LaterPrefetch {
   ScanRequest request;
@@ -72,23 +71,19 @@ struct FileScanner::State {
       : chunks(reader),
         footers(database, chunks),
         reorderer(database, chunks, footers),
-        preparing_connection(database) {}
+        residence(database, chunks, footers, reorderer) {}
 
   void PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit);
   void ServeAwaiting(const catalog::pb::DataFile& file, const std::shared_ptr<cache::ReadContext>& reads);
 
-  void ConvertHotColumns(const catalog::pb::DataFile& file);
-
   cache::ChunkReader& chunks;
   FooterCache footers;
   Reorderer reorderer;
+  Residence residence;
   std::mutex mutex;
   std::map<catalog::FileId, std::vector<LaterPrefetch>> awaiting_footers;
   size_t awaiting_count = 0;
-  duckdb::Connection preparing_connection;
-  std::atomic<size_t> files_to_prepare = 0;
   ThreadPool footer_threads{kFooterThreads};
-  ThreadPool preparing_thread{1};
 };
 
 void FileScanner::State::PrefetchAfterFooter(const ScanRequest& request, const columns::Unit& unit) {
@@ -134,22 +129,6 @@ void FileScanner::State::ServeAwaiting(const catalog::pb::DataFile& file,
   });
 }
 
-void FileScanner::State::ConvertHotColumns(const catalog::pb::DataFile& file) try {
-  ScanRequest request{.reads = std::make_shared<cache::ReadContext>()};
-  FileBytes bytes(chunks, file, request.reads);
-  const std::shared_ptr<const Footer> footer = footers.Get(bytes);
-  request.columns = footer->schema->hot_columns().List(Now());
-  if (request.columns.empty()) return;
-  UnitColumns source(*preparing_connection.context, chunks, footers, request, UnitColumns::Convert::kIfKept);
-  for (uint32_t row_group = 0; row_group < file.row_groups(); ++row_group) {
-    source.Start({file, row_group});
-    for (size_t position = 0; position < request.columns.size(); ++position) source.Find(position);
-    reorderer.ConsiderNew(*footer, {file, row_group});
-  }
-} catch (...) {
-  spdlog::debug("cannot prepare file {}: {}", file.id(), embedded::CurrentDuckDbError().what());
-}
-
 FileScanner::FileScanner(duckdb::DatabaseInstance& database, cache::ChunkReader& reader)
     : state_(std::make_unique<State>(database, reader)) {}
 
@@ -178,14 +157,7 @@ std::vector<uint8_t> FileScanner::FindEmpty(const ScanRequest& request, std::spa
   return flags;
 }
 
-void FileScanner::Prepare(const catalog::pb::DataFile& file) {
-  if (file.has_mask() || IsOneChunk(file) || state_->files_to_prepare >= kMaxFilesToPrepare) return;
-  ++state_->files_to_prepare;
-  state_->preparing_thread.Submit([&state = *state_, file] {
-    state.ConvertHotColumns(file);
-    --state.files_to_prepare;
-  });
-}
+Residence& FileScanner::residence() { return state_->residence; }
 
 FileBytes FileScanner::BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads) {
   return {state_->chunks, file, std::move(reads)};

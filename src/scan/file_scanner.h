@@ -15,6 +15,7 @@ namespace varve::scan {
 
 class FileBytes;
 class Positions;
+class Residence;
 struct Footer;
 struct ScanColumn;
 
@@ -67,8 +68,7 @@ class FileScanner {
   void Prefetch(const ScanRequest& request, const columns::Unit& unit);
   // Flags those units that footers at hand show to have no row for a sealed request. Never blocks.
   std::vector<uint8_t> FindEmpty(const ScanRequest& request, std::span<const columns::Unit> units);
-  // Converts, in the background, those columns of a new file that are hot in the files with its schema.
-  void Prepare(const catalog::pb::DataFile& file);
+  Residence& residence();
 
   // For copying parts of a file without decoding them. It must have no mask.
   FileBytes BytesOf(const catalog::pb::DataFile& file, std::shared_ptr<cache::ReadContext> reads);

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <limits>
 
+#include "base/hash.h"
+
 namespace varve::scan {
 namespace {
 
@@ -61,7 +63,8 @@ std::string Encode(const duckdb::vector<duckdb_parquet::SchemaElement>& elements
 
 }  // namespace
 
-FileSchema::FileSchema(duckdb::ClientContext& context, const duckdb::vector<duckdb_parquet::SchemaElement>& elements) {
+FileSchema::FileSchema(duckdb::ClientContext& context, const duckdb::vector<duckdb_parquet::SchemaElement>& elements)
+    : kind_(HashBytes(Encode(elements))) {
   auto metadata = duckdb::make_uniq<duckdb_parquet::FileMetaData>();
   metadata->schema = elements;
   const duckdb::OpenFileInfo file(kHollowPath);

@@ -33,8 +33,9 @@ class FileSchema {
   size_t leaf_count() const { return leaf_count_; }
   // DuckDB's column readers take their allocator and options from this. It has no data to read.
   duckdb::ParquetReader& host() const { return *host_; }
-  HotColumns& hot_columns() const { return hot_columns_; }
-  // Those that are hot for readers that take any order.
+  // The same in every process.
+  uint64_t kind() const { return kind_; }
+  // The columns that are hot for readers that take any order.
   HotColumns& columns_to_reorder() const { return columns_to_reorder_; }
   OrderAdvisor& order_advisor() const { return order_advisor_; }
 
@@ -42,7 +43,7 @@ class FileSchema {
   std::unique_ptr<duckdb::ParquetReader> host_;
   std::unordered_map<catalog::ColumnId, FileColumn> columns_;
   size_t leaf_count_ = 0;
-  mutable HotColumns hot_columns_;
+  const uint64_t kind_;
   mutable HotColumns columns_to_reorder_;
   mutable OrderAdvisor order_advisor_;
 };

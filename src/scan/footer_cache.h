@@ -5,6 +5,7 @@
 #include "base/bounded_map.h"
 #include "scan/file_bytes.h"
 #include "scan/footer.h"
+#include "scan/heat_map.h"
 #include "scan/masks.h"
 
 namespace varve::scan {
@@ -15,6 +16,7 @@ class FooterCache {
   FooterCache(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks) : schemas_(database), masks_(chunks) {}
 
   Masks& masks() { return masks_; }
+  HeatMap& heat() { return heat_; }
 
   // Null if it would have to be read.
   std::shared_ptr<const Footer> Find(catalog::FileId file) { return footers_.Find(file); }
@@ -39,6 +41,7 @@ class FooterCache {
 
   FileSchemas schemas_;
   Masks masks_;
+  HeatMap heat_;
   BoundedMap<catalog::FileId, Footer> footers_{kCapacityBytes};
 };
 

@@ -43,9 +43,26 @@ UnitColumns::UnitColumns(duckdb::ClientContext& context, cache::ChunkReader& chu
 void UnitColumns::CountUnread() {
   for (size_t position = 0; position < plan_.columns.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
+    if (step.first_chunk) NoteHeat(position);
     if (!step.first_chunk || slots_[position].looked_up) continue;
     for (size_t leaf = 0; leaf < step.source->leaf_count; ++leaf) bytes_->Touch(plan_.chunks[*step.first_chunk + leaf]);
   }
+}
+
+void UnitColumns::NoteHeat(size_t position) {
+  const catalog::pb::DataFile& file = bytes_->file();
+  if (is_last_read_) return footers_.heat().Forget(file.id());
+  if (!reads_->is_for_statement) return;
+  // A worker keeps what it has built from a joined table, so it reads that once however often it is joined.
+  const float weight = reads_->is_joined && reads_->is_joined(file.id()) ? 2 : 1;
+  const ScanColumn& asked = request_[position];
+  footers_.heat().NoteRead(file, footer_->schema->kind(), asked.id, asked.type_text, weight, [&] {
+    uint64_t bytes = 0;
+    for (const RowGroupInfo& group : footer_->row_groups) {
+      for (const ChunkInfo& chunk : group.ChunksOf(*plan_.columns[position].source)) bytes += chunk.range.length;
+    }
+    return bytes;
+  });
 }
 
 uint32_t UnitColumns::Start(const columns::Unit& unit) {
@@ -231,7 +248,6 @@ bool UnitColumns::Accept(size_t position, const cache::ChunkId& id, const FileBy
   const Instant now = Now();
   const ResidentForms::Key key{row_group_, plan_.columns[position].source->first_leaf, asked.type_hash, IdOf(order)};
   if (form.is_whole) footer_->resident->Remember(key, form, now);
-  if (form.reused) footer_->schema->hot_columns().NoteReuse(asked.id, asked.type_text, now);
   if (form.reused && reorderer_ != nullptr)
     footer_->schema->columns_to_reorder().NoteReuse(asked.id, asked.type_text, now);
   return true;

@@ -79,6 +79,7 @@ class UnitColumns : public columns::ColumnSource {
   cache::Chunk PlacesOf(std::span<const uint32_t> positions);
   // Otherwise a column that is prefetched but seldom needed would stay cold, and be fetched again and again.
   void CountUnread();
+  void NoteHeat(size_t position);
   // Finds a column that was put off, and those that are then needed too.
   void TakeUp(size_t position);
   // Empty if the column stays in Parquet.

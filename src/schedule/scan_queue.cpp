@@ -30,11 +30,13 @@ struct ScanQueue::Scan {
   bool is_light = false;
   bool is_on_trial = false;  // Of an unknown shape, beside light ones, and until its first turn ends.
   bool is_background = false;
+  bool reads_partitions = false;
   bool had_long_unit = false;
   bool needs_room = false;
   bool dropped = false;
   size_t turns = 0;
   size_t stuck_turns = 0;
+  size_t waiting_turns = 0;
   const ScanQueue* queue = nullptr;
   uint64_t output_bytes = 0;
   uint64_t kept_bytes = 0;
@@ -64,13 +66,18 @@ struct ScanQueue::Scan {
     progress.set_unstarted_units(unstarted.size());
     progress.set_wait_us(unstarted.empty() ? 0 : wait.count());
     progress.set_has_begun(units_started > 0 || turns > 0);
+    progress.set_is_cold(is_cold());
   }
+  bool is_cold() const { return turns > 0 && waiting_turns == turns && !reads_partitions; }
   bool runnable() const {
     if (turns == 0 && open_units > 0) return true;
     if (turns > 0 && unit_time * unstarted.size() < attachment->least_work_of_turn() * (turns + 1)) return false;
     const size_t threads = queue->threads_;
     const bool may_be_runaway = stuck_turns > 0 || service == 0s;
     if (turns > 0 && may_be_runaway && queue->stuck_turns_ >= kManyStuckTurnsPerThread * threads) return false;
+    // Its other units are being fetched already, and a further turn would only wait too.
+    if (waiting_turns > 0 && queue->turns_.at(lane) >= (reads_partitions ? kPartitionTurnsPerThread : 1) * threads)
+      return false;
     if (is_on_trial && lane == Lane::kShort && 2 * turns >= threads) return false;
     // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
@@ -147,6 +154,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
     if (scans_.size() >= kMostScans) {
       return SendFailure(key, Error(sqlstate::kOverloaded, "a worker has {} scans open", kMostScans));
     }
+    const bool reads_partitions = !assign.shuffle().partitions().empty();
     scans_[key] =
         std::make_shared<Scan>(Scan{.key = key,
                                     .attachment = effects_.Attach(assign),
@@ -155,6 +163,7 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                     .is_light = assign.is_light(),
                                     .is_on_trial = !assign.is_light() && now - last_light_scan_ < kLightScansAround,
                                     .is_background = assign.is_background(),
+                                    .reads_partitions = reads_partitions,
                                     .needs_room = assign.needs_room(),
                                     .queue = this,
                                     .last_served = now});
@@ -376,6 +385,16 @@ bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
   return true;
 }
 
+void ScanQueue::SetWaiting(Turn& turn, bool waits, Instant now) {
+  if (waits) {
+    ++turn.scan->waiting_turns;
+    turn.waits_since = now;
+  } else {
+    --turn.scan->waiting_turns;
+    turn.waited += now - turn.waits_since;
+  }
+}
+
 bool ScanQueue::MaySendUnasked(Turn& turn, size_t bytes) {
   Scan& scan = *turn.scan;
   if (std::cmp_greater(bytes, scan.credit_bytes - scan.booked_bytes)) return false;
@@ -397,9 +416,10 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.is_on_trial = false;
   scan.booked_bytes -= turn.booked_bytes;
   scan.open_units -= turn.units.size();
-  SettleShare(turn, now - turn.began);
-  scan.service += now - turn.began;
-  scan.running_time += (now - turn.began) / (scan.turns + 1);
+  const Duration time = now - turn.began - turn.waited;
+  SettleShare(turn, time);
+  scan.service += time;
+  scan.running_time += time / (scan.turns + 1);
   scan.computing_time += Duration(batch.cpu_us()) / std::max(scan.turns + 1, threads_);
   scan.output_bytes += OutputBytes(batch);
   scan.kept_bytes += batch.kept().stored_bytes();
@@ -495,7 +515,7 @@ void ScanQueue::SendStatus(LinkId link, Instant now) {
   *message.mutable_status() = TakeStatus(link, now);
   for (auto next = scans_.lower_bound({link, 0}); next != scans_.end() && next->first.first == link; ++next) {
     const Scan& scan = *next->second;
-    if (scan.open_units > 0 || scan.runnable()) scan.Report(*message.mutable_status(), now);
+    if (scan.open_units > 0 || scan.waiting_turns > 0 || scan.runnable()) scan.Report(*message.mutable_status(), now);
   }
   effects_.Send(link, std::move(message));
 }

@@ -77,6 +77,8 @@ class ScanQueue {
     bool is_owed = false;    // It comes out of the share of overtaken scans.
     bool overtakes = false;  // It adds to that share.
     Duration setup{};        // Until it took its first unit.
+    Duration waited{};
+    Instant waits_since;
     std::optional<Instant> unit_began;
     std::vector<uint32_t> units;       // It may begin with some that an earlier turn has left open.
     uint32_t group = 0;                // Of their files.
@@ -126,6 +128,8 @@ class ScanQueue {
   // after that unit, and `turn.lane` says whether it keeps its priority. A scan has one such turn for each thread at
   // most.
   bool IsStuck(Turn& turn, Duration time, Duration cpu);
+  // Its thread lends its core meanwhile, so the time does not count against the scan.
+  static void SetWaiting(Turn& turn, bool waits, Instant now);
   // Whether the window has room for a large output of this turn. Otherwise it must be parked.
   bool MaySendUnasked(Turn& turn, size_t bytes);
   void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);

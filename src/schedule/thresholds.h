@@ -100,6 +100,8 @@ inline constexpr size_t kStuckTurnsPerThread = 8;
 inline constexpr size_t kStuckShortTurnsPerThread = 64;
 // Admission lets in 48 narrow statements for each thread, so past this many a possible runaway gets only one turn.
 inline constexpr size_t kManyStuckTurnsPerThread = 8;
+// Between hosts, a small partition waits for its slices about three times as long as it computes.
+inline constexpr size_t kPartitionTurnsPerThread = 4;
 // A scan that has run out of memory waits up to this long for others to free theirs, and then tries anyway.
 inline constexpr Duration kPatienceForRoom = 30s;
 // A write that others crowd out is tried again for this long. They may never leave, as an open cursor need not.

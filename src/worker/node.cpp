@@ -18,6 +18,7 @@
 #include "worker/memory.h"
 #include "worker/protocol/services.h"
 #include "worker/scan_service.h"
+#include "worker/warmth.h"
 
 namespace varve::worker {
 namespace {
@@ -59,17 +60,19 @@ struct Work {
                 .capacity_bytes = options.cache_bytes,
                 .memory_bytes = memory.chunks,
                 .spare_memory = varve::memory::SpareBytes,
-                .scope = std::move(database)},
+                .scope = database},
                store),
         keeper(reader.cache(), options.memory_bytes),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
-              {.on_new_file = [this](const auto& file) { executor.Prepare(file); },
+              {.on_new_file = std::bind_front(&Warmth::Prepare, &warmth),
                .on_handed_over = [this](catalog::FileId file, uint64_t bytes) { scans.NoteWarmed(file, bytes); },
                .queries_wait = [this] { return scans.ShortScansWait(); }}),
         handover(shelf, neighbours, caller),
         executor({EmptiedDir(options.dir / "scratch") / "spill", memory.operators,
                   Writes(options, store, caller, warmer, reader.cache())},
                  reader),
+        warmth(executor.residence(), {*store, std::move(database), options.warehouse}, neighbours, peers,
+               options.threads, options.cache_bytes),
         shuffles(server, options.secret, {options.dir / "scratch" / "shuffle", memory.shuffles}, memory.partition),
         scans(loop, server, executor, peers, shuffles, handover, *store, options.threads,
               memory.chunks / schedule::kCopyMemoryDivisor),
@@ -92,6 +95,7 @@ struct Work {
   Shelf shelf;
   Handover handover;
   exec::Executor executor;
+  Warmth warmth;
   ShuffleService shuffles;
   ScanService scans;
   DiskWatch disk;
@@ -187,6 +191,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
       state.work->handover.Join([&](catalog::FileId file) { state.work->scans.NoteWarmed(file, 0); }, stop);
       if (stop.stop_requested()) return;
       state.Announce(placement::pb::Member::READY);
+      state.work->warmth.Start();
       RunBehindQueries();
       Standbys(state.work->shelf, state.neighbours, state.work->handover).KeepUntil(stop);
     } catch (const std::exception& error) {
@@ -201,6 +206,7 @@ Node::~Node() = default;
 void Node::Drain() {
   if (!state_->working) return;
   state_->starter = {};
+  state_->work->warmth.Stop();
   // A draining worker serves its files until it has handed them over, which one that is still cold must not begin.
   if (state_->announced == placement::pb::Member::READY) {
     state_->Announce(placement::pb::Member::DRAINING);

@@ -5,8 +5,8 @@
 #include "base/cancel_scope.h"
 #include "base/memory/budget.h"
 #include "base/thread_priority.h"
+#include "base/waiting.h"
 #include "catalog/files/masked_file.h"
-#include "exec/shuffle/waiting.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "store/database_id.h"
@@ -71,6 +71,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
       return !owner.address.empty() && !owner.is_copy && !peers.KeepsCopyOf(file);
     };
     reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
+    reads_->is_for_statement = !first.is_background();
   }
 
   void OnWork(const schedule::pb::FileWork& work) override { owners_->Set(work); }
@@ -409,10 +410,11 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
   const pid_t id = ThisThread();
   auto& arrived = lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_;
   if (lane == schedule::Lane::kShort) {
-    exec::Waiting::Observe([this, &thread](bool waits) {
+    Waiting::Observe([this, &thread](bool waits) {
       const memory::WorkingFor shared(memory::kNobody);
       const std::lock_guard lock(mutex_);
-      if (stopping_.stop_requested()) return;
+      if (stopping_.stop_requested() || !thread.turn) return;
+      schedule::ScanQueue::SetWaiting(*thread.turn, waits, Now());
       threads_.SetWaiting(thread, waits);
       if (waits && queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_one();
     });
@@ -422,7 +424,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
         turn;  // Outlives the lock: it may be the last to hold the scan's hash tables.
     std::unique_lock lock(mutex_);
     thread.id = id;
-    thread.ended = thread.replaced;
+    thread.ended = thread.replaced || threads_.RetiresSpare(lane);
     if (thread.ended) return;
     const auto has_work = [&] {
       if (stopping_.stop_requested()) return false;

@@ -13,8 +13,8 @@ namespace {
 
 using schedule::Lane;
 
-// Between hosts, a small partition waits for its slices about three times as long as it computes.
-constexpr size_t kSparesPerThread = 3;
+// A scan that waits for the store does so tens of times as long as it computes.
+constexpr size_t kSparesPerThread = 24;
 
 Duration CpuTime(std::jthread& thread) {
   clockid_t clock = 0;
@@ -64,10 +64,19 @@ bool ScanThreads::TryToStart(Lane lane) {
 
 void ScanThreads::SetWaiting(Thread& thread, bool waits) {
   thread.waits = waits;
-  const auto is_waiting = [](const Thread& other) { return other.waits && !other.replaced; };
-  if (std::cmp_less_equal(std::ranges::count_if(threads_, is_waiting), spares_)) return;
-  if (!waits || spares_ == kSparesPerThread * in_each_lane_) return;
+  // One that was replaced would pass its low priority on.
+  if (!waits || thread.replaced || spares_ == kSparesPerThread * in_each_lane_ || CountWaiting() <= spares_) return;
   if (TryToStart(Lane::kShort)) ++spares_;
+}
+
+bool ScanThreads::RetiresSpare(Lane lane) {
+  if (lane == Lane::kLong || spares_ <= in_each_lane_ || spares_ <= in_each_lane_ + CountWaiting()) return false;
+  --spares_;
+  return true;
+}
+
+size_t ScanThreads::CountWaiting() const {
+  return std::ranges::count_if(threads_, [](const Thread& thread) { return thread.waits && !thread.replaced; });
 }
 
 bool ScanThreads::MayBeginTurn(Lane lane) const {

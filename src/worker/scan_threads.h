@@ -23,7 +23,7 @@ class ScanThreads {
     pid_t id = 0;
     bool replaced = false;  // It should end after its turn.
     bool ended = false;
-    bool waits = false;  // For other workers.
+    bool waits = false;
 
     std::atomic<bool> may_rest = false;  // Its turn. It reads this without the lock.
 
@@ -43,11 +43,14 @@ class ScanThreads {
   void ReplaceStuck(schedule::ScanQueue& queue, Instant now);
   bool needs_watching() const;
   bool AnyInOneUnitSince(Instant time) const;
-  // A short thread that waits for other workers lends its core to a spare, which is started when first needed.
+  // A short thread that waits lends its core to a spare, which is started when first needed.
   void SetWaiting(Thread& thread, bool waits);
+  // Whether a thread that is between turns must end, since too many are spare.
+  bool RetiresSpare(schedule::Lane lane);
   bool MayBeginTurn(schedule::Lane lane) const;
 
  private:
+  size_t CountWaiting() const;
   void Start(schedule::Lane lane);
   bool TryToStart(schedule::Lane lane);
 

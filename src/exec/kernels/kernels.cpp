@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/waiting.h"
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
 #include "exec/kernels/filters/key_filters.h"
@@ -220,7 +221,7 @@ class Fragment : public OpenFragment {
   }
 
   void JoinOnce() {
-    const std::lock_guard lock(join_mutex_);
+    const auto lock = LockWaiting(join_mutex_);
     if (join_error_) throw Error(*join_error_);
     if (!sides_.empty()) return;
     try {

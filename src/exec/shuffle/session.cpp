@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "exec/shuffle/slice.h"
 
-#include "exec/shuffle/waiting.h"
+#include "base/waiting.h"
 
 namespace varve::exec {
 namespace {

@@ -6,6 +6,8 @@
 #include "base/time.h"
 #include "load/write/parquet_format.h"
 #include "scan/footer.h"
+#include "sql/copies/copy_columns.h"
+#include "sql/hidden_columns.h"
 
 namespace varve::load {
 namespace {
@@ -100,12 +102,17 @@ void FileWriter::Publish(const std::filesystem::path& path, uint64_t chunks_end,
 }
 
 void FileWriter::Show(const std::filesystem::path& path, const catalog::pb::DataFile& entry) {
-  if (!on_file_ || (shown_bytes_ >= kMostShownBytes && !target_.warms_first)) return;
+  const bool is_derived = std::ranges::any_of(target_.table.columns, [](const catalog::pb::Column& column) {
+    return column.id() == sql::kIsCellColumn || column.id() == sql::kSourceColumn;
+  });
+  const bool warms_first = target_.warms_first || is_derived;
+  if (!on_file_ || (shown_bytes_ >= kMostShownBytes && !warms_first)) return;
   shown_bytes_ += entry.bytes();
   File content(path, O_RDONLY);
   std::vector<store::ByteRange> chunks = scan::CachedRanges(entry, content);
   WrittenFile file{entry, std::move(content), std::move(chunks)};
-  if (target_.warms_first) shown_.push_back(file.in_use.get_future());
+  if (is_derived) file.expected_columns = target_.table.columns;
+  if (warms_first) shown_.push_back(file.in_use.get_future());
   on_file_(std::move(file));
 }
 

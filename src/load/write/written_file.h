@@ -16,7 +16,9 @@ struct WrittenFile {
   catalog::pb::DataFile entry;
   File content;
   std::vector<store::ByteRange> chunks;  // As scans ask the cache for them.
-  std::promise<void> in_use;             // Its end tells the writer that the watcher has finished.
+  // Those that queries will read, if the writer can tell: a derived file has no others.
+  std::vector<catalog::pb::Column> expected_columns;
+  std::promise<void> in_use;  // Its end tells the writer that the watcher has finished.
 };
 
 // Must not block or throw.

@@ -27,7 +27,9 @@ pb::HandoverRequest NextBatch(const load::WrittenFile& file, std::span<const sto
     file.content.ReadAt(range.offset, *entry.mutable_content());
     bytes += range.length;
   }
-  if (chunks.empty()) *request.mutable_new_file() = file.entry;
+  if (!chunks.empty()) return request;
+  *request.mutable_new_file() = file.entry;
+  request.mutable_expected_columns()->Assign(file.expected_columns.begin(), file.expected_columns.end());
   return request;
 }
 

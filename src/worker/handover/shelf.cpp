@@ -43,7 +43,8 @@ std::string Shelf::Answer(const std::string& request_bytes) {
       return Accept(request.offer(), request.is_standby()).SerializeAsString();
     case pb::HandoverRequest::kGive:
       PutIn(request.give());
-      if (request.has_new_file() && hooks_.on_new_file) hooks_.on_new_file(request.new_file());
+      if (request.has_new_file() && hooks_.on_new_file)
+        hooks_.on_new_file(request.new_file(), {std::from_range, request.expected_columns()});
       return {};
     case pb::HandoverRequest::kKeep:
       for (const pb::HandoverRequest::File& file : request.keep().files()) {

@@ -17,7 +17,7 @@ class Shelf {
   // The rest of the worker. Any may be empty.
   struct Hooks {
     // A writer has given all of a file's chunks.
-    std::function<void(const catalog::pb::DataFile&)> on_new_file;
+    std::function<void(const catalog::pb::DataFile&, std::vector<catalog::pb::Column> expected)> on_new_file;
     // A file that is warm here is getting another owner.
     std::function<void(catalog::FileId, uint64_t hot_bytes)> on_handed_over;
     std::function<bool()> queries_wait;

@@ -91,7 +91,7 @@ TEST_F(ChunkReaderTest, CountsEachReadUnderItsSource) {
   EXPECT_EQ(context->bytes_from_peers, kChunkBytes);
   EXPECT_EQ(context->bytes_from_store, 3 * kChunkBytes);
   EXPECT_EQ(context->bytes_from_cache, 2 * kChunkBytes);
-  EXPECT_EQ(store_->range_reads, 3U);
+  EXPECT_EQ(store_->range_reads, 2U);
 }
 
 TEST_F(ChunkReaderTest, KeepsABorrowedChunkInMemoryOnly) {
@@ -134,22 +134,44 @@ TEST_F(ChunkReaderTest, PrefetchesAreBoundedAndLeaveRoomForReaders) {
   store_->Shut();
   for (uint64_t chunk = 1; chunk < kChunks; ++chunk) Prefetch(chunk, 1, NewContext());
   auto reader = StartRead(0);
-  store_->AwaitArrivals(129);
+  store_->AwaitArrivals(97);
   store_->Open();
   EXPECT_EQ(reader.get(), "right");
   reader_.reset();
-  EXPECT_EQ(store_->range_reads, 129U);
+  EXPECT_EQ(store_->range_reads, 97U);
 }
 
 TEST_F(ChunkReaderTest, PrefetchesKeepAFixedDistanceAheadOfTheScan) {
   const uint64_t ahead = (options_.capacity_bytes / 32 - 1) / kChunkBytes + 1;
   const auto scan = NewContext();
   Prefetch(0, kChunks, scan);
-  store_->AwaitArrivals(ahead);
+  store_->AwaitArrivals(1);
   reader_->Pass(kFile, {0, 3 * kChunkBytes}, scan);
-  store_->AwaitArrivals(ahead + 3);
+  store_->AwaitArrivals(2);
   reader_.reset();
-  EXPECT_EQ(store_->range_reads, ahead + 3);
+  EXPECT_EQ(scan->bytes_from_store, (ahead + 3) * kChunkBytes);
+}
+
+TEST_F(ChunkReaderTest, NeighboursShareARequestAndItsFailure) {
+  const std::vector<ChunkId> ids = {IdOf(3), IdOf(0), IdOf(1), IdOf(1), IdOf(100), IdOf(102)};
+  store_->Delete({catalog::DataKey(kFile)});
+  EXPECT_THROW(reader_->FetchHere(ids, *NewContext()), Error);
+  store_->Put(catalog::DataKey(kFile), file_);
+  const int before = store_->range_reads;
+  reader_->FetchNow(ids, NewContext());
+  for (const uint64_t chunk : {0, 1, 3, 100, 102}) EXPECT_EQ(Read(chunk), "right");
+  EXPECT_LE(store_->range_reads - before, 3);
+}
+
+TEST_F(ChunkReaderTest, NeighboursThatAPeerHasComeFromThere) {
+  const auto context = NewContext();
+  context->ask_peer = [this](const ChunkId& id) -> std::optional<Found> {
+    if (id.range.offset == 2 * kChunkBytes) return std::nullopt;
+    return Found{Chunk::Of(file_.substr(id.range.offset, kChunkBytes))};
+  };
+  Prefetch(0, 4, context);
+  for (const uint64_t chunk : {0, 1, 2, 3}) EXPECT_EQ(Read(chunk), "right");
+  EXPECT_EQ(context->bytes_from_peers, 3 * kChunkBytes);
 }
 
 TEST_F(ChunkReaderTest, ReadersPastTheBoundWaitAndCanBeCanceled) {

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "cache/entry_name.h"
 #include "columns/encoder.h"
+#include "scan/residence.h"
 #include "sql/hidden_columns.h"
 #include "support/eventually.h"
 #include "unit/load/load_fixture.h"
@@ -249,22 +250,25 @@ TEST_F(ColumnsTest, AFullCacheConvertsOnlyWhatIsUsedAgain) {
     EXPECT_TRUE(ScanWith(worker->scanner, {target_.table.columns}) == Expected("FROM t"));
     EXPECT_EQ(worker->Count(cache::EntryKind::kColumn), forms);
   }
-  EXPECT_EQ(store_->range_reads, 4);
+  EXPECT_EQ(store_->range_reads, 2);
 }
 
-TEST_F(ColumnsTest, ANewFileIsPreparedInTheColumnsThatAreHot) {
+TEST_F(ColumnsTest, NeighbouringColumnsAreMadeResidentByOneRequestForEachRowGroup) {
   CreateLarge();
   const auto worker = NewWorker(64 << 20);
   const auto& all = target_.table.columns;
-  ScanWith(worker->scanner, {all});
-  ScanWith(worker->scanner, {{all[2]}});
-  Insert("FROM t");
-  worker->scanner.Prepare(files_.back().file());
-  EXPECT_TRUE(test::Eventually([&] { return worker->Count(cache::EntryKind::kColumn) == 4; }));
+  const auto context = std::make_shared<cache::ReadContext>();
+  scan::Residence& residence = worker->scanner.residence();
+  for (const auto& file : files_) {
+    const columns::Unit unit{file.file(), 0};
+    residence.Convert(unit, residence.Fetch(unit, {all[1], all[2]}, context), context);
+    EXPECT_TRUE(residence.Fetch(unit, {all[1], all[2]}, context).empty());
+  }
+  EXPECT_EQ(store_->range_reads, 2);
   const int reads = store_->range_reads;
-  EXPECT_EQ(ScanWith(worker->scanner, {{all[2]}}).size(), 80000);
+  EXPECT_EQ(ScanWith(worker->scanner, {{all[2]}}).size(), 40000);
   EXPECT_EQ(store_->range_reads, reads);
-  EXPECT_EQ(worker->Count(cache::EntryKind::kColumn), 4);
+  EXPECT_EQ(worker->Count(cache::EntryKind::kColumn), 2);
 }
 
 TEST_F(ColumnsTest, DamagedFormsAreMadeAgain) {

@@ -10,6 +10,7 @@
 #include "base/cancel.h"
 #include "base/error.h"
 #include "base/memory/budget.h"
+#include "base/waiting.h"
 #include "embedded/instance.h"
 
 namespace varve::exec::kernels {
@@ -70,6 +71,8 @@ class Kept {
    public:
     Turn(Kept& kept, const std::string& name, const Cancellation& cancel) : kept_(kept), name_(name) {
       std::unique_lock lock(kept.mutex_);
+      if (kept.making_.insert(name).second) return;
+      const Waiting waiting;
       while (!kept.made_.wait(lock, cancel.token(), [&] { return kept.making_.insert(name).second; })) {
         cancel.ThrowIfCanceled();
       }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
-namespace varve::exec {
+namespace varve {
 
-// Marks a wait for other workers, so that whoever owns the thread can give its core other work meanwhile.
+// Marks a wait for the store, other workers or another thread, so that whoever owns the thread can give its core other
+// work meanwhile.
 class Waiting {
  public:
   using Observer = std::function<void(bool waits)>;
@@ -24,4 +26,13 @@ class Waiting {
   static inline thread_local Observer observer_;
 };
 
-}  // namespace varve::exec
+// For a mutex whose holder may itself be waiting.
+inline std::unique_lock<std::mutex> LockWaiting(std::mutex& mutex) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (lock) return lock;
+  const Waiting waiting;
+  lock.lock();
+  return lock;
+}
+
+}  // namespace varve

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "catalog/ids.h"
+#include "scan/heat.pb.h"
+
+namespace varve::scan {
+
+// A fetch spares a wait for each read, and costs its bytes.
+double ReadsPerByte(const pb::HotFile& file);
+
+// How often statements have read each column of each file here. A column is hot once that is more than one scan of the
+// file would. No I/O. Thread-safe.
+class HeatMap {
+ public:
+  static constexpr size_t kMostFiles = 32'768;
+
+  // Of one chunk. `bytes` gives the size of the whole column.
+  void NoteRead(const catalog::pb::DataFile& file, uint64_t kind, catalog::ColumnId column, const std::string& type,
+                float weight, absl::FunctionRef<uint64_t()> bytes);
+  // From an earlier process or another worker.
+  void Inherit(const pb::HotFile& file);
+  void Forget(catalog::FileId file);
+  // Halves all counts if most are from since the last time, so that an idle night forgets nothing.
+  void Cool();
+
+  // With their hot columns only.
+  std::vector<pb::HotFile> HotFiles() const;
+  // Those that are hot in a good part of the hot files of that kind.
+  std::vector<catalog::pb::Column> HotColumnsOf(uint64_t kind) const;
+  // Grows with every read.
+  uint64_t edition() const;
+
+ private:
+  pb::HotFile& EntryOf(const catalog::pb::DataFile& file, uint64_t kind);
+  void DropColderHalf();
+
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<catalog::FileId, pb::HotFile> files_;
+  double reads_when_cooled_ = 0;
+  uint64_t edition_ = 0;
+  uint64_t edition_when_cooled_ = 0;
+};
+
+// Gives each column of `into` the larger of the two counts.
+void MergeHeat(const pb::HotFile& from, pb::HotFile& into);
+catalog::pb::Column AsColumn(const pb::HotColumn& hot);
+
+}  // namespace varve::scan

@@ -1,0 +1,79 @@
+#include "worker/hot_notes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/in_parallel.h"
+#include "base/time.h"
+#include "scan/heat_map.h"
+#include "store/database_id.h"
+
+namespace varve::worker {
+namespace {
+
+using scan::pb::HotFile;
+using scan::pb::HotNote;
+
+constexpr size_t kMostNotes = 2048;
+constexpr size_t kReadsAtOnce = 32;
+// Beside the newest. Until then, the note of a worker that has left serves a warehouse that grows again.
+constexpr Duration kOutdatedAfter = 24h;
+constexpr size_t kDigestBytes = 16;
+
+std::string Digest(std::string_view bytes) { return fmt::format("{:016x}", HashBytes(bytes)); }
+std::string FolderOf(std::string_view warehouse) { return fmt::format("meta/hot/{}/", Digest(warehouse)); }
+
+// Empty if it is damaged.
+HotNote Decode(std::string_view stored) {
+  HotNote note;
+  const std::string_view content = stored.substr(std::min(stored.size(), kDigestBytes));
+  if (!stored.starts_with(Digest(content)) || !note.ParseFromString(content)) note.Clear();
+  return note;
+}
+
+}  // namespace
+
+void HotNotes::Write(const std::string& worker, std::vector<HotFile> files) const {
+  HotNote note;
+  note.set_database(database_);
+  note.set_written_at_us(WallNow().time_since_epoch().count());
+  for (HotFile& file : files) *note.add_files() = std::move(file);
+  const std::string content = note.SerializeAsString();
+  // A store that was emptied for a restore must stay so.
+  if (store::HasDatabaseId(store_)) store_.Put(FolderOf(warehouse_) + Digest(worker), Digest(content) + content);
+}
+
+std::vector<HotFile> HotNotes::Read() const {
+  std::vector<store::ObjectInfo> listed = store_.List(FolderOf(warehouse_), "", kMostNotes);
+  if (listed.empty() && warehouse_ != catalog::kDefaultWarehouse)
+    listed = store_.List(FolderOf(catalog::kDefaultWarehouse), "", kMostNotes);
+  std::vector<HotNote> notes(listed.size());
+  InParallel(listed.size(), kReadsAtOnce, [&](size_t item, size_t) {
+    HotNote note = Decode(store_.Get(listed[item].key).value_or(""));
+    if (note.database() == database_) notes[item] = std::move(note);
+  });
+  int64_t newest = 0;
+  for (const HotNote& note : notes) newest = std::max(newest, note.written_at_us());
+  newest = std::min(newest, WallNow().time_since_epoch().count());
+
+  std::vector<std::string> outdated;
+  std::map<catalog::FileId, HotFile> merged;
+  for (const auto [object, note] : std::views::zip(listed, notes)) {
+    if (note.files().empty() || Duration(newest - note.written_at_us()) > kOutdatedAfter) {
+      outdated.push_back(object.key);
+      continue;
+    }
+    for (const HotFile& file : note.files())
+      scan::MergeHeat(file, merged.try_emplace(file.file().id(), file).first->second);
+  }
+  if (!outdated.empty()) store_.Delete(outdated);
+  auto files = std::ranges::to<std::vector>(merged | std::views::values | std::views::as_rvalue);
+  std::ranges::sort(files, std::greater(), scan::ReadsPerByte);
+  return files;
+}
+
+}  // namespace varve::worker

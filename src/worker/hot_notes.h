@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "scan/heat.pb.h"
+#include "store/object_store.h"
+
+namespace varve::worker {
+
+// Each worker keeps a note of its hot files in the store. They are hints: one that is lost, damaged or outdated costs
+// only warmth. Calls block, and throw if the store fails. Thread-safe.
+class HotNotes {
+ public:
+  HotNotes(store::ObjectStore& store, std::string database, std::string warehouse)
+      : store_(store), database_(std::move(database)), warehouse_(std::move(warehouse)) {}
+
+  void Write(const std::string& worker, std::vector<scan::pb::HotFile> files) const;
+  // The files in all the warehouse's notes, or in the default one's if it has none, by falling ReadsPerByte. Deletes
+  // the notes that are long outdated.
+  std::vector<scan::pb::HotFile> Read() const;
+
+ private:
+  store::ObjectStore& store_;
+  const std::string database_;
+  const std::string warehouse_;
+};
+
+}  // namespace varve::worker
