@@ -51,10 +51,13 @@ std::span<const IntegerBounds::Bounds> IntegerBoundsOf(const ScanColumn& column,
   });
 }
 
-bool HasIntegerBounds(const ScanColumn& column, const FileColumn& source) {
+bool IsSignedWord(const duckdb::LogicalType& type) {
   using enum duckdb::PhysicalType;
-  return column.passing && source.schema->type == column.type &&
-         std::ranges::contains(std::array{INT8, INT16, INT32, INT64}, column.type.InternalType());
+  return std::ranges::contains(std::array{INT8, INT16, INT32, INT64}, type.InternalType());
+}
+
+bool HasIntegerBounds(const ScanColumn& column, const FileColumn& source) {
+  return column.passing && source.schema->type == column.type && IsSignedWord(column.type);
 }
 
 bool MayHave(const IntegerBounds::Bounds& bounds, const columns::IntegerSet& values) {
@@ -140,12 +143,28 @@ void ChooseOrder(const std::vector<ScanColumn>& columns, const Footer& footer, c
   if (OrderPtr noted = footer.order->ReadNote(cache)) take(std::move(noted));
 }
 
+// Equal for the types that give a stored column the same form. A sum's plan reads its columns with more digits.
+uint64_t HashOfForms(const ScanColumn& column) {
+  const bool is_decimal = column.type.id() == duckdb::LogicalTypeId::DECIMAL;
+  if (!(is_decimal || column.type.IsIntegral()) || !IsSignedWord(column.type)) return HashBytes(column.type_text);
+  return MixBits(1 + (is_decimal ? duckdb::DecimalType::GetScale(column.type) : 0));
+}
+
+// Keys in so many ranges are in every zone.
+bool LieAllOver(const columns::IntegerSet& keys, const columns::Column& form) {
+  constexpr size_t kMostRanges = 256;
+  const auto* first = keys.From(form.min());
+  const size_t far = first == nullptr ? keys.ranges.size() : first - keys.ranges.data() + kMostRanges;
+  return far < keys.ranges.size() && keys.ranges[far].low <= form.max();
+}
+
 // By the zones of the filtered columns that are at hand. False if no row is left.
 bool NarrowRows(const std::vector<ScanColumn>& columns, UnitPlan& plan) {
   for (auto [column, step] : std::views::zip(columns, plan.columns)) {
     if (!step.form || !column.passing || !plan.lacking_runs.empty()) continue;
     const columns::Column form = *columns::View(*step.form);
-    if (form.encoding != columns::Encoding::kOffsets || form.zones.empty()) continue;
+    if (form.encoding != columns::Encoding::kOffsets || form.zones.empty() || LieAllOver(*column.passing, form))
+      continue;
     const columns::RowRange rows = columns::RowsThatMayHave(form, columns::CodesOf(*column.passing, form));
     step.narrows_rows |= rows.count() != plan.group_rows;
     plan.rows = {std::max(plan.rows.first, rows.first), std::min(plan.rows.end, rows.end)};
@@ -202,9 +221,10 @@ std::vector<ScanColumn> ScanColumnsOf(const ScanRequest& request) {
          .measure = column.measure(),
          .type = column.id() == 0 ? duckdb::LogicalType::SQLNULL : embedded::ParseType(column.type()),
          .type_text = column.type(),
-         .type_hash = HashBytes(column.type()),
+
          .absent_value = column.has_absent_value() ? std::optional(embedded::AbsentValue(column)) : std::nullopt,
          .is_output = column.id() != 0 && !std::ranges::contains(request.filter_only, columns.size())});
+    columns.back().type_hash = HashOfForms(columns.back());
   }
   if (request.filters != nullptr) {
     for (const auto& [position, filter] : request.filters->filters) {

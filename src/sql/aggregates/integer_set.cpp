@@ -41,7 +41,7 @@ void IntegerSet::MakeRoom(size_t more, const Space& space) {
 
 void IntegerSet::RemoveRepeats() {
   if (size_ < 2) return;
-  hwy::VQSort(list_, size_, hwy::SortAscending());
+  size_ <= kFirstCapacity ? std::sort(list_, list_ + size_) : hwy::VQSort(list_, size_, hwy::SortAscending());
   size_ = std::unique(list_, list_ + size_) - list_;
 }
 

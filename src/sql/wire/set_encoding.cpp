@@ -4,6 +4,7 @@
 #include <duckdb/common/helper.hpp>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <ranges>
@@ -15,6 +16,8 @@ namespace varve::sql {
 namespace {
 
 constexpr int kFewestPieceBits = 10;
+// A RiceCode takes as long for these as for 64.
+constexpr size_t kFewOffsets = 16;
 
 struct [[gnu::packed]] PieceHeader {
   uint16_t part = 0;
@@ -38,7 +41,16 @@ bool GapsBeatBitmap(size_t count, uint32_t limit) {
   return RiceCode(count, limit).usual_bytes() * 5 / 4 < BitmapWords(limit) * sizeof(uint64_t);
 }
 
-void ReadGaps(std::string_view piece, uint32_t limit, absl::FunctionRef<void(std::span<const uint32_t>)> visit) {
+void ReadOffsets(std::string_view piece, uint32_t limit, absl::FunctionRef<void(std::span<const uint32_t>)> visit) {
+  if (piece.starts_with(std::to_underlying(PieceTag::kFew))) {
+    std::array<uint32_t, kFewOffsets> room{};
+    const std::span<uint32_t> offsets = std::span(room).first(CountOffsets(piece));
+    for (size_t i = 0; i < offsets.size(); ++i) {
+      offsets[i] = Load<uint32_t>(&piece[1 + i * sizeof(uint32_t)]);
+      if (offsets[i] >= limit) ThrowDamagedSet();
+    }
+    return visit(offsets);
+  }
   if (!RiceCode(CountOffsets(piece), limit).Read(piece.substr(1 + sizeof(uint32_t)), visit)) ThrowDamagedSet();
 }
 
@@ -70,6 +82,11 @@ void SetWriter::ClosePiece(const char* end) {
 }
 
 void SetWriter::AddOffsets(uint32_t part, std::span<const uint32_t> offsets, uint32_t first) {
+  if (offsets.size() <= kFewOffsets && offsets.size_bytes() * 8 < limit_) {
+    char* out = OpenPiece(part, PieceTag::kFew, offsets.size_bytes());
+    for (const uint32_t offset : offsets) out = Store(offset - first, out);
+    return ClosePiece(out);
+  }
   if (GapsBeatBitmap(offsets.size(), limit_)) {
     const RiceCode code(offsets.size(), limit_);
     char* out = OpenPiece(part, PieceTag::kGaps, sizeof(uint32_t) + code.most_bytes());
@@ -153,13 +170,14 @@ std::pair<uint32_t, std::string_view> TakePiece(std::string_view& set) {
 
 uint64_t CountIn(std::string_view piece) {
   uint64_t count = 0;
-  piece.copy(reinterpret_cast<char*>(&count), sizeof count, 1);
+  for (const char byte : piece.substr(1, sizeof count) | std::views::reverse)
+    count = count << 8 | static_cast<uint8_t>(byte);
   return count;
 }
 
 void AddToBitmap(std::string_view piece, uint32_t limit, uint64_t* words) {
   if (static_cast<PieceTag>(piece[0]) != PieceTag::kBitmap) {
-    return ReadGaps(piece, limit, [bytes = reinterpret_cast<uint8_t*>(words)](std::span<const uint32_t> offsets) {
+    return ReadOffsets(piece, limit, [bytes = reinterpret_cast<uint8_t*>(words)](std::span<const uint32_t> offsets) {
       for (const uint32_t offset : offsets) bytes[offset / 8] |= 1U << offset % 8;
     });
   }
@@ -169,6 +187,10 @@ void AddToBitmap(std::string_view piece, uint32_t limit, uint64_t* words) {
 }
 
 uint32_t CountOffsets(std::string_view piece) {
+  if (piece.starts_with(std::to_underlying(PieceTag::kFew))) {
+    if (piece.size() % sizeof(uint32_t) != 1 || piece.size() / sizeof(uint32_t) > kFewOffsets) ThrowDamagedSet();
+    return piece.size() / sizeof(uint32_t);
+  }
   if (piece.size() <= sizeof(uint32_t) || static_cast<PieceTag>(piece[0]) != PieceTag::kGaps) ThrowDamagedSet();
   const auto count = Load<uint32_t>(&piece[1]);
   if (count / 8 > piece.size()) ThrowDamagedSet();
@@ -176,7 +198,7 @@ uint32_t CountOffsets(std::string_view piece) {
 }
 
 void ListOffsets(std::string_view piece, uint32_t limit, uint32_t* out) {
-  ReadGaps(piece, limit, [&](std::span<const uint32_t> offsets) { out = std::ranges::copy(offsets, out).out; });
+  ReadOffsets(piece, limit, [&](std::span<const uint32_t> offsets) { out = std::ranges::copy(offsets, out).out; });
 }
 
 uint64_t CountBits(std::span<const uint64_t> words) {

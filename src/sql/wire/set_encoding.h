@@ -15,6 +15,7 @@ namespace varve::sql {
 enum class PieceTag : char {
   kBitmap = 'b',
   kGaps = 'g',    // Their number, and then the offsets in a RiceCode.
+  kFew = 'f',     // Each offset in four bytes.
   kHashed = 'h',  // Their number, and then each integer's hash or each string's size and bytes.
   kCount = 'c',   // Only their number. No other piece of the group has any of them.
 };
@@ -63,7 +64,7 @@ class SetWriter {
 std::pair<uint32_t, std::string_view> TakePiece(std::string_view& set);
 // For a piece whose tag is kCount.
 uint64_t CountIn(std::string_view piece);
-// These are for a piece of offsets below `limit`, and the last two only for one of gaps.
+// These are for a piece of offsets below `limit`, and the last two not for a bitmap.
 void AddToBitmap(std::string_view piece, uint32_t limit, uint64_t* words);
 uint32_t CountOffsets(std::string_view piece);
 void ListOffsets(std::string_view piece, uint32_t limit, uint32_t* out);

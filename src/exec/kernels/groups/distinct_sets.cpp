@@ -51,7 +51,9 @@ void DistinctSets::Finalize(const int64_t* groups, size_t count, duckdb::Vector&
                                  : bitmap.empty() ? writer_.OfAscending(pairs_.ValuesOf(groups[i]))
                                                   : writer_.OfBitmap(bitmap);
     duckdb::FlatVector::GetData<duckdb::string_t>(out)[i] =
-        duckdb::StringVector::AddStringOrBlob(out, set.data(), set.size());
+        set.size() <= duckdb::string_t::INLINE_LENGTH
+            ? duckdb::string_t(set.data(), set.size())
+            : duckdb::StringVector::AddStringOrBlob(out, set.data(), set.size());
   }
 }
 

@@ -23,6 +23,7 @@ constexpr uint64_t kHysteresis = 4;
 constexpr size_t kUnprefetchedWords = 1 << 15;
 constexpr size_t kPrefetchedRows = 48;
 constexpr int kBatchesBetweenLooks = 15;
+constexpr size_t kPairsWorthSearching = 32;  // In a group, for its end.
 constexpr size_t kFewestSortedEarly = 1 << 22;
 
 uint32_t LowBits(uint64_t pair, int bits) { return pair & ((uint64_t{1} << bits) - 1); }
@@ -151,9 +152,14 @@ void PairSet::Close(size_t groups, std::optional<int64_t> ignored) {
   }
   if (words_ != 0) return;
   RemoveRepeats();
-  starts_.resize(groups + 1);
+  starts_.assign(groups + 1, 0);
   const auto index = [&, bits = value_bits_](auto& pairs) {
     if (ignored) std::erase_if(pairs, [&](uint64_t pair) { return LowBits(pair, bits) == *ignored; });
+    if (pairs.size() < kPairsWorthSearching * groups) {
+      for (size_t i = 0; i < pairs.size(); ++i) starts_[(uint64_t{pairs[i]} >> bits) + 1] = i + 1;
+      for (size_t group = 0; group < groups; ++group) starts_[group + 1] = std::max(starts_[group + 1], starts_[group]);
+      return;
+    }
     for (size_t group = 0; group < groups; ++group) {
       const auto is_own = [&](uint64_t pair) { return pair >> bits == group; };
       const auto rest = std::span(pairs).subspan(starts_[group]);
