@@ -56,6 +56,18 @@ std::optional<NewFiles> WriteCells(
   return files;
 }
 
+// Masks take nothing from that use, so only OPTIMIZE builds such a part again for them.
+constexpr double kDecayOfLocator = 0.001;
+
+bool OnlyLocates(const catalog::DerivedSet& set, const catalog::DerivedPart& part) {
+  constexpr uint64_t kMostRowsOfCell = 64;
+  uint64_t cells = 0;
+  uint64_t rows = 0;
+  for (const auto& file : part.stored.files()) cells += file.file().row_count();
+  for (const auto& source : part.stored.sources()) rows += source.row_count();
+  return sql::IsLocator(sql::SummaryOf(set)) && rows < kMostRowsOfCell * cells;
+}
+
 class SummaryBuilder : public Builder {
  public:
   uint64_t RowsOfFullPart() const override { return sql::kCellsOfPart; }
@@ -94,6 +106,7 @@ class SummaryBuilder : public Builder {
     const bool counts =
         std::ranges::contains(sql::SummaryOf(set).measures(), sql::Measure::DISTINCT_COUNT, &sql::Measure::kind);
     if (!looks_up && !counts && HasSources(part, live)) return 0;
+    if (OnlyLocates(set, part)) return kDecayOfLocator;
     if (std::cmp_less(live.size(), part.stored.sources_size())) return 1;
     return sql::SummaryWork(tools.services.engine, tools.Context(), *tools.table, sql::SummaryOf(set))
         .Decay(part, live);

@@ -3,19 +3,22 @@
 #include "sql/copies/use_copies.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
+#include "sql/summary/locate_keys.h"
 #include "sql/summary/use_summaries.h"
 
 namespace varve::sql {
 
 bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalOperator& plan) {
-  DerivedUse* derived = StatementState::Find(connection)->context.derived.get();
+  const StatementContext& context = StatementState::Find(connection)->context;
+  DerivedUse* derived = context.derived.get();
   if (!derived) return false;
   bool uses_any = false;
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
-    if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, plan, scan, share); }))
+    if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, plan, scan, share); }) &&
+        (context.change || !LocateKeys(*derived, probes, *data)))
       return;
     uses_any = true;
     // The table's statistics say nothing about these files.

@@ -2,6 +2,7 @@
 
 #include <duckdb/parser/parser.hpp>
 
+#include "sql/derived/derived_use.h"
 #include "sql/dialect.h"
 
 namespace varve::sql {
@@ -26,7 +27,7 @@ class ProbeExchange : public Exchange {
   const std::shared_ptr<Exchange> askers_;
 };
 
-ProbeAnswer Run(Workspace& asker, const Probe& probe) {
+ProbeAnswer Run(Workspace& asker, const Probe& probe) try {
   // The answer is shared, so no setting of the session may bear on it.
   Workspace workspace(asker.database(), ContextBeside(asker.state().context));
   return workspace.Run([&] {
@@ -37,6 +38,9 @@ ProbeAnswer Run(Workspace& asker, const Probe& probe) {
     }
     return answer;
   });
+} catch (const Error& error) {
+  if (const auto& derived = asker.state().context.derived) derived->host().DropDamaged(error);
+  throw;
 }
 
 }  // namespace

@@ -172,6 +172,14 @@ bool Covers(const pb::Summary& held, const pb::Summary& needed) {
          std::ranges::all_of(needed.measures(), [&](const Measure& measure) { return Gives(held, measure); });
 }
 
+bool IsLocator(const pb::Summary& summary) {
+  const auto is_extreme = [](const Measure& measure) {
+    return (measure.kind() == Measure::MIN || measure.kind() == Measure::MAX) && measure.column_ids_size() == 1 &&
+           measure.argument() == TextOfColumn(measure.column_ids(0));
+  };
+  return summary.keys_size() == 1 && summary.keys(0).is_whole() && std::ranges::all_of(summary.measures(), is_extreme);
+}
+
 std::string DescribeLack(const pb::Summary& held, const pb::Summary& needed, const catalog::TableDefinition& table) {
   std::vector<std::string> lacking;
   for (const SummaryKey& key : needed.keys()) {

@@ -27,6 +27,8 @@ const SummaryKey* FindKey(const SummaryKeys& keys, catalog::ColumnId column);
 bool Refines(const SummaryKeys& keys, const SummaryKey& coarse);
 bool HasMeasure(const pb::Summary& summary, const Measure& measure);
 bool Covers(const pb::Summary& held, const pb::Summary& needed);
+// Whether it only tells where each value of one column is: that is its key, and its measures are extremes.
+bool IsLocator(const pb::Summary& summary);
 // Of one that does not cover the other, as in "it lacks sum(amount)".
 std::string DescribeLack(const pb::Summary& held, const pb::Summary& needed, const catalog::TableDefinition& table);
 // As in "BY outlet, day: sum(amount)".

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "base/text.h"
+#include "catalog/files/file_bounds.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
 #include "sql/hidden_columns.h"
@@ -231,16 +232,29 @@ std::optional<Probes::Touched> Probes::RowsWith(const catalog::DerivedPart& part
   });
 }
 
+std::shared_ptr<const Probes::BoundsByDataFile> Probes::BoundsOf(const catalog::Table& table,
+                                                                 catalog::ColumnId column) {
+  return OfVersion(fmt::format("bounds {}", column), table, [&] {
+    auto by_entry = catalog::BoundsOfFiles(table, {}, column);
+    BoundsByDataFile bounds;
+    for (const catalog::LiveFile& live : table.Prune({})) bounds[catalog::DataId(live.file)] = by_entry[live.file.id()];
+    return bounds;
+  });
+}
+
+// After a restore, or in a clone, a mask need not hold all positions of an earlier one.
+bool Probes::HasOnlyLostRows(const File& before, const File& now) {
+  if (!before.has_mask() || before.id() == now.id()) return true;
+  if (now.row_count() > before.row_count()) return false;
+  const auto revived = Ask(fmt::format("revived {} {}", before.id(), now.id()), [&] {
+    return Probe{"FROM varve_changed_files(0) LIMIT 1",
+                 {ProbeInput({Except(now, before)}, {HiddenColumn(kRowColumn)})}};
+  });
+  return revived && revived->empty();
+}
+
 std::optional<Probes::Touched> Probes::DeletedRows(const File& before, const File& now, const Column& key) {
-  if (now.row_count() > before.row_count()) return std::nullopt;
-  // After a restore, or in a clone, a mask need not hold all positions of an earlier one.
-  if (before.has_mask()) {
-    const auto revived = Ask(fmt::format("revived {} {}", before.id(), now.id()), [&] {
-      return Probe{"FROM varve_changed_files(0) LIMIT 1",
-                   {ProbeInput({Except(now, before)}, {HiddenColumn(kRowColumn)})}};
-    });
-    if (!revived || !revived->empty()) return std::nullopt;
-  }
+  if (!HasOnlyLostRows(before, now)) return std::nullopt;
   return AskForRows(fmt::format("deleted {} {}", before.id(), now.id()), key, [&] {
     return Probe{"FROM varve_changed_files(0)",
                  {ProbeInput({Except(before, now)}, {key}), ProbeInput({catalog::Unmasked(now)}, {key})}};

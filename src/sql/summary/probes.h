@@ -13,6 +13,7 @@
 
 #include "base/bounded_map.h"
 #include "base/cancel.h"
+#include "catalog/files/bounds.h"
 #include "sql/summary/digest.h"
 #include "sql/table_scan.pb.h"
 
@@ -73,11 +74,16 @@ class Probes {
                                              const std::vector<int64_t>& classes);
   // These three also give nothing if one of the rows has no `key`, or they have too many.
   std::optional<Touched> SharedRows(const File& file, const File& other, const Column& column, const Column& key);
-  // Between two entries of one data file. Also empty if `now` has a row that `before` lacks.
+  // Also empty unless it HasOnlyLostRows.
   std::optional<Touched> DeletedRows(const File& before, const File& now, const Column& key);
   // Those of the part's sources that have one of the values in the column, whether they are masked or not.
   std::optional<Touched> RowsWith(const catalog::DerivedPart& part, const Column& column,
                                   const std::vector<int64_t>& values, const Column& key);
+
+  // Of two entries of one data file.
+  bool HasOnlyLostRows(const File& before, const File& now);
+  using BoundsByDataFile = absl::flat_hash_map<catalog::FileId, catalog::Bounds>;
+  std::shared_ptr<const BoundsByDataFile> BoundsOf(const catalog::Table& table, catalog::ColumnId column);
 
   std::shared_ptr<const ProbeAnswer> Ask(const std::string& question, const std::function<Probe()>& probe);
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "catalog/files/file_bounds.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/order_key.h"
 #include "sql/derived/derived_use.h"
@@ -28,8 +27,6 @@ constexpr double kCellsPerCopiedRow = 3;
 
 // A query waits for probes about as long as a core would take to read these rows in their place.
 constexpr uint64_t kRowsForEachMicrosecond = 2000;
-
-using BoundsByDataFile = absl::flat_hash_map<catalog::FileId, catalog::Bounds>;
 
 struct Offer {
   const DerivedSet* set = nullptr;
@@ -192,15 +189,7 @@ class Chooser {
   // They prove nothing for a file that this version lacks.
   catalog::Bounds BoundsOf(const DataFile& entry, catalog::ColumnId column) {
     auto& all = bounds_[column];
-    if (!all) {
-      all = probes_.OfVersion(fmt::format("bounds {}", column), *table_, [&] {
-        auto by_entry = catalog::BoundsOfFiles(*table_, {}, column);
-        BoundsByDataFile bounds;
-        for (const catalog::LiveFile& live : table_->Prune({}))
-          bounds[catalog::DataId(live.file)] = by_entry[live.file.id()];
-        return bounds;
-      });
-    }
+    if (!all) all = probes_.BoundsOf(*table_, column);
     const auto found = all->find(catalog::DataId(entry));
     return found == all->end() ? catalog::Bounds() : found->second;
   }
@@ -293,7 +282,7 @@ class Chooser {
   pb::SummaryNeeds needs_;
   PartCheck check_;
   std::map<catalog::ColumnId, std::optional<std::vector<int64_t>>> cuts_;  // In timestamp columns.
-  std::map<catalog::ColumnId, std::shared_ptr<const BoundsByDataFile>> bounds_;
+  std::map<catalog::ColumnId, std::shared_ptr<const Probes::BoundsByDataFile>> bounds_;
   std::shared_ptr<const absl::flat_hash_set<catalog::FileId>> live_;
   std::optional<bool> joins_repeat_nothing_;
   std::vector<const DerivedSet*> serving_;

@@ -27,6 +27,7 @@ DECLARED = {
     "SORTED COPY by_maker": f"SELECT {COPIED} FROM facts JOIN items USING (item) ORDER BY maker, facts.item",
     "SORTED COPY by_client": f"SELECT {COPIED} FROM facts ORDER BY client",
     "SUMMARY daily": f"SELECT day, shop, {', '.join(SUMS)}, count(DISTINCT basket) FROM facts GROUP BY ALL",
+    "SUMMARY clients": "SELECT min(shop), max(shop), min(basket), max(basket) FROM facts GROUP BY client",
     "SUMMARY weekly": f"""SELECT week, kind, shop, {", ".join(SUMS)}
         FROM facts JOIN days USING (day) JOIN items USING (item) GROUP BY ALL""",
 }
