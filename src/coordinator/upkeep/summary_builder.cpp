@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "catalog/files/masked_file.h"
 #include "coordinator/upkeep/build_plan.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
@@ -21,9 +22,10 @@ bool HasSources(const catalog::DerivedPart& part, const std::vector<catalog::pb:
   return std::ranges::is_permutation(part.stored.sources(), entries, {}, kId, kId);
 }
 
-const catalog::DerivedPart* PartOfSameRows(const BuildJob& job) {
+const catalog::DerivedPart* PartOfSameFiles(const BuildJob& job) {
   const bool is_same =
-      job.replaced.size() == 1 && !job.replaced[0]->stored.files().empty() && HasSources(*job.replaced[0], job.sources);
+      job.replaced.size() == 1 && !job.replaced[0]->stored.files().empty() &&
+      std::ranges::is_permutation(job.replaced[0]->stored.sources(), job.sources, {}, catalog::DataId, catalog::DataId);
   return is_same ? job.replaced[0] : nullptr;
 }
 
@@ -78,15 +80,23 @@ class SummaryBuilder : public Builder {
     const sql::StatementContext context = tools.ContextOver(job.sources);
     const sql::SummaryWork work(tools.services.engine, context, *tools.table, summary);
     catalog::pb::DerivedPart part;
-    const catalog::DerivedPart* earlier = PartOfSameRows(job);
+    const catalog::DerivedPart* earlier = PartOfSameFiles(job);
+    const std::optional<std::string> outdated = earlier ? work.FindOutdated(*earlier, job.sources) : std::nullopt;
+    if (earlier && !outdated && !HasSources(*earlier, job.sources)) earlier = nullptr;
     const std::optional<sql::pb::SummaryFacts> facts = work.FindFacts(earlier);
     if (!facts) return part;
     part.set_facts(facts->SerializeAsString());
-    const auto since = [&](const sql::SummaryWork& writing) { return writing.CellsSince(*earlier, *facts); };
+    if (outdated == "") {
+      *part.mutable_files() = earlier->stored.files();
+      return part;
+    }
+    const auto since = [&](const sql::SummaryWork& writing) {
+      return outdated ? writing.CellsWith(*earlier, *outdated) : writing.CellsSince(*earlier, *facts);
+    };
     try {
       if (const auto files = earlier ? WriteCells(job, tools, context, since) : std::nullopt) {
         static metrics::Counter refreshed("summary_refreshes_total",
-                                          "Parts of summaries of which only changed classes were computed");
+                                          "Parts of summaries of which only outdated cells were computed");
         part.mutable_files()->Assign(files->begin(), files->end());
         refreshed.Add();
         return part;

@@ -26,6 +26,10 @@ bool TakeSpreads(const pb::SummaryFacts& earlier, const pb::Summary& summary, ca
   return true;
 }
 
+std::vector<const catalog::pb::DataFile*> AddressesOf(const std::vector<catalog::pb::DataFile>& files) {
+  return {std::from_range, files | std::views::transform([](const auto& file) { return &file; })};
+}
+
 }  // namespace
 
 std::unique_ptr<Cursor> SummaryWork::Run(const Probe& query) const {
@@ -94,19 +98,35 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
   }
   if (!members || members->empty() || members->size() > kMostMembers || !members->front().type().IsIntegral())
     return nullptr;
+  return CellsWith(same_rows, fmt::format("facts.{} IN ({})", TextOfColumn(changed),
+                                          fmt::join(*members | std::views::transform(&duckdb::Value::ToString), ", ")));
+}
 
+std::optional<std::string> SummaryWork::FindOutdated(const catalog::DerivedPart& part,
+                                                     const std::vector<catalog::pb::DataFile>& live) const {
+  std::optional<std::string> condition;
+  const std::vector<const catalog::pb::DataFile*> files = AddressesOf(live);
+  Check(files, [&](PartCheck& check) {
+    const auto gap = check.GapOf(summary_, part, files);
+    if (!gap) return;
+    const pb::Region& region = gap->region;
+    condition = region.values().empty() ? ""
+                                        : AmongText("facts." + TextOfColumn(region.column().id()),
+                                                    embedded::ParseType(region.column().type()), region.values());
+  });
+  return condition;
+}
+
+std::unique_ptr<Cursor> SummaryWork::CellsWith(const catalog::DerivedPart& part, const std::string& outdated) const {
   pb::TableScan earlier;
   std::vector<std::string> names;
   for (const catalog::pb::Column& column : LayoutOfCells(summary_, table_.definition()).columns) {
     *earlier.add_columns() = column;
     names.push_back(TextOfColumn(column.id()));
   }
-  for (const auto& cells : same_rows.stored.files()) *earlier.add_files() = cells.file();
-  const std::string is_member =
-      fmt::format("facts.{} IN ({})", TextOfColumn(changed),
-                  fmt::join(*members | std::views::transform(&duckdb::Value::ToString), ", "));
+  for (const auto& cells : part.stored.files()) *earlier.add_files() = cells.file();
   return Run({fmt::format("{} UNION ALL FROM (FROM varve_changed_files(0)) AS facts({}) WHERE ({}) IS NOT true",
-                          CellsQuery(summary_, table_.definition(), is_member), fmt::join(names, ", "), is_member),
+                          CellsQuery(summary_, table_.definition(), outdated), fmt::join(names, ", "), outdated),
               {earlier}});
 }
 
@@ -128,9 +148,9 @@ double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<ca
   constexpr double kWeightOfGap = 4;
   // So that a part is built again well before its digests differ by more than they can tell.
   constexpr double kDecayOfMovedMember = 0.008;
-  std::vector<const catalog::pb::DataFile*> files;
+  const std::vector<const catalog::pb::DataFile*> files = AddressesOf(live);
   double rows = 1;
-  for (const catalog::pb::DataFile& file : live) rows += static_cast<double>(files.emplace_back(&file)->row_count());
+  for (const catalog::pb::DataFile& file : live) rows += static_cast<double>(file.row_count());
   double decay = 0;
   Check(files, [&](PartCheck& check) {
     check.CompareFiles(summary_);

@@ -11,7 +11,7 @@ class SummaryWork {
   SummaryWork(Engine& engine, StatementContext context, const catalog::Table& table, const pb::Summary& summary)
       : engine_(engine), context_(std::move(context)), table_(table), summary_(summary) {}
 
-  // These four are about the files that the table has in the context's snapshot.
+  // These are about the files that the table has in the context's snapshot.
   // Empty if there can be no cells: a look-up lacks its table or a column, or can find several rows. It takes what
   // it can from an earlier part of the same sources, if there is one.
   std::optional<pb::SummaryFacts> FindFacts(const catalog::DerivedPart* same_rows) const;
@@ -21,7 +21,12 @@ class SummaryWork {
   std::unique_ptr<Cursor> CellsSince(const catalog::DerivedPart& same_rows, const pb::SummaryFacts& facts) const;
   // For cells of like size: their number, then their rows. The summary must have no measures.
   std::vector<double> SizesOfCells() const;
+  // The same, from the cells of a part of the same data files, and the rows that meet the condition.
+  std::unique_ptr<Cursor> CellsWith(const catalog::DerivedPart& part, const std::string& outdated) const;
 
+  // The condition for CellsWith, or "" if all cells hold. Empty if too many do not.
+  std::optional<std::string> FindOutdated(const catalog::DerivedPart& part,
+                                          const std::vector<catalog::pb::DataFile>& live) const;
   // The share of its use that the part has lost, if its data files now have these entries.
   double Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const;
 

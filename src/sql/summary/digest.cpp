@@ -81,6 +81,13 @@ std::string IntegerText(const std::string& value, const duckdb::LogicalType& typ
   return fmt::format("(CASE WHEN isfinite({0}) THEN {0} - DATE '1970-01-01' END)::BIGINT", value);
 }
 
+std::string AmongText(const std::string& value, const duckdb::LogicalType& type, std::span<const int64_t> integers) {
+  const auto literal = [&](int64_t integer) {
+    return fmt::format("{}{}", type == duckdb::LogicalType::DATE ? "DATE '1970-01-01' + " : "", integer);
+  };
+  return fmt::format("{} IN ({})", value, fmt::join(integers | std::views::transform(literal), ", "));
+}
+
 std::string EmptyDigest(const duckdb::LogicalType& key) { return KindOf(key) + std::string(sizeof(Slots), '\0'); }
 
 std::string DigestQuery(const SummaryLookUp& look_up, const duckdb::LogicalType& key, const TableText& table_text) {

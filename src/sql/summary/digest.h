@@ -34,5 +34,7 @@ std::string MembersQuery(const SummaryLookUp& look_up, const TableText& table_te
 bool IsIntegerOrDate(const duckdb::LogicalType& type);
 // Gives that integer, or NULL for an infinite date.
 std::string IntegerText(const std::string& value, const duckdb::LogicalType& type);
+// Tests whether the value is one of those.
+std::string AmongText(const std::string& value, const duckdb::LogicalType& type, std::span<const int64_t> integers);
 
 }  // namespace varve::sql

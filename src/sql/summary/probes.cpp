@@ -221,14 +221,11 @@ std::optional<Probes::Touched> Probes::RowsWith(const catalog::DerivedPart& part
   const auto ids = part.stored.sources() | std::views::transform(catalog::DataId) | std::ranges::to<std::vector>();
   const std::string_view sources(reinterpret_cast<const char*>(ids.data()), std::span(ids).size_bytes());
   return AskForRows(fmt::format("with {} {} {} {}", values, NameOfProbed(column), ids.size(), sources), key, [&] {
-    const auto literal = [&](int64_t value) {
-      return column.type() == "DATE" ? fmt::format("DATE '1970-01-01' + {}", value) : fmt::to_string(value);
-    };
     const auto files =
         part.stored.sources() | std::views::transform(catalog::Unmasked) | std::ranges::to<std::vector>();
-    return Probe{fmt::format("SELECT c0 FROM varve_changed_files(0) WHERE c1 IN ({})",
-                             fmt::join(values | std::views::transform(literal), ", ")),
-                 {ProbeInput(files, {key, column})}};
+    return Probe{
+        "SELECT c0 FROM varve_changed_files(0) WHERE " + AmongText("c1", embedded::ParseType(column.type()), values),
+        {ProbeInput(files, {key, column})}};
   });
 }
 

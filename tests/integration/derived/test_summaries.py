@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from tests.support.metrics import count
+from tools.local_cluster import wait_until
 
 TABLES = """
 CREATE TABLE outlets AS SELECT n::int AS id, 'area ' || n % 3 AS area FROM range(1, 12) r(n);
@@ -119,7 +120,7 @@ def test_it_serves_what_it_can_and_nothing_else(db):
     assert [query for query in NOT_SERVED if checked(db, query)] == []
 
 
-def test_a_correction_costs_only_its_cells(db):
+def test_a_correction_costs_only_its_cells(cluster, db):
     query = f"SELECT day, outlet, {SUMS}, count(DISTINCT basket) FROM sales GROUP BY 1, 2"
     before = version(db)
     for change in [
@@ -132,6 +133,17 @@ def test_a_correction_costs_only_its_cells(db):
         assert checked(db, query) == {"daily"}
         assert checked(db, "SELECT count(DISTINCT basket) FROM sales") == {"daily"}
     checked(db, query.replace("FROM sales", f"FROM sales AT (VERSION => {before})"))
+
+    db.execute("CREATE TABLE lines AS SELECT * FROM sales")
+    query = f"SELECT day, channel, {SUMS}, count(DISTINCT basket) FROM lines GROUP BY 1, 2"
+    db.execute(f"CREATE SUMMARY by_day AS {query}")
+    db.execute("OPTIMIZE lines")
+    objects = "SELECT object_keys FROM sys.derived WHERE name = 'by_day'"
+    built, refreshes = db.execute(objects).fetchall(), count(cluster, "summary_refreshes")
+    db.execute("DELETE FROM lines WHERE day = '2026-01-05' AND (channel = 'c1' OR amount > 900)")
+    wait_until(lambda: db.execute(objects).fetchall() != built, "the part to be built again")
+    assert count(cluster, "summary_refreshes") > refreshes
+    assert checked(db, query) == {"by_day"}
 
 
 def test_a_query_that_may_be_reused_can_be_the_first_to_check_a_correction(db):
