@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/access/rights.h"
 #include "catalog/names.h"
 #include "coordinator/upkeep/builder.h"
 
@@ -56,8 +57,11 @@ void Traffic::Work(const std::stop_token& stop) {
 
 bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
   const auto snapshot = services_.meta.Pin("upkeep", meta::PinScope::kTablesRead, *cancel);
+  // Its user's row policies add to what it needs.
+  const pb::QueryRecord run = offered.spending.run->Record();
+  const auto as_seen = catalog::SeenBy({run.user_name(), run.user_id()}, snapshot);
   sql::QueryNeeds needs = services_.engine.NeedsOf(
-      offered.query, offered.parameters, ContextOfUpkeep(services_, snapshot, cancel, std::move(offered.settings)));
+      offered.query, offered.parameters, ContextOfUpkeep(services_, as_seen, cancel, std::move(offered.settings)));
   const std::lock_guard lock(mutex_);
   bool wants_more = false;
   for (const auto& [table, scan] : needs.scans) {

@@ -1,6 +1,7 @@
 #include "coordinator/write/derived_changes.h"
 
 #include "base/text.h"
+#include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "coordinator/transaction/operations.h"
 
@@ -30,6 +31,11 @@ std::vector<std::pair<catalog::TableDefinition, DerivedDeclaration>> FindDeclare
 }  // namespace
 
 void StageDeclaration(Transaction& transaction, const sql::DeclareDerived& statement, sql::QueryNeeds needs) {
+  // Their order and size would tell of hidden rows.
+  for (const auto& [table, scan] : needs.scans) {
+    if (table->definition().options.has_row_rule())
+      catalog::RefuseUnderPolicies("derive files from", table->definition());
+  }
   std::erase_if(needs.definitions, [&](const auto& each) { return each.need.kind() != statement.kind; });
   if (needs.definitions.size() != 1) {
     throw Error(

@@ -26,6 +26,7 @@
 #include "sql/dialect/old_views.h"
 #include "sql/dialect/reading.h"
 #include "sql/logical/statement_state.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/syntax/parsed_query.h"
 #include "sql/syntax/syntax_tree.h"
 #include "sql/syntax/tokens.h"
@@ -228,6 +229,8 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     recorder.Finish();
     return result;
   }();
+  if (view.is_materialized && !RuledTables(connection).empty())
+    throw Error(sqlstate::kNotAllowed, "permission denied: under row policies, a view cannot be materialized");
   if (view.column_names.size() > bound.names.size()) {
     throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
   }

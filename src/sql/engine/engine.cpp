@@ -340,8 +340,6 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
     workspace->state().makes_table = true;  // Or a char(n) would be padded, and no longer a bare column.
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
-    if (!RuledTables(workspace->connection()).empty())
-      throw Error(sqlstate::kNotAllowed, "permission denied: derived files would hold rows that policies hide");
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });
 }

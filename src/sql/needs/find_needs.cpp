@@ -15,6 +15,7 @@
 #include "embedded/column_type.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
+#include "sql/row_rules/ruled_scans.h"
 #include "sql/summary/prepare.h"
 
 namespace varve::sql {
@@ -128,13 +129,17 @@ class Survey {
     }
   }
 
-  void AddScan(const duckdb::LogicalGet& get, const std::shared_ptr<const catalog::Table>& table) {
+  void AddScan(duckdb::LogicalGet& get, const std::shared_ptr<const catalog::Table>& table) {
+    const Expressions ruled = ColumnsThatHideRows(get);
     const auto& columns = table->definition().columns;
     for (const auto& [index, read] : std::views::enumerate(get.GetColumnIds())) {
       if (read.GetPrimaryIndex() >= columns.size()) continue;
       origins_[duckdb::ColumnBinding(get.table_index, index)] = {tables_.size(), &columns[read.GetPrimaryIndex()]};
     }
     tables_.push_back(table);
+    // Its subqueries are not run here. A policy on one column seldom leaves a user more than a few of its values.
+    if (const auto origin = ruled.size() == 1 ? OriginOf(*ruled[0]) : std::nullopt)
+      tests_.push_back({*origin, {duckdb::Value()}});
   }
 
   void PassOn(const Expressions& columns, duckdb::idx_t table_index) {

@@ -133,6 +133,7 @@ def test_what_would_reach_all_rows_is_refused(sessions):
         "CREATE OR REPLACE TABLE t AS FROM t",
         "DROP POLICY own ON t",
         "SELECT stats(n) FROM t",
+        "CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM mine JOIN t USING (id) GROUP BY n",
         "CREATE SORTED COPY c AS SELECT id FROM mine JOIN t USING (id) ORDER BY n",
     ]:
         assert sqlstate(ann, statement) == "42501", statement

@@ -138,6 +138,21 @@ def test_traffic_alone_gives_a_large_table_a_summary_and_a_small_one_none(cluste
     assert not cluster.sql("FROM sys.derived WHERE table_name = 'small'")
 
 
+def test_a_chosen_summary_has_the_column_of_its_users_policy(cluster):
+    cluster.sql(f"CREATE TABLE ruled WITH (auto_compact = false) AS {ROWS.format(4_100_000)}")
+    cluster.sql("CREATE USER ann PASSWORD 'pw'; GRANT READ ON ruled TO ann")
+    cluster.sql("ALTER TABLE ruled ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON ruled USING (shop = 3)")
+    with cluster.connect(options="-c derived_files=off") as db:
+        expected = db.execute("SELECT sum(amount) FROM ruled WHERE shop = 3").fetchall()
+    with cluster.connect(user="ann", password="pw") as ann:
+
+        def is_served():
+            assert ann.execute("SELECT sum(amount) FROM ruled").fetchall() == expected
+            return ann.execute("FROM sys.queries WHERE starts_with(served_by, 'ruled_summary')").fetchall()
+
+        wait_until(is_served, "the choice")
+
+
 def test_a_restored_backup_builds_them_again(make_cluster):
     cluster = make_cluster(**CLUSTER_OPTIONS)
     tables = [Table(cluster, kind) for kind in KINDS]
