@@ -11,12 +11,14 @@
 #include <new>
 
 #include "base/memory/buffer_pool.h"
+#include "base/memory/nursery.h"
 #include "base/memory/tally.h"
 
 namespace {
 
 using varve::memory::Bears;
 using varve::memory::BufferPool;
+using varve::memory::ShortLived;
 using varve::memory::tally;
 using varve::memory::totals;
 
@@ -47,6 +49,10 @@ struct Request {
 
 [[gnu::always_inline]] inline void* Allocate(Request request) {
   if (request.size > kLargestSmallObject && request.alignment <= BufferPool::kPage) return AllocateBuffer(request);
+  // C code may ask for a block's size, which the nursery does not know.
+  if (request.bears != Bears::kNothing && request.alignment <= kPlainAlignment) {
+    if (void* block = ShortLived::Allocate(request.size, request.bears)) return block;
+  }
   size_t bytes = 0;
   void* block = request.alignment <= kPlainAlignment ? mi_umalloc(request.size, &bytes)
                                                      : mi_umalloc_aligned(request.size, request.alignment, &bytes);
@@ -67,6 +73,7 @@ struct Request {
 
 [[gnu::always_inline]] inline void Free(void* block) {
   if (!block) return;
+  if (ShortLived::Holds(block)) return ShortLived::Free(block);
   if (BufferPool::Holds(block)) return FreeBuffer(block);
   size_t bytes = 0;
   mi_ufree(block, &bytes);

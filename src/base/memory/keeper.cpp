@@ -13,6 +13,7 @@
 
 #include "base/cpu_pacer.h"
 #include "base/memory/buffer_pool.h"
+#include "base/memory/nursery.h"
 #include "base/memory/registry.h"
 #include "base/memory/tally.h"
 
@@ -95,6 +96,8 @@ void KeepWithinLimit(BufferPool& pool) {
 }
 
 void Keep(const std::stop_token& stop) {
+  const metrics::Gauge nursery("memory_nursery_bytes", "Allocated pages of short-lived objects.",
+                               ShortLived::UsedBytes);
   BufferPool& pool = BufferPool::Get();
   for (Instant decayed = Now(); !stop.stop_requested();) {
     if (wake_calls.try_acquire_for(kIdlePeriod)) woken = false;

@@ -80,8 +80,9 @@ void QueryRun::Paced(const std::function<void()>& work) {
 }
 
 void QueryRun::SetServedBy(std::string names) {
+  const memory::WorkingFor history(memory::kNobody);
   const std::lock_guard lock(mutex_);
-  record_.set_served_by(std::move(names));
+  record_.set_served_by(std::string_view(names));
 }
 
 void QueryRun::SetVersion(catalog::Version version) {
@@ -95,6 +96,7 @@ void QueryRun::SetCounters(uint64_t scan, const sql::ScanCounters& counters) {
 }
 
 void QueryRun::CountReused(const sql::ScanCounters& counters) {
+  const memory::WorkingFor history(memory::kNobody);
   const std::lock_guard lock(mutex_);
   for (const NamedCounter& counter : kScanCounters) scans_[kNoScan].*counter.field += counters.*counter.field;
 }

@@ -10,6 +10,7 @@ namespace varve::sql {
 namespace {
 
 constexpr size_t kRememberedBytes = 16 << 20;
+constexpr size_t kSmallBytes = 4096;
 constexpr size_t kBytesPerSerializedByte = 8;
 
 // It belongs to the database, whose functions its expressions refer to.
@@ -30,6 +31,8 @@ std::shared_ptr<const duckdb::Expression> AfterRoundTrip(duckdb::ClientContext& 
   connection.TryGetCurrentSetting(kTimeZoneSetting, zone);
   const std::string key = bytes + zone.ToString();
   if (auto copy = known->by_bytes.Find(key)) return copy;
+  // A small one must not hold a page of the nursery.
+  const memory::WorkingFor owner(bytes.size() < kSmallBytes ? memory::kNobody : memory::CurrentOwner());
   std::shared_ptr<const duckdb::Expression> copy(DeserializeNode<duckdb::Expression>(connection, bytes).release());
   known->by_bytes.Insert(key, copy, kBytesPerSerializedByte * key.size());
   return copy;

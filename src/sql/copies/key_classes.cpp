@@ -69,10 +69,17 @@ pb::KeyClasses KeyClasses::Collect(Cursor& rows) {
 }
 
 size_t KeyClasses::FirstFrom(int64_t key) const {
-  // Most dimensions number their rows without gaps.
-  const uint64_t guess = keys_.empty() ? 0 : Distance(keys_.front(), key);
-  if (guess < keys_.size() && Distance(keys_.front(), keys_.back()) < keys_.size()) return guess;
-  return std::ranges::lower_bound(keys_, key) - keys_.begin();
+  if (keys_.empty() || key <= keys_.front()) return 0;
+  if (key > keys_.back()) return keys_.size();
+  // Most dimensions number their rows evenly, so a guess is near, and its neighbours share its cache lines.
+  const auto guess = static_cast<size_t>(static_cast<unsigned __int128>(Distance(keys_.front(), key)) *
+                                         (keys_.size() - 1) / Distance(keys_.front(), keys_.back()));
+  size_t low = guess;
+  size_t high = guess;
+  for (size_t step = 1; keys_[low] >= key; step *= 4) high = std::exchange(low, low - std::min(low, step));
+  for (size_t step = 1; keys_[high] < key; step *= 4)
+    low = std::exchange(high, std::min(high + step, keys_.size() - 1));
+  return std::lower_bound(&keys_[low], &keys_[high], key) - keys_.data();
 }
 
 void KeyClasses::Classify(duckdb::Vector& keys, size_t count, duckdb::Vector& classes) const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "base/memory/nursery.h"
 #include "base/metrics.h"
 #include "sql/parse/trees.h"
 #include "sql/plans/carried_conditions.h"
@@ -100,6 +101,7 @@ class PlanCache::Planner {
       if (!forms.back()) closed_.set(use.number);
     }
     if (std::ranges::contains(forms, nullptr)) return std::nullopt;
+    const memory::ShortLived parts_of_plan;
     std::optional<BoundQuery> query = entry.plan->CopyFor(workspace_);
     if (query) FillConditions(workspace_.connection(), query->plan, entry.plan->uses(), forms);
     return query;

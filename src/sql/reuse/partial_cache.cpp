@@ -242,6 +242,8 @@ PartialPtr PartialCache::Find(const std::string& key) {
 void PartialCache::Keep(const std::string& key, PartialPtr partial) {
   const size_t bytes = kBytesPerEntry + 2 * key.size() + BytesOf(*partial);
   if (bytes > most_bytes()) return;
+  const memory::WorkingFor shared(memory::kNobody);
+  if (bytes <= kLargePartialBytes) partial = std::make_shared<Partial>(*partial);  // Out of the nursery.
   (bytes > kLargePartialBytes || large_.Find(key) ? large_ : small_).Insert(key, std::move(partial), bytes);
 }
 

@@ -204,6 +204,7 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
     TableReads::Lookup& lookup = reads->lookups_.emplace_back(name);
     if (as_of_ || at != now()) lookup.at = at;
     if (table) {
+      const memory::WorkingFor kept_results(memory::kNobody);
       lookup.definition = Shared(table->definition());
       lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(*table->last_change());
     }

@@ -5,6 +5,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
+#include "base/memory/nursery.h"
 #include "base/text.h"
 #include "sql/copies/swap_files.h"
 #include "sql/derived/derived_use.h"
@@ -135,6 +136,7 @@ void Execution::ChooseFiles() {
   query_ = plan_();
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
   ApplyRowRules(workspace_.connection(), query_.plan);
+  const memory::ShortLived parts_of_plan;
   if (query_.before_pruning) query_.before_pruning(query_);
   ApplyKeySets(workspace_.connection(), query_.plan);
   NameContents(workspace_.connection(), *query_.plan);
@@ -160,6 +162,7 @@ void Execution::Split(Exchange* exchange) {
 }
 
 void Execution::StartAttempt() {
+  const memory::ShortLived parts_of_plan;
   Exchange* exchange = workspace_.state().context.exchange.get();
   if (!exchange) throw Error(sqlstate::kNotSupported, "this PIVOT needs an IN list to be described before it runs");
   Split(exchange);
@@ -177,6 +180,7 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::NextOfAttempt() {
   if (attempt.ended) return nullptr;
   if (attempt.result) return attempt.result->Next();
   if (!attempt.run && !attempt.short_run) {
+    const memory::ShortLived operators;
     attempt.short_run = StartShortRun(workspace_.connection(), *query_.plan);
     if (!attempt.short_run) attempt.run.emplace(workspace_, *query_.binder, std::move(query_.plan), query_.names);
   }
