@@ -162,23 +162,43 @@ struct Collection {
   }
 };
 
+// Conditions that must all hold.
+using Terms = std::vector<const Predicate*>;
+
+void AddTerms(const Predicate& predicate, Terms& terms) {
+  if (predicate.kind != Predicate::Kind::kAnd) return terms.push_back(&predicate);
+  for (const Predicate& child : predicate.children) AddTerms(child, terms);
+}
+
+// A term that holds for all of a node is not judged again below it.
+template <typename Enters, typename Visit>
+void SearchByTerms(const IndexNode& node, const Terms& terms, const Enters& enters, const Visit& visit) {
+  if (!enters(node, terms.empty() ? Match::kAll : Match::kSome)) return;
+  StatsBlock::Matches matches;
+  matches.fill(Match::kAll);
+  const std::span of_rows(matches.data(), node.size());
+  std::vector<Terms> open(node.is_segment() ? 0 : of_rows.size());
+  for (const Predicate* term : terms) {
+    const StatsBlock::Matches own = node.stats().Judge(*term);
+    for (size_t i = 0; i < of_rows.size(); ++i) matches[i] = std::min(matches[i], own[i]);
+    if (std::ranges::count(of_rows, Match::kNone) == std::ssize(of_rows)) return;
+    for (size_t i = 0; i < open.size(); ++i) {
+      if (own[i] == Match::kSome && matches[i] != Match::kNone) open[i].push_back(term);
+    }
+  }
+  const std::vector<IndexedFile> files = node.Files();
+  for (size_t i = 0; i < of_rows.size(); ++i) {
+    if (matches[i] == Match::kNone) continue;
+    node.is_segment() ? visit(files[i], matches[i]) : SearchByTerms(*node.Child(i), open[i], enters, visit);
+  }
+}
+
 // Visits the files that may match, in the nodes that `enters` accepts.
 template <typename Enters, typename Visit>
-void Search(const IndexNodePtr& node, const Predicate& predicate, Match known, const Enters& enters,
-            const Visit& visit) {
-  if (!node || !enters(*node, known)) return;
-  StatsBlock::Matches matches;
-  if (known == Match::kAll) {
-    matches.fill(Match::kAll);
-  } else {
-    matches = node->stats().Judge(predicate);
-  }
-  std::vector<IndexedFile> files;
-  for (size_t i = 0, size = node->size(); i < size; ++i) {
-    if (matches[i] == Match::kNone) continue;
-    if (files.empty()) files = node->Files();
-    node->is_segment() ? visit(files[i], matches[i]) : Search(node->Child(i), predicate, matches[i], enters, visit);
-  }
+void Search(const IndexNodePtr& root, const Predicate& predicate, const Enters& enters, const Visit& visit) {
+  Terms terms;
+  AddTerms(predicate, terms);
+  if (root) SearchByTerms(*root, terms, enters, visit);
 }
 
 // Gathers the files that are live at one version and not at another.
@@ -388,10 +408,9 @@ void FileIndex::SetRoot(IndexEntries nodes) {
 std::vector<LiveFile> FileIndex::Prune(const Predicate& predicate, Version at) const {
   std::vector<LiveFile> found;
   const auto enters = [at](const IndexNode& node, Match) { return node.versions().MayBeLiveAt(at); };
-  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
-         [&](const IndexedFile& file, Match match) {
-           if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
-         });
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), enters, [&](const IndexedFile& file, Match match) {
+    if (file.IsLiveAt(at)) found.emplace_back(file.ToDataFile(), file.added, match);
+  });
   return found;
 }
 
@@ -402,12 +421,11 @@ std::vector<LiveFile> FileIndex::PruneTo(const Predicate& predicate, Version at,
   const auto enters = [&](const IndexNode& node, Match known) {
     return rows < enough_rows && known <= match && node.versions().MayBeLiveAt(at);
   };
-  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
-         [&](const IndexedFile& file, Match own) {
-           if (own != match || !file.IsLiveAt(at) || rows >= enough_rows) return;
-           found.emplace_back(file.ToDataFile(), file.added, match);
-           rows += file.row_count;
-         });
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), enters, [&](const IndexedFile& file, Match own) {
+    if (own != match || !file.IsLiveAt(at) || rows >= enough_rows) return;
+    found.emplace_back(file.ToDataFile(), file.added, match);
+    rows += file.row_count;
+  });
   return found;
 }
 
@@ -423,10 +441,9 @@ FileCount FileIndex::Count(const Predicate& predicate, Version at) const {
     if (is_whole) add(node.file_count(), node.row_count(), known);
     return !is_whole && node.versions().MayBeLiveAt(at);
   };
-  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), Match::kSome, enters,
-         [&](const IndexedFile& file, Match match) {
-           if (file.IsLiveAt(at)) add(1, file.row_count, match);
-         });
+  Search(root_, WithAbsentColumns(predicate, Enclose(kLastColumn)), enters, [&](const IndexedFile& file, Match match) {
+    if (file.IsLiveAt(at)) add(1, file.row_count, match);
+  });
   return count;
 }
 
@@ -435,7 +452,7 @@ std::vector<LiveFile> FileIndex::List(const FileSelection& files, Version at) co
   const auto enters = [&](const IndexNode& node, Match) {
     return node.versions().MayBeLiveAt(at) && files.Covers(node) != Match::kNone;
   };
-  Search(root_, {}, Match::kAll, enters, [&](const IndexedFile& file, Match) {
+  Search(root_, {.kind = Predicate::Kind::kAnd}, enters, [&](const IndexedFile& file, Match) {
     if (file.IsLiveAt(at) && files.ids.Has(file.id)) found.emplace_back(file.ToDataFile(), file.added);
   });
   return found;
@@ -454,7 +471,7 @@ std::vector<IndexedFile> FileIndex::Changed(Version after, Version through, cons
     return overlaps(lives.first_added, lives.last_added) || overlaps(lives.first_removed, lives.last_removal);
   };
   std::vector<IndexedFile> found;
-  Search(root_, predicate, Match::kSome, enters, [&](const IndexedFile& file, Match) {
+  Search(root_, predicate, enters, [&](const IndexedFile& file, Match) {
     if (file.added == file.removed) return;  // One write added and removed it, so no version has it.
     if (overlaps(file.added, file.added) || overlaps(file.removed, file.removed)) found.push_back(file);
   });

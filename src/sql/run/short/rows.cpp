@@ -4,6 +4,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "sql/logical/plain_types.h"
@@ -67,6 +68,34 @@ std::span<const duckdb::string_t> SortKeys::Add(DataChunk& values, const Modifie
     append_range(std::span(duckdb::FlatVector::GetData<duckdb::string_t>(keys), values.size()));
   }
   return std::span(*this).last(values.size());
+}
+
+// The keys of sums begin with many equal bytes. The eight after those decide nearly every comparison.
+void SortKeys::Sort(std::span<duckdb::sel_t> rows) const {
+  if (rows.empty()) return;
+  const auto key_of = [this](duckdb::sel_t row) {
+    return std::string_view((*this)[row].GetData(), (*this)[row].GetSize());
+  };
+  std::string_view common = key_of(rows[0]);
+  size_t longest = 0;
+  for (const std::string_view key : rows | std::views::transform(key_of)) {
+    if (!key.starts_with(common)) common = {common.begin(), std::ranges::mismatch(common, key).in1};
+    longest = std::max(longest, key.size());
+  }
+  if (longest == common.size()) return;
+
+  using Entry = std::pair<uint64_t, duckdb::sel_t>;
+  std::vector<Entry> entries;
+  entries.reserve(rows.size());
+  for (const duckdb::sel_t row : rows) {
+    uint64_t lead = 0;
+    key_of(row).copy(reinterpret_cast<char*>(&lead), sizeof lead, common.size());
+    entries.emplace_back(std::byteswap(lead), row);
+  }
+  std::ranges::stable_sort(entries, [&](const Entry& a, const Entry& b) {
+    return a.first != b.first ? a.first < b.first : key_of(a.second) < key_of(b.second);
+  });
+  std::ranges::copy(entries | std::views::values, rows.begin());
 }
 
 Keys OrderKeysOf(const Orders& orders) {

@@ -63,6 +63,8 @@ class SortKeys : public std::vector<duckdb::string_t> {
  public:
   // Returns the new ones.
   std::span<const duckdb::string_t> Add(duckdb::DataChunk& values, const Modifiers& modifiers);
+  // Rows with equal keys keep their order.
+  void Sort(std::span<duckdb::sel_t> rows) const;
 
  private:
   std::vector<duckdb::Vector> owners_;

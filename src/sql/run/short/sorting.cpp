@@ -26,7 +26,7 @@ class Sorted : public HeldRows {
       std::ranges::nth_element(order, order.begin() + static_cast<ptrdiff_t>(*end), precedes);
       order.resize(*end);
     }
-    std::ranges::stable_sort(order, precedes);
+    keys_.Sort(order);
     order.erase(order.begin(), order.begin() + static_cast<ptrdiff_t>(std::min<size_t>(offset, order.size())));
   }
 

@@ -80,8 +80,8 @@ class Window {
 
   duckdb::Vector Finish() {
     const size_t count = order_.size();
-    std::ranges::stable_sort(order_, std::less(), [&](sel_t row) { return places_.all()[row]; });
-    std::ranges::stable_sort(order_, std::less(), [&](sel_t row) { return partitions_.all()[row]; });
+    places_.all().Sort(order_);
+    partitions_.all().Sort(order_);
     duckdb::Vector results(call_.return_type, count);
     if (states_) states_->GrowTo(2 * count);
     const auto are_together = [&](sel_t a, sel_t b) { return partitions_.all()[a] == partitions_.all()[b]; };
