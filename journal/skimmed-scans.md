@@ -27,3 +27,5 @@ different seeds and with caches still filling, so only the coordinator's column 
 
 The rule first sat only where partials are kept. The planner went on gathering all groups for their sake, 1.2 MB for one
 store's top products, so it now asks too.
+
+For derived files the count of 8 [was later dropped](cost-of-a-query.md), since a summary has few.
