@@ -57,6 +57,9 @@ These are single runs, and [another change](skimmed-scans.md) lies between them.
 | Narrow runaways could have had more stuck turns than a worker replaces | Arithmetic | Among many stuck turns, a new scan gets one thread |
 | Any cancel made a shape heavy, even in the queue, and two ended the trust in new shapes | A unit test expected it | Only after a run of 0.5 s |
 
+The calm median of `bench.overload.runaways` was 41 and 47 ms on 13169cdc, against 22 and 23 on c63fb75. Its tiles each sum another constant,
+and upkeep had chosen a summary with hundreds of those measures. The workers took 27 s of CPU against 19.
+
 ## Not built
 
 - **No pacing while a core idles.** Pacing works by leaving cores free for the other processes of a host, so this would undo it.

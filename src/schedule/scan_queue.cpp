@@ -75,9 +75,11 @@ struct ScanQueue::Scan {
     const size_t threads = queue->threads_;
     const bool may_be_runaway = stuck_turns > 0 || service == 0s;
     if (turns > 0 && may_be_runaway && queue->stuck_turns_ >= kManyStuckTurnsPerThread * threads) return false;
-    // Its other units are being fetched already, and a further turn would only wait too.
-    if (waiting_turns > 0 && queue->turns_.at(lane) >= (reads_partitions ? kPartitionTurnsPerThread : 1) * threads)
-      return false;
+    // Spare threads are for other scans: this one's units are being fetched already, and a further turn would only
+    // wait.
+    const bool may_be_cold = waiting_turns > 0 || (turns > 0 && unit_time == 0s);
+    const size_t most_turns = (reads_partitions ? kPartitionTurnsPerThread : 1) * threads;
+    if (may_be_cold && lane == Lane::kShort && queue->waiting_turns_ >= most_turns) return false;
     if (is_on_trial && lane == Lane::kShort && 2 * turns >= threads) return false;
     // One that has changed lanes still has turns in the other, and must not hold the threads and output of both.
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
@@ -388,9 +390,11 @@ bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
 void ScanQueue::SetWaiting(Turn& turn, bool waits, Instant now) {
   if (waits) {
     ++turn.scan->waiting_turns;
+    ++waiting_turns_;
     turn.waits_since = now;
   } else {
     --turn.scan->waiting_turns;
+    --waiting_turns_;
     turn.waited += now - turn.waits_since;
   }
 }

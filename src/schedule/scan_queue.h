@@ -129,7 +129,7 @@ class ScanQueue {
   // most.
   bool IsStuck(Turn& turn, Duration time, Duration cpu);
   // Its thread lends its core meanwhile, so the time does not count against the scan.
-  static void SetWaiting(Turn& turn, bool waits, Instant now);
+  void SetWaiting(Turn& turn, bool waits, Instant now);
   // Whether the window has room for a large output of this turn. Otherwise it must be parked.
   bool MaySendUnasked(Turn& turn, size_t bytes);
   void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
@@ -185,6 +185,7 @@ class ScanQueue {
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
   size_t stuck_turns_ = 0;
+  size_t waiting_turns_ = 0;
   std::map<Lane, Duration> owed_;  // To the scans that younger ones have overtaken.
   Instant link_free_at_;
   Instant last_batch_;

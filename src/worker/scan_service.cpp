@@ -414,7 +414,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
       const memory::WorkingFor shared(memory::kNobody);
       const std::lock_guard lock(mutex_);
       if (stopping_.stop_requested() || !thread.turn) return;
-      schedule::ScanQueue::SetWaiting(*thread.turn, waits, Now());
+      queue_.SetWaiting(*thread.turn, waits, Now());
       threads_.SetWaiting(thread, waits);
       if (waits && queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_one();
     });

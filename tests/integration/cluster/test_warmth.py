@@ -2,11 +2,13 @@
 
 import shutil
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.support.bucket import Bucket
 from tests.support.cluster import wait_until
+from tests.support.disk_cache import FORM, cached_names
 from tests.support.metrics import metrics
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
@@ -28,11 +30,11 @@ def heated(make_cluster):
     return cluster
 
 
-def bytes_fetched(cluster, warehouse="main", query=HOT, answer=ROWS):
+def bytes_fetched(cluster, warehouse="main"):
     tag = uuid.uuid4().hex
     with cluster.connect() as db:
         db.execute(f"SET work_stealing = off; SET warehouse = {warehouse}")
-        assert db.execute(f"{query} /* {tag} */").fetchall() == [(answer,)]
+        assert db.execute(f"{HOT} /* {tag} */").fetchall() == [(ROWS,)]
     return cluster.sql("SELECT bytes_from_peers + bytes_from_store FROM sys.queries WHERE contains(sql, %s)", [tag])[0][
         0
     ]
@@ -116,3 +118,38 @@ def test_notes_of_collected_files_do_no_harm(heated):
     heated.sql(f"CREATE TABLE t AS {FILL}")
     bytes_fetched(heated)
     assert sum(metrics(worker)["varve_warmed_files_total"] for worker in heated.nodes("worker")) == 0
+
+
+@pytest.mark.parametrize(
+    "declaration",
+    ["SUMMARY s AS SELECT max(a) FROM t GROUP BY x % 30000", "SORTED COPY s AS SELECT a, b FROM t ORDER BY b"],
+)
+def test_a_new_derived_file_is_converted_before_any_query_reads_it(make_cluster, declaration):
+    cluster = make_cluster(workers=1)
+    cluster.sql(f"CREATE TABLE t AS {FILL.replace(str(ROWS), '2000000')}")
+    cluster.sql(f"CREATE {declaration}")
+    cluster.sql("OPTIMIZE t")
+    sources = {file for (file,) in cluster.sql("SELECT file_id FROM sys.files")}
+
+    def files_with_forms():
+        return {int.from_bytes(name[1:9], "little") for name in cached_names(cluster.node("worker-main-0"), FORM)}
+
+    wait_until(lambda: files_with_forms() - sources, "a derived file's forms", 20)
+
+
+def test_scans_that_wait_for_the_store_take_neither_threads_nor_places_from_a_warm_one(make_cluster):
+    cluster = make_cluster(workers=1, worker_threads=2, read_lease="5min")
+    cluster.sql(f"CREATE TABLE t WITH (file_rows = {ROWS // FILES}, auto_compact = false) AS {FILL}")
+    cluster.empty_caches()
+    bytes_fetched(cluster)
+    cold = "SELECT count(*) FROM t WHERE once <> x"
+    running = "SELECT count(*) FROM sys.queries WHERE state = 'running' AND sql = %s"
+    with ThreadPoolExecutor(40) as pool, cluster.connect(options="-c result_reuse=off -c statement_timeout=10s") as db:
+        cluster.pause("store")
+        try:
+            answers = pool.map(cluster.sql, [cold] * 40)
+            wait_until(lambda: cluster.sql(running, [cold]) == [(40,)], "the cold scans")
+            assert db.execute(HOT).fetchall() == [(ROWS,)]
+        finally:
+            cluster.resume("store")
+        assert list(answers) == [[(ROWS,)]] * 40

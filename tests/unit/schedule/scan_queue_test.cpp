@@ -214,6 +214,18 @@ TEST_F(ScanQueueTest, AmongManyStuckTurnsANewScanGetsOnlyOne) {
   EXPECT_FALSE(queue.has_runnable(Lane::kShort));
 }
 
+TEST_F(ScanQueueTest, AWaitingScanSaysSoTakesNoSpareThreadAndStaysShort) {
+  Assign(1, 10);
+  auto cold = queue.BeginTurn(Lane::kShort, now).value();
+  queue.SetWaiting(cold, true, now);
+  EXPECT_FALSE(queue.has_runnable(Lane::kShort));
+  queue.Heartbeat(now += 1min);
+  EXPECT_TRUE(status.progress(0).is_cold());
+  queue.SetWaiting(cold, false, now);
+  queue.Finish(cold, {}, now);
+  EXPECT_TRUE(queue.has_runnable(Lane::kShort));
+}
+
 TEST_F(ScanQueueTest, ALongScanRestsOnlyOnceItHasComputedForLong) {
   Assign(1, 10, true);
   auto turn = queue.BeginTurn(Lane::kLong, now).value();
