@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/cancel_scope.h"
+#include "schedule/thresholds.h"
 
 namespace varve::worker {
 namespace {
@@ -98,7 +99,9 @@ bool Warmth::IsOwn(catalog::FileId file) const {
 }
 
 void Warmth::KeepUntil(const std::stop_token& stop) {
-  Neighbours::View known = neighbours_.view();
+  // The first to start would own every file.
+  const auto is_complete = [](const WarehouseView& view) { return view.staying.members().size() >= view.wanted; };
+  Neighbours::View known = neighbours_.Await(is_complete, Now() + schedule::kWaitForAllResumed, stop);
   FetchNoted(std::bind_front(&Warmth::IsOwn, this), stop);
   Duration pause = kFirstNoteAfter;
   for (Instant next_note = Now() + pause, next_cooling = Now() + kCoolingPeriod; !stop.stop_requested();) {
