@@ -37,6 +37,16 @@ both ways in turns, 3,000 a round, with equal answers. CPU ms a query, coordinat
 | 3 | 1.44 + 0.89 | 1.50 + 0.89 | 1.03 | 1.50 + 0.87 | 1.66 + 0.86 | 1.06 |
 | 4 | 1.34 + 0.95 | 1.42 + 0.97 | 1.04 | 1.36 + 0.67 | 1.52 + 0.72 | 1.10 |
 
+A second run, on later code, gave 1.04, 1.04, 1.03 and 1.08 for stores, and 1.12, 1.21, 1.11 and 1.10 for suppliers.
+Neither had writes; one that changes what the subqueries read has each user's run again. For an administrator's queries,
+the new functions were 0.25% of the coordinator's samples. Most of that compared ties, and is now skipped.
+
+Sampled queries are bound as their user, so chosen summaries get the policies' columns. The sampler has no workers, so
+it guesses that a policy on one column leaves one value. It never chooses a copy by what a subquery looks up.
+
+Three faults were planted at once: no second look at a result's test, no policy columns for summaries, and conditions
+that can fail before the policy's. The random tests of reuse and of derived files failed, as did those of errors.
+
 ## Limits for users
 
 `max_statements` refuses, and does not queue: a waiting statement holds a thread, and a user's own open cursors would

@@ -99,6 +99,7 @@ bool HaveSameSources(const TableDefinition& a, const TableDefinition& b) {
            std::ranges::equal(x.columns(), y.columns());
   };
   if (a.kind == pb::VIEW) return std::ranges::equal(a.options.sources(), b.options.sources(), are_same);
+  if (!a.options.has_row_security() && !b.options.has_row_security()) return true;
   return std::ranges::equal(TiesOf(a), TiesOf(b), [&](const auto* x, const auto* y) { return are_same(*x, *y); });
 }
 
