@@ -106,7 +106,7 @@ With reuse off, 70% leaves too little room. In the second run the [warehouse's q
 | Loading the 200 million rows, s | 35 | 56 | | |
 
 The workers here had half of the host's memory between them, and fill it as a cache: see
-[a hot set larger than memory](../docs/inside/cache.md#more-hot-data-than-memory) for a smaller share. Varve's folders were measured
+[a hot set larger than memory](../docs/inside/cache.md#on-disk) for a smaller share. Varve's folders were measured
 after the storms, which replace workers, and the baseline's without one. Each load ran once, on 12 cores, while the machine
 did other work.
 

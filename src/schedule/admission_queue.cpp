@@ -140,7 +140,10 @@ void AdmissionQueue::StartShort(Instant now) {
     if (is_overdue && !entry.is_light) with_runaways.insert(entry.user);
     if (!is_running) continue;
     ++running[entry.user];
-    if (now < entry.cold_until && (of_cold += entry.width) <= kColdWidth * capacity_.share) continue;
+    if (now < entry.cold_until && of_cold < kColdWidth * capacity_.share) {
+      of_cold += entry.width;
+      continue;
+    }
     width += entry.width;
     if (is_overdue && !entry.is_light) of_runaways += entry.width;
   }

@@ -162,7 +162,7 @@ void Warmth::FetchNoted(const std::function<bool(catalog::FileId)>& wanted, cons
     if (bytes >= most_bytes_ || !await_fewer_than(row_groups_at_once_)) break;
     if (!wanted(hot.file().id())) continue;
     for (const scan::pb::HotColumn& column : hot.columns()) bytes += column.bytes();
-    const scan::Residence::Columns columns(std::from_range, hot.columns() | std::views::transform(scan::AsColumn));
+    scan::Residence::Columns columns(std::from_range, hot.columns() | std::views::transform(scan::AsColumn));
     auto on_end = [this, window, file = hot.file()](bool is_ready) {
       const std::lock_guard lock(window->mutex);
       if (is_ready) warmed_files_.Add();
