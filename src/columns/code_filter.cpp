@@ -1,5 +1,6 @@
 #include "columns/code_filter.h"
 
+#include "base/wide_instructions.h"
 #include "columns/integers.h"
 #include "columns/loops.h"
 
@@ -25,7 +26,7 @@ CodeFilter::CodeFilter(const Column& column, CodeSet codes) : column_(column), c
   const uint64_t least = codes_.ranges.front().low;
   const uint64_t span = codes_.ranges.back().high - least;
   if (span >= kMostTableBits) return;
-  table_.resize(span / 64 + 1);
+  table_.resize((span + 1) / 64 + 1);
   for (const auto [low, high] : codes_.ranges) SetBits(table_.data(), low - least, high - least);
 }
 
@@ -51,6 +52,7 @@ void CodeFilter::Narrow(uint32_t first, uint32_t count, RowBits& bits) const {
 }
 
 RowBits CodeFilter::Passing(uint32_t first, uint32_t count) const {
+  if (!table_.empty() && column_.validity == nullptr) return LookUpEach(first, count);
   RowBits bits{};
   SetBits(bits.data(), 0, count - 1);
   Narrow(first, count, bits);
@@ -60,6 +62,25 @@ RowBits CodeFilter::Passing(uint32_t first, uint32_t count) const {
   const uint32_t left = Refine({first, CountSetBits(bits.data(), bits.size()), offsets.data()}, offsets.data());
   bits = {};
   for (const uint32_t row : std::span(offsets).first(left)) bits[row / 64] |= uint64_t{1} << row % 64;
+  return bits;
+}
+
+RowBits CodeFilter::LookUpEach(uint32_t first, uint32_t count) const {
+  RowBits bits{};
+  const uint64_t least = codes_.ranges.front().low;
+  const uint64_t past = codes_.ranges.back().high - least + 1;  // Its bit is clear.
+  WithUnsigned(column_.width, [&]<typename Code>(Code) {
+    WithWideInstructions([=, &bits, table = table_.data(), codes = column_.data_as<Code>() + first] {
+      for (uint32_t start = 0; start < count; start += 64) {
+        uint64_t word = 0;
+        for (uint32_t row = std::min(count, start + 64); row-- > start;) {
+          const uint64_t place = std::min<uint64_t>(codes[row] - least, past);
+          word = 2 * word + (table[place / 64] >> place % 64 & 1);
+        }
+        bits[start / 64] = word;
+      }
+    });
+  });
   return bits;
 }
 

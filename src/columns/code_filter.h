@@ -37,6 +37,7 @@ class CodeFilter {
   // Each range takes a pass over the codes. This bounds their bytes for one row.
   static constexpr size_t kMostMarkedBytes = 32;
 
+  RowBits LookUpEach(uint32_t first, uint32_t count) const;
   void MarkZone(uint32_t first, uint32_t count, uint64_t* bits) const;
   void MarkRuns(uint32_t first, uint32_t count, uint64_t* bits) const;
 

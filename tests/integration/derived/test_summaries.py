@@ -146,6 +146,16 @@ def test_a_correction_costs_only_its_cells(cluster, db):
     assert checked(db, query) == {"by_day"}
 
 
+def test_a_region_may_have_many_scattered_values(db):
+    db.execute("CREATE TABLE scans AS SELECT n, n * 7919 % 5003 AS article FROM range(200000) r(n)")
+    query = "SELECT article, count(*), max(n) FROM scans GROUP BY 1"
+    db.execute(f"CREATE SUMMARY articles AS {query}")
+    db.execute("OPTIMIZE scans")
+    with db.transaction(force_rollback=True):
+        db.execute("DELETE FROM scans WHERE n > 199900")
+        assert checked(db, query) == {"articles"}
+
+
 def test_a_query_that_may_be_reused_can_be_the_first_to_check_a_correction(db):
     db.execute("SET result_reuse = on")
     for outlet in range(1, 4):
