@@ -72,5 +72,5 @@ scan of 42,000 in four files takes 1.2 ms, so what is left is the fixed cost of 
 
 - One value that spans a key spoils the counts of its whole part, as a visit across midnight would.
 - A compaction's outputs do not inherit the summaries of its inputs.
-- An area's products and the counts of customers read rows. They are most of what those tiles still cost.
+- An area's products read rows. [Later work](summaries-at-scale.md) changed probes, digests and the size of parts.
 - With several workers, a build's distinct counts are probably shuffled again. That was not measured.

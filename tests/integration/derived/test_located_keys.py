@@ -7,6 +7,8 @@ import re
 import pytest
 
 from tests.integration.derived.test_summaries import checked, explain, version
+from tests.support.bucket import Bucket
+from tools.local_cluster import wait_until
 
 KEYS = {
     "bigint": "(t * 7919) % 10007",
@@ -73,3 +75,20 @@ def test_random_look_ups_under_random_writes(cluster, seed, measures):
                     columns = rng.choice(["n, shop, day::text", "count(*)", "max(n), sum(shop)"])
                     served += bool(checked(db, f"SELECT {columns} FROM {table} WHERE ticket IN ({some}) {rest}"))
         assert served > 60
+
+
+def test_a_lost_index_costs_only_time(cluster):
+    def objects():
+        return set(db.execute("SELECT unnest(object_keys) FROM sys.derived WHERE name = 'tickets'"))
+
+    with cluster.connect() as db:
+        create(db, "bigint")
+        query = f"SELECT n FROM lines WHERE ticket = {ticket_of(db, 901)} ORDER BY n"
+        lost = objects()
+    for (key,) in lost:
+        Bucket(cluster, "varve").delete(f"db/{key}")
+    cluster.empty_caches()
+    with cluster.connect() as db:
+        assert db.execute(query).fetchall() == [(900,), (901,), (902,)]
+        wait_until(lambda: (now := objects()) and now != lost, "a lost part to go")
+        assert db.execute(query).fetchall() == [(900,), (901,), (902,)]

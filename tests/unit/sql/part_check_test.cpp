@@ -1,5 +1,9 @@
 #include "sql/summary/part_check.h"
 
+#include <random>
+#include <regex>
+#include <set>
+
 #include "engine_fixture.h"
 
 namespace varve::sql {
@@ -31,6 +35,59 @@ TEST_F(PartCheckTest, APartServesNoFileThatItWasNotMadeFrom) {
   const pb::Summary summary;
   EXPECT_TRUE(check.GapOf(summary, part, {&live[0].file}));
   EXPECT_FALSE(check.GapOf(summary, part, {&live[0].file, &live[1].file}));
+}
+
+using ValuesByFile = std::map<catalog::FileId, std::set<int64_t>>;
+
+// Answers a probe for shared values as the workers would.
+ProbeAnswer SetsOf(const ValuesByFile& stored, const Probe& probe) {
+  std::smatch range;
+  EXPECT_TRUE(std::regex_search(probe.text, range, std::regex(R"(BETWEEN (\d+) AND (\d+))")));
+  std::map<int64_t, ProbeAnswer> sets;
+  for (const DataFile& file : probe.inputs[0].files()) {
+    for (const int64_t value : stored.at(file.id())) {
+      if (value >= std::stoll(range[1]) && value <= std::stoll(range[2]))
+        sets[value].push_back(duckdb::Value::BIGINT(static_cast<int64_t>(file.id())));
+    }
+  }
+  ProbeAnswer answer;
+  for (const auto& [value, files] : sets) {
+    if (files.size() == 1) continue;
+    answer.push_back(duckdb::Value::BIGINT(-1));
+    answer.append_range(files);
+  }
+  return answer;
+}
+
+TEST_F(PartCheckTest, BillionsOfRowsAreComparedInSlicesThatMissNoPair) {
+  Create("CREATE TABLE facts (n bigint)");
+  const catalog::pb::Column column = Facts()->definition().columns[0];
+  std::mt19937 random(1);
+  ValuesByFile stored;
+  size_t asked = 0;
+  Probes probes(answers_, [&](const Probe& probe) { return ++asked, SetsOf(stored, probe); }, nullptr, 1h);
+  for (const int added : {150, 1, 1, 30, 2}) {
+    for (int i = 0; i < added; ++i) {
+      const auto first = static_cast<int64_t>(random() % 2000);
+      std::set<int64_t> values;
+      while (values.size() < 8) values.insert(first + static_cast<int64_t>(random() % (i % 9 == 0 ? 600 : 40)));
+      catalog::pb::ColumnStats stats;
+      stats.set_column_id(column.id());
+      embedded::SetBounds(duckdb::Value::BIGINT(*values.begin()), duckdb::Value::BIGINT(*values.rbegin()), stats);
+      stored[AddFile("facts", 12'000'000, {stats})] = values;
+    }
+    const auto table = Facts();
+    const std::vector<catalog::LiveFile> live = table->Prune({});
+    const auto shared = FindSharedValues(probes, *table, column, {&live.back().file});
+    for (const auto& [one, values] : stored) {
+      for (const auto& [other, others] : stored) {
+        const bool shares = one != other && std::ranges::find_first_of(values, others) != values.end();
+        ASSERT_EQ(std::ranges::contains(shared->files.at(one).others, other), shares) << one << " " << other;
+      }
+    }
+  }
+  EXPECT_GT(asked, 20);
+  EXPECT_LT(asked, stored.size());
 }
 
 }  // namespace
