@@ -102,7 +102,8 @@ std::optional<Chunk> DiskCache::ReadWhole(std::string_view name, const StoredEnt
 
 void DiskCache::CountRead(StoredEntry& entry, uint64_t bytes) {
   entry.cost_of_reads += kCostOfRequest + bytes;
-  if ((cost_since_halving_ += kCostOfRequest + bytes) < kCostPerHalving * OwnMemory() || OwnMemory() == 0) return;
+  cost_since_halving_ += kCostOfRequest + bytes;
+  if (cost_since_halving_ < kCostPerHalving * OwnMemory() || OwnMemory() == 0) return;
   const std::shared_lock lock(mutex_);
   uint64_t cost = cost_since_halving_;
   if (cost < kCostPerHalving * in_memory_.bytes() || !cost_since_halving_.compare_exchange_strong(cost, 0)) return;

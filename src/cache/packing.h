@@ -9,10 +9,12 @@
 // Packs each array of an entry by its kind, for the disk and for other workers.
 namespace varve::cache {
 
+inline constexpr uint8_t kDoubles = 128;
+
 // The last bytes of an entry that is to be packed. A wrong list costs only room.
 struct EntryArray {
   uint64_t end : 56 = 0;
-  uint64_t word_bytes : 8 = 0;  // 0 unless it holds unsigned numbers.
+  uint64_t word_bytes : 8 = 0;  // Of unsigned numbers. Otherwise 0, or kDoubles.
 };
 using EntryArrays = std::array<EntryArray, 6>;
 

@@ -31,6 +31,7 @@ Layout::Layout(const Header& header) : total(0) {
 
 Entry::Entry(const Header& header) : layout(header), bytes_(layout.total, '\0') {
   std::memcpy(bytes_.data(), &header, sizeof header);
+  const uint8_t plain_kind = header.width == sizeof(double) ? cache::kDoubles : 0;
   // Zones pack best as halves of their numbers, most of which are zero.
   const cache::EntryArrays arrays = {{
       {layout.zones, 0},
@@ -38,7 +39,7 @@ Entry::Entry(const Header& header) : layout(header), bytes_(layout.total, '\0') 
       {layout.run_ends, 1},
       {layout.string_bytes, sizeof(uint32_t)},
       {layout.data, 0},
-      {layout.total - kSlackBytes - sizeof arrays, header.encoding == Encoding::kPlain ? 0U : header.width},
+      {layout.total - kSlackBytes - sizeof arrays, header.encoding == Encoding::kPlain ? plain_kind : header.width},
   }};
   std::memcpy(&bytes_[layout.total - sizeof arrays], &arrays, sizeof arrays);
 }

@@ -202,7 +202,7 @@ void Unpack(std::string_view input) {
 
 Seeds Packed() {
   Seeds seeds;
-  for (const uint64_t word_bytes : {0, 1, 2, 4, 8}) {
+  for (const uint64_t word_bytes : {0, 1, 2, 4, 8, int{cache::kDoubles}}) {
     const cache::EntryArrays arrays = {{{4096 - sizeof arrays, word_bytes}}};
     std::string& words = seeds.emplace_back(2000, '\1');
     words.resize(arrays[0].end, '\x7f');

@@ -10,8 +10,7 @@ NEWER = re.compile(
 )
 # Highway's targets, zstd's and xxHash's variants, and Varve's own.
 CHOSEN = re.compile(
-    rb"N_AVX|N_SS+E[34]|_bmi2|_internal_fast|XXH|HashWithAvx2|RunWide|GatherWide|ScatterWide|OwnerByGroups|"
-    rb"PackBlock|Unpack(Block|Eights|Halves)"
+    rb"N_AVX|N_SS+E[34]|_bmi2|_internal_fast|XXH|HashWithAvx2|RunWide|GatherWide|ScatterWide|OwnerByGroups"
 )
 
 

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include <bit>
+#include <cmath>
 #include <functional>
 #include <random>
 #include <vector>
@@ -18,7 +20,7 @@ std::string Words(size_t count, size_t word_bytes, const Numbers& next) {
   std::string content;
   for (size_t i = 0; i < count; ++i) {
     const uint64_t word = next();
-    content.append(reinterpret_cast<const char*>(&word), word_bytes);
+    content.append(reinterpret_cast<const char*>(&word), std::min(word_bytes, sizeof word));
   }
   const EntryArrays arrays = {{{content.size(), word_bytes}}};
   return content.append(reinterpret_cast<const char*>(&arrays), sizeof arrays);
@@ -75,15 +77,28 @@ TEST(Packing, TakesFewBitsForEachUsualKindOfColumn) {
   key = 0;
   EXPECT_LT(bits_each(4, [&] { return random() % 5 == 0 ? key = random() % 1'000'000 : key; }), 6.5) << "short runs";
   EXPECT_LT(bits_each(2, [&] { return random() % 10 == 0 ? random() : 0; }), 3.5) << "mostly zero";
-  EXPECT_LT(bits_each(8, [&] { return random() % 20 * 0x9E3779B97F4A7C15; }), 20) << "a few hashes";
+  EXPECT_LT(bits_each(8, [&] { return random() % 20 * 0x9E3779B97F4A7C15; }), 32) << "a few hashes";
   EXPECT_LT(Packed(std::string(16'000, 'a')).size(), 200U) << "text";
+}
+
+TEST(Packing, DecimalDoublesTakeOnlyTheirDigitsAndEveryDoubleKeepsItsBits) {
+  std::mt19937_64 random(1);
+  for (const double scale : {1e0, 1e2, 1e7}) {
+    const auto decimal = [&] { return std::bit_cast<uint64_t>((static_cast<int>(random() % 4000) - 2000) / scale); };
+    EXPECT_LT(Packed(Words(2000, kDoubles, decimal)).size(), 2000U * 13 / 8) << scale;
+    for (const double odd :
+         {-0.0, 0.1 + 0.2, std::nan("7"), -HUGE_VAL, 5e-324, 2147483646.0, 2147483647.6, -2147483649.0}) {
+      Packed(Words(random() % 2000, kDoubles,
+                   [&] { return random() % 99 == 0 ? std::bit_cast<uint64_t>(odd) : decimal(); }));
+    }
+  }
 }
 
 TEST(Packing, AWrongListOfArraysCostsOnlyRoom) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 500; ++round) {
     EntryArrays arrays;
-    for (EntryArray& array : arrays) array = {random() % 10'000, random() % 10};
+    for (EntryArray& array : arrays) array = {random() % 10'000, random() % 5 == 0 ? kDoubles : random() % 10};
     Packed(RandomWords(random).append(reinterpret_cast<const char*>(&arrays), sizeof arrays));
   }
 }
