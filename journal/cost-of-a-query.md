@@ -53,7 +53,7 @@ Shares are from profiles before and after, on 4,000 files.
 | Cause | Change | Effect |
 |---|---|---|
 | Each source of a copy's part was searched among all listed files | A hash table | 17% to under 1% |
-| A condition was judged for each file, also below a node that proved it | Only open terms go down | Not timed by itself |
+| A condition was judged for each file, also below a node that proved it | Only open terms go down | 6.3% to 3.9% |
 | A new supplier's key set tested all products | An index on the held column, made at first use | Not timed by itself |
 | A department's 100,000 scattered keys went to each worker, where they skip nothing | Only their span is sent | Not timed by itself |
 | They were also looked up in the copy's classes, to find that it cannot serve | That verdict is remembered | Not timed by itself |
@@ -63,13 +63,29 @@ summaries' parts, which was mended separately.
 
 Keys for partial aggregates were 6% on a table of few files. A scan of a few cells now makes none, which leaves 2%.
 
+## Figures
+
+These are of the whole process, in ms a query, on 10 million lines without writes or ad hoc queries, at a load of about 30. Each has
+three stretches of one run.
+
+| | |
+|---|---|
+| Reuse off, with only the needed joins | 1.25, 1.00, 1.07 |
+| The same tiles through the wide view | 1.40, 1.10, 1.15 |
+| A kept result, 16 clients | 0.12, 0.11, 0.11 |
+
+At a load of 70, reuse off took 1.8 to 1.9. A kept result had taken 0.3 at a load of 43, with a profiler and nearly the same code.
+
+**On 200 million lines under writes, the goal is not met, and no gain was shown.** Before these changes, three stretches gave 4.59, 3.49
+and 3.68. One profiled run after them gave 6.29 at 333 queries a second. It also had a new cache and new upkeep of summaries, which was 18% of the coordinator. Tiles
+on kept plans took 2.30 ms on their own thread against 2.22, while their workers took 8.7 against 5.7.
+
 ## What is left
 
 - Listing is still linear in the files of a query's window, also where derived files replace them all. The cure is to prune parts
   before files.
 - A write to a large dimension has its held columns fetched and hashed again.
-- A kept result costs 0.3 ms on that machine. About half is the kernel's: four threads wake, and seven messages pass. Under 0.1 ms needs
-  reads without a round to the replicas.
+- A kept result still wakes the sockets' watcher, its own thread and the event loop, and asks all three replicas.
 - Keeping split plans with holes for key sets would save perhaps a fifth. It was not built, since joins and stages go by the constants.
 
 ## Wrong guesses

@@ -84,7 +84,7 @@ void ShortLived::LeavePage() {
 
 void ShortLived::Count(const void* in_page, int32_t objects) {
   const size_t page = (static_cast<const std::byte*>(in_page) - pages_[0]) / kPageBytes;
-  if ((free_pages_.pages[page].objects += objects) != 0) return;
+  if (free_pages_.pages[page].objects.fetch_add(objects) + objects != 0) return;
   free_pages_.Push(page);
   tally.Credit(kPageBytes);
 }

@@ -26,6 +26,8 @@ class ShortLived {
 
   // The rest is for the allocator.
 
+  static constexpr size_t kPageBytes = 4096;
+
   // Null if the object must come from elsewhere.
   static void* Allocate(size_t size, Bears bears) {
     if (own_.scopes == 0 || size - 1 >= kLargestObject || tally.owner() == kNobody) return nullptr;
@@ -45,7 +47,6 @@ class ShortLived {
   static size_t UsedBytes();
 
  private:
-  static constexpr size_t kPageBytes = 4096;
   static constexpr size_t kPages = 16384;
   static constexpr size_t kLargestObject = 1024;
   static constexpr size_t kAlignment = alignof(std::max_align_t);
