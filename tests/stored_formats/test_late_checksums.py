@@ -53,6 +53,7 @@ def test_later_damage_is_refused_in_every_version(cluster, make_cluster):
     old = Upgraded(cluster, make_cluster, "versions")
     for damage in (in_the_middle, lambda content: flipped(content, len(content) - 100)):
         old.put(damage)
+        old.cluster.empty_caches()  # Or the worker has fetched what was hot before this damage.
         for source in SOURCES * 2:
             with pytest.raises(psycopg.errors.DataCorrupted, match="does not match its checksums"):
                 old.cluster.sql(SUM.format(source))
