@@ -43,6 +43,7 @@ There a receipt probably pays for converting a row group's twelve columns. A cus
 |---|---|---|
 | A scattered region is tested in one pass; a chain's products for three weeks, in turns, median ms | 44, 34, 39 | 18, 16, 25 |
 | Customers as a summary's key, in the mix: the chain's tile, and an area's | 213 to 256; 37 to 43 | 79; 12 |
+| A refresh names 6,000 members in one text, not as constants: first planning, ms | 38 | 3 |
 | One form for all integer widths, since plans for summaries read wider types | Not measured alone | |
 | Sets of up to 16 values travel without a Rice code | Not measured alone | |
 

@@ -96,10 +96,12 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
       });
     }
   }
-  if (!members || members->empty() || members->size() > kMostMembers || !members->front().type().IsIntegral())
+  if (!members || members->empty() || members->size() > kMostMembers || !members->front().type().IsIntegral() ||
+      !IsIntegerOrDate(members->front().type()))
     return nullptr;
-  return CellsWith(same_rows, fmt::format("facts.{} IN ({})", TextOfColumn(changed),
-                                          fmt::join(*members | std::views::transform(&duckdb::Value::ToString), ", ")));
+  const auto integers =
+      *members | std::views::transform(&duckdb::Value::GetValue<int64_t>) | std::ranges::to<std::vector>();
+  return CellsWith(same_rows, AmongText("facts." + TextOfColumn(changed), members->front().type(), integers));
 }
 
 std::optional<std::string> SummaryWork::FindOutdated(const catalog::DerivedPart& part,

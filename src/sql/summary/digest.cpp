@@ -82,10 +82,13 @@ std::string IntegerText(const std::string& value, const duckdb::LogicalType& typ
 }
 
 std::string AmongText(const std::string& value, const duckdb::LogicalType& type, std::span<const int64_t> integers) {
-  const auto literal = [&](int64_t integer) {
-    return fmt::format("{}{}", type == duckdb::LogicalType::DATE ? "DATE '1970-01-01' + " : "", integer);
-  };
-  return fmt::format("{} IN ({})", value, fmt::join(integers | std::views::transform(literal), ", "));
+  constexpr size_t kMostConstants = 64;
+  const std::string origin = type == duckdb::LogicalType::DATE ? "DATE '1970-01-01' + " : "";
+  if (integers.size() <= kMostConstants)
+    return fmt::format("{} IN ({}{})", value, origin, fmt::join(integers, ", " + origin));
+  // Thousands of constants take longer to plan than the query takes to run.
+  return fmt::format("{} IN (SELECT {}unnest('[{}]'::{}[]))", value, origin, fmt::join(integers, ","),
+                     origin.empty() ? "BIGINT" : "INTEGER");
 }
 
 std::string EmptyDigest(const duckdb::LogicalType& key) { return KindOf(key) + std::string(sizeof(Slots), '\0'); }

@@ -88,7 +88,7 @@ class Locator {
     if (cells_.empty()) return false;
     for (const Extent& extent : extents_) bounds_.push_back(probes_.BoundsOf(table_, extent.column.id()));
     if (files.empty()) return true;
-    const Probe probe = ProbeOf(key, sought, files);
+    Probe probe = ProbeOf(key, sought, files);
     const auto answer =
         probes_.Ask(fmt::format("cells {} {}", parts | std::views::keys, probe.text), [&] { return probe; });
     if (!answer) return false;

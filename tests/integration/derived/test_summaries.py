@@ -146,7 +146,7 @@ def test_a_correction_costs_only_its_cells(cluster, db):
     assert checked(db, query) == {"by_day"}
 
 
-def test_a_region_may_have_many_scattered_values(db):
+def test_a_region_may_have_many_scattered_values(cluster, db):
     db.execute("CREATE TABLE scans AS SELECT n, n * 7919 % 5003 AS article FROM range(200000) r(n)")
     query = "SELECT article, count(*), max(n) FROM scans GROUP BY 1"
     db.execute(f"CREATE SUMMARY articles AS {query}")
@@ -154,6 +154,18 @@ def test_a_region_may_have_many_scattered_values(db):
     with db.transaction(force_rollback=True):
         db.execute("DELETE FROM scans WHERE n > 199900")
         assert checked(db, query) == {"articles"}
+
+    db.execute("DROP SUMMARY articles")
+    db.execute("CREATE TABLE shelved AS SELECT n AS article, n % 9 AS shelf FROM range(5000) r(n)")
+    query = "SELECT shelf, count(*), max(n) FROM scans LEFT JOIN shelved USING (article) GROUP BY 1"
+    db.execute(f"CREATE SUMMARY shelves AS {query}")
+    db.execute("INSERT INTO scans VALUES (0, NULL)")
+    db.execute("OPTIMIZE scans")
+    refreshes = count(cluster, "summary_refreshes")
+    db.execute("UPDATE shelved SET shelf = 3 WHERE article = 0")
+    db.execute("OPTIMIZE scans")
+    assert count(cluster, "summary_refreshes") > refreshes
+    assert checked(db, query) == {"shelves"}
 
 
 def test_a_query_that_may_be_reused_can_be_the_first_to_check_a_correction(db):
