@@ -46,7 +46,7 @@ void ReadOffsets(std::string_view piece, uint32_t limit, absl::FunctionRef<void(
     std::array<uint32_t, kFewOffsets> room{};
     const std::span<uint32_t> offsets = std::span(room).first(CountOffsets(piece));
     for (size_t i = 0; i < offsets.size(); ++i) {
-      offsets[i] = Load<uint32_t>(&piece[1 + i * sizeof(uint32_t)]);
+      offsets[i] = Load<uint32_t>(&piece[2 + i * sizeof(uint32_t)]);
       if (offsets[i] >= limit) ThrowDamagedSet();
     }
     return visit(offsets);
@@ -83,7 +83,7 @@ void SetWriter::ClosePiece(const char* end) {
 
 void SetWriter::AddOffsets(uint32_t part, std::span<const uint32_t> offsets, uint32_t first) {
   if (offsets.size() <= kFewOffsets && offsets.size_bytes() * 8 < limit_) {
-    char* out = OpenPiece(part, PieceTag::kFew, offsets.size_bytes());
+    char* out = Store<uint8_t>(offsets.size(), OpenPiece(part, PieceTag::kFew, 1 + offsets.size_bytes()));
     for (const uint32_t offset : offsets) out = Store(offset - first, out);
     return ClosePiece(out);
   }
@@ -188,8 +188,9 @@ void AddToBitmap(std::string_view piece, uint32_t limit, uint64_t* words) {
 
 uint32_t CountOffsets(std::string_view piece) {
   if (piece.starts_with(std::to_underlying(PieceTag::kFew))) {
-    if (piece.size() % sizeof(uint32_t) != 1 || piece.size() / sizeof(uint32_t) > kFewOffsets) ThrowDamagedSet();
-    return piece.size() / sizeof(uint32_t);
+    const uint32_t count = piece.size() > 1 ? static_cast<uint8_t>(piece[1]) : 0;
+    if (count > kFewOffsets || piece.size() != 2 + count * sizeof(uint32_t)) ThrowDamagedSet();
+    return count;
   }
   if (piece.size() <= sizeof(uint32_t) || static_cast<PieceTag>(piece[0]) != PieceTag::kGaps) ThrowDamagedSet();
   const auto count = Load<uint32_t>(&piece[1]);

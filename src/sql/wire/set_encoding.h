@@ -15,7 +15,7 @@ namespace varve::sql {
 enum class PieceTag : char {
   kBitmap = 'b',
   kGaps = 'g',    // Their number, and then the offsets in a RiceCode.
-  kFew = 'f',     // Each offset in four bytes.
+  kFew = 'f',     // Their number in a byte, and then each offset in four.
   kHashed = 'h',  // Their number, and then each integer's hash or each string's size and bytes.
   kCount = 'c',   // Only their number. No other piece of the group has any of them.
 };

@@ -23,7 +23,7 @@ std::vector<uint32_t> Read(std::string_view set, const pb::IntegerDomain& domain
   while (!set.empty()) {
     const auto [part, piece] = domain.part_bits() != 0 ? TakePiece(set) : std::pair(0U, std::exchange(set, {}));
     std::vector<uint32_t> offsets;
-    if (piece[0] == std::to_underlying(PieceTag::kGaps)) {
+    if (piece[0] != std::to_underlying(PieceTag::kBitmap)) {
       offsets.resize(CountOffsets(piece));
       ListOffsets(piece, limit, offsets.data());
     } else {
