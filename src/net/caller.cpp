@@ -23,6 +23,7 @@ struct PendingCall {
 // The calls to one service of one node. It lasts as long as its link.
 struct Line {
   void Add(uint64_t id, PendingCall call) {
+    was_used = true;
     if (link) link->Send(std::move(call.unsent));
     calls.emplace(id, std::move(call));
   }
@@ -51,6 +52,7 @@ struct Line {
 
   LinkPtr link;
   std::map<uint64_t, PendingCall> calls;
+  bool was_used = false;  // Since the last search for idle lines.
 };
 
 Error Unanswered(const Destination& to, std::string_view reason) {
@@ -66,42 +68,57 @@ struct Caller::State {
     tag.id = id;
     PendingCall call{std::move(reply), tag.AppendTo(std::move(request)), asio::steady_timer(loop.context(), timeout)};
     call.deadline.async_wait([this, to, id](boost::system::error_code canceled) {
-      if (!canceled && lines.contains(to)) lines.at(to).Fail(id, Unanswered(to, "timed out"));
+      if (!canceled && lines.contains(to)) lines.at(to)->Fail(id, Unanswered(to, "timed out"));
     });
-    const auto [line, is_new] = lines.try_emplace(to);
-    line->second.Add(id, std::move(call));
-    if (is_new) Spawn(loop.context(), Operate(to));
+    std::shared_ptr<Line>& line = lines[to];
+    if (line) return line->Add(id, std::move(call));
+    line = std::make_shared<Line>();
+    line->Add(id, std::move(call));
+    Spawn(loop.context(), Operate(to, line));
   }
 
-  asio::awaitable<void> Operate(Destination to) {
-    Line* line = &lines.at(to);
+  // It forgets such a line at once, so that no call joins a link that is closing.
+  void KeepClosingIdleLines(Duration period) {
+    std::erase_if(lines, [](const auto& entry) {
+      Line& line = *entry.second;
+      if (std::exchange(line.was_used, false) || !line.calls.empty() || !line.link) return false;
+      line.link->Close();
+      return true;
+    });
+    loop.After(period, [this, period] { KeepClosingIdleLines(period); });
+  }
+
+  asio::awaitable<void> Operate(Destination to, std::shared_ptr<Line> line) {
     std::string reason = "the link closed";
     try {
       const auto channel = std::make_shared<Channel>(co_await Connect(to.first));
       co_await Introduce(channel, terms, to.second);
-      co_await RunLink(
-          channel, to.second,
-          {.on_open = std::bind_front(&Line::OnOpen, line), .on_message = std::bind_front(&Line::OnReply, line)});
+      co_await RunLink(channel, to.second,
+                       {.on_open = std::bind_front(&Line::OnOpen, line.get()),
+                        .on_message = std::bind_front(&Line::OnReply, line.get())});
     } catch (const Error& error) {
       reason = error.what();
     }
     line->FailAll(Unanswered(to, reason));
-    lines.erase(to);
+    if (lines.contains(to) && lines.at(to) == line) lines.erase(to);
   }
 
   const Terms terms;
   EventLoop loop;
-  std::map<Destination, Line> lines;
+  std::map<Destination, std::shared_ptr<Line>> lines;
   uint64_t last_id = 0;
 };
 
-Caller::Caller(std::string secret) : state_(std::make_unique<State>(Terms{.secret = std::move(secret)})) {}
+Caller::Caller(std::string secret, Duration idle_limit)
+    : state_(std::make_unique<State>(Terms{.secret = std::move(secret)})) {
+  state_->loop.Post([state = state_.get(), idle_limit] { state->KeepClosingIdleLines(idle_limit); });
+}
 
 Caller::~Caller() {
   // Behind the calls that are still on their way to the loop.
   std::promise<void> failed;
   state_->loop.Post([&] {
-    for (auto& [to, line] : state_->lines) line.FailAll(Unanswered(to, "this node is stopping"));
+    for (auto& [to, line] : state_->lines) line->FailAll(Unanswered(to, "this node is stopping"));
     failed.set_value();
   });
   failed.get_future().wait();

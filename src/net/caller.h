@@ -9,10 +9,12 @@
 
 namespace varve::net {
 
-// Requests to services made with Server::ServeCalls, over links that it keeps and shares. Thread-safe.
+// Requests to services made with Server::ServeCalls, over links that it opens when they are needed and shares.
+// Thread-safe.
 class Caller {
  public:
-  explicit Caller(std::string secret);
+  // A link is closed once it has had no call for `idle_limit`, or all workers would stay linked to each other.
+  explicit Caller(std::string secret, Duration idle_limit = 1min);
   ~Caller();
 
   // The future throws the service's Error, or 57P03: at once if the node refuses the link, else after `timeout`.

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 
+#include <filesystem>
 #include <latch>
+#include <thread>
 #include <vector>
 
 #include "base/error.h"
@@ -73,6 +75,19 @@ class NoNewThreads {
  private:
   pthread_attr_t usual_{};
 };
+
+TEST_F(CallerTest, AnIdleLinkIsClosedAndNoCallNotices) {
+  const auto descriptors = [] { return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")); };
+  Caller thrifty(kSecret, 1ms);
+  EXPECT_EQ(Shout("first").get(), "first!");
+  const auto unlinked = descriptors();
+  for (int call = 0; call < 300; ++call) {
+    ASSERT_EQ(thrifty.Call(address_, "shout", "hey", kNever).get(), "hey!");
+    std::this_thread::sleep_for(call * 10us);
+  }
+  for (const Instant end = Now() + 30s; descriptors() > unlinked && Now() < end;) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(descriptors(), unlinked);
+}
 
 TEST_F(CallerTest, LooksUpItsFirstHostNameWithoutANewThread) {
   const NoNewThreads refused;
