@@ -189,6 +189,7 @@ void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
   } else {
     transaction.Close();
   }
+  const auto listed = services_.optimized_tables.Add(table.id);
   state_.NoteVersion(Merge(table.name, *exchange, *call.run), *call.run);
   services_.upkeep.Complete(table.name, state_.settings().warehouse(), *call.run->cancel());
 }

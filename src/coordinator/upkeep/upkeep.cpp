@@ -336,6 +336,9 @@ bool Upkeep::Tend(Visit visit) {
   Commit(ChangeOfClaims(*visit.registry, table.id, RequiredFor(table), chosen), visit.cancel);
   visit.registry = services_.meta.PinDerived();
   const std::vector<Task> tasks = PlanTasks(visit);
+  // An OPTIMIZE would replace the sources, or is building the same parts.
+  if (!visit.is_complete && !tasks.empty() && services_.optimized_tables.AnyContains(table.id, services_.cluster))
+    return false;
   const size_t threads = ThreadsOf(*services_.cluster.roster(), visit.warehouse);
   const bool is_urgent = std::ranges::any_of(tasks, &Task::is_urgent);
   const bool is_hurried = is_urgent && IsHurried(table.id);

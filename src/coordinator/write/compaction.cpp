@@ -248,7 +248,6 @@ bool Compaction::CommitCaughtUp(Transaction& transaction, const catalog::TableDe
 }
 
 void Compaction::Complete(const catalog::TableName& name, const std::string& pin_holder) {
-  std::shared_ptr<void> listed;
   for (int round = 0; round < kMostRounds; round += sorts_anew ? 0 : 1) {
     const auto snapshot = services.meta.Pin(pin_holder, meta::PinScope::kTablesRead, cancel);
     const auto table = snapshot->FindTable(name, snapshot->version());
@@ -256,7 +255,6 @@ void Compaction::Complete(const catalog::TableName& name, const std::string& pin
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", catalog::DisplayName(name));
     }
     newest_version = snapshot->version();
-    listed = services.optimized_tables.Add(table->definition().id);
     if (!born_by) born_by = newest_version;
     if (!RunRound(snapshot, *table) && !AddChecksums(snapshot, *table)) return;
   }
