@@ -5,7 +5,6 @@
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/upkeep/upkeep.h"
-#include "coordinator/write/bulk_load.h"
 #include "coordinator/write/compaction.h"
 #include "coordinator/write/early_load.h"
 #include "coordinator/write/writes.h"
@@ -195,10 +194,12 @@ void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
 }
 
 catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {
-  const size_t at_once = RewritesAtOnce(services_, state_.settings().warehouse());
-  const size_t workers = ReadyWorkers(services_, state_.settings().warehouse()).size();
-  Compaction compaction{services_, exchange, *run.cancel(), Effort::kComplete, at_once, state_.user().name, workers};
-  compaction.Complete(table, run.id());
+  Compaction compaction{.services = services_,
+                        .exchange = exchange,
+                        .cancel = *run.cancel(),
+                        .effort = Effort::kComplete,
+                        .user = state_.user().name};
+  compaction.Complete(table, state_.settings().warehouse(), run.id());
   return compaction.newest_version;
 }
 

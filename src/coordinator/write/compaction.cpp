@@ -12,6 +12,7 @@
 #include "coordinator/write/catch_up.h"
 #include "coordinator/write/period_plan.h"
 #include "coordinator/write/rewrites.h"
+#include "coordinator/write/write_tools.h"
 #include "load/write/mask_writer.h"
 
 namespace varve::coordinator {
@@ -23,6 +24,9 @@ constexpr size_t kFilesSeenByOptimize = 1'000'000;
 // A round keeps its version pinned, and one table should not keep the others waiting.
 constexpr size_t kMostGroupsUnasked = 8;
 constexpr int kMostRounds = 32;
+constexpr int kMostFreshStarts = 3;
+// Less is the small loads that the background merges, or a repair.
+constexpr uint64_t kMostRowsLeftToOthers = 100'000;
 // One reads while the other writes, and each uses all the threads.
 constexpr size_t kSortsPerWorker = 2;
 constexpr int kMostCatchUps = 4;
@@ -101,15 +105,28 @@ std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table) {
   return PlanPeriodsOf(definition, FilesToPlan(table, kFilesSeenUnasked), Effort::kWorthwhile, 1).awaiting_sort;
 }
 
+// Files that another compaction has made of the old ones look like new loads, so then all count.
+void Compaction::DropNewerFiles(std::vector<catalog::RangedFile>& files) {
+  const auto is_newer = [&](const catalog::RangedFile& ranged) {
+    return ranged.live.file.birth_version() > born_by && !written.contains(catalog::DataId(ranged.live.file));
+  };
+  const auto older_rows = [&] {
+    uint64_t rows = 0;
+    for (const catalog::RangedFile& ranged : files) rows += is_newer(ranged) ? 0 : ranged.live.file.row_count();
+    return rows;
+  };
+  if (older_rows() + kMostRowsLeftToOthers < rows_considered && fresh_starts++ < kMostFreshStarts)
+    born_by = newest_version;
+  rows_considered = older_rows();
+  std::erase_if(files, is_newer);
+}
+
 std::vector<MergeTask> Compaction::Plan(const catalog::Table& table) {
   const catalog::TableDefinition& definition = table.definition();
   const catalog::pb::TableOptions& options = definition.options;
   const bool asked = effort == Effort::kComplete;
   auto files = FilesToPlan(table, asked ? kFilesSeenByOptimize : kFilesSeenUnasked);
-  std::erase_if(files, [&](const catalog::RangedFile& ranged) {
-    return born_by && ranged.live.file.birth_version() > *born_by &&
-           !written.contains(catalog::DataId(ranged.live.file));
-  });
+  if (born_by) DropNewerFiles(files);
   const auto first = std::views::take(asked ? kFilesSeenByOptimize : std::max(kMostGroupsUnasked, rewrites_at_once));
   std::vector<MergeTask> tasks;
   exec::pb::WritePlan plan = RewritePlan(definition, /*sorted=*/true);
@@ -247,7 +264,7 @@ bool Compaction::CommitCaughtUp(Transaction& transaction, const catalog::TableDe
   return false;
 }
 
-void Compaction::Complete(const catalog::TableName& name, const std::string& pin_holder) {
+void Compaction::Complete(const catalog::TableName& name, const std::string& warehouse, const std::string& pin_holder) {
   for (int round = 0; round < kMostRounds; round += sorts_anew ? 0 : 1) {
     const auto snapshot = services.meta.Pin(pin_holder, meta::PinScope::kTablesRead, cancel);
     const auto table = snapshot->FindTable(name, snapshot->version());
@@ -255,6 +272,9 @@ void Compaction::Complete(const catalog::TableName& name, const std::string& pin
       throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", catalog::DisplayName(name));
     }
     newest_version = snapshot->version();
+    // The warehouse may be starting or growing.
+    workers = std::ranges::count(services.cluster.roster()->members, warehouse, &placement::pb::Member::warehouse);
+    rewrites_at_once = RewritesAtOnce(services, warehouse);
     if (!born_by) born_by = newest_version;
     if (!RunRound(snapshot, *table) && !AddChecksums(snapshot, *table)) return;
   }

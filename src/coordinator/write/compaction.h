@@ -40,21 +40,24 @@ struct Compaction {
                       const std::vector<catalog::LiveFile>& inputs, const std::vector<catalog::pb::NewFile>& sorted,
                       std::span<const std::string> origins);
   // OPTIMIZE: rounds until nothing is left to do among the files that the table had at first, and their successors.
-  void Complete(const catalog::TableName& name, const std::string& pin_holder);
+  void Complete(const catalog::TableName& name, const std::string& warehouse, const std::string& pin_holder);
+  void DropNewerFiles(std::vector<catalog::RangedFile>& files);
 
   const Services& services;
   sql::Exchange& exchange;
   const Cancellation& cancel;
   const Effort effort;
-  const size_t rewrites_at_once;
+  size_t rewrites_at_once = 1;
   const std::string user;
-  const size_t workers;
+  size_t workers = 1;
   bool is_hurried = false;  // See WritePlan.
 
   catalog::Version newest_version = 0;  // That it has committed or seen.
   // While set, only the files born by `born_by` and those in `written` are considered.
   std::optional<catalog::Version> born_by;
   std::set<catalog::FileId> written;
+  uint64_t rows_considered = 0;
+  int fresh_starts = 0;
   bool sorts_anew = false;   // The last round did. See PeriodPlan.
   bool leaves_work = false;  // The last round did, to an OPTIMIZE.
 };

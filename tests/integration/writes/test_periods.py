@@ -1,5 +1,6 @@
 """Tables that are sorted within each period."""
 
+import contextlib
 import itertools
 import random
 import re
@@ -186,7 +187,9 @@ def test_a_small_table_gets_long_periods(db):
     assert order(db) == "period(day, 448), outlet"
 
 
-def test_a_sort_catches_up_with_the_changes_that_overtook_it(make_cluster):
+@pytest.fixture
+def overtaken(make_cluster):
+    """Gives a cluster, a session, and a block during which an OPTIMIZE has planned its sort and waits."""
     cluster = make_cluster(workers=1, retention="1s", gc_interval="1s")
     db, sorter = cluster.connect(), cluster.connect()
     db.execute("CREATE WAREHOUSE sorting SIZE 1")
@@ -195,16 +198,38 @@ def test_a_sort_catches_up_with_the_changes_that_overtook_it(make_cluster):
     db.execute("INSERT INTO t VALUES (-1, '2030-01-01', 1, ''), (-2, '2026-01-06', NULL, '')")
     db.execute("SET masks = always; DELETE FROM t WHERE n % 1000 = 0")
     content(sorter)
-    cluster.pause("worker-sorting-0")
-    with ThreadPoolExecutor() as pool:
-        optimized = pool.submit(sorter.execute, "OPTIMIZE t")
-        wait_until(lambda: answer(db, "FROM sys.queries WHERE sql = 'OPTIMIZE t' AND elapsed_ms > 200"), "the sort")
+
+    @contextlib.contextmanager
+    def held_sort():
+        cluster.pause("worker-sorting-0")
+        with ThreadPoolExecutor() as pool:
+            optimized = pool.submit(sorter.execute, "OPTIMIZE t")
+            wait_until(lambda: answer(db, "FROM sys.queries WHERE sql = 'OPTIMIZE t' AND elapsed_ms > 200"), "the sort")
+            try:
+                yield
+            finally:
+                cluster.resume("worker-sorting-0")
+            optimized.result()
+
+    return cluster, db, held_sort
+
+
+def test_optimize_finishes_the_files_that_another_compaction_has_rewritten(overtaken):
+    _, db, held_sort = overtaken
+    with held_sort():
+        db.execute("ALTER TABLE t SET (cluster_by = 'period(day, 448), note')")
+        db.execute("OPTIMIZE t")
+        db.execute("ALTER TABLE t SET (cluster_by = 'period(day, 7), outlet')")
+    assert len(answer(db, "FROM sys.files WHERE table_name = 't'")) >= WEEKS
+
+
+def test_a_sort_catches_up_with_the_changes_that_overtook_it(overtaken):
+    cluster, db, held_sort = overtaken
+    with held_sort():
         assert len(answer(db, "FROM sys.pins JOIN sys.queries USING (query_id) WHERE sql = 'OPTIMIZE t'")) == 1
         db.execute("UPDATE t SET note = 'mended' WHERE n % 333 = 0 AND n > 0; DELETE FROM t WHERE n = 7")
         db.execute("SET masks = never; UPDATE t SET note = 'rewritten' WHERE n = -1")
         expected = content(db)
-        cluster.resume("worker-sorting-0")
-        optimized.result()
     assert "has caught up" in cluster.node("coordinator-0").log()
     assert content(db) == expected
 
