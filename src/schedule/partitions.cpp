@@ -16,7 +16,7 @@ constexpr uint64_t kMostCachedPartitions = 256;
 // Less would leave files that compaction soon writes again.
 constexpr uint64_t kLeastWrittenBytes = 8 << 20;
 // Decoded. Queries pay for each file, and nothing merges those of a summary.
-constexpr uint64_t kLeastSortedBytes = 64 << 20;
+constexpr uint64_t kLeastDerivedBytes = 64 << 20;
 // That makes three or four full files for the one that is left over.
 constexpr uint64_t kMostSortedBytes = 2ULL << 30;
 
@@ -39,8 +39,8 @@ std::vector<exec::pb::Partition> PlanPartitions(std::span<const PartitionedInput
   const uint64_t wanted =
       supply.writes ? std::max(total / supply.threads, kLeastWrittenBytes) : std::max(total / count, least);
   // A sort uses all of its worker's threads, but only one reads for it.
-  const uint64_t sorted =
-      std::clamp(total / (2 * std::max<size_t>(supply.holders, 1)), kLeastSortedBytes, kMostSortedBytes);
+  const uint64_t sorted = std::clamp(total / (2 * std::max<size_t>(supply.holders, 1)),
+                                     supply.is_derived ? kLeastDerivedBytes : kLeastWrittenBytes, kMostSortedBytes);
   const uint64_t target = (supply.sorts ? sorted : std::min(wanted, supply.most_bytes)) / supply.fineness + 1;
 
   std::vector<exec::pb::Partition> partitions;

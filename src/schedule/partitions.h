@@ -24,6 +24,7 @@ struct PartitionSupply {
   bool writes = false;      // Each partition becomes a table file.
   bool sorts = false;       // Its rows stream into a sort that spills, so most_bytes does not bind it.
   double utilization = 0;   // Of the holders, by short scans.
+  bool is_derived = false;  // The sorted files are not a table's own.
 };
 
 // How many buckets the shuffles of a query have, on a warehouse of that many threads.
