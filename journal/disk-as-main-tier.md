@@ -38,7 +38,7 @@ rates are rough. The coordinator's work does not depend on the tier, which makes
 | New | 1,139; 1,019 | 1,104; 971 | 1,038; 925, or 0.91 times |
 
 Written bytes are those given to the kernel, which may drop a deleted file's unwritten. I had expected the study's collapse, but sorted
-files and summaries had already cured most of it. The 80 answers that were computed anew agreed.
+files and summaries had already cured most of it. The 60 answers that were computed anew agreed.
 
 ## Each change
 
@@ -46,7 +46,7 @@ files and summaries had already cured most of it. The 80 answers that were compu
   has its own base, may store steps, and stores high bits only for the words that have them. That one rule covers ascending keys, short runs,
   mostly zero amounts and outliers. Unpacking rose from 3% of the worker to 7% at 200 MB.
 - **A chunk waits 3 s in memory for its form,** and is otherwise never written. The chunks of a newly written file still are.
-- **Extents** made 200 files of 13,000. Their gain in CPU was not measured apart. Holes keep eviction by entry with no compaction, and
+- **Extents** made under 200 files of 13,000. Their gain in CPU was not measured apart. Holes keep eviction by entry with no compaction, and
   since no place is used twice, a read needs no lock.
 - **Dictionaries precede their codes,** so a part with its head is one request. Not measured apart.
 - **Entering memory.** Over half of all reads were promotions, since each ending query left room that the next took back. Counting that
