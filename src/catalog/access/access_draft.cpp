@@ -130,8 +130,12 @@ void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
   administer.mutable_grant()->set_level(pb::ADMIN);
   if (rights_.is_admin()) return;
   const TableDefinition& made = table.definition;
-  if (made.kind == pb::SCHEMA && !IsTemporary(made.name.schema)) return Grant(administer, OnSchema(made.name.schema));
-  SetLevel(table, writer_, administer);
+  if (made.kind != pb::SCHEMA || IsTemporary(made.name.schema)) return SetLevel(table, writer_, administer);
+  Grant(administer, OnSchema(made.name.schema));
+  const auto users = std::make_shared<Users>(*with_own_schemas_);
+  users->SetLevel(writer_, OnSchema(made.name.schema), pb::ADMIN);
+  with_own_schemas_ = users;
+  rights_ = {users, {writer_, users->Require(writer_).id()}};
 }
 
 void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version dropped) {

@@ -15,7 +15,7 @@ class AccessDraft {
  public:
   AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write, Version version, uint32_t rules);
 
-  // As they were before the write.
+  // As they were before the write, and ADMIN on the schemas that it has made.
   const Rights& rights() const { return rights_; }
 
   // For all that does not depend on an existing table.
@@ -46,7 +46,8 @@ class AccessDraft {
 
   const std::shared_ptr<const Users> before_;
   const std::string writer_;
-  const Rights rights_;
+  std::shared_ptr<const Users> with_own_schemas_ = before_;
+  Rights rights_;
   const Version version_;
   const uint32_t rules_;
   std::optional<Users> changed_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+#include "catalog/access/rights.h"
 #include "catalog/limits.h"
 #include "catalog/state/draft.h"
 
@@ -114,6 +116,26 @@ void CheckDefinitionBytes(const State& state, const Draft& draft) {
               kMaxDefinitionBytes >> 20);
 }
 
+// A schema's creator gets ADMIN on its name, which also opens whatever was dropped from an earlier schema of that name.
+void CheckNewSchemas(const State& state, const pb::Write& write) {
+  for (const pb::Operation& operation : write.operations()) {
+    const std::string& schema = operation.table().schema();
+    if (operation.create_table().kind() != pb::SCHEMA || IsTemporary(schema)) continue;
+    const Rights rights(state.users, {write.user_name(), write.user_id()});
+    if (rights.is_admin()) return;
+    Lineages lineages([&](TableId id) { return state.tables.FateOf(id, state.timeline.version()); });
+    for (const auto& [id, table] : state.tables.all()) {
+      const Lineage* lineage = table.dropped() == kNever ? nullptr : lineages.Of(id);
+      if (!lineage) continue;
+      const TableName& name = lineage->holder.fate.name;
+      if (Lowercase(name.schema) != Lowercase(schema) || KeyOf(name) == KeyOf(NameOfSchema(schema))) continue;
+      if (rights.OnTableIn(schema, lineage->holder.id) == pb::ADMIN) continue;
+      rights.RequireAdmin(
+          fmt::format("create schema \"{}\" while others' tables of an earlier one are retained", schema));
+    }
+  }
+}
+
 Draft CheckedDraft(const State& state, const pb::Write& write) {
   Draft draft = MakeDraft(write, LatestState(state));
   const size_t created = std::ranges::count(draft.tables, nullptr, &TableChange::base);
@@ -122,6 +144,7 @@ Draft CheckedDraft(const State& state, const pb::Write& write) {
                 kMaxTables);
   }
   if (write.rules() > 0) CheckDefinitionBytes(state, draft);
+  CheckNewSchemas(state, write);
   return draft;
 }
 

@@ -155,7 +155,7 @@ std::string NamesOfSavings(uint32_t bits) {
 
 Rows Queries(const SystemScope& scope) {
   // What a condition prunes tells of the values in all rows.
-  const bool shows_counters = !IsBoundByPolicies(scope);
+  const bool hides_work = IsBoundByPolicies(scope);
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Queries()) {
     for (const pb::QueryRecord& query : activity.queries()) {
@@ -165,11 +165,14 @@ Rows Queries(const SystemScope& scope) {
                          static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),
                          Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate()), query.pid(),
                          static_cast<double>(query.queued_us()) / 1e3));
-      for (const uint64_t counter : query.counters()) rows.back().push_back(shows_counters ? ToCell(counter) : Cell());
-      rows.back().append_range(
-          Row(static_cast<double>(query.worker_cpu_us()) / 1e3, static_cast<double>(query.coordinator_cpu_us()) / 1e3));
-      rows.back().append_range(
-          Row(NullIfEmpty(query.served_by()), NamesOfSavings(query.savings()), query.application_name()));
+      sql::TextRow work;
+      for (const uint64_t counter : query.counters()) work.push_back(ToCell(counter));
+      work.append_range(Row(static_cast<double>(query.worker_cpu_us()) / 1e3,
+                            static_cast<double>(query.coordinator_cpu_us()) / 1e3, NullIfEmpty(query.served_by()),
+                            NamesOfSavings(query.savings())));
+      if (hides_work) std::ranges::fill(work, Cell());
+      rows.back().append_range(work);
+      rows.back().append_range(Row(query.application_name()));
     }
   }
   return rows;

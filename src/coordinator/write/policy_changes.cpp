@@ -74,8 +74,9 @@ RowSecurity TodaysSecurity(const Transaction& transaction, const TableDefinition
 void KeepPolicies(Transaction& transaction, const catalog::TableName& name, const TableDefinition* before,
                   RowSecurity of_source) {
   const TableDefinition table = transaction.Require(name);
-  const bool had_any = before != nullptr && before->options.has_row_security();
-  RowSecurity security = had_any ? catalog::SecurityThrough({before, &table}) : std::move(of_source);
+  const bool keeps_own = before != nullptr && before->options.has_row_security() &&
+                         (before->options.row_security().is_enabled() || !of_source.is_enabled());
+  RowSecurity security = keeps_own ? catalog::SecurityThrough({before, &table}) : std::move(of_source);
   for (const Policy& policy : security.policies()) {
     if (Needs(policy, 0)) RefuseToLoseColumn(policy, table);
   }

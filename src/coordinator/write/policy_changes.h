@@ -14,8 +14,8 @@ void StagePolicyChange(Transaction& transaction, const catalog::TableDefinition&
 // Those that govern a version of a table, with its column IDs.
 catalog::pb::RowSecurity TodaysSecurity(const Transaction& transaction, const catalog::TableDefinition& past);
 
-// For a table that has just been created or restored. It keeps the policies that it had `before`, if it had any, and
-// otherwise gets those of its rows' source. Throws 2BP01 if one needs a column that it lacks.
+// For a table that has just been created or restored. It keeps the policies that it had `before`. If it had none, or
+// only those of its rows' source are enabled, it gets these. Throws 2BP01 if one needs a column that it lacks.
 void KeepPolicies(Transaction& transaction, const catalog::TableName& name, const catalog::TableDefinition* before,
                   catalog::pb::RowSecurity of_source = {});
 

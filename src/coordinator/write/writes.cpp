@@ -91,7 +91,11 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
       throw Error(sqlstate::kDuplicateTable, "table \"{}\" already exists", existing->name.name);
     operations.push_back(Drop(Require(name)));
   }
-  if (!is_temporary) transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
+  const auto schema =
+      transaction_.snapshot()->FindTable(catalog::NameOfSchema(name.schema), transaction_.snapshot()->now());
+  const bool is_new_schema = schema && schema->definition().id == 0;
+  if (!is_temporary && !is_new_schema)
+    transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
   std::optional<Insertion> rows;
   if (statement.as)
     rows.emplace(tools_, transaction_, *statement.as, nullptr, ClusterKeys(statement.options, existing));

@@ -50,13 +50,19 @@ Bound CurrentSchema(Input& input) {
 }
 
 Bound Setting(Input& input) {
-  const duckdb::Expression& argument = *input.children.at(0);
-  if (!argument.IsFoldable())
-    embedded::ThrowThroughDuckDb(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
-  const std::string name = Lowercase(duckdb::ExpressionExecutor::EvaluateScalar(input.context, argument).ToString());
+  const auto argument = [&](size_t place) {
+    if (!input.children.at(place)->IsFoldable())
+      embedded::ThrowThroughDuckDb(Error(sqlstate::kNotSupported, "current_setting needs a constant"));
+    return duckdb::ExpressionExecutor::EvaluateScalar(input.context, *input.children[place]);
+  };
+  const std::string name = Lowercase(argument(0).ToString());
   const StatementContext& session = StatementState::Find(input.context)->context;
   if (name == kTimeZoneSetting) return Constant(input.context.GetClientProperties().time_zone);
   if (const auto found = session.Setting(name)) return Constant(*found);
+  // A policy or view reads the settings of those who use it, which its author need not have.
+  const bool is_for_later = name.contains('.') && dynamic_cast<SourceRecorder*>(duckdb::ViewScope::Current());
+  if (is_for_later || (input.children.size() > 1 && argument(1).ToString() != "false"))
+    return duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(LogicalType::VARCHAR));
   embedded::ThrowThroughDuckDb(Error(sqlstate::kUndefinedObject, "there is no setting \"{}\"", name));
 }
 
@@ -84,7 +90,7 @@ void Signal(duckdb::DataChunk& arguments, duckdb::ExpressionState& state, duckdb
   });
 }
 
-void AddFunction(ClientContext& connection, const duckdb::ScalarFunction& function) {
+void AddFunction(ClientContext& connection, const auto& function) {
   duckdb::CreateScalarFunctionInfo info(function);
   info.schema = "pg_catalog";
   duckdb::Catalog::GetSystemCatalog(connection)
@@ -117,14 +123,21 @@ duckdb::ScalarFunction& ReplaceFunction(ClientContext& connection, const std::st
   return function;
 }
 
+void ReplaceSettingFunction(ClientContext& connection) {
+  duckdb::ScalarFunction or_null = ReplaceFunction(connection, "current_setting", Setting);
+  or_null.arguments.emplace_back(LogicalType::BOOLEAN);
+  auto& overloads = BuiltIn(connection, or_null.name).Cast<duckdb::ScalarFunctionCatalogEntry>().functions;
+  overloads.AddFunction(std::move(or_null));
+  AddFunction(connection, overloads);
+}
+
 }  // namespace
 
 void ReplaceSessionFunctions(ClientContext& connection) {
   ReplaceFunction(connection, "current_query", QueryText);
   ReplaceFunction(connection, "current_schema", CurrentSchema);
-  for (const auto& [name, bind] : {std::pair("version", Version), std::pair("current_setting", Setting)}) {
-    AddFunction(connection, ReplaceFunction(connection, name, bind));
-  }
+  AddFunction(connection, ReplaceFunction(connection, "version", Version));
+  ReplaceSettingFunction(connection);
   AddBackendFunctions(connection);
   AddFunction(connection, StatementTimeFunction());
   AddFunction(connection, FieldCheckFunction());

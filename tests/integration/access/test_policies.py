@@ -84,6 +84,7 @@ def test_a_version_without_the_policys_column_is_closed(sessions):
         "CREATE TABLE u AS SELECT shop FROM t; CREATE OR REPLACE TABLE t CLONE u",
         "CREATE TABLE u CLONE t AT (VERSION => {}); DROP TABLE t; ALTER TABLE u RENAME TO t",
         "CREATE TABLE u CLONE t; DROP TABLE t; ALTER TABLE u RENAME TO t | ALTER TABLE access RENAME TO rights",
+        "CREATE TABLE u CLONE t; ALTER TABLE t DISABLE ROW LEVEL SECURITY | CREATE OR REPLACE TABLE t CLONE u",
         "DROP TABLE t | UNDROP TABLE t",
         "CREATE OR REPLACE TABLE access AS SELECT shop, name FROM access",
     ],
@@ -195,8 +196,35 @@ def test_neither_plans_nor_system_tables_tell_of_hidden_rows(sessions):
     assert rows(ann, f"sys.files {named}") == rows(ann, f"sys.history {named}") == []
     assert answer(ann, f"SELECT row_count, pg_table_size('t') FROM sys.tables {named}") == [(None, 0)]
     assert answer(ann, "SELECT reltuples FROM pg_class WHERE oid = 't'::regclass") == [(-1,)]
-    assert answer(ann, "SELECT count(files_pruned) FROM sys.queries") == [(0,)]
+    work = "files_pruned, worker_cpu_ms, served_by, savings"
+    assert answer(ann, f"SELECT DISTINCT {work} FROM sys.queries") == [(None,) * 4]
     assert answer(admin, f"SELECT row_count FROM sys.tables {named}") == [(4000,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1265")
+def test_whether_a_query_fails_tells_nothing_of_hidden_values(sessions):
+    admin, ann, _ = sessions
+    admin.execute(PROTECT)
+    ann.execute("CREATE TABLE mine AS SELECT 'x' || i AS bad FROM range(9) r(i)")
+
+    def outcome(bound):
+        try:
+            return answer(ann, f"SELECT count(*) FROM t JOIN mine ON bad::int = id WHERE note > '{bound}'")
+        except psycopg.DataError as error:
+            return error.sqlstate
+
+    assert outcome("secres") == outcome("secret")
+
+
+@pytest.mark.parametrize(("call", "unset"), [("'app.shop'", "42704"), ("'app.shop', true", None)])
+def test_a_policy_reads_the_setting_of_its_user(sessions, call, unset):
+    admin, ann, bob = sessions
+    admin.execute(f"{PROTECT}; ALTER POLICY own ON t USING (shop = current_setting({call})::int)")
+    admin.execute(f"CREATE VIEW chosen AS SELECT pg_catalog.current_setting({call})::int AS shop")
+    for shop in 1, 2, 1:
+        ann.execute(f"SET app.shop = {shop}")
+        assert shops(ann) == shops(ann, "chosen") == [shop]
+        assert sqlstate(bob, SHOPS.format("t")) == unset if unset else shops(bob) == []
 
 
 def test_a_policy_may_use_a_column_that_the_user_cannot_see(sessions):

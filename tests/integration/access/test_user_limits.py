@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.support.sessions import answer, sqlstate
+from tests.support.sessions import answer, commit, sqlstate
 
 SLOW = "SELECT count(*) FROM range(100000000000) r(i) WHERE i % 7 = 9"
 
@@ -61,9 +61,29 @@ def test_a_user_may_be_allowed_to_create_schemas(cluster, log_in):
         assert sqlstate(ada, "CREATE SCHEMA own") == sqlstate(ada, "GRANT CREATE ON DATABASE varve TO ada") == "42501"
         cluster.sql("GRANT CONNECT, CREATE ON DATABASE varve TO far")
         assert answer(ada, may) == [(True, False)]
-        for statement in "CREATE SCHEMA own", "CREATE TABLE own.t (a int)", "GRANT READ ON SCHEMA own TO PUBLIC":
-            ada.execute(statement)
+        ada.execute("CREATE SCHEMA own; CREATE SCHEMA too; CREATE TABLE own.t (a int); INSERT INTO own.t VALUES (1)")
+        ada.execute("GRANT READ ON SCHEMA own TO PUBLIC")
         assert sqlstate(ada, "CREATE TABLE public.u (a int)") == "42501"
         cluster.sql("REVOKE CREATE ON DATABASE varve FROM far")
         ada.execute("DROP SCHEMA own CASCADE")
         assert sqlstate(ada, "CREATE SCHEMA own") == "42501"
+
+
+def test_a_new_schema_opens_nothing_of_a_dropped_one(cluster, log_in):
+    with cluster.connect() as admin, log_in() as ada, log_in() as early:
+        admin.execute("GRANT CREATE ON DATABASE varve TO ada")
+        early.execute("BEGIN; CREATE SCHEMA hr")
+        then = commit(admin, "CREATE SCHEMA hr; CREATE TABLE hr.pay AS SELECT 1 AS amount")
+        admin.execute("DROP SCHEMA hr CASCADE")
+        past = f"FROM hr.pay AT (VERSION => {then})"
+        assert sqlstate(early, "COMMIT") == sqlstate(ada, 'CREATE SCHEMA "HR"') == sqlstate(ada, past) == "42501"
+        for statement in past, "UNDROP TABLE hr.pay":
+            ada.execute("BEGIN; CREATE SCHEMA hr")
+            assert sqlstate(ada, statement) == "42501"
+            ada.execute("ROLLBACK")
+        for _ in range(2):
+            ada.execute(
+                "CREATE SCHEMA scratch; CREATE TABLE scratch.t (a int); CREATE VIEW scratch.v AS FROM scratch.t"
+            )
+            ada.execute("CREATE OR REPLACE TABLE scratch.t (a int)")
+            ada.execute("DROP SCHEMA scratch CASCADE")

@@ -1,0 +1,8 @@
+# 1261. A clone lost its policies to disabled ones
+
+- **Found by** the reader of row policies, a model.
+- **Shown:** after `CREATE OR REPLACE TABLE u CLONE t`, users saw all rows of `t`, if `u` had had policies that were not
+  enabled.
+- **Cause:** a replaced or restored table always kept its own.
+- **Fix:** those of the source count if only they are enabled.
+- **Test:** `test_policies_outlast` in tests/integration/access/test_policies.py.
