@@ -53,6 +53,10 @@ With all of these but the first, and the new set-up, the mean query cost its wor
 after two minutes from a cold cache. With upkeep and warming it was 7.6 over the second minute. So the goal of 4 is missed. Ad hoc queries
 made 1.0 ms of it, against 2.0 and 3.8 before, which is partly chance: a sample has about a hundred.
 
+**A second run, of a later commit and another seed, gave 7.0 ms,** or 9.9 with upkeep, and 547 queries a second against the first's 833.
+Its 24 checked answers agreed. Tiles that read rows cost about twice as much in it, such as an area's products at 73 ms against 33.
+Whether the crowded machine or another change did that is not known.
+
 ## Wrong guesses, and what is left
 
 - We took ad hoc queries for slow kernels. Two thirds of their cost in one run was one shape, with a group for each customer. Its profile
