@@ -5,4 +5,6 @@
   enabled.
 - **Cause:** a replaced or restored table always kept its own.
 - **Fix:** those of the source count if only they are enabled.
-- **Test:** `test_policies_outlast` in tests/integration/access/test_policies.py.
+- **Of the same kind:** a clone of a past version missed the policies that its own transaction had made.
+- **Test:** `test_policies_outlast` and `test_a_clone_of_the_past_gets_the_policies_of_its_transaction` in
+  tests/integration/access/test_policies.py.

@@ -68,15 +68,15 @@ pb::RowSecurity SecurityThrough(const std::vector<const TableDefinition*>& defin
   return security;
 }
 
-pb::RowSecurity TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage,
-                               const TableDefinition& table) {
+pb::RowSecurity TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage, const TableDefinition& table,
+                               std::shared_ptr<const TableDefinition> governing) {
   const auto last_of = [&](TableId id, Version dropped) {
     const Version last = std::min(today, dropped - 1);
     std::vector<DatedDefinition> kept = snapshot.DefinitionsOf(id, last, last);
     if (kept.empty()) kept = snapshot.DefinitionsOf(id, last, kStaged);
     return kept.empty() ? nullptr : kept.back().definition;
   };
-  auto governing = last_of(lineage.last.id, lineage.last.fate.dropped);
+  if (!governing) governing = last_of(lineage.last.id, lineage.last.fate.dropped);
   if (!governing) governing = last_of(table.id, lineage.dropped);  // Its heir has left retention first.
   if (!governing) return table.options.row_security();
   std::vector<DatedDefinition> between;

@@ -22,8 +22,9 @@ void CheckRowSecurity(const pb::RowSecurity& security);
 pb::RowSecurity SecurityThrough(const std::vector<const TableDefinition*>& definitions);
 
 // Those that govern `table`, which may be of any version, with its column IDs: the policies of its last heir at
-// `today`.
-pb::RowSecurity TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage, const TableDefinition& table);
+// `today`, or of `governing` if a transaction sees that heir so.
+pb::RowSecurity TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage, const TableDefinition& table,
+                               std::shared_ptr<const TableDefinition> governing = nullptr);
 
 // Empty if all rows are open. The first is for a table of the present, whose ADMIN is never bound.
 std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& table);

@@ -68,7 +68,10 @@ RowSecurity TodaysSecurity(const Transaction& transaction, const TableDefinition
   catalog::Lineages lineages(transaction.committed(), transaction.version());
   const catalog::Lineage* lineage = lineages.Of(past.id);
   if (!lineage) return past.options.row_security();
-  return catalog::TodaysSecurity(transaction.committed(), transaction.version(), *lineage, past);
+  const std::vector<TableDefinition> present = transaction.snapshot()->ListTables(transaction.snapshot()->now());
+  const auto heir = std::ranges::find(present, lineage->last.id, &TableDefinition::id);
+  return catalog::TodaysSecurity(transaction.committed(), transaction.version(), *lineage, past,
+                                 heir == present.end() ? nullptr : std::make_shared<TableDefinition>(*heir));
 }
 
 void KeepPolicies(Transaction& transaction, const catalog::TableName& name, const TableDefinition* before,

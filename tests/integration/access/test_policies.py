@@ -96,6 +96,21 @@ def test_policies_outlast(sessions, statements):
     assert shops(ann) == [1, 3]
 
 
+def test_a_clone_of_the_past_gets_the_policies_of_its_transaction(sessions):
+    admin, ann, _ = sessions
+    then = commit(admin, "DELETE FROM t WHERE id = 0")
+    admin.execute(f"{PROTECT}; CREATE TABLE u CLONE t AT (VERSION => {then})")
+    assert shops(ann, "u") == [1, 3]
+
+
+def test_an_early_clone_gets_no_later_rows(sessions):
+    admin, ann, _ = sessions
+    ann.execute("BEGIN; CREATE TABLE u CLONE t")
+    admin.execute(f"{PROTECT}; INSERT INTO t (shop) VALUES (9)")
+    ann.execute("COMMIT")
+    assert shops(ann, "u") == [0, 1, 2, 3]
+
+
 def test_a_policy_keeps_its_tables_through_a_restart(make_cluster):
     cluster = make_cluster(workers=1)
     cluster.sql("CREATE TABLE t AS FROM range(3) r(shop); CREATE TABLE access AS SELECT 'ann' AS name, 1 AS shop")
