@@ -107,7 +107,8 @@ Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtype
     const uint64_t most = AsCount(settings().Show(catalog::kMaxStatementsSetting)).value_or(0);
     const sql::Query* query = QueryOf(statement);
     // A user at the limit can still roll back, look and cancel.
-    if (most > 0 && (Writes(statement) || (query && query->may_scan))) services_.queries.CountAgainst(most, *call.run);
+    if (most > 0 && (Writes(statement) || query))
+      services_.queries.CountAgainst(most, *call.run, !Writes(statement) && !query->may_scan);
     state_.CatchUpBefore(statement, *call.run);
     outcome = savepoint() == 0 ? Dispatch(call) : DispatchUnderSavepoint(call);
   });

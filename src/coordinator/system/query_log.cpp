@@ -44,6 +44,7 @@ void QueryRun::Approach() {
 }
 
 void QueryRun::Admit(schedule::ScanSize size) {
+  if (const auto refusal = CountForUser()) throw Error(*refusal);
   size.is_light = IsLight();
   {
     const std::scoped_lock lock(mutex_, log_.costs_mutex_);
@@ -157,11 +158,23 @@ bool QueryRun::working() const {
   return working_;
 }
 
+std::optional<Error> QueryRun::CountForUser() {
+  const std::lock_guard lock(mutex_);
+  if (runs_of_user_ == nullptr || is_counted_ || ended_) return std::nullopt;
+  for (uint64_t runs = *runs_of_user_; runs < most_of_user_ && !is_counted_;)
+    is_counted_ = runs_of_user_->compare_exchange_weak(runs, runs + 1);
+  if (is_counted_) return std::nullopt;
+  return Error(sqlstate::kOverloaded, "user \"{}\" may run only {} statements at once", record_.user_name(),
+               most_of_user_);
+}
+
 void QueryRun::EnforceDeadlines(Instant now) {
   std::unique_lock lock(mutex_);
   const bool timed_out = deadline_ && now >= *deadline_;
   const bool overstayed = reserve_deadline_ && now >= *reserve_deadline_;
+  const bool is_long = working_ && now - started_ >= QueryLog::kLongestInReserve;
   lock.unlock();
+  if (const auto refusal = is_long ? CountForUser() : std::nullopt) cancel_->Cancel(*refusal);
   if (timed_out) cancel_->Cancel(Error(sqlstate::kCanceled, "canceling statement due to statement timeout"));
   if (overstayed && log_.working_ > log_.limits_.threads_before_reserve) {
     cancel_->Cancel(
@@ -173,7 +186,7 @@ void QueryRun::End(std::string_view code) {
   ticket_.SetAway(true);
   const std::lock_guard lock(mutex_);
   if (std::exchange(ended_, true)) return;
-  place_of_user_ = nullptr;
+  if (is_counted_) --*runs_of_user_;
   record_.set_elapsed_us((Now() - started_).count());
   record_.set_sqlstate(code);
   record_.set_state(code.empty() ? "finished" : code == sqlstate::kCanceled ? "canceled" : "failed");
@@ -240,13 +253,14 @@ std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, 
   return Add(std::move(record));
 }
 
-void QueryLog::CountAgainst(uint64_t most, QueryRun& run) {
-  const std::scoped_lock lock(mutex_, run.mutex_);
-  const auto& places = places_by_user_.try_emplace(run.record_.user_id(), std::make_shared<bool>()).first->second;
-  if (std::cmp_greater(places.use_count(), most)) {
-    throw Error(sqlstate::kOverloaded, "user \"{}\" may run only {} statements at once", run.record_.user_name(), most);
+void QueryLog::CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look) {
+  {
+    const std::scoped_lock lock(mutex_, run.mutex_);
+    run.runs_of_user_ = &runs_by_user_[run.record_.user_id()];
+    run.most_of_user_ = most;
   }
-  run.place_of_user_ = places;
+  if (may_be_a_look) return;
+  if (const auto refusal = run.CountForUser()) throw Error(*refusal);
 }
 
 std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) {

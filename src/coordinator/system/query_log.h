@@ -86,6 +86,8 @@ class QueryRun {
  private:
   friend class QueryLog;
 
+  // Gives the refusal if there is no room.
+  std::optional<Error> CountForUser();
   void EnforceDeadlines(Instant now);
   bool HasRunFor(Duration time, Instant now) const;
   void NoteIfOverdue(Instant now);
@@ -114,7 +116,9 @@ class QueryRun {
   std::optional<Instant> stuck_at_;
   bool working_ = false;
   bool awaits_client_ = false;
-  std::shared_ptr<void> place_of_user_;
+  std::atomic<uint64_t>* runs_of_user_ = nullptr;  // Null without a limit.
+  uint64_t most_of_user_ = 0;
+  bool is_counted_ = false;
   bool ended_ = false;
 };
 
@@ -146,8 +150,9 @@ class QueryLog {
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
                                   std::string_view sql, uint64_t user_id = 0, std::string_view application = {});
-  // Throws 53000 if its user already has so many runs that were counted and have not ended.
-  void CountAgainst(uint64_t most, QueryRun& run);
+  // The run gets 53000 if its user already has so many that count and have not ended. One that `may_be_a_look` counts
+  // only once it scans, or has taken kLongestInReserve.
+  void CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look = false);
   // For work that sys.queries does not show. Like any run, it must be ended.
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
   bool IsRefusing() const { return admission_.has_full_queue() || Now() - last_refusal_.load() < kRefusingFor; }
@@ -185,7 +190,7 @@ class QueryLog {
   std::atomic<Instant> last_refusal_;
   SeenTexts seen_;
   mutable std::mutex mutex_;
-  std::map<uint64_t, std::shared_ptr<bool>> places_by_user_;  // Each counted run holds a copy.
+  std::map<uint64_t, std::atomic<uint64_t>> runs_by_user_;  // Runs point into it.
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;
 };

@@ -48,6 +48,8 @@ def test_statements_at_once(cluster, log_in):
         assert len(answer(second, "FROM t")) == 9
         first.execute("DECLARE b CURSOR FOR FROM t")
         assert sqlstate(second, "FROM t") == sqlstate(second, "DELETE FROM t") == "53000"
+        for disguised in "FROM t, sys.users", "FROM query_table('t')", SLOW:
+            assert sqlstate(second, disguised) == "53000", disguised
         assert len(cluster.sql("FROM t")) == 9
         refused = "SELECT DISTINCT application_name FROM sys.queries WHERE sqlstate = '53000'"
         assert answer(second, refused) == [("portal",)]
