@@ -5,6 +5,7 @@ import sys
 
 WORKLOADS = {
     "retail": ("retail", "a reporting portal beside loads and corrections: the workload of record"),
+    "marketplace": ("marketplace", "another business's portal, written apart from the engine and run on defaults"),
     "dashboards": ("dashboards", "eight shapes on a sorted table, beside DuckDB and ClickHouse"),
     "unclustered": ("unclustered", "dashboards with text keys and a large dimension, in order of arrival"),
     "tiers": ("retail.tiers", "the retail portal with more hot data than memory"),

@@ -2,28 +2,27 @@
 
 import argparse
 import math
-import multiprocessing
 import os
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from pathlib import Path
 
 from bench.harness.contest import cores_besides, pinned
+from bench.harness.portal import checks
+from bench.harness.portal.report import report
+from bench.harness.portal.traffic import TIME_TO_CONNECT_S, Reply, Share, drive
+from bench.harness.portal.writes import Write
 from bench.harness.varve_cluster import Usage, Varve, new_cluster, watch_usage
 from bench.hosts.meters import add_metrics_arguments, meters_of
 from bench.hosts.rig import RemoteCluster
 from bench.retail import costs, events, local, oracle, peer, remote
 from bench.retail.data import Retailer
-from bench.retail.report import report
-from bench.retail.traffic import Reply, Share
 from bench.retail.users import SCOPE_SHARES, Portal
-from bench.retail.writes import Write, keep_writing, plan_writes
+from bench.retail.writes import plan_writes
 from tools.local_cluster import Cluster
-
-TIME_TO_CONNECT_S = 3
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -94,25 +93,13 @@ def run(
         )
         for n in range(options.senders)
     ]
-    kinds = {write.kind for write in writes}
-    with (
-        ProcessPoolExecutor(options.senders, multiprocessing.get_context("spawn")) as senders,
-        ThreadPoolExecutor(max(len(kinds) + len(options.events), 1)) as chores,
-    ):
-        sending = [senders.submit(share.send) for share in shares]
-        writing = [
-            chores.submit(keep_writing, cluster.connect(), [one for one in writes if one.kind == kind], start, end)
-            for kind in kinds
-        ]
+    watch = remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster)
+    with ThreadPoolExecutor(max(len(options.events), 1)) as chores:
         happening = [chores.submit(events.bring_about, one, cluster, start + options.warm_up) for one in options.events]
-        time.sleep(max(start + options.warm_up - time.monotonic(), 0))
-        with remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster) as usage:
-            time.sleep(max(end - time.monotonic(), 0))
-        for writer in writing:
-            writer.result()
+        replies, usage = drive(cluster, shares, "sales", writes, options.warm_up, watch)
         for event in happening:
             print(event.result())
-        return [reply for sender in sending for reply in sender.result()], usage, start + options.warm_up
+    return replies, usage, start + options.warm_up
 
 
 def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
@@ -129,7 +116,7 @@ def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
 
 def check(retailer: Retailer, writes: list[Write], replies: list[Reply], options: argparse.Namespace) -> None:
     judge = oracle.FilelessOracle(retailer, options.check_lines) if options.dsns else oracle.Oracle(retailer)
-    scopes = Counter(reply.query.scope for reply in oracle.check(judge, writes, replies, options.checks))
+    scopes = Counter(reply.query.scope for reply in checks.check(judge, writes, replies, options.checks))
     print(f"{scopes.total()} of {len(replies)} answers were computed anew, and agree. All were fresh.")
     print("By scope: " + ", ".join(f"{scope} {scopes[scope]}" for scope in SCOPE_SHARES))
 

@@ -5,8 +5,7 @@ from collections.abc import Callable
 
 from psycopg.rows import dict_row
 
-from bench.retail.traffic import Reply
-from bench.retail.users import ANALYSTS_SHAPES, Query
+from bench.harness.portal.traffic import ANALYSTS_SHAPES, Query, Reply
 from tools.local_cluster import Cluster
 
 DEAREST_SHOWN = 14

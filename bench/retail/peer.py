@@ -14,14 +14,16 @@ from bench.harness import traffic
 from bench.harness.alone import TIMES_ALONE, print_ratios
 from bench.harness.contest import Contest
 from bench.harness.peers import DuckDBNative
+from bench.harness.portal import checks
+from bench.harness.portal.report import rate_of
+from bench.harness.portal.traffic import ANALYSTS_SHAPES, Reply
+from bench.harness.portal.traffic import Query as PortalQuery
 from bench.harness.report import print_run
 from bench.harness.varve_cluster import Varve, watch_usage
-from bench.retail import oracle, users
+from bench.retail import oracle
 from bench.retail.data import FIRST_DAY, TODAY, WIDE_VIEW, Retailer
-from bench.retail.report import rate_of
 from bench.retail.shapes import SHAPES
-from bench.retail.traffic import Reply
-from bench.retail.users import ANALYSTS_SHAPES, Portal
+from bench.retail.users import Portal
 from tools.local_cluster import Cluster
 
 
@@ -45,7 +47,7 @@ def database_of(retailer: Retailer) -> Path:
     return file
 
 
-def for_harness(query: users.Query) -> Query:
+def for_harness(query: PortalQuery) -> Query:
     return Query(query.shape, query.sql, FIRST_DAY, TODAY)
 
 
@@ -75,8 +77,8 @@ class Answers:
             rows = reply.rows or []
             if reply.error:
                 raise SystemExit(f"There is no ratio, since a query failed: {reply.query.sql}\n{reply.error}")
-            if not oracle.are_equal(rows, first := self._rows.setdefault(reply.query.sql, rows)):
-                raise oracle.WrongAnswerError(f"{reply.query.sql}\ngave both {first}\nand {rows}")
+            if not checks.are_equal(rows, first := self._rows.setdefault(reply.query.sql, rows)):
+                raise checks.WrongAnswerError(f"{reply.query.sql}\ngave both {first}\nand {rows}")
 
 
 def compare(

@@ -14,10 +14,11 @@ from pathlib import Path
 
 import psutil
 
+from bench.harness.portal.report import failures, latency, rate_of
+from bench.harness.portal.traffic import TIME_TO_CONNECT_S
 from bench.retail import local
-from bench.retail.__main__ import TIME_TO_CONNECT_S, check, own_cluster, parse_arguments, run
+from bench.retail.__main__ import check, own_cluster, parse_arguments, run
 from bench.retail.data import Retailer
-from bench.retail.report import failures, latency, rate_of
 from bench.retail.users import Portal
 from tools.local_cluster import Cluster
 

@@ -5,8 +5,8 @@ import random
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import timedelta
-from typing import NamedTuple
 
+from bench.harness.portal.traffic import Query
 from bench.retail import shapes
 from bench.retail.data import CATEGORIES, CHANNELS, DEPARTMENTS, TODAY, Retailer
 from bench.retail.styles import STYLES, Window, write
@@ -17,13 +17,6 @@ SCOPE_SHARES = {"store": 50, "supplier": 34, "area": 11, "chain": 5}
 AD_HOC_SHARE = 0.036
 AUDIT_SHARE = 0.008
 LONG_WINDOW_SHARE = 0.5
-ANALYSTS_SHAPES = ("ad hoc", "audit")
-
-
-class Query(NamedTuple):
-    shape: str
-    scope: str
-    sql: str
 
 
 @dataclass(frozen=True)

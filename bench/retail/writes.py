@@ -1,14 +1,11 @@
 """The loads, corrections and changes of dimensions that go on beside the queries."""
 
 import random
-import time
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import duckdb
-import psycopg
 
+from bench.harness.portal.writes import Write
 from bench.retail.data import DAYS, SUBCATEGORIES, Retailer
 
 BASKETS_A_LOAD = 300
@@ -17,31 +14,6 @@ WHEN MATCHED AND fixes.is_keyed_by_hand THEN DELETE
 WHEN MATCHED THEN UPDATE SET discount_amount = fixes.discount_amount, net_amount = fixes.net_amount,
   revision = fixes.revision
 WHEN NOT MATCHED AND NOT fixes.is_keyed_by_hand THEN INSERT VALUES ({values})"""
-
-
-@dataclass
-class Write:
-    kind: str  # load, correction or dimension
-    due: float  # In seconds from the start.
-    sql: str = ""
-    rows: Path | None = None  # As CSV.
-    # Once it is acknowledged.
-    version: int | None = None
-    began: float = 0
-    acknowledged: float = 0
-
-    def apply(self, db: psycopg.Connection[Any]) -> None:
-        self.began = time.monotonic()
-        if self.kind == "correction":
-            db.execute("CREATE OR REPLACE TEMP TABLE fixes AS SELECT * FROM sales LIMIT 0")
-        if self.rows:
-            table = "fixes" if self.kind == "correction" else "sales"
-            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)".encode()) as copy:
-                copy.write(self.rows.read_bytes())
-        if self.sql:
-            db.execute(self.sql.encode())
-        self.acknowledged = time.monotonic()
-        self.version = int(db.info.parameter_status("varve.version") or "")
 
 
 def correction_query(retailer: Retailer, rng: random.Random, revision: int) -> str:
@@ -88,16 +60,3 @@ def plan_writes(retailer: Retailer, periods: dict[str, float], seconds: float, s
                 write.rows = folder / f"{kind}-{number}.csv"
                 rows.write_csv(str(write.rows))
     return writes
-
-
-def keep_writing(db: psycopg.Connection[Any], writes: list[Write], start: float, end: float) -> None:
-    """A write that is refused for overload or a conflict stays unacknowledged. Any other error ends the run."""
-    for write in writes:
-        time.sleep(max(start + write.due - time.monotonic(), 0))
-        if time.monotonic() > end:
-            return
-        try:
-            write.apply(db)
-        except psycopg.Error as error:
-            if not (error.sqlstate or "").startswith(("53", "40001")):
-                raise

@@ -110,3 +110,11 @@ def test_the_wide_sums_by_day_follow_loads_and_a_changed_dimension(tmp_path, mon
     for late in [(3, 3), (2, 4)]:
         with pytest.raises(WrongAnswer):
             check(*late)
+
+
+def test_the_marketplace_gets_the_answers_of_duckdb_beside_writes(tmp_path, pytestconfig):
+    flags = "--rows 1e5 --cores 2 --senders 1 --clients 3 --warm-up 0 --seconds 8 --checks 66"
+    command = [sys.executable, "-m", "bench", "marketplace", "--dir", tmp_path, *flags.split()]
+    output = subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True)
+    assert "and agree" in output, output
+    assert ". 0 failed." in output, output

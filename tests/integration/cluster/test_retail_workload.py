@@ -10,12 +10,13 @@ import duckdb
 import psycopg
 import pytest
 
+from bench.harness.portal import checks
+from bench.harness.portal.traffic import Query, Reply
+from bench.harness.portal.writes import Write
 from bench.harness.sender import Outcome
 from bench.retail import oracle, remote, shapes
 from bench.retail.data import Retailer
-from bench.retail.traffic import Reply
-from bench.retail.users import Portal, Query
-from bench.retail.writes import Write
+from bench.retail.users import Portal
 from tools.local_cluster import Cluster
 
 
@@ -88,7 +89,7 @@ def test_the_oracle_without_files_agrees_with_the_one_that_reads_them(folder):
     queries = itertools.islice(itertools.chain.from_iterable(Portal(retailer, 1, 1).pages("1")), 5000)
     for query in {query.shape: query for query in queries}.values():
         sql = oracle.audit_reading("first_sales", query.sql)
-        assert oracle.are_equal(fileless.answer(sql), plain.answer(sql)), sql
+        assert checks.are_equal(fileless.answer(sql), plain.answer(sql)), sql
 
 
 def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
@@ -106,9 +107,9 @@ def test_a_wrong_or_stale_answer_is_caught(tmp_path):
     def check(sent, version, manager):
         query = Query("manager", "store", "SELECT manager FROM stores WHERE store_id = 1")
         reply = Reply(query, sent, Outcome(sent, 9, [(manager,)], version))
-        return len(oracle.check(oracle.Oracle(retailer), [change], [reply], 1))
+        return len(checks.check(oracle.Oracle(retailer), [change], [reply], 1))
 
     assert check(0, 4, "Manager 1") == check(2, 5, "Kim") == 1
     for wrong in ((0, 4, "Kim"), (2, 5, "Manager 1"), (2, 4, "Manager 1")):
-        with pytest.raises(oracle.WrongAnswerError):
+        with pytest.raises(checks.WrongAnswerError):
             check(*wrong)

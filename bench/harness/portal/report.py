@@ -4,10 +4,9 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from bench.harness.portal.traffic import ANALYSTS_SHAPES, Reply
+from bench.harness.portal.writes import Write
 from bench.harness.varve_cluster import Usage
-from bench.retail.traffic import Reply
-from bench.retail.users import ANALYSTS_SHAPES
-from bench.retail.writes import Write
 
 STRETCH_S = 10
 TILES_P99_S = 1

@@ -1,0 +1,80 @@
+"""Checks that a portal's replies are fresh, and right at the version that each reports."""
+
+import bisect
+import itertools
+import math
+import random
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Protocol
+
+from bench.harness.portal.traffic import Reply
+from bench.harness.portal.writes import Write
+
+type Rows = list[tuple[Any, ...]]
+
+CHECKS_AT_ONCE = 6
+
+
+class WrongAnswerError(Exception):
+    pass
+
+
+def are_equal(got: Rows, expected: Rows) -> bool:
+    def same(a: Any, b: Any) -> bool:  # noqa: ANN401
+        return a == b or (float in (type(a), type(b)) and None not in (a, b) and math.isclose(a, b, rel_tol=1e-9))
+
+    return list(map(len, got)) == list(map(len, expected)) and all(
+        map(same, itertools.chain(*got), itertools.chain(*expected))
+    )
+
+
+class Oracle(Protocol):
+    def can_afford(self, sql: str) -> bool: ...
+
+    def apply(self, write: Write) -> None: ...
+
+    def check(self, reply: Reply) -> None:
+        """Raises unless the reply is right after the writes so far. Several threads call it at once."""
+
+
+def require_equal(reply: Reply, expected: Rows) -> None:
+    got = reply.outcome.rows or []
+    if not are_equal(got, expected):
+        raise WrongAnswerError(f"At version {reply.outcome.version}: {reply.query.sql}\ngave {got}\nfor {expected}")
+
+
+def require_fresh(replies: list[Reply], committed: list[Write]) -> None:
+    in_time = sorted(committed, key=lambda write: write.acknowledged)
+    newest = [0, *itertools.accumulate((write.version or 0 for write in in_time), max)]
+    for reply in replies:
+        known = newest[bisect.bisect(in_time, reply.outcome.sent, key=lambda write: write.acknowledged)]
+        if (reply.outcome.version or 0) < known:
+            raise WrongAnswerError(f"Version {reply.outcome.version} was read after {known} was acknowledged")
+
+
+def check(oracle: Oracle, writes: list[Write], replies: list[Reply], most: int) -> list[Reply]:
+    """All replies must be fresh, and equal queries must agree between writes. Up to `most` are computed anew, as many
+    of each shape. Returns those. The oracle must be a new one."""
+    committed = sorted((write for write in writes if write.version), key=lambda write: write.version or 0)
+    versions = [write.version or 0 for write in committed]
+    answered = [reply for reply in replies if not reply.outcome.error]
+    require_fresh(answered, committed)
+
+    distinct: dict[tuple[int, str], Reply] = {}
+    by_shape = defaultdict(list)
+    for reply in random.Random(0).sample(answered, len(answered)):
+        state = bisect.bisect(versions, reply.outcome.version or 0)
+        first = distinct.setdefault((state, reply.query.sql), reply)
+        if first is not reply:
+            require_equal(reply, first.outcome.rows or [])
+        elif oracle.can_afford(reply.query.sql):
+            by_shape[reply.query.shape].append((state, reply))
+    chosen = list(filter(None, itertools.chain(*itertools.zip_longest(*by_shape.values()))))[:most]
+
+    with ThreadPoolExecutor(CHECKS_AT_ONCE) as pool:
+        for state in range(len(committed) + 1):
+            list(pool.map(oracle.check, [reply for its_state, reply in chosen if its_state == state]))
+            if state < len(committed):
+                oracle.apply(committed[state])
+    return [reply for _, reply in chosen]
