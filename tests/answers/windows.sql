@@ -130,3 +130,7 @@ SELECT lag(id, 1, 0.5) OVER (ORDER BY id), lead(id, 1, 5000000000) OVER (ORDER B
 -- case: an infinite offset is refused
 SELECT count(*) OVER (ORDER BY x RANGE 'infinity'::DOUBLE PRECEDING) FROM (VALUES ('infinity'::DOUBLE)) v(x);
 --> ERROR 0A000
+
+-- case: a range over a subquery
+SELECT count(*) OVER (ORDER BY (SELECT max(k) FROM w) RANGE 2 PRECEDING) FROM w;
+--> ERROR 0A000
