@@ -133,4 +133,12 @@ const Expression& WithoutWidening(const Expression& expression) {
   return widens ? WithoutWidening(operand) : expression;
 }
 
+bool CompareAsTheyAre(const LogicalType& one, const LogicalType& other) {
+  const auto digits = DigitsOf(one);
+  const auto others = DigitsOf(other);
+  // No integer type holds both this and a signed one.
+  const bool is_too_wide = one == LogicalType::UHUGEINT || other == LogicalType::UHUGEINT;
+  return digits && others && !is_too_wide ? digits->scale == others->scale : one.id() == other.id();
+}
+
 }  // namespace varve::sql

@@ -19,5 +19,7 @@ std::optional<std::string> TextOf(const duckdb::Expression& expression, duckdb::
 // What is left under the casts that only give an integer or a decimal more digits.
 const duckdb::Expression& WithoutWidening(const duckdb::Expression& expression);
 const duckdb::Expression& WithoutWidening(duckdb::Expression&&) = delete;
+// Whether an equality of the two needs no other casts, which could make different values equal.
+bool CompareAsTheyAre(const duckdb::LogicalType& one, const duckdb::LogicalType& other);
 
 }  // namespace varve::sql

@@ -17,7 +17,7 @@ const std::optional<PartCheck::Digests>& PartCheck::DigestsOf(const pb::Summary&
   Digests digests;
   for (const SummaryKey& key : summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
-      auto digest = probes_.Digest(look_up, find_);
+      auto digest = probes_.Digest(ColumnOf(key.column_id()), look_up, find_);
       if (!digest) return entry->second;
       digests.push_back(std::move(digest));
     }

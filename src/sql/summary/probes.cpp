@@ -13,6 +13,7 @@
 #include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
 #include "sql/hidden_columns.h"
+#include "sql/summary/expression_text.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::sql {
@@ -172,9 +173,10 @@ bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find) {
          }) != nullptr;
 }
 
-std::shared_ptr<const std::string> Probes::Digest(const SummaryLookUp& look_up, const FindTable& find) {
-  return OfLookUp("digest", look_up, find, [&](LookedUp& found) -> std::optional<std::string> {
-    if (!IsUnique(look_up, find)) return std::nullopt;
+std::shared_ptr<const std::string> Probes::Digest(const Column& from, const SummaryLookUp& look_up,
+                                                  const FindTable& find) {
+  return OfLookUp("digest " + from.type(), look_up, find, [&](LookedUp& found) -> std::optional<std::string> {
+    if (!CompareAsTheyAre(embedded::ParseType(from.type()), found.key) || !IsUnique(look_up, find)) return std::nullopt;
     // The masked rows of a large file are in two pieces, and so in none.
     std::vector<std::vector<File>> pieces(1);
     for (const File& entry : found.tables[0].files) {

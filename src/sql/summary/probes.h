@@ -67,8 +67,8 @@ class Probes {
 
   // Whether the look-up finds at most one row for each value. False if `find` gives null, or a table lacks a column.
   bool IsUnique(const SummaryLookUp& look_up, const FindTable& find);
-  // Null unless it IsUnique.
-  std::shared_ptr<const std::string> Digest(const SummaryLookUp& look_up, const FindTable& find);
+  // Null unless it IsUnique, also for the type of the column that looks it up.
+  std::shared_ptr<const std::string> Digest(const Column& from, const SummaryLookUp& look_up, const FindTable& find);
   // As MembersQuery gives them.
   std::shared_ptr<const ProbeAnswer> Members(const SummaryLookUp& look_up, const FindTable& find,
                                              const std::vector<int64_t>& classes);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/names.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/summary/expression_text.h"
@@ -62,6 +63,13 @@ Path PathFromFacts(LogicalOperator& op, uint64_t too_many = UINT64_MAX) {
   }
   if (!best.empty()) best.push_back(&op);
   return best;
+}
+
+// The tables that an open transaction has created all have the ID 0.
+bool ReadOneTable(LogicalOperator& scan, LogicalOperator& other_scan) {
+  const catalog::TableDefinition& one = AsTableScan(scan)->table->definition();
+  const catalog::TableDefinition& other = AsTableScan(other_scan)->table->definition();
+  return one.id == other.id && (one.id != 0 || catalog::KeyOf(one.name) == catalog::KeyOf(other.name));
 }
 
 bool GivesConstant(const LogicalOperator& op) {
@@ -189,7 +197,7 @@ bool Star::Link(const Condition& condition) {
     const bool is_reached = earlier != nullptr ? earlier->from.has_value() : from.table_index == facts().table_index;
     if (!is_reached || found == nullptr || found->from) continue;
     // A part is built from some of the table's files, and could not look up the others.
-    if (AsTableScan(*found->table)->scan.table_id() == AsTableScan(facts())->scan.table_id()) continue;
+    if (ReadOneTable(*found->table, facts())) continue;
     const size_t number = found - sides_.data();
     if (!condition.always_holds && condition.side != number) continue;
     if (!ListedColumn(*found->table, key) || !ListedColumn(earlier != nullptr ? *earlier->table : facts(), from))

@@ -467,3 +467,37 @@ def test_workers_write_the_parts_of_a_large_summary(make_cluster):
                 answers.append(db.execute(query).fetchall())
             assert answers[0] == answers[1]
         assert db.execute("SELECT count(*) FROM sys.queries WHERE served_by = 'large'").fetchone() == (2,)
+
+
+@pytest.mark.parametrize(
+    ("own", "key", "serves"),
+    [
+        ("bigint", "unnest([id::text, '0' || id])", False),
+        ("uuid", "unnest([id::text, replace(id::text, '-', '')])", False),
+        ("bigint", "id::decimal(20, 0)", True),
+        ("bigint", "id::smallint", True),
+        ("text", "id::varchar(40)", True),
+    ],
+)
+def test_a_look_up_repeats_no_row_when_its_key_gets_another_type(cluster, own, key, serves):
+    with cluster.connect() as db:
+        db.execute(f"""SET dialect = duckdb; SET result_reuse = off;
+            CREATE OR REPLACE TABLE loans AS
+                SELECT n, lpad((n % 30)::text, 32, '0')::{own} AS book FROM range(9000) r(n);
+            CREATE OR REPLACE TABLE books AS SELECT DISTINCT book AS id, n % 3 AS shelf FROM loans""")
+        db.execute("CREATE SUMMARY by_shelf AS SELECT sum(n) FROM loans JOIN books ON id = book GROUP BY shelf")
+        db.execute(f"CREATE OR REPLACE TABLE books AS SELECT {key} AS id, shelf FROM books")
+        db.execute("OPTIMIZE loans")
+        assert bool(checked(db, "SELECT sum(n) FROM loans")) == serves
+
+
+def test_a_summary_looks_up_a_table_of_its_own_transaction(cluster):
+    with cluster.connect() as db:
+        with db.transaction():
+            db.execute("CREATE TABLE trips AS SELECT n, n % 30 AS stop FROM range(9000) r(n)")
+            db.execute("CREATE TABLE stops AS SELECT n AS id, n % 3 AS ring FROM range(30) r(n)")
+            query = "SELECT count(DISTINCT n) FROM trips JOIN stops ON id = stop GROUP BY ring"
+            db.execute(f"CREATE SUMMARY by_ring AS {query}")
+        db.execute("OPTIMIZE trips")
+        assert checked(db, query) == {"by_ring"}
+        assert db.execute("SELECT row_count FROM sys.derived WHERE name = 'by_ring'").fetchall() == [(3,)]
