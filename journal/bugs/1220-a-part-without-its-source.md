@@ -9,5 +9,7 @@
   - A fault of the hash map: 9 million random steps of copying, inserting and erasing agreed with `std::map`.
   - Three minutes under AddressSanitizer and two under ThreadSanitizer, on 10 million lines after a restore, with a load
     each second, a correction every 4 s and a changed dimension every 5. Neither named this code.
+  - A second reading, of the registry's edits and pins, the planning of builds and the offers. Then three runs of 70 s, with
+    `OPTIMIZE` in a loop beside loads, corrections, restores and open transactions: the coordinator logged no such part.
 - **Fix:** such a part is now passed over, and the log names it and the file. That ends the crash, not its cause.
 - **Test:** `APartServesNoFileThatItWasNotMadeFrom` in tests/unit/sql/part_check_test.cpp, which crashed before.
