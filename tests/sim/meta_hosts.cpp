@@ -93,6 +93,8 @@ void ReplicaHost::OnStart() {
   config.seed = s_.world.random.Next();
   if (config.take_over || !folder_id) folder_id = config.seed;
   config.folder_id = *folder_id;
+  s_.has_take_over |= config.take_over;
+  started_ = s_.world.now();
   replica_ = std::make_unique<meta::Replica>(std::move(config), *this);
   replica_->NoteReached();
   witness_ = replica_->Witness();
@@ -115,21 +117,27 @@ void ReplicaHost::OnCrash() {
   MaybeDisconnect(s_, deployment_, index_);
 }
 
+// Its own witnesses hold its folder's ID, and its own placeholder ends in its seed.
+bool ReplicaHost::HadRival() const {
+  const std::string folder = witness_.substr(0, witness_.find('_'));
+  const std::string seed = witness_.substr(folder.size());
+  const auto is_anothers = [&](const std::string& key) { return !key.starts_with(folder) && !key.ends_with(seed); };
+  return s_.store.Contains(meta::TakenAddressKey(deployment_.config.replicas, index_)) &&
+         std::ranges::any_of(s_.store.KeysSince(meta::WitnessPrefixOf(index_), started_), is_anothers);
+}
+
+// A replica may give up only for a take-over that the scenario began, and that has reached its term or its address.
 void ReplicaHost::Failed(const Error& error) {
-  if (std::string_view(error.what()).contains("has taken this replica's address") &&
-      s_.store.Contains(meta::TakenAddressKey(deployment_.config.replicas, index_))) {
-    Crash();
-    // Its rival may be the late PUT of a take-over that crashed.
-    if (deployment_.config.take_over) s_.world.After(0s, [this] { Start(); });
-    return;
-  }
+  const bool blames_rival = std::string_view(error.what()).contains("has taken this replica's address");
+  const bool has_notice =
+      !deployment_.config.take_over && s_.store.Contains(meta::NumberedKey(meta::kTakeOverPrefix, s_.oracle.term()));
   const bool is_replaced = s_.oracle.recorded_replicas() != deployment_.config.replicas ||
-                           (!deployment_.config.take_over &&
-                            !s_.store.Keys(meta::NumberedKey(meta::kTakeOverPrefix, s_.oracle.term())).empty());
-  const bool is_right = error.code() == sqlstate::kNotAllowed && is_replaced;
-  if (!is_right) Host::Failed(error);
+                           (s_.has_take_over && (blames_rival ? HadRival() : has_notice));
+  if (error.code() != sqlstate::kNotAllowed || !is_replaced) Host::Failed(error);
   s_.world.Trace("{} refuses to run", process.name());
   Crash();
+  // Its rival may be the late PUT of a take-over that crashed.
+  if (blames_rival && deployment_.config.take_over) s_.world.After(0s, [this] { Start(); });
 }
 
 void MaybeDisconnect(Surroundings& surroundings, const Deployment& deployment, meta::NodeId peer) {

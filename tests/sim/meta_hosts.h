@@ -31,6 +31,7 @@ struct Surroundings {
   Process worker;  // Uploads table files.
   // When a majority's clocks were last behind. No later time has come twice, or may be refused as ambiguous.
   Timestamp clocks_behind_until = Timestamp::min();
+  bool has_take_over = false;  // Whether a replica has been started for one.
 };
 
 // The simulator's counterpart of meta::Driver: it runs a state machine of the product in a simulated process.
@@ -117,11 +118,13 @@ class ReplicaHost final : public Host {
   void OnCrash() override;
   void Failed(const Error& error) override;
   void LeaveWitness();
+  bool HadRival() const;
 
   Deployment& deployment_;
   const size_t index_;
   std::unique_ptr<meta::Replica> replica_;
   std::string witness_;
+  Instant started_;
 };
 
 // Tells the replicas that a peer's links closed, or, as after a power loss, does not.

@@ -116,10 +116,19 @@ std::vector<store::ObjectInfo> Store::List(const std::string& prefix, const std:
   return listed;
 }
 
+std::vector<std::string> Store::KeysSince(std::string_view prefix, Instant since) const {
+  std::vector<std::string> keys = Keys(prefix);
+  for (const auto& [key, deleted] : deleted_at_) {
+    if (key.starts_with(prefix) && deleted >= since) keys.push_back(key);
+  }
+  return keys;
+}
+
 void Store::Delete(const std::vector<std::string>& keys) {
   Change([this, keys] {
     for (const std::string& key : keys) {
       if (objects_.erase(key) == 0) continue;
+      deleted_at_[key] = world_.now();
       world_.Trace("delete {}", key);
       if (on_deleted) on_deleted(key);
     }

@@ -43,6 +43,8 @@ class Store : private store::ObjectStore {
 
   bool Contains(const std::string& key) const { return objects_.contains(key); }
   std::vector<std::string> Keys(std::string_view prefix) const;
+  // With those that have been deleted since.
+  std::vector<std::string> KeysSince(std::string_view prefix, Instant since) const;
   // Whether no write is still on its way to land late.
   bool IsSettled() const { return late_writes_ == 0; }
 
@@ -78,6 +80,7 @@ class Store : private store::ObjectStore {
 
   World& world_;
   std::map<std::string, std::string> objects_;
+  std::map<std::string, Instant> deleted_at_;
   std::multiset<const Process*> cuts_;
   size_t late_writes_ = 0;
   Instant last_slow_answer_ = Instant::min();
