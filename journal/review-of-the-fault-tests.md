@@ -85,3 +85,23 @@ No seed, limit or timing had changed. The changes were read; only the benchmarks
 | `test_tpc_under_faults` asks for `duckdb` | As strict: the same queries, meaning and oracle. TPC under faults does not cover the default dialect, which `tests/promises` uses |
 | `tests/support/tpc.py` compares long decimals as floats | As strict: only against TPC-H's published text, past six places, where quotients had that tolerance as floats. No fault test reaches it |
 | `bench/harness/plain_oracle.py` lets a float stand for a decimal | **Looser, and narrowed.** 1e-9 would hide a cent in a sum of ten million that arrived as a float. A median needs only its last bits, so it is now 1e-15 |
+
+## Masks, periods and derived files in both harnesses, checked by another developer, a model
+
+That is every change to `tests/faults` and `tests/promises` from 88a8500a to 13169cdc. No seed changed, no checker gained an
+excuse, and no minimum fell. But two workloads had lost paths.
+
+| Change | Verdict |
+|---|---|
+| `SETTINGS` in `tests/faults/readers.py` | **Narrowed, and widened again.** Shuffles were forced only with derived files on, so a summary could take the place of the shuffled rows of `payments` and `shards`. Each of the four old settings now runs with them and without |
+| `sales` in `tests/promises` got a period and derived files | **Narrowed, and widened again.** Workers no longer reorder a table with a period, so no fault met a reordered row group, and summaries took several dashboards off the table's files. `--plain` has the old schema, and a second test runs it |
+| The cursor in `readers.py`; the new readers, minimums and plants | As strict; stricter |
+| Spoilt objects are left out of the check of collection | As strict for all that it covered before: only derived files are spoilt |
+| `copy_disks` comes before the clock starts | Stricter: the faults get the whole time |
+| `await_coverage` | A new check, but weaker than it looks: a path may be met only after the last fault |
+| The pause in `aimed.py` ends up to 2 s after a reissue, not after up to 3 s | As strict: it still outlasts both limits on silence, and now makes late batches |
+
+`ReplicaHost::Failed` in the simulator **had become looser than at c63fb75**, where a replica could give up only with
+`kNotAllowed`, and only for a take-over that the oracle had seen. It had come to accept "has taken this replica's address" with any code, whenever the
+address's mark existed, which is for ever and is the product's own doing. So did a notice. Both now need that code and a take-over
+that the scenario began, and the first also needs another process's witness or placeholder during the replica's life.

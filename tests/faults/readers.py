@@ -19,11 +19,14 @@ REMEMBERED_COMMITS = 5_000
 RECENT_S = 0.02
 FAR_AHEAD = 10**9
 # Reuse and derived files keep reads from the table's files, and tables this small are shuffled only by force.
-SETTINGS = (
-    "RESET result_reuse; RESET force_exchange; RESET derived_files",
-    "RESET result_reuse; RESET force_exchange; SET derived_files = off",
-    "SET result_reuse = off; RESET force_exchange; SET derived_files = off",
-    "SET result_reuse = off; SET force_exchange = shuffle; RESET derived_files",
+SETTINGS = tuple(
+    f"{others}; {derived}"
+    for derived in ("RESET derived_files", "SET derived_files = off")
+    for others in (
+        *["RESET result_reuse; RESET force_exchange"] * 2,
+        "SET result_reuse = off; RESET force_exchange",
+        "SET result_reuse = off; SET force_exchange = shuffle",
+    )
 )
 
 

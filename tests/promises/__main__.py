@@ -26,6 +26,7 @@ def parse():
     add("--seed", type=int, default=1, help="decides the faults and the clients' choices, not the timing")
     add("--roles", nargs="*", choices=ACTIONS, default=list(ACTIONS), help="whom faults strike")
     add("--rows", type=int, default=1_500_000, help="sales at the start; a bulk load has seven times as many")
+    add("--plain", action="store_true", help="without periods or derived files, so workers scan and reorder all rows")
     add("--think", type=float, default=0.05, help="a client's seconds between jobs")
     add("--dir", type=Path, help="keeps the record and the logs; otherwise only a breach does")
     add("--processes", type=int, default=4, help="for checking; 0 only records")

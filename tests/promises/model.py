@@ -19,12 +19,15 @@ COLUMNS = {
 }
 SCHEMA = (
     "CREATE TABLE sales (id BIGINT, day INT, store INT, cust INT, amount BIGINT, tag TEXT, sku BIGINT)"
-    " WITH (file_rows = 245760, cluster_by = 'period(day, 14), store, day')",
+    " WITH (file_rows = 245760)",
     "CREATE TABLE stores (store INT, region TEXT, rate INT)",
     "CREATE TABLE customers (cust INT, segment TEXT)",
     "CREATE TABLE products (sku BIGINT, brand TEXT, weight INT)",
     "CREATE TABLE staged (id BIGINT, day INT, amount BIGINT, noise BIGINT)",
     "CREATE TABLE archive (id BIGINT, day INT, amount BIGINT, noise BIGINT) WITH (cluster_by = 'day')",
+)
+LAYOUT = (
+    "ALTER TABLE sales SET (cluster_by = 'period(day, 14), store, day')",
     "CREATE SORTED COPY by_brand AS SELECT day, store, amount FROM sales JOIN products USING (sku) ORDER BY brand",
     "CREATE SORTED COPY by_store AS SELECT id, day, amount, tag FROM sales ORDER BY store",
     "CREATE SUMMARY daily AS SELECT day, tag, count(*), sum(amount) FROM sales GROUP BY 1, 2",

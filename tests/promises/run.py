@@ -107,7 +107,7 @@ def drive(cluster, recorder, options, inject_faults):
 
     password = secrets.token_hex(16)
     with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(len(JOBS) + len(GUESTS) + 2) as pool:
-        first.set_up(password)
+        first.set_up(password, options.plain)
         users = [(new_user(number), job) for number, job in enumerate(JOBS)]
         users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
         tasks = [pool.submit(repeat, user, job, options.think) for user, job in users]

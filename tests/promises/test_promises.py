@@ -30,21 +30,15 @@ SPOILT_SHAPES = (
 )
 
 
+def recorded(folder, *flags):
+    command = [sys.executable, "-m", "tests.promises", "--seconds=10", "--rows=500000", "--processes=0", *flags]
+    subprocess.run([*command, "--dir", folder], cwd=Path(__file__).parents[2], check=True)
+    return [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
+
+
 @pytest.fixture(scope="module")
 def events(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("promises")
-    command = [
-        sys.executable,
-        "-m",
-        "tests.promises",
-        "--seconds=10",
-        "--rows=500000",
-        "--processes=0",
-        "--dir",
-        folder,
-    ]
-    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
-    return [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
+    return recorded(tmp_path_factory.mktemp("promises"))
 
 
 @pytest.fixture(scope="module")
@@ -59,6 +53,10 @@ def test_a_run_under_faults_keeps_every_promise(events):
     assert {event["query"][0] for event in of(events, "read")} >= set(LASTING)
     assert of(events, "fault")
     assert shortfalls(events) == []
+
+
+def test_so_does_one_without_periods_or_derived_files(tmp_path):
+    test_a_run_under_faults_keeps_every_promise(recorded(tmp_path, "--plain"))
 
 
 def plant(promise):
