@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "catalog/access/users.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
@@ -44,6 +45,11 @@ std::string PercentEncode(std::string_view text) {
   std::string encoded;
   for (const unsigned char c : text) encoded += std::isalnum(c) ? std::string(1, c) : fmt::format("%{:02X}", c);
   return encoded;
+}
+
+Duration CoordinatorsDrainLimit(LocalConfig config) {
+  const std::string& given = config.flags["coordinator"]["--drain-limit"];
+  return given.empty() ? coordinator::NodeOptions().drain_limit : ParseDuration(given);
 }
 
 bool WaitUntil(Duration limit, const std::function<bool()>& condition) {
@@ -191,7 +197,7 @@ void LocalCluster::StopNode(const std::string& name) const {
   if (role == kSupervisor) throw Error(sqlstate::kNotSupported, "the supervisor ends only with varve down");
   site_.Bar(name);
   site_.Terminate({name}, role == "worker"        ? kDrainLimit
-                          : role == "coordinator" ? coordinator::kDrainPatience + kStopGrace
+                          : role == "coordinator" ? CoordinatorsDrainLimit(config_) + kStopGrace
                                                   : kStopGrace);
 }
 

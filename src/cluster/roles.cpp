@@ -189,7 +189,7 @@ void Run(CoordinatorRole role) {
   coordinator::Node node(options, OpenStore(role.cluster));
   const Monitor monitor = process.Watch([&] { return node.Trouble(); });
   process.ServeUntilStopped(options.sql_listen);
-  node.Drain();
+  node.Drain(options.drain_limit);
 }
 
 void Run(WorkerRole role) {

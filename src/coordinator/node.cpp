@@ -238,9 +238,9 @@ std::string Node::Trouble() {
   }
 }
 
-void Node::Drain() {
+void Node::Drain(Duration patience) {
   state_->draining = true;
-  state_->clients->Drain(kDrainPatience);
+  state_->clients->Drain(patience);
 }
 
 }  // namespace varve::coordinator

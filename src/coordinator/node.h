@@ -13,8 +13,6 @@
 
 namespace varve::coordinator {
 
-inline constexpr Duration kDrainPatience = 25s;
-
 struct NodeOptions {
   std::string name;
   std::filesystem::path dir;
@@ -29,6 +27,7 @@ struct NodeOptions {
   uint64_t memory_bytes = 0;
   size_t load_threads = 1;
   Duration idle_pin_limit = 1h;
+  Duration drain_limit = 25s;
   CopyLocations copy_locations;
 };
 
@@ -40,8 +39,8 @@ class Node {
 
   // Why it cannot answer queries now; empty if it can. May block for a second.
   std::string Trouble();
-  // Takes no new work, and gives running statements and transactions up to kDrainPatience.
-  void Drain();
+  // Takes no new work, and gives running statements and transactions up to `patience`.
+  void Drain(Duration patience);
 
  private:
   struct State;

@@ -51,6 +51,7 @@ struct ScanRequest {
   bool shuffled = false;
   // Otherwise its batches are held back until it ends or they pass this, so that a loss can still take them back.
   uint64_t hold_bytes = 0;
+  std::optional<bool> keeps_spares;  // Unset: where that pays.
 };
 
 // What one of a stage's scans has beyond the request.

@@ -15,7 +15,10 @@ void Scheduler::AddWorker(WorkerId id, Worker worker, Instant now) {
 void Scheduler::RemoveWorker(WorkerId id, Instant now) {
   const auto lost = workers_.extract(id);
   std::erase_if(workers_.lost, [&](const auto& loss) { return now - loss.second.time >= kWaitForWorkers; });
-  if (!lost.mapped().draining) workers_.lost[lost.mapped().name] = {lost.mapped().warehouse, now};
+  if (!lost.mapped().draining) {
+    workers_.lost[lost.mapped().name] = {lost.mapped().warehouse, now};
+    workers_.last_loss = now;
+  }
   balancer_.Forget(id);
   workers_.cuts.Forget(id);
   for (auto& [scan_id, scan] : scans_) scan.OnWorkerLost(id, lost.mapped(), now);
@@ -102,7 +105,7 @@ void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {
   query_of_stage_[id] = request.query;
   StageGraph& graph =
       graphs_.try_emplace(request.query, static_cast<ScanRunner&>(*this), workers_, effects_).first->second;
-  graph.Add(id, std::move(request));
+  graph.Add(id, std::move(request), now);
   graph.Advance(now);
 }
 

@@ -20,8 +20,11 @@ Error RestartError() {
 
 }  // namespace
 
-void StageGraph::Add(ScanId id, ScanRequest request) {
-  if (buckets_ == 0) buckets_ = BucketCount(Owners(workers_, request.warehouse).threads());
+void StageGraph::Add(ScanId id, ScanRequest request, Instant now) {
+  if (buckets_ == 0) {
+    buckets_ = BucketCount(Owners(workers_, request.warehouse).threads());
+    began_ = now;
+  }
   Stage& stage = stages_[id];
   stage.request = std::move(request);
   if (stage.request.shuffled) stage.bucket_bytes.resize(buckets_);
@@ -47,6 +50,7 @@ void StageGraph::Deliver(ScanId scan, WorkerId worker, FromWorker::Batch& batch,
   const ScanId id = stage_of_scan_.at(scan);
   Stage& stage = stages_.at(id);
   stage.done.Insert(batch.units());
+  work_ += Duration(batch.elapsed_us());
   units_done_ += batch.units_size();
   if (units_done_ > most_units_done_) {
     most_units_done_ = units_done_;
@@ -150,7 +154,8 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
   for (const StageInput& input : stage.request.inputs) {
     Stage& source = stages_.at(input.stage);
     if (input.whole) CollectSmallOutputs(source, now);
-    if (source.collected && !moves_.empty() && stage.done.empty()) return;
+    const bool are_moving = !std::ranges::all_of(moves_ | std::views::values, &Move::makes_spares);
+    if (source.collected && are_moving && stage.done.empty()) return;
     input_bytes += std::reduce(source.bucket_bytes.begin(), source.bucket_bytes.end());
     stage.request.is_long |= source.request.is_long;
   }
@@ -279,15 +284,22 @@ void StageGraph::Discard(Stage& stage) {
 }
 
 void StageGraph::Free(const std::vector<Output>& outputs) {
+  std::vector<Copy> copies;
+  for (const Output& output : outputs) copies.insert(copies.end(), {{output.id, output.holder}, output.spare});
+  Release(copies);
+}
+
+void StageGraph::Release(const std::vector<Copy>& copies) {
   std::map<WorkerId, ToWorker> messages;
-  for (const Output& output : outputs) messages[output.holder].mutable_release()->add_ids(output.id);
+  for (const Copy& copy : copies) messages[copy.holder].mutable_release()->add_ids(copy.id);
   for (const auto& [holder, message] : messages) {
     if (workers_.contains(holder)) effects_.Send(holder, message);
   }
 }
 
-void StageGraph::LoseOutputsOf(WorkerId holder) {
+bool StageGraph::LoseOutputsOf(WorkerId holder) {
   awaited_.erase(holder);
+  const bool held_any = UseSparesInsteadOf(holder);
   changed_ |= std::erase_if(moves_, [&](const auto& entry) {
                 return entry.second.from == holder || entry.second.to == holder;
               }) > 0;
@@ -299,7 +311,6 @@ void StageGraph::LoseOutputsOf(WorkerId holder) {
       return !stages_.at(input.stage).complete && (!input.whole || stage.done.empty() || !held.empty());
     };
     if (std::ranges::any_of(stage.request.inputs, stops)) Halt(stage);
-    if (Scan* scan = runner_.Find(stage.scan); scan && !stage.request.inputs.empty()) scan->GiveUpOn(holder);
     if (held.empty()) continue;
     const std::vector<Output> lost(std::from_range, held);
     stage.outputs.erase(held.begin(), held.end());
@@ -312,12 +323,16 @@ void StageGraph::LoseOutputsOf(WorkerId holder) {
     stage.complete = false;
     stage.lost_output = changed_ = true;
   }
+  // Readers must know of the spares before they give up on the holder.
+  AnnounceMoves();
+  for (const auto& [id, stage] : stages_) {
+    if (Scan* scan = runner_.Find(stage.scan); scan && !stage.request.inputs.empty()) scan->GiveUpOn(holder);
+  }
+  return held_any;
 }
 
 void StageGraph::OnWorkerLost(WorkerId id, const Worker& lost) {
-  const size_t before = units_done_;
-  LoseOutputsOf(id);
-  if (units_done_ < before && !lost.draining) NoteSetback(lost.name);
+  if (LoseOutputsOf(id) && !lost.draining) NoteSetback(lost.name);
 }
 
 void StageGraph::OnUnreadable(ScanId scan, WorkerId reader, WorkerId holder) {
@@ -357,96 +372,10 @@ void StageGraph::Tick(Instant now) {
     const Worker& worker = workers_.at(id);
     if (!worker.silent || now - std::max(worker.last_heard, since) < patience) continue;
     ++silences_;
+    workers_.last_loss = now;
     LoseOutputsOf(id);
   }
-  if (now >= next_move_) MoveOffLeavingWorkers(now);
-}
-
-void StageGraph::MoveOffLeavingWorkers(Instant now) {
-  next_move_ = now + kPauseBetweenMoves;
-  AnnounceMoves();
-  std::map<WorkerId, std::vector<OutputId>> leaving;
-  std::set<WorkerId> busy;
-  for (const auto& [id, stage] : stages_) {
-    for (const Output& output : stage.outputs) {
-      busy.insert(output.holder);
-      if (workers_.at(output.holder).draining) leaving[output.holder].push_back(output.id);
-    }
-  }
-  for (const auto& [id, move] : moves_) {
-    leaving.erase(move.from);
-    busy.insert({move.from, move.to});
-  }
-  // The others have no reason to send heartbeats.
-  std::erase_if(awaited_, [&](const auto& entry) { return !busy.contains(entry.first); });
-
-  for (const auto& [from, outputs] : leaving) {
-    const Owners heirs(workers_, workers_.at(from).warehouse, kNobody, Avoided());
-    std::map<WorkerId, std::vector<OutputId>> shares;
-    for (const OutputId output : outputs) shares[heirs.InTurn(output)].push_back(output);
-    shares.erase(kNobody);
-    for (auto& [to, share] : shares) StartMove({from, to, std::move(share)}, now);
-  }
-}
-
-void StageGraph::CollectSmallOutputs(Stage& stage, Instant now) {
-  std::map<WorkerId, std::vector<OutputId>> held;
-  uint64_t bytes = 0;
-  for (const Output& output : stage.outputs) {
-    held[output.holder].push_back(output.id);
-    bytes += output.stored_bytes;
-  }
-  const size_t enough = 1 + bytes / kCollectedBytesPerHolder;
-  if (stage.collected || held.size() <= std::max(kMostHoldersOfSmallBroadcast, 2 * enough)) return;
-  stage.collected = true;
-  const Owners collectors(workers_, stage.request.warehouse, kNobody, Avoided());
-  size_t turn = 0;
-  for (auto& [from, outputs] : held) {
-    const WorkerId to = collectors.InTurn(stage.request.query + turn++ % enough);
-    if (to != from && to != kNobody) StartMove({from, to, std::move(outputs)}, now);
-  }
-}
-
-void StageGraph::StartMove(Move move, Instant now) {
-  ToWorker message;
-  message.set_scan(runner_.NewId());
-  message.mutable_adopt()->set_query(stages_.begin()->second.request.query);
-  message.mutable_adopt()->set_address(workers_.at(move.from).address);
-  message.mutable_adopt()->mutable_ids()->Assign(move.outputs.begin(), move.outputs.end());
-  effects_.Send(move.to, message);
-  awaited_.try_emplace(move.to, now);
-  moves_[message.scan()] = std::move(move);
-}
-
-void StageGraph::OnAdopted(ScanId id, pb::Outputs& copies) {
-  const auto entry = moves_.extract(id);
-  if (entry.empty()) return;
-  const Move& move = entry.mapped();
-  changed_ = true;
-  std::map<OutputId, OutputId*> copy_of;
-  for (auto [original, copy] : std::views::zip(move.outputs, *copies.mutable_ids())) copy_of[original] = &copy;
-
-  for (auto& [each, stage] : stages_) {
-    for (Output& output : stage.outputs) {
-      if (output.holder != move.from || !copy_of.contains(output.id)) continue;
-      moved_originals_.push_back({output.id, output.holder});
-      output.id = std::exchange(*copy_of.at(output.id), 0);
-      output.holder = move.to;
-    }
-  }
-}
-
-void StageGraph::AnnounceMoves() {
-  if (moved_originals_.empty()) return;
-  for (const auto& [id, stage] : stages_) {
-    Scan* scan = runner_.Find(stage.scan);
-    // Without its lost outputs, a broadcast's list would pass for the whole.
-    const auto complete = [&](const StageInput& input) { return stages_.at(input.stage).complete; };
-    if (scan && std::ranges::all_of(stage.request.inputs, complete)) {
-      scan->Relocate(Locations(stage));
-    }
-  }
-  Free(std::exchange(moved_originals_, {}));
+  if (now >= next_move_) PlanMoves(now);
 }
 
 }  // namespace varve::schedule

@@ -27,7 +27,8 @@ class ScanRunner {
 //
 // Attempts differ, so no result may mix what came from lost output with what comes from its replacement: before a stage
 // makes lost output again, everything downstream of it is thrown away. Output that nothing needs any more is not made
-// again.
+// again. So that losses do not starve a long query, its outputs get spares on other workers. A spare has the same
+// bytes, so it takes its original's place and nothing is thrown away.
 //
 // No I/O and no lock. Call Advance after anything else, and never from inside a Scan.
 class StageGraph : ScanEffects {
@@ -36,7 +37,7 @@ class StageGraph : ScanEffects {
       : runner_(runner), workers_(workers), effects_(effects) {}
 
   // Its inputs have lower IDs, and are removed after it.
-  void Add(ScanId id, ScanRequest request);
+  void Add(ScanId id, ScanRequest request, Instant now);
   void Remove(ScanId id);
   // Fails every stage, and frees their outputs.
   void Cancel();
@@ -58,12 +59,18 @@ class StageGraph : ScanEffects {
  private:
   using OutputId = uint64_t;
 
+  struct Copy {
+    OutputId id = 0;
+    WorkerId holder = kNobody;
+  };
+
   struct Output {
     OutputId id = 0;
     WorkerId holder = kNobody;
     std::vector<UnitId> units;
     uint64_t rows = 0;
     uint64_t stored_bytes = 0;
+    Copy spare;  // Never on the same worker. No reader knows of it.
   };
 
   struct Stage {
@@ -91,6 +98,7 @@ class StageGraph : ScanEffects {
     WorkerId from = kNobody;
     WorkerId to = kNobody;
     std::vector<OutputId> outputs;
+    bool makes_spares = false;  // Otherwise the copies replace the originals.
   };
 
   void Send(WorkerId worker, const pb::ToWorker& message) override { effects_.Send(worker, message); }
@@ -113,12 +121,21 @@ class StageGraph : ScanEffects {
   void DiscardDownstream(ScanId id);
   void TakeBack(ScanId id, Stage& stage);
   void Discard(Stage& stage);
-  void LoseOutputsOf(WorkerId holder);
+  // Says whether it held any but spares.
+  bool LoseOutputsOf(WorkerId holder);
   std::set<WorkerId> Avoided() const;
   void NoteSetback(const std::string& worker);
   void Free(const std::vector<Output>& outputs);
+  void Release(const std::vector<Copy>& copies);
 
+  // In stage_moves.cpp.
+  void PlanMoves(Instant now);
+  // Leaves `holder` only with outputs that have no spare. Says whether it held any but spares.
+  bool UseSparesInsteadOf(WorkerId holder);
+  void Replace(Output& output, Copy copy);
   void MoveOffLeavingWorkers(Instant now);
+  std::vector<ScanId> StagesWorthSpares(Instant now) const;
+  void KeepSpares(Instant now);
   void CollectSmallOutputs(Stage& stage, Instant now);
   void StartMove(Move move, Instant now);
   // To the running scans, and only then frees the originals.
@@ -134,11 +151,15 @@ class StageGraph : ScanEffects {
   uint32_t attempt_ = 0;  // Of the statement; stages of earlier ones fail.
   bool changed_ = false;
   Instant now_;
+  Instant began_;
+  Duration work_{};  // Of all accepted batches.
 
   std::map<WorkerId, Instant> awaited_;
   std::map<ScanId, Move> moves_;
   Instant next_move_;
-  std::vector<Output> moved_originals_;
+  std::vector<Copy> moved_originals_;
+  std::map<WorkerId, Instant> spares_resume_;  // For the holders whose last spares were not all made.
+  uint64_t next_keeper_ = 0;
 
   size_t units_done_ = 0;
   size_t most_units_done_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -70,6 +71,7 @@ struct Workers : std::map<WorkerId, Worker> {
     Instant time;
   };
   std::map<std::string, Loss> lost;  // By name, until it is back.
+  std::optional<Instant> last_loss;  // Of a worker, or of what one held for a query.
   Cuts cuts;
 };
 

@@ -64,8 +64,8 @@ schedule::pb::Outputs ShuffleService::Adopt(const schedule::pb::ToWorker::Adopt&
         auto copy = Parse<exec::pb::SegmentCopy>(
             TakeReply(caller_.Call(holder, kSegmentService, next.SerializeAsString(), kFetchTimeout)));
         complete = copy.is_last();
-        output.push_back(
-            store_.Add(request.query(), std::move(*copy.mutable_layout()), std::move(*copy.mutable_data())));
+        output.push_back(store_.Add(request.query(), std::move(*copy.mutable_layout()), std::move(*copy.mutable_data()),
+                                    request.are_spares()));
       }
       copies.add_ids(store_.Publish(std::move(output)).id());
     }

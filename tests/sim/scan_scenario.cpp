@@ -16,6 +16,7 @@ constexpr Duration kLongestFault = 2s;
 constexpr Duration kLongestRest = 600ms;
 // For the last faults to be noticed.
 constexpr Duration kSettling = 10s;
+constexpr Duration kTimeForSpares = 5s;
 
 class ScanCluster {
  public:
@@ -37,6 +38,11 @@ class ScanCluster {
   // So that these small scans are issued as they go, like large ones.
   ScanCluster& WithLittleRoom() {
     for (ScanCoordinator& coordinator : coordinators_) coordinator.units_per_worker = random_.OneOf({1, 2, 8});
+    return *this;
+  }
+
+  ScanCluster& WithSpares(std::optional<bool> are_kept = true) {
+    keeps_spares_ = are_kept;
     return *this;
   }
 
@@ -76,6 +82,34 @@ class ScanCluster {
       }
     }
     world_.RunFor(kStorm + kLongestFault);
+    AwaitEnd();
+  }
+
+  // One worker after another crashes, but only while all that it holds has had the time to get spares.
+  void RunLosses() {
+    for (ScanWorker& worker : workers_) {
+      worker.warming_until = world_.now();
+      worker.unit_time = 5s;
+    }
+    store_faults_ = false;
+    if (workers_.size() == 1) return;
+    const auto lose = [this](ScanWorker& worker) {
+      worker.Crash(random_.OneOf<Duration>({1ms, 5s}));
+      world_.RunFor(kLongestFault);
+      worker.Start();
+      world_.RunFor(kSettling);
+    };
+    world_.RunFor(1s);
+    lose(workers_.back());  // It makes the coordinators expect more.
+    StartStatements({.may_redo = false});
+    world_.RunFor(kStorm);
+    for (size_t turn = 0; turn < 4 * workers_.size(); ++turn) {
+      ScanWorker& worker = workers_[turn % workers_.size()];
+      const auto held = worker.outputs;
+      world_.RunFor(kTimeForSpares);
+      if (worker.outputs == held) lose(worker);
+    }
+    for (ScanWorker& worker : workers_) worker.unit_time = 5ms;
     AwaitEnd();
   }
 
@@ -134,6 +168,7 @@ class ScanCluster {
   }
 
   void StartStatements(ShuffleClient::Rules rules) {
+    rules.keeps_spares = keeps_spares_;
     for (uint64_t i = 1 + random_.Below(4); i > 0; --i) {
       world_.After(random_.Between(0s, kStorm), [this, rules] {
         ScanCoordinator& coordinator = random_.Among(coordinators_);
@@ -256,6 +291,7 @@ class ScanCluster {
   Random& random_;
   const Duration max_delay_;
   bool store_faults_;
+  std::optional<bool> keeps_spares_ = false;  // So that every loss makes rows again.
   ShuffleBoard board_;
   std::deque<ScanCoordinator> coordinators_;
   std::deque<ScanWorker> workers_;
@@ -272,6 +308,13 @@ const NamedScenario churn("shuffle-churn", [](World& world) { ScanCluster(world)
 const NamedScenario stepwise("scan-stepwise", [](World& world) { ScanCluster(world).WithLittleRoom().RunFaults(); });
 const NamedScenario stepwise_stages("shuffle-stepwise",
                                     [](World& world) { ScanCluster(world).WithLittleRoom().RunShuffleFaults(); });
+const NamedScenario losses("shuffle-losses",
+                           [](World& world) { ScanCluster(world).WithSpares(std::nullopt).RunLosses(); });
+const NamedScenario spares("spares", [](World& world) { ScanCluster(world).WithSpares().RunShuffleFaults(); });
+const NamedScenario wide_spares("spares-wide",
+                                [](World& world) { ScanCluster(world, 40).WithSpares().RunShuffleFaults(); });
+const NamedScenario spare_churn("spares-churn", [](World& world) { ScanCluster(world).WithSpares().RunChurn(); });
+const NamedScenario spare_shrinks("spares-shrinks", [](World& world) { ScanCluster(world).WithSpares().RunShrinks(); });
 const NamedScenario shrinks("shuffle-shrinks", [](World& world) { ScanCluster(world).RunShrinks(); });
 
 }  // namespace

@@ -59,6 +59,21 @@ TEST(ShuffleSimulation, AShrinkRedoesNothing) {
   EXPECT_TRUE(RunSeeds(Scenarios().at("shuffle-shrinks"), {.seeds = 2'000, .threads = 2, .sabotage = "move-outputs"}));
 }
 
+TEST(ShuffleSimulation, SparesChangeNoAnswerAndAreFreed) {
+  for (const char* scenario : {"spares", "spares-wide", "spares-churn", "spares-shrinks"}) {
+    const auto failure = RunSeeds(Scenarios().at(scenario), {.seeds = 1'000, .threads = 2});
+    EXPECT_FALSE(failure) << scenario << ", seed " << failure->seed << ": " << failure->reason;
+  }
+}
+
+TEST(ShuffleSimulation, LossesRedoNothingThatHasASpare) {
+  const Scenario losses = Scenarios().at("shuffle-losses");
+  const auto failure = RunSeeds(losses, {.seeds = 300, .threads = 2});
+  EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
+  for (const char* rule : {"keep-spares", "renew-spares"})
+    EXPECT_TRUE(RunSeeds(losses, {.seeds = 300, .threads = 2, .sabotage = rule})) << rule;
+}
+
 // The other scenarios meet this less than once in 50,000 seeds.
 TEST(ShuffleSimulation, OutputsThatMoveDuringALossNeverPassForAWholeBroadcast) {
   const Scenario churn = Scenarios().at("shuffle-churn");

@@ -17,6 +17,7 @@ class ShuffleClient {
   struct Rules {
     bool may_fail = false;
     bool may_redo = true;
+    std::optional<bool> keeps_spares;
     size_t units_per_worker = schedule::kUnitsPerWorker;
   };
 
@@ -91,6 +92,7 @@ class ShuffleClient {
     schedule::ScanRequest& request = stage.request;
     request = {.stealing = random_.Chance(0.9), .buffer_bytes = 16'000, .query = query_};
     request.units_per_worker = rules_.units_per_worker;
+    request.keeps_spares = rules_.keeps_spares;
     request.shuffled = shuffles.empty() || (!is_last && random_.Chance(0.75));
     request.hold_bytes = random_.OneOf<uint64_t>({0, 10'000, UINT64_MAX, UINT64_MAX});
     stage.awaited = is_last || random_.Chance(request.shuffled ? 0.3 : 0.8);

@@ -61,6 +61,7 @@ class DispatchingExchange : public sql::Exchange {
         snapshot_(std::move(snapshot)),
         warehouse_(settings.warehouse()),
         stealing_(settings.work_stealing()),
+        spares_(settings.Show("shuffle_spares")),
         run_(std::move(run)) {}
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
@@ -110,6 +111,7 @@ class DispatchingExchange : public sql::Exchange {
     }
     request.query = query_;
     request.attempt = attempt_;
+    if (spares_ != "auto") request.keeps_spares = spares_ == "always";
     return request;
   }
 
@@ -122,6 +124,7 @@ class DispatchingExchange : public sql::Exchange {
   const std::shared_ptr<catalog::Snapshot> snapshot_;  // Null if the caller has found the warehouse.
   const std::string warehouse_;
   const bool stealing_;
+  const std::string spares_;
   const std::shared_ptr<QueryRun> run_;
 
   uint64_t query_ = 0;

@@ -97,6 +97,7 @@ const std::map<std::string, Definition>& Definitions() {
       // (journal/planning-shuffles.md).
       {sql::kForceExchangeSetting, {"off", ExchangeKind}},
       {"work_stealing", {"on", Switch}},
+      {"shuffle_spares", {"auto", MaskChoice}},
       {"statement_timeout", {"0", Timeout}},
       {catalog::kMaxTimeoutSetting, {"0", Timeout}},
       {catalog::kMaxStatementsSetting, {"0", Count}},

@@ -34,13 +34,12 @@ ShuffleSession::ShuffleSession(ShuffleStore& store, Fetch fetch, pb::ShuffleTask
 void ShuffleSession::GiveUpOn(uint64_t holder) {
   const std::lock_guard lock(mutex_);
   lost_holders_.insert(holder);
+  moved_.notify_all();
 }
 
-void ShuffleSession::ThrowIfLost(uint64_t holder) {
+bool ShuffleSession::IsLost(uint64_t holder) const {
   const std::lock_guard lock(mutex_);
-  if (!lost_holders_.contains(holder)) return;
-  unreadable_ = holder;
-  throw Error(sqlstate::kUnavailable, "cannot read shuffled rows: the worker that has them is lost");
+  return lost_holders_.contains(holder);
 }
 
 void ShuffleSession::Relocate(pb::InputLocations locations) {
@@ -62,7 +61,9 @@ ShuffleSession::Locations ShuffleSession::locations() const {
 ShuffleSession::Locations ShuffleSession::AwaitMove(const Locations& known, uint64_t holder,
                                                     const Cancellation& cancel) {
   std::unique_lock lock(mutex_);
-  if (moved_.wait_for(lock, cancel.token(), kWaitForMove, [&] { return locations_ != known; })) return locations_;
+  moved_.wait_for(lock, cancel.token(), kWaitForMove,
+                  [&] { return locations_ != known || lost_holders_.contains(holder); });
+  if (locations_ != known) return locations_;
   unreadable_ = holder;
   return nullptr;
 }
@@ -95,13 +96,14 @@ std::optional<std::string> SliceFetcher::Next() {
     under_way_.pop_front();
     if (errand.reply.wait_for(0s) == std::future_status::timeout) {
       const Waiting waiting;
-      while (errand.reply.wait_for(kCancelCheckPeriod) == std::future_status::timeout) {
+      while (errand.reply.wait_for(kCancelCheckPeriod) == std::future_status::timeout &&
+             !session_.IsLost(errand.holder))
         cancel_.ThrowIfCanceled();
-        session_.ThrowIfLost(errand.holder);
-      }
     }
     std::string reply;
     try {
+      if (errand.reply.wait_for(0s) == std::future_status::timeout)
+        throw Error(sqlstate::kUnavailable, "the worker that has them is lost");
       reply = TakeReply(std::move(errand.reply));
     } catch (const Error& error) {
       if (!session_.AwaitMove(errand.locations, errand.holder, cancel_)) {

@@ -25,7 +25,7 @@ class ShuffleSession {
 
   // Some outputs have moved.
   void Relocate(pb::InputLocations locations);
-  // Reads from `holder` fail from now on, also those under way.
+  // Reads from `holder` fail from now on, also those under way, unless their outputs have moved.
   void GiveUpOn(uint64_t holder);
   // The worker whose outputs could not be read, if that has failed a run.
   std::optional<uint64_t> unreadable() const;
@@ -39,8 +39,8 @@ class ShuffleSession {
   using Locations = std::shared_ptr<const pb::InputLocations>;
 
   Locations locations() const;
-  void ThrowIfLost(uint64_t holder);
-  // Null if they stay as `known` for a while; `holder` is then noted as unreadable.
+  bool IsLost(uint64_t holder) const;
+  // Null if they stay as `known` for a while, or until `holder` is lost; that is then noted as unreadable.
   Locations AwaitMove(const Locations& known, uint64_t holder, const Cancellation& cancel);
 
   ShuffleStore& store_;

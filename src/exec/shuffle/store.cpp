@@ -52,20 +52,20 @@ std::vector<Cut> CutsOf(const pb::SegmentLayout& layout, const pb::SliceRequest&
 
 class ShuffleStore::Segment {
  public:
-  Segment(ShuffleStore& store, uint64_t query, pb::SegmentLayout layout, std::string data)
+  Segment(ShuffleStore& store, uint64_t query, pb::SegmentLayout layout, std::string data, bool is_spare)
       : store_(store),
         query_(query),
         layout_(std::move(layout)),
         size_(data.size()),
         charge_(size_ + layout_.SpaceUsedLong()),
         data_(std::move(data)),
-        in_memory_(store.Reserve(query, charge_)) {}
+        room_(store.Reserve(query, charge_, is_spare)) {}
   Segment(const Segment&) = delete;
 
   ~Segment() {
     std::error_code ignored;
     if (!path_.empty()) std::filesystem::remove(path_, ignored);
-    store_.Return(query_, charge_, in_memory_);
+    store_.Return(query_, charge_, room_);
   }
 
   void Spill(std::filesystem::path path) {
@@ -89,7 +89,7 @@ class ShuffleStore::Segment {
     slice.bytes = sizeof(SliceHeader);
     for (const Cut& cut : slice.cuts) {
       slice.bytes += sizeof(StreamHeader) + cut.count * cut.stream->width();
-      if (in_memory_) __builtin_prefetch(data_.data() + cut.stream->offset() + cut.first * cut.stream->width());
+      if (in_memory()) __builtin_prefetch(data_.data() + cut.stream->offset() + cut.first * cut.stream->width());
     }
     return slice;
   }
@@ -110,12 +110,12 @@ class ShuffleStore::Segment {
   }
 
   size_t size() const { return size_; }
-  bool in_memory() const { return in_memory_; }
+  bool in_memory() const { return room_ == Room::kMemory; }
 
  private:
   void Append(size_t offset, size_t length, std::optional<File>& file, std::string& out) const {
     if (length == 0) return;
-    if (in_memory_) {
+    if (in_memory()) {
       out.append(data_, offset, length);
       return;
     }
@@ -142,7 +142,7 @@ class ShuffleStore::Segment {
   const size_t size_;
   const size_t charge_;
   std::string data_;
-  const bool in_memory_;
+  const Room room_;
   std::filesystem::path path_;
   std::vector<uint32_t> checksums_;
 };
@@ -158,38 +158,43 @@ void ShuffleStore::MeasureDisk() {
   std::error_code failure;
   std::filesystem::create_directories(options_.dir, failure);
   const uint64_t free = std::filesystem::space(options_.dir, failure).available;
-  if (!failure) disk_room_ = std::max(disk_room_, (free + disk_bytes_) / 2);
+  if (!failure) disk_room_ = std::max(disk_room_, (free + disk_bytes_ + spare_bytes_) / 2);
 }
 
 std::shared_ptr<const ShuffleStore::Segment> ShuffleStore::Add(uint64_t query, pb::SegmentLayout layout,
-                                                               std::string data) {
-  const auto segment = std::make_shared<Segment>(*this, query, std::move(layout), std::move(data));
+                                                               std::string data, bool is_spare) {
+  const auto segment = std::make_shared<Segment>(*this, query, std::move(layout), std::move(data), is_spare);
   if (!segment->in_memory()) segment->Spill(options_.dir / fmt::format("shuffle-{:x}", NewId()));
   return segment;
 }
 
-bool ShuffleStore::Reserve(uint64_t query, uint64_t bytes) {
+ShuffleStore::Room ShuffleStore::Reserve(uint64_t query, uint64_t bytes, bool is_spare) {
   const std::lock_guard lock(mutex_);
+  if (is_spare) {
+    if (spare_bytes_ + bytes > disk_room_ / 2) throw Error("53100", "there is no room for more spares");
+    spare_bytes_ += bytes;
+    return Room::kSpares;
+  }
   const uint64_t free = options_.memory_bytes - memory_bytes_;
   const uint64_t held = memory_of_query_.contains(query) ? memory_of_query_.at(query) : 0;
   // A query takes at most three quarters of what the others leave, so that a small one still finds room.
   if (bytes <= free && held + bytes <= 3 * (free - bytes)) {
     memory_bytes_ += bytes;
     memory_of_query_[query] += bytes;
-    return true;
+    return Room::kMemory;
   }
   if (bytes > disk_room_ - disk_bytes_) MeasureDisk();
   if (bytes > disk_room_ - disk_bytes_) {
     throw Error("53100", "shuffled rows need more than the {} MB of disk that a worker has for them", disk_room_ >> 20);
   }
   disk_bytes_ += bytes;
-  return false;
+  return Room::kDisk;
 }
 
-void ShuffleStore::Return(uint64_t query, uint64_t bytes, bool in_memory) {
+void ShuffleStore::Return(uint64_t query, uint64_t bytes, Room room) {
   const std::lock_guard lock(mutex_);
-  (in_memory ? memory_bytes_ : disk_bytes_) -= bytes;
-  if (!in_memory) return;
+  (room == Room::kMemory ? memory_bytes_ : room == Room::kDisk ? disk_bytes_ : spare_bytes_) -= bytes;
+  if (room != Room::kMemory) return;
   memory_of_query_.at(query) -= bytes;
   if (memory_of_query_.at(query) == 0) memory_of_query_.erase(query);
 }
@@ -259,7 +264,7 @@ uint64_t ShuffleStore::memory_bytes() const {
 
 uint64_t ShuffleStore::disk_bytes() const {
   const std::lock_guard lock(mutex_);
-  return disk_bytes_;
+  return disk_bytes_ + spare_bytes_;
 }
 
 ShuffleStore::Output ShuffleStore::Find(OutputId id) const {

@@ -29,8 +29,8 @@ class ShuffleStore {
 
   explicit ShuffleStore(ShuffleStoreOptions options);
 
-  // Throws 53100 if the disk has no room either.
-  std::shared_ptr<const Segment> Add(uint64_t query, pb::SegmentLayout layout, std::string data);
+  // Throws 53100 if the disk has no room either. Spares go to the disk, where they have half as much room of their own.
+  std::shared_ptr<const Segment> Add(uint64_t query, pb::SegmentLayout layout, std::string data, bool is_spare = false);
   // Lets others read it until it is taken. Gives its ID and its stored and spilled bytes.
   pb::KeptOutput Publish(Output output);
   // Empty if it is not here.
@@ -47,10 +47,11 @@ class ShuffleStore {
   uint64_t disk_bytes() const;
 
  private:
-  // False if it must go to the disk.
-  bool Reserve(uint64_t query, uint64_t bytes);
+  enum class Room { kMemory, kDisk, kSpares };
+
+  Room Reserve(uint64_t query, uint64_t bytes, bool is_spare);
   void MeasureDisk();
-  void Return(uint64_t query, uint64_t bytes, bool in_memory);
+  void Return(uint64_t query, uint64_t bytes, Room room);
   Output Find(OutputId id) const;
   OutputId NewId();
 
@@ -59,6 +60,7 @@ class ShuffleStore {
   OutputId last_id_;  // Starts at random, so that no other worker or earlier process has the same ones.
   uint64_t memory_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
+  uint64_t spare_bytes_ = 0;
   uint64_t disk_room_ = options_.disk_bytes.value_or(0);
   std::map<uint64_t, uint64_t> memory_of_query_;
   std::map<OutputId, Output> outputs_;  // Last, because its segments use the rest.

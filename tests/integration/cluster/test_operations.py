@@ -95,6 +95,22 @@ def test_a_coordinator_drains_on_sigterm(cluster):
     cluster.start_node("coordinator-1")
 
 
+@pytest.mark.parametrize(("limit", "commits"), [("1s", False), ("5m", True)])
+def test_a_drain_waits_as_long_as_it_is_told(make_cluster, limit, commits):
+    cluster = make_cluster(drain_limit=limit)
+    with cluster.connect() as busy, ThreadPoolExecutor() as pool:
+        busy.execute("BEGIN; CREATE TABLE late AS SELECT 1 AS x")
+        stopping = pool.submit(cluster.stop_node, "coordinator-0")
+        if commits:
+            with pytest.raises(TimeoutError):
+                stopping.result(32)  # Past the default, and the grace after it.
+            busy.execute("COMMIT")
+        stopping.result(20)
+        busy.close()
+    cluster.start_node("coordinator-0")
+    assert cluster.sql("SELECT count(*) FROM sys.tables WHERE table_name = 'late'") == [(commits,)]
+
+
 def test_a_rolling_restart_under_load_fails_no_read(cluster):
     cluster.sql("CREATE TABLE rolled WITH (file_rows = 500) AS SELECT range - 5000 AS x FROM range(10001)")
     nodes = [psycopg.conninfo.conninfo_to_dict(dsn) for dsn in cluster.status()["dsns"]]

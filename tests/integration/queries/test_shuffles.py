@@ -1,5 +1,6 @@
 """Shuffles on a running cluster: lost, paused and leaving workers, writes, spilling, and what is left behind."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
@@ -11,7 +12,8 @@ from tests.support.cluster import wait_until
 
 WORKERS = 3
 CLUSTER_OPTIONS = {"workers": WORKERS, "worker_threads": 1, "worker_memory": "256MB"}
-OPTIONS = "-c result_reuse=off -c force_exchange=shuffle"
+# Without spares, a loss always makes rows again.
+OPTIONS = "-c result_reuse=off -c force_exchange=shuffle -c shuffle_spares=never"
 ROWS = 1_000_000
 # Every attempt sends a row to another group, so a result that mixes two attempts has a wrong total.
 GROUPS = "SELECT (random() * 1e6)::INTEGER AS k, count(*) AS n, sum(id) AS ids FROM facts GROUP BY 1"
@@ -64,6 +66,56 @@ def test_a_killed_worker_leaves_no_mix_of_attempts(loaded, db):
     assert totals(rows) == TOTALS
     assert len({row[0] for row in rows}) == len(rows)
     assert last_query(loaded, db, "units_redone > 0") == (True,)
+
+
+def await_spares(cluster, db):
+    """Only spares are on disk, since these shuffles fit in memory."""
+
+    def are_made():
+        [shuffled] = last_query(cluster, db, "shuffled_bytes")
+        return sum(file.stat().st_size for file in spill_files(cluster)) == shuffled
+
+    wait_until(are_made, "the spares")
+    time.sleep(0.5)  # For the coordinator to hear of the last.
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_spares_outlive_one_loss_after_another(loaded, db, fault):
+    def disturb():
+        await_spares(loaded, db)
+        loaded.kill("worker-main-0")
+        wait_until(lambda: not list(loaded.dir.glob("worker-main-0/scratch/shuffle/*")), "a replacement")
+        await_spares(loaded, db)
+        getattr(loaded, fault)("worker-main-1")
+        assert last_query(loaded, db, "state") == ("running",)
+
+    db.execute("SET shuffle_spares = always")
+    try:
+        rows = run_disturbed(loaded, db, slow_groups(1500), disturb).fetchall()
+    finally:
+        if fault == "pause":
+            loaded.resume("worker-main-1")
+    assert totals(rows) == TOTALS
+    assert len({row[0] for row in rows}) == len(rows)
+    assert last_query(loaded, db, "units_redone") == (0,)
+    wait_until(lambda: not spill_files(loaded), "the spares to be deleted")
+
+
+def test_a_damaged_spare_is_made_again(loaded, db):
+    def disturb():
+        await_spares(loaded, db)
+        for file in spill_files(loaded):
+            file.write_bytes(bytes(file.stat().st_size))
+        loaded.kill("worker-main-2")
+
+    db.execute("SET shuffle_spares = always")
+    assert totals(run_disturbed(loaded, db, slow_groups(600), disturb).fetchall()) == TOTALS
+    assert last_query(loaded, db, "units_redone > 0") == (True,)
+
+
+def test_a_long_query_gets_spares_unasked(loaded, db):
+    db.execute("SET shuffle_spares = auto")
+    assert totals(run_disturbed(loaded, db, slow_groups(1500), lambda: await_spares(loaded, db)).fetchall()) == TOTALS
 
 
 def test_a_paused_worker_is_not_waited_for(loaded, db):
