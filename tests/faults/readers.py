@@ -36,6 +36,7 @@ class Readers:
         self._next_version = first_version
         self._commits = collections.deque(maxlen=REMEMBERED_COMMITS)  # (when it was noticed, version, timestamp)
         self._newest_batch = 0
+        self._spare_settings = itertools.cycle(["auto", "auto", "always"])
 
     def small(self, client):
         tables = client.random.choice(SMALL_SOURCES)
@@ -193,7 +194,7 @@ class Readers:
 
     def _read(self, client, form, body, **fields):
         def with_settings(entry):
-            client.execute(client.random.choice(SETTINGS))
+            client.execute(f"{client.random.choice(SETTINGS)}; SET shuffle_spares = {next(self._spare_settings)}")
             body(entry)
 
         return client.run("read", with_settings, form=form, views=[], **fields)

@@ -52,6 +52,7 @@ class Client:
     def __init__(self, dsns, recorder, random, **login):
         self.dsns, self.recorder, self.random, self.login = dsns, recorder, random, login
         self.mask_settings = itertools.cycle(["always", "always", "never"])
+        self.spare_settings = itertools.cycle(["auto", "auto", "always"])
         self.connections = {}
         self.last_used = {}
         self.coordinator = 0
@@ -105,6 +106,7 @@ class Client:
         return {
             "result_reuse": "off" if draw.random() < 0.3 and not plain else "on",
             "force_exchange": "off" if plain else draw.choices(["off", "shuffle", "broadcast"], [12, 2, 1])[0],
+            "shuffle_spares": next(self.spare_settings),
             "warehouse": "solo" if draw.random() < 0.3 and not plain else "main",
         }
 

@@ -12,7 +12,8 @@ from tools.local_cluster import wait_until
 
 SMALL = {"worker_threads": 1, "worker_memory": "256MB", "cache_size": "100MB"}
 QUERY = "SELECT count(*) FROM t a JOIN t b ON a.i = b.g"
-OPTIONS = "-c result_reuse=off -c force_exchange=shuffle"
+# Without spares, a query that meets the cut shows it by making rows again.
+OPTIONS = "-c result_reuse=off -c force_exchange=shuffle -c shuffle_spares=never"
 
 
 class Relay:

@@ -83,8 +83,9 @@ def await_spares(cluster, db):
 def test_spares_outlive_one_loss_after_another(loaded, db, fault):
     def disturb():
         await_spares(loaded, db)
+        lost = {file for file in spill_files(loaded) if "worker-main-0" in file.parts}
         loaded.kill("worker-main-0")
-        wait_until(lambda: not list(loaded.dir.glob("worker-main-0/scratch/shuffle/*")), "a replacement")
+        wait_until(lambda: lost.isdisjoint(spill_files(loaded)), "a replacement")
         await_spares(loaded, db)
         getattr(loaded, fault)("worker-main-1")
         assert last_query(loaded, db, "state") == ("running",)
@@ -211,7 +212,7 @@ def test_changes_read_shuffles(loaded, db):
 
 
 def spill_files(cluster):
-    return [file for node in cluster.nodes("worker") for file in (node.dir / "data/scratch/shuffle").iterdir()]
+    return [file for node in cluster.nodes("worker") for file in node.dir.glob("data/scratch/shuffle/*")]
 
 
 @pytest.mark.parametrize("join", ["a JOIN b ON a.hot = b.id", "b LEFT JOIN a ON a.hot = b.id"])
