@@ -96,10 +96,6 @@ void StageGraph::MoveOffLeavingWorkers(Instant now) {
 }
 
 std::vector<ScanId> StageGraph::StagesWorthSpares(Instant now) const {
-  std::map<ScanId, bool> has_open_reader;
-  for (const auto& [id, stage] : stages_) {
-    for (const StageInput& input : stage.request.inputs) has_open_reader[input.stage] |= !stage.complete;
-  }
   const bool is_wary = workers_.last_loss && now - *workers_.last_loss < kWaryAfterLoss;
   const auto pays = [&](const Stage& stage) {
     if (now - began_ < kAgeForSpares || stage.request.is_light) return false;
@@ -108,9 +104,9 @@ std::vector<ScanId> StageGraph::StagesWorthSpares(Instant now) const {
     return is_wary || std::cmp_less(bytes / kSpareBytesPerWorkSecond, work_ / 1s);
   };
   std::vector<ScanId> worthy;
-  for (const auto& [id, stage] : stages_) {
-    const bool may_be_read = !has_open_reader.contains(id) || has_open_reader.at(id);
-    if (may_be_read && stage.request.keeps_spares.value_or(pays(stage))) worthy.push_back(id);
+  // The newest first. One whose readers have ended counts too, since the planner may add another.
+  for (const auto& [id, stage] : stages_ | std::views::reverse) {
+    if (stage.request.keeps_spares.value_or(pays(stage))) worthy.push_back(id);
   }
   return worthy;
 }

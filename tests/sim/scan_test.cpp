@@ -68,7 +68,7 @@ TEST(ShuffleSimulation, SparesChangeNoAnswerAndAreFreed) {
 
 TEST(ShuffleSimulation, LossesRedoNothingThatHasASpare) {
   const Scenario losses = Scenarios().at("shuffle-losses");
-  const auto failure = RunSeeds(losses, {.seeds = 300, .threads = 2});
+  const auto failure = RunSeeds(losses, {.seeds = 500, .threads = 2});
   EXPECT_FALSE(failure) << "seed " << failure->seed << ": " << failure->reason;
   for (const char* rule : {"keep-spares", "renew-spares"})
     EXPECT_TRUE(RunSeeds(losses, {.seeds = 300, .threads = 2, .sabotage = rule})) << rule;
