@@ -69,14 +69,15 @@ def test_a_killed_worker_leaves_no_mix_of_attempts(loaded, db):
 
 
 def await_spares(cluster, db):
-    """Only spares are on disk, since these shuffles fit in memory."""
+    """These shuffles fit in memory, so the disk has only spares, and those that have taken an original's place."""
+    [shuffled] = last_query(cluster, db, "shuffled_bytes")
 
     def are_made():
-        [shuffled] = last_query(cluster, db, "shuffled_bytes")
-        return sum(file.stat().st_size for file in spill_files(cluster)) == shuffled
+        before = set(spill_files(cluster))
+        time.sleep(1)
+        return set(spill_files(cluster)) == before and sum(file.stat().st_size for file in before) >= shuffled
 
     wait_until(are_made, "the spares")
-    time.sleep(0.5)  # For the coordinator to hear of the last.
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
