@@ -8,10 +8,15 @@ namespace varve::schedule {
 namespace {
 
 // A statement waits for its slowest worker while the others idle, so many workers need more statements to stay busy.
-double DepthFor(uint64_t threads) {
+// Past a few dozen, more workers no longer make a statement quicker, so their number alone must raise the rate.
+double DepthFor(const AdmissionQueue::Capacity& capacity) {
   constexpr double kThreadsForOneDepth = 16;
-  constexpr double kMostDepth = 3;
-  return std::clamp(static_cast<double>(threads) / kThreadsForOneDepth, 1.0, kMostDepth);
+  constexpr double kMostDepthByThreads = 3;
+  constexpr double kWorkersForThatDepth = 32;
+  constexpr double kMostDepth = 12;  // Leaves most of kMostStatements to the queue.
+  const double by_threads = std::min(static_cast<double>(capacity.threads) / kThreadsForOneDepth, kMostDepthByThreads);
+  const double by_workers = kMostDepthByThreads * static_cast<double>(capacity.workers) / kWorkersForThatDepth;
+  return std::clamp(std::max(by_threads, by_workers), 1.0, kMostDepth);
 }
 
 }  // namespace
@@ -148,7 +153,7 @@ void AdmissionQueue::StartShort(Instant now) {
     if (is_overdue && !entry.is_light) of_runaways += entry.width;
   }
   // Runaways take no place from light shapes, and few from users who have none.
-  const double limit = kShortWidth * DepthFor(capacity_.threads) * capacity_.share;
+  const double limit = kShortWidth * DepthFor(capacity_) * capacity_.share;
   const auto must_wait = [&](Entries::iterator entry) {
     if (entry->second.is_light) return width - of_runaways >= limit;
     return width - (with_runaways.contains(entry->second.user) ? 0 : std::min(of_runaways, limit)) >= limit;

@@ -51,6 +51,15 @@ class AdmissionQueueTest : public ::testing::Test {
   std::set<Id> decided;
 };
 
+TEST_F(AdmissionQueueTest, HalfAgainAsManyWorkersRunHalfAgainAsManyStatements) {
+  queue.SetCapacity({.threads = 128, .workers = 64});
+  Arrive(kLargeTile, 200);
+  const size_t before = running.size();
+  queue.SetCapacity({.threads = 192, .workers = 96});
+  Pass(0s);
+  EXPECT_EQ(running.size(), before * 3 / 2);
+}
+
 TEST_F(AdmissionQueueTest, RunsFewWideStatementsOrManyNarrowOnes) {
   Arrive(kTile, 20);
   EXPECT_EQ(running.size(), 16U);
