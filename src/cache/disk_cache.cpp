@@ -199,6 +199,11 @@ bool DiskCache::Touch(std::string_view name, bool joined) {
   return on_disk_.Touch(name, joined) || reused_in_memory;
 }
 
+void DiskCache::Renew(std::string_view name) {
+  const std::shared_lock lock(mutex_);
+  on_disk_.Renew(name);
+}
+
 DiskCache::Tier DiskCache::TierOf(std::string_view name) const {
   const std::shared_lock lock(mutex_);
   if (in_memory_.Find(name) != nullptr) return Tier::kMemory;

@@ -56,6 +56,8 @@ class DiskCache {
   DirectReads::Ticket ReadAhead(std::string_view name, Portion portion);
   // Counts a use, and says whether it was a reuse: the first use after Put is not. Only reuse keeps an entry.
   bool Touch(std::string_view name, bool joined = false);
+  // Keeps it on the disk as if it were in steady use, but counts no use.
+  void Renew(std::string_view name);
   // Without a look at the disk, so Get may still miss.
   enum class Tier { kNone, kDisk, kMemory };
   Tier TierOf(std::string_view name) const;

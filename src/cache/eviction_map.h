@@ -63,6 +63,11 @@ class EvictionMap {
     return true;
   }
 
+  // Earns it another trip through its queue, without a use.
+  void Renew(std::string_view name) const {
+    if (const auto found = index_.find(name); found != index_.end()) found->second->credit = kMaxCredit;
+  }
+
   // Halves every entry's uses, but never to none.
   void Cool() const {
     for (const auto& [name, entry] : index_) entry->uses -= entry->uses / 2;

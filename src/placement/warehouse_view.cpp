@@ -14,6 +14,8 @@ void WorkerSet::Add(const pb::Member& worker) {
   seeds_.push_back(SeedOf(worker.name()));
 }
 
+bool WorkerSet::Has(const std::string& name) const { return std::ranges::contains(members_, name, &pb::Member::name); }
+
 WorkerSet WorkerSet::Without(const std::string& name) const {
   WorkerSet others;
   for (const pb::Member& member : members_) {

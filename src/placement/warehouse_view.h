@@ -13,6 +13,7 @@ namespace varve::placement {
 class WorkerSet {
  public:
   void Add(const pb::Member& worker);
+  bool Has(const std::string& name) const;
   WorkerSet Without(const std::string& name) const;
   // Null if there is no worker.
   const pb::Member* OwnerOf(catalog::FileId file) const;

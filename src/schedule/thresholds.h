@@ -188,7 +188,7 @@ inline constexpr Duration kTransferDelay = 40ms;
 inline constexpr uint64_t kTransferBatchBytes = 512 << 10;
 // Enough for 10 Gbit/s over a round trip of 10 ms.
 inline constexpr uint64_t kLargestTransferWindow = 16 << 20;
-// A batch that can wait for a lull between queries does so for this long, so a saturated worker still gives 10 MB/s.
+// A batch that can wait for a lull between queries does so for this long. The window grows to cover that.
 inline constexpr Duration kLongestYield = 50ms;
 // A joining worker goes on warming while entries keep coming, but a warehouse must reach its size some time.
 inline constexpr Duration kLongestJoin = 10min;
@@ -202,12 +202,8 @@ inline constexpr Duration kWaitForOtherLeavers = 1s;
 inline constexpr size_t kSourcesOfJoined = 8;
 // An entry gets a standby after this many uses, which one analyst's few tries do not reach.
 inline constexpr uint32_t kUsesForStandby = 8;
-// Standbys are in no hurry: they rest this many times as long as they worked, and at least the second figure.
-inline constexpr int kStandbyRestFactor = 3;
 inline constexpr Duration kStandbyPeriod = 5s;
-// Offering a file again mends what its runner-up has evicted meanwhile.
-inline constexpr Duration kOfferAgainAfter = 10min;
-// Copies and standbys evict only cold entries: they are declined once this many tenths of the disk cache are hot.
+// Copies and standbys are declined once this many tenths of the disk cache hold what is worth as much.
 inline constexpr uint64_t kMostHotTenths = 8;
 
 // Stages.

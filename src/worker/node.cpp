@@ -12,7 +12,7 @@
 #include "store/database_id.h"
 #include "worker/cache_keeper.h"
 #include "worker/disk_watch.h"
-#include "worker/handover/handover.h"
+#include "worker/handover/join.h"
 #include "worker/handover/owner_warmer.h"
 #include "worker/handover/standbys.h"
 #include "worker/memory.h"
@@ -67,7 +67,7 @@ struct Work {
               {.on_new_file = std::bind_front(&Warmth::Prepare, &warmth),
                .on_handed_over = [this](catalog::FileId file, uint64_t bytes) { scans.NoteWarmed(file, bytes); },
                .queries_wait = [this] { return scans.ShortScansWait(); }}),
-        handover(shelf, neighbours, caller),
+        handover(shelf, neighbours, caller, options.threads),
         executor({EmptiedDir(options.dir / "scratch") / "spill", memory.operators,
                   Writes(options, store, caller, warmer, reader.cache())},
                  reader),
@@ -188,10 +188,16 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
       });
       state.working = true;
       state.Announce(placement::pb::Member::WARMING);
-      state.work->handover.Join([&](catalog::FileId file) { state.work->scans.NoteWarmed(file, 0); }, stop);
+      Work& work = *state.work;
+      Join::Hooks hooks{.on_warm = [&](catalog::FileId file) { work.scans.NoteWarmed(file, 0); },
+                        .on_ready = [&] { state.Announce(placement::pb::Member::READY); },
+                        .fetch =
+                            [&](const auto& wanted, const std::stop_token& ended, const Join::OfFile& on_done) {
+                              work.warmth.FetchNoted(wanted, ended, on_done, /*asks_peers=*/false);
+                            }};
+      Join(work.shelf, state.neighbours, work.handover, work.caller, options.threads, std::move(hooks), stop).Run();
       if (stop.stop_requested()) return;
-      state.Announce(placement::pb::Member::READY);
-      state.work->warmth.Start();
+      work.warmth.Start();
       RunBehindQueries();
       Standbys(state.work->shelf, state.neighbours, state.work->handover).KeepUntil(stop);
     } catch (const std::exception& error) {

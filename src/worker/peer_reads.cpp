@@ -1,5 +1,6 @@
 #include "worker/peer_reads.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -12,6 +13,8 @@ namespace varve::worker {
 namespace {
 
 constexpr size_t kCopiesOnDisk = 2;
+// Of one earlier owner at a time. That fills 1 Gbit/s over a round trip of 8 ms.
+constexpr uint64_t kMostBytesAsked = 1 << 20;
 
 }  // namespace
 
@@ -50,6 +53,8 @@ std::optional<cache::Found> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
   if (!chunk.form.empty()) request.mutable_read()->add_entries()->set_name(chunk.form);
   request.mutable_read()->add_entries()->set_name(cache::EntryName(chunk));
   for (const std::string& holder : neighbours_.OtherHolders(chunk.file)) {
+    if (!AwaitRoom(holder, chunk.range.length)) continue;
+    const absl::Cleanup give_back = [&] { FreeRoom(holder, chunk.range.length); };
     const auto reply = Ask(holder, kHandoverService, request.SerializeAsString(), chunk.range.length);
     pb::Entries found;
     if (!reply || !found.ParseFromString(*reply) || found.entries().empty()) continue;
@@ -57,6 +62,27 @@ std::optional<cache::Found> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
     return cache::Found{cache::Chunk::Of(std::move(*entry.mutable_content())), entry.name() == chunk.form};
   }
   return std::nullopt;
+}
+
+// After a restart, every stand-in's misses would queue on that one worker's link, in front of its own answers.
+bool PeerReads::AwaitRoom(const std::string& holder, uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  const auto has_room = [&] { return asked_[holder].bytes < kMostBytesAsked; };
+  const auto is_decided = [&] { return has_room() || Now() < asked_[holder].crowded_until; };
+  if (!room_freed_.wait_for(lock, schedule::kPeerSilenceLimit, is_decided)) {
+    asked_[holder].crowded_until = Now() + schedule::kShunFor;
+    room_freed_.notify_all();
+  }
+  if (!has_room()) return false;
+  asked_[holder].bytes += bytes;
+  return true;
+}
+
+void PeerReads::FreeRoom(const std::string& holder, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  if (const auto asked = asked_.find(holder); asked != asked_.end() && (asked->second.bytes -= bytes) == 0)
+    asked_.erase(asked);
+  room_freed_.notify_all();
 }
 
 std::optional<cache::Found> PeerReads::ReadJoined(const cache::ChunkId& chunk) {

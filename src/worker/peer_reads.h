@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -39,6 +40,14 @@ class PeerReads {
     Instant shunned_until;
   };
 
+  struct Asked {
+    uint64_t bytes = 0;
+    Instant crowded_until;  // Until then, no read waits for room.
+  };
+
+  // False if the store is likely to be quicker. Otherwise the caller owes a FreeRoom.
+  bool AwaitRoom(const std::string& holder, uint64_t bytes);
+  void FreeRoom(const std::string& holder, uint64_t bytes);
   // Empty if the peer is shunned, fails or falls silent. The reply is expected to stand for `bytes` of a file.
   std::optional<std::string> Ask(const std::string& peer, const char* service, std::string request, uint64_t bytes);
   bool AwaitWhileItAnswers(const std::string& peer, const std::future<std::string>& reply);
@@ -46,7 +55,9 @@ class PeerReads {
   net::Caller& caller_;
   const Neighbours& neighbours_;
   std::mutex mutex_;
-  std::map<std::string, Peer> peers_;  // Those that were asked lately.
+  std::map<std::string, Peer> peers_;   // Those that were asked lately.
+  std::map<std::string, Asked> asked_;  // By the ReadOwn calls that are under way.
+  std::condition_variable room_freed_;
   schedule::FetchRate rate_;
 };
 

@@ -137,7 +137,7 @@ void Warmth::WriteNote() {
 }
 
 void Warmth::FetchNoted(const std::function<bool(catalog::FileId)>& wanted, const std::stop_token& stop,
-                        const OfFile& on_done) {
+                        const OfFile& on_done, bool asks_peers) {
   const Instant began = Now();
   std::vector<scan::pb::HotFile> noted;
   Attempt("read what was hot", [&] {
@@ -150,7 +150,7 @@ void Warmth::FetchNoted(const std::function<bool(catalog::FileId)>& wanted, cons
     if (IsOwn(hot.file().id())) residence_.heat().Inherit(hot);
   }
   const auto reads = std::make_shared<cache::ReadContext>();
-  reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers_);
+  if (asks_peers) reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers_);
   const auto window = std::make_shared<Window>();
   window->on_done = on_done;
   const auto await_fewer_than = [&](size_t row_groups) {

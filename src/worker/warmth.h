@@ -32,7 +32,7 @@ class Warmth {
   // Fetches the noted files that are `wanted` when their turn comes, hottest first, up to half of the cache. `on_done`
   // is called on other threads, and never after this returns.
   void FetchNoted(const std::function<bool(catalog::FileId)>& wanted, const std::stop_token& stop,
-                  const OfFile& on_done = {});
+                  const OfFile& on_done = {}, bool asks_peers = true);
   // Converts a new file, whose chunks are in the cache: the columns that are hot in its kind, or if none is,
   // `expected`. Waits for that only briefly.
   void Prepare(const catalog::pb::DataFile& file, scan::Residence::Columns expected);

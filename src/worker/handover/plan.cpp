@@ -17,10 +17,16 @@ constexpr uint64_t kReplacedDivisor = 2;
 constexpr uint32_t kUsesThatShowTraffic = 16;
 // Moving one this small costs less than a miss.
 constexpr uint64_t kSmallEntryBytes = 16 << 10;
+// A standby is worth as much as an entry of the worker's own with one part in so many of its uses.
+constexpr uint32_t kStandbyWorthDivisor = 4;
 
 bool IsHot(const pb::Entry& entry) { return cache::Heat{entry.uses()}.hot(); }
 
+double BytesRead(const pb::Entry& entry) { return static_cast<double>(entry.size()) * entry.uses(); }
+
 }  // namespace
+
+catalog::FileId FileOf(const pb::Entry& entry) { return cache::FileOfEntry(entry.name()).value_or(0); }
 
 bool Hotter(const pb::Entry& a, const pb::Entry& b) {
   return std::pair(a.joined() && IsHot(a), a.uses()) > std::pair(b.joined() && IsHot(b), b.uses());
@@ -42,6 +48,14 @@ Room Room::Of(uint64_t capacity_bytes, uint64_t used_bytes, size_t givers) {
   return {.for_hot = std::max(free, capacity_bytes / kReplacedDivisor / givers), .for_cold = free / givers};
 }
 
+bool StandbyRoom::Take(uint32_t uses, uint64_t bytes) {
+  const uint32_t worth = std::max(uses / kStandbyWorthDivisor, cache::Heat::kHotUses);
+  if (!all_.Fits(worth, bytes) && !standbys_.Fits(worth, bytes)) return false;
+  all_.Add(worth, bytes);
+  standbys_.Add(worth, bytes);
+  return true;
+}
+
 std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room) {
   std::ranges::stable_sort(candidates, Hotter, &Move::entry);
   std::vector<Move> chosen;
@@ -57,28 +71,60 @@ std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room) {
 }
 
 void GroupByFile(std::vector<Move>& moves) {
-  const auto file_of = [](const Move& move) { return cache::FileOfEntry(move.entry.name()).value_or(0); };
+  const auto file_of = [](const Move& move) { return FileOf(move.entry); };
   absl::flat_hash_map<catalog::FileId, size_t> places;
   for (const Move& move : moves) places.try_emplace(file_of(move), places.size());
   std::ranges::stable_sort(moves, {},
                            [&](const Move& move) { return move.entry.joined() ? 0 : 1 + places.at(file_of(move)); });
 }
 
+JoinProgress::JoinProgress(std::span<const Move> hot, std::span<const Move> lacking) {
+  for (const Move& move : hot) all_reads_ += move.entry.joined() ? 0 : BytesRead(move.entry);
+  for (const Move& move : lacking) {
+    File& file = lacking_[FileOf(move.entry)];
+    ++file.entries;
+    file.reads += BytesRead(move.entry);
+    lacking_reads_ += BytesRead(move.entry);
+  }
+}
+
+bool JoinProgress::Claim(catalog::FileId file, Source source) {
+  const auto found = lacking_.find(file);
+  if (found == lacking_.end()) return false;
+  if (!found->second.source) found->second.source = source;
+  return found->second.source == source;
+}
+
+bool JoinProgress::NotePulled(const pb::Entry& entry) {
+  if (--lacking_.at(FileOf(entry)).entries > 0) return false;
+  NoteFetched(FileOf(entry));
+  return true;
+}
+
+void JoinProgress::NoteFetched(catalog::FileId file) {
+  if (const auto done = lacking_.extract(file)) lacking_reads_ -= done.mapped().reads;
+}
+
 MoveQueue::MoveQueue(std::vector<Move> moves) {
   for (size_t place = 0; Move& move : moves) by_peer_[move.peer].emplace_back(place++, std::move(move.entry));
 }
 
-std::optional<MoveQueue::Batch> MoveQueue::Next() {
-  const auto first = std::ranges::min_element(by_peer_, {}, [](const auto& peer) { return peer.second.front().first; });
-  if (first == by_peer_.end()) return std::nullopt;
-  Batch batch{first->first};
-  auto& waiting = first->second;
-  for (; batch.bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
-    batch.bytes += waiting.front().second.size();
-    *batch.entries.add_entries() = std::move(waiting.front().second);
+std::optional<MoveQueue::Batch> MoveQueue::Next(const Filter& is_wanted) {
+  while (!by_peer_.empty()) {
+    const auto first =
+        std::ranges::min_element(by_peer_, {}, [](const auto& peer) { return peer.second.front().first; });
+    Batch batch{first->first};
+    auto& waiting = first->second;
+    for (; batch.bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
+      pb::Entry& entry = waiting.front().second;
+      if (is_wanted && !is_wanted(entry)) continue;
+      batch.bytes += entry.size();
+      *batch.entries.add_entries() = std::move(entry);
+    }
+    if (waiting.empty()) by_peer_.erase(first);
+    if (!batch.entries.entries().empty()) return batch;
   }
-  if (waiting.empty()) by_peer_.erase(first);
-  return batch;
+  return std::nullopt;
 }
 
 }  // namespace varve::worker

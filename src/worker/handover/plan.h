@@ -1,10 +1,16 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
+#include <numeric>
 #include <optional>
+#include <ranges>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,12 +23,16 @@
 namespace varve::worker {
 
 inline constexpr uint64_t kBatchBytes = schedule::kTransferBatchBytes;
+// A standby's owner shows that it is still hot by offering it again.
+inline constexpr Duration kOfferAgainAfter = 2min;
 
 // An entry, and the address of the worker that it comes from or goes to.
 struct Move {
   std::string peer;
   pb::Entry entry;
 };
+
+catalog::FileId FileOf(const pb::Entry& entry);
 
 // Joined tables before all else, since every query on them waits for them.
 bool Hotter(const pb::Entry& a, const pb::Entry& b);
@@ -41,12 +51,77 @@ struct Room {
   uint64_t for_cold = 0;  // Less, since only hot entries are worth evicting others for.
 };
 
+// How much of some room is taken by entries of at least so many uses, give or take a factor of two.
+class HeatCensus {
+ public:
+  explicit HeatCensus(uint64_t room_bytes) : room_bytes_(room_bytes) {}
+
+  void Add(uint32_t uses, uint64_t bytes) { bytes_[std::bit_width(uses)] += bytes; }
+  // Beside those that are as hot.
+  bool Fits(uint32_t uses, uint64_t bytes) const {
+    return std::reduce(bytes_.begin() + std::bit_width(uses), bytes_.end(), bytes) <= room_bytes_;
+  }
+
+ private:
+  uint64_t room_bytes_;
+  std::array<uint64_t, 33> bytes_{};
+};
+
+// Which entries a cache keeps for others: those that are far hotter than what they push out, and in any case the
+// hottest, in a small part of it.
+class StandbyRoom {
+ public:
+  explicit StandbyRoom(uint64_t capacity_bytes)
+      : all_(capacity_bytes / 10 * schedule::kMostHotTenths), standbys_(capacity_bytes / kLeastShareDivisor) {}
+
+  void AddOwn(uint32_t uses, uint64_t bytes) { all_.Add(uses, bytes); }
+  // `uses` are those at its owner. Ask for the hottest first.
+  bool Take(uint32_t uses, uint64_t bytes);
+
+ private:
+  static constexpr uint64_t kLeastShareDivisor = 10;
+
+  HeatCensus all_;
+  HeatCensus standbys_;
+};
+
 // The hottest moves that fit, hottest first, and one for each name.
 std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room);
 
 // Brings each file's moves together, behind those of joined tables, so that whole files become warm early. The moves
 // must be hottest first, and so will the files be.
 void GroupByFile(std::vector<Move>& moves);
+
+// The files that a joining worker lacks, and where each is coming from.
+class JoinProgress {
+ public:
+  enum class Source { kPeers, kStore };
+
+  // Of the `hot` entries of its files, it is to get `lacking`.
+  JoinProgress(std::span<const Move> hot, std::span<const Move> lacking);
+
+  // The first to ask gets the whole file.
+  bool Claim(catalog::FileId file, Source source);
+  // Says whether that was its file's last.
+  bool NotePulled(const pb::Entry& entry);
+  void NoteFetched(catalog::FileId file);
+
+  // Whether queries would find nearly all the bytes that they read.
+  bool is_nearly_warm() const { return lacking_reads_ < kNegligibleShare * all_reads_; }
+
+ private:
+  static constexpr double kNegligibleShare = 0.02;
+
+  struct File {
+    size_t entries = 0;
+    double reads = 0;  // In bytes.
+    std::optional<Source> source;
+  };
+
+  std::map<catalog::FileId, File> lacking_;
+  double all_reads_ = 0;
+  double lacking_reads_ = 0;
+};
 
 // Deals moves out in batches of about kBatchBytes, each for the peer with the earliest move left.
 class MoveQueue {
@@ -59,8 +134,11 @@ class MoveQueue {
 
   explicit MoveQueue(std::vector<Move> moves);
 
-  std::optional<Batch> Next();
+  // Drops the moves that are not wanted when their turn comes. An empty filter wants all.
+  using Filter = std::function<bool(const pb::Entry&)>;
+  std::optional<Batch> Next(const Filter& is_wanted = {});
   void GiveUp(const std::string& peer) { by_peer_.erase(peer); }
+  auto peers() const { return by_peer_ | std::views::keys; }
 
  private:
   std::map<std::string, std::deque<std::pair<size_t, pb::Entry>>> by_peer_;  // With their places in the order.

@@ -13,6 +13,8 @@ namespace {
 
 // More than can move in the time that a handover has.
 constexpr size_t kMostListed = 200'000;
+// Its owner offers it again twice in this time.
+constexpr Duration kStandbyLifetime = 5 * kOfferAgainAfter / 2;
 constexpr Duration kLullCheckPeriod = 4ms;
 
 cache::Chunk ContentOf(const pb::Entry& entry) {
@@ -29,23 +31,33 @@ std::string Shelf::Answer(const std::string& request_bytes) {
   pb::HandoverRequest request;
   if (!request.ParseFromString(request_bytes)) throw Error(sqlstate::kProtocolViolation, "malformed handover request");
   if (closed_ && (request.has_offer() || request.has_give())) throw Error(sqlstate::kUnavailable, "it is leaving");
-  if (request.yields()) AwaitLull();
+  const auto in_turn = [&](pb::Entries& entries, const auto& work) {
+    Instant began = Now();
+    if (request.yields()) AwaitLull();
+    const Duration yielded = Now() - began;
+    Pace(entries);
+    began = Now();
+    std::invoke(work, this, entries);
+    return (yielded + (Now() - began)) / 1us;
+  };
   switch (request.kind_case()) {
     case pb::HandoverRequest::kList:
       return ListFor(request.list()).SerializeAsString();
     case pb::HandoverRequest::kPull:
-      TakeOut(*request.mutable_pull());
+      request.mutable_pull()->set_busy_us(in_turn(*request.mutable_pull(), &Shelf::Pack));
       return request.pull().SerializeAsString();
     case pb::HandoverRequest::kRead:
       Fill(*request.mutable_read(), 1);
       return request.read().SerializeAsString();
     case pb::HandoverRequest::kOffer:
       return Accept(request.offer(), request.is_standby()).SerializeAsString();
-    case pb::HandoverRequest::kGive:
-      PutIn(request.give());
+    case pb::HandoverRequest::kGive: {
+      pb::Entries reply;
+      reply.set_busy_us(in_turn(*request.mutable_give(), &Shelf::Unpack));
       if (request.has_new_file() && hooks_.on_new_file)
         hooks_.on_new_file(request.new_file(), {std::from_range, request.expected_columns()});
-      return {};
+      return reply.SerializeAsString();
+    }
     case pb::HandoverRequest::kKeep:
       for (const pb::HandoverRequest::File& file : request.keep().files()) {
         if (hooks_.on_handed_over) hooks_.on_handed_over(file.id(), file.hot_bytes());
@@ -95,26 +107,51 @@ std::vector<Move> Shelf::Choose(std::vector<Move> offered, size_t givers) const 
 }
 
 std::vector<Move> Shelf::ChooseSpare(std::vector<Move> offered) {
-  std::erase_if(offered, [&](const Move& move) { return !Wants(move.entry); });
-  const std::lock_guard lock(hot_mutex_);
-  if (Now() - hot_counted_at_ > schedule::kStandbyPeriod) {
-    hot_counted_at_ = Now();
-    hot_bytes_ = 0;
-    cache_.ForEach([&](std::string_view, uint64_t bytes, cache::Heat heat) { hot_bytes_ += heat.hot() ? bytes : 0; });
+  std::ranges::stable_sort(offered, Hotter, &Move::entry);
+  const Instant now = Now();
+  std::unique_lock lock(standby_mutex_);
+  if (!standby_room_) {
+    lock.unlock();
+    RenewStandbys();
+    lock.lock();
   }
-  const uint64_t most = cache_.capacity_bytes() / 10 * schedule::kMostHotTenths;
-  std::vector<Move> chosen = ChooseMoves(std::move(offered), {.for_hot = most - std::min(most, hot_bytes_)});
-  for (const Move& move : chosen) hot_bytes_ += move.entry.size();
-  return chosen;
+  std::erase_if(offered, [&](const Move& move) {
+    const pb::Entry& entry = move.entry;
+    if (!standbys_.contains(entry.name()) && !standby_room_->Take(entry.uses(), entry.size())) return true;
+    standbys_[entry.name()] = {entry.uses(), entry.size(), now};
+    return !Wants(entry);
+  });
+  return offered;
+}
+
+void Shelf::RenewStandbys() {
+  const Instant now = Now();
+  const std::lock_guard lock(standby_mutex_);
+  absl::erase_if(standbys_, [&](const auto& standby) { return now - standby.second.offered > kStandbyLifetime; });
+  StandbyRoom& room = standby_room_.emplace(cache_.capacity_bytes());
+  cache_.ForEach([&](std::string_view name, uint64_t bytes, cache::Heat heat) {
+    if (heat.hot() && !standbys_.contains(name)) room.AddOwn(heat.uses, bytes);
+  });
+  std::vector<decltype(standbys_)::iterator> hottest;
+  for (auto standby = standbys_.begin(); standby != standbys_.end(); ++standby) hottest.push_back(standby);
+  std::ranges::sort(hottest, std::greater(), [](const auto& standby) { return standby->second.uses; });
+  for (const auto& standby : hottest) {
+    room.Take(standby->second.uses, standby->second.bytes) ? cache_.Renew(standby->first) : standbys_.erase(standby);
+  }
 }
 
 pb::Entries Shelf::Accept(const pb::Entries& offer, bool is_standby) {
   std::vector<Move> offered;
   for (const pb::Entry& entry : offer.entries()) offered.push_back({.entry = entry});
   pb::Entries reply;
-  auto chosen =
-      is_standby ? ChooseSpare(std::move(offered)) : Choose(std::move(offered), neighbours_.view()->draining());
-  for (Move& move : chosen) *reply.add_entries() = std::move(move.entry);
+  if (is_standby) {
+    // They are past probation, but not in use here.
+    for (Move& move : ChooseSpare(std::move(offered)))
+      (*reply.add_entries() = std::move(move.entry)).set_uses(cache::Heat::kHotUses);
+    return reply;
+  }
+  for (Move& move : Choose(std::move(offered), neighbours_.view()->draining()))
+    *reply.add_entries() = std::move(move.entry);
   for (const pb::Entry& entry : offer.entries()) {
     if (!IsInUse(entry) || Wants(entry) || cache_.TierOf(entry.name()) != cache::DiskCache::Tier::kDisk) continue;
     (*reply.add_entries() = entry).set_is_on_disk(true);
@@ -124,21 +161,29 @@ pb::Entries Shelf::Accept(const pb::Entries& offer, bool is_standby) {
 
 uint64_t Shelf::TakeOut(pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
+  Pack(entries);
+  return bytes;
+}
+
+void Shelf::Pack(pb::Entries& entries) {
   Fill(entries, entries.entries_size());
   for (pb::Entry& entry : *entries.mutable_entries()) {
     if (!entry.has_content() || !cache::IsColumnEntry(entry.name())) continue;
     entry.set_content(cache::EncodeBlocks(0, entry.content(), /*packs=*/true));
     entry.set_is_packed(true);
   }
-  return bytes;
 }
 
 uint64_t Shelf::PutIn(const pb::Entries& entries) {
   const uint64_t bytes = Pace(entries);
+  Unpack(entries);
+  return bytes;
+}
+
+void Shelf::Unpack(const pb::Entries& entries) {
   for (const pb::Entry& entry : entries.entries()) {
     entry.has_content() && Wants(entry) ? Keep(entry) : void(Load(entry));
   }
-  return bytes;
 }
 
 void Shelf::Keep(const pb::Entry& entry) try {
@@ -150,6 +195,12 @@ void Shelf::Keep(const pb::Entry& entry) try {
   if (IsInUse(entry)) cache_.Get(entry.name());
 } catch (const Error& error) {
   spdlog::debug("cannot unpack an entry, as on a CPU without pdep: {}", error.what());
+}
+
+void Shelf::LoadPresent(std::span<const Move> moves, const std::stop_token& stop) {
+  for (const Move& move : moves) {
+    if (stop.stop_requested() || !Load(move.entry)) return;
+  }
 }
 
 bool Shelf::Load(const pb::Entry& entry) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -35,25 +37,31 @@ class Shelf {
   std::vector<pb::Entry> List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const;
   // Those worth making here, of the moves that `givers` workers offer.
   std::vector<Move> Choose(std::vector<Move> offered, size_t givers) const;
-  // The same for moves that nothing depends on, which must not push hot entries out.
+  // The same for moves that nothing depends on, as StandbyRoom decides.
   std::vector<Move> ChooseSpare(std::vector<Move> offered);
+  // No query reads a standby, so a cache would soon evict it. Call this every few seconds.
+  void RenewStandbys();
   bool Has(const pb::Entry& entry) const { return cache_.ContainsOnDisk(entry.name()); }
   bool Wants(const pb::Entry& entry) const;
   // These two wait for their turn, and return the bytes moved.
   uint64_t TakeOut(pb::Entries& entries);
   uint64_t PutIn(const pb::Entries& entries);
-  // Brings an entry that is in use from the disk into memory, so that no query has to. False once memory is full.
+  // Brings those that are in use from the disk into memory, so that no query has to.
+  void LoadPresent(std::span<const Move> moves, const std::stop_token& stop);
+
+ private:
+  // False once memory is full.
   bool Load(const pb::Entry& entry);
   // Moving bytes takes the cores that queries need, so it is better done between their bursts.
   void AwaitLull() const;
-
- private:
   pb::Entries ListFor(const pb::HandoverRequest::List& request) const;
   pb::Entries Accept(const pb::Entries& offer, bool is_standby);
   // Adds their content, and drops those that are not cached or come after the `most` that are.
   void Fill(pb::Entries& entries, int most);
   void Keep(const pb::Entry& entry);
   uint64_t Pace(const pb::Entries& entries);
+  void Pack(pb::Entries& entries);
+  void Unpack(const pb::Entries& entries);
 
   cache::DiskCache& cache_;
   const Neighbours& neighbours_;
@@ -61,9 +69,15 @@ class Shelf {
   std::atomic<bool> closed_ = false;
   std::mutex pacer_mutex_;
   Pacer pacer_;
-  std::mutex hot_mutex_;
-  uint64_t hot_bytes_ = 0;  // With those that were chosen since they were counted.
-  Instant hot_counted_at_;
+
+  struct Standby {
+    uint32_t uses = 0;  // At its owner.
+    uint64_t bytes = 0;
+    Instant offered;
+  };
+  std::mutex standby_mutex_;
+  absl::flat_hash_map<std::string, Standby> standbys_;  // With those that are still to come.
+  std::optional<StandbyRoom> standby_room_;             // With those that were chosen since it was counted.
 };
 
 }  // namespace varve::worker

@@ -18,9 +18,16 @@ class Standbys {
   void KeepUntil(const std::stop_token& stop);
 
  private:
-  struct Offered {
-    uint64_t heir_incarnation = 0;
+  struct Content {
+    bool operator==(const Content&) const = default;
+
+    int bits_of_uses = 0;
     uint64_t bytes = 0;
+  };
+  struct Offered {
+    std::string heir;
+    uint64_t heir_incarnation = 0;
+    Content content;
     Instant at;
   };
 

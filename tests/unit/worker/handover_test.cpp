@@ -86,6 +86,41 @@ TEST(HandoverPlan, TheWindowFillsALinkWithoutQueueingOnIt) {
   }
 }
 
+TEST(HandoverPlan, AFullCacheTakesTheHottestStandbys) {
+  StandbyRoom room(1000);
+  room.AddOwn(1000, 500);
+  room.AddOwn(4, 500);
+  EXPECT_TRUE(room.Take(64, 300));  // Far hotter than the half that makes way.
+  EXPECT_FALSE(room.Take(64, 1));
+  EXPECT_FALSE(room.Take(16, 1));
+
+  StandbyRoom thrashing(1000);
+  thrashing.AddOwn(1000, 1000);
+  EXPECT_TRUE(thrashing.Take(1000, 100));
+  EXPECT_FALSE(thrashing.Take(1000, 1));
+}
+
+TEST(HandoverPlan, EachFileOfAJoinHasOneSourceAndCountsByItsUses) {
+  using Source = JoinProgress::Source;
+  const auto move = [](catalog::FileId file, const char* part, uint32_t uses) {
+    return MoveOf("a", cache::EntryName(cache::EntryKind::kColumn, file, part), 10, uses);
+  };
+  const std::vector hot = {move(1, "a", 500), move(1, "b", 500), move(2, "a", 500), move(3, "a", 3)};
+  EXPECT_TRUE(JoinProgress(hot, std::span(hot).last(1)).is_nearly_warm());
+
+  JoinProgress progress(hot, hot);
+  EXPECT_TRUE(progress.Claim(2, Source::kStore));
+  EXPECT_FALSE(progress.Claim(9, Source::kStore));
+  const auto claim = [&](const pb::Entry& entry) { return progress.Claim(FileOf(entry), Source::kPeers); };
+  EXPECT_EQ(MoveQueue(hot).Next(claim).value_or(MoveQueue::Batch()).entries.entries_size(), 3);
+  EXPECT_FALSE(progress.Claim(1, Source::kStore));
+  EXPECT_FALSE(progress.NotePulled(hot[0].entry));
+  EXPECT_TRUE(progress.NotePulled(hot[1].entry));
+  EXPECT_FALSE(progress.is_nearly_warm());
+  progress.NoteFetched(2);
+  EXPECT_TRUE(progress.is_nearly_warm());
+}
+
 TEST(HandoverPlan, PacesToTheRateWithoutSavingUp) {
   Pacer pacer(1000);
   const Instant start(1h);
@@ -153,8 +188,9 @@ TEST(Shelf, DeclinesWhatItHasOnDiskAndEverythingOnceItLeaves) {
 }
 
 // As a worker that leaves does. Gives the bytes of content that were sent.
-uint64_t GiveAll(Side& giver, Side& heir) {
+uint64_t GiveAll(Side& giver, Side& heir, bool is_standby = false) {
   pb::HandoverRequest request;
+  request.set_is_standby(is_standby);
   for (const pb::Entry& entry : giver.shelf.List([](catalog::FileId, cache::Heat) { return true; }))
     *request.mutable_offer()->add_entries() = entry;
   pb::Entries wanted = heir.Ask(request);
@@ -214,6 +250,38 @@ TEST(Shelf, APullThatYieldsWaitsForALullButNotForEver) {
     shelf.Answer(request.SerializeAsString());
   }
   EXPECT_GT(looks, 1);
+}
+
+TEST(Shelf, ASaturatedSourceDoesNotPassForASlowLink) {
+  Side side;
+  Shelf shelf(side.cache, side.neighbours, 1 << 30, {.queries_wait = [] { return true; }});
+  for (const bool pulls : {true, false}) {
+    pb::HandoverRequest request;
+    pulls ? request.mutable_pull() : request.mutable_give();
+    request.set_yields(true);
+    pb::Entries reply;
+    ASSERT_TRUE(reply.ParseFromString(shelf.Answer(request.SerializeAsString())));
+    EXPECT_GE(Duration(reply.busy_us()), schedule::kLongestYield);
+  }
+}
+
+TEST(Shelf, AStandbyEntersAFullCacheAndOutlastsItsTraffic) {
+  const std::string content(16 << 10, 'x');
+  Side owner;
+  Side runner_up;
+  catalog::FileId next = 2;
+  const auto read_others = [&](int count) {
+    while (count-- > 0) runner_up.cache.Adopt(NameOf(next++), content, {3});
+  };
+  read_others(100);
+  owner.cache.Adopt(NameOf(1), content, {100});
+  EXPECT_EQ(GiveAll(owner, runner_up, /*is_standby=*/true), content.size());
+  for (int round = 0; round < 20; ++round) {
+    runner_up.shelf.RenewStandbys();
+    read_others(30);
+  }
+  EXPECT_EQ(runner_up.cache.TierOf(NameOf(1)), cache::DiskCache::Tier::kDisk);
+  EXPECT_EQ(runner_up.cache.HeatOnDisk(NameOf(1)).uses, cache::Heat::kHotUses);
 }
 
 TEST(Shelf, CoolingLetsNewFavouritesOvertakeOldOnes) {
