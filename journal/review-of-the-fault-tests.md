@@ -105,3 +105,13 @@ excuse, and no minimum fell. But two workloads had lost paths.
 `kNotAllowed`, and only for a take-over that the oracle had seen. It had come to accept "has taken this replica's address" with any code, whenever the
 address's mark existed, which is for ever and is the product's own doing. So did a notice. Both now need that code and a take-over
 that the scenario began, and the first also needs another process's witness or placeholder during the replica's life.
+
+## Row policies, chosen layouts and wide merges, checked by another developer, a model
+
+No seed, limit or timing changed, and no minimum fell. Old clients keep their names, and so their random numbers.
+
+| Change | Verdict |
+|---|---|
+| A policy on `stock`, and a guest (49e2288e) | Stricter. All other clients are administrators, whom no policy binds. One disruptive run had 3,917 operations, 50 of them the guest's reads, and no breach. A row too many and one too few, planted in its record, were both caught. The guest never writes or reads the past |
+| The run with `--chosen` (d2f6a69a) | Stricter: the two old runs are unchanged. Its one new excuse is for a `CLUSTER` by upkeep that changes no row of `visits`, a table that they lack. Read, not run |
+| Merges in `tests/promises/aimed.py` (ba8efeb3) | Stricter: one more client, which may never fail, and one more needed path. It would see a lost or doubled row, but not a lost update of `rank`. Read, not run |
