@@ -318,9 +318,11 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
   const auto start = [&](sql::StatementContext context) {
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(context));
     if (query.may_scan) context.before_planning = [&call] { call.run->Approach(); };
+    const auto derived = context.derived;
     auto answer = services_.engine.Answer(query, call.parameters, std::move(context));
     services_.queries.NoteMayBeKept(call.statement.text);
-    if (query.may_scan) services_.upkeep.traffic().Offer(query, call.parameters, settings().all(), call.run);
+    if (query.may_scan && derived)
+      services_.upkeep.traffic().Offer(query, call.parameters, settings().all(), *derived, call.run);
     return answer;
   };
   sql::StatementContext context = ContextOfQuery(call);

@@ -24,7 +24,7 @@ constexpr size_t kMostCopies = 4;
 // Of the rows that a query spans: the cost of opening their files, which nothing spares.
 constexpr double kLeastShare = 0.002;
 // What any query costs besides its scan.
-constexpr double kFixedRows = 100'000;
+constexpr double kFixedRows = 400'000;
 // Of the cost that is left, for a tiny one. The gap between the two keeps the choice from flapping.
 constexpr double kGainToAdd = 0.006;
 constexpr double kGainToKeep = 0.002;

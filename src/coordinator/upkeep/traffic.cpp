@@ -25,10 +25,12 @@ constexpr Duration kAbandonedAfter = 7 * 24h;
 void Traffic::Start() { thread_ = std::jthread(std::bind_front(&Traffic::Work, this)); }
 
 void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
-                    const sql::SettingValues& settings, const std::shared_ptr<QueryRun>& run) {
+                    const sql::SettingValues& settings, const sql::DerivedUse& derived,
+                    const std::shared_ptr<QueryRun>& run) {
+  if (derived.rows_listed().empty()) return;  // A kept result needs nothing.
   runs_since_sample_.fetch_add(1, std::memory_order_relaxed);
-  if (Now() < next_sample_.load() || settings.at(sql::kDerivedFilesSetting) == "off") return;
-  Offered offered{query, {parameters.begin(), parameters.end()}, settings};
+  if (Now() < next_sample_.load()) return;
+  Offered offered{query, {parameters.begin(), parameters.end()}, settings, derived.rows_listed()};
   const std::lock_guard lock(mutex_);
   if (next_sample_.exchange(Instant::max()) == Instant::max()) return;
   offered.spending = {run, runs_since_sample_.exchange(0), std::exchange(last_sample_, Now())};
@@ -68,6 +70,7 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
     if (table->row_count() < kFewestRows || catalog::IsTemporary(table->definition().name.schema)) continue;
     OfTable& seen = tables_[table->definition().id];
     Sample& sample = seen.samples.emplace_back(scan);
+    sample.scan.rows = std::min(scan.rows, offered.rows_listed[table->definition().id]);
     const auto summary = std::ranges::find_if(needs.definitions, [&](const auto& each) {
       return each.need.kind() == catalog::pb::DerivedDefinition::SUMMARY &&
              each.table->definition().id == table->definition().id;

@@ -9,6 +9,7 @@
 
 #include "coordinator/services/services.h"
 #include "coordinator/upkeep/sample.h"
+#include "sql/derived/derived_use.h"
 
 namespace varve::coordinator {
 
@@ -21,9 +22,9 @@ class Traffic {
   void Start();
   void Stop() { thread_ = {}; }
 
-  // For a query that its user was allowed to run.
+  // For a query that its user was allowed to run, once it has been planned.
   void Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
-             const sql::SettingValues& settings, const std::shared_ptr<QueryRun>& run);
+             const sql::SettingValues& settings, const sql::DerivedUse& derived, const std::shared_ptr<QueryRun>& run);
   // The latest samples of each table that has had many new ones since it was last given.
   std::map<catalog::TableId, std::vector<Sample>> TakeNews();
   // How many of the workers' cores the queries that read it have lately kept busy.
@@ -42,6 +43,7 @@ class Traffic {
     sql::Query query;
     std::vector<pgtypes::Parameter> parameters;
     sql::SettingValues settings;
+    std::map<catalog::TableId, uint64_t> rows_listed;
     Spending spending;
   };
   struct OfTable {

@@ -15,6 +15,7 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
   bool uses_any = false;
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
+    if (data && data->table) derived->NoteListed(data->table->definition().id, RowsInFiles(*data));
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
     if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, plan, scan, share); }) &&

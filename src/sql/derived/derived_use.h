@@ -51,6 +51,9 @@ class DerivedUse {
   std::vector<const catalog::DerivedSet*> SetsFor(const catalog::TableDefinition& table,
                                                   catalog::pb::DerivedDefinition::Kind kind) const;
 
+  // Pruning has left a scan so many of the table's rows.
+  void NoteListed(catalog::TableId table, uint64_t rows) { rows_listed_[table] = std::max(rows_listed_[table], rows); }
+  const std::map<catalog::TableId, uint64_t>& rows_listed() const { return rows_listed_; }
   // A scan of the table reads the set in place of so many of its files.
   void NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files);
   // The reason reads like "it lacks the column price".
@@ -76,6 +79,7 @@ class DerivedUse {
   const std::function<void(std::string)> show_;
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
   std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
+  std::map<catalog::TableId, uint64_t> rows_listed_;
   mutable bool was_offered_ = false;
   bool has_given_up_ = false;
 };
