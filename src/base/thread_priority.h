@@ -21,4 +21,6 @@ inline void RunBehindQueries(pid_t thread = 0, int niceness = kBehindQueries) {
               std::max(getpriority(PRIO_PROCESS, thread), getpriority(PRIO_PROCESS, getpid()) + niceness));
 }
 
+inline bool RunsBehindQueries() { return getpriority(PRIO_PROCESS, 0) > getpriority(PRIO_PROCESS, getpid()); }
+
 }  // namespace varve

@@ -85,8 +85,12 @@ struct ScanQueue::Scan {
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
     return !unstarted.empty() && credit_bytes > 0 && !needs_room && (!changed_lanes || turns < threads);
   }
+  // Upkeep is light only if queries suffer until it ends. Then it stays so, and none overtakes it.
+  bool is_hurried() const { return is_background && is_light; }
   // The scan with the earliest goes next.
-  Instant due() const { return last_served + std::min(service, kLongestSetback) + turns * kLongestSlice; }
+  Instant due() const {
+    return last_served + std::min(service, is_hurried() ? Duration() : kLongestSetback) + turns * kLongestSlice;
+  }
 
   pb::FromWorker NewMessage() const {
     pb::FromWorker message;
@@ -357,7 +361,9 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
   const Duration elapsed = now - turn.began;
   if (turn.stuck || turn.lane != turn.scan->lane) return true;
   // Only a batch can show that the scan sends too much to be short.
-  if (turn.lane == Lane::kShort && turn.scan->output_bytes + turn.output_bytes >= kLongOutputBytes) return true;
+  if (turn.lane == Lane::kShort && !turn.scan->is_hurried() &&
+      turn.scan->output_bytes + turn.output_bytes >= kLongOutputBytes)
+    return true;
   if (elapsed < kShortestSlice) return false;
   // Joins that spill are built again in every turn.
   if (turn.lane == Lane::kLong && elapsed < kSliceOverSetup * turn.setup) return false;
@@ -370,7 +376,7 @@ bool ScanQueue::ShouldMakeWay(const Turn& turn, Instant now) const {
 
 bool ScanQueue::IsStuck(Turn& turn, Duration time, Duration cpu) {
   Scan& scan = *turn.scan;
-  if (cpu >= kLongService) scan.is_light = false;
+  if (cpu >= kLongService && !scan.is_hurried()) scan.is_light = false;
   scan.had_long_unit |= cpu >= kRunawayShortUnit;
   const Duration long_unit = scan.is_on_trial ? kLongUnitOnTrial : kLongUnit;
   if (!scan.is_light && (cpu >= long_unit || turn.attachment->WaitsForMemory())) scan.lane = Lane::kLong;
@@ -427,10 +433,10 @@ void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant no
   scan.computing_time += Duration(batch.cpu_us()) / std::max(scan.turns + 1, threads_);
   scan.output_bytes += OutputBytes(batch);
   scan.kept_bytes += batch.kept().stored_bytes();
-  if (scan.computing_time >= kLongService) scan.is_light = false;
+  if (scan.computing_time >= kLongService && !scan.is_hurried()) scan.is_light = false;
   if (scan.running_time >= (scan.is_light ? kLongHold : kLongService) || scan.output_bytes >= kLongOutputBytes ||
       scan.kept_bytes >= kLongInputBytes) {
-    scan.lane = Lane::kLong;
+    if (!scan.is_hurried()) scan.lane = Lane::kLong;
   }
   scan.last_served = last_batch_ = now;
   // Copies do not help a worker that waits for the network.

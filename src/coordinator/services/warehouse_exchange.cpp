@@ -92,7 +92,7 @@ class DispatchingExchange : public sql::Exchange {
   }
 
   bool is_admitted = true;
-  bool gives_way = false;
+  Pace pace = Pace::kAsQueries;
 
  private:
   schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
@@ -100,8 +100,8 @@ class DispatchingExchange : public sql::Exchange {
     fragment.is_background = !is_admitted;
     if (is_admitted && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
-    request.is_long = gives_way || run_->ticket().is_long();
-    request.is_light = run_->IsLight();
+    request.is_long = pace == Pace::kBehindQueries || run_->ticket().is_long();
+    request.is_light = is_admitted ? run_->IsLight() : pace == Pace::kHurried;
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     if (!is_stage) return request;
     if (query_ == 0) {
@@ -149,12 +149,12 @@ std::shared_ptr<sql::Exchange> WarehouseExchange(const Services& services, std::
 
 std::shared_ptr<sql::Exchange> UnadmittedExchange(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
                                                   const std::string& warehouse, std::shared_ptr<QueryRun> run,
-                                                  bool gives_way) {
+                                                  Pace pace) {
   Settings settings(services.engine, "");
   settings.Set("warehouse", warehouse);
   auto exchange = std::make_shared<DispatchingExchange>(services, std::move(snapshot), settings, std::move(run));
   exchange->is_admitted = false;
-  exchange->gives_way = gives_way;
+  exchange->pace = pace;
   return exchange;
 }
 

@@ -16,9 +16,15 @@ void RequireWarehouse(catalog::Snapshot& snapshot, const std::string& name);
 std::shared_ptr<sql::Exchange> WarehouseExchange(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
                                                  const Settings& settings, std::shared_ptr<QueryRun> run);
 
+enum class Pace {
+  kBehindQueries,
+  kAsQueries,  // Which give way once they prove long.
+  kHurried,    // It never gives way.
+};
+
 // For the cluster's own work, which does not compete with the users for their places.
 std::shared_ptr<sql::Exchange> UnadmittedExchange(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
                                                   const std::string& warehouse, std::shared_ptr<QueryRun> run,
-                                                  bool gives_way);
+                                                  Pace pace);
 
 }  // namespace varve::coordinator

@@ -20,7 +20,7 @@ struct BuildJob {
   std::vector<catalog::pb::DataFile> sources;  // All live in the table.
   // The parts that have some of those data files, and that the new one replaces.
   std::vector<const catalog::DerivedPart*> replaced;
-  bool is_hurried = false;  // As Upkeep::IsHurried.
+  bool is_hurried = false;  // It does not give way to queries.
 };
 
 // What one job may use. Whatever it uploads that its part does not name is swept.

@@ -117,8 +117,11 @@ class Chooser {
 
     Choice choice{.gain = 1 - Total(best) / Least(CostsOf(before, /*as_built=*/true), with_fixed_).sum()};
     for (const Option& copy : best.copies) choice.definitions.push_back(copy.definition);
-    for (const SummaryPick& pick : best.summaries)
+    const Costs with_copies = CostsWith(best.copies);
+    for (const SummaryPick& pick : best.summaries) {
       choice.definitions.push_back(pick.definition ? *pick.definition : rules_.Define(pick.traits));
+      choice.gains[catalog::IdOf(choice.definitions.back())] = Gain({.costs = CostsOf({{}, {pick}})}, with_copies);
+    }
     return choice;
   }
 

@@ -43,6 +43,7 @@ struct Situation {
 struct Choice {
   Definitions definitions;
   double gain = 0;  // The share of the samples' present cost that building the rest of them spares.
+  std::map<catalog::DefinitionId, double> gains;  // In rows, of each summary if it were the only one.
 };
 
 // The sorted copies and summaries, besides the fixed ones, that spare the samples the most rows for each byte. What was

@@ -46,11 +46,13 @@ std::optional<NewFiles> WriteCells(
     writing = WritingExchange::Into(context, std::move(keys),
                                     ReadyWorkers(tools.services, catalog::kDefaultWarehouse).size());
     writing->plan = PlanOf(layout, tools.ticket);
+    writing->plan->set_is_hurried(job.is_hurried);
   }
   const auto cells = compute(sql::SummaryWork(tools.services.engine, std::move(context), *tools.table, summary));
   if (!cells) return std::nullopt;
-  NewFiles files =
-      tools.services.loader.WriteRows(*cells, {layout, [&] { return tools.upload.NewFileId(); }}, *tools.cancel);
+  NewFiles files = tools.services.loader.WriteRows(
+      *cells, {.table = layout, .new_file_id = [&] { return tools.upload.NewFileId(); }, .is_hurried = job.is_hurried},
+      *tools.cancel);
   if (writing) {
     by_workers.Add(writing->files.size());
     files.append_range(writing->files);

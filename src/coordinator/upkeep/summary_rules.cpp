@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "coordinator/upkeep/spread.h"
+#include "sql/derived/copy_order.h"
 #include "sql/engine/summary_work.h"
 #include "sql/summary/definitions.h"
 
@@ -14,6 +15,7 @@ using sql::pb::Summary;
 
 constexpr uint64_t kSoundedRows = 1 << 23;
 constexpr size_t kSamplesForEachUse = 300;
+constexpr uint64_t kMostValuesOfKey = 1 << 19;
 constexpr size_t kMostMeasures = 24;
 constexpr double kGrowthToWhole = 1.5;
 constexpr double kBytesOfKey = 0.3;
@@ -33,7 +35,7 @@ auto CountedIn(const Summary& summary) {
 }
 
 // From the middle of the table, where compaction has had its time.
-std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table) {
+std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table, uint64_t most_rows = kSoundedRows) {
   std::vector<catalog::pb::DataFile> files;
   uint64_t passed = 0;
   uint64_t rows = 0;
@@ -41,7 +43,7 @@ std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table) {
     passed += file.row_count();
     if (passed < table.row_count() / 2) continue;
     rows += file.row_count();
-    if (rows > kSoundedRows && !files.empty()) break;
+    if (rows > most_rows && !files.empty()) break;
     files.push_back(std::move(file));
   }
   return files;
@@ -49,7 +51,7 @@ std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table) {
 
 struct Sounder {
   // Empty if it cannot be counted.
-  const std::vector<double>& Ask(const std::string& question, const Summary& summary,
+  const std::vector<double>& Ask(const std::string& question, const Summary& summary, uint64_t rows,
                                  const std::function<std::vector<double>(const sql::SummaryWork&)>& count) const {
     // A table that has doubled is asked again.
     const std::string key =
@@ -58,7 +60,8 @@ struct Sounder {
     if (const auto known = soundings.find(key); known != soundings.end()) return known->second;
     std::vector<double> answer;
     try {
-      answer = count({tools.services.engine, tools.ContextOver(FilesToSound(*tools.table)), *tools.table, summary});
+      answer =
+          count({tools.services.engine, tools.ContextOver(FilesToSound(*tools.table, rows)), *tools.table, summary});
     } catch (const Error& error) {
       // What fails for its SQL or its data could not be built either.
       if (error.code().starts_with('5')) throw;
@@ -66,8 +69,18 @@ struct Sounder {
     return soundings[key] = std::move(answer);
   }
 
+  // Counting its classes would take seconds, only to find that no summary can have it.
+  bool IsHopeless(const sql::SummaryKey& key) const {
+    if (key.is_whole()) return tools.table->Summarize(key.column_id()).distinct_count() > kMostValuesOfKey;
+    return std::ranges::any_of(key.look_ups(), [&](const sql::SummaryLookUp& look_up) {
+      const auto table = tools.snapshot->FindTable({look_up.schema(), look_up.table()}, tools.snapshot->version());
+      return !table || table->row_count() > sql::kMostLookedUpRows;
+    });
+  }
+
   Spread ClassesOf(const Summary& one_key) const {
-    return SpreadOfSizes(Ask("classes", one_key, &sql::SummaryWork::SizesOfCells));
+    if (IsHopeless(one_key.keys(0))) return {};
+    return SpreadOfSizes(Ask("classes", one_key, kSoundedRows, &sql::SummaryWork::SizesOfCells));
   }
 
   // Whether rows that agree in `counted` may differ in `column`.
@@ -80,7 +93,7 @@ struct Sounder {
     const auto count = [](const sql::SummaryWork& work) {
       return std::vector<double>(1, work.FindFacts(nullptr).value_or({}).spreads_size());
     };
-    return counted != column && Ask("spreads", only, count) != std::vector{0.0};
+    return counted != column && Ask("spreads", only, kSoundedRows / 4, count) != std::vector{0.0};
   }
 
   const BuildTools& tools;
@@ -163,7 +176,8 @@ class SoundedRules : public SummaryRules {
     // A query is taken to pin the keys that it needs.
     for (const catalog::ColumnId counted : CountedIn(needed)) {
       for (const auto& [column, traits] : of_column_) {
-        if (sounder_.Spreads(counted, column)) wish.spoilers |= traits & ~wish.preferred;
+        const bool is_hopeless = traits.count() == 1 && sounder_.IsHopeless(WholeKey(column));
+        if (is_hopeless || sounder_.Spreads(counted, column)) wish.spoilers |= traits & ~wish.preferred;
       }
     }
     // The column itself serves more queries, and no changed dimension outdates it. The table's sort key also encloses

@@ -37,8 +37,10 @@ constexpr double kUrgentShare = 0.02;
 constexpr size_t kThreadsForEachJob = 4;
 constexpr size_t kMostJobsAtOnce = 64;
 // Upkeep hurries for a choice that spares so much of queries that take so many of the cores.
-constexpr double kMajorGain = 0.2;
+constexpr double kGainToHurry = 0.75;
 constexpr double kBusyShareOfCores = 0.1;
+// With less to gain, a hurry is not renewed, and new files are not urgent.
+constexpr double kMajorGain = 0.2;
 constexpr double kUnsortedShare = 0.05;
 constexpr Duration kHurry = 5min;
 constexpr double kCoveredEnough = 0.95;
@@ -85,7 +87,7 @@ absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catal
 
 struct Upkeep::Visit {
   // Calls `use`, and gives the CPU time that it took.
-  Duration WithTools(const Upkeep& upkeep, bool gives_way, const std::function<void(const BuildTools&)>& use) const {
+  Duration WithTools(const Upkeep& upkeep, Pace pace, const std::function<void(const BuildTools&)>& use) const {
     const Services& services = upkeep.services_;
     const auto run = services.queries.BeginUnlisted(warehouse);
     const absl::Cleanup end = [&] { run->End(); };
@@ -95,7 +97,7 @@ struct Upkeep::Visit {
     const CancelScope scope(run->cancel());
     const auto upload = services.meta.BeginUpload();
     const FileNames::Ticket ticket(services.file_names, *upload);
-    use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, gives_way),
+    use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, pace),
          run->cancel(), *upload, ticket});
     return Duration(run->Record().worker_cpu_us()) + (ThreadCpuTime() - own_before);
   }
@@ -116,6 +118,7 @@ struct Upkeep::Task {
   bool is_urgent = false;
   bool is_declared = false;
   double unserved_rows = 0;
+  double gain = 0;  // Of its whole set.
 };
 
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
@@ -212,15 +215,15 @@ Upkeep::Visit Upkeep::VisitOf(catalog::TableId id, const Cancellation& cancel) c
 
 void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const Cancellation& cancel) {
   // The table's own order comes first, since it takes no storage and no copy need repeat it.
-  const Visit unsorted = VisitOf(table, cancel);
-  if (auto order =
-          ChooseOrder(*unsorted.table, std::ranges::to<std::vector>(samples | std::views::transform(&Sample::scan)))) {
-    Transaction transaction(services_.meta, unsorted.snapshot);
-    transaction.Stage({*std::move(order)});
-    transaction.Commit(kName, {}, cancel);
-    HurryIfBusy(*VisitOf(table, cancel).table);
+  Visit visit = VisitOf(table, cancel);
+  Transaction ordering(services_.meta, visit.snapshot);
+  const auto order =
+      ChooseOrder(*visit.table, std::ranges::to<std::vector>(samples | std::views::transform(&Sample::scan)));
+  if (order) {
+    ordering.Stage({*order});
+    visit.table = ordering.Find(visit.table->definition().name);
   }
-  VisitOf(table, cancel).WithTools(*this, false, [&](const BuildTools& tools) {
+  visit.WithTools(*this, Pace::kHurried, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
     std::unique_lock lock(mutex_);
     const auto retiring = transitions_[table].retiring;
@@ -231,7 +234,9 @@ void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const C
     spdlog::info("weighed {} samples of {} in {}: what is not built yet would spare {:.0f}%", samples.size(),
                  catalog::DisplayName(tools.table->definition().name),
                  std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);
-    if (choice.gain >= kMajorGain || IsBeingSorted(*tools.table)) HurryIfBusy(*tools.table);
+    if (choice.gain >= (IsHurried(table) ? kMajorGain : kGainToHurry)) HurryIfBusy(*tools.table);
+    // Only now, since a sort that has begun behind the queries stays there.
+    if (order) ordering.Commit(kName, {}, cancel);
     Adopt(tools, *registry, std::move(choice));
   });
 }
@@ -248,6 +253,8 @@ void Upkeep::HurryIfBusy(const catalog::Table& table) {
   // Queries get few cores during a hurry. One that waits for a sort must end if that makes no progress.
   const bool is_stuck = transition.unsorted_rows != 0 && unsorted_rows >= transition.unsorted_rows;
   if (is_stuck || (!is_busy && Now() > transition.hurry_until)) return;
+  if (Now() > transition.hurry_until)
+    spdlog::info("the upkeep of {} hurries", catalog::DisplayName(table.definition().name));
   transition.hurry_until = Now() + kHurry;
   transition.unsorted_rows = unsorted_rows;
 }
@@ -281,6 +288,7 @@ void Upkeep::Adopt(const BuildTools& tools, const catalog::DerivedFiles& registr
     return choice.gain >= kMajorGain || (covered[id] > 0 && !transition.minor.contains(id));
   });
   transition.minor = std::move(unbuilt);
+  transition.gains = std::move(choice.gains);
   if (transition.retiring.empty()) transition.retire_by = Now() + kLongestRetirement;
   transition.retiring = std::move(retiring);
 }
@@ -389,6 +397,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   const auto plan_set = [&](const catalog::DerivedFiles::Claim& claim, const BuildTools& tools) {
     const auto& set = visit.registry->sets().at(claim.definition);
     Builder& builder = *builders_.at(set->definition->stored.kind());
+    const bool is_summary = set->definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY;
     // A table without a claim may have a source for ever, but never reads the part.
     std::optional<absl::flat_hash_set<catalog::FileId>> kept;
     const BuildRules rules{
@@ -418,7 +427,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     if (transition.retiring.contains(set->id))
       std::erase_if(builds, [&](const PlannedBuild& build) { return !set->PartOf(build.sources.front()); });
     // Beside a slow sort, a summary that the traffic needs repays building it twice.
-    if (is_hurried || !claim.is_chosen || set->definition->stored.kind() != catalog::pb::DerivedDefinition::SUMMARY) {
+    if (is_hurried || !claim.is_chosen || !is_summary) {
       std::erase_if(builds, [&](const PlannedBuild& build) {
         return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted.contains(file.id()); });
       });
@@ -435,11 +444,14 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
         const auto* part = set->PartOf(source);
         if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
       }
-      job.is_hurried = is_hurried && is_urgent;
-      tasks.push_back({std::move(job), is_urgent, !claim.is_chosen, build.unserved_rows});
+      // Queries that have lost a summary can take all cores, and would then keep it from being mended.
+      const bool mends = !visit.is_complete && is_summary && !job.replaced.empty();
+      job.is_hurried = is_urgent && (is_hurried || mends);
+      tasks.push_back({std::move(job), is_urgent, !claim.is_chosen, build.unserved_rows,
+                       transition.gains.contains(set->id) ? transition.gains.at(set->id) : 0});
     }
   };
-  visit.WithTools(*this, true, [&](const BuildTools& tools) {
+  visit.WithTools(*this, Pace::kAsQueries, [&](const BuildTools& tools) {
     for (const auto& claim : visit.registry->ClaimsOf(table)) plan_set(claim, tools);
   });
   Commit(std::move(drops), visit.cancel);
@@ -451,15 +463,16 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   });
   // Refreshes never end, so they follow the rows that have no part at all.
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
-    return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(),
-                      task.is_urgent ? 0 : task.unserved_rows);
+    return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
+                      task.is_urgent ? task.gain : task.unserved_rows);
   });
   return tasks;
 }
 
 void Upkeep::Build(const Visit& visit, const Task& task) {
   const Instant began = Now();
-  const Duration work = visit.WithTools(*this, !task.is_urgent, [&](const BuildTools& tools) {
+  const Pace pace = task.job.is_hurried ? Pace::kHurried : task.is_urgent ? Pace::kAsQueries : Pace::kBehindQueries;
+  const Duration work = visit.WithTools(*this, pace, [&](const BuildTools& tools) {
     catalog::pb::DerivedChange change;
     catalog::pb::DerivedPart& part = *change.add_add_parts();
     part = builders_.at(task.job.set->definition->stored.kind())->Build(task.job, tools);

@@ -52,6 +52,7 @@ class Upkeep : public sql::DerivedHost {
     std::set<catalog::DefinitionId> minor;     // These gain too little to be built urgently.
     std::set<catalog::DefinitionId> retiring;  // These serve until the others are built.
     Instant retire_by;
+    std::map<catalog::DefinitionId, double> gains;
   };
   using JobKey = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
 

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/cancel_scope.h"
+#include "base/thread_priority.h"
 #include "embedded/instance.h"
 #include "exec/write/copied_rows.h"
 #include "exec/write/period_rewrite.h"
@@ -212,7 +213,7 @@ load::WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
   return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
           .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); },
           .warms_first = !plan.inputs().empty() && !plan.has_shape(),
-          .is_hurried = plan.is_hurried()};
+          .is_hurried = plan.is_hurried() && !RunsBehindQueries()};
 }
 
 }  // namespace varve::exec

@@ -34,13 +34,15 @@ class ScanQueueTest : public ::testing::Test, public ScanQueue::Effects {
   bool ScansHoldMuchMemory() override { return memory_is_held; }
 
   // The scan's file has the scan's number as its ID.
-  void Assign(uint64_t scan, uint32_t units, bool is_long = false, bool is_light = false, bool needs_room = false) {
+  void Assign(uint64_t scan, uint32_t units, bool is_long = false, bool is_light = false, bool needs_room = false,
+              bool is_background = false) {
     pb::ToWorker message;
     message.set_scan(scan);
     message.mutable_assign()->set_plan("");
     message.mutable_assign()->set_is_long(is_long);
     message.mutable_assign()->set_is_light(is_light);
     message.mutable_assign()->set_needs_room(needs_room);
+    message.mutable_assign()->set_is_background(is_background);
     message.mutable_assign()->set_window_bytes(100);
     pb::FileWork& work = *message.mutable_assign()->add_work();
     work.mutable_file()->set_id(scan);
@@ -254,6 +256,14 @@ TEST_F(ScanQueueTest, ALightShapeKeepsItsPriorityOnAColdWorkerButNotForEver) {
   EXPECT_TRUE(queue.IsStuck(building, 3s, kLongService));
   EXPECT_EQ(building.lane, Lane::kLong);
   EXPECT_TRUE(building.is_heavy());
+}
+
+TEST_F(ScanQueueTest, HurriedUpkeepKeepsItsPriority) {
+  Assign(1, 1000, false, /*is_light=*/true, false, /*is_background=*/true);
+  for (const Instant end = now + kLongHold + 1s; now < end;) RunTurn();
+  auto turn = queue.BeginTurn(Lane::kShort, now).value();
+  queue.IsStuck(turn, 3s, 2 * kLongService);
+  EXPECT_EQ(turn.lane, Lane::kShort);
 }
 
 TEST_F(ScanQueueTest, ScansThatRanOutOfMemoryStartOneAtATimeWhenThereIsRoomOrTheyHaveWaitedLong) {
