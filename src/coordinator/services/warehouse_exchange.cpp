@@ -97,11 +97,16 @@ class DispatchingExchange : public sql::Exchange {
  private:
   schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
     if (snapshot_) RequireWarehouse(*snapshot_, warehouse_);
-    fragment.is_background = !is_admitted;
-    if (is_admitted && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
+    // Other statements wait for a probe, and read rows if it comes late. In a queue it would keep an overload going.
+    const bool is_probe =
+        is_admitted && fragment.is_background &&
+        std::ranges::contains(services_.cluster.roster()->members, warehouse_, &placement::pb::Member::warehouse);
+    const bool is_users = is_admitted && !is_probe;
+    fragment.is_background = !is_users;
+    if (is_users && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
-    request.is_long = pace == Pace::kBehindQueries || run_->ticket().is_long();
-    request.is_light = is_admitted ? run_->IsLight() : pace == Pace::kHurried;
+    request.is_long = pace == Pace::kBehindQueries || (is_users && run_->ticket().is_long());
+    request.is_light = is_users ? run_->IsLight() : is_probe || pace == Pace::kHurried;
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     if (!is_stage) return request;
     if (query_ == 0) {

@@ -18,6 +18,7 @@ constexpr size_t kSamplesForEachUse = 300;
 constexpr uint64_t kMostValuesOfKey = 1 << 19;
 constexpr size_t kMostMeasures = 24;
 constexpr double kGrowthToWhole = 1.5;
+constexpr double kFewCellsForEachRow = 0.05;
 constexpr double kBytesOfKey = 0.3;
 constexpr double kBytesOfMeasure = 1.8;
 
@@ -185,7 +186,8 @@ class SoundedRules : public SummaryRules {
     for (const sql::SummaryKey& key : needed.keys()) {
       const Traits& whole = of_column_.at(key.column_id());
       const auto& order = table_.options.cluster_by();
-      const bool is_cheap = (!order.empty() && order[0] == key.column_id() && table_.options.has_period()) ||
+      const bool is_cheap = (!order.empty() && order[0] == key.column_id() &&
+                             Estimate(wish.preferred | whole, false).rows < kFewCellsForEachRow) ||
                             Estimate(whole, false).rows < kGrowthToWhole * Estimate(wish.needed & whole, false).rows;
       if (is_cheap && (whole & wish.spoilers).none()) wish.preferred |= whole;
     }

@@ -60,9 +60,14 @@ double Saving(const OrderFacts& table, std::span<const sql::ScanNeed> scans, Col
   if (key == time || !table.times.contains(time) || !table.distinct.contains(key)) return 0;
   const double ranges = table.times.at(time).periods * static_cast<double>(table.distinct.at(key));
   const double cost_of_row = 1 + (ranges * kRowsPerRange / static_cast<double>(table.rows));
-  return MeanOf(scans, [&](const sql::ScanNeed& scan) {
-    return std::max(0.0, 1 - (ShareOf(scan, key).value_or(1) * cost_of_row));
+  const double saving = MeanOf(scans, [&](const sql::ScanNeed& scan) {
+    // In the order of arrival, a window reads only its own row groups. Sorted, it reads the periods at its ends whole.
+    const double rows = static_cast<double>(scan.rows) + 1;
+    const auto all = static_cast<double>(table.rows);
+    const double growth = ShareOf(scan, time) ? std::min(all + 1, rows + all / table.times.at(time).periods) / rows : 1;
+    return 1 - (growth * std::min(1.0, ShareOf(scan, key).value_or(1) * cost_of_row));
   });
+  return std::max(0.0, saving);
 }
 
 }  // namespace

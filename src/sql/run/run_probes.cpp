@@ -12,24 +12,30 @@ namespace {
 // neither with a probe's fragments.
 class ProbeExchange : public Exchange {
  public:
-  explicit ProbeExchange(std::shared_ptr<Exchange> askers) : askers_(std::move(askers)) {}
+  explicit ProbeExchange(std::shared_ptr<Exchange> askers, bool is_shared = false)
+      : askers_(std::move(askers)), is_shared_(is_shared) {}
 
   std::unique_ptr<BatchStream> Start(Fragment fragment) override {
     fragment.gives_result = false;
+    fragment.is_background |= is_shared_;
     return askers_->Start(std::move(fragment));
   }
   std::shared_ptr<Shuffle> StartShuffle(Fragment fragment) override {
+    fragment.is_background |= is_shared_;
     return askers_->StartShuffle(std::move(fragment));
   }
   void Restart() override { askers_->Restart(); }
 
  private:
   const std::shared_ptr<Exchange> askers_;
+  const bool is_shared_;
 };
 
 ProbeAnswer Run(Workspace& asker, const Probe& probe) try {
   // The answer is shared, so no setting of the session may bear on it.
-  Workspace workspace(asker.database(), ContextBeside(asker.state().context));
+  StatementContext context = ContextBeside(asker.state().context);
+  if (context.exchange) context.exchange = std::make_shared<ProbeExchange>(context.exchange, /*is_shared=*/true);
+  Workspace workspace(asker.database(), std::move(context));
   return workspace.Run([&] {
     const auto execution = PlanProbe(workspace, probe);
     ProbeAnswer answer;

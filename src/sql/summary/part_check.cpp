@@ -27,7 +27,8 @@ const std::optional<PartCheck::Digests>& PartCheck::DigestsOf(const pb::Summary&
 
 std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& summary,
                                                             const catalog::DerivedPart& part,
-                                                            const std::vector<const File*>& sources) {
+                                                            const std::vector<const File*>& sources,
+                                                            bool reads_counts) {
   constexpr const char* kTableChanged = "a table that it looks up has changed";
   std::vector<Doubt> doubts;
   size_t moved_members = 0;
@@ -46,7 +47,7 @@ std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& s
   const bool has_lost_rows = !doubts.empty();
   bool is_known = true;
   for (const Measure& measure : summary.measures()) {
-    if (measure.kind() == Measure::DISTINCT_COUNT)
+    if (reads_counts && measure.kind() == Measure::DISTINCT_COUNT)
       is_known = is_known && AddSharing(ColumnOf(measure.column_ids(0)), part, sources, doubts);
   }
   if (auto gap = is_known ? Enclose(summary, doubts, source_rows) : std::nullopt) {

@@ -29,7 +29,7 @@ class PartCheck {
   const std::optional<Digests>& DigestsOf(const pb::Summary& summary);
   // `sources` are those of the files that the part was made from. The error says why it is of no use.
   std::expected<Gap, std::string> GapOf(const pb::Summary& summary, const catalog::DerivedPart& part,
-                                        const std::vector<const File*>& sources);
+                                        const std::vector<const File*>& sources, bool reads_counts = true);
   // Compares the files' counted values ahead of the queries that will need that.
   void CompareFiles(const pb::Summary& summary);
 

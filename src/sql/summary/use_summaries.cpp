@@ -153,7 +153,9 @@ class Chooser {
       return std::unexpected("its distinct counts do not add up across a key that the query leaves open");
     if (!OtherSourcesArePruned(offer)) return std::unexpected("some of its files are not in this version");
     if (!JoinsRepeatNothing()) return std::unexpected("a join may repeat rows");
-    auto gap = check_.GapOf(SummaryOf(*offer.set), *offer.part, offer.sources);
+    const bool reads_counts =
+        std::ranges::contains(needs_.summary().measures(), Measure::DISTINCT_COUNT, &Measure::kind);
+    auto gap = check_.GapOf(SummaryOf(*offer.set), *offer.part, offer.sources, reads_counts);
     if (gap && !pays(offer.cells + gap->rows)) return too_large();
     return gap;
   }

@@ -55,7 +55,8 @@ def test_upkeep_hurries_to_sort_and_copy_a_busy_table(cluster):
         return query.format(rng.getrandbits(30), rng.choice(["shop", "shop", "item"]), rng.randrange(40))
 
     with traffic(cluster, draw):
-        wait_until(lambda: is_served(cluster, "busy", query.format(0, "item", 7)), "the copy")
+        wait_until(lambda: cluster.sql("FROM sys.derived WHERE table_name = 'busy' AND rows_covered = 8e6"), "the copy")
+    assert is_served(cluster, "busy", query.format(0, "item", 7))
     assert chosen_for(cluster, "busy") == ["BY item: item, i"]
     assert ("COMPACT",) in cluster.sql("SELECT operation FROM sys.history WHERE table_name = 'busy'")
     assert "the upkeep of busy hurries" in cluster.nodes("coordinator")[0].log()
