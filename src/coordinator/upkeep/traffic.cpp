@@ -9,8 +9,6 @@
 namespace varve::coordinator {
 namespace {
 
-// A smaller table is scanned whole in a few milliseconds.
-constexpr uint64_t kFewestRows = 4'000'000;
 constexpr size_t kFewestNews = 250;
 constexpr size_t kKeptSamples = 6000;
 constexpr size_t kKeptSpendings = 100;
@@ -27,7 +25,7 @@ void Traffic::Start() { thread_ = std::jthread(std::bind_front(&Traffic::Work, t
 void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
                     const sql::SettingValues& settings, const sql::DerivedUse& derived,
                     const std::shared_ptr<QueryRun>& run) {
-  if (derived.rows_listed().empty()) return;  // A kept result needs nothing.
+  if (derived.rows_listed().empty()) return;  // Its result was kept, or its tables are small.
   runs_since_sample_.fetch_add(1, std::memory_order_relaxed);
   if (Now() < next_sample_.load()) return;
   Offered offered{query, {parameters.begin(), parameters.end()}, settings, derived.rows_listed()};
@@ -67,7 +65,8 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
   const std::lock_guard lock(mutex_);
   bool wants_more = false;
   for (const auto& [table, scan] : needs.scans) {
-    if (table->row_count() < kFewestRows || catalog::IsTemporary(table->definition().name.schema)) continue;
+    if (!offered.rows_listed.contains(table->definition().id) || catalog::IsTemporary(table->definition().name.schema))
+      continue;
     OfTable& seen = tables_[table->definition().id];
     Sample& sample = seen.samples.emplace_back(scan);
     sample.scan.rows = std::min(scan.rows, offered.rows_listed[table->definition().id]);

@@ -5,6 +5,7 @@
 #include "sql/logical/statement_state.h"
 #include "sql/summary/locate_keys.h"
 #include "sql/summary/use_summaries.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 
@@ -15,7 +16,7 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
   bool uses_any = false;
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
-    if (data && data->table) derived->NoteListed(data->table->definition().id, RowsInFiles(*data));
+    if (data && data->table) derived->NoteListed(*Unwatched(data->table), RowsInFiles(*data));
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
     if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, plan, scan, share); }) &&

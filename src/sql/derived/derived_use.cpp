@@ -16,6 +16,14 @@ std::vector<const catalog::DerivedSet*> DerivedUse::SetsFor(const catalog::Table
   return sets;
 }
 
+void DerivedUse::NoteListed(const catalog::Table& table, uint64_t rows) {
+  // A smaller table is scanned whole in a few milliseconds.
+  constexpr uint64_t kFewestRows = 4'000'000;
+  if (table.row_count() < kFewestRows) return;
+  uint64_t& most = rows_listed_[table.definition().id];
+  most = std::max(most, rows);
+}
+
 void DerivedUse::NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files) {
   NoteOf(table, set).files += files;
   std::vector<std::string_view> names;

@@ -52,7 +52,8 @@ class DerivedUse {
                                                   catalog::pb::DerivedDefinition::Kind kind) const;
 
   // Pruning has left a scan so many of the table's rows.
-  void NoteListed(catalog::TableId table, uint64_t rows) { rows_listed_[table] = std::max(rows_listed_[table], rows); }
+  void NoteListed(const catalog::Table& table, uint64_t rows);
+  // Only of the tables that are large enough to choose derived files for.
   const std::map<catalog::TableId, uint64_t>& rows_listed() const { return rows_listed_; }
   // A scan of the table reads the set in place of so many of its files.
   void NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files);

@@ -42,6 +42,12 @@ TEST_F(OrderChoiceTest, SortsEachPeriodOfTheFilteredTimeByTheKeyThatSavesMost) {
   EXPECT_EQ(table_.options.period().days(), 7);
 }
 
+TEST_F(OrderChoiceTest, ShortWindowsLoseByPeriods) {
+  Ask(30, kOutlet, 1.0 / 120, kRows / 40);
+  Ask(70, kProduct, 1, kRows / 40);
+  EXPECT_EQ(Choose(), 0);
+}
+
 TEST_F(OrderChoiceTest, ASmallSavingIsNotWorthARewrite) {
   Ask(10, kOutlet, 1.0 / 120);
   Ask(90, kProduct, 1);
