@@ -1,5 +1,7 @@
 # Choosing and building derived files
 
+This is the first design. [The next](pace-of-the-choice.md) changed its search, its estimates and its pace.
+
 ## The problem
 
 Sorted copies and summaries must appear without set-up SQL, within half of the table's size. A query may cost about 9 ms
@@ -41,5 +43,4 @@ show causes, and no rate.
 - Work counts as urgent once 2% of a table is unserved, which a changed dimension can bring about. So upkeep can pass its
   tenth of the cores for as long as such changes go on.
 - Tiles took up to 13 s around the first choice and the start of the table's sort. The cause was not found.
-- A range counts as the whole table, so a year's window weighs no more than a day's.
 - A replaced table begins again without declarations or choices.
