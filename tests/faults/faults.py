@@ -11,9 +11,11 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from random import Random
 from typing import Any
 
 from tests.faults.deployment import COORDINATORS, METAS, NODES, SUPERVISORS
+from tests.support.disk_cache import damage_entries
 
 
 @dataclass(frozen=True)
@@ -163,6 +165,7 @@ def roll_back_disk(cluster, random):
 def corrupt_caches(cluster, random):
     """Half the workers are restarted too, or they would answer from memory."""
     for name in SUPERVISORS:
+        damage_entries(cluster.disk(name), Random(name))
         for folder, _, files in os.walk(cluster.disk(name)):
             for path in (os.path.join(folder, file) for file in files if not file.endswith((".log", ".lock"))):
                 with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tests.support.disk_cache import damage_entries
 from tests.support.sessions import version
 from tools.local_cluster import wait_until
 
@@ -94,16 +95,17 @@ def test_damaged_caches_and_a_new_table_of_the_same_name(cluster):
 
     cluster.sql("CREATE TABLE again WITH (file_rows = 1000) AS FROM range(9000) r(n)")
     assert totals() == [[(9000, sum(range(9000)))]] * 2
-    chosen, damaged = random.Random(1), 0
+    chosen, damaged, entries = random.Random(1), 0, 0
     for worker in (node for node in cluster.nodes("worker") if "main" in node.name):
         cluster.stop_node(worker.name)
+        entries += damage_entries(worker.dir, random.Random(2))
         for path in (path for path in worker.dir.rglob("*") if path.is_file() and path.suffix not in (".log", ".lock")):
             if content := bytearray(path.read_bytes()):
                 content[chosen.randrange(len(content))] ^= 0xFF
                 path.write_bytes(content)
                 damaged += 1
         cluster.start_node(worker.name)
-    assert damaged >= 9
+    assert min(damaged, entries) >= 9
     cluster.wait_for_workers(3)
     with cluster.connect(options="-c result_reuse=off") as session:
         assert session.execute("SELECT sum(n) FROM again WHERE n % 7 >= 0").fetchall() == [(sum(range(9000)),)]
