@@ -12,8 +12,7 @@ from tools.local_cluster import wait_until
 
 SMALL = {"worker_threads": 1, "worker_memory": "256MB", "cache_size": "100MB"}
 QUERY = "SELECT count(*) FROM t a JOIN t b ON a.i = b.g"
-# Without spares, a query that meets the cut shows it by making rows again.
-OPTIONS = "-c result_reuse=off -c force_exchange=shuffle -c shuffle_spares=never"
+OPTIONS = "-c result_reuse=off -c force_exchange=shuffle"
 
 
 class Relay:
@@ -64,8 +63,9 @@ def cut(tmp_path):
         yield hosts, relay
 
 
-def redoes_work(hosts, stealing):
-    assert hosts.sql(QUERY, options=f"{OPTIONS} -c work_stealing={stealing}") == [(300000,)]
+def redoes_work(hosts, stealing, spares="never"):
+    """Without spares, a query that meets the cut shows it by making rows again."""
+    assert hosts.sql(QUERY, options=f"{OPTIONS} -c work_stealing={stealing} -c shuffle_spares={spares}") == [(300000,)]
     newest = "ORDER BY string_split(query_id, '-')[2]::BIGINT DESC LIMIT 1"
     return hosts.sql(f"SELECT units_redone > 0 FROM sys.queries WHERE sql = '{QUERY}' {newest}")[0][0]
 
@@ -83,7 +83,8 @@ def test_only_the_first_query_meets_the_cut_and_all_workers_are_used_once_it_hea
     wait_until(is_link_used, "rows to be shuffled between the two")
 
 
-def test_at_most_one_query_meets_the_cut_while_workers_steal(cut):
+@pytest.mark.parametrize(("stealing", "spares"), [("on", "never"), ("on", "auto"), ("off", "auto")])
+def test_at_most_one_query_meets_the_cut(cut, stealing, spares):
     """It need not be the first: an idle worker may repeat the stuck work before any read has failed."""
     hosts, _ = cut
-    assert sum(redoes_work(hosts, "on") for _ in range(8)) <= 1
+    assert sum(redoes_work(hosts, stealing, spares) for _ in range(8)) <= 1
