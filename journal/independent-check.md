@@ -270,3 +270,53 @@ One run each, on four cores, found no breach.
 
 Derived files were deleted or damaged 57 times, but only 5 queries were seen to meet one. Not under faults: what Varve chooses
 itself, materialized views, summaries of distinct counts or times, damaged masks, and backups.
+
+## Extents, warming, policies and spares
+
+A model that wrote none of them listed the promises, and added clients. The older ones kept their tables and shapes.
+
+| Promise | Checked as |
+|---|---|
+| A bound user gets exactly the rows of today's policies and their subqueries: also in the past, through a view, from derived files, and beside others' kept plans and results | `exact`. Two tenants send everybody's texts, while conditions on two facts and a dimension change, and go on and off |
+| A summary's distinct counts are exact, also after a correction or a changed row of a dimension; an index finds each row of its key; a materialized view is current | `exact`, over a table that changes a few rows each second |
+| An old, truncated or damaged cache is only a miss | `exact`, `available`, `no crash`. Every run ends its faults with all three |
+| A note of hot files may be damaged, cut short or outdated | The same; a client rewrites them |
+| A damaged mask is refused, and brings no row back | `exact`; only those reads may get `XX001` |
+| A backup is one version, with every write acknowledged before it. Old disks change nothing in the restored database | `backups`, `exact`, with `--backups`, which CI leaves out |
+| The next scan resumes a suspended warehouse | `available`, `bounded time` |
+| Handover, standbys and spares change no answer | `exact`, but nothing counts them |
+| A period that is merged in slices keeps its rows | The aimed recorder |
+
+**Not** checked under faults: bound users' writes, transactions and `table_changes`; what their errors reveal; users' limits;
+summaries of timestamps; an index on a key that is no integer; whether a backup that failed had a reason; reads past the page
+cache; and every promise of time or warmth, such as that a standby spares the store.
+
+The new summaries were first put on `sales`. It changes so often that they served 10 queries in a minute, and they seemed to slow the
+building of the others. A first index was on a column that statistics prune anyway, and so was hardly used.
+
+### The authors' changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| A `joined` reader, and required savings | Stricter. The other clients keep their seeds |
+| A warehouse that suspends; two more operations count as nobody's | As strict. Both name that warehouse and its exact sizes, and a resume is required. Three clients got other seeds by moving down a list |
+| `test_later_damage_is_refused_in_every_version` empties the caches after the damage | As strict. A sound copy from before the damage gave a right answer, which the test took for a failure. Every refusal is still demanded |
+| `empty_caches` also deletes the notes | As strict: it keeps its meaning |
+| `test_packed_cache.py` | New |
+| **None, but the cache now has extents** | **Weaker.** Both harnesses and `test_failure_cases.py` damage each file once. That was each entry, and had become one place in 8 MB, often a hole. They now also flip a bit in every entry |
+| `ReplicaHost::Failed` | Stricter. Each exit that it excuses was excused before, and now needs its code and a real take-over |
+| The simulator's older shuffle scenarios keep no spares | As strict: they are what they were. Five new ones keep spares, but only one by the default rule |
+| A third of both harnesses' reads force spares; eight mixes of settings in place of four; `--plain` | Stricter. Every old mix remains. A plain run requires no path, and comes on top of the other |
+| `test_cut_between_workers.py` turns spares off | **Weaker:** the default no longer met the cut. Two cases with it were added |
+
+### Runs
+
+On three cores, at load averages of 60 to 105. Writes include repeats.
+
+| Commit | Run | Faults | Answers | Bound by a policy | Distinct counts; look-ups; materialized | Writes | Breaches |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 78c9c676 | Seed 131, 35 s, the first form, a backup | 22 | 2,966 | | 1; 3; 6 | 415 | 0 |
+| The same | Seed 132, 150 s, backups | 29 | 5,196 | 303 | 26; 97; 27 | 971 | 0 |
+
+Seed 132 spoilt 25 notes and 11 masks. Ten reads and one backup were refused for those masks. An earlier try of seed 131 waited for a
+wrongly named path until it was stopped, and its record could not be judged.

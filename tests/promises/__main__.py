@@ -27,6 +27,7 @@ def parse():
     add("--roles", nargs="*", choices=ACTIONS, default=list(ACTIONS), help="whom faults strike")
     add("--rows", type=int, default=1_500_000, help="sales at the start; a bulk load has seven times as many")
     add("--plain", action="store_true", help="without periods or derived files, so workers scan and reorder all rows")
+    add("--backups", action="store_true", help="takes one every 30 s, and reads the last one at the end")
     add("--think", type=float, default=0.05, help="a client's seconds between jobs")
     add("--dir", type=Path, help="keeps the record and the logs; otherwise only a breach does")
     add("--processes", type=int, default=4, help="for checking; 0 only records")
@@ -40,7 +41,7 @@ def parse():
 def check(files, processes):
     events = [json.loads(line) for file in files for line in file.read_text().splitlines()]
     print(dict(sorted(Counter(f"{event['kind']} {event.get('error', '')}".strip() for event in events).items())))
-    print("At least:", dict(coverage(events)))
+    print("At least:", dict(coverage(events)) | {"guarded reads": Checker(events).guarded_reads()})
     if lacking := shortfalls(events):
         print("Too little happened. There were no", " and no ".join(lacking))
     counts = Counter()

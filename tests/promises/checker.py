@@ -76,7 +76,12 @@ class Checker:
                 floor = self.newest_seen.below(event["sent"])
                 refusals.append((event, range(floor, max(floor, newest_sent.below(event["received"])) + 1)))
         reads = [event for event in self.answered if event["kind"] == "read"]
+        reads += [event for event in self.of["restored read"] if "error" not in event]
         return Replay(self.commits, [event for event in firsts if "error" not in event], reads, refusals)
+
+    def guarded_reads(self):
+        list(self.writes())
+        return self.replay().guarded_reads()
 
     def is_disruptive(self, fault):
         """A stall of one thread of the harness is none. It counts only if no client had an answer either."""
@@ -193,6 +198,8 @@ class Checker:
                 return (len(event.get("steps", ())) > 1 or event["kind"] == "rollback") and self.had_rival(event)
             case "72000":
                 return event.get("as_of")
+            case "XX001":
+                return event.get("has_damaged_mask")
             case "22023":
                 return self.is_future(event, -CLOCK_ERROR_S)
         return event["kind"] == "read" and event["error"] in UNKNOWN_NAME
@@ -215,6 +222,12 @@ class Checker:
         for event in self.of["recovery"]:
             if not event["served"]:
                 yield "recovery", brief(event)
+        for event in self.of["restored read"]:
+            if "error" in event:
+                yield "backups", brief(event)
+        for event in self.of["backup"]:
+            if "error" not in event and event["saved"] < self.newest_seen.below(event["sent"]):
+                yield "backups", f"it lacks an acknowledged write: {brief(event)}"
         for event in self.of["collection"]:
             if event["leaked"] or event["missing"]:
                 yield "collection", brief(event)

@@ -110,7 +110,7 @@ class Client:
             "warehouse": "solo" if draw.random() < 0.3 and not plain else "main",
         }
 
-    def read(self, query, *, stay=False, plain=False, fetch=None, warehouse=None, **context):
+    def read(self, query, *, stay=False, plain=False, fetch=None, warehouse=None, exchange="read", **context):
         """`context` may have `as_of`, or `at_us` for a time; the `snapshot` of a transaction; and `private` steps,
         which only this session sees. `fetch` runs the SQL in place of a single statement."""
         settings = self.draw_settings(plain) | ({"warehouse": warehouse} if warehouse else {})
@@ -127,7 +127,7 @@ class Client:
         elif past:
             sql = TABLE_AND_ALIAS.sub(rf"\g<0> AT ({kind} => {past})", sql)
         context |= {"user": self.login.get("user"), "query": query, "sql": sql, "settings": settings}
-        with self.recorded("read", stay=stay, **context) as event:
+        with self.recorded(exchange, stay=stay, **context) as event:
             self.run("; ".join(f"SET {name} = {value}" for name, value in settings.items()))
             rows = fetch(sql, event) if fetch else plain_rows(self.run(sql, [constants[n] for n in bound] or None))
             event["rows"] = shortened(sorted(rows) if query[0] == "stream" else rows)

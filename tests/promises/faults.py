@@ -6,11 +6,15 @@ import os
 import shutil
 import signal
 import time
+from random import Random
 
 from tests.promises.hosts import NAMES, named
+from tests.support.disk_cache import damage_entries, entries, extents
+from tools.local_cluster import wait_until
 
 CUTS = ("cut", "mute", "deafen")
 DISKS = ("old", "empty", "corrupt")
+CACHES = ("old", "truncated", "corrupt")
 ACTIONS = {
     "worker": ("kill", "kill", "pause", "pause", *DISKS, "rot"),
     "supervisor": ("kill", "pause"),
@@ -28,6 +32,7 @@ class Faults:
     def __init__(self, hosts, recorder, random):
         self.hosts, self.recorder, self.random = hosts, recorder, random
         self.old_disks = hosts.folder / "old-disks"
+        self.of_caches = Random(str(random.getstate()))  # Leaves a seed its other faults.
 
     def run(self, seconds, roles):
         self.copy_disks()  # On a busy machine this takes as long as a short run.
@@ -40,13 +45,30 @@ class Faults:
             for action, role in draw.sample(chosen, len(chosen)):
                 time.sleep(draw.uniform(0.1, 0.5) * lengths[-1] ** 0.7)
                 if (start := time.time()) > end:
-                    return
+                    return self.spoil_caches() if "worker" in roles else None
                 name = draw.choice(named(role if role in ("meta", "coordinator", "store") else "host"))
                 self.inject(action, role, name, draw.choice(lengths))
                 fault = {"name": f"{action} {role}", "node": name, "harmless": role in HARMLESS}
                 self.recorder.add(kind="fault", **fault, start=start, end=time.time())
             self.copy_disks()
         time.sleep(seconds)
+
+    def spoil_caches(self):
+        """Even in the shortest run, workers come back with each kind of bad cache while clients go on."""
+        for action in CACHES:
+            wait_until(lambda action=action: self.spoil_cache(action), "a worker with a cache")
+
+    def spoil_cache(self, action):
+        start = time.time()
+        workers = [(host, *worker) for host in named("host") for worker in self.hosts.workers(host).items()]
+        if not (warm := [w for w in workers if "naps" not in w[2].name and any(entries(w[2]))]):
+            return False
+        host, pid, folder = self.of_caches.choice(warm)
+        self.restart_worker(action, host, pid, folder)
+        fault = {"name": f"{action} worker", "node": host, "harmless": True, "paths": {f"{action} caches": [pid]}}
+        self.recorder.add(kind="fault", **fault, start=start, end=time.time())
+        time.sleep(LENGTHS_S[0])
+        return True
 
     def copy_disks(self):
         shutil.rmtree(self.old_disks, ignore_errors=True)
@@ -97,11 +119,12 @@ class Faults:
             with self.paused(pid):
                 time.sleep(length)
         else:
-            with self.paused(
-                self.hosts.processes[host].pid
-            ):  # Or it would replace the worker before its disk is spoilt.
-                self.hosts.kill(pid)
-                self.spoil(action, folder)
+            self.restart_worker(action, host, pid, folder)
+
+    def restart_worker(self, action, host, pid, folder):
+        with self.paused(self.hosts.processes[host].pid):  # Or it would replace the worker before its disk is spoilt.
+            self.hosts.kill(pid)
+            self.spoil(action, folder)
 
     @contextlib.contextmanager
     def paused(self, pid):
@@ -116,7 +139,11 @@ class Faults:
             shutil.rmtree(folder, ignore_errors=True)
         if action == "old" and (copy := self.old_disks / folder.relative_to(self.hosts.folder)).exists():
             shutil.copytree(copy, folder, dirs_exist_ok=True)
+        for path in extents(folder) if action == "truncated" else ():
+            size = path.stat().st_size  # Its list of entries is a few KB at the end.
+            os.truncate(path, size - self.of_caches.randint(0, min(size, self.of_caches.choice([2000, size]))))
         if action == "corrupt":
+            damage_entries(folder, self.of_caches)
             for path in folder.rglob("*"):
                 with contextlib.suppress(OSError):
                     if path.is_file() and path.suffix != ".log" and (size := path.stat().st_size):

@@ -46,6 +46,7 @@ class Hosts:
         self._ended = []
         secret, address = secrets.token_hex(32), self.network.address
         self.dsns = [f"postgresql://varve:{secret}@{address[name]}:5432/varve" for name in named("coordinator")]
+        self.store = f"s3://{BUCKET}/{PREFIX}"
         self.store_endpoint = f"http://{address['store-0']}:9000"
         self.store_keys = {"AWS_ACCESS_KEY_ID": "promises", "AWS_SECRET_ACCESS_KEY": secret}
         (folder / "logs").mkdir(parents=True)
@@ -55,20 +56,27 @@ class Hosts:
     @contextlib.contextmanager
     def running(self):
         try:
-            for name in NAMES:
-                self.start(name)
-            wait_until(self._answers, "the coordinators")
+            self.start_all(NAMES)
             yield self
         finally:
             self.kill_all()
+
+    def start_all(self, names):
+        for name in names:
+            self.start(name)
+        wait_until(self._answers, "the coordinators")
+
+    def cluster_flags(self):
+        replicas = ",".join(f"{self.network.address[meta]}:7400" for meta in named("meta"))
+        store = {"store": self.store, "store_endpoint": self.store_endpoint}
+        return {"replicas": replicas, "secret_file": self.folder / "secret"} | store
 
     def start(self, name):
         role, _, index = name.partition("-")
         address, secret = self.network.address[name], self.folder / "secret"
         flags = FLAGS[role] | {"dir": self.folder / name}
         if role != "store":
-            flags["replicas"] = ",".join(f"{self.network.address[meta]}:7400" for meta in named("meta"))
-            flags |= {"secret_file": secret, "store": f"s3://{BUCKET}/{PREFIX}", "store_endpoint": self.store_endpoint}
+            flags |= self.cluster_flags()
         flags |= {
             "store": {"listen": f"{address}:9000"},
             "meta": {"index": index},

@@ -4,7 +4,7 @@ import itertools
 import time
 from collections import Counter
 
-from tests.promises import grants, model
+from tests.promises import grants, model, policies
 from tests.promises.clients import Client, plain_rows
 from tests.promises.queries import QUERIES
 from tests.support.metrics import SAVINGS
@@ -21,8 +21,9 @@ DASHBOARDS = (
     *("count", "totals", "tags", "days", "few_tags", "one_region", "regions", "orphans", "segments", "brands"),
     *("one_brand", "one_segment", "weights", "one_weight", "catalogue", "viewed", "reach"),
 )
-ANALYSES = tuple(shape for shape in QUERIES if shape not in (*DASHBOARDS, "archived"))
-LASTING = tuple(shape for shape in QUERIES if shape not in ("bonuses", "bonus_brands", "cloned"))
+SUMMARISED = ("visits", "assortment", "receipt", "materialized")
+ANALYSES = tuple(shape for shape in QUERIES if shape not in (*DASHBOARDS, *SUMMARISED, "archived", "masked"))
+LASTING = tuple(shape for shape in QUERIES if shape not in ("bonuses", "bonus_brands", "cloned", "masked"))
 BULK = "regexp_matches(sql, '^(COPY|INSERT INTO) archive') AND worker_us > 0"
 PATHS = {
     "reused files": "files_reused > 0",
@@ -30,6 +31,10 @@ PATHS = {
     "reissued files": "files_reissued > 0",
     "sorted copies": "starts_with(served_by, 'by_')",
     "summaries": "starts_with(served_by, 'daily')",
+    "distinct counts": "served_by = 'visits'",
+    "look-ups": "served_by = 'receipts'",
+    "materialized views": "starts_with(served_by, 'lines_summary')",
+    "tenants' derived files": f"user_name IN {policies.TENANTS} AND regexp_matches(served_by, '^[a-z_]+$')",
     "spoilt derived files": "starts_with(served_by, 'not used')",
     "shuffles": "shuffled_bytes > 0",
     "redone shuffles": "units_redone > 0",
@@ -42,11 +47,13 @@ LAYOUTS = {
     "resumed warehouses": "SELECT version FROM sys.history WHERE contains(operation, 'naps FROM 0')",
 }
 # A run without one of these has shown too little.
-NEEDED = (*LAYOUTS, *SAVINGS, "sorted copies", "summaries")
+NEEDED = (*LAYOUTS, *SAVINGS, "sorted copies", "summaries", "distinct counts", "look-ups", "materialized views")
+NEEDED += ("tenants' derived files", "spoilt notes", "damaged masks")
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
     *("scripter", "warden", "resizer", "waker", "historian", "wall_display", "wall_display"),
+    *("clerk", "corrector", "officer"),
 )
 
 
@@ -80,8 +87,10 @@ class User(Client):
             *(() if is_plain else model.LAYOUT),
             *model.bulk_exports_sql(self.rows * BULK_FACTOR),
             f"COPY staged FROM '{model.BULK_FOLDER}/*.parquet'",
-            *(f"CREATE USER {guest} PASSWORD '{guest_password}'" for guest in grants.GUESTS),
+            *(f"CREATE USER {guest} PASSWORD '{guest_password}'" for guest in grants.GUESTS + policies.TENANTS),
             f"CREATE ROLE {grants.ROLE}",
+            *policies.SCHEMA,
+            f"CREATE {'' if is_plain else 'MATERIALIZED'} {model.ID_SUMS}",
             "CREATE WAREHOUSE solo SIZE = 1",  # One worker finishes a whole query by itself.
             "GRANT READ ON WAREHOUSE solo TO PUBLIC",
             "CREATE WAREHOUSE naps SUSPEND_AFTER = '500ms'",
@@ -92,6 +101,13 @@ class User(Client):
         self.write(["open_stores", 0, 190, 6], ["add_customers", 0, 160_000 * spread])
         self.write(["add_products", model.SKUS * 4 // 5], ["replace_view", 0])
         self.write(["grant", grants.ROLE, "sales", []], ["grant", "ada", "products", ["brand"]], ["give_role", "ada"])
+        self.write(["add_lines", 0, 200_000, 0, 1], ["open_shops", 220])
+        self.write(
+            *(["grant", tenant, table, []] for tenant in policies.TENANTS for table in policies.READABLE),
+            *(["assign_stores", tenant, 1 + 30 * n] for n, tenant in enumerate(policies.TENANTS)),
+            *(["set_condition", table, next(iter(choices)), 0] for table, choices in policies.CONDITIONS.items()),
+            ["guard", "lines", True],
+        )
 
     def draw_query(self, shapes):
         """Half are repeats of a few texts, and the others have new constants."""
@@ -162,12 +178,47 @@ class User(Client):
         self.read(self.draw_query(ANALYSES))
 
     def auditor(self):
-        self.read(self.draw_query(list(QUERIES)), **self.draw_past())
+        self.read(
+            self.draw_query([shape for shape in QUERIES if shape not in (*SUMMARISED, "masked")]), **self.draw_past()
+        )
 
     def guest(self):
         """Sends the texts whose results the administrator's dashboards have left behind."""
         query = self.draw_query([*DASHBOARDS, *["catalogue"] * 3])
         self.read(query, **self.draw_past() if self.random.random() < 0.3 else {})
+
+    def tenant(self):
+        """Sends the texts of others, whose kept plans and results hold rows that a policy may hide."""
+        shapes = self.random.choice([DASHBOARDS, DASHBOARDS, SUMMARISED, ANALYSES])
+        self.read(self.draw_query(shapes), **self.draw_past() if self.random.random() < 0.3 else {})
+
+    def officer(self):
+        """Lifts the policies for part of the time, so that guests also read without any."""
+        draw = self.random
+        table = draw.choice(list(policies.CONDITIONS))
+        if self.write(["guard", table, True]):
+            for _ in range(3):
+                condition = ["set_condition", table, draw.choice(list(policies.CONDITIONS[table])), draw.randrange(99)]
+                stores = ["assign_stores", draw.choice(policies.TENANTS), draw.randrange(190)]
+                self.rest(0.7)
+                self.write(draw.choice([condition, stores]))
+        if draw.random() < 0.6 and self.write(["guard", table, False]):
+            self.rest(1.5)
+
+    def clerk(self):
+        self.read(self.draw_query(SUMMARISED), **self.draw_past() if self.random.random() < 0.2 else {})
+
+    def corrector(self):
+        """Changes so few rows that a summary loses only their cells. Look-ups ask for those rows."""
+        draw, low = self.random, self.random.choice([3, 50, 100, self.random.randrange(260)]) * 19
+        steps = [
+            ["move_shop", draw.randrange(220), draw.randrange(6)],
+            ["update", low, low + 2, draw.randrange(99), "lines"],
+            ["delete", low, low + 5, 3, "lines"],
+            ["add_lines", self.draw_sales(1)[0], draw.randint(1, 9), draw.randrange(25), 1],
+        ]
+        if self.rest(1):
+            self.write(draw.choice(steps))
 
     def transaction(self):
         """Reads for longer than the retention."""

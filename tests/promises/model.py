@@ -12,6 +12,8 @@ BULK_OBJECTS = 6
 BULK_DAYS = 50
 COLUMNS = {
     "sales": ("id", "day", "store", "cust", "amount", "tag", "sku"),
+    "lines": ("id", "day", "store", "cust", "amount", "tag", "sku"),  # It changes seldom enough for summaries to last.
+    "shops": ("store", "region"),
     "stores": ("store", "region", "rate"),
     "customers": ("cust", "segment"),
     "products": ("sku", "brand", "weight"),
@@ -20,6 +22,9 @@ COLUMNS = {
 SCHEMA = (
     "CREATE TABLE sales (id BIGINT, day INT, store INT, cust INT, amount BIGINT, tag TEXT, sku BIGINT)"
     " WITH (file_rows = 245760)",
+    "CREATE TABLE lines (id BIGINT, day INT, store INT, cust INT, amount BIGINT, tag TEXT, sku BIGINT)"
+    " WITH (file_rows = 30000)",
+    "CREATE TABLE shops (store INT, region TEXT)",
     "CREATE TABLE stores (store INT, region TEXT, rate INT)",
     "CREATE TABLE customers (cust INT, segment TEXT)",
     "CREATE TABLE products (sku BIGINT, brand TEXT, weight INT)",
@@ -33,7 +38,12 @@ LAYOUT = (
     "CREATE SUMMARY daily AS SELECT day, tag, count(*), sum(amount) FROM sales GROUP BY 1, 2",
     "CREATE SUMMARY daily_weights AS SELECT day, weight, count(*), sum(amount)"
     " FROM sales LEFT JOIN products USING (sku) GROUP BY 1, 2",
+    "ALTER TABLE lines SET (cluster_by = 'period(day, 7), store, day')",
+    "CREATE SUMMARY visits AS SELECT count(DISTINCT id), count(DISTINCT sku), sum(id)"
+    " FROM lines JOIN shops USING (store) GROUP BY day, store, region",
+    "CREATE SUMMARY receipts AS SELECT min(day), max(day), min(store), max(store) FROM lines GROUP BY cust",
 )
+ID_SUMS = "VIEW id_sums AS SELECT day, sum(id * 2) AS ids FROM lines GROUP BY 1"
 
 
 class Table:

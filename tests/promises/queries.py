@@ -10,7 +10,7 @@ from tests.promises.arrays import Selection, best, by_text, distinct_counts, gro
 from tests.promises.model import COLUMNS, NULL, SKU_STEP, between
 
 DAYS = "s.day BETWEEN {a} AND {b}"
-TABLE_AND_ALIAS = re.compile(rf"\b({'|'.join([*COLUMNS, 'trial', 'big_sales'])}) [a-z]\b")
+TABLE_AND_ALIAS = re.compile(rf"\b({'|'.join([*COLUMNS, 'trial', 'marked', 'big_sales', 'id_sums'])}) [a-z]\b")
 LONGEST_RECORDED = 100
 QUERIES = {}
 
@@ -27,6 +27,7 @@ def query(sql):
 def columns_read(shape):
     """By table. A query that names a column which two of its tables have must use both."""
     sql = QUERIES[shape][0]
+    sql = sql.replace("id_sums", "lines")  # That view never changes.
     tables = set(TABLE_AND_ALIAS.findall(sql)) | ({"sales"} if "big_sales" in sql else set())
     known = COLUMNS | {"sales": (*COLUMNS["sales"], "bonus")}
     return {table: set(re.findall(r"\w+", sql)).intersection(known.get(table, ())) for table in tables}
@@ -38,7 +39,9 @@ def shortened(rows):
 
 def expected(tables, shape, a, b, k):
     """The rows, in the order of the query's ORDER BY."""
-    facts = tables[next((name for name in ("trial", "archive") if name in columns_read(shape)), "sales")]
+    facts = tables[
+        next((name for name in ("trial", "lines", "marked", "archive") if name in columns_read(shape)), "sales")
+    ]
     rows = QUERIES[shape][1](Selection(facts, between(facts.day, a, b)), tables, k)
     if isinstance(rows, np.ndarray):
         return shortened(rows.tolist())
@@ -337,6 +340,11 @@ def cloned(s, t, k):
     return [(len(s), total(s.amount), total(s.id))]
 
 
+@query(f"SELECT count(*), sum(amount), sum(id) FROM marked s WHERE {DAYS}")
+def masked(s, t, k):
+    return cloned(s, t, k)
+
+
 @query(f"SELECT tag, count(*), sum(amount) FROM big_sales s WHERE {DAYS} GROUP BY 1 ORDER BY 1")
 def viewed(s, t, k):
     s = s.where(s.amount > t["big_sales"].floor[0])
@@ -346,3 +354,33 @@ def viewed(s, t, k):
 @query(f"SELECT day, count(*), sum(amount), sum(id) FROM archive s WHERE {DAYS} GROUP BY 1 ORDER BY 1")
 def archived(s, t, k):
     return zip(np.unique(s.day), *(grouped(s.day, sums)[2] for sums in (s.count, s.amount, s.id)), strict=True)
+
+
+@query(
+    "SELECT region, count(DISTINCT id), sum(id) FROM lines s JOIN shops d USING (store)"
+    f" WHERE region = 't' || {{k}} % 6 AND {DAYS} GROUP BY 1 ORDER BY 1"
+)
+def visits(s, t, k):
+    """A summary's distinct counts add up, and one changed shop touches the cells of one store."""
+    hit, at = matches(s.store, t["shops"].store[t["shops"].region == k % 6])
+    return [(f"t{k % 6}", len(np.unique(s.id[hit])), s.id[hit].sum())] if len(at) else []
+
+
+@query(f"SELECT day, count(DISTINCT sku) FROM lines s WHERE {DAYS} AND store = {{k}} GROUP BY 1 ORDER BY 1")
+def assortment(s, t, k):
+    """Its values span a summary's cells, and new rows repeat them."""
+    s = s.where(s.store == k)
+    return [(day, len(np.unique(s.sku[s.day == day]))) for day in np.unique(s.day)]
+
+
+@query("SELECT id, store, amount FROM lines s WHERE cust = 361 * {k}::INT * {k} % 15485863 % 170003 ORDER BY id")
+def receipt(s, t, k):
+    """An index leads to the customer of line 19 k, which updates move to other stores."""
+    s = Selection(t["lines"], t["lines"].cust == (19 * k) ** 2 % 15485863 % 170003)
+    return sorted(zip(s.id, s.store, s.amount, strict=True))
+
+
+@query(f"SELECT day, ids FROM id_sums s WHERE {DAYS} ORDER BY 1")
+def materialized(s, t, k):
+    day, _, ids = grouped(s.day, s.id * 2)
+    return zip(day, ids, strict=True)

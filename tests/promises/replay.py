@@ -5,7 +5,7 @@ import functools
 import itertools
 from collections import Counter, defaultdict
 
-from tests.promises import grants, model, writes
+from tests.promises import grants, model, policies, writes
 from tests.promises.queries import columns_read, expected
 
 UNKNOWN_NAME = ("42000", "42501", "42703", "42P01")
@@ -46,10 +46,20 @@ class Replay:
         for event in unchanging:
             self.unchanging[event["version"]].append(event)
         for event in reads:
-            self.reads[event.get("as_of") or event["version"]].append(event)
+            self.reads[event.get("saved") or event.get("as_of") or event["version"]].append(event)
         self.grants = Timeline(held := set())
+        self.rules = Timeline(rules := {})
         for version in sorted(commits):
             self.grants.add(version, held := grants.applied(held, commits[version]["steps"]))
+            self.rules.add(version, rules := policies.applied(rules, commits[version]["steps"]))
+
+    def guarded_reads(self):
+        """How many answers a policy has bound."""
+        return sum(
+            any(self.rules.at(read["version"]).get(("guarded", table)) for table in columns_read(read["query"][0]))
+            for read in itertools.chain(*self.reads.values())
+            if read["user"] in policies.TENANTS
+        )
 
     def states(self):
         """Each version that matters, its tables, and the counts of rows that its commit changed."""
@@ -117,6 +127,9 @@ class Replay:
                 continue
             if private:
                 rows = expected(writes.applied(tables, private)[0], *event["query"])
+            elif event["user"] in policies.TENANTS:
+                rules = self.rules.at(event["version"])  # Today's govern the past too.
+                rows = expected(policies.shown(tables, rules, event["user"], columns_read(shape)), *event["query"])
             elif shape == "catalogue":
                 products = model.Table({name: vars(tables["products"])[name] for name in seen["products"]})
                 rows = expected(tables | {"products": products}, *event["query"])

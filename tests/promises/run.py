@@ -8,14 +8,15 @@ from dataclasses import dataclass
 from random import Random
 from xml.etree import ElementTree
 
+from tests.promises.backups import read_last_backup, take_backups
 from tests.promises.checker import STALL_S
 from tests.promises.clients import Recorder, plain_rows
 from tests.promises.faults import Faults
 from tests.promises.grants import GUESTS
-from tests.promises.hosts import BUCKET, PREFIX, Hosts
+from tests.promises.hosts import Hosts
 from tests.promises.jobs import JOBS, LASTING, User, shortfalls
-from tests.support.derived_loss import spoil_derived
-from tests.support.s3 import signed_request
+from tests.promises.policies import TENANTS
+from tests.promises.spoilers import SPOILERS, stored_keys
 from tools.local_cluster import wait_until
 
 OVERTIME_S = 180
@@ -41,34 +42,12 @@ def watch_for_stalls(recorder):
             recorder.add(kind="fault", name="stall", harmless=False, start=start, end=time.time())
 
 
-def spoil_derived_files(cluster, user):
-    with contextlib.closing(user):
-        while user.rest(4):
-            with user.recorded("control") as event:
-                if keys := plain_rows(user.run("SELECT unnest(object_keys) FROM sys.derived")):
-                    (key,) = user.random.choice(keys)
-                    path = f"/{BUCKET}/{PREFIX}/{key}"
-                    if spoil_derived(cluster.store_endpoint, path, cluster.store_keys, user.random):
-                        event["spoilt"] = key
-
-
 def await_coverage(user):
     """Sorting and building take a busy machine longer than a short run's faults do."""
     deadline = time.time() + OVERTIME_S
     while shortfalls(list(user.recorder.events)) and time.time() < deadline:
         user.note_coverage()
         time.sleep(0.5)
-
-
-def stored_files(cluster):
-    keys, parameters = set(), {"list-type": "2", "prefix": f"{PREFIX}/data/"}
-    while True:
-        reply = signed_request("GET", cluster.store_endpoint, f"/{BUCKET}", cluster.store_keys, parameters=parameters)
-        page = ElementTree.fromstring(reply)
-        keys |= {key.text.removeprefix(f"{PREFIX}/") for key in page.findall(".//{*}Key")}
-        if not (token := page.findtext("{*}NextContinuationToken")):
-            return keys
-        parameters["continuation-token"] = token
 
 
 def finish(cluster, user):
@@ -89,7 +68,7 @@ def finish(cluster, user):
         with contextlib.suppress(OSError, ElementTree.ParseError):
             files = plain_rows(user.run("SELECT table_name, object_key, mask_key FROM sys.files"))
             files += plain_rows(user.run("SELECT table_name, unnest(object_keys) FROM sys.derived"))
-            live, stored = {key for _, *keys in files for key in keys if key} - spoilt, stored_files(cluster) - spoilt
+            live, stored = {key for _, *keys in files for key in keys if key} - spoilt, stored_keys(cluster) - spoilt
             temporary = [table for table, *_ in files if table.startswith("pg_temp")]
             found.update(leaked=sorted(stored - live), missing=sorted(live - stored), temporary=temporary)
         return not (found["leaked"] or found["missing"])
@@ -106,13 +85,15 @@ def drive(cluster, recorder, options, inject_faults):
         return User(cluster.dsns, recorder, Random(f"{options.seed} {number}"), rows=options.rows, **login)
 
     password = secrets.token_hex(16)
-    with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(len(JOBS) + len(GUESTS) + 2) as pool:
+    threads = len([*JOBS, *GUESTS, *TENANTS, *SPOILERS, watch_for_stalls])
+    with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(threads) as pool:
         first.set_up(password, options.plain)
         users = [(new_user(number), job) for number, job in enumerate(JOBS)]
         users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
+        users += [(new_user(tenant, user=tenant, password=password), "tenant") for tenant in TENANTS]
         tasks = [pool.submit(repeat, user, job, options.think) for user, job in users]
         tasks.append(pool.submit(watch_for_stalls, recorder))
-        tasks.append(pool.submit(spoil_derived_files, cluster, new_user("spoiler")))
+        tasks += [pool.submit(spoil, cluster, new_user(name)) for name, spoil in SPOILERS.items()]
         print("The clients have started", flush=True)
         try:
             inject_faults()
@@ -131,9 +112,12 @@ def record_outside(cluster, path, options):
 
 def record_here(path, options, is_isolated):
     recorder = Recorder(path)
-    with Hosts(path.parent / "cluster", is_isolated).running() as hosts:
+    with Hosts(path.parent / "cluster", is_isolated).running() as hosts, ThreadPoolExecutor(1) as pool:
+        backups = []
 
         def inject_faults():
+            if options.backups:
+                backups.append(pool.submit(take_backups, hosts, recorder))
             try:
                 Faults(hosts, recorder, Random(options.seed)).run(options.seconds, options.roles)
             except BaseException:
@@ -141,5 +125,9 @@ def record_here(path, options, is_isolated):
                 raise
 
         drive(hosts, recorder, options, inject_faults)
+        for taking in backups:
+            taking.result()
+            with contextlib.closing(User(hosts.dsns, recorder, Random(options.seed), rows=options.rows)) as user:
+                read_last_backup(hosts, user)
     for crash in hosts.crashes():
         recorder.add(kind="crash", what=crash)

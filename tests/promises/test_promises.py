@@ -10,8 +10,9 @@ import pytest
 
 from tests.promises import model
 from tests.promises.checker import Checker
+from tests.promises.faults import CACHES
 from tests.promises.grants import ROLE
-from tests.promises.jobs import LASTING, shortfalls
+from tests.promises.jobs import LASTING, coverage, shortfalls
 from tests.promises.queries import expected
 from tests.promises.writes import applied
 
@@ -53,6 +54,8 @@ def test_a_run_under_faults_keeps_every_promise(events):
     assert {event["query"][0] for event in of(events, "read")} >= set(LASTING)
     assert of(events, "fault")
     assert shortfalls(events) == []
+    assert coverage(events).keys() >= {f"{action} caches" for action in CACHES}
+    assert Checker(events).guarded_reads()
 
 
 def test_so_does_one_without_periods_or_derived_files(tmp_path):
@@ -169,6 +172,17 @@ def read_after_a_role_was_taken(events):
 @plant("grants")
 def hidden_column_in_a_reused_result(events):
     read_again(events, "catalogue", ["grant", "eve", "products", ["brand"]])["user"] = "eve"
+
+
+@plant("exact")
+def rows_that_a_new_policy_hides(events):
+    steps = ["guard", "sales", True], ["set_condition", "sales", "day >= {k} % 40", 9]
+    read_again(events, "count", *steps)["user"] = "cy"
+
+
+@plant("exact")
+def backup_of_another_version(events):
+    events.append(last_read(events, "totals") | {"kind": "restored read", "saved": of(events, "write")[0]["version"]})
 
 
 @plant("refusals")

@@ -8,7 +8,7 @@ import re
 
 import numpy as np
 
-from tests.promises import grants
+from tests.promises import grants, policies
 from tests.promises.model import (
     BULK_FOLDER,
     COLUMNS,
@@ -24,7 +24,8 @@ from tests.promises.model import (
 
 UNCOUNTED = -1
 WRITES = {}
-TARGET = re.compile(r"\b(sales|stores|customers|products|trial|archive|big_sales)\b")
+OF_ACCESS = grants.CHANGES | policies.CHANGES
+TARGET = re.compile(r"\b(sales|stores|customers|products|trial|archive|marked|lines|shops|big_sales)\b")
 READING = re.compile(r"DELETE|UPDATE|MERGE")
 REDEFINING = re.compile(r"CREATE|ALTER|RESTORE|DROP|UNDROP")
 
@@ -35,14 +36,14 @@ def write(function):
 
 
 def sql_of(name, *arguments):
-    return (WRITES | grants.CHANGES)[name](*arguments)[0]
+    return (WRITES | OF_ACCESS)[name](*arguments)[0]
 
 
 def may_conflict(step, rival):
     """Whether a transaction's step can fail because another commit has the step `rival`."""
     ours, theirs = sql_of(*step), sql_of(*rival)
     targets = [TARGET.findall(sql)[:1] for sql in (ours, theirs)]
-    if not targets[0] or targets[0] != targets[1] or rival[0] in grants.CHANGES:
+    if not targets[0] or targets[0] != targets[1] or rival[0] in OF_ACCESS:
         return False
     return bool(READING.match(ours) or REDEFINING.match(theirs))
 
@@ -51,7 +52,7 @@ def applied(tables, steps):
     """The tables after a transaction's steps, and each step's count of rows."""
     counts = []
     for name, *arguments in steps:
-        changes, count = ({}, UNCOUNTED) if name in grants.CHANGES else WRITES[name](*arguments)[1](tables)
+        changes, count = ({}, UNCOUNTED) if name in OF_ACCESS else WRITES[name](*arguments)[1](tables)
         tables = {name: value for name, value in (tables | changes).items() if value is not None}
         counts.append(int(count))
     return tables, counts
@@ -103,11 +104,11 @@ def delete(low, high, step, table="sales"):
 
 
 @write
-def update(low, high, k):
+def update(low, high, k, table="sales"):
     """Two of these give different rows in either order."""
     changes = f"amount = (amount * 3 + {k}) % 100003, store = (store + {k}) % 230"
-    return f"UPDATE sales SET {changes} WHERE id BETWEEN {low} AND {high}", updating(
-        "sales",
+    return f"UPDATE {table} SET {changes} WHERE id BETWEEN {low} AND {high}", updating(
+        table,
         lambda s: between(s.id, low, high),
         lambda s: {"amount": np.fmod(s.amount * 3 + k, 100003), "store": (s.store + k) % 230},
     )
@@ -296,6 +297,30 @@ def drop_trial():
 @write
 def undrop():
     return "UNDROP TABLE trial", lambda t: ({"trial": t["dropped"]}, UNCOUNTED)
+
+
+@write
+def add_lines(*rows):
+    return f"INSERT INTO lines {new_sales_sql(*rows)}", lambda t: appending("lines", new_sales(*rows))(t)
+
+
+@write
+def open_shops(count):
+    i = np.arange(count)
+    sql = f"INSERT INTO shops SELECT i, 't' || i % 6 FROM range({count}) r(i)"
+    return sql, appending("shops", Table({"store": i, "region": i % 6}))
+
+
+@write
+def move_shop(store, region):
+    sql = f"UPDATE shops SET region = 't{region}' WHERE store = {store}"
+    return sql, updating("shops", lambda d: d.store == store, lambda _: {"region": region})
+
+
+@write
+def replace_marked(*rows):
+    sql = f"CREATE OR REPLACE TABLE marked WITH (auto_compact = false) AS {new_sales_sql(*rows)}"
+    return sql, lambda _: ({"marked": new_sales(*rows)}, UNCOUNTED)
 
 
 @write
