@@ -20,3 +20,6 @@ added a reader later, as the planner does for a CTE, after two losses.
 
 The older fault tests tell by `units_redone` that they met a loss. They now set `shuffle_spares = never`, as the older
 scenarios of the simulator do, so they check what they did before.
+
+**Measured,** once: `lost-workers-starve-a-long-query.py` took 8.4 s, against 5.3 calm. What spares cost a calm query was not measured. Both fault
+harnesses ask for them in a third of their reads, but do not count how often one took an original's place.

@@ -80,8 +80,8 @@ bool PeerReads::AwaitRoom(const std::string& holder, uint64_t bytes) {
 
 void PeerReads::FreeRoom(const std::string& holder, uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  if (const auto asked = asked_.find(holder); asked != asked_.end() && (asked->second.bytes -= bytes) == 0)
-    asked_.erase(asked);
+  asked_[holder].bytes -= bytes;
+  if (asked_[holder].bytes == 0) asked_.erase(holder);
   room_freed_.notify_all();
 }
 
