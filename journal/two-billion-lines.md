@@ -8,3 +8,42 @@ building and querying are serial, or grow with the number of files, and would st
 
 One machine cannot say: the table and its derived files take over 100 GB, and its disk has 39 free. The smallest cluster that can has
 eight workers of 4 cores, four more for the resize, and eight hosts for the store, since each has 24 GB.
+
+Each figure below is from one run, on virtual machines whose network is slow and uses their own cores. Their processors differ by up
+to a factor of two. There were two coordinators of 4 cores, and each worker had 10 GB of memory and 15 GB of cache.
+
+## The first attempt
+
+It was given up after 25 minutes, with a third of the first sort done.
+
+| What was seen | Cause | What was done |
+|---|---|---|
+| Loading kept under 60% of the cores busy | Lanes were placed by hash, and taken in turn | An insert takes the lane that is free: 0.54 s for each, against 1.09 (the store changed too) |
+| Sorts read 40 MB/s in all, and the log waited for the store | Reads were of 67 KB, and MinIO over eight 1-core hosts moved about ten times that inside for each | `bench.hosts.store_router` joins eight stand-ins by redirects |
+| A round of 16 sorts waited for its busiest worker | Each went to the owner of its first file | It goes to the worker with the fewest |
+| The store held 123 GB for a table of 71 | `OPTIMIZE` pinned its first version to its end | It pins each round's |
+| The other coordinator repeated the sorts, and built from files that were about to go | It knew nothing of the `OPTIMIZE` | It asks |
+
+## Periods of many files
+
+A week has 15 files here, and 150 at 20 billion. The first sort leaves it as 3 or 22 overlapping runs. Merging six neighbours at a time
+is a bubble sort by blocks. Now the keys are cut into slices of about six files. Each worker reads its slice of every file, which the
+footers prune, and all commit together. In the planner's model, a row is written 2.01 times at 12 files a period and 2.05 at 120.
+
+| Option | Verdict |
+|---|---|
+| Cut only at the files' bounds | All runs have nearly the same bounds, so a slice would hold a file of each. Integers are interpolated; other types still have this limit |
+| Leave the runs unmerged | A store's week would be 22 row groups, each read for a hundredth of its rows |
+| Shuffle the rows by ranges | Decoded, 20 billion are 7 TB. Not built |
+| Have the benchmark write rows in their final order | It would save both passes, but needs a sorted table of baskets first, and loads that notice their order. Not built |
+
+Catching up with masks needed one change: a sort now records its rows' stored positions, since a slice cannot count the rows that it skips.
+
+**Two faults showed only on the hosts.** The background began a round just before `OPTIMIZE` and won its races. `OPTIMIZE` took those
+outputs for new loads, and returned with their late rows unsplit, which later cost a third pass over all weeks. And it counted the ready
+workers once, so after a restart it ran two sorts at a time. Both are mended, but the sort was not timed again.
+
+## Builds
+
+All cells of a summary passed through one coordinator. Parts of over 500,000 cells are now sorted and written by workers, as a clustered
+`INSERT` is. That was not timed by itself; the coordinator used 0.5 to 2.5 cores during the builds.
