@@ -47,3 +47,32 @@ workers once, so after a restart it ran two sorts at a time. Both are mended, bu
 
 All cells of a summary passed through one coordinator. Parts of over 500,000 cells are now sorted and written by workers, as a clustered
 `INSERT` is. That was not timed by itself; the coordinator used 0.5 to 2.5 cores during the builds.
+
+| Phase | Time | Cores | Stored |
+|---|--:|--:|--:|
+| Making the rows | 456 s | 32 | 70 GB |
+| Two passes of sorting, without the third | 1,151 s | 32 | 76 GB in 1,043 files |
+| The copy, of which a third was there, and 22 summaries | 538 s | 80 | 35 and 13 GB |
+
+By proportion, 20 billion take 65 minutes on 256 cores. A sort takes about 6 µs a row here, a third of that in the kernel.
+
+## The traffic does not hold
+
+On 78c9c676, before the faster handover, eight workers were asked for 300 queries a second under the writes. They began with partly cold
+caches. A first run was stopped after 270 s without a check; by `sys.queries` it refused 31 to 40% in its last minutes. In the second,
+one host was lost after 190 s and the warehouse was resized to 12 after 260. The lost host had seemed the busiest. Two newcomers were
+still warming 220 s later.
+
+- **Light queries wait at the workers.** One of 2 ms of CPU, admitted at once, took 280 to 450 ms. Some 85 scans of 0.1 to over 20 CPU
+  seconds ran beside it, and a quarter of the cores were idle. The cause was not traced.
+- **Distinct counts were hardly served by summaries for the first ten minutes.** Each coordinator that starts compares the counted values of all files, which
+  shuffles the column inside users' queries. That should be stored with the parts.
+- **Long queries pile up.** Over 120 were queued, some for five minutes. They held the clients' connections, so the senders fell behind.
+- A changed product sent some of the chain's tiles to 800 table files.
+- A coordinator took 3 to 5 ms a query. An eighth of its profile is the search for work to steal.
+
+## Fan-out is open
+
+A store's tile reads 33 to 36 files, so it asks every worker, for 2 to 9 ms of their CPU in all. Giving a small scan to few workers would
+have each cache other workers' files, and these are of up to 70 MB. Placing the files of one key range together would not, but changes
+placement for the cache and handover too. Neither was built. Idle links for calls now close after a minute or two.
