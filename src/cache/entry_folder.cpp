@@ -19,7 +19,7 @@ EntryFolder::EntryFolder(fs::path dir, std::string_view scope, Sizes sizes, OnLo
 std::vector<std::pair<std::string, StoredEntryPtr>> EntryFolder::List() const {
   fs::create_directories(dir_);
   std::vector<std::pair<std::string, StoredEntryPtr>> entries;
-  for (auto& [name, content_bytes, span, extent] : Extent::ListAll(dir_, scope_hash_)) {
+  for (auto& [name, content_bytes, span, extent, line] : Extent::ListAll(dir_, scope_hash_)) {
     auto site = std::make_shared<const Site>("", std::move(extent), span);
     entries.emplace_back(std::move(name),
                          std::make_shared<StoredEntry>(RandomId(), content_bytes, span.size(), std::move(site)));

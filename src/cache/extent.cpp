@@ -63,8 +63,11 @@ std::vector<Extent::Listed> ReadList(const fs::path& path, uint64_t seed, uint64
   for (const ListLine& line : lines | std::views::reverse) {
     const auto begin = static_cast<off_t>(line.span.begin);
     if (line.checksum != line.Checksum(seed) || lseek(file.descriptor(), begin, SEEK_DATA) > begin) continue;
-    entries.push_back(
-        {{line.name.data(), std::min<size_t>(line.name_bytes, kMaxNameBytes)}, line.content_bytes, line.span});
+    entries.push_back({{line.name.data(), std::min<size_t>(line.name_bytes, kMaxNameBytes)},
+                       line.content_bytes,
+                       line.span,
+                       nullptr,
+                       static_cast<uint64_t>(&line - lines.data())});
   }
   return entries;
 } catch (const Error&) {
@@ -77,6 +80,10 @@ void IfItOpens(const fs::path& path, std::invocable<int> auto call) {
   if (file < 0) return;
   call(file);
   close(file);
+}
+
+void MakeHole(int file, uint64_t offset, uint64_t bytes) {
+  fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset), static_cast<off_t>(bytes));
 }
 
 void WriteAt(File& file, uint64_t offset, std::string_view bytes) {
@@ -103,8 +110,11 @@ std::vector<Extent::Listed> Extent::ListAll(const fs::path& dir, uint64_t seed) 
     if (path.extension() == kFormatSuffix) entries = ReadList(path, seed, *list_offset);
     if (entries.empty()) unlink(path.c_str());
     const auto extent = std::make_shared<Extent>(path, *list_offset);
-    extent->entries_ = entries.size();
-    for (Listed& entry : entries) entry.extent = extent;
+    for (Listed& entry : entries) {
+      entry.extent = extent;
+      extent->lines_[entry.span.begin] = entry.line;
+      extent->next_line_ = std::max(extent->next_line_, entry.line + 1);
+    }
     std::ranges::move(entries, std::back_inserter(all));
   }
   return all;
@@ -118,9 +128,10 @@ Extent::Extent(fs::path path, uint64_t room_bytes)
 std::optional<StoredSpan> Extent::Reserve(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
   const StoredSpan span{used_bytes_, used_bytes_ + bytes};
-  if (is_closed_ || span.end > room_bytes_ || (entries_ != 0 && access(path_.c_str(), F_OK) != 0)) return std::nullopt;
+  if (is_closed_ || span.end > room_bytes_ || (!lines_.empty() && access(path_.c_str(), F_OK) != 0))
+    return std::nullopt;
   used_bytes_ = WholeDiskBlocks(span.end);
-  ++entries_;
+  lines_[span.begin] = next_line_++;
   return span;
 }
 
@@ -129,9 +140,12 @@ void Extent::Write(uint64_t seed, const Listed& entry, std::string_view stored) 
   ListLine line{entry.content_bytes, entry.span};
   line.name_bytes = entry.name.copy(line.name.data(), line.name.size());
   line.checksum = line.Checksum(seed);
+  std::unique_lock lock(mutex_);
+  const uint64_t number = lines_.at(entry.span.begin);
+  lock.unlock();
   File file(path_, O_WRONLY);
   WriteAt(file, entry.span.begin, stored);
-  WriteAt(file, room_bytes_ + lines_++ * sizeof line, {reinterpret_cast<const char*>(&line), sizeof line});
+  WriteAt(file, room_bytes_ + number * sizeof line, {reinterpret_cast<const char*>(&line), sizeof line});
   std::move(close).Cancel();
 }
 
@@ -179,7 +193,13 @@ void Extent::Advise(StoredSpan span, int advice) const {
 
 void Extent::Release(StoredSpan span) noexcept {
   std::unique_lock lock(mutex_);
-  const bool is_last = --entries_ == 0;
+  const auto own = lines_.find(span.begin);
+  if (own == lines_.end()) return;  // A damaged list may name it twice.
+  const uint64_t at = own->second * sizeof(ListLine);
+  const auto next = lines_.erase(own);
+  const uint64_t free_from = (next == lines_.begin() ? 0 : std::prev(next)->second + 1) * sizeof(ListLine);
+  const uint64_t free_to = (next == lines_.end() ? next_line_ : next->second) * sizeof(ListLine);
+  const bool is_last = lines_.empty();
   if (is_last) is_closed_ = true;
   lock.unlock();
   if (is_last) {
@@ -187,8 +207,11 @@ void Extent::Release(StoredSpan span) noexcept {
     return;
   }
   IfItOpens(path_, [&](int file) {
-    fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(span.begin),
-              static_cast<off_t>(WholeDiskBlocks(span.size())));
+    MakeHole(file, span.begin, WholeDiskBlocks(span.size()));
+    // The blocks of its line go too, unless they have another's.
+    const uint64_t begin = std::max(WholeDiskBlocks(free_from), at - at % kDiskBlockBytes);
+    const uint64_t end = std::min(free_to - free_to % kDiskBlockBytes, WholeDiskBlocks(at + sizeof(ListLine)));
+    if (begin < end) MakeHole(file, room_bytes_ + begin, end - begin);
   });
 }
 

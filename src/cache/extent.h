@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -26,6 +27,7 @@ class Extent {
     uint64_t content_bytes = 0;
     StoredSpan span;  // In the file.
     std::shared_ptr<Extent> extent;
+    uint64_t line = 0;
   };
 
   // Throws if it cannot make the file.
@@ -57,11 +59,11 @@ class Extent {
   const std::filesystem::path path_;
   const double lot_;
   const uint64_t room_bytes_;
-  std::atomic<uint64_t> lines_ = 0;
   std::atomic<bool> is_closed_ = false;
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
-  size_t entries_ = 0;
+  std::map<uint64_t, uint64_t> lines_;  // Of the unreleased entries, by their offsets. Both ascend together.
+  uint64_t next_line_ = 0;
   std::weak_ptr<const File> direct_;
 };
 

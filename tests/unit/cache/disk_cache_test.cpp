@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kEntryBytes = 8000;
 constexpr uint64_t kEntryDiskBytes = 8192;
 constexpr int kEntriesThatFit = 100;
-constexpr int kListLineBytes = 128;  // A file ends with one for each entry.
+constexpr int kListLineBytes = 136;  // A file ends with one for each entry.
 
 std::string NameOf(int entry) { return fmt::format("../entry\xff/{}", entry); }
 
@@ -244,6 +244,23 @@ TEST_F(DiskCacheTest, EntriesShareFilesAndEachGivesItsRoomBackForGood) {
   for (int entry = 0; entry < kEntries; ++entry) EXPECT_EQ(Use(entry), entry % 2 == 0) << entry;
   cache_->EraseIf([](std::string_view) { return true; });
   EXPECT_TRUE(Files().empty());
+}
+
+TEST_F(DiskCacheTest, AFewLastingEntriesDoNotKeepTheLinesOfAllOthers) {
+  constexpr int kEntries = 4000;
+  options_.capacity_bytes = 1 << 30;
+  for (const auto& [spacing, restarts] : {std::pair(1000, false), {1000, true}, {67, false}, {67, true}}) {
+    Open();
+    cache_->EraseIf([](std::string_view) { return true; });
+    Hits(0, kEntries);
+    if (restarts) Open();
+    for (int step = 0; step < kEntries; ++step) {
+      if (const int entry = step * 7 % kEntries; entry % spacing != 0) cache_->Erase(NameOf(entry));
+    }
+    EXPECT_LT(AllocatedBytes(), 3 * cache_->disk_bytes());
+    Open();
+    for (int entry = 0; entry < kEntries; entry += spacing) EXPECT_TRUE(Use(entry)) << entry;
+  }
 }
 
 TEST_F(DiskCacheTest, DamageToASharedFileCostsOnlyTheEntryThatItHits) {

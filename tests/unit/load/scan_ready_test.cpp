@@ -271,11 +271,21 @@ TEST_F(ColumnsTest, NeighbouringColumnsAreMadeResidentByOneRequestForEachRowGrou
   EXPECT_EQ(worker->Count(cache::EntryKind::kColumn), 2);
 }
 
+// By the format of cache/extent.cpp: the third part of a file's name says where its lines of 17 words start.
+void DamageTheMiddleOfEachEntry(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  std::ifstream lines(path);
+  lines.seekg(std::stoll(name.substr(name.find('-', name.find('-') + 1) + 1), nullptr, 16));
+  for (std::array<int64_t, 17> line{}; lines.read(reinterpret_cast<char*>(line.data()), sizeof line);)
+    std::fstream(path).seekp((line[1] + line[2]) / 2) << "damage";
+}
+
 TEST_F(ColumnsTest, DamagedFormsAreMadeAgain) {
   CreateLarge();
   const auto worker = NewWorker(64 << 20, 0);
   const Lines expected = Expected("FROM t");
   const std::vector<std::function<void(const std::filesystem::path&)>> damages = {
+      DamageTheMiddleOfEachEntry,
       [](const auto& path) {
         // Forms share files, and each starts at a block.
         for (size_t at = 40; at < std::filesystem::file_size(path); at += cache::kDiskBlockBytes)
