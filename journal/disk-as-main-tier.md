@@ -62,6 +62,22 @@ files and summaries had already cured most of it. The 60 answers that were compu
   hit the page cache, which were merely copied. LZ4 gave 1.7 to 3.1 GB/s for 15 to 55% more bytes, but is one more library. The table's runs
   had it; this traffic reads hardly any such column.
 
+## Review
+
+A model that had not written the cache compared the changed tests of damage with their old versions.
+
+| Test | Verdict |
+|---|---|
+| `ReadsAndChecksOnlyThePartsThatAreAskedFor` | Stricter: all 20 reads of the sound part must be served, not 10. It took a line for 128 bytes, not 136, but hit the same block |
+| `APartThatWasReadAheadNeedsNoFurtherRequestAndIsCheckedToo` | Stricter: one read must leave the head in memory, not six. The damage and the assertions are the same |
+| `DamagedFormsAreMadeAgain` | Weaker: it damaged every block, so checking only an entry's first would have passed. It now also damages just the middle of each |
+
+It found [1330](bugs/1330-extents-kept-the-lines-of-evicted-entries.md) and fixed [1331](bugs/1331-handover-counted-unpacked-sizes.md).
+Answers agreed with DuckDB's for -0.0, NaN, digits around 2^31 and widened columns, through kills, resizes and a disk that kept filling up.
+
+`test_every_version_matches_the_model[1-False]` had failed once, with its output lost. In 37 runs it failed once more, with every read
+right: it demands a mask, but looked only afterwards, when that run's versions had nearly all expired. It now looks during the run too.
+
 ## Left
 
 With a disk of 700 MB, two thirds of the need, and 550 MB of memory, one run gave 169 queries a second at 4.5 ms of the worker: twelve clients

@@ -26,6 +26,7 @@ WRITERS, LEAST_WRITES_EACH, LEASE_S = 4, 150, 2
 REFUSALS = {"40001", "42P01", "42P07", "42701", "42703", "23502"}
 COLLECTED = {"72000", "58P01"}
 FAULT_ERRORS = {None, "40003", "57P01", "57P03"}  # None: the connection was lost.
+COUNT_MASKS = "SELECT count(mask_key) FROM sys.files"
 
 
 def read(connection, table, at):
@@ -180,8 +181,8 @@ def keep_compacting(cluster, expected_errors, pins, done):
 
 
 def follow(cluster, expected_errors, pins, done):
-    """Reads each version as soon as it exists, because many will have expired by the end."""
-    reads, at = [], 0
+    """Reads each version as soon as it exists, and looks for a mask, because many will have expired by the end."""
+    reads, at, masked = [], 0, 0
     for coordinator in itertools.cycle(range(2)):
         if done.wait(0.01):
             break
@@ -191,8 +192,10 @@ def follow(cluster, expected_errors, pins, done):
                 for table in TABLES:
                     with pins.noting(coordinator, [table], past=[at], present=False):
                         reads.append((table, at, read(connection, table, at)))
+                with tolerating(COLLECTED):
+                    masked = masked or connection.execute(COUNT_MASKS).fetchone()[0]
                 at += 1
-    return reads
+    return reads, masked
 
 
 def inject_faults(cluster, seed, pauses):
@@ -220,7 +223,7 @@ def is_lasting(cluster, table, at):
 
 def count_masked_files(cluster, at):
     with cluster.connect(options=f"-c as_of={at}") as connection, tolerating({"72000"}):
-        return connection.execute("SELECT count(mask_key) FROM sys.files").fetchone()[0]
+        return connection.execute(COUNT_MASKS).fetchone()[0]
     return 0
 
 
@@ -274,10 +277,11 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
 
     cluster.empty_caches()
     model, commits = replay(cluster, {request: write for client in clients for request, write in client.writes.items()})
-    reads = [seen for client in clients for seen in client.reads] + follower.result()
+    reads, masked = follower.result()
+    reads += [seen for client in clients for seen in client.reads]
     with cluster.connect() as connection:
         reads += [(name, at, read(connection, name, at)) for at in range(model.version + 1) for name in TABLES]
-    masked = sum(count_masked_files(cluster, at) for at in range(0, model.version, 5))
+    masked += sum(count_masked_files(cluster, at) for at in range(0, model.version, 5))
     for table, at, found in reads:
         check(model, table, at, found)
     times = cluster.sql("SELECT epoch(min(committed_at)) FROM sys.history GROUP BY version ORDER BY version")
