@@ -291,10 +291,11 @@ void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat
   if (const StoredEntryPtr entry = ListOnDisk(name, content, heat)) folder_.Write(name, entry);
 }
 
-void DiskCache::ForEach(const std::function<void(std::string_view, uint64_t, Heat)>& visit) const {
+void DiskCache::ForEach(const std::function<void(std::string_view, Size, Heat)>& visit) const {
   const std::shared_lock lock(mutex_);
-  on_disk_.ForEach(
-      [&](std::string_view name, const StoredEntryPtr& entry, Heat heat) { visit(name, entry->content_bytes, heat); });
+  on_disk_.ForEach([&](std::string_view name, const StoredEntryPtr& entry, Heat heat) {
+    visit(name, {entry->content_bytes, entry->DiskBytes()}, heat);
+  });
 }
 
 void DiskCache::Cool() {

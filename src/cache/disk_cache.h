@@ -82,8 +82,12 @@ class DiskCache {
   // For an entry that was used elsewhere. It goes to the disk only, until it is read.
   void Adopt(std::string_view name, std::string_view content, Heat heat);
 
+  struct Size {
+    uint64_t content_bytes = 0;
+    uint64_t disk_bytes = 0;  // What counts against the capacity.
+  };
   // The entries on disk. `visit` must be quick, and must not call the cache.
-  void ForEach(const std::function<void(std::string_view name, uint64_t bytes, Heat)>& visit) const;
+  void ForEach(const std::function<void(std::string_view name, Size, Heat)>& visit) const;
   // Makes the uses so far count half, so that yesterday's favourites do not stay the hottest.
   void Cool();
   // Of each entry that has stayed in memory for a while, drops the system's copy or, if it was not used again, its own.

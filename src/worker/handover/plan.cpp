@@ -28,6 +28,8 @@ double BytesRead(const pb::Entry& entry) { return static_cast<double>(entry.size
 
 catalog::FileId FileOf(const pb::Entry& entry) { return cache::FileOfEntry(entry.name()).value_or(0); }
 
+uint64_t DiskBytesOf(const pb::Entry& entry) { return entry.has_disk_bytes() ? entry.disk_bytes() : entry.size(); }
+
 bool Hotter(const pb::Entry& a, const pb::Entry& b) {
   return std::pair(a.joined() && IsHot(a), a.uses()) > std::pair(b.joined() && IsHot(b), b.uses());
 }
@@ -62,9 +64,9 @@ std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room) {
   absl::flat_hash_set<std::string> names;
   uint64_t bytes = 0;
   for (Move& move : candidates) {
-    if (bytes + move.entry.size() > (IsHot(move.entry) ? room.for_hot : room.for_cold)) continue;
+    if (bytes + DiskBytesOf(move.entry) > (IsHot(move.entry) ? room.for_hot : room.for_cold)) continue;
     if (!names.insert(move.entry.name()).second) continue;
-    bytes += move.entry.size();
+    bytes += DiskBytesOf(move.entry);
     chosen.push_back(std::move(move));
   }
   return chosen;

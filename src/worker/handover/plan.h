@@ -34,6 +34,9 @@ struct Move {
 
 catalog::FileId FileOf(const pb::Entry& entry);
 
+// What it takes of a cache's capacity.
+uint64_t DiskBytesOf(const pb::Entry& entry);
+
 // Joined tables before all else, since every query on them waits for them.
 bool Hotter(const pb::Entry& a, const pb::Entry& b);
 

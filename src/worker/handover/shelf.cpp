@@ -70,12 +70,13 @@ std::string Shelf::Answer(const std::string& request_bytes) {
 
 std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const {
   std::vector<pb::Entry> entries;
-  cache_.ForEach([&](std::string_view name, uint64_t bytes, cache::Heat heat) {
+  cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
     const std::optional<catalog::FileId> file = cache::FileOfEntry(name);
     if (!file || !wanted(*file, heat)) return;
     pb::Entry& entry = entries.emplace_back();
     entry.set_name(name);
-    entry.set_size(bytes);
+    entry.set_size(size.content_bytes);
+    entry.set_disk_bytes(size.disk_bytes);
     entry.set_uses(heat.uses);
     entry.set_joined(heat.joined);
   });
@@ -117,8 +118,8 @@ std::vector<Move> Shelf::ChooseSpare(std::vector<Move> offered) {
   }
   std::erase_if(offered, [&](const Move& move) {
     const pb::Entry& entry = move.entry;
-    if (!standbys_.contains(entry.name()) && !standby_room_->Take(entry.uses(), entry.size())) return true;
-    standbys_[entry.name()] = {entry.uses(), entry.size(), now};
+    if (!standbys_.contains(entry.name()) && !standby_room_->Take(entry.uses(), DiskBytesOf(entry))) return true;
+    standbys_[entry.name()] = {entry.uses(), DiskBytesOf(entry), now};
     return !Wants(entry);
   });
   return offered;
@@ -129,8 +130,8 @@ void Shelf::RenewStandbys() {
   const std::lock_guard lock(standby_mutex_);
   absl::erase_if(standbys_, [&](const auto& standby) { return now - standby.second.offered > kStandbyLifetime; });
   StandbyRoom& room = standby_room_.emplace(cache_.capacity_bytes());
-  cache_.ForEach([&](std::string_view name, uint64_t bytes, cache::Heat heat) {
-    if (heat.hot() && !standbys_.contains(name)) room.AddOwn(heat.uses, bytes);
+  cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
+    if (heat.hot() && !standbys_.contains(name)) room.AddOwn(heat.uses, size.disk_bytes);
   });
   std::vector<decltype(standbys_)::iterator> hottest;
   for (auto standby = standbys_.begin(); standby != standbys_.end(); ++standby) hottest.push_back(standby);

@@ -31,7 +31,7 @@ struct Worker {
 
   size_t Count(cache::EntryKind kind) {
     size_t count = 0;
-    chunks.cache().ForEach([&](std::string_view name, uint64_t, cache::Heat) { count += name[0] == char(kind); });
+    chunks.cache().ForEach([&](std::string_view name, auto, cache::Heat) { count += name[0] == char(kind); });
     return count;
   }
 
@@ -310,7 +310,7 @@ TEST_F(ColumnsTest, TakesFormsFromAPeerUnlessTheyAreMalformed) {
     ScanAll();
     size_t forms = 0;
     chunks_.cache().ForEach(
-        [&](std::string_view name, uint64_t, cache::Heat) { forms += name[0] == char(cache::EntryKind::kColumn); });
+        [&](std::string_view name, auto, cache::Heat) { forms += name[0] == char(cache::EntryKind::kColumn); });
     return forms == 3;
   }));
   for (const size_t cut : {0, 1}) {

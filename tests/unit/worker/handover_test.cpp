@@ -167,7 +167,7 @@ TEST(Shelf, AnHeirPullsTheHotEntriesOfItsFilesWhateverTheirKind) {
     const bool due = (file % 4 >= 1 && file % 5 == 0) || (file % 4 >= 2 && placement::Owner(file, seeds) == 1);
     EXPECT_EQ(heir.cache.Get(NameOf(file)).value_or(cache::Chunk()).bytes, due ? std::to_string(file) : "") << file;
   }
-  heir.cache.ForEach([](std::string_view name, uint64_t, cache::Heat heat) {
+  heir.cache.ForEach([](std::string_view name, auto, cache::Heat heat) {
     EXPECT_EQ(heat.uses, cache::FileOfEntry(name).value() % 4);
     EXPECT_EQ(heat.joined, cache::FileOfEntry(name).value() % 5 == 0);
   });
@@ -223,6 +223,19 @@ TEST(Shelf, FormsTravelPacked) {
   const uint64_t sent = GiveAll(leaver, heir);
   EXPECT_EQ(heir.cache.Get(name).value_or(cache::Chunk()).bytes, codes);
   EXPECT_LT(sent, codes.size() / 2);
+}
+
+TEST(Shelf, FormsTakeOnlyTheRoomThatTheyNeedOnDisk) {
+  constexpr catalog::FileId kFiles = 40;
+  const std::string codes(64 << 10, '\x03');
+  for (const bool is_standby : {false, true}) {
+    Side giver;
+    Side heir;
+    for (catalog::FileId file = 1; file <= 2 * kFiles; ++file)
+      (file <= kFiles ? giver : heir).cache.Adopt(cache::EntryName(cache::EntryKind::kColumn, file, ""), codes, {9});
+    GiveAll(giver, heir, is_standby);
+    EXPECT_EQ(heir.cache.disk_bytes(), 2 * giver.cache.disk_bytes()) << is_standby;
+  }
 }
 
 TEST(Shelf, ANewNoteOfAFilesOrderReplacesAnOldOne) {
