@@ -109,6 +109,23 @@ def test_as_postgres(both, query):
     assert_same(both, query)
 
 
+@pytest.mark.parametrize("number", ["coalesce(n / 7.0, 1)", "coalesce(a, 3)"])
+def test_equal_numbers_with_other_places_are_not_distinct(both, number):
+    # Which of the equals is kept is open, and decides the last places.
+    call = f"stddev(DISTINCT {number})"
+    for query in (
+        f"SELECT round({call}, 6), round(var_pop(DISTINCT {number}), 6), count(*) FROM t",
+        f"SELECT g % 4, round({call}, 6), round({call} / 3, 6), avg(n / 7.0) FROM t GROUP BY 1",
+        f"SELECT g % 4, round({call}, 6) FROM t GROUP BY ROLLUP (g % 4)",
+        f"SELECT round(stddev(DISTINCT {number} / n) FILTER (WHERE n <> 0), 6) FROM t",
+        f"SELECT id, (SELECT round({call}, 6) FROM t WHERE g < o.g) FROM t o",
+    ):
+        assert_same(both, query)
+    # PostgreSQL has no DISTINCT in a window.
+    got = both[1].execute(f"SELECT DISTINCT round({call} OVER (), 6) FROM t").fetchall()
+    assert got == both[0].execute(f"SELECT round({call}, 6) FROM t").fetchall()
+
+
 def test_a_write_computes_with_the_same_places(both):
     means = "(SELECT g, avg(n / 7.0) AS x FROM t GROUP BY g) s"
     for db in both:
@@ -168,3 +185,19 @@ def test_a_table_keeps_the_places_of_each_value(both):
     for db in both:
         db.execute("CREATE TABLE shares AS SELECT n / 7.0 AS x FROM (VALUES (7), (14), (28)) v(n)")
     assert_same(both, "SELECT avg(x) FROM shares")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 1351: places are not followed")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT z FROM t, LATERAL (SELECT n / 7.0 AS y) l, LATERAL (SELECT y / 3 AS z) m",
+        "SELECT (SELECT c::text) FROM (SELECT coalesce(a, 0) AS c FROM t) s",
+        "SELECT (WITH c AS (SELECT n / 7.0 AS x FROM t WHERE g = o.g) SELECT avg(x) FROM c) FROM t o",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n / 7.0) / 3 FROM t",
+        "SELECT mode() WITHIN GROUP (ORDER BY n / 7.0) / 3 FROM t",
+        "WITH RECURSIVE r(i, x) AS (SELECT 1, 100 / 7.0 UNION SELECT i + 1, x / 2 FROM r WHERE i < 4) SELECT * FROM r",
+    ],
+)
+def test_places_are_followed_everywhere(both, query):
+    assert_same(both, query)

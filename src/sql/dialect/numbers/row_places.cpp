@@ -2,6 +2,7 @@
 
 #include <duckdb/optimizer/column_binding_replacer.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/logical_window.hpp>
 
 #include "base/error.h"
 #include "sql/dialect/numbers/companions.h"
@@ -266,11 +267,56 @@ void SpellOutAverages(duckdb::Binder& binder, Operator& plan) {
   });
 }
 
+// What all the rows that `call` of `op` takes together have in common.
+Arguments KeysOf(const duckdb::LogicalOperator& op, const Expression& call) {
+  Arguments keys;
+  const auto* window = dynamic_cast<const BoundWindowExpression*>(&call);
+  if (window) {
+    for (const Bound& key : window->partitions) keys.push_back(key->Copy());
+  } else {
+    const auto& grouping = op.Cast<duckdb::LogicalAggregate>();
+    for (size_t i = 0; i < grouping.groups.size(); ++i) {
+      if (std::ranges::all_of(grouping.grouping_sets, [&](const auto& set) { return set.contains(i); }))
+        keys.push_back(grouping.groups[i]->Copy());
+    }
+  }
+  const Bound& filter = window ? window->filter_expr : call.Cast<duckdb::BoundAggregateExpression>().filter;
+  if (filter) keys.push_back(filter->Copy());
+  std::erase_if(keys, [](const Bound& key) { return key->IsVolatile(); });
+  return keys;
+}
+
+// A variance takes pairs of a number and its places, so DISTINCT would tell 1 from 1.0. One stands in for its equals.
+void UnifyDistinctNumbers(duckdb::Binder& binder, Operator& plan) {
+  PlaceFinder finder;
+  finder.Visit(*plan);
+  ForEachOperator(plan, [&](Operator& op) {
+    for (const Bound& call : op->expressions) {
+      if (!IsVariance(*call) || !finder.Of(InputOf(*call)).vary) continue;
+      auto* window = dynamic_cast<BoundWindowExpression*>(call.get());
+      if (!(window ? window->distinct : call->Cast<duckdb::BoundAggregateExpression>().IsDistinct())) continue;
+      Bound& number = (window ? window->children : call->Cast<duckdb::BoundAggregateExpression>().children)[0];
+      auto first = duckdb::make_uniq<BoundWindowExpression>(ExpressionType::WINDOW_FIRST_VALUE, number->return_type,
+                                                            nullptr, nullptr);
+      first->start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
+      first->end = duckdb::WindowBoundary::UNBOUNDED_FOLLOWING;
+      first->partitions = KeysOf(*op, *call);
+      first->partitions.push_back(number->Copy());
+      first->children.push_back(std::move(number));
+      auto firsts = duckdb::make_uniq<duckdb::LogicalWindow>(binder.GenerateTableIndex());
+      number = AppendCalls(firsts->window_index, firsts->expressions, std::move(first));
+      firsts->AddChild(std::move(op->children[0]));
+      op->children[0] = std::move(firsts);
+    }
+  });
+}
+
 }  // namespace
 
 void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   if (std::ranges::none_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); })) return;
   SpellOutAverages(binder, plan);
+  UnifyDistinctNumbers(binder, plan);
   std::vector<duckdb::LogicalOperator*> operators;
   ForEachOperator(plan, [&](Operator& op) { operators.push_back(op.get()); });
   Follower follower(binder, plan);
