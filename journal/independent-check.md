@@ -288,8 +288,8 @@ A model that wrote none of them listed the promises, and added clients. The olde
 | A period that is merged in slices keeps its rows | The aimed recorder |
 
 **Not** checked under faults: bound users' writes, transactions and `table_changes`; what their errors reveal; users' limits;
-summaries of timestamps; an index on a key that is no integer; whether a backup that failed had a reason; reads past the page
-cache; and every promise of time or warmth, such as that a standby spares the store.
+summaries of timestamps; an index on a key that is no integer; and every promise of time or warmth, such as that a standby
+spares the store.
 
 The new summaries were first put on `sales`. It changes so often that they served 10 queries in a minute, and they seemed to slow the
 building of the others. A first index was on a column that statistics prune anyway, and so was hardly used.
@@ -317,6 +317,7 @@ On three cores, at load averages of 60 to 105. Writes include repeats.
 |---|---|--:|--:|--:|--:|--:|--:|
 | 78c9c676 | Seed 131, 35 s, the first form, a backup | 22 | 2,966 | | 1; 3; 6 | 415 | 0 |
 | The same | Seed 132, 150 s, backups | 29 | 5,196 | 303 | 26; 97; 27 | 971 | 0 |
+| 79b28332 | Seed 134, 130 s, backups, only faults that may fail nothing, `VARVE_PAGE_CACHE_MB=0` | 20 | 6,553 | 334 | 28; 139; 23 | 1,205 | 0 |
 
 Seed 132 spoilt 25 notes and 11 masks. Ten reads and one backup were refused for those masks. An earlier try of seed 131 waited for a
 wrongly named path until it was stopped, and its record could not be judged.

@@ -19,9 +19,9 @@ def varve(hosts, command, flags):
 
 
 def take_backups(hosts, recorder):
-    """A backup may fail for a fault."""
+    event = {}
     for number in itertools.count():
-        if recorder.stopping.wait(PAUSE_S):
+        if recorder.stopping.wait(2 if "error" in event else PAUSE_S):
             return
         event = {"kind": "backup", "to": f"{FOLDER}/{number}", "sent": time.time()}
         done = varve(hosts, "backup", hosts.cluster_flags() | {"to": event["to"]})

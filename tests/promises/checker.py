@@ -225,8 +225,12 @@ class Checker:
         for event in self.of["restored read"]:
             if "error" in event:
                 yield "backups", brief(event)
+        spoilt = [event["spoilt"] for event in self.of["damage"] if "spoilt" in event]
         for event in self.of["backup"]:
-            if "error" not in event and event["saved"] < self.newest_seen.below(event["sent"]):
+            if "error" in event:
+                if not (self.met_fault(event["sent"], event["received"]) or any(k in event["error"] for k in spoilt)):
+                    yield "available", brief(event)
+            elif event["saved"] < self.newest_seen.below(event["sent"]):
                 yield "backups", f"it lacks an acknowledged write: {brief(event)}"
         for event in self.of["collection"]:
             if event["leaked"] or event["missing"]:
