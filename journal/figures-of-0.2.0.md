@@ -23,7 +23,7 @@ and stops at a wrong answer. It ran three times on an idle machine of 32 cores, 
 [Each run](three-hundred-a-second.md#the-last-runs) is listed elsewhere. The busiest of 32 hosts had at most 1.16 times
 the mean CPU. Four coordinators served 3.5 times as many small queries as one. After a minute at three times the highest
 rate, latency was normal within 10 s. The one shape of eight with an exact distinct count took two fifths of the
-workers' time.
+workers' time. For ten minutes, 32 hosts served 250 a second with a p99 of 0.63 s.
 
 | At about 70% of the highest rate | p99 of the worst 10 s | Refused |
 |---|--:|--:|
