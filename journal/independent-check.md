@@ -321,3 +321,6 @@ On three cores, at load averages of 60 to 105. Writes include repeats.
 
 Seed 132 spoilt 25 notes and 11 masks. Ten reads and one backup were refused for those masks. An earlier try of seed 131 waited for a
 wrongly named path until it was stopped, and its record could not be judged.
+
+A program whose cache ignores its blocks' checksums got 421 `exact`, 13 `no crash` and 5 `available` in 50 s. In that run workers
+logged 32 fetches by notes. In one of CI's short runs they logged none, and nothing requires one.
