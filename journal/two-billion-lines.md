@@ -63,13 +63,26 @@ caches. A first run was stopped after 270 s without a check; by `sys.queries` it
 one host was lost after 190 s and the warehouse was resized to 12 after 260. The lost host had seemed the busiest. Two newcomers were
 still warming 220 s later.
 
+Its last 230 s served **129.9 a second,** and refused 23% of the queries. The tiles' worst p99 was 177 s, mostly spent waiting for a
+connection. All 40 answers that were computed anew agreed, and all were fresh. Every load and correction committed, but only 5 of 12
+changes of dimensions. With 18.3 cores busy, an answer cost the workers 124 ms and the coordinators 16.
+
+| Scope, by `sys.queries` near the end | Workers, ms | Coordinator, ms | Of the mean query, ms |
+|---|--:|--:|--:|
+| Chain | 1,171 | 10.8 | 76, of which totals 29 and ad hoc 18 |
+| Area | 57 | 7.0 | 8 |
+| Store | 12.6 | 6.2 | 9 |
+| Supplier | 8.7 | 4.0 | 4 |
+
+That sample has too many of the chain's queries, since they finished last.
+
 - **Light queries wait at the workers.** One of 2 ms of CPU, admitted at once, took 280 to 450 ms. Some 85 scans of 0.1 to over 20 CPU
   seconds ran beside it, and a quarter of the cores were idle. The cause was not traced.
 - **Distinct counts were hardly served by summaries for the first ten minutes.** Each coordinator that starts compares the counted values of all files, which
   shuffles the column inside users' queries. That should be stored with the parts.
 - **Long queries pile up.** Over 120 were queued, some for five minutes. They held the clients' connections, so the senders fell behind.
 - A changed product sent some of the chain's tiles to 800 table files.
-- A coordinator took 3 to 5 ms a query. An eighth of its profile is the search for work to steal.
+- An eighth of a coordinator's profile is the search for work to steal.
 
 ## Fan-out is open
 
