@@ -5,5 +5,5 @@
 - **Cause:** the variance got each row's places as a second argument, so `DISTINCT` told 1 from 1.00000000000000000000.
 - **Fix:** a window first gives equal numbers of a group the places of one of them. Its cost was not measured. Refusing
   these was tried first, but that also refused variances that had been right.
-- **Limit:** under `ROLLUP` or in a moving frame, that one can be from another group or frame, which can change the last places.
+- **Limit:** under `ROLLUP` that one could be from another group, so it is refused. PostgreSQL has no `DISTINCT` in a window.
 - **Test:** `test_equal_numbers_with_other_places_are_not_distinct` in tests/dialect/test_row_places.py.

@@ -116,7 +116,6 @@ def test_equal_numbers_with_other_places_are_not_distinct(both, number):
     for query in (
         f"SELECT round({call}, 6), round(var_pop(DISTINCT {number}), 6), count(*) FROM t",
         f"SELECT g % 4, round({call}, 6), round({call} / 3, 6), avg(n / 7.0) FROM t GROUP BY 1",
-        f"SELECT g % 4, round({call}, 6) FROM t GROUP BY ROLLUP (g % 4)",
         f"SELECT round(stddev(DISTINCT {number} / n) FILTER (WHERE n <> 0), 6) FROM t",
         f"SELECT id, (SELECT round({call}, 6) FROM t WHERE g < o.g) FROM t o",
     ):
@@ -140,6 +139,7 @@ def test_a_write_computes_with_the_same_places(both):
 @pytest.mark.parametrize(
     "query",
     [
+        "SELECT stddev(DISTINCT {}) FROM t GROUP BY ROLLUP (g)",
         "SELECT x / 3 FROM (SELECT unnest(array_agg({})) AS x FROM t) s",
         "SELECT x / 3 FROM (SELECT {} AS x FROM t EXCEPT SELECT 2.000) s",
         "SELECT (SELECT max(x / (id + 1)) FROM t WHERE id < s.id) FROM (SELECT id, {} AS x FROM t) s",

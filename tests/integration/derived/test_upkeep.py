@@ -148,7 +148,8 @@ def test_a_chosen_summary_has_the_column_of_its_users_policy(cluster):
 
         def is_served():
             assert ann.execute("SELECT sum(amount) FROM ruled").fetchall() == expected
-            return ann.execute("FROM sys.queries WHERE starts_with(served_by, 'ruled_summary')").fetchall()
+            # Only an administrator is told what served her.
+            return cluster.sql("FROM sys.queries WHERE user_name = 'ann' AND starts_with(served_by, 'ruled_summary')")
 
         wait_until(is_served, "the choice")
 

@@ -48,7 +48,7 @@ def stored_keys(cluster, db, keys):
     """Of each file, in the order of its rows."""
     bucket, path = Bucket(cluster, "varve"), cluster.dir / "file.parquet"
     for (key,) in db.execute("SELECT object_key FROM sys.files WHERE table_name = 't'").fetchall():
-        path.write_bytes(bucket.request("GET", next(stored for stored in bucket.list("") if stored.endswith(key))))
+        path.write_bytes(bucket.request("GET", f"db/{key}"))
         yield (
             duckdb.connect()
             .execute(f"SET TimeZone = 'UTC'; SELECT {keys} FROM read_parquet(?)", [str(path)])

@@ -56,6 +56,14 @@ bool HasPlaces(const Expression& value) {
   return (type == PlacedType() || duckdb::TypeVisitor::Contains(type, LogicalTypeId::DECIMAL)) && !IsNull(value);
 }
 
+bool OnlyWidens(const Expression& number) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number);
+  if (cast == nullptr || IsWrittenCast(*cast)) return false;
+  const LogicalType& before = cast->child->return_type;
+  const bool was_exact = duckdb::TypeVisitor::Contains(before, [](const auto& part) { return IsExact(KindOf(part)); });
+  return was_exact && AllPlacesIn(before) <= AllPlacesIn(cast->return_type);
+}
+
 // Leaves out what only orders, filters or partitions its rows.
 void ForEachInput(const Expression& value, const std::function<void(const Expression&)>& visit) {
   if (const auto* aggregate = dynamic_cast<const duckdb::BoundAggregateExpression*>(&value)) {
@@ -173,11 +181,9 @@ bool HasDocuments(const LogicalType& type) {
 }
 
 const Expression& AsWritten(const Expression& number) {
-  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number);
-  if (cast == nullptr || IsWrittenCast(*cast)) return number;
-  const LogicalType& before = cast->child->return_type;
-  const bool was_exact = duckdb::TypeVisitor::Contains(before, [](const auto& part) { return IsExact(KindOf(part)); });
-  return was_exact && AllPlacesIn(before) <= AllPlacesIn(cast->return_type) ? AsWritten(*cast->child) : number;
+  const Expression* written = &number;
+  while (OnlyWidens(*written)) written = written->Cast<duckdb::BoundCastExpression>().child.get();
+  return *written;
 }
 
 }  // namespace varve::sql::dialect

@@ -275,10 +275,8 @@ Arguments KeysOf(const duckdb::LogicalOperator& op, const Expression& call) {
     for (const Bound& key : window->partitions) keys.push_back(key->Copy());
   } else {
     const auto& grouping = op.Cast<duckdb::LogicalAggregate>();
-    for (size_t i = 0; i < grouping.groups.size(); ++i) {
-      if (std::ranges::all_of(grouping.grouping_sets, [&](const auto& set) { return set.contains(i); }))
-        keys.push_back(grouping.groups[i]->Copy());
-    }
+    if (grouping.grouping_sets.size() > 1) ThrowUnfollowed();
+    for (const Bound& key : grouping.groups) keys.push_back(key->Copy());
   }
   const Bound& filter = window ? window->filter_expr : call.Cast<duckdb::BoundAggregateExpression>().filter;
   if (filter) keys.push_back(filter->Copy());
