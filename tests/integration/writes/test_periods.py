@@ -307,6 +307,7 @@ def test_the_traffic_chooses_an_order_and_fails_no_write_by_that(db, cluster, fi
 
     db.execute(f"""CREATE TABLE t WITH (file_rows = 500000) AS
         SELECT {first_day} + (n // 100000)::INT AS day, n % 40 AS outlet, n AS note FROM range({rows}) r(n)""")
+    db.execute("SET result_reuse = off")  # A query whose result is kept needs no order.
     loaded = version(db)
     with cluster.connect() as other, other.transaction():
         other.execute("CREATE OR REPLACE TABLE t AS SELECT 1 AS outlet")
