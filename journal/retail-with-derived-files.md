@@ -66,3 +66,9 @@ one worker on 12 cores and files in memory. The dashboards ran on one half of th
 
 So none has clearly lost. The dashboards gained from turn to turn, presumably as summaries were chosen and built. The slower calm
 median of the runaways' workload came from a chosen summary with a measure for each of 700 constants.
+
+## With the packed cache, refreshes and indexes
+
+One run of 12044d05 with the set-up, for 60 s after 90, gave 632 a second. The machine's other cores were overloaded fourfold, and 8.5 of the
+12 were busy. The worker took 9.4 ms a query and the coordinator 3.7, of which `sys.queries` accounts for only 7.5 together. The rest is
+writes, upkeep, warming and dispatch, in unknown shares. Ad hoc queries made 1.6 ms, and top products 1.2. All 8 checked answers agreed.
