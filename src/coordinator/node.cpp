@@ -197,7 +197,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                           });
   state.self = placement::NewMember(placement::pb::Member::COORDINATOR, options.name, state.server->address(),
                                     options.advertised_host);
-  state.temporary_schemas.set_incarnation(state.self.incarnation());
+  state.temporary_schemas.set_incarnation(placement::UniqueIncarnation(state.self));
   state.file_names.Serve(*state.server, state.self.address());
   state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::IsHurried, &state.upkeep));
   state.upkeep.Start();

@@ -20,4 +20,12 @@ inline pb::Member NewMember(pb::Member::Role role, const std::string& name, net:
   return member;
 }
 
+// Tells a process from all others. Its incarnation does not, since two nodes can start in the same microsecond.
+inline uint64_t UniqueIncarnation(const pb::Member& member) {
+  constexpr uint64_t kSpread = 0x9e3779b97f4a7c15;
+  uint64_t of_name = 0;
+  for (const unsigned char letter : member.name()) of_name = (of_name + letter) * kSpread;
+  return member.incarnation() + of_name;
+}
+
 }  // namespace varve::placement

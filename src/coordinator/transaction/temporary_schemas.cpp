@@ -7,6 +7,7 @@
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/transaction/transaction.h"
+#include "placement/new_member.h"
 
 namespace varve::coordinator {
 namespace {
@@ -52,7 +53,8 @@ bool TemporarySchemas::IsUnused(const std::string& own_schema) {
 std::vector<catalog::pb::Operation> TemporarySchemas::Sweep(const std::vector<catalog::TableDefinition>& objects,
                                                             const placement::Roster& roster, Instant now) {
   std::set<std::string> present = {PrefixOf(incarnation_)};
-  for (const placement::pb::Member& member : roster.members) present.insert(PrefixOf(member.incarnation()));
+  for (const placement::pb::Member& member : roster.members)
+    present.insert(PrefixOf(placement::UniqueIncarnation(member)));
   std::vector<catalog::pb::Operation> operations;
   std::map<std::string, const catalog::TableDefinition*> records;  // The highest of each missing coordinator.
   for (const catalog::TableDefinition& schema : objects) {

@@ -5,6 +5,7 @@
 #include "catalog/files/table_files.h"
 #include "catalog/state/draft.h"
 #include "coordinator/transaction/operations.h"
+#include "placement/new_member.h"
 
 namespace varve::coordinator {
 namespace {
@@ -53,6 +54,21 @@ TEST_F(Absences, AreForgottenWhenTheCoordinatorReturns) {
   Pass(9min);
   EXPECT_FALSE(objects.empty());
   Pass(2min);
+  EXPECT_TRUE(objects.empty());
+}
+
+TEST_F(Absences, AreToldApartForCoordinatorsThatStartedTogether) {
+  for (const char* name : {"coordinator-0", "coordinator-1"}) {
+    roster.members.emplace_back().set_name(name);
+    roster.members.back().set_incarnation(0xa);
+  }
+  TemporarySchemas second;
+  second.set_incarnation(placement::UniqueIncarnation(roster.members[1]));
+  for (const auto name = second.NewName(); TableDefinition& object : objects) object.name.schema = *name;
+  Pass(11min);
+  EXPECT_FALSE(objects.empty());
+  roster.members.pop_back();
+  Pass(11min);
   EXPECT_TRUE(objects.empty());
 }
 
