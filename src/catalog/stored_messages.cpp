@@ -1,5 +1,7 @@
 #include "catalog/stored_messages.h"
 
+#include <mutex>
+
 #include "base/error.h"
 
 namespace varve::catalog {
@@ -11,6 +13,11 @@ std::string Serialized(const google::protobuf::Message& message) {
 }
 
 void RequireKnownFields(const google::protobuf::Message& message) {
+#ifdef __SANITIZE_THREAD__
+  // The prebuilt protobuf makes descriptors at their first use, under a guard that ThreadSanitizer cannot see.
+  static std::recursive_mutex first_uses;
+  const std::lock_guard lock(first_uses);
+#endif
   const google::protobuf::Reflection& reflection = *message.GetReflection();
   if (!reflection.GetUnknownFields(message).empty()) {
     throw Error(sqlstate::kNotSupported, "the metadata has a {} that needs a newer Varve", message.GetTypeName());
