@@ -72,3 +72,23 @@ median of the runaways' workload came from a chosen summary with a measure for e
 One run of 12044d05 with the set-up, for 60 s after 90, gave 632 a second. The machine's other cores were overloaded fourfold, and 8.5 of the
 12 were busy. The worker took 9.4 ms a query and the coordinator 3.7, of which `sys.queries` accounts for only 7.5 together. The rest is
 writes, upkeep, warming and dispatch, in unknown shares. Ad hoc queries made 1.6 ms, and top products 1.2. All 8 checked answers agreed.
+
+## 8ad1ceff against c63fb75
+
+On a machine of their own, retail ran on one half and `bench marketplace` on the other, with data seed 17. Time ran out before
+c63fb75's third turn. Each retail run had 12 answers computed anew, and each marketplace run 44. All agreed.
+
+| | Queries/s | Cores busy | Worker, ms | Coordinator, ms | Tiles' worst p99, s |
+|---|---|---|---|---|---|
+| Retail, c63fb75 | 34 (cold), 48 | 7.4, 6.9 | 190, 130 | 18, 13 | 19, 13 |
+| Retail with the set-up | 658, 719, 712 | 8.3, 8.4, 8.6 | 9.3, 8.5, 8.9 | 3.0, 3.0, 3.0 | 0.56, 0.43, 0.44 |
+| Retail without, asked for 700, after 600 s | 459; 35% refused | 7.5 | 12.1 | 4.0 | 4.65 |
+| Marketplace, c63fb75 | 458, 204 | 10.3, 5.1 | 16.9, 20.3 | 5.2, 4.3 | 0.34, 0.05 |
+| Marketplace, its first runs | 590, 634, 539 | 8.1, 8.1, 9.0 | 10.7, 10.1, 12.6 | 2.8, 2.5, 3.8 | 0.70, 0.67, 0.96 |
+
+- **Retail with the set-up is below 33e4b469's 773 to 915,** and leaves more cores idle. The seed, the set-up and the neighbour
+  differ too, so the cause is not known.
+- **The unseen workload gained 1.3 times, not five,** after two minutes of traffic, and its p99 is worse. c63fb75's second run
+  probably stalled.
+- Without set-up, a third of the cores idled beside a full queue. Only 15 of 34 corrections and 11 of 23 dimension changes were
+  acknowledged. 4a17a030, which lets probes pass admission, came after this commit.
