@@ -65,6 +65,7 @@ struct FileCount {
 };
 
 struct TableFiles;
+class ObjectRecord;
 class OldViewSources;
 class Users;
 
@@ -181,6 +182,8 @@ class Snapshot {
   virtual std::optional<KnownRequest> FindRequest(const std::string& /*request_id*/) { return std::nullopt; }
   // The newest commit, even after version(), that loaded a file with this fingerprint into the table.
   virtual std::optional<Version> FindLoad(TableId /*table*/, uint64_t /*fingerprint*/) { return std::nullopt; }
+  // Which of the store's objects the table has had by now(). Null for none.
+  virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& /*table*/) { return nullptr; }
 };
 
 // What a transaction sees: `base` with the operations of `write` applied, at now(). Reads of versions are

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,9 +18,10 @@ inline constexpr std::string_view kCopyEscapedControls = "\b\f\n\r\t\v";
 
 // The options of a COPY statement. The defaults are those of a file that `varve load` sends.
 struct CopyFormat {
-  enum class Kind { kByName, kText, kCsv, kBinary, kParquet, kBundle };
+  enum class Kind { kByName, kText, kCsv, kBinary, kParquet, kBundle, kJson };
   // What a CSV row of nothing but delimiters means: spreadsheets write an empty row like that, and databases NULLs.
   enum class EmptyRows { kRefuse, kSkip, kNull };
+  static constexpr uint64_t kMostRejects = 100'000;
 
   Kind kind = Kind::kByName;
   bool header = true;
@@ -35,6 +37,20 @@ struct CopyFormat {
   std::optional<bool> decimal_comma;  // Without it a point marks a fraction, unless the file leaves that in doubt.
   bool ignore_extra_columns = false;
   std::optional<bool> multiline;  // Whether quoted values span lines. Without it they do, unless that is in doubt.
+  std::string filename_column;    // Gets the name of each row's file.
+  // The table that gets the rows which cannot be loaded, as SQL would name it. Without it, they fail the load.
+  std::string rejects_table;
+  uint64_t reject_limit = kMostRejects;
+
+  // What a load from the store does with its table's record of objects.
+  struct Objects {
+    bool only_new = false;
+    bool forget_others = false;  // Those that the pattern does not match.
+    bool mark_loaded = false;    // They count as loaded, and none is read.
+
+    bool operator==(const Objects&) const = default;
+  };
+  Objects objects;
 
   bool operator==(const CopyFormat&) const = default;
 };

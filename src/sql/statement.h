@@ -80,6 +80,7 @@ struct CopyIn {
   std::vector<std::string> columns;
   std::optional<std::string> location;
   pgtypes::CopyFormat format;
+  std::optional<catalog::TableName> rejects_table;
 };
 
 // COPY table [(columns)] | (query) TO STDOUT [(options)]

@@ -25,6 +25,8 @@ class HeadStart {
   virtual void Offer(std::span<const InputFile> files) = 0;
 };
 
+class Rejects;
+
 // How to read all the files of one load.
 struct InputOptions {
   pgtypes::CopyFormat format;
@@ -32,6 +34,7 @@ struct InputOptions {
   std::string time_zone;             // Of times that name none; UTC if empty.
   bool is_share = false;             // The load has other files too.
   std::shared_ptr<HeadStart> head_start;  // From Loader::StartEarly, for these files.
+  Rejects* rejects = nullptr;             // If set, it takes the rows that cannot be loaded.
 };
 
 // Takes what the user should know of a load that succeeds.
