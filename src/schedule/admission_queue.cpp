@@ -52,7 +52,8 @@ bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
   NoteIfEmpty(now);
-  if (entries_.erase(id) == 0 && entries_.size() >= capacity_.statements) return verdicts_.push_back({id, false});
+  const size_t most = capacity_.statements + (size.is_write ? kSpareForFairness : 0);
+  if (entries_.erase(id) == 0 && entries_.size() >= most) return verdicts_.push_back({id, false});
   const auto [entry, is_new] = entries_.emplace(
       id, Entry{.stage = Stage::kAwaitingWorkers, .user = user, .width = 1, .since = now, .size = size});
   if (capacity_.phase != Phase::kResuming) Enqueue(entry, now);
@@ -63,13 +64,14 @@ void AdmissionQueue::Enqueue(Entries::iterator entry, Instant now) {
   const ScanSize size = entry->second.size;
   const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
   const bool is_long = IsLong(size);
-  if (is_long && In(Stage::kLongWaiting).size() >= kMostLongWaiting) return Refuse(entry);
+  if (is_long && !size.is_write && In(Stage::kLongWaiting).size() >= kMostLongWaiting) return Refuse(entry);
   entry->second = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
                    .user = entry->second.user,
                    .is_light = size.is_light,
                    .width = WidthOf(size),
                    .since = now,
-                   .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0))};
+                   .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0)),
+                   .size = size};
 }
 
 void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
@@ -100,6 +102,7 @@ void AdmissionQueue::Decide(Instant now) {
     Enqueue(entry, now);
   }
   MoveOverdueAside(now);
+  StartWrites(now);
   StartShort(now);
   StartLong(now);
   Shed(now);
@@ -128,6 +131,28 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
     if (entry.stage != Stage::kShortRunning || now - entry.since < kOverdueAfter) continue;
     entry.stage = Stage::kOverdue;
     width += entry.width;
+  }
+}
+
+// A refused tile is asked for again, but a refused load or repair may be lost. So writes have places that queries
+// cannot take, besides those that they wait for like any statement, and no full queue refuses them.
+void AdmissionQueue::StartWrites(Instant now) {
+  constexpr double kWidthForWrites = 4;
+  double width = 0;
+  std::vector<Entries::iterator> waiting;
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    const Stage stage = entry->second.stage;
+    if (!entry->second.size.is_write || stage == Stage::kAwaitingWorkers) continue;
+    if (stage == Stage::kShortWaiting || stage == Stage::kLongWaiting) {
+      waiting.push_back(entry);
+    } else {
+      width += entry->second.width;
+    }
+  }
+  for (const auto next : waiting) {
+    if (width >= kWidthForWrites * capacity_.share) return;
+    width += next->second.width;
+    Start(next, next->second.stage == Stage::kLongWaiting ? Stage::kLongRunning : Stage::kShortRunning, now);
   }
 }
 
@@ -187,6 +212,7 @@ void AdmissionQueue::Shed(Instant now) {
   std::map<User, std::vector<Entries::iterator>> by_user;
   size_t waiting = 0;
   for (const auto entry : In(Stage::kShortWaiting)) {
+    if (entry->second.size.is_write) continue;
     if (now - entry->second.since >= kLongestWait) {
       Refuse(entry);
     } else {

@@ -18,6 +18,7 @@ struct ScanSize {
   bool is_light = false;  // By its statement's shape.
   uint64_t files = 0;
   uint64_t most_threads = UINT64_MAX;  // By that shape too.
+  bool is_write = false;
 };
 
 // Of a warehouse.
@@ -85,7 +86,7 @@ class AdmissionQueue {
     double width = 0;
     Instant since;  // In this stage.
     Duration setback{};
-    ScanSize size;  // While it awaits workers.
+    ScanSize size;  // On arrival.
     Instant cold_until;
   };
   using Entries = std::map<Id, Entry>;
@@ -95,6 +96,7 @@ class AdmissionQueue {
   void Decide(Instant now);
   void NoteIfEmpty(Instant now);
   void MoveOverdueAside(Instant now);
+  void StartWrites(Instant now);
   void StartShort(Instant now);
   void StartLong(Instant now);
   void Shed(Instant now);

@@ -30,6 +30,7 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   size_.files += size.files;
   size_.is_light = size.is_light;
   size_.most_threads = size.most_threads;
+  size_.is_write = is_write_;
   away_ = false;
   if (admitted_) {
     return admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {

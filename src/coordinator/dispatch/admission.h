@@ -42,6 +42,8 @@ class Admission {
 
     // Call before planning a statement that may scan. Throws 53000 if the queue is full.
     void Approach(bool is_light);
+    // Call before its first scan.
+    void MarkAsWrite() { is_write_ = true; }
     // Call before each scan. The first call waits for its turn, or throws 53000.
     void Enter(schedule::ScanSize size, const Cancellation& cancel);
     // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
@@ -70,6 +72,7 @@ class Admission {
     const std::string warehouse_;
     const schedule::AdmissionQueue::User user_;
     bool is_long_ = false;
+    std::atomic<bool> is_write_ = false;
     std::atomic<uint64_t> threads_ = 1;
     std::atomic<Instant> last_cold_ = Instant();
     // These change only under the admission's lock.

@@ -45,6 +45,7 @@ uint64_t Stage(StatementWriter writer, const sql::Statement& statement) {
 
 std::string WriteRunner::Write(const Call& call, const std::string* reported_tag) {
   RefuseIfReadOnly();
+  call.run->ticket().MarkAsWrite();
   if (CreatesTemporaryTable(call.statement)) state_.NameTemporarySchema();
   std::unique_ptr<CopySpool> spool;
   if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {

@@ -117,6 +117,9 @@ def test_an_overloaded_warehouse_refuses_and_leaves_the_others_and_the_operator_
             impatient.execute("SET statement_timeout = '200ms'")
             assert outcome(impatient, "SELECT sum(n) AS unknown_shape FROM numbers") in ("57014", "53000")
         assert cluster.sql(SUM) == TOTAL  # It has proved light.
+        with cluster.connect(options="-c statement_timeout=60s") as writer:
+            writer.execute("CREATE TABLE repaired AS FROM numbers WHERE n < 10")
+            assert writer.execute("UPDATE repaired SET n = 0 WHERE n > 6").rowcount == 3
         canceled = cluster.sql(f"SELECT pg_cancel_backend(pid) {ACTIVE}", [ENDLESS], coordinator=1)
         assert set(canceled) == {(True,)}
         assert [future.result() for future in futures].count("57014") == len(canceled)

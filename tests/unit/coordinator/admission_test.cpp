@@ -112,6 +112,21 @@ TEST_F(AdmissionQueueTest, TakesABurstButCutsAStandingQueue) {
   EXPECT_FALSE(queue.Approach(++last_id, 0, now));
 }
 
+TEST_F(AdmissionQueueTest, WritesGetThroughFullQueues) {
+  for (schedule::ScanSize size : {kTile, kHuge}) {
+    Arrive(size, 200);
+    for (int second = 0; second < 4; ++second) Pass(1s);
+    ASSERT_FALSE(std::exchange(refused, {}).empty());
+    running.clear();
+    size.is_write = true;
+    const Id last = Arrive(size, 30);
+    EXPECT_EQ(running.size(), 4U);
+    while (!running.empty()) FinishOldest();
+    EXPECT_TRUE(decided.contains(last));
+    EXPECT_TRUE(refused.empty());
+  }
+}
+
 TEST_F(AdmissionQueueTest, AUserWhoFloodsItIsRefusedInPlaceOfOthers) {
   for (int i = 0; i < 500; ++i) {
     Pass(10ms);
