@@ -18,7 +18,7 @@ inline constexpr std::string_view kCopyEscapedControls = "\b\f\n\r\t\v";
 
 // The options of a COPY statement. The defaults are those of a file that `varve load` sends.
 struct CopyFormat {
-  enum class Kind { kByName, kText, kCsv, kBinary, kParquet, kBundle, kJson };
+  enum class Kind { kByName, kText, kCsv, kBinary, kParquet, kBundle, kJson, kIceberg };
   // What a CSV row of nothing but delimiters means: spreadsheets write an empty row like that, and databases NULLs.
   enum class EmptyRows { kRefuse, kSkip, kNull };
   static constexpr uint64_t kMostRejects = 100'000;
@@ -51,6 +51,7 @@ struct CopyFormat {
     bool operator==(const Objects&) const = default;
   };
   Objects objects;
+  std::vector<std::string> partition_by;  // Of an export: the columns that name its folders.
 
   bool operator==(const CopyFormat&) const = default;
 };

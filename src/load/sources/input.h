@@ -26,6 +26,9 @@ class HeadStart {
 };
 
 class Rejects;
+namespace iceberg {
+struct Share;
+}
 
 // How to read all the files of one load.
 struct InputOptions {
@@ -33,8 +36,9 @@ struct InputOptions {
   std::vector<std::string> columns;  // Those that the fields fill, in order. By default a header says, or else all.
   std::string time_zone;             // Of times that name none; UTC if empty.
   bool is_share = false;             // The load has other files too.
-  std::shared_ptr<HeadStart> head_start;  // From Loader::StartEarly, for these files.
-  Rejects* rejects = nullptr;             // If set, it takes the rows that cannot be loaded.
+  std::shared_ptr<HeadStart> head_start;          // From Loader::StartEarly, for these files.
+  Rejects* rejects = nullptr;                     // If set, it takes the rows that cannot be loaded.
+  std::shared_ptr<const iceberg::Share> iceberg;  // If the files are data files of an Iceberg table.
 };
 
 // Takes what the user should know of a load that succeeds.
