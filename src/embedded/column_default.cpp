@@ -8,9 +8,11 @@
 #include <absl/strings/strip.h>
 
 #include "base/error.h"
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
+#include "embedded/numeric_type.h"
 
 namespace varve::embedded {
 namespace {
@@ -33,6 +35,11 @@ Value WithPostgresBytes(const Value& value, const duckdb::LogicalType& wanted) {
   std::string_view digits = duckdb::StringValue::Get(value);
   std::string bytes;
   return absl::ConsumePrefix(&digits, "\\x") && absl::HexStringToBytes(digits, &bytes) ? Value::BLOB_RAW(bytes) : value;
+}
+
+Value WithPlacesOf(const std::string& written, const Value& decimal) {
+  const int places = std::min<int>(catalog::PlacesOfText(written), duckdb::DecimalType::GetScale(decimal.type()));
+  return decimal.DefaultCastAs(duckdb::LogicalType::DECIMAL(kMostDigits, places));
 }
 
 duckdb::unique_ptr<duckdb::ParsedExpression> ParseExpression(const std::string& text) {
@@ -60,6 +67,7 @@ void SetDefault(Column& column, const Value& value) {
   }
   if (IsJsonb(type)) cast = AsJsonb(duckdb::StringValue::Get(cast));
   if (const auto length = TextLength::Of(column)) cast = std::string(length.Fit(duckdb::StringValue::Get(cast)));
+  if (column.keeps_places()) cast = WithPlacesOf(value.ToString(), cast);
   column.set_default_value(duckdb::StringValue::Get(cast.DefaultCastAs(duckdb::LogicalType::VARCHAR)));
 }
 
@@ -81,7 +89,10 @@ bool SetClockDefault(Column& column, const duckdb::ParsedExpression& parsed) {
 }
 
 duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const Column& column) {
-  if (column.has_default_value()) return duckdb::make_uniq<duckdb::ConstantExpression>(DefaultValue(column));
+  if (column.has_default_value()) {
+    return duckdb::make_uniq<duckdb::ConstantExpression>(column.keeps_places() ? Value(column.default_value())
+                                                                               : DefaultValue(column));
+  }
   return column.default_expression().empty() ? nullptr : ParseExpression(column.default_expression());
 }
 

@@ -7,6 +7,7 @@
 #include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/order_key.h"
@@ -43,7 +44,7 @@ unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_d
   const catalog::pb::Column& column = data.scan.columns(static_cast<int>(index));
   const duckdb::LogicalType type = embedded::ParseType(column.type());
   const bool is_measure = column.id() >= catalog::kFirstMeasureColumn || column.measure() > kUncountedValues;
-  if (is_measure || !embedded::HasOrderKeys(type)) return nullptr;
+  if (is_measure || catalog::IsPlacesColumn(column.id()) || !embedded::HasOrderKeys(type)) return nullptr;
 
   const catalog::pb::ColumnStats summary = embedded::FromDuckDb([&] { return data.table->Summarize(column.id()); });
   BaseStatistics statistics = BaseStatistics::CreateUnknown(type);

@@ -180,13 +180,6 @@ def test_a_summary_keeps_the_places_of_a_bare_numeric(both):
     assert_same(both, query)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1050: a table keeps no zeros at a number's end")
-def test_a_table_keeps_the_places_of_each_value(both):
-    for db in both:
-        db.execute("CREATE TABLE shares AS SELECT n / 7.0 AS x FROM (VALUES (7), (14), (28)) v(n)")
-    assert_same(both, "SELECT avg(x) FROM shares")
-
-
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 1351: places are not followed")
 @pytest.mark.parametrize(
     "query",

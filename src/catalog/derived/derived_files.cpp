@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "catalog/files/file_fates.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/stored_places.h"
 
 namespace varve::catalog {
 namespace {
@@ -26,25 +27,32 @@ pb::DerivedDefinition DefineDerived(pb::DerivedDefinition::Kind kind, const Tabl
   pb::DerivedDefinition definition;
   definition.set_kind(kind);
   definition.set_spec(std::move(spec));
+  std::vector<pb::Column> places;
   for (const ColumnId id : columns) {
+    if (IsPlacesColumn(id)) continue;
     const auto column = std::ranges::find(table.columns, id, &pb::Column::id);
     VARVE_CHECK(column != table.columns.end());
     pb::Column& used = *definition.add_columns();
     used.set_id(id);
     used.set_type(column->type());
+    used.set_keeps_places(column->keeps_places());
     if (column->has_absent_value()) used.set_absent_value(column->absent_value());
+    if (column->keeps_places()) places.push_back(PlacesColumnOf(*column));
   }
+  if (kind == pb::DerivedDefinition::SORTED_COPY) definition.mutable_columns()->Add(places.begin(), places.end());
   return definition;
 }
 
 bool Fits(const pb::DerivedDefinition& definition, const TableDefinition& table) {
   return std::ranges::all_of(definition.columns(), [&](const pb::Column& used) {
+    if (IsPlacesColumn(used.id())) return true;
     // Unless some were dropped, the IDs count the columns.
     auto column = table.columns.begin() + std::min<ptrdiff_t>(used.id() - 1, std::ssize(table.columns));
     if (column == table.columns.end() || column->id() != used.id())
       column = std::ranges::find(table.columns, used.id(), &pb::Column::id);
     return column != table.columns.end() && column->type() == used.type() &&
-           column->has_absent_value() == used.has_absent_value() && column->absent_value() == used.absent_value();
+           column->keeps_places() == used.keeps_places() && column->has_absent_value() == used.has_absent_value() &&
+           column->absent_value() == used.absent_value();
   });
 }
 

@@ -9,6 +9,7 @@
 #include "catalog/derived/derived_files.h"
 #include "catalog/files/implied_stats.h"
 #include "catalog/limits.h"
+#include "catalog/stored_places.h"
 #include "catalog/tables/sort_order.h"
 
 namespace varve::catalog {
@@ -88,7 +89,9 @@ void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   table.last_column_id = std::max(table.last_column_id, HighestId(table.columns));
   table.columns_changed = change.files.at;
   auto& keys = *table.options.mutable_cluster_by();
-  const auto is_gone = [&](ColumnId id) { return !std::ranges::contains(table.columns, id, &pb::Column::id); };
+  const auto is_gone = [&](ColumnId id) {
+    return !std::ranges::contains(table.columns, ListedId(id), &pb::Column::id);
+  };
   keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
   if (table.options.has_period() && (keys.empty() || is_gone(table.options.period().column_id()))) {
     table.options.clear_period();
@@ -127,7 +130,8 @@ bool SameColumn(const pb::Column& a, const pb::Column& b) {
                       column.has_default_value(), std::string_view(column.default_value()), column.has_absent_value(),
                       std::string_view(column.absent_value()), column.max_characters(), column.is_padded());
   };
-  return traits(a) == traits(b) && a.default_expression() == b.default_expression();
+  return traits(a) == traits(b) && a.default_expression() == b.default_expression() &&
+         a.keeps_places() == b.keeps_places();
 }
 
 const char* KindName(pb::ObjectKind kind) {

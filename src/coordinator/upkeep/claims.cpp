@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "catalog/stored_places.h"
+
 namespace varve::coordinator {
 
 Definitions DeclaredFor(const catalog::TableDefinition& table) {
@@ -11,7 +13,7 @@ Definitions DeclaredFor(const catalog::TableDefinition& table) {
     const auto columns = old.columns() | std::views::transform(&catalog::pb::Column::id) | std::ranges::to<std::set>();
     // A reader's grants may hide columns.
     const auto is_there = [&](catalog::ColumnId id) {
-      return std::ranges::contains(table.columns, id, &catalog::pb::Column::id);
+      return std::ranges::contains(table.columns, catalog::ListedId(id), &catalog::pb::Column::id);
     };
     if (!std::ranges::all_of(columns, is_there)) continue;
     definitions.push_back(catalog::DefineDerived(old.kind(), table, columns, old.spec()));

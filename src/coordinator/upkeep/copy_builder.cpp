@@ -6,6 +6,7 @@
 
 #include "base/bounded_map.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/stored_places.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/rewrites.h"
 #include "sql/copies/copy_columns.h"
@@ -151,8 +152,9 @@ class CopyBuilder : public Builder {
       order.push_back(attribute.look_ups().empty() ? name_of(attribute.column_id())
                                                    : QuotedName(last->table()) + "." + QuotedName(last->column()));
     }
-    const auto columns =
-        definition.columns() | std::views::transform(&catalog::pb::Column::id) | std::views::transform(name_of);
+    const auto columns = definition.columns() | std::views::transform(&catalog::pb::Column::id) |
+                         std::views::filter(std::not_fn(catalog::IsPlacesColumn)) | std::views::transform(name_of) |
+                         std::ranges::to<std::vector>();
     return fmt::format("BY {}: {}", fmt::join(order, ", "), fmt::join(columns, ", "));
   }
 

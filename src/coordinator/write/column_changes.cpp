@@ -22,12 +22,14 @@ void Widen(Column& column, const Column& to) {
   }
   column.set_max_characters(to.max_characters());
   column.set_is_padded(to.is_padded());
-  if (!sql::IsWidening(column.type(), type)) {
+  if (!sql::IsWidening(column.type(), type) || (to.keeps_places() && !column.keeps_places())) {
     throw Error(sqlstate::kNotSupported,
                 "column \"{}\" cannot change from {} to {}: only integers, FLOAT and the precision of a DECIMAL can be "
                 "widened in place; use CREATE OR REPLACE TABLE ... AS SELECT with a cast",
                 column.name(), column.type(), type);
   }
+  if (to.keeps_places() && type == column.type()) return;
+  column.clear_keeps_places();
   sql::SetColumnType(column, type);
 }
 

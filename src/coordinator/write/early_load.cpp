@@ -1,5 +1,6 @@
 #include "coordinator/write/early_load.h"
 
+#include "catalog/stored_places.h"
 #include "coordinator/transaction/transaction.h"
 
 namespace varve::coordinator {
@@ -15,7 +16,7 @@ CopySpool::EarlyStart EarlyLoad(const Services& services, catalog::TableName tab
     // The time that a default stands for is not known yet.
     const auto reads_clock = [](const catalog::pb::Column& column) { return !column.default_expression().empty(); };
     if (!found || std::ranges::any_of(found->definition().columns, reads_clock)) return nullptr;
-    return services.loader.StartEarly(found->definition(), options);
+    return services.loader.StartEarly(catalog::AsStored(found->definition()), options);
   };
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/write/insertion.h"
 
+#include "catalog/stored_places.h"
 #include "coordinator/write/bulk_load.h"
 #include "exec/executor.h"
 #include "load/periods.h"
@@ -88,7 +89,8 @@ Insertion::~Insertion() = default;
 
 NewFiles Insertion::Write(const catalog::TableDefinition& table) {
   exchange_->plan = PlanOf(table, ticket_);
-  NewFiles files = tools_.services.loader.WriteRows(*rows_, {table, [&] { return upload_.NewFileId(); }}, *cancel_);
+  NewFiles files = tools_.services.loader.WriteRows(
+      *rows_, {catalog::AsStored(table), [&] { return upload_.NewFileId(); }}, *cancel_);
   files.append_range(exchange_->files);
   return files;
 }

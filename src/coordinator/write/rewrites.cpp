@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "catalog/files/removed_files.h"
+#include "catalog/stored_places.h"
 #include "coordinator/transaction/operations.h"
 #include "exec/executor.h"
 #include "schedule/balancer.h"
@@ -34,14 +35,14 @@ sql::Fragment FragmentOf(const exec::pb::WritePlan& plan, size_t slices) {
 exec::pb::WritePlan PlanOf(const catalog::TableDefinition& table, const FileNames::Ticket& ticket) {
   exec::pb::WritePlan plan;
   *plan.mutable_namer() = ticket.namer();
-  plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());
+  for (catalog::pb::Column& column : catalog::AsStored(table).columns) *plan.add_columns() = std::move(column);
   *plan.mutable_options() = table.options;
   return plan;
 }
 
 exec::pb::WritePlan RewritePlan(const catalog::TableDefinition& table, bool sorted) {
   exec::pb::WritePlan plan;
-  plan.mutable_columns()->Assign(table.columns.begin(), table.columns.end());
+  for (catalog::pb::Column& column : catalog::AsStored(table).columns) *plan.add_columns() = std::move(column);
   catalog::pb::Column& loaded_version = *plan.add_columns();
   loaded_version.set_id(catalog::kLoadedVersionColumn);
   loaded_version.set_name(catalog::kLoadedVersionName);

@@ -6,6 +6,7 @@
 
 #include "base/crypto.h"
 #include "catalog/access/policies.h"
+#include "catalog/stored_places.h"
 #include "coordinator/write/masking.h"
 
 namespace varve::coordinator {
@@ -29,7 +30,9 @@ bool SameLayout(const catalog::TableDefinition& a, const catalog::TableDefinitio
 bool MovesRows(const catalog::TableDefinition& table, const sql::pb::ChangeShape& shape) {
   return std::ranges::any_of(shape.actions(), [&](const sql::pb::ChangeShape::Action& action) {
     return std::ranges::any_of(action.values(), [&](int value) {
-      return std::ranges::contains(table.options.cluster_by(), table.columns[shape.columns(value)].id());
+      const size_t column = shape.columns(value);
+      return column < table.columns.size() &&
+             std::ranges::contains(table.options.cluster_by(), table.columns[column].id());
     });
   });
 }
@@ -158,7 +161,8 @@ void RowChange::Apply(Pass& pass) {
   while (std::optional<exec::FileChanges> changes = reader.Next()) Add(pass, *std::move(changes));
   Flush(pass);
   if (const std::optional<load::RowSource> inserted = reader.InsertedRows()) {
-    const load::WriteTarget target{table, [&upload = pass.transaction.upload()] { return upload.NewFileId(); }};
+    const load::WriteTarget target{catalog::AsStored(table),
+                                   [&upload = pass.transaction.upload()] { return upload.NewFileId(); }};
     Piece& piece = pieces_.emplace_back();
     piece.outputs = tools_.services.loader.WriteRows(*inserted, target, *context_.cancel);
     for (const catalog::pb::NewFile& file : piece.outputs) piece.affected_rows += file.file().row_count();

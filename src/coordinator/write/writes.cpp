@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "catalog/names.h"
+#include "catalog/stored_places.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/bulk_load.h"
@@ -33,7 +34,7 @@ constexpr size_t kMaxHeldBytes = 4 << 20;
 constexpr size_t kMaxHeldTables = 16;
 
 load::WriteTarget Target(Transaction& transaction, const TableDefinition& table) {
-  return {table, [&upload = transaction.upload()] { return upload.NewFileId(); }};
+  return {catalog::AsStored(table), [&upload = transaction.upload()] { return upload.NewFileId(); }};
 }
 
 Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {

@@ -10,6 +10,7 @@
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include "base/text.h"
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "load/csv/csv_header.h"
 #include "load/values/exact_cast.h"
@@ -35,7 +36,7 @@ struct Input {
 };
 
 struct Match {
-  std::vector<Input> inputs;
+  std::vector<Input> inputs;  // Of the listed columns.
   std::vector<std::string> left_out;
   std::vector<std::string> defaulted;
 };
@@ -58,13 +59,24 @@ Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& ty
   return input;
 }
 
+// A text with as many places as the file gives the number whose cast is `value`.
+std::string WrittenSql(const Input& input, const std::string& value) {
+  if (input.type.id() == duckdb::LogicalTypeId::VARCHAR) {
+    return input.form.decimal_comma ? fmt::format("translate({}, ',.', '.')", input.sql) : input.sql;
+  }
+  const bool has_scale = input.type.id() == duckdb::LogicalTypeId::DECIMAL;
+  return has_scale ? fmt::format("{}::VARCHAR", input.sql) : fmt::format("rtrim({}::VARCHAR, '0')", value);
+}
+
 // For a scan of `files`, which share a layout.
 Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>& columns) {
   const SourceLayout& layout = files.front().layout;
   std::map<std::string, size_t> by_name;
-  for (const Column& column : columns) by_name.emplace(Lowercase(column.name()), by_name.size());
+  for (const Column& column : columns) {
+    if (!catalog::IsPlacesColumn(column.id())) by_name.emplace(Lowercase(column.name()), by_name.size());
+  }
 
-  Match match{std::vector<Input>(columns.size())};
+  Match match{std::vector<Input>(by_name.size())};
   const bool is_csv = layout.kind == pgtypes::CopyFormat::Kind::kCsv;
   const std::string_view header_advice = is_csv ? " (its first line must name the columns)" : "";
   for (size_t i = 0; i < layout.names.size(); ++i) {
@@ -100,7 +112,9 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
     if (input.is_given() || !column.has_default_value()) continue;
     match.defaulted.push_back(column.name());
     const std::string text = duckdb::KeywordHelper::WriteQuoted(column.default_value());
-    input = {fmt::format("CAST({} AS {})", text, column.type()), embedded::ParseType(column.type())};
+    input = column.keeps_places()
+                ? Input{text, LogicalType::VARCHAR}
+                : Input{fmt::format("CAST({} AS {})", text, column.type()), embedded::ParseType(column.type())};
   }
   return match;
 }
@@ -182,7 +196,7 @@ void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<C
   uint64_t rows_before = 0;
   const auto check = [&](auto chunk) {
     std::optional<BadValue> first;
-    for (size_t i = 0; i < columns.size(); ++i) {
+    for (size_t i = 0; i < inputs.size(); ++i) {
       auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i],
                               inputs[i].form);
       if (bad) first = std::move(bad);
@@ -206,6 +220,9 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
     if (!embedded::TextLength::Of(column).is_limited()) continue;
     list.back() = fmt::format("{}({}, {}, {})", embedded::kFitTextFunction, list.back(), column.max_characters(),
                               column.is_padded());
+  }
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    if (columns[i].keeps_places()) list.push_back(PlacesSql(WrittenSql(inputs[i], list[i])));
   }
   return list;
 }

@@ -12,6 +12,7 @@
 
 #include "base/files.h"
 #include "base/text.h"
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "load/csv/csv_header.h"
@@ -51,7 +52,7 @@ class SourceOpener {
       if (!IsColumn(name)) throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"", name);
       listed_.push_back(*by_name_.at(Lowercase(name)));
     }
-    if (listed_.empty()) listed_ = columns;
+    if (listed_.empty()) listed_ = catalog::ListedColumns(columns);
   }
 
   void Open(SourceFile& source) {

@@ -11,6 +11,7 @@
 #include <ranges>
 #include <vector>
 
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
@@ -36,6 +37,7 @@ using duckdb::Vector;
 
 constexpr const char* kFunctionName = "varve_cast_exactly";
 constexpr const char* kEmptyAsNullName = "varve_empty_as_null";
+constexpr const char* kPlacesName = "varve_places";
 constexpr const char* kOfFileName = "varve_of_file";
 constexpr std::string_view kRepeatedKey = "a map has a key twice";
 constexpr size_t kMaxShownCharacters = 100;
@@ -288,12 +290,20 @@ void RegisterExactCast(duckdb::DatabaseInstance& database) {
   };
   loader.RegisterFunction(
       duckdb::ScalarFunction(kEmptyAsNullName, {LogicalType::VARCHAR}, LogicalType::VARCHAR, empty_as_null));
+  const auto places = [](duckdb::DataChunk& arguments, duckdb::ExpressionState&, Vector& result) {
+    duckdb::UnaryExecutor::Execute<duckdb::string_t, int32_t>(
+        arguments.data[0], result, arguments.size(),
+        [](const duckdb::string_t& text) { return catalog::PlacesOfText({text.GetData(), text.GetSize()}); });
+  };
+  loader.RegisterFunction(duckdb::ScalarFunction(kPlacesName, {LogicalType::VARCHAR}, LogicalType::INTEGER, places));
   loader.RegisterFunction(CastFunction());
   loader.RegisterFunction(embedded::FitTextFunction());
   loader.RegisterFunction(OfFileFunction());
 }
 
 std::string EmptyAsNullSql(const std::string& text) { return fmt::format("{}({})", kEmptyAsNullName, text); }
+
+std::string PlacesSql(const std::string& text) { return fmt::format("{}({})", kPlacesName, text); }
 
 std::string ExactCastSql(const std::string& expression, const std::string& type, const ValueForm& form) {
   const std::string json = nlohmann::json(form).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

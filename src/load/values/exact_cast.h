@@ -21,9 +21,11 @@ void EmptyAsNull(duckdb::Vector& texts, duckdb::idx_t count, duckdb::Vector& res
 // A value in a message: quoted, and cut if it is long.
 std::string Shown(const std::string& text);
 
-// Makes the SQL of the next three work.
+// Makes the SQL of the next four work.
 void RegisterExactCast(duckdb::DatabaseInstance& database);
 std::string EmptyAsNullSql(const std::string& text);
+// Of the number in a text.
+std::string PlacesSql(const std::string& text);
 // It fails with 22P02 and does not say for which value.
 std::string ExactCastSql(const std::string& expression, const std::string& type, const ValueForm& form);
 // The one of `values` that belongs to the row's file, in a scan of as many files.

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "base/time.h"
+#include "catalog/stored_places.h"
 #include "load/write/parquet_format.h"
 #include "scan/footer.h"
 #include "sql/copies/copy_columns.h"
@@ -61,6 +62,7 @@ FileWriter::FileWriter(duckdb::ClientContext& context, WriteResources& resources
 void FileWriter::Append(EncodedRowGroup& group) {
   if (!open_) {
     const std::filesystem::path path = scratch_dir_ / fmt::format("output-{}", files_.size());
+    VARVE_CHECK(catalog::AreAllStored(target_.table.columns));
     open_.emplace(path, NewParquetWriter(context_, target_.table.columns, path),
                   std::vector<ColumnSummary>(group.summaries.size()));
   }

@@ -14,7 +14,9 @@
 #include "sql/bind/changed_table.h"
 #include "sql/bind/dialect_scope.h"
 #include "sql/bind/sized_text.h"
+#include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
+#include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/row_places.h"
 #include "sql/logical/statement_state.h"
@@ -50,6 +52,12 @@ void CheckInsertedRows(duckdb::Binder& binder, Plan& rows, const duckdb::TableCa
   rows = Project(binder, std::move(columns), std::move(rows));
 }
 
+void AppendPlaces(BoundQuery& query, Expressions& columns, size_t number) {
+  columns.push_back(dialect::PlacesToStore(*query.binder, query.plan, *columns[number]));
+  query.names.push_back(std::string(kNameOfPlaces) + query.names[number]);
+  query.types.emplace_back(duckdb::LogicalType::INTEGER);
+}
+
 // DuckDB has matched and cast the given columns. In place of the insertion goes a projection that orders them and adds
 // NULL for the others.
 void KeepInsertedRows(BoundQuery& query) {
@@ -73,6 +81,7 @@ void KeepInsertedRows(BoundQuery& query) {
   query.names.assign(names.begin(), names.end());
   query.types = insert.table.GetTypes();
   const duckdb::TableCatalogEntry& table = insert.table;
+  for (const size_t number : ColumnsKeepingPlaces(query.binder->context, table)) AppendPlaces(query, columns, number);
   *node = Project(*query.binder, std::move(columns), std::move(insert.children[0]));
   CheckInsertedRows(*query.binder, *node, table);
 }
@@ -137,6 +146,13 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
   dialect::FollowRowPlaces(*query.binder, query.plan);
   dialect::RefuseTextOfLostPlaces(*query.plan);
   FollowTextLengths(query, statement);
+}
+
+void AppendPlacesOfNewTable(BoundQuery& query) {
+  const size_t listed = query.types.size();
+  Expressions columns = ColumnsOf(*query.plan);
+  for (const size_t number : dialect::ColumnsToKeepPlaces(*query.plan)) AppendPlaces(query, columns, number);
+  if (columns.size() > listed) query.plan = Project(*query.binder, std::move(columns), std::move(query.plan));
 }
 
 void ChangeResult(BoundQuery& query, const ColumnChanger& change) {

@@ -34,6 +34,10 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
 // What every plan needs that comes from DuckDB's binder. BindQuery does it.
 void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement);
 
+// Adds the columns that a table made from the result stores without listing them. They have this name, as no other can.
+inline constexpr std::string_view kNameOfPlaces("\0", 1);
+void AppendPlacesOfNewTable(BoundQuery& query);
+
 // Puts what `change` makes of each column, and of its position, in the column's place.
 using ColumnChanger =
     std::function<duckdb::unique_ptr<duckdb::Expression>(duckdb::unique_ptr<duckdb::Expression>, size_t)>;

@@ -13,6 +13,8 @@
 
 #include "base/error.h"
 #include "sql/bind/sized_text.h"
+#include "sql/bind/table_entries.h"
+#include "sql/dialect/numbers/row_places.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/row_rules/ruled_scans.h"
 
@@ -303,6 +305,10 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
   for (size_t i = 0; i < change.actions.size(); ++i) {
     for (auto& [column, value] : change.actions[i].values) {
       choices[column].emplace_back(i, all.size());
+      if (column >= types.size()) {
+        all.push_back(std::move(value));
+        continue;
+      }
       all.push_back(Fitted(binder.context,
                            duckdb::BoundCastExpression::AddCastToType(binder.context, std::move(value), types[column]),
                            lengths.at(column)));
@@ -365,6 +371,17 @@ void SortByRowId(OperatorPtr& plan) {
   PutAbove(plan, make_uniq<duckdb::LogicalOrder>(std::move(orders)));
 }
 
+void AssignPlaces(BoundQuery& query, Change& change) {
+  size_t position = change.table.GetTypes().size();
+  for (const size_t number : ColumnsKeepingPlaces(query.binder->context, change.table)) {
+    for (Action& action : change.actions) {
+      if (action.values.contains(number))
+        action.values[position] = dialect::PlacesToStore(*query.binder, query.plan, *action.values[number]);
+    }
+    ++position;
+  }
+}
+
 Change ReadChange(LogicalOperator& op) {
   if (op.type == LogicalOperatorType::LOGICAL_DELETE) return ReadDelete(op.Cast<duckdb::LogicalDelete>());
   if (op.type == LogicalOperatorType::LOGICAL_UPDATE) return ReadUpdate(op.Cast<duckdb::LogicalUpdate>());
@@ -380,6 +397,7 @@ void KeepChangedRows(BoundQuery& query, ChangeScan& scan) {
   Change change = ReadChange(*statement);
   *node = std::move(statement->children[0]);
   HeedRule(**node, change, statement->type);
+  AssignPlaces(query, change);
 
   scan.shape = ShapeOf(change.actions);
   if (statement->type == LogicalOperatorType::LOGICAL_MERGE_INTO) {

@@ -151,6 +151,16 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
   return std::make_unique<TableEntry>(schema, info, definition.id, version);
 }
 
+std::vector<size_t> ColumnsKeepingPlaces(ClientContext& connection, const duckdb::TableCatalogEntry& table) {
+  catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
+  const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
+  std::vector<size_t> positions;
+  for (const auto [position, column] : stored->definition().columns | std::views::enumerate) {
+    if (column.keeps_places()) positions.push_back(position);
+  }
+  return positions;
+}
+
 std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,
                                                       size_t index) {
   duckdb::CreateTableInfo info(schema, table.name);

@@ -25,4 +25,7 @@ std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry
 // Must be registered for DuckDB to copy plans that read system tables.
 duckdb::TableFunction SystemScanFunction();
 
+// Their positions in a table that the statement writes to. See catalog/stored_places.h.
+std::vector<size_t> ColumnsKeepingPlaces(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table);
+
 }  // namespace varve::sql

@@ -56,6 +56,7 @@ bool HasPendingDefault(const catalog::pb::Column& column) {
 }
 
 std::string QueryOfPendingDefault(const catalog::pb::Column& column) {
+  if (column.keeps_places()) return fmt::format("SELECT CAST({} AS numeric)", column.default_expression());
   return "SELECT " + CastOf(column.default_expression(), embedded::ParseType(column.type()));
 }
 

@@ -144,6 +144,7 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   if (IsSentInPostgres(query)) dialect::FitResult(query.text, bound.names, types);
   const auto scope = DialectScope(connection);
   CastResult(bound, types);
+  if (query.makes_table && query.dialect == Dialect::kPostgres) AppendPlacesOfNewTable(bound);
   return bound;
 }
 

@@ -3,6 +3,7 @@
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/syntax/parsed_query.h"
@@ -82,9 +83,9 @@ void RowBuffer::Append(const RowBuffer& later) {
 }
 
 std::function<duckdb::DataChunk*()> RowBuffer::Read() const {
-  return [reader = embedded::IntoDuckDb([&] { return std::make_shared<Reader>(batch_, rows_, table_); })] {
-    return reader->Next();
-  };
+  return [reader = embedded::IntoDuckDb([&] {
+            return std::make_shared<Reader>(batch_, rows_, catalog::AsStored(table_));
+          })] { return reader->Next(); };
 }
 
 }  // namespace varve::sql

@@ -151,6 +151,7 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     catalog::pb::Column& made = columns.at(column.Logical().index);
     dialect::LengthOf(column.Type()).PutIn(made);
+    made.set_keeps_places(dialect == Dialect::kPostgres && duckdb::PostgresSpellings::IsOpenNumeric(column.Type()));
     if (!column.HasDefaultValue() || embedded::SetClockDefault(made, column.DefaultValue())) continue;
     SetConstantDefault(made, column.DefaultValue(), dialect);
   }

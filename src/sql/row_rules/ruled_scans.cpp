@@ -22,6 +22,7 @@
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/scan_filters.h"
 #include "sql/logical/statement_state.h"
+#include "sql/scan_columns.h"
 #include "sql/watched_table.h"
 
 namespace varve::sql {
@@ -33,26 +34,8 @@ using FilterPtr = duckdb::unique_ptr<duckdb::TableFilter>;
 
 constexpr double kGuessedShare = 0.2;
 
-ExpressionPtr ReadColumn(LogicalGet& scan, duckdb::idx_t position) {
-  auto& ids = scan.GetMutableColumnIds();
-  const size_t index = std::ranges::find(ids, position, &duckdb::ColumnIndex::GetPrimaryIndex) - ids.begin();
-  ids.resize(std::max(ids.size(), index + 1));
-  ids[index] = duckdb::ColumnIndex(position);  // The query may have needed only some fields of a struct.
-  return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(scan.GetColumnType(ids[index]),
-                                                             duckdb::ColumnBinding(scan.table_index, index));
-}
-
 duckdb::idx_t PositionOf(LogicalGet& scan, size_t place) {
-  pb::TableScan& read = AsTableScan(scan)->scan;
-  const catalog::pb::Column& column = ColumnOfRule(read.row_rule(), place);
-  const auto is_same = [&](const auto& own) { return own.id() == column.id() && own.measure() == 0; };
-  const auto position = std::ranges::find_if(read.columns(), is_same) - read.columns().begin();
-  if (position == read.columns_size()) {
-    scan.names.push_back(column.name());
-    scan.returned_types.push_back(embedded::ParseType(column.type()));
-    *read.add_columns() = column;
-  }
-  return position;
+  return PositionInScan(scan, ColumnOfRule(AsTableScan(scan)->scan.row_rule(), place));
 }
 
 // A scan applies its filters in any order, so those that can fail must leave it.

@@ -6,6 +6,7 @@
 #include "embedded/column_type.h"
 #include "pgtypes/result_encoder.h"
 #include "pgtypes/types.h"
+#include "sql/bind/bound_query.h"
 
 namespace varve::sql {
 namespace {
@@ -23,7 +24,12 @@ class QueryCursor : public Cursor, public pgtypes::Rewritable {
   const std::vector<pgtypes::ResultColumn>& columns() const override { return columns_; }
 
   std::vector<catalog::pb::Column> TableColumns() const override {
-    return embedded::MakeColumns(names_, types_, workspace_->state().result_lengths);
+    const auto places = std::ranges::count_if(names_, [](const auto& name) { return name.starts_with(kNameOfPlaces); });
+    auto columns = embedded::MakeColumns({names_.begin(), names_.end() - places},
+                                         {types_.begin(), types_.end() - places}, workspace_->state().result_lengths);
+    for (catalog::pb::Column& column : columns)
+      column.set_keeps_places(std::ranges::contains(names_, std::string(kNameOfPlaces) + column.name()));
+    return columns;
   }
 
   std::vector<catalog::TableId> TablesRead() const override {

@@ -11,6 +11,7 @@
 #include <array>
 #include <ranges>
 
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/hidden_columns.h"
@@ -218,7 +219,8 @@ ExpressionPtr CellAggregate::ShareOfValue(Measure::Kind kind, const Expression& 
   measure.set_kind(kind);
   measure.set_argument(*text);
   measure.set_type(type.ToString());
-  for (const auto column : ColumnsUsedBy(value)) measure.add_column_ids(ListedColumn(star_.facts(), column)->id());
+  for (const auto column : ColumnsUsedBy(value))
+    measure.add_column_ids(catalog::ListedId(ListedColumn(star_.facts(), column)->id()));
   const catalog::ColumnId field = FieldOf(measure);
   if (kind == Measure::DISTINCT_COUNT) return Read(CellColumn(field, "distinct", type, "0"));
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/stored_places.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/placed_numbers.h"
 #include "sql/logical/expression_parts.h"
@@ -109,7 +110,9 @@ std::optional<std::string> TextOf(const Expression& expression, duckdb::LogicalG
     if (column.table_index != scan.table_index) return std::nullopt;
     const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
     if (index.IsVirtualColumn()) return std::nullopt;
-    return TextOfColumn(AsTableScan(scan)->scan.columns(static_cast<int>(index.GetPrimaryIndex())).id());
+    const catalog::ColumnId id = AsTableScan(scan)->scan.columns(static_cast<int>(index.GetPrimaryIndex())).id();
+    const std::string listed = TextOfColumn(catalog::ListedId(id));
+    return catalog::IsPlacesColumn(id) ? fmt::format("{}({})", dialect::kPlacesOf, listed) : listed;
   }
   bool has_text = IsPlain(expression.return_type);
   std::vector<std::string> parts;

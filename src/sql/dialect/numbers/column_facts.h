@@ -52,10 +52,12 @@ class ColumnFacts {
  protected:
   virtual Fact Of(const duckdb::Expression& expression) const = 0;
   virtual Fact OfStored(const duckdb::LogicalType& type) const = 0;
+  // Empty if the types tell all.
+  virtual Facts OfScan(duckdb::LogicalGet&) const { return {}; }
   // Of a column that has rows of both kinds. Applying it again and again must come to an end.
   virtual Fact OfEither(Fact one, Fact other) const = 0;
 
-  // Empty for a table's column.
+  // Empty for a table's column, unless OfScan tells of it.
   std::optional<Fact> OfColumn(duckdb::ColumnBinding column) const {
     const auto known = columns_.find(column);
     return known == columns_.end() ? std::nullopt : std::optional(known->second);
@@ -70,10 +72,12 @@ class ColumnFacts {
     return common;
   }
 
-  // Of its first columns. None if it reads a table, or only passes columns on.
+  // Of its first columns. None if it only passes columns on.
   Facts OwnColumns(duckdb::LogicalOperator& op, std::vector<Facts> inputs) {
     switch (op.type) {
       using enum duckdb::LogicalOperatorType;
+      case LOGICAL_GET:
+        return OfScan(op.Cast<duckdb::LogicalGet>());
       case LOGICAL_PROJECTION:
         return OfEach(op.expressions);
       case LOGICAL_AGGREGATE_AND_GROUP_BY:

@@ -10,6 +10,7 @@
 
 #include "embedded/numeric_type.h"
 #include "sql/dialect/numbers/column_facts.h"
+#include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/place_finder.h"
@@ -23,7 +24,8 @@ using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 
 constexpr int kInferredWidth = embedded::kMostDigits - 1;
-constexpr const char* kUnrounded = "unrounded";
+// Any quotient below 1e12 gets this many anyway, whatever its operands have.
+constexpr int kHarmlessPlaces = 8;
 
 // Where a decimal's scale comes from.
 enum class Scale : uint8_t {
@@ -82,6 +84,25 @@ class ScaleFinder : public ColumnFacts<Scale> {
   }
 };
 
+// 1 for a column that has a declared scale in PostgreSQL too.
+class DeclarationFinder : public ColumnFacts<int> {
+  int OfStored(const LogicalType&) const override { return 0; }
+  int OfEither(int one, int other) const override { return one & other; }
+
+  Facts OfScan(duckdb::LogicalGet& scan) const override {
+    Facts all;
+    while (const catalog::pb::Column* column = TableColumnAt(scan, all.size()))
+      all.push_back(column->keeps_places() ? 0 : 1);
+    return all;
+  }
+
+  int Of(const duckdb::Expression& value) const override {
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
+      return OfColumn(column->binding).value_or(0);
+    return Calls(value, {kDeclaredPlaces}) || IsWrittenCast(value) ? 1 : 0;
+  }
+};
+
 [[noreturn]] void ThrowWouldRound(const std::string& value, int places) {
   throw duckdb::OutOfRangeException(
       "%s has more places than NUMERIC(37, %d), the type of a column that a query made; round the value, or give the "
@@ -134,6 +155,18 @@ void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& typ
 }
 
 bool HasInferredScale(const LogicalType& decimal) { return duckdb::DecimalType::GetWidth(decimal) == kInferredWidth; }
+
+std::vector<size_t> ColumnsToKeepPlaces(LogicalOperator& query) {
+  query.ResolveOperatorTypes();
+  const auto declared = DeclarationFinder().Visit(query);
+  std::vector<size_t> positions;
+  for (const auto [i, type] : query.types | std::views::enumerate) {
+    if (declared[i] != 0 || type.id() != LogicalTypeId::DECIMAL) continue;
+    if (embedded::IsNumericType(type) || (HasInferredScale(type) && DigitsOf(type).places > kHarmlessPlaces))
+      positions.push_back(i);
+  }
+  return positions;
+}
 
 void RefuseRounding(duckdb::ClientContext& connection, Bound& value, int places) {
   if (IsFloat(KindOf(value))) value = BindNumericOfFloat(std::move(value), std::max(places, embedded::kNumericPlaces));

@@ -19,10 +19,13 @@ duckdb::LogicalType WithNumericType(const duckdb::LogicalType& declared);
 void ChooseColumnScales(duckdb::LogicalOperator& query, duckdb::vector<duckdb::LogicalType>& types);
 
 bool HasInferredScale(const duckdb::LogicalType& decimal);
+// Of a table that is made from the query. See catalog/stored_places.h.
+std::vector<size_t> ColumnsToKeepPlaces(duckdb::LogicalOperator& query);
 
 // Makes `value` fail where it has more than so many places.
 void RefuseRounding(duckdb::ClientContext& connection, Bound& value, int places);
 // What that calls.
+constexpr const char* kUnrounded = "unrounded";
 duckdb::ScalarFunction UnroundedFunction();
 
 }  // namespace varve::sql::dialect

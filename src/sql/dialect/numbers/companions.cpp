@@ -28,8 +28,8 @@ bool RemovesDuplicates(const LogicalOperator& op) {
 
 }  // namespace
 
-Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe)
-    : binder_(binder), plan_(plan), describe_(std::move(describe)) {
+Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read)
+    : binder_(binder), plan_(plan), describe_(std::move(describe)), read_(read) {
   Index(*plan);
 }
 
@@ -60,11 +60,15 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       [[fallthrough]];
     case LOGICAL_WINDOW:
       return AppendCalls(table, source.expressions, describe_(*source.expressions[index]));
+    case LOGICAL_GET:
+      return read_(source.Cast<duckdb::LogicalGet>(), index);
     case LOGICAL_PROJECTION:
       return Append(table, source.expressions, describe_(*source.expressions[index]));
     case LOGICAL_EXPRESSION_GET: {
       auto& values = source.Cast<duckdb::LogicalExpressionGet>();
-      for (Arguments& row : values.expressions) row.push_back(describe_(*row[index]));
+      Arguments described;
+      for (Arguments& row : values.expressions) described.push_back(describe_(*row[index]));
+      for (auto [row, companion] : std::views::zip(values.expressions, described)) row.push_back(std::move(companion));
       values.expr_types.emplace_back(LogicalType::INTEGER);
       return Column(table, values.expr_types.size() - 1);
     }

@@ -17,8 +17,11 @@ class Companions {
   using Operator = duckdb::unique_ptr<duckdb::LogicalOperator>;
   // Gives the companion of an expression. That of an aggregate or window function is made from others of its kind.
   using Describe = std::function<Bound(const duckdb::Expression&)>;
+  // Gives that of a scan's column.
+  using Read = Bound (*)(duckdb::LogicalGet&, size_t place);
 
-  Companions(duckdb::Binder& binder, Operator& plan, Describe describe);
+  // If `describe` throws, the plan stays valid, but this object must not be asked again.
+  Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read);
 
   // Null if the column comes from an array, an outer query or a set operation other than UNION.
   Bound Of(duckdb::ColumnBinding column);
@@ -34,6 +37,7 @@ class Companions {
   duckdb::Binder& binder_;
   Operator& plan_;
   Describe describe_;
+  Read read_;
   std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;  // By table index.
   std::map<const duckdb::LogicalOperator*, size_t> first_widths_;
   duckdb::column_binding_map_t<Bound> added_;

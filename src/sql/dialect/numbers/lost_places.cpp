@@ -49,6 +49,8 @@ void AddLostPlaces(Rules& rules) {
     return duckdb::unique_ptr<duckdb::FunctionData>();
   };
   rules.Add(mark);
+  mark.name = kDeclaredPlaces;
+  rules.Add(mark);
 }
 
 void RefuseTextOfLostPlaces(duckdb::LogicalOperator& plan) {

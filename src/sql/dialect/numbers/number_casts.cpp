@@ -8,6 +8,7 @@
 
 #include "embedded/numeric_type.h"
 #include "sql/dialect/numbers/column_scales.h"
+#include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
@@ -44,8 +45,7 @@ void RedirectBareCast(Syntax& expression) {
 void KeepCastToAllPlaces(Syntax& expression) {
   const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
   if (cast && cast->cast_type.AuxInfo() && embedded::IsNumericType(cast->cast_type))
-    expression =
-        MakeCall("round", std::move(expression), MakeConstant(duckdb::Value::INTEGER(embedded::kNumericPlaces)));
+    expression = MakeCall(kDeclaredPlaces, std::move(expression));
 }
 
 // These resolve to casts, which must not pass for written ones.

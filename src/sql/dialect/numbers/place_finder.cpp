@@ -13,6 +13,7 @@
 #include "sql/dialect/numbers/placed_numbers.h"
 #include "sql/dialect/syntax.h"
 #include "sql/dialect/text_output.h"
+#include "sql/table_scan.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -76,6 +77,9 @@ void ForEachInput(const Expression& value, const std::function<void(const Expres
   }
 }
 
+// The zeros at the end of a stored number count. Where a table lacks them, as in an array, what needs them is refused.
+Places InTable(Places of_type) { return of_type.are_of_value ? Places{.vary = true} : of_type; }
+
 }  // namespace
 
 Places PlaceFinder::Of(const Expression& value) const {
@@ -88,7 +92,7 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
   const LogicalType& type = value.return_type;
   if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
     return OfColumn(column->binding).value_or(OfStored(type));
-  if (IsStored(value)) return OfStored(type);
+  if (IsStored(value)) return InTable(OfStored(type));
   if (!HasPlaces(value)) {
     // DuckDB's own functions make documents in its own way.
     return {.are_lost = HasDocuments(type) && AnyOperand(value, [&](const Expression& part) {
@@ -139,7 +143,18 @@ Places PlaceFinder::OfArithmetic(const Expression& number) const {
 bool PlaceFinder::IsStored(const Expression& value) const {
   if (Calls(value, {"struct_extract"})) return IsStored(*value.Cast<duckdb::BoundFunctionExpression>().children[0]);
   const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value);
-  return column != nullptr && !OfColumn(column->binding);
+  return column != nullptr && scans_.contains(column->binding.table_index);
+}
+
+PlaceFinder::Facts PlaceFinder::OfScan(duckdb::LogicalGet& scan) const {
+  scans_.insert(scan.table_index);
+  Facts all;
+  for (const LogicalType& type : scan.types) {
+    const catalog::pb::Column* column = TableColumnAt(scan, all.size());
+    all.push_back(column && column->keeps_places() ? Places{.vary = true} : OfStored(type));
+    if (column) all.back() = InTable(all.back());
+  }
+  return all;
 }
 
 Places PlaceFinder::OfStored(const LogicalType& type) const {
@@ -152,6 +167,13 @@ Places PlaceFinder::OfStored(const LogicalType& type) const {
 
 Places PlaceFinder::OfEither(Places one, Places other) const {
   return one | other | Places{.vary = one.are_of_value != other.are_of_value};
+}
+
+const catalog::pb::Column* TableColumnAt(duckdb::LogicalGet& scan, size_t place) {
+  const auto* table = dynamic_cast<const TableScanData*>(scan.bind_data.get());
+  const auto& read = scan.GetColumnIds();
+  if (table == nullptr || place >= read.size() || read[place].IsVirtualColumn()) return nullptr;
+  return &table->scan.columns(static_cast<int>(read[place].GetPrimaryIndex()));
 }
 
 std::string_view NameOf(const Expression& expression) {
@@ -172,7 +194,7 @@ bool IsVariance(const Expression& expression) {
 }
 
 bool FixesPlaces(const Expression& number) {
-  return IsWrittenCast(number) || Calls(number, {"round", "trunc", "floor", "ceil", "ceiling"});
+  return IsWrittenCast(number) || Calls(number, {"round", "trunc", "floor", "ceil", "ceiling", kDeclaredPlaces});
 }
 
 bool HasDocuments(const LogicalType& type) {

@@ -2,8 +2,10 @@
 
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include <set>
 #include <string_view>
 
+#include "catalog/write.pb.h"
 #include "sql/dialect/numbers/column_facts.h"
 
 namespace varve::sql::dialect {
@@ -21,7 +23,7 @@ struct Places {
   bool vary = false;             // They must be computed for each row.
   bool are_of_value = false;     // It has no zeros at its end.
   bool zero_lacks_them = false;  // As in coalesce(amount, 0). That shows in text, but changes no rounding.
-  bool are_lost = false;         // It comes from a column without a scale, or from a float.
+  bool are_lost = false;         // It comes from a column with an inferred scale, or from a float.
 };
 
 class PlaceFinder : public ColumnFacts<Places> {
@@ -31,13 +33,18 @@ class PlaceFinder : public ColumnFacts<Places> {
 
  private:
   Places OfStored(const duckdb::LogicalType& type) const override;
+  Facts OfScan(duckdb::LogicalGet& scan) const override;
   Places OfEither(Places one, Places other) const override;
   Places OfSteady(const duckdb::Expression& value) const;
   Places OfOperands(const duckdb::Expression& value) const;
   Places OfArithmetic(const duckdb::Expression& number) const;
   bool IsStored(const duckdb::Expression& value) const;
+
+  mutable std::set<duckdb::idx_t> scans_;
 };
 
+// Null unless the scan reads a table, and has a listed column at that place of its result.
+const catalog::pb::Column* TableColumnAt(duckdb::LogicalGet& scan, size_t place);
 // Of the function, aggregate or window aggregate, as it is written. Empty for other expressions.
 std::string_view NameOf(const duckdb::Expression& expression);
 bool Calls(const duckdb::Expression& expression, std::initializer_list<std::string_view> names);

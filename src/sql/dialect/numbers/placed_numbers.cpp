@@ -1,10 +1,10 @@
 #include "sql/dialect/numbers/placed_numbers.h"
 
 #include <duckdb/common/exception/binder_exception.hpp>
-#include <duckdb/parser/written_values.hpp>
 
 #include <fmt/format.h>
 
+#include "catalog/stored_places.h"
 #include "sql/dialect/numbers/exact_column.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/parts.h"
@@ -19,6 +19,11 @@ using duckdb::LogicalType;
 using duckdb::Vector;
 
 Decimal WithPlaces(Decimal number, Decimal wanted) {
+  if (wanted.digits >= catalog::kUnknownPlaces) {
+    throw duckdb::NotImplementedException(
+        "a stored numeric lost its places before it was written, as through an array; say how many it has, with "
+        "round(x, 10) or trim_scale(x)");
+  }
   const int places = PlacesThatFit(static_cast<int>(wanted.digits), WholeDigits(number));
   return {Rescale(number, places), places};
 }
@@ -69,11 +74,8 @@ duckdb::ScalarFunction PlacesOfFunction() {
 
 void PlacesOfText(DataChunk& operands, ExpressionState&, Vector& result) {
   duckdb::UnaryExecutor::Execute<duckdb::string_t, int32_t>(
-      operands.data[0], result, operands.size(), [](duckdb::string_t text) {
-        const duckdb::WrittenNumber number(text.GetString());
-        const duckdb::Value exact = number.IsValid() ? number.TryExact() : duckdb::Value();
-        return IsExact(KindOf(exact.type())) ? DigitsOf(exact.type()).places : embedded::kMostDigits;
-      });
+      operands.data[0], result, operands.size(),
+      [](duckdb::string_t text) { return catalog::PlacesOfText({text.GetData(), text.GetSize()}); });
 }
 
 void TextWithPlaces(DataChunk& operands, ExpressionState&, Vector& result) {

@@ -5,6 +5,9 @@
 #include <duckdb/planner/operator/logical_window.hpp>
 
 #include "base/error.h"
+#include "catalog/stored_places.h"
+#include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/companions.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/numeric_calls.h"
@@ -13,6 +16,7 @@
 #include "sql/dialect/numbers/placed_numbers.h"
 #include "sql/dialect/syntax.h"
 #include "sql/dialect/text_output.h"
+#include "sql/scan_columns.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -78,11 +82,28 @@ bool NeedsPlacesOfRows(const PlaceFinder& finder, const Expression& call) {
               "correlated subquery; first say how many it has, with round(x, 10) or trim_scale(x)");
 }
 
+// Null for a number inside an array or a row.
+Bound ReadPlaces(duckdb::LogicalGet& scan, size_t place) {
+  const catalog::pb::Column& number = *TableColumnAt(scan, place);
+  if (!number.keeps_places())
+    return embedded::IsNumericType(scan.types[place]) ? Integer(embedded::kNumericPlaces) : nullptr;
+  return ReadColumn(scan, PositionInScan(scan, catalog::PlacesColumnOf(number)));
+}
+
+// An outer join or a grouping set can leave a companion beside NULL.
+Bound UnlessNull(const Expression& column, Bound places) {
+  auto is_there =
+      duckdb::make_uniq<duckdb::BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NOT_NULL, LogicalType::BOOLEAN);
+  is_there->children.push_back(column.Copy());
+  return duckdb::make_uniq<BoundCaseExpression>(std::move(is_there), std::move(places),
+                                                BindConstant(duckdb::Value(LogicalType::INTEGER)));
+}
+
 class Follower {
  public:
   Follower(duckdb::Binder& binder, Operator& plan)
       : connection_(binder.context),
-        companions_(binder, plan, [this](const Expression& number) { return PlacesOf(number); }) {
+        companions_(binder, plan, [this](const Expression& number) { return PlacesOf(number); }, ReadPlaces) {
     plan->ResolveOperatorTypes();
     finder_.Visit(*plan);
   }
@@ -90,7 +111,7 @@ class Follower {
   // Gives everything in it that depends on its operands' places those places.
   void Mend(Expression& expression) {
     auto* call = dynamic_cast<BoundFunctionExpression*>(&expression);
-    if (call && RoundsByPlaces(call->function.name)) {
+    if (call && (RoundsByPlaces(call->function.name) || Calls(expression, {kPlacesOf}))) {
       for (Bound& operand : call->children) {
         if (operand->return_type != PlacedType() && finder_.Of(*operand).vary) operand = Placed(*operand, kWithPlaces);
       }
@@ -112,13 +133,21 @@ class Follower {
 
   void Finish() { companions_.Finish(); }
 
- private:
   Bound PlacesOf(const Expression& number) {
+    const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&AsWritten(number));
+    if (column && finder_.Of(*column).vary) return UnlessNull(*column, CompanionOf(*column));
     const bool is_of_rows = number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
                             number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW;
     Bound places = is_of_rows ? PlacesOfRows(number) : Call(kPlacesOf, Operand(number, kWithPlaces));
     Mend(*places);
     return places;
+  }
+
+ private:
+  Bound CompanionOf(const duckdb::BoundColumnRefExpression& column) {
+    Bound companion = companions_.Of(column.binding);
+    if (!companion) ThrowUnfollowed();
+    return companion;
   }
 
   Bound PlacesOfRows(const Expression& call) {
@@ -151,9 +180,7 @@ class Follower {
     if (number.return_type == PlacedType() || (!places.vary && !places.zero_lacks_them)) return number.Copy();
     if (FixesPlaces(number)) return Call(join, number.Copy(), Integer(DigitsOf(number.return_type).places));
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number)) {
-      Bound companion = companions_.Of(column->binding);
-      if (!companion) ThrowUnfollowed();
-      return Call(join, number.Copy(), std::move(companion));
+      return Call(join, number.Copy(), CompanionOf(*column));
     }
     if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number)) {
       return Call(join, number.Copy(),
@@ -191,6 +218,7 @@ class Follower {
       return Call(name, operands.size() == 2 ? Operand(*operands[0], join) : Integer(0),
                   Operand(*operands.back(), join));
     }
+    if (Calls(call, {kUnrounded})) return Placed(*operands[0], join);
     if (Calls(call, {"%", kCheckedRemainder})) {
       return Call(join, call.Copy(), BindCall(connection_, "greatest", PlacesOf(*operands[0]), PlacesOf(*operands[1])));
     }
@@ -233,7 +261,7 @@ std::vector<Expression*> ExpressionsOf(Operator& plan) {
 }
 
 bool MayDependOnPlaces(const Expression& expression) {
-  return RoundsByPlaces(NameOf(expression)) || Calls(expression, {kOutput, kNumericAverage}) ||
+  return RoundsByPlaces(NameOf(expression)) || Calls(expression, {kOutput, kNumericAverage, kPlacesOf}) ||
          IsVariance(expression) || AnyOperand(expression, MayDependOnPlaces);
 }
 
@@ -327,6 +355,20 @@ void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   for (Expression* root : ExpressionsOf(plan)) follower.Mend(*root);
   follower.Finish();
   plan->ResolveOperatorTypes();
+}
+
+Bound PlacesToStore(duckdb::Binder& binder, Operator& plan, const Expression& number) {
+  Follower follower(binder, plan);
+  Bound places;
+  try {
+    places = follower.PlacesOf(number);
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kNotSupported) throw;
+    places = UnlessNull(number, Integer(catalog::kUnknownPlaces));
+  }
+  follower.Finish();
+  plan->ResolveOperatorTypes();
+  return places;
 }
 
 }  // namespace varve::sql::dialect
