@@ -42,3 +42,24 @@ wrong last digits, and are now refused. None of 25,000 random statements met tha
 - A cast was taken for written if its place in the text differed from its operand's. A copied column and a subquery have
   no place, so the binder's own casts passed for written ones. Now those get none.
 - A kernel for rounded quotients took the pair for an integer, and stopped the worker.
+
+## In tables
+
+A table dropped the zeros at a number's end, so the average of stored whole quotients had 16 places for PostgreSQL's 20. We first called
+that a limit of the format. But no release has a bare `numeric` of this kind, so no stored row stood in the way.
+
+| Option | Verdict |
+|---|---|
+| Refuse what depends on the lost places | Not built. That is nearly every average of such a column |
+| Refuse to store many zeros | Not built. One quotient in ten ends in a zero |
+| Hide the places in unused codes of the 128 bits | Not built. They would fit, but Parquet's readers and bounds would be wrong |
+| List a hidden column in the definition | Not built. `*`, grants, catalogs and views would each have to hide it |
+| **Give only files a further column** | Chosen. The definition has a flag, and a scan reads the column where places count |
+
+A writer that cannot follow the places stores "unknown", and only what needs them is refused. The first build forgot the rows that a
+`MERGE` inserts, whose quotients came out NULL. Now no file can be written with such a number but not its places.
+
+A column that a query computes with up to 8 places, such as a sum of money, is a plain `numeric(37, s)`, and the catalogs say so. A value that is
+later put there with fewer places has all `s`, as in PostgreSQL's column of that type. PostgreSQL's own `CREATE TABLE AS` would have made a bare
+one. That can add places to a quotient of 1e12 or more, or of a product of such values. Keeping places there too would add an aggregate to
+every ratio over such a table. The cost of the further column was not measured.

@@ -228,13 +228,14 @@ def test_text_has_postgres_zeros_or_is_refused(both, text):
     assert refused == ([] if text in TEXTS[:3] else NUMBERS_WITH_PLACES_BY_ROW)
 
 
-def test_a_column_without_a_scale_becomes_text_only_with_one(both):
+def test_a_column_becomes_text_only_if_its_places_are_known(both):
     for db in both:
         db.execute("CREATE TABLE rates AS SELECT coalesce(sum(a), 0) AS total, 0.0 AS rate FROM pairs WHERE id < 0")
         db.execute("UPDATE rates SET rate = 1.50")
+    assert both[1].execute("SELECT rate::text FROM rates").fetchall() == [("1.50",)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        both[1].execute("SELECT total::text FROM rates")
     for column in ("total", "rate"):
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            both[1].execute(f"SELECT {column}::text FROM rates")
         query = f"""SELECT trim_scale({column})::text, to_char({column}, '0.0'), to_jsonb({column}),
             (SELECT json_agg(rates) FROM rates) FROM rates"""
         expected, got = (db.execute(query).fetchall() for db in both)
