@@ -62,3 +62,13 @@ Both rows are 15 s runs on a busy host. The second reproduces the peers' rates i
 **Peers need a process of their own.** At first they shared one with the oracle, and were charged its 10 GB.
 
 **The load needs scratch disk.** Sorting the year in one load took 22 GB at the coordinator, and filled a disk once.
+
+## Against 75cb6110
+
+Each commit ran its own copy of the dashboards' benchmark, in turns on an idle machine: 100 million rows, 8 workers and 2 coordinators on 12
+cores, no reuse, a closed loop of 20 s. Every answer was checked, and right. The clusters were kept from turn to turn.
+
+| | Queries/s | p99, ms | Cores busy |
+|---|---|---|---|
+| The baseline | 116, 121, 128 | 640, 603, 576 | 11.8, 11.8, 11.8 |
+| 75cb6110 | 1,607, 2,135, 2,057 | 70, 41, 42 | 11.0, 10.4, 10.5 |
