@@ -10,11 +10,17 @@
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
+namespace {
+
+// A tile's units take microseconds, so a turn takes as many at once as it can scan in this time.
+constexpr Duration kLongestStep = 1ms;
+constexpr size_t kMostReservedUnits = 32;
+
+}  // namespace
 
 struct ScanQueue::Scan {
   struct Waiting {
-    std::shared_ptr<const catalog::pb::DataFile> file;
-    uint32_t row_group = 0;
+    UnitName name;
     uint32_t file_group = 0;
     bool prefetched = false;
     bool is_empty = false;
@@ -98,6 +104,14 @@ struct ScanQueue::Scan {
     return message;
   }
 };
+
+std::optional<UnitName> ScanQueue::Turn::NextReserved(Instant now) {
+  if (reserved.empty() || now - *unit_began >= 2 * kLongestStep) return std::nullopt;
+  units.push_back(reserved.back().first);
+  UnitName next = std::move(reserved.back().second);
+  reserved.pop_back();
+  return next;
+}
 
 bool ScanQueue::Turn::is_short() const { return scan->lane == Lane::kShort; }
 bool ScanQueue::Turn::is_light() const { return scan->is_light; }
@@ -184,12 +198,12 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
     scan.units_started = 0;
   }
   scan.prefetched_until = 0;
-  for (const pb::FileWork& work : assign.work()) {
+  for (pb::FileWork& work : *assign.mutable_work()) {
     scan.attachment->OnWork(work);
     if (work.is_copy()) copies_.NoteUse(catalog::DataId(work.file()), now);
-    const auto file = std::make_shared<const catalog::pb::DataFile>(work.file());
+    const auto file = std::make_shared<const catalog::pb::DataFile>(std::move(*work.mutable_file()));
     for (const uint32_t row_group : work.row_groups()) {
-      scan.unstarted[work.first_unit() + row_group] = {file, row_group, work.group()};
+      scan.unstarted[work.first_unit() + row_group] = {{file, row_group}, work.group()};
     }
   }
   if (draining_) YieldAll(scan);
@@ -263,6 +277,11 @@ bool ScanQueue::has_runnable(Lane lane) const {
                              [&](const auto& scan) { return scan->lane == lane && scan->runnable(); });
 }
 
+size_t ScanQueue::CountRunnable(Lane lane) const {
+  return std::ranges::count_if(scans_ | std::views::values,
+                               [&](const auto& scan) { return scan->lane == lane && scan->runnable(); });
+}
+
 std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
   std::shared_ptr<Scan> next;
   std::shared_ptr<Scan> overtaken;
@@ -299,11 +318,17 @@ void ScanQueue::SettleShare(const Turn& turn, Duration time) {
 
 std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   Scan& scan = *turn.scan;
+  GiveBackReserved(turn);
+  size_t most_units = 0;
   if (const std::optional<Instant> began = std::exchange(turn.unit_began, now)) {
     // The time of a few units with rows says little of many without.
     const size_t weight = scan.unit_time == 0s && scan.empty_units == 0 ? 0 : 3 + scan.empty_units;
     scan.unit_time = (weight * scan.unit_time + (now - *began)) / (weight + turn.units_of_step);
     scan.empty_units += turn.units_of_step - 1;
+    // It leaves enough for the other turns to end when it does.
+    if (now > *began && !scan.reads_partitions)
+      most_units = std::min<size_t>(turn.units_of_step * kLongestStep / (now - *began),
+                                    scan.unstarted.size() / (scan.turns + 1));
   }
   if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
   auto first = scan.unstarted.begin();
@@ -313,22 +338,48 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
   if (scan.units_started == 0) scan.first_unit_at = now;
   scan.last_unit_at = now;
   turn.units_of_step = 0;
-  const auto take = [&] {
-    turn.units.push_back(first->first);
+  const auto open = [&] {
     first = scan.unstarted.erase(first);
     ++turn.units_of_step;
     ++scan.open_units;
     ++scan.units_started;
   };
+  const auto take = [&] {
+    turn.units.push_back(first->first);
+    open();
+  };
   const auto may_join = [&](auto unit) {
     return unit != scan.unstarted.end() && unit->second.file_group == turn.group;
   };
   while (first->second.is_empty && may_join(std::next(first))) take();
-  Step step{.unit = columns::UnitOf(*first->second.file, first->second.row_group)};
-  do take();
-  while (may_join(first) && first->second.is_empty);
+  Step step{.unit = std::move(first->second.name)};
+  for (take(); may_join(first);) {
+    if (first->second.is_empty) {
+      take();
+      continue;
+    }
+    if (turn.units_of_step >= most_units || turn.reserved.size() == kMostReservedUnits || !first->second.prefetched)
+      break;
+    turn.reserved.emplace_back(first->first, std::move(first->second.name));
+    turn.has_reserved = true;
+    open();
+  }
+  std::ranges::reverse(turn.reserved);
   step.prefetch = TakePrefetches(turn);
   return step;
+}
+
+void ScanQueue::GiveBackReserved(Turn& turn) {
+  if (turn.reserved.empty()) return;
+  Scan& scan = *turn.scan;
+  for (auto& [unit, name] : turn.reserved) {
+    if (!scan.dropped) scan.unstarted[unit] = {.name = std::move(name), .file_group = turn.group, .prefetched = true};
+  }
+  turn.units_of_step -= turn.reserved.size();
+  scan.open_units -= turn.reserved.size();
+  scan.units_started -= std::min(scan.units_started, turn.reserved.size());
+  turn.reserved.clear();
+  if (draining_) YieldAll(scan);
 }
 
 bool ScanQueue::GoesOn(const Turn& turn) const {
@@ -336,15 +387,16 @@ bool ScanQueue::GoesOn(const Turn& turn) const {
   return !scan.unstarted.empty() && scan.credit_bytes > 0 && scan.unstarted.begin()->second.file_group == turn.group;
 }
 
-std::vector<columns::Unit> ScanQueue::TakePrefetches(Turn& turn) {
-  std::vector<columns::Unit> units;
+std::vector<UnitName> ScanQueue::TakePrefetches(Turn& turn) {
+  std::vector<UnitName> units;
   Scan& scan = *turn.scan;
   turn.prefetched.clear();
-  for (auto next = scan.unstarted.lower_bound(scan.prefetched_until);
-       next != scan.unstarted.end() && next - scan.unstarted.begin() < static_cast<ptrdiff_t>(kPrefetchUnits); ++next) {
+  auto next = scan.unstarted.lower_bound(scan.prefetched_until);
+  for (size_t place = next - scan.unstarted.begin(); next != scan.unstarted.end() && place < kPrefetchUnits;
+       ++next, ++place) {
     Scan::Waiting& waiting = next->second;
     if (!waiting.prefetched) turn.prefetched.push_back(next->first);
-    if (!std::exchange(waiting.prefetched, true)) units.push_back(columns::UnitOf(*waiting.file, waiting.row_group));
+    if (!std::exchange(waiting.prefetched, true)) units.push_back(waiting.name);
     scan.prefetched_until = next->first + 1;
   }
   return units;
@@ -419,8 +471,9 @@ void ScanQueue::EndTurn(const Turn& turn) {
   --stuck_turns_;
 }
 
-void ScanQueue::Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now) {
+void ScanQueue::Finish(Turn& turn, pb::FromWorker::Batch batch, Instant now) {
   Scan& scan = *turn.scan;
+  GiveBackReserved(turn);
   EndTurn(turn);
   --scan.turns;
   scan.is_on_trial = false;

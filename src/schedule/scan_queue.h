@@ -30,6 +30,14 @@ inline bool MayBeOvertaken(const pb::FromWorker& message) {
   return message.batch().has_parked() || message.batch().output().size() > kLargeBatchBytes;
 }
 
+// Far cheaper to copy than the unit itself, which is only made outside the queue's lock.
+struct UnitName {
+  std::shared_ptr<const catalog::pb::DataFile> file;
+  uint32_t row_group = 0;
+
+  columns::Unit ToUnit() const { return columns::UnitOf(*file, row_group); }
+};
+
 // Decides which unit a worker's threads scan next, when a batch ends, and what coordinators are told. No I/O and no
 // lock.
 class ScanQueue {
@@ -87,7 +95,13 @@ class ScanQueue {
     bool stuck = false;
     uint64_t output_bytes = 0;  // So far. Its thread sets this before it asks for a unit.
     int64_t booked_bytes = 0;
+    // Quick units come several to a step. These join `units` as it takes them, the last one first.
+    std::vector<std::pair<uint32_t, UnitName>> reserved;
+    bool has_reserved = false;  // Ever. From then on, only its own thread may look at `units`.
 
+    // Its thread needs no lock for this. Empty when it is time to call NextUnit.
+    std::optional<UnitName> NextReserved(Instant now);
+    bool has_units() const { return has_reserved || !units.empty(); }
     bool is_short() const;  // Its scan, by now.
     bool is_light() const;  // Its scan's shape, until the scan proves otherwise.
     bool is_heavy() const { return !is_short() && !is_light(); }
@@ -97,8 +111,8 @@ class ScanQueue {
   };
 
   struct Step {
-    columns::Unit unit;
-    std::vector<columns::Unit> prefetch;
+    UnitName unit;
+    std::vector<UnitName> prefetch;
   };
 
   explicit ScanQueue(Effects& effects, uint64_t partition_bytes = 0, size_t threads = 1, uint64_t copy_bytes = 0)
@@ -118,10 +132,12 @@ class ScanQueue {
   std::optional<Turn> BeginTurn(Lane lane, Instant now);
   // Empty when the batch should end.
   std::optional<Step> NextUnit(Turn& turn, Instant now);
+  // NextUnit and Finish do this too.
+  void GiveBackReserved(Turn& turn);
   // Whether the scan's next unit could join those of `turn`.
   bool GoesOn(const Turn& turn) const;
   // The units that come soon, each named once.
-  std::vector<columns::Unit> TakePrefetches(Turn& turn);
+  std::vector<UnitName> TakePrefetches(Turn& turn);
   // Flags those of the last prefetched units that have no rows. They join a turn without a step of their own.
   void NoteEmpty(const Turn& turn, std::span<const uint8_t> flags);
   // It has been in one unit for `time`, and has used `cpu` there. True if its thread should leave its lane: it ends
@@ -132,7 +148,7 @@ class ScanQueue {
   void SetWaiting(Turn& turn, bool waits, Instant now);
   // Whether the window has room for a large output of this turn. Otherwise it must be parked.
   bool MaySendUnasked(Turn& turn, size_t bytes);
-  void Finish(const Turn& turn, pb::FromWorker::Batch batch, Instant now);
+  void Finish(Turn& turn, pb::FromWorker::Batch batch, Instant now);
   // `unreadable` as in pb::FromWorker::Failure.
   void Fail(const Turn& turn, const Error& error, std::optional<uint64_t> unreadable = std::nullopt);
   void Adopted(LinkId link, uint64_t move, pb::Outputs copies);
@@ -145,6 +161,7 @@ class ScanQueue {
   // Kept, or on their way here.
   bool has_outputs() const;
   bool has_runnable(Lane lane) const;
+  size_t CountRunnable(Lane lane) const;
   bool idle(Lane lane) const { return turns_.at(lane) == 0 && !has_runnable(lane); }
 
  private:

@@ -147,10 +147,16 @@ class ScanService::TurnUnits : public columns::UnitSource {
   TurnUnits(ScanService& service, schedule::ScanQueue::Turn& turn, exec::OpenFragment& fragment, const Parking& parking)
       : service_(service), turn_(turn), fragment_(fragment), parking_(parking) {}
 
-  Duration CpuSinceFirstUnit() const { return cpu_at_first_unit_ ? ThreadCpuTime() - *cpu_at_first_unit_ : 0s; }
+  // Since the first unit, or the last call.
+  Duration TakeCpu() {
+    if (!counted_cpu_) return 0s;
+    const Duration before = std::exchange(*counted_cpu_, ThreadCpuTime());
+    return *counted_cpu_ - before;
+  }
 
-  void Prefetch(std::span<const columns::Unit> units) {
-    if (units.empty()) return;
+  void Prefetch(std::span<const schedule::UnitName> names) {
+    if (names.empty()) return;
+    const auto units = std::ranges::to<std::vector>(names | std::views::transform(&schedule::UnitName::ToUnit));
     are_empty_ = fragment_.FindEmpty(units);
     are_empty_.resize(units.size());
     for (const auto [unit, is_empty] : std::views::zip(units, are_empty_)) {
@@ -159,29 +165,34 @@ class ScanService::TurnUnits : public columns::UnitSource {
   }
 
   std::optional<columns::Unit> Next() override {
-    if (!cpu_at_first_unit_) cpu_at_first_unit_ = ThreadCpuTime();
+    if (!counted_cpu_) counted_cpu_ = ThreadCpuTime();
     CpuPacer::GiveWay();
     const memory::WorkingFor shared(memory::kNobody);
+    turn_.output_bytes = parking_.output_bytes();
+    std::optional<schedule::UnitName> next = turn_.NextReserved(Now());
+    if (!next) next = AskQueue();
+    return next.transform(&schedule::UnitName::ToUnit);
+  }
+
+ private:
+  std::optional<schedule::UnitName> AskQueue() {
     std::unique_lock lock(service_.mutex_);
     service_.queue_.NoteEmpty(turn_, are_empty_);
     are_empty_.clear();
-    turn_.output_bytes = parking_.output_bytes();
     auto step = service_.queue_.NextUnit(turn_, Now());
     service_.WakeThreads();  // The units so far may show that more threads are repaid.
-    if (step)
-      (turn_.lane == schedule::Lane::kShort ? service_.short_units_ : service_.long_units_).Add(turn_.units_of_step);
-    lock.unlock();
     if (!step) return std::nullopt;
+    (turn_.lane == schedule::Lane::kShort ? service_.short_units_ : service_.long_units_).Add(turn_.units_of_step);
+    lock.unlock();
     Prefetch(step->prefetch);
     return std::move(step->unit);
   }
 
- private:
   ScanService& service_;
   schedule::ScanQueue::Turn& turn_;
   exec::OpenFragment& fragment_;
   const Parking& parking_;
-  std::optional<Duration> cpu_at_first_unit_;
+  std::optional<Duration> counted_cpu_;
   std::vector<uint8_t> are_empty_;  // Of the last prefetched units, until the queue has been told.
 };
 
@@ -234,8 +245,10 @@ void ScanService::Drain(Duration patience, Duration patience_with_outputs, const
 }
 
 void ScanService::Send(schedule::LinkId link, schedule::pb::FromWorker message) {
-  net::Link& to = *links_.at(link);
-  schedule::MayBeOvertaken(message) ? to.SendBehind(message.SerializeAsString()) : to.Send(message.SerializeAsString());
+  mutex_.RunAfterwards([to = links_.at(link), message = std::move(message)] {
+    std::string bytes = message.SerializeAsString();
+    schedule::MayBeOvertaken(message) ? to->SendBehind(std::move(bytes)) : to->Send(std::move(bytes));
+  });
 }
 
 std::shared_ptr<schedule::ScanQueue::Attachment> ScanService::Attach(schedule::pb::ToWorker::Assign& first) {
@@ -312,8 +325,7 @@ bool ScanService::ShortScansWait() {
 
 void ScanService::FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage) {
   dropped_[lane].push_back(std::move(garbage));
-  // Otherwise the next thread to end its turn finds it.
-  if (threads_.MayBeginTurn(lane)) (lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_).notify_one();
+  threads_.Wake(lane, 1);  // Otherwise the next thread to end its turn finds it.
 }
 
 void ScanService::Receive(const net::LinkPtr& link, const std::string& bytes) {
@@ -333,8 +345,7 @@ void ScanService::KeepHeartbeat() {
     const std::lock_guard lock(mutex_);
     heartbeat_scheduled_ = false;
     queue_.Heartbeat(Now());
-    threads_.ReplaceStuck(queue_, Now());
-    WakeThreads();
+    ReplaceStuckThreads();
     KeepHeartbeat();
   });
 }
@@ -345,18 +356,23 @@ void ScanService::KeepWatch() {
   loop_.After(schedule::kWatchPeriod, [this] {
     const std::lock_guard lock(mutex_);
     watch_scheduled_ = false;
-    threads_.ReplaceStuck(queue_, Now());
-    WakeThreads();
+    ReplaceStuckThreads();
     KeepWatch();
   });
 }
 
+void ScanService::ReplaceStuckThreads() {
+  if (auto ended = threads_.TakeEnded(); !ended.empty())
+    FreeUnlocked(schedule::Lane::kLong, std::make_shared<std::list<ScanThreads::Thread>>(std::move(ended)));
+  threads_.ReplaceStuck(queue_, Now());
+  WakeThreads();
+}
+
 // Each thread that begins a turn wakes the next, so a short scan ends before it has woken them all.
 void ScanService::WakeThreads() {
-  // A spare thread would only find that it may not begin.
-  if (threads_.MayBeginTurn(schedule::Lane::kShort) && queue_.has_runnable(schedule::Lane::kShort))
-    work_arrived_.notify_one();
-  if (queue_.has_runnable(schedule::Lane::kLong)) long_work_arrived_.notify_one();
+  for (const schedule::Lane lane : {schedule::Lane::kShort, schedule::Lane::kLong}) {
+    if (threads_.MayWake(lane)) threads_.Wake(lane, queue_.CountRunnable(lane));
+  }
 }
 
 void ScanService::SetOutput(schedule::ScanQueue::Turn& turn, std::string output, Parking& parking,
@@ -378,8 +394,8 @@ void ScanService::SetOutput(schedule::ScanQueue::Turn& turn, std::string output,
   }
 }
 
-void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, std::span<const columns::Unit> ahead, TurnPool::Work work,
-                          schedule::pb::FromWorker::Batch& batch) {
+void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, std::span<const schedule::UnitName> ahead,
+                          TurnPool::Work work, schedule::pb::FromWorker::Batch& batch) {
   auto& scan = static_cast<OpenScan&>(*turn.attachment);
   exec::OpenFragment& fragment = scan.Fragment(executor_);
   Parking parking(shuffles_.store());
@@ -388,27 +404,27 @@ void ScanService::RunTurn(schedule::ScanQueue::Turn& turn, std::span<const colum
   if (!work.tally) work.tally = fragment.NewTally();
   if (!work.tally) {
     SetOutput(turn, fragment.RunInPieces(units, &parking), parking, batch);
-    return batch.set_cpu_us(units.CpuSinceFirstUnit().count());
+    return batch.set_cpu_us(units.TakeCpu().count());
   }
   scan.RaiseLeastWork(fragment.least_work_of_run());
   work.tally->Add(units);
-  work.cpu += units.CpuSinceFirstUnit();
   const auto next_to_absorb = [&] {
+    work.cpu += units.TakeCpu();
     const memory::WorkingFor shared(memory::kNobody);
     const std::lock_guard lock(mutex_);
+    queue_.GiveBackReserved(turn);
     return scan.pool().End(turn, work, queue_.GoesOn(turn), Now());
   };
   while (std::unique_ptr<exec::Tally> other = next_to_absorb()) work.tally->Absorb(std::move(other));
   if (turn.units.empty()) return;
   SetOutput(turn, work.tally->Finish(scan.IsCoveredBy(turn)), parking, batch);
-  batch.set_cpu_us(work.cpu.count());
+  batch.set_cpu_us((work.cpu + units.TakeCpu()).count());
   batch.set_elapsed_us(work.earlier_time.count());
 }
 
 void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop) {
   const schedule::Lane lane = thread.lane;
   const pid_t id = ThisThread();
-  auto& arrived = lane == schedule::Lane::kLong ? long_work_arrived_ : work_arrived_;
   if (lane == schedule::Lane::kShort) {
     Waiting::Observe([this, &thread](bool waits) {
       const memory::WorkingFor shared(memory::kNobody);
@@ -416,7 +432,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
       if (stopping_.stop_requested() || !thread.turn) return;
       queue_.SetWaiting(*thread.turn, waits, Now());
       threads_.SetWaiting(thread, waits);
-      if (waits && queue_.has_runnable(schedule::Lane::kShort)) work_arrived_.notify_one();
+      if (waits) WakeThreads();
     });
   }
   while (true) {
@@ -425,16 +441,15 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     std::unique_lock lock(mutex_);
     thread.id = id;
     thread.ended = thread.replaced || threads_.RetiresSpare(lane);
-    if (thread.ended) return;
-    const auto has_work = [&] {
-      if (stopping_.stop_requested()) return false;
+    if (thread.ended) return WakeThreads();
+    for (;; threads_.Sleep(thread)) {
+      if (stop.stop_requested() || stopping_.stop_requested()) return;
       if (threads_.MayBeginTurn(lane)) turn = queue_.BeginTurn(lane, Now());
-      return turn || !dropped_[lane].empty();
-    };
-    if (!arrived.wait(lock, stop, has_work)) return;
+      if (turn || !dropped_[lane].empty()) break;
+    }
     WakeThreads();
     auto dropped = std::exchange(dropped_[lane], {});
-    const std::vector<columns::Unit> ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<columns::Unit>();
+    const auto ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<schedule::UnitName>();
     thread.turn = turn ? &*turn : nullptr;
     thread.may_rest = turn && turn->may_rest();
     const bool is_light = turn && turn->is_short() && turn->is_light();
@@ -466,7 +481,8 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     thread.turn = nullptr;
     scan.pool().Drop(*turn);
     queue_.Finish(*turn, std::move(batch), Now());
-    WakeThreads();
+    // This thread looks at its own lane next.
+    if (lane == schedule::Lane::kShort && !turn->is_short()) WakeThreads();
   }
 }
 

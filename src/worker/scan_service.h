@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -60,10 +59,11 @@ class ScanService : schedule::ScanQueue::Effects {
   void FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage);
   void KeepHeartbeat();
   void KeepWatch();
+  void ReplaceStuckThreads();
   void WakeThreads();
   void SetOutput(schedule::ScanQueue::Turn& turn, std::string output, Parking& parking,
                  schedule::pb::FromWorker::Batch& batch);
-  void RunTurn(schedule::ScanQueue::Turn& turn, std::span<const columns::Unit> ahead, TurnPool::Work work,
+  void RunTurn(schedule::ScanQueue::Turn& turn, std::span<const schedule::UnitName> ahead, TurnPool::Work work,
                schedule::pb::FromWorker::Batch& batch);
   void Work(ScanThreads::Thread& thread, const std::stop_token& stop);
 
@@ -74,9 +74,7 @@ class ScanService : schedule::ScanQueue::Effects {
   Handover& handover_;
   store::ObjectStore& store_;
 
-  std::mutex mutex_;
-  std::condition_variable_any work_arrived_;
-  std::condition_variable_any long_work_arrived_;
+  QueueLock mutex_;
   std::map<schedule::LinkId, net::LinkPtr> links_;
   schedule::ScanQueue queue_;
   // Closing a fragment takes DuckDB's locks, which a turn holds when it takes ours, so the threads do it unlocked.

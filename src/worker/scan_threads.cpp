@@ -25,7 +25,7 @@ Duration CpuTime(std::jthread& thread) {
 
 }  // namespace
 
-ScanThreads::ScanThreads(std::mutex& queue_lock, size_t in_each_lane, Work work)
+ScanThreads::ScanThreads(QueueLock& queue_lock, size_t in_each_lane, Work work)
     : queue_lock_(queue_lock), in_each_lane_(in_each_lane), work_(std::move(work)) {
   const std::lock_guard lock(queue_lock_);
   for (size_t i = 0; i < in_each_lane; ++i) {
@@ -48,6 +48,7 @@ void ScanThreads::Start(Lane lane) {
   Thread& thread = threads_.emplace_back(lane);
   thread.handle = std::jthread([this, &thread](const std::stop_token& stop) {
     if (thread.lane == Lane::kLong) RunBehindQueries();
+    const std::stop_callback on_stop(stop, [&] { thread.bell.Ring(); });
     work_(thread, stop);
   });
 }
@@ -63,27 +64,50 @@ bool ScanThreads::TryToStart(Lane lane) {
 }
 
 void ScanThreads::SetWaiting(Thread& thread, bool waits) {
-  thread.waits = waits;
+  if (std::exchange(thread.waits, waits) != waits && !thread.replaced) waits ? ++waiting_ : --waiting_;
   // One that was replaced would pass its low priority on.
-  if (!waits || thread.replaced || spares_ == kSparesPerThread * in_each_lane_ || CountWaiting() <= spares_) return;
+  if (!waits || thread.replaced || spares_ == kSparesPerThread * in_each_lane_ || waiting_ <= spares_) return;
   if (TryToStart(Lane::kShort)) ++spares_;
 }
 
 bool ScanThreads::RetiresSpare(Lane lane) {
-  if (lane == Lane::kLong || spares_ <= in_each_lane_ || spares_ <= in_each_lane_ + CountWaiting()) return false;
+  if (lane == Lane::kLong || spares_ <= in_each_lane_ || spares_ <= in_each_lane_ + waiting_) return false;
   --spares_;
   return true;
 }
 
-size_t ScanThreads::CountWaiting() const {
-  return std::ranges::count_if(threads_, [](const Thread& thread) { return thread.waits && !thread.replaced; });
+size_t ScanThreads::CountAwake(Lane lane) const {
+  const size_t free = lane == Lane::kShort ? in_each_lane_ + spares_ - waiting_ : in_each_lane_;
+  return free - sleepers_.at(lane).asleep.size();
 }
 
-bool ScanThreads::MayBeginTurn(Lane lane) const {
-  const auto computes = [](const Thread& thread) {
-    return thread.lane == Lane::kShort && thread.turn && !thread.waits && !thread.replaced;
-  };
-  return lane == Lane::kLong || std::cmp_less(std::ranges::count_if(threads_, computes), in_each_lane_);
+bool ScanThreads::MayWake(Lane lane) const {
+  return !sleepers_.at(lane).asleep.empty() && CountAwake(lane) < in_each_lane_;
+}
+
+void ScanThreads::Wake(Lane lane, size_t wanted) {
+  for (Sleepers& sleepers = sleepers_.at(lane); sleepers.waking < wanted && MayWake(lane); ++sleepers.waking) {
+    queue_lock_.RingAfterwards(sleepers.asleep.back()->bell);
+    sleepers.asleep.pop_back();
+  }
+}
+
+void ScanThreads::Sleep(Thread& thread) {
+  Sleepers& sleepers = sleepers_.at(thread.lane);
+  sleepers.asleep.push_back(&thread);
+  queue_lock_.unlock();
+  thread.bell.Wait();
+  queue_lock_.lock();
+  --sleepers.waking;
+}
+
+std::list<ScanThreads::Thread> ScanThreads::TakeEnded() {
+  std::list<Thread> ended;
+  for (auto next = threads_.begin(); next != threads_.end();) {
+    const auto thread = next++;
+    if (thread->ended) ended.splice(ended.end(), threads_, thread);
+  }
+  return ended;
 }
 
 bool ScanThreads::needs_watching() const {
@@ -94,17 +118,16 @@ bool ScanThreads::needs_watching() const {
 
 bool ScanThreads::AnyInOneUnitSince(Instant time) const {
   return std::ranges::any_of(threads_, [time](const Thread& thread) {
-    return thread.turn && thread.place == std::pair(thread.turn->began, thread.turn->units.size()) &&
+    return thread.turn && thread.place == std::pair(thread.turn->began, thread.turn->unit_began) &&
            thread.arrival <= time;
   });
 }
 
 void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue, Instant now) {
-  std::erase_if(threads_, [](const Thread& thread) { return thread.ended; });
   for (Thread& thread : threads_) {
     if (!thread.turn) continue;
     const Duration cpu = CpuTime(thread.handle);
-    const std::pair place(thread.turn->began, thread.turn->units.size());
+    const std::pair place(thread.turn->began, thread.turn->unit_began);
     if (std::exchange(thread.place, place) != place)
       std::tie(thread.arrival, thread.cpu_on_arrival) = std::pair(now, cpu);
     const bool is_stuck = queue.IsStuck(*thread.turn, now - thread.arrival, cpu - thread.cpu_on_arrival);
@@ -112,8 +135,10 @@ void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue, Instant now) {
     if (!is_stuck) continue;
     const bool is_long = thread.lane == Lane::kLong;
     const size_t most_stuck = is_long ? schedule::kStuckTurnsPerThread : schedule::kStuckShortTurnsPerThread;
-    if (!thread.replaced && threads_.size() < (2 + most_stuck) * in_each_lane_ + spares_)
+    if (!thread.replaced && threads_.size() < (2 + most_stuck) * in_each_lane_ + spares_) {
       thread.replaced = TryToStart(thread.lane);
+      if (thread.replaced && thread.waits) --waiting_;
+    }
     if (!thread.replaced || thread.turn->is_short()) continue;
     const bool is_runaway = is_long || (thread.turn->is_heavy() && now - thread.arrival >= schedule::kRunawayShortUnit);
     RunBehindQueries(thread.id, is_runaway ? kLeastPriority : kBehindQueries);

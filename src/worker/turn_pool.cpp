@@ -12,7 +12,7 @@ using Hold = exec::Tally::Hold;
 // Together with the heir's own slice, it stays below the delay after which a coordinator asks another worker.
 constexpr Duration kOldestLeft = schedule::kLongestSlice / 2;
 // There is no other worker to ask then. It bounds the work that is lost with this one.
-constexpr Duration kOldestLeftForWholeScan = 1s;
+constexpr Duration kOldestLeftForWholeScan = 10s;
 
 }  // namespace
 
@@ -44,7 +44,7 @@ std::unique_ptr<exec::Tally> TurnPool::End(Turn& turn, Work& work, bool goes_on,
     return tally;
   }
   Drop(turn);
-  const auto is_heir = [&](const Turn* other) { return !other->units.empty() && other->group == turn.group; };
+  const auto is_heir = [&](const Turn* other) { return other->has_units() && other->group == turn.group; };
   if (may_leave && (goes_on || std::ranges::any_of(running_, is_heir))) {
     Estate& left = left_.emplace_back();
     work.earlier_time += now - turn.began;

@@ -136,14 +136,18 @@ class ScanWorker : schedule::ScanQueue::Effects {
     }
   }
 
+  std::optional<schedule::UnitName> NextUnit(schedule::ScanQueue::Turn& turn) {
+    if (auto reserved = turn.NextReserved(world_.now())) return reserved;
+    return queue_->NextUnit(turn, world_.now()).transform([](const auto& step) { return step.unit; });
+  }
+
   void Step(const std::shared_ptr<Thread>& thread) {
-    const auto step = reaches_store ? queue_->NextUnit(thread->turn, world_.now()) : std::nullopt;
-    if (step) {
-      thread->output += fmt::format("{} {}\n", step->unit.file.id(), step->unit.row_group);
+    if (const auto next = reaches_store ? NextUnit(thread->turn) : std::nullopt) {
+      thread->output += fmt::format("{} {}\n", next->file->id(), next->row_group);
       const Duration longest = world_.random.Chance(0.01) ? 100 * unit_time : 2 * unit_time;
       const Duration time = world_.random.Between(10us, longest);
       busy_until = std::max(busy_until, world_.now() + time);
-      process.After(time, [this, thread, unit = step->unit] {
+      process.After(time, [this, thread, unit = next->ToUnit()] {
         thread->scan().plan ? StepStage(thread, unit, world_.now() + kFetchTimeout) : Step(thread);
       });
       return;

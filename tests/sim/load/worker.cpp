@@ -127,9 +127,11 @@ void Worker::Wake() {
 }
 
 void Worker::Step(const std::shared_ptr<Thread>& thread) {
+  if (const auto unit = thread->turn.NextReserved(world_.now()))
+    return ScanUnit(thread, {unit->file->id(), unit->row_group}, 0);
   if (const auto step = queue_.NextUnit(thread->turn, world_.now())) {
     Prefetch(thread->scan, step->prefetch);
-    return ScanUnit(thread, {step->unit.file.id(), step->unit.row_group}, 0);
+    return ScanUnit(thread, {step->unit.file->id(), step->unit.row_group}, 0);
   }
   host.process.After(host.Compute(kCpuPerBatch, world_.now()), [this, thread] {
     auto batch =
@@ -158,11 +160,11 @@ void Worker::ScanUnit(const std::shared_ptr<Thread>& thread, Chunk unit, size_t 
   host.process.After(host.Compute(cpu, world_.now()), [this, thread] { Step(thread); });
 }
 
-void Worker::Prefetch(const std::shared_ptr<OpenScan>& scan, const std::vector<columns::Unit>& units) {
-  for (const columns::Unit& unit : units) {
+void Worker::Prefetch(const std::shared_ptr<OpenScan>& scan, const std::vector<schedule::UnitName>& units) {
+  for (const schedule::UnitName& unit : units) {
     if (!site_.Reads(scan->shape, unit.row_group)) continue;
     for (const Column column : scan->shape.columns) {
-      const Chunk chunk{unit.file.id(), unit.row_group, column};
+      const Chunk chunk{unit.file->id(), unit.row_group, column};
       if (fetches_.size() < kMostPrefetches && !Has(chunk)) Fetch(chunk, scan, [] {});
     }
   }

@@ -81,7 +81,7 @@ class Worker : schedule::ScanQueue::Effects {
   void Wake();
   void Step(const std::shared_ptr<Thread>& thread);
   void ScanUnit(const std::shared_ptr<Thread>& thread, Chunk unit, size_t columns_read);
-  void Prefetch(const std::shared_ptr<OpenScan>& scan, const std::vector<columns::Unit>& units);
+  void Prefetch(const std::shared_ptr<OpenScan>& scan, const std::vector<schedule::UnitName>& units);
 
   bool Has(Chunk chunk) const { return memory_.Has(chunk.key()) || disk_.Has(chunk.key()); }
   // Brings it into memory. `scan` is null if a peer asks.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
@@ -110,6 +112,36 @@ TEST_F(ScanQueueTest, EmptyUnitsAreCoveredWithoutStepsOfTheirOwn) {
   EXPECT_EQ(turn.units, std::vector<uint32_t>({0, 1, 2, 3, 5, 6, 7}));
   queue.Finish(turn, {}, now);
   EXPECT_TRUE(queue.idle(Lane::kShort));
+}
+
+TEST_F(ScanQueueTest, QuickUnitsComeSeveralToAStepAndBatchesNameOnlyThoseThatWereScanned) {
+  constexpr uint32_t kUnits = 20'000;
+  std::mt19937 random(1);
+  Assign(1, kUnits);
+  std::vector<uint32_t> all;
+  size_t steps = 0;
+  size_t early_ends = 0;
+  while (auto turn = queue.BeginTurn(queue.has_runnable(Lane::kShort) ? Lane::kShort : Lane::kLong, now)) {
+    std::vector<uint32_t> scanned;
+    do {
+      std::optional<UnitName> unit = turn->NextReserved(now);
+      if (!unit) {
+        ++steps;
+        unit = queue.NextUnit(*turn, now).transform([](const auto& step) { return step.unit; });
+      }
+      if (!unit) break;
+      scanned.push_back(unit->row_group);
+      now += random() % 100 == 0 ? 3ms : 20us;
+    } while (random() % 200 != 0);
+    early_ends += turn->reserved.empty() ? 0 : 1;
+    queue.Finish(*turn, {}, now);
+    ASSERT_EQ(std::ranges::to<std::vector>(sent.back().batch().units()), scanned);
+    all.append_range(scanned);
+  }
+  EXPECT_TRUE(std::ranges::equal(all, std::views::iota(0U, kUnits)));
+  EXPECT_LT(steps, kUnits / 8);
+  EXPECT_GT(early_ends, 10U);
+  EXPECT_TRUE(status.idle() && !status.has_long_work());
 }
 
 TEST_F(ScanQueueTest, UnitsThatWereLeftOpenGetATurnEvenIfTheRestAreStolen) {

@@ -90,7 +90,7 @@ TEST_F(TurnPoolTest, OutputIsNotPassedOnForEver) {
 
   hold_ = Hold::kForWholeScan;
   auto& patient = Begin({3}, "d");
-  now_ += 900ms;
+  now_ += 9900ms;
   EXPECT_EQ(End(patient, true), "");
   now_ += 200ms;
   EXPECT_EQ(End(Begin({4}, "e"), true), "de");
