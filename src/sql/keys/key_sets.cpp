@@ -1,5 +1,6 @@
 #include "sql/keys/key_sets.h"
 
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/filter/optional_filter.hpp>
 
@@ -45,6 +46,28 @@ struct Link {
   bool replaces_join = false;
 };
 
+// Null unless the key is the date of a timestamp column.
+const duckdb::BoundColumnRefExpression* AsDatedColumn(const duckdb::Expression& key) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&key);
+  if (cast == nullptr || key.return_type != duckdb::LogicalType::DATE) return nullptr;
+  const duckdb::LogicalType& type = cast->child->return_type;
+  const bool is_time = type == duckdb::LogicalType::TIMESTAMP || type == duckdb::LogicalType::TIMESTAMP_TZ;
+  return is_time ? AsKeyColumn(*cast->child) : nullptr;
+}
+
+// All timestamps that have one of the dates, in any zone. Infinite dates end up as infinite times.
+std::shared_ptr<const KeySet> TimesOn(const KeySet& dates, bool has_zone) {
+  const int margin = has_zone ? 1 : 0;
+  const auto time = [](int64_t day, int micros) {
+    return static_cast<int64_t>(
+        std::clamp<__int128>(__int128{day} * duckdb::Interval::MICROS_PER_DAY + micros, -INT64_MAX, INT64_MAX));
+  };
+  auto times = std::make_shared<KeySet>(KeySet{.count = dates.count, .name = dates.name + std::to_string(margin)});
+  for (const auto [first, last] : dates.keys.ranges)
+    times->keys.Add({time(first - margin, 0), time(last + margin + 1, -1)});
+  return times;
+}
+
 // A larger table repays its filtering where the keys let a sorted copy be read.
 bool LeadsToCopy(const DerivedUse* derived, const KeyOrigin& origin, LogicalGet& scan) {
   const auto& larger = AsTableScan(scan)->table;
@@ -60,6 +83,7 @@ void AddLinks(const DerivedUse* derived, LogicalComparisonJoin& join, size_t sid
     Link link{&join, &condition, side};
     const std::optional<KeyOrigin> origin = OriginOf(*join.children[side], link.KeyOf(side));
     const auto* key = AsKeyColumn(link.KeyOf(1 - side));
+    if (key == nullptr) key = AsDatedColumn(link.KeyOf(1 - side));
     if (!origin || key == nullptr) continue;
     link.origin = *origin;
     for (const KeySource& source : FindKeySources(join.children[1 - side], *key)) {
@@ -83,8 +107,11 @@ void FindKeys(duckdb::ClientContext& connection, SmallTables& held, std::vector<
     link.keys = PassingKeys(connection, held, link.origin, limits);
     if (!link.keys) continue;
     const TableScanData& data = *AsTableScan(*link.target);
+    const auto* time = AsDatedColumn(link.KeyOf(1 - link.small_side));
+    if (time) link.keys = TimesOn(*link.keys, time->return_type == duckdb::LogicalType::TIMESTAMP_TZ);
     const uint64_t known =
-        Unwatched(data.table)->Summarize(data.scan.columns(static_cast<int>(link.column)).id()).distinct_count();
+        time ? 0
+             : Unwatched(data.table)->Summarize(data.scan.columns(static_cast<int>(link.column)).id()).distinct_count();
     const uint64_t values = std::max({known, link.origin.table()->row_count(), uint64_t{1}});
     link.share = static_cast<double>(link.keys->count) / static_cast<double>(values);
   }

@@ -1,6 +1,5 @@
 #include "sql/needs/find_needs.h"
 
-#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/optimizer/remove_unused_columns.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
@@ -15,7 +14,11 @@
 #include "embedded/column_type.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
+#include "sql/dialect/times/midnights.h"
+#include "sql/logical/expression_parts.h"
 #include "sql/row_rules/ruled_scans.h"
+#include "sql/run/rewrites.h"
+#include "sql/summary/expression_text.h"
 #include "sql/summary/prepare.h"
 
 namespace varve::sql {
@@ -156,8 +159,13 @@ class Survey {
     links_.emplace_back(*other, *one);
   }
 
+  // Also through what tools put around a column to tidy its values.
   std::optional<Origin> OriginOf(const Expression& value) const {
     if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value)) return OriginOf(*cast->child);
+    if (value.type == ExpressionType::OPERATOR_COALESCE && ColumnsUsedBy(value).size() == 1)
+      return OriginOf(*value.Cast<duckdb::BoundOperatorExpression>().children[0]);
+    if (IsCallOf(value, std::array{"upper", "lower", "trim", "rtrim"}))
+      return OriginOf(*value.Cast<duckdb::BoundFunctionExpression>().children[0]);
     const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value);
     if (!column || !origins_.contains(column->binding)) return std::nullopt;
     return origins_.at(column->binding);
@@ -168,7 +176,10 @@ class Survey {
     if (const auto* either = dynamic_cast<const duckdb::BoundConjunctionExpression*>(&condition)) {
       std::optional<Test> all;
       for (const ExpressionPtr& part : either->children) {
+        if (ConstantOf(connection_, *part).transform(&duckdb::Value::ToString) == "false") continue;
         auto test = TestOf(*part);
+        // As in (year = 2025 AND week < 9) OR (year = 2024 AND week < 9).
+        if (test && either->type == ExpressionType::CONJUNCTION_AND) return test;
         if (!test || (all && all->origin != test->origin)) return std::nullopt;
         if (all && all->values.empty()) continue;
         if (all && !test->values.empty()) test->values.append_range(all->values);
@@ -183,15 +194,22 @@ class Survey {
     if (!lists && !bounds) return std::nullopt;
     std::vector<std::optional<Origin>> operands;
     std::vector<duckdb::Value> values;
+    bool is_range = false;
     duckdb::ExpressionIterator::EnumerateChildren(condition, [&](const Expression& operand) {
-      duckdb::Value value;
-      if (!operand.IsFoldable() || !duckdb::ExpressionExecutor::TryEvaluateScalar(connection_, operand, value)) {
-        operands.push_back(OriginOf(operand));
-      } else if (lists) {
-        values.push_back(std::move(value));
+      if (auto value = ConstantOf(connection_, operand)) {
+        if (lists) values.push_back(*std::move(value));
+        return;
       }
+      operands.push_back(OriginOf(operand));
+      // One value of a function of a time, such as its month, stands for a range of times.
+      duckdb::ExpressionIterator::VisitExpression<duckdb::BoundColumnRefExpression>(operand, [&](const auto& column) {
+        if (&column == &operand || !column.return_type.IsTemporal() || ColumnsUsedBy(operand).size() != 1) return;
+        operands.back() = OriginOf(column);
+        is_range = true;
+      });
     });
     if (operands.size() != 1) return std::nullopt;
+    if (is_range) values.clear();
     return operands.front().transform([&](Origin origin) { return Test{origin, std::move(values)}; });
   }
 
@@ -257,6 +275,8 @@ class Survey {
 
 QueryNeeds FindNeeds(duckdb::Binder& binder, OperatorPtr plan) {
   QueryNeeds needs;
+  dialect::CompareMidnightsLocally(binder.context, *plan);
+  RewriteForScans(binder, plan);
   for (auto& [table, definition] : SummariesFor(binder, plan))
     needs.definitions.emplace_back(table, std::move(definition));
   duckdb::RemoveUnusedColumns(binder, binder.context, true).VisitOperator(*plan);

@@ -1,7 +1,6 @@
 #include "sql/summary/cell_aggregate.h"
 
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
-#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/optimizer/column_binding_replacer.hpp>
 #include <duckdb/planner/expression/list.hpp>
@@ -16,6 +15,7 @@
 #include "sql/dialect/numbers/names.h"
 #include "sql/hidden_columns.h"
 #include "sql/kernels/pipeline.h"
+#include "sql/summary/choices.h"
 #include "sql/summary/expression_text.h"
 
 namespace varve::sql {
@@ -73,8 +73,8 @@ catalog::pb::Column CellColumn(catalog::ColumnId id, const std::string& name, co
 CellAggregate::CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star,
                              Distincts distincts)
     : binder_(binder), star_(star), distincts_(distincts), keys_(binder.context, star) {
-  if (top.type == duckdb::LogicalOperatorType::LOGICAL_DISTINCT) {
-    for (const ExpressionPtr& column : ColumnsOf(*top.children[0])) keys_.NoteRead(*column);
+  if (top.type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
+    for (const ExpressionPtr& column : ColumnsOf(*top.children.back())) keys_.NoteRead(*column);
   } else {
     const auto& aggregate = top.Cast<duckdb::LogicalAggregate>();
     for (const auto [position, group] : std::views::enumerate(aggregate.groups)) {
@@ -83,7 +83,7 @@ CellAggregate::CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& to
       if (std::ranges::all_of(aggregate.grouping_sets, has_it)) keys_.NoteGroupOfEverySet(*group);
     }
     for (const ExpressionPtr& call : aggregate.expressions) {
-      replacements_.push_back(Replace(star.Inlined(*call)->Cast<BoundAggregateExpression>()));
+      replacements_.push_back(Replace(call->Cast<BoundAggregateExpression>()));
     }
   }
   if (is_possible_) needs_ = keys_.With(measures_);
@@ -96,7 +96,8 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
   const Expression& argument = call.children.empty() ? *any_row : *call.children[0];
   const LogicalType& type = argument.return_type;
   if (call.IsDistinct()) {
-    return name == "count" && distincts_ == Distincts::kAsCounts ? ReplaceDistinctCount(call, argument) : Keep(call);
+    const bool adds_counts = name == "count" && distincts_ == Distincts::kAsCounts && !star_.has_other_rows();
+    return adds_counts ? ReplaceDistinctCount(call, *star_.Inlined(argument)) : Keep(call);
   }
   const auto count = [&] { return Over(call, "sum", Share(Measure::COUNT, argument, LogicalType::BIGINT)); };
   if (name == "count" || name == "count_star") {
@@ -104,7 +105,8 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
             [this](Expressions sums) { return OrZero(Cast(std::move(sums[0]), LogicalType::BIGINT)); }};
   }
   if (name == "min" || name == "max") {
-    if (!TextOf(argument, star_.facts()) || !(type.IsNumeric() || kernels::EqualsByBytes(type)) || type.HasAlias())
+    if (!TextOf(*star_.Inlined(argument), star_.facts()) || !(type.IsNumeric() || kernels::EqualsByBytes(type)) ||
+        type.HasAlias())
       return Keep(call);
     return {ListOf(Over(call, name, Share(name == "min" ? Measure::MIN : Measure::MAX, argument, type)))};
   }
@@ -177,13 +179,11 @@ ExpressionPtr CellAggregate::Over(const BoundAggregateExpression& call, const st
 // A CASE chooses by keys, so that one summary serves it with any constants.
 ExpressionPtr CellAggregate::MapChoices(const Expression& argument, const LogicalType& type,
                                         const std::function<ExpressionPtr(const Expression&)>& map) {
-  Value value;
-  if (argument.IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(binder_.context, argument, value) &&
-      value.IsNull()) {
-    return Constant(Value(type));
-  }
-  if (argument.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CASE) return map(argument);
-  const auto& choices = argument.Cast<duckdb::BoundCaseExpression>();
+  if (const auto value = ConstantOf(binder_.context, argument); value && value->IsNull()) return Constant(Value(type));
+  const bool is_one_measure = IsBestStoredWhole(argument) && TextOf(argument, star_.facts());
+  const ExpressionPtr outermost = is_one_measure ? nullptr : WithChoiceOutermost(argument);
+  if (!outermost) return map(argument);
+  const auto& choices = outermost->Cast<duckdb::BoundCaseExpression>();
   auto mapped = make_uniq<duckdb::BoundCaseExpression>(type);
   for (const duckdb::BoundCaseCheck& choice : choices.case_checks) {
     keys_.NoteRead(*choice.when_expr);
@@ -194,23 +194,34 @@ ExpressionPtr CellAggregate::MapChoices(const Expression& argument, const Logica
 }
 
 ExpressionPtr CellAggregate::Share(Measure::Kind kind, const Expression& argument, const LogicalType& type) {
-  return MapChoices(WithoutWidening(argument), type,
-                    [&](const Expression& value) { return ShareOfValue(kind, WithoutWidening(value), type); });
+  const ExpressionPtr inlined = star_.Inlined(argument);
+  ExpressionPtr share = MapChoices(WithoutWidening(*inlined), type, [&](const Expression& value) {
+    return ShareOfValue(kind, WithoutWidening(value), type);
+  });
+  return star_.has_other_rows() ? OrOfRow(std::move(share), kind, argument) : std::move(share);
+}
+
+ExpressionPtr CellAggregate::OrOfRow(ExpressionPtr of_cell, Measure::Kind kind, const Expression& value) {
+  ExpressionPtr is_cell = Read(CellColumn(kIsCellColumn, "is_cell", LogicalType::BOOLEAN, "false"));
+  ExpressionPtr of_row = Cast(kind == Measure::COUNT ? IsNotNull(value.Copy()) : value.Copy(), of_cell->return_type);
+  return make_uniq<duckdb::BoundCaseExpression>(std::move(is_cell), std::move(of_cell), std::move(of_row));
 }
 
 ExpressionPtr CellAggregate::ShareOfValue(Measure::Kind kind, const Expression& value, const LogicalType& type) {
   const std::optional<std::string> text = TextOf(value, star_.facts());
+  if (!text && kind == Measure::COUNT) {
+    ExpressionPtr counts = IsNotNull(value.Copy());
+    keys_.NoteRead(*counts);
+    return make_uniq<duckdb::BoundCaseExpression>(
+        std::move(counts), ShareOfValue(kind, *Constant(Value::BIGINT(1)), type), Constant(Value(type)));
+  }
   is_possible_ &= text.has_value();
   if (!text) return Constant(Value(type));
-  Value constant;
-  const bool is_constant =
-      value.IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(binder_.context, value, constant);
-  const auto sums = [&](int number) {
-    return is_constant && kind == Measure::SUM && constant == Value::INTEGER(number);
-  };
+  const std::optional<Value> constant = ConstantOf(binder_.context, value);
+  const auto sums = [&](int number) { return constant && kind == Measure::SUM && *constant == Value::INTEGER(number); };
   if (sums(0)) return Cast(value.Copy(), type);
 
-  const bool counts_rows = (sums(1) && HoldsRowsOfCell(type)) || (is_constant && kind == Measure::COUNT);
+  const bool counts_rows = (sums(1) && HoldsRowsOfCell(type)) || (constant && kind == Measure::COUNT);
   Measure& measure = measures_.emplace_back();
   if (counts_rows) {
     measure.set_type("BIGINT");
@@ -231,11 +242,7 @@ ExpressionPtr CellAggregate::ShareOfValue(Measure::Kind kind, const Expression& 
     column.set_type(measure.type());
     return Read(std::move(column));
   }
-  ExpressionPtr is_cell = Read(CellColumn(kIsCellColumn, "is_cell", LogicalType::BOOLEAN, "false"));
-  ExpressionPtr of_cell = Read(CellColumn(field, "measure", type));
-  return make_uniq<duckdb::BoundCaseExpression>(
-      std::move(is_cell), std::move(of_cell),
-      Cast(kind == Measure::COUNT ? IsNotNull(value.Copy()) : value.Copy(), type));
+  return OrOfRow(Read(CellColumn(field, "measure", type)), kind, value);
 }
 
 ExpressionPtr CellAggregate::Read(catalog::pb::Column column) {

@@ -9,8 +9,8 @@
 
 namespace varve::sql {
 
-// An aggregate or DISTINCT, put so that it gives the same result whether its facts come as rows, as the cells of
-// summaries, or as both. The plan is unchanged until Apply.
+// An aggregate, DISTINCT or test of membership, put so that it gives the same result whether its facts come as rows, as
+// the cells of summaries, or as both. The plan is unchanged until Apply.
 class CellAggregate {
  public:
   enum class Distincts { kAsKeys, kAsCounts };
@@ -36,6 +36,7 @@ class CellAggregate {
   // What one row or cell contributes.
   ExpressionPtr Share(Measure::Kind kind, const duckdb::Expression& argument, const duckdb::LogicalType& type);
   ExpressionPtr ShareOfValue(Measure::Kind kind, const duckdb::Expression& value, const duckdb::LogicalType& type);
+  ExpressionPtr OrOfRow(ExpressionPtr of_cell, Measure::Kind kind, const duckdb::Expression& value);
   ExpressionPtr MapChoices(const duckdb::Expression& argument, const duckdb::LogicalType& type,
                            const std::function<ExpressionPtr(const duckdb::Expression&)>& map);
   ExpressionPtr Read(catalog::pb::Column column);
@@ -47,7 +48,7 @@ class CellAggregate {
   KeyNeeds keys_;
   std::vector<Measure> measures_;
   std::vector<catalog::pb::Column> added_columns_;  // For the scan of the facts.
-  std::vector<Replacement> replacements_;           // Inlined.
+  std::vector<Replacement> replacements_;           // Not yet lifted.
   bool is_possible_ = true;
   std::optional<pb::SummaryNeeds> needs_;
 };

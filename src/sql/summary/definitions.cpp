@@ -13,6 +13,7 @@
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/queries.h"
+#include "sql/summary/sign_grain.h"
 #include "sql/summary/time_grain.h"
 
 namespace varve::sql {
@@ -94,8 +95,10 @@ void ListAttributes(const LookUps& look_ups, std::vector<std::string>& list) {
 std::string TextOfKey(const SummaryKey& key) {
   if (key.is_whole()) return TextOfColumn(key.column_id());
   std::vector<std::string> parts;
-  if (key.grain() != 0)
-    parts.push_back(fmt::format("{} by {}", TextOfColumn(key.column_id()), UnitOfGrain(key.grain())));
+  const char* unit = key.grain() == kNullGrain   ? "presence"
+                     : key.grain() == kSignGrain ? "sign"
+                                                 : UnitOfGrain(key.grain());
+  if (key.grain() != 0) parts.push_back(fmt::format("{} by {}", TextOfColumn(key.column_id()), unit));
   ListAttributes(key.look_ups(), parts);
   return fmt::to_string(fmt::join(parts, ", "));
 }

@@ -1,5 +1,6 @@
 #include "sql/summary/expression_text.h"
 
+#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
@@ -11,6 +12,7 @@
 
 #include "catalog/stored_places.h"
 #include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/placed_numbers.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/plan_tree.h"
@@ -30,8 +32,16 @@ constexpr std::array kFunctions{"+",
                                 "//",
                                 "%",
                                 "abs",
+                                "round",
+                                "trunc",
+                                "floor",
+                                "ceil",
+                                "ceiling",
+                                "sign",
+                                "greatest",
+                                "least",
+                                dialect::kRoundHalfEven,
                                 dialect::kPlacesOf,
-
                                 dialect::kCheckedDivide,
                                 dialect::kCheckedIntegerDivide,
                                 dialect::kCheckedRemainder};
@@ -55,7 +65,7 @@ std::optional<Digits> DigitsOf(const LogicalType& type) {
   return digits;
 }
 
-// The dialects round and read text in different ways.
+// The dialects round floats and read text in different ways.
 bool IsAlikeInDialects(const duckdb::BoundCastExpression& cast) {
   const LogicalType& from = cast.child->return_type;
   const LogicalType& to = cast.return_type;
@@ -63,9 +73,7 @@ bool IsAlikeInDialects(const duckdb::BoundCastExpression& cast) {
   if (from == LogicalType::SQLNULL || (IsLocalTime(from) && IsLocalTime(to))) return true;
   if (from == LogicalType::BOOLEAN) return to.IsIntegral();
   if (to == LogicalType::DOUBLE) return from.IsNumeric();
-  const auto before = DigitsOf(from);
-  const auto after = DigitsOf(to);
-  return before && after && after->scale >= before->scale;
+  return DigitsOf(from) && DigitsOf(to);
 }
 
 std::optional<std::string> Combine(const Expression& expression, const std::vector<std::string>& parts) {
@@ -80,6 +88,11 @@ std::optional<std::string> Combine(const Expression& expression, const std::vect
     case ExpressionClass::BOUND_CAST:
       return IsAlikeInDialects(expression.Cast<duckdb::BoundCastExpression>()) ? std::optional(parts[0]) : std::nullopt;
     case ExpressionClass::BOUND_FUNCTION:
+      if (IsCallOf(expression, std::array{dialect::kNumericMultiply, dialect::kNumericDivide})) {
+        return fmt::format("{}{}({}, {})", expression.Cast<duckdb::BoundFunctionExpression>().function.name,
+                           dialect::kToPlaces, fmt::join(parts, ", "),
+                           duckdb::DecimalType::GetScale(expression.return_type));
+      }
       if (!IsCallOf(expression, kFunctions)) return std::nullopt;
       return fmt::format("\"{}\"({})", expression.Cast<duckdb::BoundFunctionExpression>().function.name,
                          fmt::join(parts, ", "));
@@ -124,6 +137,13 @@ std::optional<std::string> TextOf(const Expression& expression, duckdb::LogicalG
   auto text = has_text ? Combine(expression, parts) : std::nullopt;
   if (text && expression.return_type != LogicalType::SQLNULL) *text += "::" + expression.return_type.ToString();
   return text;
+}
+
+std::optional<duckdb::Value> ConstantOf(duckdb::ClientContext& connection, const Expression& expression) {
+  duckdb::Value value;
+  const bool is_known =
+      expression.IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(connection, expression, value);
+  return is_known ? std::optional(std::move(value)) : std::nullopt;
 }
 
 const Expression& WithoutWidening(const Expression& expression) {

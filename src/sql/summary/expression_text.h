@@ -16,6 +16,9 @@ std::string TextOfColumn(catalog::ColumnId column);
 // only listed columns of `scan`, and is made of the few operations for which that is certain.
 std::optional<std::string> TextOf(const duckdb::Expression& expression, duckdb::LogicalGet& scan);
 
+// Empty if it reads a row or fails.
+std::optional<duckdb::Value> ConstantOf(duckdb::ClientContext& connection, const duckdb::Expression& expression);
+
 // What is left under the casts that only give an integer or a decimal more digits.
 const duckdb::Expression& WithoutWidening(const duckdb::Expression& expression);
 const duckdb::Expression& WithoutWidening(duckdb::Expression&&) = delete;

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/text.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/sign_grain.h"
 #include "sql/summary/time_grain.h"
 
 namespace varve::sql {
@@ -39,11 +41,18 @@ std::string NameOf(const Star::Side& side, duckdb::ColumnBinding column) {
   return Lowercase(ListedColumn(*side.table, column)->name());
 }
 
-void NameTableAndKey(const Star::Side& side, auto& message) {
+void NameTableAndKey(const Star::Side& side, const std::string& key, auto& message) {
   const catalog::TableName& name = AsTableScan(*side.table)->table->definition().name;
   message.set_schema(Lowercase(name.schema));
   message.set_table(Lowercase(name.name));
-  message.set_key(NameOf(side, side.key));
+  message.set_key(key);
+}
+
+pb::SummaryNeeds::Join& AddJoin(const Star::Side& side, const std::string& key, pb::SummaryNeeds& needs) {
+  pb::SummaryNeeds::Join& join = *needs.add_joins();
+  NameTableAndKey(side, key, join);
+  join.set_slot(AsTableScan(*side.table)->slot);
+  return join;
 }
 
 }  // namespace
@@ -53,9 +62,21 @@ KeyNeeds::KeyNeeds(duckdb::ClientContext& connection, const Star& star) : connec
     NoteResolved(*condition.test);
     if (!condition.always_holds) continue;
     if (auto key = KeyNamedBy(PinnedBy(condition))) pinned_.Add(*std::move(key));
+    const auto sign = AsSignUse(connection, *condition.test);
+    if (auto key = sign && sign->passes_one_class ? KeyOf(*condition.test) : std::nullopt) pinned_.Add(*std::move(key));
   }
   for (const Star::Side& side : star.sides()) {
-    if (side.from && !side.is_optional) read_.Add(KeyThrough(side, {}));
+    if (!side.from || !side.is_optional) NoteMatch(side);
+  }
+}
+
+// Whether a fact has a partner there depends on the side's whole branch, and on the branches on the way to it.
+void KeyNeeds::NoteMatch(const Star::Side& side) {
+  if (!noted_branches_.insert(side.branch).second) return;
+  for (const Star::Side& member : star_.sides()) {
+    if (member.branch != side.branch || !member.from) continue;
+    read_.Add(KeyThrough(member, {}));
+    if (const Star::Side* earlier = star_.SideOf(*member.from)) NoteMatch(*earlier);
   }
 }
 
@@ -71,11 +92,13 @@ void KeyNeeds::NoteGroupOfEverySet(const Expression& group) {
 }
 
 void KeyNeeds::NoteResolved(const Expression& resolved) {
+  const auto column = BindingOf(resolved);
+  const Star::Side* side = column ? star_.SideOf(*column) : nullptr;
+  if (side != nullptr) NoteMatch(*side);
   if (auto key = KeyOf(resolved)) {
     read_.Add(*std::move(key));
-  } else if (const auto column = BindingOf(resolved)) {
+  } else if (column) {
     // Any other side depends on the facts only through conditions, which are noted.
-    const Star::Side* side = star_.SideOf(*column);
     is_possible_ &= column->table_index != star_.facts().table_index && (side == nullptr || !side->from);
   } else {
     duckdb::ExpressionIterator::EnumerateChildren(resolved, [&](const Expression& part) { NoteResolved(part); });
@@ -86,20 +109,21 @@ std::optional<SummaryKey> KeyNeeds::KeyOf(const Expression& resolved) const {
   const Bindings used = ColumnsUsedBy(resolved);
   if (used.size() != 1) return std::nullopt;
   const bool is_bare = BindingOf(resolved).has_value();
-  if (is_bare && !kernels::EqualsByBytes(resolved.return_type)) return std::nullopt;
+  const bool has_classes = !is_bare || kernels::EqualsByBytes(resolved.return_type);
   if (used[0].table_index != star_.facts().table_index) {
     const Star::Side* side = star_.SideOf(used[0]);
     if (!is_bare || side == nullptr || !side->from || !ListedColumn(*side->table, used[0])) return std::nullopt;
     SummaryLookUp found;
-    found.add_columns(NameOf(*side, used[0]));
+    found.add_columns(NameOf(*side, has_classes ? used[0] : side->key));
     return KeyThrough(*side, std::move(found));
   }
   const catalog::pb::Column* column = ListedColumn(star_.facts(), used[0]);
-  if (column == nullptr) return std::nullopt;
+  if (column == nullptr || !has_classes) return std::nullopt;
   SummaryKey key;
   key.set_column_id(column->id());
   key.set_is_whole(is_bare);
   if (const auto use = AsTimeUse(connection_, resolved)) key.set_grain(use->grain);
+  if (const auto use = AsSignUse(connection_, resolved)) key.set_grain(use->grain);
   return is_bare || key.grain() != 0 ? std::optional(std::move(key)) : std::nullopt;
 }
 
@@ -110,7 +134,7 @@ std::optional<SummaryKey> KeyNeeds::KeyNamedBy(const Expression& resolved) const
 }
 
 SummaryKey KeyNeeds::KeyThrough(const Star::Side& side, SummaryLookUp found) const {
-  NameTableAndKey(side, found);
+  NameTableAndKey(side, NameOf(side, side.key), found);
   const duckdb::ColumnBinding from = side.from.value();
   if (const Star::Side* earlier = star_.SideOf(from)) {
     found.set_from(NameOf(*earlier, from));
@@ -124,6 +148,46 @@ SummaryKey KeyNeeds::KeyThrough(const Star::Side& side, SummaryLookUp found) con
   return key;
 }
 
+bool KeyNeeds::AddUniqueJoins(pb::SummaryNeeds& needs) const {
+  std::set<duckdb::idx_t> single = {star_.facts().table_index};  // Tables of which a fact has at most one row.
+  for (const Star::Side& side : star_.sides()) {
+    if (side.from) single.insert(side.table->table_index);
+  }
+  const auto has_one_value = [&](const Expression& value) {
+    return std::ranges::all_of(ColumnsUsedBy(value), [&](auto column) { return single.contains(column.table_index); });
+  };
+  const auto prove = [&](const Star::Side& side) {
+    std::set<std::string> fixed;
+    const auto fix = [&](const Expression& value) {
+      const auto column = BindingOf(WithoutWidening(value));
+      if (column && star_.SideOf(*column) == &side && ListedColumn(*side.table, *column) &&
+          kernels::EqualsByBytes(value.return_type))
+        fixed.insert(NameOf(side, *column));
+    };
+    for (const Star::Condition& condition : star_.conditions()) {
+      if (!condition.Chooses(&side - star_.sides().data())) continue;
+      fix(PinnedBy(condition));
+      if (condition.test->GetExpressionType() != ExpressionType::COMPARE_EQUAL) continue;
+      const auto& equality = condition.test->Cast<duckdb::BoundComparisonExpression>();
+      if (has_one_value(*equality.left)) fix(*equality.right);
+      if (has_one_value(*equality.right)) fix(*equality.left);
+    }
+    if (fixed.empty()) return false;
+    pb::SummaryNeeds::Join& join = AddJoin(side, fixed.extract(fixed.begin()).value(), needs);
+    join.mutable_other_keys()->Assign(fixed.begin(), fixed.end());
+    join.set_must_be_unique(true);
+    single.insert(side.table->table_index);
+    return true;
+  };
+  std::vector<const Star::Side*> open;
+  for (const Star::Side& side : star_.sides()) {
+    if (!side.from && side.may_repeat) open.push_back(&side);
+  }
+  while (std::erase_if(open, [&](const Star::Side* side) { return prove(*side); }) > 0) {
+  }
+  return open.empty();
+}
+
 std::optional<pb::SummaryNeeds> KeyNeeds::With(const std::vector<Measure>& measures) const {
   if (!is_possible_) return std::nullopt;
   pb::SummaryNeeds needs;
@@ -135,12 +199,10 @@ std::optional<pb::SummaryNeeds> KeyNeeds::With(const std::vector<Measure>& measu
 
   // A join that repeated a cell would add its distinct count again.
   const bool adds_counts = std::ranges::contains(summary.measures(), Measure::DISTINCT_COUNT, &Measure::kind);
+  if (adds_counts && !AddUniqueJoins(needs)) return std::nullopt;
   for (const Star::Side& side : star_.sides()) {
-    if (!side.from && side.may_repeat && adds_counts) return std::nullopt;
     if (!side.from) continue;
-    pb::SummaryNeeds::Join& join = *needs.add_joins();
-    NameTableAndKey(side, join);
-    join.set_slot(AsTableScan(*side.table)->slot);
+    pb::SummaryNeeds::Join& join = AddJoin(side, NameOf(side, side.key), needs);
     // An outer join of which nothing is read needs no key, as long as it repeats no fact.
     join.set_must_be_unique(side.may_repeat && (adds_counts || !Refines(summary.keys(), KeyThrough(side, {}))));
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sql/summary/definitions.h"
 #include "sql/summary/star.h"
 
@@ -19,17 +21,21 @@ class KeyNeeds {
   std::optional<pb::SummaryNeeds> With(const std::vector<Measure>& measures) const;
 
  private:
-  // For a column of the facts or of a table that they look up, or a TimeUse.
+  // For a column of the facts or of a table that they look up, a TimeUse or a SignUse.
   std::optional<SummaryKey> KeyOf(const duckdb::Expression& resolved) const;
   // The same, if each value of the expression means one class.
   std::optional<SummaryKey> KeyNamedBy(const duckdb::Expression& resolved) const;
   SummaryKey KeyThrough(const Star::Side& side, SummaryLookUp found) const;
   void NoteResolved(const duckdb::Expression& resolved);
+  void NoteMatch(const Star::Side& side);
+  // False if a side that is not looked up may repeat facts, whatever its table holds.
+  bool AddUniqueJoins(pb::SummaryNeeds& needs) const;
 
   duckdb::ClientContext& connection_;
   const Star& star_;
   SummaryKeys read_;
   SummaryKeys pinned_;
+  std::set<size_t> noted_branches_;
   bool is_possible_ = true;
 };
 

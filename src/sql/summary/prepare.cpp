@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "sql/derived/derived_use.h"
 #include "sql/logical/statement_state.h"
+#include "sql/split/look_ups.h"
 #include "sql/summary/cell_aggregate.h"
 
 namespace varve::sql {
@@ -21,23 +22,32 @@ Sets SummariesOf(duckdb::ClientContext& connection, const catalog::Table& table)
   return derived ? derived->SetsFor(table.definition(), catalog::pb::DerivedDefinition::SUMMARY) : Sets();
 }
 
-bool MergesRows(const duckdb::LogicalOperator& op) {
+bool MergesRows(duckdb::LogicalOperator& op) {
+  if (const auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op)) {
+    // IN and EXISTS ignore their subquery's repeats.
+    return join->join_type == duckdb::JoinType::MARK &&
+           RowsOfLargestTable(*op.children[1]) > RowsOfLargestTable(*op.children[0]);
+  }
   if (op.type != duckdb::LogicalOperatorType::LOGICAL_DISTINCT)
     return op.type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY;
   return op.Cast<duckdb::LogicalDistinct>().distinct_type == duckdb::DistinctType::DISTINCT;
 }
 
-// The facts are the largest table, unless only a smaller one has the columns that are summed.
+// The facts are the largest table, unless only a smaller one has the columns that are summed. A union
+// also gives way to one with other measures, since a summary serves only one of its branches.
 std::optional<Star> StarOf(duckdb::Binder& binder, duckdb::LogicalOperator& top) {
   const auto needs_of = [&](const Star& star) { return CellAggregate(binder, top, star, Distincts::kAsKeys).needs(); };
   const auto next = [&](const Star& star) {
-    return Star::Of(*top.children[0], AsTableScan(star.facts())->table->row_count());
+    return Star::Of(*top.children.back(), AsTableScan(star.facts())->table->row_count());
   };
-  std::optional<Star> largest = Star::Of(*top.children[0]);
-  if (!largest || largest->sides().empty() || needs_of(*largest)) return largest;
+  std::optional<Star> largest = Star::Of(*top.children.back());
+  if (!largest || largest->sides().empty() || (!largest->has_other_rows() && needs_of(*largest))) return largest;
+  const auto decides = [&](const Measure& measure) {
+    return measure.kind() == Measure::SUM || (largest->has_other_rows() && !measure.argument().empty());
+  };
   for (std::optional<Star> star = next(*largest); star; star = next(*star)) {
     const auto needs = needs_of(*star);
-    if (needs && std::ranges::contains(needs->summary().measures(), Measure::SUM, &Measure::kind)) return star;
+    if (needs && !star->has_other_rows() && std::ranges::any_of(needs->summary().measures(), decides)) return star;
   }
   return largest;
 }

@@ -164,10 +164,11 @@ std::shared_ptr<const ProbeAnswer> Probes::AskOfTables(const std::string& questi
   });
 }
 
-bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find) {
-  return OfLookUp("is_unique", look_up, find, [&](const LookedUp& found) {
-           const auto answer = AskOfTables("unique ", found, [&](const TableText& text) {
-             return fmt::format("SELECT count(*) = count(DISTINCT member) FROM ({})", ClassesQuery(look_up, text));
+bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool with_columns) {
+  const std::string key = with_columns ? "(member, class)" : "member";
+  return OfLookUp("is_unique " + key, look_up, find, [&](const LookedUp& found) {
+           const auto answer = AskOfTables("unique " + key, found, [&](const TableText& text) {
+             return fmt::format("SELECT count(*) = count(DISTINCT {}) FROM ({})", key, ClassesQuery(look_up, text));
            });
            return answer && answer->at(0).GetValue<bool>() ? std::optional<std::string>("") : std::nullopt;
          }) != nullptr;

@@ -66,7 +66,8 @@ class Probes {
   void RaisePatience(Duration patience) { patience_ = std::max(patience_, patience); }
 
   // Whether the look-up finds at most one row for each value. False if `find` gives null, or a table lacks a column.
-  bool IsUnique(const SummaryLookUp& look_up, const FindTable& find);
+  // `with_columns`, rows may share a key if they differ in the columns that it reads.
+  bool IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool with_columns = false);
   // Null unless it IsUnique, also for the type of the column that looks it up.
   std::shared_ptr<const std::string> Digest(const Column& from, const SummaryLookUp& look_up, const FindTable& find);
   // As MembersQuery gives them.

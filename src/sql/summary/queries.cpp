@@ -7,6 +7,7 @@
 
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/sign_grain.h"
 #include "sql/summary/time_grain.h"
 #include "sql/syntax/quoted_name.h"
 
@@ -34,7 +35,13 @@ struct Joins {
     const std::string column = "facts." + TextOfColumn(key.column_id());
     if (key.is_whole()) return {column};
     Texts parts;
-    if (key.grain() != 0) parts.push_back(fmt::format("date_trunc('{}', {})", UnitOfGrain(key.grain()), column));
+    if (key.grain() == kNullGrain) {
+      parts = {fmt::format("({} IS NULL)", column)};
+    } else if (key.grain() == kSignGrain) {
+      parts = {fmt::format("({} < 0)", column), fmt::format("({} > 0)", column)};
+    } else if (key.grain() != 0) {
+      parts = {fmt::format("date_trunc('{}', {})", UnitOfGrain(key.grain()), column)};
+    }
     // Numbered first, so that each fact takes one join, and is grouped by one small integer.
     for (const SummaryLookUp& look_up : key.look_ups()) {
       Joins own{table_text};

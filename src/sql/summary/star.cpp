@@ -11,6 +11,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/summary/expression_text.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -30,12 +31,21 @@ bool IsDeterministic(LogicalOperator& op) {
 
 JoinType TypeOfJoin(const LogicalOperator& op) {
   if (op.type == LOGICAL_CROSS_PRODUCT) return JoinType::INNER;
-  const bool is_join = op.type == LOGICAL_COMPARISON_JOIN || op.type == LOGICAL_ANY_JOIN;
+  const bool is_join =
+      op.type == LOGICAL_COMPARISON_JOIN || op.type == LOGICAL_ANY_JOIN || op.type == LOGICAL_DELIM_JOIN;
   return is_join ? op.Cast<duckdb::LogicalJoin>().join_type : JoinType::INVALID;
 }
 
 bool TreatsRowsSingly(LogicalOperator& op, size_t child) {
   if (op.HasProjectionMap() || !IsDeterministic(op)) return false;
+  if (op.type == LOGICAL_UNION) {
+    return op.Cast<duckdb::LogicalSetOperation>().setop_all &&
+           std::ranges::all_of(op.children,
+                               [](const OperatorPtr& branch) { return branch->type == LOGICAL_PROJECTION; });
+  }
+  // A correlated subquery sees only the columns that its join compares.
+  if (op.type == LOGICAL_DELIM_JOIN && (child != 0 || op.Cast<duckdb::LogicalComparisonJoin>().delim_flipped))
+    return false;
   switch (TypeOfJoin(op)) {
     case JoinType::INNER:
       return true;
@@ -43,6 +53,7 @@ bool TreatsRowsSingly(LogicalOperator& op, size_t child) {
     case JoinType::SEMI:
     case JoinType::ANTI:
     case JoinType::MARK:
+    case JoinType::SINGLE:
       return child == 0;
     case JoinType::RIGHT:
       return child == 1;
@@ -52,7 +63,7 @@ bool TreatsRowsSingly(LogicalOperator& op, size_t child) {
 }
 
 // From a table up to `op`. Empty if there is none.
-Path PathFromFacts(LogicalOperator& op, uint64_t too_many = UINT64_MAX) {
+Path PathFromFacts(LogicalOperator& op, uint64_t too_many) {
   if (const TableScanData* data = AsTableScan(op))
     return data->table && data->table->row_count() < too_many ? Path{&op} : Path();
   const auto rows = [](const Path& path) { return AsTableScan(*path.front())->table->row_count(); };
@@ -75,6 +86,22 @@ bool ReadOneTable(LogicalOperator& scan, LogicalOperator& other_scan) {
 bool GivesConstant(const LogicalOperator& op) {
   return op.type == LOGICAL_PROJECTION &&
          std::ranges::any_of(op.expressions, [](const ExpressionPtr& value) { return ColumnsUsedBy(*value).empty(); });
+}
+
+bool GivesAtMostOneRow(LogicalOperator& op) {
+  if (op.type == LOGICAL_PROJECTION || op.type == LOGICAL_FILTER) return GivesAtMostOneRow(*op.children[0]);
+  const auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&op);
+  return op.type == LOGICAL_DUMMY_SCAN ||
+         (aggregate != nullptr && aggregate->groups.empty() && aggregate->grouping_sets.size() <= 1);
+}
+
+// By an estimate. No summary can look up such a key, but one can have the column that is joined to it.
+bool SeemsToRepeat(duckdb::LogicalGet& scan, const catalog::pb::Column& key) {
+  constexpr double kLeastShareOfValues = 0.7;
+  const auto table = Unwatched(AsTableScan(scan)->table);
+  const catalog::pb::ColumnStats stats = table->Summarize(key.id());
+  return stats.distinct_count() > 0 && static_cast<double>(stats.distinct_count() + stats.null_count()) <
+                                           kLeastShareOfValues * static_cast<double>(table->row_count());
 }
 
 void Expand(ExpressionPtr& expression, const std::map<duckdb::idx_t, const Expressions*>& projections) {
@@ -122,11 +149,13 @@ std::optional<Star> Star::Of(LogicalOperator& input, uint64_t too_many) {
   std::map<duckdb::idx_t, std::vector<size_t>> sizes;
   if (star.spine_.empty() || !InlinesInBounds(input, sizes)) return std::nullopt;
   for (const auto [below, op] : star.spine_ | std::views::pairwise) {
-    if (op->type == LOGICAL_PROJECTION) {
-      const duckdb::idx_t index = op->Cast<duckdb::LogicalProjection>().table_index;
-      star.spine_projections_[index] = star.all_projections_[index] = &op->expressions;
+    const bool is_union = op->type == LOGICAL_UNION;
+    if (is_union && std::exchange(star.has_other_rows_, true)) return std::nullopt;
+    if (is_union || op->type == LOGICAL_PROJECTION) {
+      const duckdb::idx_t index = op->GetTableIndex()[0];
+      star.spine_projections_[index] = star.all_projections_[index] = &(is_union ? below : op)->expressions;
     } else if (op->type == LOGICAL_FILTER) {
-      for (const ExpressionPtr& test : op->expressions) star.AddCondition(*test, true);
+      star.AddConditionsOf(*op, true, 0);
     } else {
       star.AddJoin(*op, *op->children[op->children[0].get() == below ? 1 : 0]);
     }
@@ -147,42 +176,64 @@ void Star::AddJoin(LogicalOperator& join, LogicalOperator& side) {
   const JoinType type = TypeOfJoin(join);
   const bool is_inner = type == JoinType::INNER;
   const bool is_outer = type == JoinType::LEFT || type == JoinType::RIGHT;
-  // The result of IN tells a NULL from a value that has no partner.
-  const auto number = type == JoinType::MARK ? std::nullopt : std::optional(sides_.size());
-  sides_.push_back({.is_optional = is_outer, .may_repeat = is_inner || is_outer});
-
-  const Path path = PathFromFacts(side);
-  // An outer join turns its side's constants into NULL, so they would not be what Resolved makes of them.
-  const auto can_resolve = [&](const auto* op) {
-    return op->children.size() <= 1 && !(is_outer && GivesConstant(*op));
-  };
-  if (!path.empty() && std::ranges::all_of(path, can_resolve)) {
-    sides_.back().table = &path.front()->Cast<duckdb::LogicalGet>();
-    for (const LogicalOperator* op : path | std::views::drop(1)) {
-      if (op->type == LOGICAL_PROJECTION) {
-        all_projections_[op->Cast<duckdb::LogicalProjection>().table_index] = &op->expressions;
-      } else {
-        for (const ExpressionPtr& test : op->expressions) AddCondition(*test, false);
-      }
-    }
+  const size_t first = sides_.size();
+  const Side kind{.is_optional = is_outer, .may_repeat = is_inner || is_outer, .branch = first};
+  if (join.type == LOGICAL_DELIM_JOIN || type == JoinType::SINGLE) {
+    sides_.push_back(kind);
+  } else {
+    AddSides(side, kind, is_outer);
   }
-  if (join.type == LOGICAL_ANY_JOIN) AddCondition(*join.Cast<duckdb::LogicalAnyJoin>().condition, is_inner, number);
-  if (join.type != LOGICAL_COMPARISON_JOIN) return;
-  const auto& compared = join.Cast<duckdb::LogicalComparisonJoin>();
-  for (const duckdb::JoinCondition& test : compared.conditions) {
-    AddCondition(duckdb::BoundComparisonExpression(test.comparison, test.left->Copy(), test.right->Copy()), is_inner,
-                 number);
-  }
-  if (compared.predicate) AddCondition(*compared.predicate, is_inner, number);
+  // The result of IN tells a NULL from a value that has no partner, so all rows of the side bear on it.
+  AddConditionsOf(join, is_inner, type == JoinType::MARK && !KeepsOnlyMatches(join) ? sides_.size() : first);
 }
 
-void Star::AddCondition(const Expression& test, bool always_holds, std::optional<size_t> side) {
+bool Star::KeepsOnlyMatches(LogicalOperator& mark_join) const {
+  const ColumnBinding mark(mark_join.Cast<duckdb::LogicalJoin>().mark_index, 0);
+  return std::ranges::any_of(spine_, [&](const LogicalOperator* op) {
+    return op->type == LOGICAL_FILTER &&
+           std::ranges::any_of(op->expressions, [&](const ExpressionPtr& test) { return BindingOf(*test) == mark; });
+  });
+}
+
+void Star::AddSides(LogicalOperator& op, Side kind, bool may_be_padded) {
+  const size_t first = sides_.size();
+  const JoinType type = op.type == LOGICAL_DELIM_JOIN ? JoinType::INVALID : TypeOfJoin(op);
+  const bool is_outer = type == JoinType::LEFT || type == JoinType::RIGHT;
+  const size_t kept = type == JoinType::RIGHT ? 1 : 0;
+  // An outer join turns its side's constants into NULL, so they would not be what Resolved makes of them.
+  if ((op.children.size() != 1 && !is_outer && type != JoinType::INNER) || !TreatsRowsSingly(op, kept) ||
+      (may_be_padded && GivesConstant(op))) {
+    if (const TableScanData* data = AsTableScan(op); data && data->table) kind.table = &op.Cast<duckdb::LogicalGet>();
+    kind.may_repeat &= !GivesAtMostOneRow(op);
+    return sides_.push_back(kind);
+  }
+  AddSides(*op.children[kept], kind, may_be_padded);
+  const size_t second = sides_.size();
+  if (op.children.size() == 2) AddSides(*op.children[1 - kept], kind, may_be_padded || is_outer);
+  if (op.type == LOGICAL_PROJECTION) all_projections_[op.GetTableIndex()[0]] = &op.expressions;
+  AddConditionsOf(op, false, is_outer ? second : first);
+}
+
+void Star::AddConditionsOf(LogicalOperator& op, bool always_hold, size_t first_side) {
+  const auto add = [&](const Expression& test) { AddCondition(test, always_hold, first_side); };
+  if (op.type == LOGICAL_FILTER) {
+    for (const ExpressionPtr& test : op.expressions) add(*test);
+  } else if (op.type == LOGICAL_ANY_JOIN) {
+    add(*op.Cast<duckdb::LogicalAnyJoin>().condition);
+  } else if (const auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op)) {
+    for (const duckdb::JoinCondition& test : join->conditions)
+      add(duckdb::BoundComparisonExpression(test.comparison, test.left->Copy(), test.right->Copy()));
+    if (join->predicate) add(*join->predicate);
+  }
+}
+
+void Star::AddCondition(const Expression& test, bool always_holds, size_t first_side) {
   if (test.GetExpressionType() != duckdb::ExpressionType::CONJUNCTION_AND) {
-    conditions_.push_back({Resolved(test), always_holds, side});
+    conditions_.push_back({Resolved(test), always_holds, first_side, sides_.size()});
     return;
   }
   for (const auto& part : test.Cast<duckdb::BoundConjunctionExpression>().children)
-    AddCondition(*part, always_holds, side);
+    AddCondition(*part, always_holds, first_side);
 }
 
 bool Star::Link(const Condition& condition) {
@@ -199,8 +250,9 @@ bool Star::Link(const Condition& condition) {
     // A part is built from some of the table's files, and could not look up the others.
     if (ReadOneTable(*found->table, facts())) continue;
     const size_t number = found - sides_.data();
-    if (!condition.always_holds && condition.side != number) continue;
-    if (!ListedColumn(*found->table, key) || !ListedColumn(earlier != nullptr ? *earlier->table : facts(), from))
+    const catalog::pb::Column* listed = ListedColumn(*found->table, key);
+    if (!condition.Chooses(number) || !listed || !ListedColumn(earlier != nullptr ? *earlier->table : facts(), from) ||
+        SeemsToRepeat(*found->table, *listed))
       continue;
     Side& side = sides_[number];
     side.from = from;
@@ -235,10 +287,18 @@ void Star::Lift(ExpressionPtr& inlined) const {
   if (!BindingOf(*inlined)) return;
   ColumnBinding& column = inlined->Cast<duckdb::BoundColumnRefExpression>().binding;
   for (LogicalOperator* op : spine_ | std::views::reverse) {
-    if (op->type != LOGICAL_PROJECTION || !std::ranges::contains(op->children[0]->GetColumnBindings(), column))
-      continue;
-    op->expressions.push_back(inlined->Copy());
-    column = {op->Cast<duckdb::LogicalProjection>().table_index, op->expressions.size() - 1};
+    const auto gives_it = [&](const OperatorPtr& child) {
+      return std::ranges::contains(child->GetColumnBindings(), column);
+    };
+    if (op->type == LOGICAL_PROJECTION && gives_it(op->children[0])) {
+      op->expressions.push_back(inlined->Copy());
+      column = {op->GetTableIndex()[0], op->expressions.size() - 1};
+    } else if (op->type == LOGICAL_UNION && std::ranges::any_of(op->children, gives_it)) {
+      for (const OperatorPtr& other : op->children | std::views::filter(std::not_fn(gives_it)))
+        other->expressions.push_back(
+            duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(inlined->return_type)));
+      column = {op->GetTableIndex()[0], op->Cast<duckdb::LogicalSetOperation>().column_count++};
+    }
   }
 }
 

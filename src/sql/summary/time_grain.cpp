@@ -1,7 +1,6 @@
 #include "sql/summary/time_grain.h"
 
 #include <duckdb/common/enums/date_part_specifier.hpp>
-#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
 
@@ -13,6 +12,8 @@
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/open_conditions.h"
 #include "sql/logical/statement_state.h"
+#include "sql/summary/expression_text.h"
+#include "sql/summary/sign_grain.h"
 #include "sql/summary/star.h"
 
 namespace varve::sql {
@@ -45,10 +46,23 @@ std::optional<duckdb::ColumnBinding> TimestampColumn(duckdb::ClientContext& conn
 }
 
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const Expression& expression) {
-  duckdb::Value value;
-  const bool is_known =
-      expression.IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(connection, expression, value);
-  return is_known && !value.IsNull() ? std::optional(value) : std::nullopt;
+  std::optional<duckdb::Value> value = ConstantOf(connection, expression);
+  return value && !value->IsNull() ? value : std::nullopt;
+}
+
+// Tools shift a local time to let weeks begin on Sunday, or days at four. Gives what is shifted, and refines `use`.
+const Expression* Unshifted(duckdb::ClientContext& connection, const Expression& time, TimeUse& use) {
+  if (!IsCallOf(time, std::array{"+", "-"})) return &time;
+  const Expressions& terms = time.Cast<duckdb::BoundFunctionExpression>().children;
+  const auto shift =
+      terms[0]->return_type == LogicalType::TIMESTAMP ? ValueOf(connection, *terms.back()) : std::nullopt;
+  if (!shift || shift->type() != LogicalType::INTERVAL) return &time;
+  for (const uint32_t grain : {kDay, kHour, kMinute}) {
+    if (duckdb::IntervalValue::Get(*shift).micros % (grain * duckdb::Interval::MICROS_PER_SEC) != 0) continue;
+    use = {.grain = std::min(use.grain, grain)};
+    return terms[0].get();
+  }
+  return &time;
 }
 
 // Without its column. The grain is 0 if the unit has none.
@@ -100,6 +114,7 @@ struct CutFinder {
   }
 
   void Note(const Expression& expression) {
+    if (AsSignUse(connection, expression)) return;
     const std::optional<TimeUse> use = AsTimeUse(connection, expression);
     if (!use || !std::ranges::contains(names, use->column)) {
       is_known &= !std::ranges::contains(names, BindingOf(expression));
@@ -156,6 +171,7 @@ std::optional<TimeUse> AsTimeUse(duckdb::ClientContext& connection, const Expres
       use = UseOfUnit(call.children.size() == 1 ? call.function.name : "", false);
     }
   }
+  if (reads_zone) operand = Unshifted(connection, *operand, use);
   const auto column = operand != nullptr && use.grain != 0 ? TimestampColumn(connection, *operand) : std::nullopt;
   if (!column || !std::ranges::all_of(bounds | std::views::values, &Expression::IsFoldable)) return std::nullopt;
   if (reads_zone && operand->return_type == LogicalType::TIMESTAMP_TZ && !IsInUtc(connection)) return std::nullopt;

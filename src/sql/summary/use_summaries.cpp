@@ -11,6 +11,7 @@
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 #include "sql/summary/part_check.h"
+#include "sql/summary/sign_grain.h"
 #include "sql/summary/time_grain.h"
 #include "sql/watched_table.h"
 
@@ -75,7 +76,8 @@ class Chooser {
 
   void NoteCuts(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan, duckdb::LogicalGet& scan) {
     for (const SummaryKey& key : needs_.summary().keys()) {
-      if (key.grain() != 0) cuts_[key.column_id()] = FindCuts(connection, plan, scan, key.column_id());
+      if (key.grain() != 0 && key.grain() < kSignGrain)
+        cuts_[key.column_id()] = FindCuts(connection, plan, scan, key.column_id());
     }
   }
 
@@ -249,7 +251,10 @@ class Chooser {
     return joins_repeat_nothing_.emplace(std::ranges::all_of(needs_.joins(), [&](const pb::SummaryNeeds::Join& join) {
       SummaryLookUp look_up;
       look_up.set_key(join.key());
-      return !join.must_be_unique() || probes_.IsUnique(look_up, [&](const auto&) { return TableOf(join); });
+      *look_up.mutable_columns() = join.other_keys();
+      return !join.must_be_unique() ||
+             probes_.IsUnique(
+                 look_up, [&](const auto&) { return TableOf(join); }, /*with_columns=*/!join.other_keys().empty());
     }));
   }
 

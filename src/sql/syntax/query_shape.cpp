@@ -48,6 +48,8 @@ class QueryShape::Finder {
       // As in WHERE 1 = 0, which decides the whole plan.
       if (test == kTests.end() || (IsValue(i - 1) && (i < 2 || KindAt(i - 2) == Kind::kWord || Is(i - 2, {"("}))))
         continue;
+      // A summary by a column's sign serves that.
+      if (Is(i + 1, {"0", "0.0", "0.00"}) && *test != "between") continue;
       found_ = {.test = *test};
       if (const std::optional<size_t> end = EndOfCondition(i + 1); end && EndsCondition(*end)) {
         Add(tokens_.spans[i].begin, tokens_.spans[*end - 1].end);

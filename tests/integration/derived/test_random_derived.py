@@ -22,12 +22,19 @@ JOINS = {"items USING (item)": "maker kind land", "makers USING (maker)": "land"
 SUMS = ["count(*)", "sum(amount)", "min(amount)", "max(qty)", "count(qty)", "sum(qty * amount)", "sum(qty)"]
 MEASURES = [*SUMS, "count(DISTINCT basket)", "count(DISTINCT shop)", "sum(CASE WHEN shop > 2 THEN amount END)"]
 MEASURES += ["sum(shop)", "count(day)", "round(avg(qty), 6)", "sum(amount) FILTER (day >= '2025-01-20')"]
+SIGNED = ["sum(amount * CASE WHEN amount < 0 THEN -1 ELSE 1 END)", "count(*) FILTER (client IS NULL)", "count(kind)"]
+SUBQUERIES = [
+    "day > (SELECT max(d.day) FROM days d WHERE d.week = {})",
+    "EXISTS (FROM days d WHERE d.week > {} AND d.day = facts.day)",
+    "item IN (SELECT i.item FROM items i WHERE i.kind = 'kind {}')",
+]
 COPIED = "id, facts.day, shop, amount, qty, basket, client"
 DECLARED = {
     "SORTED COPY by_maker": f"SELECT {COPIED} FROM facts JOIN items USING (item) ORDER BY maker, facts.item",
     "SORTED COPY by_client": f"SELECT {COPIED} FROM facts ORDER BY client",
     "SUMMARY daily": f"SELECT day, shop, {', '.join(SUMS)}, count(DISTINCT basket) FROM facts GROUP BY ALL",
     "SUMMARY clients": "SELECT min(shop), max(shop), min(basket), max(basket) FROM facts GROUP BY client",
+    "SUMMARY signed": f"SELECT day, shop, kind, {', '.join(SIGNED)} FROM facts JOIN items USING (item) GROUP BY ALL",
     "SUMMARY weekly": f"""SELECT week, kind, shop, {", ".join(SUMS)}
         FROM facts JOIN days USING (day) JOIN items USING (item) GROUP BY ALL""",
 }
@@ -36,6 +43,7 @@ DECLARED = {
 class Run:
     def __init__(self, db, seed):
         self.run, self.random, self.schema = db.execute, random.Random(seed), f"seed{seed}"
+        self.nesting = random.Random(seed)
         self.next_id, self.versions, self.served = 0, [], collections.Counter()
         self.run(f"CREATE SCHEMA {self.schema}")
         self.run(f"SET search_path = {self.schema}")
@@ -115,8 +123,15 @@ class Run:
         groups = f"ROLLUP ({', '.join(keys)})" if keys and number(5) == 0 else "ALL"
         return f"SELECT {columns} FROM facts {' '.join(joins)} WHERE {where} GROUP BY {groups} ORDER BY ALL"
 
-    def check(self):
-        query, pick = self.query(), self.random.choice
+    def nested_query(self):
+        pick = self.nesting.choice
+        side = f"(SELECT item, kind FROM items {pick(['', 'LEFT', 'LEFT'])} JOIN makers USING (maker))"
+        return f"""SELECT {pick(["shop", "kind"])}, {pick(pick([SIGNED, MEASURES]))} AS measure
+            FROM facts LEFT JOIN {side} USING (item)
+            WHERE {pick(SUBQUERIES).format(pick(range(4)))} GROUP BY 1 ORDER BY 1"""
+
+    def check(self, is_nested=False):
+        query, pick = (self.nested_query(), self.nesting.choice) if is_nested else (self.query(), self.random.choice)
         self.run(f"SET result_reuse = {pick(['on', 'off'])}; SET fused_kernels = {pick(['on', 'on', 'off'])}")
         got = self.run(query).fetchall()
         self.run("SET derived_files = off; SET result_reuse = off")
@@ -133,13 +148,17 @@ class Run:
             self.run(statement)
         for _ in range(QUERIES_A_WRITE):
             self.check()
+        self.check(is_nested=True)
+        self.check(is_nested=True)
         self.run(f"SET as_of = {self.random.choice(self.versions)}")
         for _ in range(3):
             self.check()
+        self.check(is_nested=True)
         self.run("RESET as_of")
         self.run("BEGIN")
         self.run(self.row_change())
         self.check()
+        self.check(is_nested=True)
         self.run("ROLLBACK")
 
 

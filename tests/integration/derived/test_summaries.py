@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from tests.support.metrics import count
+from tests.support.summaries import checked, explain
 from tools.local_cluster import wait_until
 
 TABLES = """
@@ -53,24 +54,6 @@ def db(cluster, request):
             connection.execute(f"CREATE SUMMARY {name} AS {query}")
         connection.execute("OPTIMIZE sales")
         yield connection
-
-
-def explain(db, query):
-    return "\n".join(line for (line,) in db.execute("EXPLAIN " + query))
-
-
-def checked(db, query):
-    """Compares the answer with that from rows, and gives the summaries that served it."""
-
-    def answer():
-        cursor = db.execute(query)
-        return [(column.type_code, column.scale) for column in cursor.description], Counter(map(repr, cursor))
-
-    db.execute("SET derived_files = off")
-    expected = answer()
-    db.execute("RESET derived_files")
-    assert answer() == expected, explain(db, query)
-    return set(re.findall(r"Served by (\w+)", explain(db, query)))
 
 
 def version(db):

@@ -101,6 +101,14 @@ Bound Call(ScalarFunction function, const LogicalType& type, Operand... operands
                                                             ArgumentsOf(std::move(operands)...), nullptr);
 }
 
+template <Bound (*kBind)(Bound, Bound, int)>
+Bound ResolveToPlaces(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 3 || !IsExact(KindOf(arguments[0])) || !IsExact(KindOf(arguments[1]))) return nullptr;
+  const std::optional<Decimal> places = ConstantDecimal(connection, arguments[2]);
+  if (!places || places->places != 0 || places->digits < 0 || places->digits > embedded::kMostDigits) return nullptr;
+  return kBind(std::move(arguments[0]), std::move(arguments[1]), static_cast<int>(places->digits));
+}
+
 }  // namespace
 
 ScalarFunction DefineForPlans(const char* name, size_t operands, duckdb::scalar_function_t compute,
@@ -171,6 +179,8 @@ bool RoundsByPlaces(std::string_view function) {
 void AddNumericCalls(Rules& rules) {
   for (const ScalarFunction& function : {Product(), Quotient(), Conversion()}) rules.Add(function);
   for (const PowerFunction& function : kPowerFunctions) rules.Add(function.ForRows());
+  rules.Add(std::string(kNumericMultiply) + kToPlaces, ResolveToPlaces<BindProduct>);
+  rules.Add(std::string(kNumericDivide) + kToPlaces, ResolveToPlaces<BindQuotient>);
 }
 
 }  // namespace varve::sql::dialect

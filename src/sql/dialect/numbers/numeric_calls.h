@@ -8,6 +8,9 @@ namespace varve::sql::dialect {
 duckdb::ScalarFunction DefineForPlans(const char* name, size_t operands, duckdb::scalar_function_t compute,
                                       const duckdb::LogicalType& result = duckdb::LogicalTypeId::DECIMAL);
 
+// Ends the names by which a summary's SQL asks for a product or quotient: (left, right, places).
+constexpr const char* kToPlaces = "_to_places";
+
 // Each gives a DECIMAL(38, places).
 Bound BindProduct(Bound left, Bound right, int places);
 Bound BindQuotient(Bound dividend, Bound divisor, int places);

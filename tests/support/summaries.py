@@ -1,0 +1,22 @@
+"""Whether a summary serves a query, and rightly."""
+
+import re
+from collections import Counter
+
+
+def explain(db, query):
+    return "\n".join(line for (line,) in db.execute("EXPLAIN " + query))
+
+
+def checked(db, query):
+    """Compares the answer with that from rows, and gives the summaries that served it."""
+
+    def answer():
+        cursor = db.execute(query)
+        return [(column.type_code, column.scale) for column in cursor.description], Counter(map(repr, cursor))
+
+    db.execute("SET derived_files = off")
+    expected = answer()
+    db.execute("RESET derived_files")
+    assert answer() == expected, explain(db, query)
+    return set(re.findall(r"Served by (\w+)", explain(db, query)))
