@@ -6,6 +6,7 @@
 #include "sql/derived/copy_order.h"
 #include "sql/engine/summary_work.h"
 #include "sql/summary/definitions.h"
+#include "sql/summary/sign_grain.h"
 
 namespace varve::coordinator {
 namespace {
@@ -18,6 +19,7 @@ constexpr size_t kSamplesForEachUse = 300;
 constexpr uint64_t kMostValuesOfKey = 1 << 19;
 constexpr size_t kMostMeasures = 24;
 constexpr double kGrowthToWhole = 1.5;
+constexpr double kGrowthByTwin = 1.05;
 constexpr double kFewCellsForEachRow = 0.05;
 constexpr double kBytesOfKey = 0.3;
 constexpr double kBytesOfMeasure = 1.8;
@@ -79,9 +81,9 @@ struct Sounder {
     });
   }
 
-  Spread ClassesOf(const Summary& one_key) const {
-    if (IsHopeless(one_key.keys(0))) return {};
-    return SpreadOfSizes(Ask("classes", one_key, kSoundedRows, &sql::SummaryWork::SizesOfCells));
+  Spread ClassesOf(const Summary& keys) const {
+    if (IsHopeless(keys.keys(0))) return {};
+    return SpreadOfSizes(Ask("classes", keys, kSoundedRows, &sql::SummaryWork::SizesOfCells));
   }
 
   // Whether rows that agree in `counted` may differ in `column`.
@@ -191,10 +193,11 @@ class SoundedRules : public SummaryRules {
                             Estimate(whole, false).rows < kGrowthToWhole * Estimate(wish.needed & whole, false).rows;
       if (is_cheap && (whole & wish.spoilers).none()) wish.preferred |= whole;
     }
+    wish.preferred |= TwinsOf(wish.preferred) & ~wish.spoilers;
     return wish;
   }
 
-  // As if the columns were independent, which errs towards too many cells.
+  // As if the columns were independent, but for twins, which errs towards too many cells.
   Density Estimate(const Traits& traits, bool may_query) override {
     Traits keys;
     double columns = 1;
@@ -238,13 +241,40 @@ class SoundedRules : public SummaryRules {
     return all;
   }
 
-  const Spread& ClassesOf(const Traits& of_one_column) {
-    if (!classes_.contains(of_one_column)) classes_.emplace(of_one_column, sounder_.ClassesOf(Joined(of_one_column)));
-    return classes_.at(of_one_column);
+  const Spread& ClassesOf(const Traits& keys) {
+    if (!classes_.contains(keys)) classes_.emplace(keys, sounder_.ClassesOf(Joined(keys)));
+    return classes_.at(keys);
   }
 
-  double CellsForEachRow(const Traits& keys, bool may_query) {
+  // Keys of other columns that make the same classes, as a date, its integer key and a timestamp's day do. With all
+  // that follows from those.
+  Traits TwinsOf(const Traits& traits) {
+    const auto is_plain_key = [&](size_t number) {
+      const auto& keys = traits_[number].keys();
+      return !keys.empty() && keys[0].look_ups().empty() && keys[0].grain() < sql::kSignGrain;
+    };
+    const auto classes = [&](size_t one, size_t other) {
+      return ClassesMet(ClassesOf(Traits().set(one).set(other)), rows_);
+    };
+    Traits all;
+    for (const size_t number : Each(traits) | std::views::filter(is_plain_key)) {
+      const auto [twins, is_new] = twins_.try_emplace(number);
+      const Traits others = is_new ? ~of_column_.at(traits_[number].keys(0).column_id()) : Traits();
+      for (const size_t other : Each(others) | std::views::filter(is_plain_key)) {
+        const auto [fewer, more] = std::minmax({classes(number, number), classes(other, other)});
+        if (more < kGrowthByTwin * fewer && classes(number, other) < kGrowthByTwin * fewer)
+          twins->second |= implied_[other];
+      }
+      all |= twins->second;
+    }
+    return all;
+  }
+
+  double CellsForEachRow(Traits keys, bool may_query) {
     Spread cells = {{1, 1}};
+    for (const Traits& of_column : of_column_ | std::views::values) {
+      if ((keys & of_column).any()) keys &= ~TwinsOf(keys & of_column);
+    }
     for (const Traits& of_column : of_column_ | std::views::values) {
       if ((keys & of_column).none()) continue;
       Traits own = Finest(keys & of_column);
@@ -266,6 +296,7 @@ class SoundedRules : public SummaryRules {
   std::map<std::string, size_t> numbers_;
   std::map<catalog::ColumnId, Traits> of_column_;
   std::unordered_map<Traits, Spread> classes_;
+  std::map<size_t, Traits> twins_;
   std::array<std::unordered_map<Traits, double>, 2> cells_;
 };
 
@@ -282,7 +313,9 @@ void SettleDistinctCounts(Sample& sample, const BuildTools& tools, Soundings& so
   Summary settled = needed;
   for (const catalog::ColumnId counted : CountedIn(needed)) {
     for (const auto& filter : sample.scan.filters) {
-      if (filter.values != 1 && Sounder{tools, soundings}.Spreads(counted, filter.attribute.column_id()))
+      const sql::SummaryKey* key = sql::FindKey(needed.keys(), filter.attribute.column_id());
+      const bool may_pin = filter.values == 1 || (key != nullptr && key->grain() == sql::kSignGrain);
+      if (!may_pin && Sounder{tools, soundings}.Spreads(counted, filter.attribute.column_id()))
         *settled.add_keys() = WholeKey(counted);
     }
   }
