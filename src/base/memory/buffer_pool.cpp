@@ -68,6 +68,7 @@ BufferPool::Buffer BufferPool::Allocate(size_t rounded_bytes, uint32_t owner) {
 
 BufferPool::Buffer BufferPool::TakeUnshelved(size_t pages) {
   const std::lock_guard lock(mutex_);
+  taken_pages_ += pages;
   if (const auto used = idle_.Take(pages)) {
     NoteIdle();
     return {StartOf(*used), false};
@@ -146,9 +147,9 @@ size_t BufferPool::CountUntouchedBytes() {
   return (std::max(std::min(taken, taken_pages().first), resident) - resident) * kPage;
 }
 
-size_t BufferPool::TakeUnneededBytes() {
+BufferPool::Demand BufferPool::TakeDemand() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(least_idle_pages_, idle_.pages()) * kPage;
+  return {std::exchange(taken_pages_, 0) * kPage, std::exchange(least_idle_pages_, idle_.pages()) * kPage};
 }
 
 void BufferPool::NoteIdle() {

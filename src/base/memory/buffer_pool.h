@@ -53,8 +53,12 @@ class BufferPool {
   void Release(size_t bytes);
   // Handed out or idle, and never written, so not resident. It asks the system about every page.
   size_t CountUntouchedBytes();
-  // The least that was idle at any time since the last call.
-  size_t TakeUnneededBytes();
+  struct Demand {
+    size_t taken_bytes = 0;     // Past the shelves.
+    size_t unneeded_bytes = 0;  // The least that was idle at any time.
+  };
+  // Since the last call.
+  Demand TakeDemand();
 
  private:
   static constexpr size_t kMostShelvedPages = 256;
@@ -84,6 +88,7 @@ class BufferPool {
   Extents fresh_;
   size_t usable_pages_ = 0;
   size_t least_idle_pages_ = 0;
+  size_t taken_pages_ = 0;
   std::atomic<size_t> idle_pages_ = 0;
 };
 

@@ -95,17 +95,26 @@ void KeepWithinLimit(BufferPool& pool) {
   pool.Release(std::max<int64_t>(totals.used() + static_cast<int64_t>(pool.idle_bytes()) - totals.comfortable(), 0));
 }
 
+// A busy node's next peak is seconds away, and the system takes longer to clear its pages than queries to fill them.
+void ReleaseUnneeded(BufferPool& pool) {
+  constexpr size_t kBusyShare = 64;
+  const auto [taken, unneeded] = pool.TakeDemand();
+  pool.Release(unneeded / (taken > unneeded / kBusyShare ? kBusyShare : 2));
+}
+
 void Keep(const std::stop_token& stop) {
   const metrics::Gauge nursery("memory_nursery_bytes", "Allocated pages of short-lived objects.",
                                ShortLived::UsedBytes);
   BufferPool& pool = BufferPool::Get();
+  const metrics::Gauge idle("memory_idle_bytes", "Freed buffers that are kept for the next statements.",
+                            [&] { return pool.idle_bytes(); });
   for (Instant decayed = Now(); !stop.stop_requested();) {
     if (wake_calls.try_acquire_for(kIdlePeriod)) woken = false;
     if (totals.limit != kNoLimit) KeepWithinLimit(pool);
     if (Now() - decayed > kDecayPeriod) {
       decayed = Now();
       pool.ClearShelves();
-      pool.Release(pool.TakeUnneededBytes() / 2);
+      ReleaseUnneeded(pool);
       mi_collect(false);
     }
     if (woken) std::this_thread::sleep_for(kShortestPeriod);

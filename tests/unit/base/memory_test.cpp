@@ -52,6 +52,18 @@ TEST(BufferPoolTest, KeepsFreedPagesForOtherSizesUntilTheyAreReleased) {
   EXPECT_EQ(*static_cast<char*>(fresh.start), 0);
 }
 
+TEST(BufferPoolTest, TellsWhatWasTakenFromWhatStayedIdle) {
+  BufferPool& pool = BufferPool::Get();
+  pool.Free(pool.Allocate(8 * kMegabyte, kNobody).start);
+  pool.TakeDemand();
+  pool.Free(pool.Allocate(2 * kMegabyte, kNobody).start);
+  const BufferPool::Demand demand = pool.TakeDemand();
+  EXPECT_EQ(demand.taken_bytes, 2 * kMegabyte);
+  EXPECT_EQ(demand.unneeded_bytes, 6 * kMegabyte);
+  EXPECT_EQ(pool.TakeDemand().taken_bytes, 0);
+  pool.Release(8 * kMegabyte);
+}
+
 TEST(BufferPoolTest, CountsThePagesThatWereNeverWritten) {
   BufferPool& pool = BufferPool::Get();
   const size_t before = pool.CountUntouchedBytes();
