@@ -19,7 +19,15 @@ class FooterCache {
   HeatMap& heat() { return heat_; }
 
   // Null if it would have to be read.
-  std::shared_ptr<const Footer> Find(catalog::FileId file) { return footers_.Find(file); }
+  std::shared_ptr<const Footer> Find(catalog::FileId file) {
+    // A thread asks several times for each row group of a file, and all threads share the map's lock.
+    thread_local std::pair<const FooterCache*, catalog::FileId> asked;
+    thread_local std::weak_ptr<const Footer> found;
+    std::shared_ptr<const Footer> footer = asked == decltype(asked)(this, file) ? found.lock() : nullptr;
+    asked = {this, file};
+    if (!footer) found = footer = footers_.Find(file);
+    return footer;
+  }
 
   std::shared_ptr<const Footer> Get(FileBytes& bytes) {
     const catalog::pb::DataFile& file = bytes.file();
