@@ -29,6 +29,7 @@ using duckdb::Vector;
 
 constexpr size_t kFirstBlockValues = 4;
 constexpr size_t kMostBlockValues = 4096;
+constexpr size_t kPrefetchedRows = 32;
 
 // An aggregate's state. It starts as zeros, and its blocks are in an arena.
 class ValueList {
@@ -39,6 +40,8 @@ class ValueList {
     }
     *next_++ = value;
   }
+
+  void PrefetchRoom() const { __builtin_prefetch(next_, 1, 2); }
 
   // The caller sets them.
   int64_t* AddMany(size_t count, duckdb::ArenaAllocator& arena) {
@@ -144,7 +147,10 @@ void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, i
   const T* values = UnifiedVectorFormat::GetData<T>(column);
   const std::span<ValueList*> lists = StatesIn<ValueList>(states, count);
   if (!column.sel->IsSet() && column.validity.AllValid()) {
-    for (idx_t row = 0; row < count; ++row) Add(*lists[row], values[row], input.allocator);
+    for (idx_t row = 0; row < count; ++row) {
+      if (row + kPrefetchedRows < count) lists[row + kPrefetchedRows]->PrefetchRoom();
+      Add(*lists[row], values[row], input.allocator);
+    }
     return;
   }
   for (idx_t row = 0; row < count; ++row) {

@@ -303,9 +303,14 @@ void AggregateStates::ShowArguments(const Batch& batch) {
   for (Term* argument : arguments_) vectors_.emplace_back(argument->AsVector(batch));
   if (!ReadsNestedColumn(call_)) return;
   const int64_t* rows = terms_.RowsOf(0, batch).values;
+  const Vector& column = input_rows_->data[sql::kernels::Slot::Of(*call_.children[0]).column];
+  if (batch.ascends && std::cmp_equal(rows[batch.size - 1] - rows[0] + 1, batch.size)) {
+    vectors_.emplace_back(column, rows[0], rows[0] + batch.size);
+    return;
+  }
   duckdb::SelectionVector chosen(batch.size);
   for (size_t i = 0; i < batch.size; ++i) chosen.set_index(i, rows[i]);
-  vectors_.emplace_back(input_rows_->data[sql::kernels::Slot::Of(*call_.children[0]).column], chosen, batch.size);
+  vectors_.emplace_back(column, chosen, batch.size);
 }
 
 void AggregateStates::Update(const Batch& batch, const simd::Groups& of_rows) {
@@ -357,7 +362,9 @@ void AggregateStates::Grow(size_t groups) {
       blocks_.push_back(input_.allocator.AllocateAligned(kStatesPerBlock * state_bytes_));
       std::memset(blocks_.back(), 0, kStatesPerBlock * state_bytes_);  // A state's padding is sent too.
     }
+    if (starts_as_zeros_) continue;
     call_.function.initialize(call_.function, At(size_));
+    if (size_ == 0) starts_as_zeros_ = std::ranges::none_of(std::span(At(0), state_bytes_), std::identity());
   }
 }
 

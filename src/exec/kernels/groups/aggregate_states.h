@@ -72,6 +72,7 @@ class AggregateStates : public Accumulator {
 
   std::vector<duckdb::data_ptr_t> blocks_;
   size_t size_ = 0;  // Groups that have a state. It stays 0 while the kernel takes every batch.
+  bool starts_as_zeros_ = false;
   std::vector<duckdb::hugeint_t> passing_states_;  // For finalising those.
   std::vector<duckdb::Vector> vectors_;
   duckdb::Vector pointers_{duckdb::LogicalType::POINTER, kBatchRows};

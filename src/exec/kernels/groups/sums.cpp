@@ -8,6 +8,8 @@ namespace varve::exec::kernels {
 
 using columns::Int128;
 
+constexpr int64_t kGroupsInRegisters = 8;
+
 size_t Sums::Declare(Term* value, Term* filter, bool needs_sum) {
   const auto is_same = [&](const Total& total) {
     return total.value == value && total.filter == filter && (total.cell != 0) == needs_sum;
@@ -60,10 +62,18 @@ const int64_t* Sums::Prepare(Total& total, const Batch& batch) {
 
 void Sums::Add(const Batch& batch, const simd::Groups& groups, size_t all_groups) {
   if (totals_.empty()) return;
-  addends_.assign(1, {});
+  addends_.assign(1, {Repeated<1>()});
   for (Total& total : totals_) {
     if (const int64_t* values = Prepare(total, batch)) addends_.push_back({values, total.cell});
     if (total.skipped_rows != nullptr) addends_.push_back({total.skipped_rows, total.skipped_cell});
+  }
+  // Neighbouring cells are added to at once, so a short gap between them is better filled.
+  std::ranges::sort(addends_, {}, &simd::Addend::cell);
+  for (size_t i = 1; groups.bounds.max - groups.bounds.min >= kGroupsInRegisters && i < addends_.size(); ++i) {
+    const size_t next = addends_[i - 1].cell + 1;
+    if (addends_[i].cell != next && i % simd::kMaxSummed != 0 &&
+        i % simd::kMaxSummed + addends_[i].cell - next < simd::kMaxSummed)
+      addends_.insert(addends_.begin() + static_cast<ptrdiff_t>(i), {Repeated<0>(), next});
   }
   Grow(all_groups);
   for (const auto some : addends_ | std::views::chunk(simd::kMaxSummed))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "exec/kernels/simd/targets.h"
 
@@ -63,7 +64,7 @@ void ReduceInRegisters(const Groups& groups, const Addend* columns, size_t count
   HWY_UNROLL(16)
   for (auto& result : results) result = identity;
   const auto add = [&](size_t i, const auto& trim) HWY_ATTR __attribute__((always_inline)) {
-    const hn::Vec<Wide> values[] = {trim(left != nullptr ? hn::LoadU(kWide, left + i) : hn::Set(kWide, 1)),
+    const hn::Vec<Wide> values[] = {trim(hn::LoadU(kWide, left + i)),
                                     kColumns > 1 ? trim(hn::LoadU(kWide, right + i)) : identity};
     const auto of = kGroups > 1 ? hn::Sub(hn::LoadU(kWide, ids + i), hn::Set(kWide, first)) : hn::Zero(kWide);
     HWY_UNROLL(8)
@@ -130,19 +131,68 @@ void ReduceToGroups(Reduction reduction, const Groups& groups, const int64_t* va
   (reduction == Reduction::kMin ? Reduce<Least> : Reduce<Greatest>)(groups, values, count, cells);
 }
 
-template <size_t kColumns, bool kFirstIsOnes>
-void AddInMemory(const Groups& of_rows, const Addend* columns, size_t count, int64_t* HWY_RESTRICT cells,
-                 size_t stride) {
-  const int64_t* groups = of_rows.ids;
-  std::array<Addend, kColumns> from;
-  std::copy_n(columns, kColumns, from.begin());
-  const size_t prefetching = PrefetchingRows(of_rows, count, stride);
-  for (size_t i = 0; i < count; ++i) {
-    if (i < prefetching) __builtin_prefetch(cells + groups[i + kPrefetchedRows] * stride);
-    int64_t* to = cells + groups[i] * stride;
+template <typename Tag>
+HWY_INLINE void AddAt(Tag tag, hn::Vec<Tag> values, int64_t* cells) {
+  hn::StoreU(hn::Add(hn::LoadU(tag, cells), values), tag, cells);
+}
+
+// Adds four rows of the columns to neighbouring cells. Stores bound this loop, so the rows are turned into vectors,
+// each of which takes one.
+template <size_t kColumns>
+HWY_INLINE void AddFourRows(const int64_t* const* columns, size_t first, const std::array<int64_t*, 4>& to) {
+#if HWY_MAX_BYTES >= 32
+  if constexpr (kColumns == 4) {
+    constexpr hn::FixedTag<int64_t, 4> kFour;
+    const auto load = [&](size_t column) HWY_ATTR { return hn::LoadU(kFour, columns[column] + first); };
+    const auto add = [&](size_t row, auto left, auto right) HWY_ATTR {
+      AddAt(kFour, hn::ConcatLowerLower(kFour, right, left), to[row]);
+      AddAt(kFour, hn::ConcatUpperUpper(kFour, right, left), to[row + 2]);
+    };
+    const hn::Vec<decltype(kFour)> of[] = {load(0), load(1), load(2), load(3)};
+    add(0, hn::InterleaveLower(kFour, of[0], of[1]), hn::InterleaveLower(kFour, of[2], of[3]));
+    add(1, hn::InterleaveUpper(kFour, of[0], of[1]), hn::InterleaveUpper(kFour, of[2], of[3]));
+    return;
+  }
+#endif
+  constexpr size_t kPaired = kLanes > 1 ? kColumns / 2 * 2 : 0;
+#if HWY_TARGET != HWY_SCALAR
+  constexpr hn::FixedTag<int64_t, 2> kTwo;
+  HWY_UNROLL(4)
+  for (size_t step = 0; step != kPaired; ++step) {
+    const size_t column = step / 2 * 2;
+    const size_t row = step % 2 * 2;
+    const auto left = hn::LoadU(kTwo, columns[column] + first + row);
+    const auto right = hn::LoadU(kTwo, columns[column + 1] + first + row);
+    AddAt(kTwo, hn::InterleaveLower(kTwo, left, right), to[row] + column);
+    AddAt(kTwo, hn::InterleaveUpper(kTwo, left, right), to[row + 1] + column);
+  }
+#endif
+  for (size_t column = kPaired; column < kColumns; ++column) {
     HWY_UNROLL(4)
-    for (size_t column = 0; column < kColumns; ++column)
-      to[from[column].cell] += kFirstIsOnes && column == 0 ? 1 : from[column].values[i];
+    for (size_t row = 0; row < 4; ++row) to[row][column] += columns[column][first + row];
+  }
+}
+
+// The columns' cells follow each other.
+template <size_t kColumns>
+void AddInMemory(const Groups& of_rows, const Addend* columns, size_t count, int64_t* cells, size_t stride) {
+  const int64_t* groups = of_rows.ids;
+  std::array<const int64_t*, kColumns> from{};
+  std::ranges::transform(columns, columns + kColumns, from.begin(), &Addend::values);
+  cells += columns[0].cell;
+  const auto cells_of = [=](size_t row) { return cells + groups[row] * stride; };
+  const size_t prefetching = PrefetchingRows(of_rows, count, stride);
+  size_t i = 0;
+  for (; i + 4 <= count; i += 4) {
+    if (i + 4 <= prefetching) {
+      HWY_UNROLL(4)
+      for (size_t row = 0; row < 4; ++row) __builtin_prefetch(cells_of(i + row + kPrefetchedRows));
+    }
+    AddFourRows<kColumns>(from.data(), i, {cells_of(i), cells_of(i + 1), cells_of(i + 2), cells_of(i + 3)});
+  }
+  for (; i < count; ++i) {
+    HWY_UNROLL(4)
+    for (size_t column = 0; column < kColumns; ++column) cells_of(i)[column] += from[column][i];
   }
 }
 
@@ -151,12 +201,11 @@ void AddToGroups(const Groups& groups, const Addend* columns, size_t column_coun
   size_t done = 0;
   while (done + 1 < column_count && ReduceFew<IntegerSum, 2>(groups, columns + done, count, cells, stride)) done += 2;
   if (done + 1 == column_count && ReduceFew<IntegerSum, 1>(groups, columns + done, count, cells, stride)) return;
-  if (done != 0) return;
-  static constexpr std::array kWithOnes = {AddInMemory<1, true>, AddInMemory<2, true>, AddInMemory<3, true>,
-                                           AddInMemory<kMaxSummed, true>};
-  static constexpr std::array kWithout = {AddInMemory<1, false>, AddInMemory<2, false>, AddInMemory<3, false>,
-                                          AddInMemory<kMaxSummed, false>};
-  (columns[0].values == nullptr ? kWithOnes : kWithout)[column_count - 1](groups, columns, count, cells, stride);
+  static constexpr std::array kByWidth = {AddInMemory<1>, AddInMemory<2>, AddInMemory<3>, AddInMemory<kMaxSummed>};
+  for (size_t width = 0; done < column_count; done += std::exchange(width, 0)) {
+    while (done + width < column_count && columns[done + width].cell == columns[done].cell + width) ++width;
+    kByWidth[width - 1](groups, columns + done, count, cells, stride);
+  }
 }
 
 }  // namespace
