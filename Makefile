@@ -80,7 +80,7 @@ build-sanitize-%:
 	@$(MAKE) --no-print-directory build BUILD=build-$* SANITIZE=$*
 
 sanitize-%: build-sanitize-%
-	@VARVE_SANITIZER=$* VARVE_BINARY=$(abspath build-$*)/bin/varve python -m pytest tests/faults/test_faults.py \
+	@VARVE_BINARY=$(abspath build-$*)/bin/varve python -m pytest tests/faults/test_faults.py \
 		--numprocesses $$(( $(JOBS) < 16 ? 1 : 3 ))
 
 # FUZZ names targets; without it, all run.

@@ -1,9 +1,11 @@
-# 1190. A coordinator that keeps restarting chooses nothing (open)
+# 1190. A coordinator that kept restarting chose nothing
 
 - **Shown:** the fault run `chosen-3`, when it first ran under the two sanitizers. It had no breach, but in over four minutes no
-  order, summary or copy was chosen. The ordinary build has also missed those counts, twice, on an overloaded machine.
-- **Cause,** by reading: a choice takes 250 samples, which are kept only in memory and paced by their CPU time. The run kills
-  coordinators again and again.
-- **Not tried:** keeping samples in the coordinator's folder, or choosing from fewer.
-- **Test:** under a sanitizer, `chosen-3` is expected to lack those four counts. A breach or any other shortfall still fails it,
-  and the ordinary build must reach them all.
+  order, summary or copy was chosen. The ordinary build had also missed those counts, twice, on an overloaded machine.
+- **Cause:** a choice took 250 samples, which each coordinator kept in its own memory. A choice that met a fault waited for 250 more.
+- **Fix:** coordinators pool their samples in the store, since a disk may be lost too. A failed choice is tried again, and 40
+  samples will do once their queries have taken 30 s.
+- **A wrong guess:** that pooling would be enough. Under ThreadSanitizer, on five crowded cores, the clients finished only 152
+  queries of that table in the whole run.
+- **Test:** `test_samples_outlast_coordinators_and_their_disks_but_not_their_table`. `chosen-3` again needs all its counts in
+  every build.

@@ -1,7 +1,5 @@
 """Short runs of the fault harness. A failed run's folder, with the record and the logs, is kept."""
 
-import os
-import re
 import shutil
 import subprocess
 import sys
@@ -9,7 +7,6 @@ import warnings
 
 import pytest
 
-from tests.faults.checker import MINIMUMS_OF_CHOICES
 from tests.faults.history import STALL
 from tools.namespaces import why_no_isolation
 
@@ -23,11 +20,6 @@ def test_the_promises_hold_through_faults(tmp_path, mix, seed, more):
     folder = tmp_path / "run"
     command = [sys.executable, "-m", "tests.faults.run", f"--dir={folder}", f"--mix={mix}", f"--seed={seed}", *more]
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    lacking = set(re.findall(r"^too few: (.*) \(\d+\)$", result.stdout, re.MULTILINE))
-    only_chose_too_late = lacking and lacking <= MINIMUMS_OF_CHOICES.keys() and "\nbreaches: none\n" in result.stdout
-    if only_chose_too_late and os.environ.get("VARVE_SANITIZER"):
-        shutil.rmtree(folder)
-        pytest.xfail("bug 1190: so slow a coordinator is killed before it has sampled enough to choose")
     assert result.returncode == 0, f"{result.stdout}\nThe record and the logs are in {folder}"
     shutil.rmtree(folder)
     if STALL in result.stdout:

@@ -1,9 +1,7 @@
 #include "coordinator/upkeep/selection.h"
 
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
-#include "sql/derived/derived_use.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
@@ -13,17 +11,6 @@ using Definition = catalog::pb::DerivedDefinition;
 
 constexpr size_t kMostSoundings = 10'000;
 
-std::set<std::string> NamesUsedElsewhere(ClusterView& cluster) {
-  std::set<std::string> names;
-  for (const pb::Activity& activity : cluster.Queries()) {
-    if (activity.coordinator() == cluster.name()) continue;
-    for (const pb::QueryRecord& query : activity.queries()) {
-      for (const std::string_view name : absl::StrSplit(query.served_by(), ", ")) names.emplace(name);
-    }
-  }
-  return names;
-}
-
 double BytesForEachRow(const catalog::Table& table) {
   uint64_t bytes = 1;
   for (const catalog::LiveFile& live : table.Prune({})) bytes += live.file.bytes();
@@ -31,15 +18,6 @@ double BytesForEachRow(const catalog::Table& table) {
 }
 
 }  // namespace
-
-Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& table,
-                          const catalog::DerivedFiles& registry) {
-  Definitions chosen = ChosenFor(table, registry);
-  if (chosen.empty()) return chosen;
-  const std::set<std::string> used = NamesUsedElsewhere(cluster);
-  std::erase_if(chosen, [&](const Definition& each) { return !used.contains(sql::NameOfDerived(table, each)); });
-  return chosen;
-}
 
 std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
                                                       const catalog::DerivedFiles& registry) {
@@ -70,17 +48,9 @@ Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& regis
   situation.can_sort_by = [&](const sql::pb::Attribute& key) { return sql::CanSortBy(key, table); };
   for (const auto& [id, share] : SharesCovered(*tools.table, registry))
     situation.built[id] = {DensityOf(*registry.sets().at(id)), share};
-  Definitions selected = UsedElsewhere(tools.services.cluster, table, registry);
   situation.chosen = ChosenFor(table, registry);
-  for (Definitions* some : {&selected, &situation.chosen})
-    std::erase_if(*some, [&](const Definition& old) { return retiring.contains(catalog::IdOf(old)); });
-  std::erase_if(situation.chosen, [&](const Definition& old) {
-    return std::ranges::contains(selected, catalog::IdOf(old), catalog::IdOf);
-  });
-  situation.fixed.append_range(selected);
-  Choice choice = ChooseDerived(situation, *RulesOfSummaries(situation, tools, soundings));
-  choice.definitions.append_range(selected);
-  return choice;
+  std::erase_if(situation.chosen, [&](const Definition& old) { return retiring.contains(catalog::IdOf(old)); });
+  return ChooseDerived(situation, *RulesOfSummaries(situation, tools, soundings));
 }
 
 std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,

@@ -8,12 +8,7 @@ namespace varve::coordinator {
 std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
                                                       const catalog::DerivedFiles& registry);
 
-// Those chosen for the table that have lately served another coordinator, whose traffic may differ.
-Definitions UsedElsewhere(ClusterView& cluster, const catalog::TableDefinition& table,
-                          const catalog::DerivedFiles& registry);
-
-// Those, and what ChooseDerived adds to them, given what the table's derived files have measured. The `retiring`
-// ones count as dropped.
+// What ChooseDerived picks, given what the table's derived files have measured. The `retiring` ones count as dropped.
 Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
                      const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples,
                      Soundings& soundings);

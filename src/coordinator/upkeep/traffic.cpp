@@ -2,21 +2,35 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cancel_scope.h"
 #include "catalog/access/rights.h"
 #include "catalog/names.h"
+#include "coordinator/services/own_tables.h"
 #include "coordinator/upkeep/builder.h"
 
 namespace varve::coordinator {
 namespace {
 
-constexpr size_t kFewestNews = 250;
-constexpr size_t kKeptSamples = 6000;
+constexpr const char* kName = "upkeep";
 constexpr size_t kKeptSpendings = 100;
 constexpr Duration kShortestPause = 10ms;
 // The pause after a sample, in multiples of the CPU time that it took. The first holds until enough are kept.
 constexpr int kFirstPauseForEachWork = 8;
 constexpr int kPauseForEachWork = 60;
+// However short its life, a coordinator takes only about an eighth of its samples with it.
+constexpr int kPoolingsForEachLife = 8;
+constexpr Duration kShortestPoolingPause = 500ms;
+constexpr Duration kLongestPoolingPause = 1min;
 constexpr Duration kAbandonedAfter = 7 * 24h;
+constexpr Duration kAbandonmentCheckPeriod = 1h;
+
+void Attempt(std::string_view what, const auto& step) {
+  try {
+    step();
+  } catch (...) {
+    spdlog::debug("cannot {} just now: {}", what, CurrentError().what());
+  }
+}
 
 }  // namespace
 
@@ -37,26 +51,27 @@ void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter>
 }
 
 void Traffic::Work(const std::stop_token& stop) {
-  for (;;) {
+  while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
-    if (!has_offer_.wait(lock, stop, [&] { return offered_.has_value(); })) return;
-    Offered offered = std::exchange(offered_, std::nullopt).value();
+    const auto [due, table] = NextPooling();
+    has_offer_.wait_until(lock, stop, due, [&] { return offered_.has_value(); });
+    std::optional<Offered> offered = std::exchange(offered_, std::nullopt);
     lock.unlock();
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
-    const Duration before = ThreadCpuTime();
-    int pause = kPauseForEachWork;
-    try {
-      if (Study(std::move(offered), cancel)) pause = kFirstPauseForEachWork;
-    } catch (...) {
-      spdlog::debug("cannot study a query: {}", CurrentError().what());
+    const CancelScope scope(cancel);
+    if (offered) {
+      const Duration before = ThreadCpuTime();
+      int pause = kPauseForEachWork;
+      Attempt("study a query", [&] { pause = Study(*std::move(offered), cancel) ? kFirstPauseForEachWork : pause; });
+      next_sample_ = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
     }
-    next_sample_ = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
+    if (table != 0 && Now() >= due) Attempt("pool samples", [&] { Pool(table, *cancel); });
   }
 }
 
 bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
-  const auto snapshot = services_.meta.Pin("upkeep", meta::PinScope::kTablesRead, *cancel);
+  const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, *cancel);
   // Its user's row policies add to what it needs.
   const pb::QueryRecord run = offered.spending.run->Record();
   const auto as_seen = catalog::SeenBy({run.user_name(), run.user_id()}, snapshot);
@@ -68,7 +83,7 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
     if (!offered.rows_listed.contains(table->definition().id) || catalog::IsTemporary(table->definition().name.schema))
       continue;
     OfTable& seen = tables_[table->definition().id];
-    Sample& sample = seen.samples.emplace_back(scan);
+    Sample& sample = seen.unpooled.emplace_back(scan);
     sample.scan.rows = std::min(scan.rows, offered.rows_listed[table->definition().id]);
     const auto summary = std::ranges::find_if(needs.definitions, [&](const auto& each) {
       return each.need.kind() == catalog::pb::DerivedDefinition::SUMMARY &&
@@ -78,15 +93,54 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
       sample.summary = summary->need;
       needs.definitions.erase(summary);
     }
-    if (seen.samples.size() > kKeptSamples) seen.samples.pop_front();
-    ++seen.news;
-    seen.last_read = Now();
-    wants_more |= seen.samples.size() < kKeptSamples;
+    wants_more |= !seen.has_enough;
     if (seen.spendings.empty() || seen.spendings.back().run != offered.spending.run)
       seen.spendings.push_back(offered.spending);
     if (seen.spendings.size() > kKeptSpendings) seen.spendings.pop_front();
   }
   return wants_more;
+}
+
+std::pair<Instant, catalog::TableId> Traffic::NextPooling() const {
+  std::pair<Instant, catalog::TableId> next(Now() + 2 * kLongestPoolingPause, 0);
+  for (const auto& [table, seen] : tables_) {
+    if (!seen.unpooled.empty()) next = std::min(next, {seen.next_pooling, table});
+  }
+  return next;
+}
+
+void Traffic::Pool(catalog::TableId table, const Cancellation& cancel) {
+  std::unique_lock lock(mutex_);
+  OfTable& seen = tables_.at(table);
+  Duration waited{};
+  for (Spending& spending : seen.spendings) {
+    if (spending.run->ended() && !std::exchange(spending.is_pooled, true))
+      waited += Duration(spending.run->Record().elapsed_us());
+  }
+  lock.unlock();
+  const Duration pause = (Now() - seen.first_sampled) / kPoolingsForEachLife;
+  seen.next_pooling = Now() + std::clamp(pause, kShortestPoolingPause, kLongestPoolingPause);
+  // They pile up while the store is down.
+  if (seen.unpooled.size() > SamplePool::kKeptSamples)
+    seen.unpooled.erase(seen.unpooled.begin(), seen.unpooled.end() - SamplePool::kKeptSamples);
+  const bool is_owner = OwnTables(services_.cluster).Has(table);
+  pb::PooledSamples pooled = pool_.Add(table, {seen.unpooled, waited, is_owner});
+  seen.unpooled.clear();
+  seen.has_enough = pooled.samples_size() >= SamplePool::kKeptSamples;
+  lock.lock();
+  // The owner sorts and builds, so it should choose too. But it may have no clients.
+  if (HasNewsSince(pooled, seen.total_at_choice) && (is_owner || HasNewsSince(pooled, pooled.total_seen_by_owner())))
+    seen.news = std::move(pooled);
+  lock.unlock();
+  if (std::exchange(seen.has_pooled, true)) return;
+  pool_.KeepOnly([&] {
+    const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
+    auto live = snapshot->ListTables(snapshot->version()) | std::views::transform(&catalog::TableDefinition::id) |
+                std::ranges::to<std::set>();
+    const std::lock_guard again(mutex_);
+    std::erase_if(tables_, [&](const auto& entry) { return !live.contains(entry.first); });
+    return live;
+  });
 }
 
 double Traffic::CoresSpentOn(catalog::TableId table) {
@@ -98,21 +152,30 @@ double Traffic::CoresSpentOn(catalog::TableId table) {
   return cpu / (Now() - spendings.front().since);
 }
 
-std::map<catalog::TableId, std::vector<Sample>> Traffic::TakeNews() {
-  std::map<catalog::TableId, std::vector<Sample>> news;
-  const std::lock_guard lock(mutex_);
-  std::erase_if(tables_, [](const auto& entry) { return Now() > entry.second.last_read + kAbandonedAfter; });
-  for (auto& [table, seen] : tables_) {
-    if (seen.news < std::max(kFewestNews, seen.samples.size() / 4)) continue;
-    seen.news = 0;
-    news[table].assign_range(seen.samples);
+void Traffic::ChooseFromNews(const std::function<void(catalog::TableId, std::vector<Sample>)>& choose) {
+  std::map<catalog::TableId, pb::PooledSamples> news;
+  for (const std::lock_guard lock(mutex_); auto& [table, seen] : tables_) {
+    if (auto pooled = std::exchange(seen.news, std::nullopt)) news.emplace(table, *std::move(pooled));
   }
-  return news;
+  for (const auto& [table, pooled] : news) {
+    Attempt("choose derived files", [&] {
+      choose(table, SamplesIn(pooled));
+      const std::lock_guard lock(mutex_);
+      if (!tables_.contains(table)) return;
+      tables_.at(table).total_at_choice = pooled.total();
+      tables_.at(table).news.reset();
+    });
+  }
 }
 
 bool Traffic::IsAbandoned(catalog::TableId table) {
-  const std::lock_guard lock(mutex_);
-  return Now() > started_ + kAbandonedAfter && !tables_.contains(table);
+  std::unique_lock lock(mutex_);
+  std::erase_if(in_use_until_, [](const auto& entry) { return Now() > entry.second + kAbandonmentCheckPeriod; });
+  Instant& until = in_use_until_.try_emplace(table, Now() + kAbandonmentCheckPeriod).first->second;
+  if (Now() < until) return false;
+  until = Now() + kAbandonmentCheckPeriod;
+  lock.unlock();
+  return WallNow() > pool_.LastRead(table) + kAbandonedAfter;
 }
 
 }  // namespace varve::coordinator

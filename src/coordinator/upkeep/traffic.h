@@ -8,16 +8,16 @@
 #include <thread>
 
 #include "coordinator/services/services.h"
-#include "coordinator/upkeep/sample.h"
+#include "coordinator/upkeep/sample_pool.h"
 #include "sql/derived/derived_use.h"
 
 namespace varve::coordinator {
 
-// What this coordinator's queries ask of large tables. A few queries a second are bound once more, on a thread of its
-// own, so the others pay nothing. Thread-safe.
+// What queries ask of large tables. A few queries a second are bound once more, on a thread of its own, so the others
+// pay nothing. Their samples join those of the other coordinators in the store. Thread-safe.
 class Traffic {
  public:
-  explicit Traffic(const Services& services) : services_(services) {}
+  Traffic(const Services& services, store::ObjectStore& store) : services_(services), pool_(store) {}
 
   void Start();
   void Stop() { thread_ = {}; }
@@ -25,11 +25,11 @@ class Traffic {
   // For a query that its user was allowed to run, once it has been planned.
   void Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
              const sql::SettingValues& settings, const sql::DerivedUse& derived, const std::shared_ptr<QueryRun>& run);
-  // The latest samples of each table that has had many new ones since it was last given.
-  std::map<catalog::TableId, std::vector<Sample>> TakeNews();
+  // Calls `choose` with the latest samples of each table that has had many new ones since that last succeeded.
+  void ChooseFromNews(const std::function<void(catalog::TableId, std::vector<Sample>)>& choose);
   // How many of the workers' cores the queries that read it have lately kept busy.
   double CoresSpentOn(catalog::TableId table);
-  // Whether no query has been seen to read it for days.
+  // Whether no coordinator has seen a query read it for days. Now and then it asks the store.
   bool IsAbandoned(catalog::TableId table);
 
  private:
@@ -38,6 +38,7 @@ class Traffic {
     std::shared_ptr<QueryRun> run;
     uint64_t runs = 0;
     Instant since;
+    bool is_pooled = false;
   };
   struct Offered {
     sql::Query query;
@@ -46,27 +47,36 @@ class Traffic {
     std::map<catalog::TableId, uint64_t> rows_listed;
     Spending spending;
   };
+  // The lock guards only the last three fields. The others are its own thread's.
   struct OfTable {
-    std::deque<Sample> samples;
-    std::deque<Spending> spendings;
-    size_t news = 0;
-    Instant last_read;
+    std::vector<Sample> unpooled;
+    Instant first_sampled = Now();
+    Instant next_pooling;
+    bool has_pooled = false;
+    bool has_enough = false;
+    uint64_t total_at_choice = 0;
+    std::optional<pb::PooledSamples> news;
+    std::deque<Spending> spendings;  // Never empty.
   };
 
   void Work(const std::stop_token& stop);
   // Returns whether one of its tables has too few samples yet.
   bool Study(Offered offered, const std::shared_ptr<Cancellation>& cancel);
+  // The table whose samples are due first, and when. The caller holds the lock.
+  std::pair<Instant, catalog::TableId> NextPooling() const;
+  void Pool(catalog::TableId table, const Cancellation& cancel);
 
   const Services& services_;
-  const Instant started_ = Now();
+  const SamplePool pool_;
   std::atomic<Instant> next_sample_;
   std::atomic<uint64_t> runs_since_sample_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any has_offer_;
   std::optional<Offered> offered_;
-  Instant last_sample_ = started_;
-  std::map<catalog::TableId, OfTable> tables_;
+  Instant last_sample_ = Now();
+  std::map<catalog::TableId, OfTable> tables_;  // Only its own thread adds or removes any.
+  std::map<catalog::TableId, Instant> in_use_until_;
   std::jthread thread_;
 };
 

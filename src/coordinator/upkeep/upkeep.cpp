@@ -156,9 +156,7 @@ void Upkeep::Work(const std::stop_token& stop) {
       next_search = Now() + kSearchPeriod;
       EndTransitions(cancel);
     });
-    attempt([&] {
-      for (auto& [id, samples] : traffic_.TakeNews()) attempt([&] { Choose(id, std::move(samples), cancel); });
-    });
+    traffic_.ChooseFromNews(std::bind_back(std::bind_front(&Upkeep::Choose, this), std::cref(cancel)));
     const Duration before = ThreadCpuTime();
     bool is_busy = false;
     for (const catalog::TableId id : tables) attempt([&] { is_busy |= Tend(VisitOf(id, cancel)); });
@@ -339,8 +337,8 @@ bool Upkeep::Tend(Visit visit) {
   };
 
   visit.registry = services_.meta.PinDerived();
-  const Definitions chosen = traffic_.IsAbandoned(table.id) ? UsedElsewhere(services_.cluster, table, *visit.registry)
-                                                            : ChosenFor(table, *visit.registry);
+  Definitions chosen = ChosenFor(table, *visit.registry);
+  if (!visit.is_complete && !chosen.empty() && traffic_.IsAbandoned(table.id)) chosen.clear();
   Commit(ChangeOfClaims(*visit.registry, table.id, RequiredFor(table), chosen), visit.cancel);
   visit.registry = services_.meta.PinDerived();
   const std::vector<Task> tasks = PlanTasks(visit);

@@ -77,7 +77,7 @@ class Upkeep : public sql::DerivedHost {
   const Services& services_;
   const std::shared_ptr<store::ObjectStore> store_;
   const Builders builders_ = MakeBuilders();
-  Traffic traffic_{services_};
+  Traffic traffic_{services_, *store_};
   Soundings soundings_;  // Only for its own thread.
 
   std::mutex mutex_;

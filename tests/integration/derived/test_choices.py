@@ -1,13 +1,16 @@
 """What Varve chooses for a table's traffic, and how it gets there."""
 
 import random
+import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
 
 from tests.integration.derived.test_upkeep import served_by
+from tests.support.bucket import Bucket
 from tools.local_cluster import wait_until
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
@@ -17,15 +20,16 @@ ROWS = """SELECT DATE '2026-01-05' + (i >> 17)::INT AS day, (i % 40)::INT AS sho
     (i % 3)::INT AS channel, (hash(-i) % 100)::INT AS amount, i, hash(i + 1) >> 24 AS a, hash(i + 2) >> 24 AS b
     FROM range(8000000) t(i)"""
 CLIENTS = 3
+QUERIES_OF_SHORT_LIFE = 100  # A choice takes 250 samples.
 
 
 @contextmanager
-def traffic(cluster, draw):
+def traffic(cluster, draw, coordinator=0):
     stop = threading.Event()
 
     def ask(seed):
         rng = random.Random(seed)
-        with cluster.connect() as db:
+        with cluster.connect(coordinator) as db:
             while not stop.is_set():
                 db.execute(draw(rng))
 
@@ -79,3 +83,46 @@ def test_a_summary_serves_until_a_wider_one_is_built_and_takes_no_passing_measur
     with traffic(cluster, lambda rng: rng.choice([by_shop, by_channel])):
         wait_until(has_only_the_wider, "the wider summary")
     assert is_served(cluster, "grown", by_channel)
+
+
+def pooled(cluster):
+    return [key for key in Bucket(cluster, "varve").list("") if "/meta/samples/" in key]
+
+
+def test_samples_outlast_coordinators_and_their_disks_but_not_their_table(make_cluster):
+    cluster = make_cluster(workers=1)
+    cluster.sql(f"CREATE TABLE kept WITH (auto_compact = false) AS {ROWS}")
+    [coordinator] = cluster.nodes("coordinator")
+
+    def live_briefly():
+        with cluster.connect() as db:
+            for _ in range(QUERIES_OF_SHORT_LIFE):
+                db.execute("SELECT shop, sum(amount) FROM kept GROUP BY shop")
+                time.sleep(0.03)
+        cluster.kill(coordinator.name)
+        shutil.rmtree(coordinator.dir)
+        cluster.start_node(coordinator.name)
+        return chosen_for(cluster, "kept")
+
+    assert wait_until(live_briefly, "a choice", timeout_s=150) == ["BY shop: sum(amount)"]
+    [old] = pooled(cluster)
+    cluster.sql("CREATE TABLE next CLONE kept; DROP TABLE kept")
+    wait_until(
+        lambda: cluster.sql(f"SELECT max(a % {random.randint(2, 999)}) FROM next") and old not in pooled(cluster),
+        "the sweep",
+    )
+
+
+def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster):
+    cluster = make_cluster(workers=1, coordinators=2)
+    cluster.sql(f"CREATE TABLE shared AS {ROWS}")
+
+    def by(key):
+        return lambda rng: f"SELECT sum(DISTINCT amount) FROM shared WHERE {key} = {rng.randrange(3)}"
+
+    def choices():
+        return sum(node.log().count("samples of shared in") for node in cluster.nodes("coordinator"))
+
+    with traffic(cluster, by("shop"), coordinator=0), traffic(cluster, by("channel"), coordinator=1):
+        wait_until(lambda: choices() >= 4, "four choices", timeout_s=150)
+    assert cluster.sql("SELECT count(*) FROM sys.history WHERE operation = 'CLUSTER'") == [(1,)]

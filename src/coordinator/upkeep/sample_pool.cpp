@@ -1,0 +1,100 @@
+#include "coordinator/upkeep/sample_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include "meta/format.h"
+#include "store/database_id.h"
+
+namespace varve::coordinator {
+namespace {
+
+constexpr std::string_view kPrefix = "meta/samples/";
+constexpr uint64_t kUsualNews = 250;
+// Slow queries give few samples, and need a choice the most. So fewer will do once they have taken this long in all.
+constexpr Duration kLongestWait = 30s;
+constexpr uint64_t kFewestNews = 40;
+
+std::string Encoded(const Sample& sample) {
+  pb::Sample stored;
+  stored.mutable_columns()->Assign(sample.scan.columns.begin(), sample.scan.columns.end());
+  for (const sql::ScanNeed::Filter& filter : sample.scan.filters) {
+    pb::Sample::Filter& each = *stored.add_filters();
+    *each.mutable_attribute() = filter.attribute;
+    each.set_values(filter.values);
+    each.set_share(filter.share);
+    each.mutable_keys()->Assign(filter.keys.begin(), filter.keys.end());
+  }
+  stored.set_rows(sample.scan.rows);
+  if (sample.summary) *stored.mutable_summary() = *sample.summary;
+  return stored.SerializeAsString();
+}
+
+Sample Decoded(const pb::Sample& stored) {
+  Sample sample{{.columns = {std::from_range, stored.columns()}, .rows = stored.rows()}};
+  for (const pb::Sample::Filter& each : stored.filters())
+    sample.scan.filters.push_back({each.attribute(), each.values(), each.share(), {std::from_range, each.keys()}});
+  if (stored.has_summary()) sample.summary = stored.summary();
+  return sample;
+}
+
+}  // namespace
+
+pb::PooledSamples SamplePool::Read(catalog::TableId table) const {
+  const std::optional<std::string> bytes = store_.Get(meta::NumberedKey(kPrefix, table));
+  try {
+    const meta::pb::Part part = bytes ? meta::DecodePart(*bytes) : meta::pb::Part();
+    if (pb::PooledSamples pooled; part.blobs_size() == 1 && pooled.ParseFromString(part.blobs(0))) return pooled;
+  } catch (const Error&) {
+    spdlog::warn("the samples of table {} cannot be read, and are gathered anew", table);
+  }
+  return {};
+}
+
+pb::PooledSamples SamplePool::Add(catalog::TableId table, const Addition& addition) const {
+  pb::PooledSamples pooled = Read(table);
+  for (const Sample& sample : addition.samples) pooled.add_samples(Encoded(sample));
+  pooled.mutable_samples()->DeleteSubrange(0, std::max(0, pooled.samples_size() - kKeptSamples));
+  pooled.set_total(pooled.total() + addition.samples.size());
+  pooled.set_waited_us(pooled.waited_us() + addition.waited.count());
+  if (addition.is_of_owner) pooled.set_total_seen_by_owner(pooled.total());
+  pooled.set_written_at_us(WallNow().time_since_epoch().count());
+  if (pooled.created_at_us() == 0) pooled.set_created_at_us(pooled.written_at_us());
+  const std::string bytes = meta::EncodePart(std::array{catalog::MakeBlob(pooled.SerializeAsString())});
+  // A store that was emptied for a restore must stay so.
+  if (store::HasDatabaseId(store_)) store_.Put(meta::NumberedKey(kPrefix, table), bytes);
+  return pooled;
+}
+
+Timestamp SamplePool::LastRead(catalog::TableId table) const {
+  const int64_t written = Read(table).written_at_us();
+  return Timestamp(Duration(written != 0 ? written : Add(table, {}).written_at_us()));
+}
+
+void SamplePool::KeepOnly(const std::function<std::set<catalog::TableId>()>& live_tables) const {
+  const std::vector<store::ObjectInfo> listed = store_.List(std::string(kPrefix), "", SIZE_MAX);
+  const std::set<catalog::TableId> live = live_tables();
+  std::vector<std::string> gone;
+  for (const store::ObjectInfo& object : listed) {
+    if (!live.contains(meta::KeyNumber(kPrefix, object.key))) gone.push_back(object.key);
+  }
+  if (!gone.empty()) store_.Delete(gone);
+}
+
+bool HasNewsSince(const pb::PooledSamples& pooled, uint64_t total) {
+  const auto kept = static_cast<uint64_t>(pooled.samples_size());
+  const uint64_t news = pooled.total() < total ? kept : pooled.total() - total;
+  if (news < std::max(kFewestNews, kept / 4)) return false;
+  const Duration waited = Duration(pooled.waited_us()) / pooled.total() * news;
+  const Duration age(pooled.written_at_us() - pooled.created_at_us());
+  return news >= kUsualNews || std::min(waited, age) >= kLongestWait;
+}
+
+std::vector<Sample> SamplesIn(const pb::PooledSamples& pooled) {
+  std::vector<Sample> samples;
+  for (pb::Sample stored; const std::string& bytes : pooled.samples()) {
+    if (stored.ParseFromString(bytes)) samples.push_back(Decoded(stored));
+  }
+  return samples;
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <span>
+
+#include "base/time.h"
+#include "coordinator/upkeep/sample.h"
+#include "coordinator/upkeep/sample.pb.h"
+#include "store/object_store.h"
+
+namespace varve::coordinator {
+
+// Keeps each table's latest samples in one object, so that they outlast coordinators, and all choose from the same.
+// Samples only guide choices: a race between two writers loses a few, and damage loses them all. Calls block on the
+// store.
+class SamplePool {
+ public:
+  static constexpr int kKeptSamples = 6000;
+
+  struct Addition {
+    std::span<const Sample> samples;
+    Duration waited{};  // For sampled queries.
+    bool is_of_owner = false;
+  };
+
+  explicit SamplePool(store::ObjectStore& store) : store_(store) {}
+
+  // Gives what it has stored.
+  pb::PooledSamples Add(catalog::TableId table, const Addition& addition) const;
+  // When a sample was last added, or else when this was first asked.
+  Timestamp LastRead(catalog::TableId table) const;
+  // It calls `live_tables` after listing, so a new table's samples are safe.
+  void KeepOnly(const std::function<std::set<catalog::TableId>()>& live_tables) const;
+
+ private:
+  pb::PooledSamples Read(catalog::TableId table) const;
+
+  store::ObjectStore& store_;
+};
+
+// Whether enough samples for a choice have come since the pool had that total.
+bool HasNewsSince(const pb::PooledSamples& pooled, uint64_t total);
+std::vector<Sample> SamplesIn(const pb::PooledSamples& pooled);
+
+}  // namespace varve::coordinator
