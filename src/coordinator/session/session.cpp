@@ -319,10 +319,13 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(context));
     if (query.may_scan) context.before_planning = [&call] { call.run->Approach(); };
     const auto derived = context.derived;
+    // A refused query counts too, or an overload would hide the queries that cause it.
+    const absl::Cleanup offer = [&] {
+      if (query.may_scan && derived)
+        services_.upkeep.traffic().Offer(query, call.parameters, settings().all(), *derived, call.run);
+    };
     auto answer = services_.engine.Answer(query, call.parameters, std::move(context));
     services_.queries.NoteMayBeKept(call.statement.text);
-    if (query.may_scan && derived)
-      services_.upkeep.traffic().Offer(query, call.parameters, settings().all(), *derived, call.run);
     return answer;
   };
   sql::StatementContext context = ContextOfQuery(call);

@@ -13,18 +13,19 @@ namespace {
 
 using Definition = catalog::pb::DerivedDefinition;
 using sql::pb::Attribute;
-using Costs = std::valarray<double>;  // In rows read, for each sample.
+using Costs = std::valarray<double>;  // In rows read, for each sample and the queries that it stands for.
 
 // Sizes are shares of the table's.
 constexpr double kBudget = 0.5;
 constexpr double kRoomForSummaries = 0.05;
 // Each copy costs a scan of all new rows, and a test in each plan, however small it is.
 constexpr double kSizeOfUpkeep = 0.02;
-constexpr size_t kMostCopies = 4;
+constexpr size_t kMostCopies = 6;
 // Of the rows that a query spans: the cost of opening their files, which nothing spares.
 constexpr double kLeastShare = 0.002;
-// What any query costs besides its scan.
-constexpr double kFixedRows = 400'000;
+// Cells are read by the row group too, so a summary gains nothing on a scan of fewer rows.
+constexpr double kRowsOfSummary = 60'000;
+constexpr double kShareLeftByIndex = 0.05;
 // Of the cost that is left, for a tiny one. The gap between the two keeps the choice from flapping.
 constexpr double kGainToAdd = 0.006;
 constexpr double kGainToKeep = 0.002;
@@ -39,7 +40,7 @@ constexpr double kBytesOfPosition = 1.5;
 constexpr double kBuiltToMeasure = 0.25;
 constexpr size_t kMostDemands = 1000;
 
-struct Option {  // A sorted copy.
+struct Option {
   Definition definition;
   double size = 0;
   Costs costs;
@@ -105,7 +106,8 @@ class Chooser {
     const Plan before = PlanOf(situation_.chosen);
     // A copy that was chosen from fewer samples lacks their rare columns.
     std::vector<Option> kept = before.copies;
-    std::erase_if(kept, [&](const Option& copy) { return BuiltOf(copy.definition).share == 0; });
+    std::erase_if(kept,
+                  [&](const Option& copy) { return !IndexOf(copy.definition) && BuiltOf(copy.definition).share == 0; });
     Thin(kept, with_fixed_);
     Plan best = Around(kept, before.summaries, ThinSummaries);
     const auto consider = [&](Plan other, double most_cost) {
@@ -115,12 +117,18 @@ class Chooser {
     if (!kept.empty()) consider(WithMoreCopies({}, before.summaries), kCostToStartAnew);
     if (!before.summaries.empty()) consider(Around(best.copies, {}), kCostToStartAnew);
 
-    Choice choice{.gain = 1 - Total(best) / Least(CostsOf(before, /*as_built=*/true), with_fixed_).sum()};
+    Choice choice{.gain = 1 - Total(best) /
+                                  Least(CostsOf(before, /*as_built=*/true), CostsOf(fixed_, /*as_built=*/true)).sum()};
     for (const Option& copy : best.copies) choice.definitions.push_back(copy.definition);
-    const Costs with_copies = CostsWith(best.copies);
-    for (const SummaryPick& pick : best.summaries) {
-      choice.definitions.push_back(pick.definition ? *pick.definition : rules_.Define(pick.traits));
-      choice.gains[catalog::IdOf(choice.definitions.back())] = Gain({.costs = CostsOf({{}, {pick}})}, with_copies);
+    std::vector<Option> summaries;
+    for (const SummaryPick& pick : best.summaries)
+      summaries.push_back({pick.definition ? *pick.definition : rules_.Define(pick.traits), 0, CostsOf({{}, {pick}})});
+    for (Costs now = CostsWith(best.copies); !summaries.empty();) {
+      const auto next = std::ranges::max_element(summaries, {}, [&](const Option& one) { return Gain(one, now); });
+      choice.definitions.push_back(next->definition);
+      choice.gains[catalog::IdOf(next->definition)] = Gain(*next, now);
+      now = Least(now, next->costs);
+      summaries.erase(next);
     }
     return choice;
   }
@@ -131,13 +139,15 @@ class Chooser {
     std::vector<size_t> samples;
   };
   struct Plan {
-    std::vector<Option> copies;
+    std::vector<Option> copies;  // And indexes, which also spare rows whatever the query does with them.
     std::vector<SummaryPick> summaries;
   };
 
   double Cost(size_t sample, double share) const {
-    return kFixedRows + static_cast<double>(samples_[sample].scan.rows) * (share + kLeastShare);
+    const Sample& one = samples_[sample];
+    return one.weight * (kFixedRows + static_cast<double>(one.scan.rows) * (share + kLeastShare));
   }
+  double LeastCostOfSummary(size_t sample) const { return Cost(sample, 0) + samples_[sample].weight * kRowsOfSummary; }
   double SizeOf(const Density& density) const { return density.bytes / situation_.bytes_for_each_row; }
   double Total(const Plan& plan) const { return Least(CostsOf(plan), with_fixed_).sum(); }
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
@@ -168,11 +178,31 @@ class Chooser {
     return option;
   }
 
+  const Situation::Index* IndexOf(const Definition& definition) const {
+    const auto found = std::ranges::find(situation_.indexes, catalog::IdOf(definition),
+                                         [](const Situation::Index& index) { return catalog::IdOf(index.definition); });
+    return found != situation_.indexes.end() ? &*found : nullptr;
+  }
+
+  Option OptionOf(const Situation::Index& index) const {
+    const auto [density, share] = BuiltOf(index.definition);
+    Option option{index.definition, SizeOf(share > kBuiltToMeasure ? density : index.density), plain_};
+    const auto seeks = [&](const auto& filter) {
+      return SuitsIndex(filter) && filter.attribute.column_id() == index.column;
+    };
+    for (const auto& [number, sample] : std::views::enumerate(samples_)) {
+      if (std::ranges::none_of(sample.scan.filters, seeks)) continue;
+      // Asking the index is a query of its own.
+      option.costs[number] = std::min(plain_[number], Cost(number, kShareLeftByIndex) + sample.weight * kFixedRows);
+    }
+    return option;
+  }
+
   Plan PlanOf(const Definitions& definitions) const {
     Plan plan;
     for (const Definition& definition : definitions) {
-      if (definition.kind() == Definition::SORTED_COPY) {
-        plan.copies.push_back(OptionOf(definition));
+      if (const auto* index = IndexOf(definition); index || definition.kind() == Definition::SORTED_COPY) {
+        plan.copies.push_back(index ? OptionOf(*index) : OptionOf(definition));
         continue;
       }
       const Traits traits = rules_.TraitsOf(definition);
@@ -182,9 +212,12 @@ class Chooser {
   }
 
   Costs CostsOf(const Plan& plan, bool as_built = false) const {
-    Costs costs = plain_;
+    Costs base = plain_;
+    for (size_t sample = 0; as_built && sample < base.size(); ++sample)
+      base[sample] = std::lerp(Cost(sample, 1), plain_[sample], situation_.share_sorted);
+    Costs costs = base;
     const auto offer = [&](size_t sample, double cost, double built) {
-      costs[sample] = std::min(costs[sample], as_built ? std::lerp(plain_[sample], cost, built) : cost);
+      costs[sample] = std::min(costs[sample], as_built ? std::lerp(base[sample], cost, built) : cost);
     };
     for (const Option& copy : plan.copies) {
       const double built = BuiltOf(copy.definition).share;
@@ -193,7 +226,7 @@ class Chooser {
     for (const auto& [pick, need] : std::views::cartesian_product(plan.summaries, needs_ | std::views::values)) {
       if (!need.wish || !need.wish->IsMetBy(pick.traits)) continue;
       for (const size_t sample : need.samples)
-        offer(sample, Cost(sample, 0) + plain_[sample] * pick.density.rows, pick.built);
+        offer(sample, LeastCostOfSummary(sample) + plain_[sample] * pick.density.rows, pick.built);
     }
     return costs;
   }
@@ -205,10 +238,12 @@ class Chooser {
       if (!need.wish) continue;
       std::map<int, Demand> by_cost;
       for (const size_t sample : need.samples) {
-        Demand& demand = by_cost.try_emplace(std::ilogb(costs[sample]), *need.wish).first->second;
+        if (costs[sample] <= LeastCostOfSummary(sample)) continue;
+        Demand& demand =
+            by_cost.try_emplace(std::ilogb(costs[sample] / samples_[sample].weight), *need.wish).first->second;
         ++demand.samples;
         demand.cost += costs[sample];
-        demand.least_cost += Cost(sample, 0);
+        demand.least_cost += LeastCostOfSummary(sample);
         demand.rows += plain_[sample];
       }
       demands.append_range(by_cost | std::views::values);
@@ -259,6 +294,16 @@ class Chooser {
       Plan more = Around(copies, summaries);
       if (Total(more) >= (1 - kGainToAdd * Price(copies.back())) * Total(best)) break;
       best = std::move(more);
+    }
+    for (const Situation::Index& index : situation_.indexes) {
+      const Option offer = OptionOf(index);
+      const double least_gain = kGainToAdd * Price(offer) * Total(best);
+      if (best.copies.size() >= kMostCopies || offer.size > RoomBeside(best.copies) ||
+          Gain(offer, CostsWith(best.copies)) < least_gain)
+        continue;
+      copies = best.copies;
+      copies.push_back(offer);
+      if (Plan more = Around(copies, best.summaries); Total(more) < Total(best) - least_gain) best = std::move(more);
     }
     return best;
   }

@@ -31,6 +31,12 @@ struct Situation {
     double share = 1;  // Of the table's rows.
   };
 
+  struct Index {
+    catalog::ColumnId column = 0;
+    catalog::pb::DerivedDefinition definition;
+    Density density;  // A guess.
+  };
+
   const catalog::TableDefinition& table;
   double bytes_for_each_row = 0;
   std::span<const Sample> samples;  // Whose columns the table has.
@@ -38,12 +44,14 @@ struct Situation {
   Definitions chosen;               // So far.
   std::map<catalog::DefinitionId, Built> built;
   std::function<bool(const sql::pb::Attribute&)> can_sort_by;
+  std::vector<Index> indexes;  // The summaries that may serve as such.
+  double share_sorted = 1;     // By the table's own order.
 };
 
 struct Choice {
   Definitions definitions;
-  double gain = 0;  // The share of the samples' present cost that building the rest of them spares.
-  std::map<catalog::DefinitionId, double> gains;  // In rows, of each summary if it were the only one.
+  double gain = 0;  // The share of the samples' present cost that sorting and building the rest spares.
+  std::map<catalog::DefinitionId, double> gains;  // In rows, of each summary after those that gain more.
 };
 
 // The sorted copies and summaries, besides the fixed ones, that spare the samples the most rows for each byte. What was

@@ -25,12 +25,14 @@ std::string Encoded(const Sample& sample) {
     each.mutable_keys()->Assign(filter.keys.begin(), filter.keys.end());
   }
   stored.set_rows(sample.scan.rows);
+  stored.set_weight(sample.weight);
   if (sample.summary) *stored.mutable_summary() = *sample.summary;
   return stored.SerializeAsString();
 }
 
 Sample Decoded(const pb::Sample& stored) {
-  Sample sample{{.columns = {std::from_range, stored.columns()}, .rows = stored.rows()}};
+  Sample sample{.scan = {.columns = {std::from_range, stored.columns()}, .rows = stored.rows()},
+                .weight = std::max(1.0, stored.weight())};
   for (const pb::Sample::Filter& each : stored.filters())
     sample.scan.filters.push_back({each.attribute(), each.values(), each.share(), {std::from_range, each.keys()}});
   if (stored.has_summary()) sample.summary = stored.summary();

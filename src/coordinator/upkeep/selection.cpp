@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/upkeep/indexes.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
@@ -32,7 +33,7 @@ std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& tabl
 }
 
 Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
-                     const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples,
+                     const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples, double share_sorted,
                      Soundings& soundings) {
   const catalog::TableDefinition& table = tools.table->definition();
   const auto is_gone = [&](catalog::ColumnId id) {
@@ -45,12 +46,26 @@ Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& regis
   if (soundings.size() > kMostSoundings) soundings.clear();
   for (Sample& sample : samples) SettleDistinctCounts(sample, tools, soundings);
   Situation situation{table, BytesForEachRow(*tools.table), samples, std::move(required)};
+  situation.share_sorted = share_sorted;
+  situation.indexes = PossibleIndexes(*tools.table, samples, situation.fixed);
   situation.can_sort_by = [&](const sql::pb::Attribute& key) { return sql::CanSortBy(key, table); };
   for (const auto& [id, share] : SharesCovered(*tools.table, registry))
     situation.built[id] = {DensityOf(*registry.sets().at(id)), share};
   situation.chosen = ChosenFor(table, registry);
   std::erase_if(situation.chosen, [&](const Definition& old) { return retiring.contains(catalog::IdOf(old)); });
   return ChooseDerived(situation, *RulesOfSummaries(situation, tools, soundings));
+}
+
+std::vector<sql::ScanNeed> TypicalScans(std::span<const Sample> samples) {
+  constexpr double kScans = 1000;
+  const double step =
+      std::ranges::fold_left(samples | std::views::transform(&Sample::weight), 0.0, std::plus()) / kScans;
+  std::vector<sql::ScanNeed> scans;
+  for (double passed = 0; const Sample& sample : samples) {
+    passed += sample.weight;
+    scans.resize(static_cast<size_t>(passed / step), sample.scan);
+  }
+  return scans;
 }
 
 std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,

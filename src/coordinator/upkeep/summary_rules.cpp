@@ -20,6 +20,7 @@ constexpr uint64_t kMostValuesOfKey = 1 << 19;
 constexpr size_t kMostMeasures = 24;
 constexpr double kGrowthToWhole = 1.5;
 constexpr double kGrowthByTwin = 1.05;
+constexpr double kGrowthToSortKey = 32;
 constexpr double kFewCellsForEachRow = 0.05;
 constexpr double kBytesOfKey = 0.3;
 constexpr double kBytesOfMeasure = 1.8;
@@ -188,9 +189,10 @@ class SoundedRules : public SummaryRules {
     for (const sql::SummaryKey& key : needed.keys()) {
       const Traits& whole = of_column_.at(key.column_id());
       const auto& order = table_.options.cluster_by();
-      const bool is_cheap = (!order.empty() && order[0] == key.column_id() &&
-                             Estimate(wish.preferred | whole, false).rows < kFewCellsForEachRow) ||
-                            Estimate(whole, false).rows < kGrowthToWhole * Estimate(wish.needed & whole, false).rows;
+      const bool is_sort_key = !order.empty() && order[0] == key.column_id();
+      const double growth = Estimate(whole, false).rows / Estimate(wish.needed & whole, false).rows;
+      const bool is_cheap = growth < (is_sort_key ? kGrowthToSortKey : kGrowthToWhole) ||
+                            (is_sort_key && Estimate(wish.preferred | whole, false).rows < kFewCellsForEachRow);
       if (is_cheap && (whole & wish.spoilers).none()) wish.preferred |= whole;
     }
     wish.preferred |= TwinsOf(wish.preferred) & ~wish.spoilers;

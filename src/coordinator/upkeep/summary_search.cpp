@@ -15,7 +15,7 @@ constexpr double kPriceOfRebuilding = 0.004;
 constexpr double kPriceOfWidening = 0.0002;
 // What is there stays for less, which keeps the choice from flapping.
 constexpr double kWorthToKeep = 0.33;
-constexpr size_t kMostSummaries = 20;
+constexpr size_t kMostSummaries = 24;
 constexpr size_t kMostSteps = 400;
 constexpr size_t kFewestSamplesServed = 5;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "base/cancel_scope.h"
 #include "catalog/access/rights.h"
 #include "catalog/names.h"
@@ -14,15 +16,35 @@ namespace {
 constexpr const char* kName = "upkeep";
 constexpr size_t kKeptSpendings = 100;
 constexpr Duration kShortestPause = 10ms;
-// The pause after a sample, in multiples of the CPU time that it took. The first holds until enough are kept.
+// The pause after a sample, in multiples of the CPU time that it took. The first holds until there are enough.
 constexpr int kFirstPauseForEachWork = 8;
 constexpr int kPauseForEachWork = 60;
+// The first samples date from before the table's order and copies, which change what is dear.
+constexpr uint64_t kEnoughSamples = 2 * uint64_t{SamplePool::kKeptSamples};
 // However short its life, a coordinator takes only about an eighth of its samples with it.
 constexpr int kPoolingsForEachLife = 8;
 constexpr Duration kShortestPoolingPause = 500ms;
 constexpr Duration kLongestPoolingPause = 1min;
 constexpr Duration kAbandonedAfter = 7 * 24h;
 constexpr Duration kAbandonmentCheckPeriod = 1h;
+
+// Of the `listed` rows and those that pruning by the table's sort key has dropped. The choice applies that filter's
+// share.
+uint64_t RowsSpanned(const catalog::Table& table, const sql::ScanNeed& scan, uint64_t listed) {
+  const auto& order = table.definition().options.cluster_by();
+  double share = 1;
+  for (const sql::ScanNeed::Filter& filter : scan.filters) {
+    if (!order.empty() && filter.attribute.column_id() == order[0]) share = std::min(share, filter.share);
+  }
+  const catalog::pb::ColumnStats key = share < 1 ? table.Summarize(order[0]) : catalog::pb::ColumnStats();
+  if (!key.has_min()) return listed;
+  const catalog::Predicate::Bound value{key.min()};
+  const auto rows = static_cast<double>(table.row_count() + 1);
+  const double left_by_one =
+      static_cast<double>(table.Count({catalog::Predicate::Kind::kRange, {}, order[0], value, value}).rows) / rows;
+  const double left = 1 - std::pow(1 - std::min(left_by_one, 1.0), share * static_cast<double>(key.distinct_count()));
+  return static_cast<uint64_t>(std::min(rows, static_cast<double>(listed) / std::max(left, share)));
+}
 
 void Attempt(std::string_view what, const auto& step) {
   try {
@@ -40,22 +62,25 @@ void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter>
                     const sql::SettingValues& settings, const sql::DerivedUse& derived,
                     const std::shared_ptr<QueryRun>& run) {
   if (derived.rows_listed().empty()) return;  // Its result was kept, or its tables are small.
-  runs_since_sample_.fetch_add(1, std::memory_order_relaxed);
-  if (Now() < next_sample_.load()) return;
-  Offered offered{query, {parameters.begin(), parameters.end()}, settings, derived.rows_listed()};
+  const double work = kFixedRows + derived.work();
   const std::lock_guard lock(mutex_);
-  if (next_sample_.exchange(Instant::max()) == Instant::max()) return;
-  offered.spending = {run, runs_since_sample_.exchange(0), std::exchange(last_sample_, Now())};
-  offered_ = std::move(offered);
-  has_offer_.notify_one();
+  work_since_sample_ += work;
+  if (!std::bernoulli_distribution(work / work_since_sample_)(random_)) return;
+  if (!offered_) has_offer_.notify_one();
+  offered_ = {query, {parameters.begin(), parameters.end()}, settings, derived.rows_listed(), {run}, work};
 }
 
 void Traffic::Work(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
+  for (Instant next_sample; !stop.stop_requested();) {
     std::unique_lock lock(mutex_);
+    has_offer_.wait_until(lock, stop, next_sample, [] { return false; });
     const auto [due, table] = NextPooling();
     has_offer_.wait_until(lock, stop, due, [&] { return offered_.has_value(); });
     std::optional<Offered> offered = std::exchange(offered_, std::nullopt);
+    if (offered) {
+      offered->spending.runs = std::exchange(work_since_sample_, 0) / offered->work;
+      offered->spending.since = std::exchange(last_sample_, Now());
+    }
     lock.unlock();
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
@@ -64,7 +89,7 @@ void Traffic::Work(const std::stop_token& stop) {
       const Duration before = ThreadCpuTime();
       int pause = kPauseForEachWork;
       Attempt("study a query", [&] { pause = Study(*std::move(offered), cancel) ? kFirstPauseForEachWork : pause; });
-      next_sample_ = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
+      next_sample = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
     }
     if (table != 0 && Now() >= due) Attempt("pool samples", [&] { Pool(table, *cancel); });
   }
@@ -84,7 +109,8 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
       continue;
     OfTable& seen = tables_[table->definition().id];
     Sample& sample = seen.unpooled.emplace_back(scan);
-    sample.scan.rows = std::min(scan.rows, offered.rows_listed[table->definition().id]);
+    sample.scan.rows = RowsSpanned(*table, scan, std::min(scan.rows, offered.rows_listed[table->definition().id]));
+    sample.weight = offered.spending.runs;
     const auto summary = std::ranges::find_if(needs.definitions, [&](const auto& each) {
       return each.need.kind() == catalog::pb::DerivedDefinition::SUMMARY &&
              each.table->definition().id == table->definition().id;
@@ -126,7 +152,7 @@ void Traffic::Pool(catalog::TableId table, const Cancellation& cancel) {
   const bool is_owner = OwnTables(services_.cluster).Has(table);
   pb::PooledSamples pooled = pool_.Add(table, {seen.unpooled, waited, is_owner});
   seen.unpooled.clear();
-  seen.has_enough = pooled.samples_size() >= SamplePool::kKeptSamples;
+  seen.has_enough = pooled.total() >= kEnoughSamples;
   lock.lock();
   // The owner sorts and builds, so it should choose too. But it may have no clients.
   if (HasNewsSince(pooled, seen.total_at_choice) && (is_owner || HasNewsSince(pooled, pooled.total_seen_by_owner())))
@@ -143,13 +169,16 @@ void Traffic::Pool(catalog::TableId table, const Cancellation& cancel) {
   });
 }
 
-double Traffic::CoresSpentOn(catalog::TableId table) {
+double Traffic::ThreadsWantedBy(catalog::TableId table) {
   const std::lock_guard lock(mutex_);
   if (!tables_.contains(table)) return 0;
   const std::deque<Spending>& spendings = tables_.at(table).spendings;
-  std::chrono::duration<double> cpu{};
-  for (const Spending& spending : spendings) cpu += Duration(spending.run->Record().worker_cpu_us() * spending.runs);
-  return cpu / (Now() - spendings.front().since);
+  std::chrono::duration<double> time{};
+  for (const Spending& spending : spendings) {
+    const pb::QueryRecord run = spending.run->Record();
+    time += spending.runs * Duration(std::max(run.worker_cpu_us(), run.elapsed_us()));
+  }
+  return time / (Now() - spendings.front().since);
 }
 
 void Traffic::ChooseFromNews(const std::function<void(catalog::TableId, std::vector<Sample>)>& choose) {

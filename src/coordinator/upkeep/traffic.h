@@ -1,10 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
+#include <random>
 #include <thread>
 
 #include "coordinator/services/services.h"
@@ -13,8 +13,9 @@
 
 namespace varve::coordinator {
 
-// What queries ask of large tables. A few queries a second are bound once more, on a thread of its own, so the others
-// pay nothing. Their samples join those of the other coordinators in the store. Thread-safe.
+// What queries ask of large tables. A thread of its own binds one query once more, and pauses. Of those that come
+// meanwhile it picks one, by chance in proportion to its work, since the dearest queries are rare. The samples join
+// those of the other coordinators in the store. Thread-safe.
 class Traffic {
  public:
   Traffic(const Services& services, store::ObjectStore& store) : services_(services), pool_(store) {}
@@ -27,16 +28,15 @@ class Traffic {
              const sql::SettingValues& settings, const sql::DerivedUse& derived, const std::shared_ptr<QueryRun>& run);
   // Calls `choose` with the latest samples of each table that has had many new ones since that last succeeded.
   void ChooseFromNews(const std::function<void(catalog::TableId, std::vector<Sample>)>& choose);
-  // How many of the workers' cores the queries that read it have lately kept busy.
-  double CoresSpentOn(catalog::TableId table);
+  // How many threads the queries that read it have lately kept busy, or would have if they had not had to wait.
+  double ThreadsWantedBy(catalog::TableId table);
   // Whether no coordinator has seen a query read it for days. Now and then it asks the store.
   bool IsAbandoned(catalog::TableId table);
 
  private:
-  // A sampled run stands for all those since the last.
   struct Spending {
     std::shared_ptr<QueryRun> run;
-    uint64_t runs = 0;
+    double runs = 0;  // That it stands for.
     Instant since;
     bool is_pooled = false;
   };
@@ -46,6 +46,7 @@ class Traffic {
     sql::SettingValues settings;
     std::map<catalog::TableId, uint64_t> rows_listed;
     Spending spending;
+    double work = 0;
   };
   // The lock guards only the last three fields. The others are its own thread's.
   struct OfTable {
@@ -68,12 +69,12 @@ class Traffic {
 
   const Services& services_;
   const SamplePool pool_;
-  std::atomic<Instant> next_sample_;
-  std::atomic<uint64_t> runs_since_sample_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any has_offer_;
   std::optional<Offered> offered_;
+  double work_since_sample_ = 0;
+  std::minstd_rand random_{std::random_device()()};
   Instant last_sample_ = Now();
   std::map<catalog::TableId, OfTable> tables_;  // Only its own thread adds or removes any.
   std::map<catalog::TableId, Instant> in_use_until_;

@@ -36,13 +36,14 @@ constexpr Duration kMostCredit = 30s;
 constexpr double kUrgentShare = 0.02;
 constexpr size_t kThreadsForEachJob = 4;
 constexpr size_t kMostJobsAtOnce = 64;
-// Upkeep hurries for a choice that spares so much of queries that take so many of the cores.
+// Upkeep hurries for a choice that spares so much of queries that want so many of the cores.
 constexpr double kGainToHurry = 0.75;
 constexpr double kBusyShareOfCores = 0.1;
-// With less to gain, a hurry is not renewed, and new files are not urgent.
+// With less to gain, a hurry soon ends, and new files are then not urgent.
 constexpr double kMajorGain = 0.2;
 constexpr double kUnsortedShare = 0.05;
 constexpr Duration kHurry = 5min;
+constexpr Duration kEndOfHurry = 45s;
 constexpr double kCoveredEnough = 0.95;
 constexpr Duration kLongestRetirement = 10min;
 constexpr Duration kFirstPause = 1s;
@@ -65,9 +66,11 @@ uint64_t UnsortedRows(const catalog::Table& table) {
   return rows;
 }
 
-bool IsBeingSorted(const catalog::Table& table) {
-  return static_cast<double>(UnsortedRows(table)) > kUnsortedShare * static_cast<double>(table.row_count());
+double ShareSorted(const catalog::Table& table) {
+  return 1 - static_cast<double>(UnsortedRows(table)) / static_cast<double>(table.row_count() + 1);
 }
+
+bool IsBeingSorted(const catalog::Table& table) { return ShareSorted(table) < 1 - kUnsortedShare; }
 
 // Those of every version that is kept of these tables.
 absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,
@@ -215,8 +218,7 @@ void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const C
   // The table's own order comes first, since it takes no storage and no copy need repeat it.
   Visit visit = VisitOf(table, cancel);
   Transaction ordering(services_.meta, visit.snapshot);
-  const auto order =
-      ChooseOrder(*visit.table, std::ranges::to<std::vector>(samples | std::views::transform(&Sample::scan)));
+  const auto order = ChooseOrder(*visit.table, TypicalScans(samples));
   if (order) {
     ordering.Stage({*order});
     visit.table = ordering.Find(visit.table->definition().name);
@@ -227,8 +229,8 @@ void Upkeep::Choose(catalog::TableId table, std::vector<Sample> samples, const C
     const auto retiring = transitions_[table].retiring;
     lock.unlock();
     const Instant began = Now();
-    Choice choice =
-        SelectDerived(tools, *registry, RequiredFor(tools.table->definition()), retiring, samples, soundings_);
+    Choice choice = SelectDerived(tools, *registry, RequiredFor(tools.table->definition()), retiring, samples,
+                                  ShareSorted(*tools.table), soundings_);
     spdlog::info("weighed {} samples of {} in {}: what is not built yet would spare {:.0f}%", samples.size(),
                  catalog::DisplayName(tools.table->definition().name),
                  std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);
@@ -243,7 +245,7 @@ void Upkeep::HurryIfBusy(const catalog::Table& table) {
   const auto roster = services_.cluster.roster();
   const auto coordinators =
       std::ranges::count(roster->members, placement::pb::Member::COORDINATOR, &placement::pb::Member::role);
-  const bool is_busy = traffic_.CoresSpentOn(table.definition().id) * static_cast<double>(coordinators) >=
+  const bool is_busy = traffic_.ThreadsWantedBy(table.definition().id) * static_cast<double>(coordinators) >=
                        kBusyShareOfCores * static_cast<double>(ThreadsOf(*roster, catalog::kDefaultWarehouse));
   const uint64_t unsorted_rows = IsBeingSorted(table) ? UnsortedRows(table) : 0;
   const std::lock_guard lock(mutex_);
@@ -282,8 +284,10 @@ void Upkeep::Adopt(const BuildTools& tools, const catalog::DerivedFiles& registr
   }
   const std::lock_guard lock(mutex_);
   Transition& transition = transitions_[table.id];
+  if (choice.gain < kMajorGain) transition.hurry_until = std::min(transition.hurry_until, Now() + kEndOfHurry);
+  const bool are_urgent = choice.gain >= kMajorGain || Now() < transition.hurry_until;
   std::erase_if(unbuilt, [&](catalog::DefinitionId id) {
-    return choice.gain >= kMajorGain || (covered[id] > 0 && !transition.minor.contains(id));
+    return are_urgent || (covered[id] > 0 && !transition.minor.contains(id));
   });
   transition.minor = std::move(unbuilt);
   transition.gains = std::move(choice.gains);
@@ -442,9 +446,9 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
         const auto* part = set->PartOf(source);
         if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
       }
-      // Queries that have lost a summary can take all cores, and would then keep it from being mended.
-      const bool mends = !visit.is_complete && is_summary && !job.replaced.empty();
-      job.is_hurried = is_urgent && (is_hurried || mends);
+      // Queries that lack a summary can take all cores, and would then keep it from being built or mended.
+      const bool is_missed = !visit.is_complete && is_summary && (claim.is_chosen || !job.replaced.empty());
+      job.is_hurried = is_urgent ? is_hurried || is_missed : is_missed && transition.minor.contains(set->id);
       tasks.push_back({std::move(job), is_urgent, !claim.is_chosen, build.unserved_rows,
                        transition.gains.contains(set->id) ? transition.gains.at(set->id) : 0});
     }
@@ -462,7 +466,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   // Refreshes never end, so they follow the rows that have no part at all.
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
     return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
-                      task.is_urgent ? task.gain : task.unserved_rows);
+                      task.is_urgent || task.job.is_hurried ? task.gain : 0, task.is_urgent ? 0 : task.unserved_rows);
   });
   return tasks;
 }

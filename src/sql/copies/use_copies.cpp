@@ -35,6 +35,7 @@ constexpr double kGuessedShare = 0.1;
 // Of key sets that were found to touch too many classes.
 constexpr size_t kMostWideSets = 4096;
 constexpr size_t kRangesWorthRemembering = 256;
+constexpr size_t kMostRangesOfFewClasses = 1024;
 
 bool Restricts(const Predicate& condition, catalog::ColumnId column) {
   const auto restricts = [&](const Predicate& child) { return Restricts(child, column); };
@@ -101,6 +102,7 @@ class Chooser {
     };
     std::map<catalog::PartId, Offer> offers = FilesByPart(set);
     derived_.NoteUnused(table_, set, offers.empty() ? "it is not built for these files" : "it would save too little");
+    awaits_copy_ |= offers.empty() && (!looks_up || keys->ranges.size() <= kMostRangesOfFewClasses);
     for (Offer& offer : offers | std::views::values) {
       const catalog::pb::DerivedPart& part = offer.part->stored;
       const pb::CopyFacts& facts = FactsOfCopy(*offer.part);
@@ -121,6 +123,14 @@ class Chooser {
       least = std::min(least, offer.cost / rows);
     }
     return least;
+  }
+
+  // A guess that costs next to nothing.
+  double RowsToRead(double share_of_copy) const {
+    constexpr double kUsualShareOfSortKey = 0.03;
+    const auto& order = table_.options.cluster_by();
+    const bool is_narrow = awaits_copy_ || (!order.empty() && Restricts(*data_.conditions, order[0]));
+    return static_cast<double>(RowsInFiles(data_)) * std::min(share_of_copy, is_narrow ? kUsualShareOfSortKey : 1);
   }
 
   // Takes the offers with the most gain first, each for those of its files that are left.
@@ -244,6 +254,7 @@ class Chooser {
   const catalog::TableDefinition& table_;
   std::vector<Offer> offers_;
   double share_ = 1;
+  bool awaits_copy_ = false;
 };
 
 }  // namespace
@@ -254,6 +265,7 @@ bool UseCopies(DerivedUse& derived, duckdb::LogicalGet& scan, const std::functio
   for (const catalog::DerivedSet* set : derived.SetsFor(table, catalog::pb::DerivedDefinition::SORTED_COPY))
     chooser.Consider(*set);
   const double share = chooser.LeastShare();
+  if (first) derived.NoteWork(chooser.RowsToRead(share));
   if (!first || !first(share)) return chooser.Swap();
   if (share < 1) UseCopies(derived, scan, nullptr);
   return true;

@@ -55,6 +55,9 @@ class DerivedUse {
   void NoteListed(const catalog::Table& table, uint64_t rows);
   // Only of the tables that are large enough to choose derived files for.
   const std::map<catalog::TableId, uint64_t>& rows_listed() const { return rows_listed_; }
+  // A scan would read about so many rows if there were no summaries.
+  void NoteWork(double rows) { work_ += rows; }
+  double work() const { return work_; }
   // A scan of the table reads the set in place of so many of its files.
   void NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files);
   // The reason reads like "it lacks the column price".
@@ -81,6 +84,7 @@ class DerivedUse {
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
   std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
   std::map<catalog::TableId, uint64_t> rows_listed_;
+  double work_ = 0;
   mutable bool was_offered_ = false;
   bool has_given_up_ = false;
 };

@@ -85,6 +85,19 @@ def test_a_summary_serves_until_a_wider_one_is_built_and_takes_no_passing_measur
     assert is_served(cluster, "grown", by_channel)
 
 
+def test_look_ups_of_whole_rows_get_an_index(cluster):
+    cluster.sql(f"CREATE TABLE sought WITH (cluster_by = 'shop', file_rows = 1000000) AS {ROWS}")
+    query = "SELECT * FROM sought WHERE i = {}"
+    with traffic(cluster, lambda rng: query.format(rng.randrange(8_000_000))):
+        wait_until(
+            lambda: cluster.sql("FROM sys.derived WHERE table_name = 'sought' AND rows_covered = 8e6"),
+            "the index",
+            timeout_s=150,
+        )
+    assert chosen_for(cluster, "sought") == ["BY i: min(shop), max(shop)"]
+    wait_until(lambda: is_served(cluster, "sought", query.format(1_234_567)), "its use")
+
+
 def pooled(cluster):
     return [key for key in Bucket(cluster, "varve").list("") if "/meta/samples/" in key]
 

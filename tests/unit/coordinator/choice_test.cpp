@@ -153,6 +153,34 @@ TEST_F(ChoiceTest, ACopyGainsTheColumnsThatTheFirstSamplesLacked) {
   EXPECT_EQ(Choose(), Names{"[2, 3, 4, 5] by 2"});
 }
 
+TEST_F(ChoiceTest, ASampleCountsAsOftenAsItsWeightSays) {
+  Filter(200, 1, {1, 2, 3, 4, 5, 6});
+  Filter(20, 2, {1, 2, 3, 4, 5, 6});
+  for (Sample& sample : samples | std::views::drop(200)) sample.weight = 30;
+  EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 2"});
+}
+
+TEST_F(ChoiceTest, TheGainIncludesASortThatIsStillToCome) {
+  table.options.add_cluster_by(1);
+  Filter(500, 1, {1, 3});
+  EXPECT_EQ(Choose(), Names{});
+  EXPECT_NEAR(gain, 0, 1e-9);
+  situation.share_sorted = 0;
+  EXPECT_EQ(Choose(), Names{});
+  EXPECT_GT(gain, 0.9);
+}
+
+TEST_F(ChoiceTest, LookUpsOfWideRowsHaveAnIndexWhileTheyMatter) {
+  situation.indexes = {{7, Summary("i"), {0.2, 1}}};
+  Filter(1000, 8, {8}, 1);
+  Filter(50, 7, {std::from_range, std::views::iota(1U, 21U)}, 1e-7);
+  EXPECT_EQ(Choose(), Names{"i"});
+  samples.resize(1005);
+  EXPECT_EQ(Choose(), Names{"i"});
+  samples.resize(1001);
+  EXPECT_EQ(Choose(), Names{});
+}
+
 TEST(SpreadTest, RareClassesAddFewCells) {
   const Spread even = SpreadOfSizes(std::array{1000.0, 1e5});
   EXPECT_NEAR(ClassesMet(Crossed(even, SpreadOfSizes(std::array{2.0, 1e5})), 1e5), 2000, 1);

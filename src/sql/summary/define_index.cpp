@@ -1,0 +1,24 @@
+#include "sql/summary/define_index.h"
+
+#include "sql/summary/definitions.h"
+#include "sql/summary/expression_text.h"
+
+namespace varve::sql {
+
+catalog::pb::DerivedDefinition DefineIndex(catalog::ColumnId sought, const catalog::pb::Column& place,
+                                           const catalog::TableDefinition& table) {
+  pb::Summary summary;
+  SummaryKey& key = *summary.add_keys();
+  key.set_column_id(sought);
+  key.set_is_whole(true);
+  for (const auto kind : {Measure::MIN, Measure::MAX}) {
+    Measure& extreme = *summary.add_measures();
+    extreme.set_kind(kind);
+    extreme.set_argument(TextOfColumn(place.id()));
+    extreme.set_type(place.type());
+    extreme.add_column_ids(place.id());
+  }
+  return DefineSummary(std::move(summary), table);
+}
+
+}  // namespace varve::sql
