@@ -49,6 +49,21 @@ char ParseMark(std::string_view option, const std::string& text) {
               option);
 }
 
+// Those that do not say how a file is written.
+bool ApplyToLoad(const std::string& name, const std::string& value, CopyEnd end, CopyFormat& format) {
+  const bool from_store = end == CopyEnd::kFromStore;
+  if (name == "only_new" && from_store) {
+    format.objects.only_new = ParseSwitch(name, value);
+  } else if (name == "forget_deleted" && from_store) {
+    format.objects.forget_others = ParseSwitch(name, value);
+  } else if (name == "mark_loaded" && from_store) {
+    format.objects.mark_loaded = ParseSwitch(name, value);
+  } else {
+    return false;
+  }
+  return true;
+}
+
 // False if the format has no such option.
 bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyFormat& format) {
   const bool has_lines = format.kind != Kind::kBinary && format.kind != Kind::kParquet;
@@ -81,7 +96,7 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
   } else if (name == "ignore_extra_columns" && format.kind != Kind::kBinary && reads) {
     format.ignore_extra_columns = ParseSwitch(name, value);
   } else {
-    return name == "format";
+    return name == "format" || (reads && format.kind != Kind::kIceberg && ApplyToLoad(name, value, end, format));
   }
   return true;
 }
@@ -112,6 +127,9 @@ CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optiona
       throw Error(sqlstate::kNotSupported, "the COPY option {} '{}' is not supported with this format and direction",
                   name, value.value_or(""));
     }
+  }
+  if (format.objects.only_new && format.objects.mark_loaded) {
+    throw Error(sqlstate::kInvalidParameter, "MARK_LOADED reads no object, so it cannot go with ONLY_NEW");
   }
   if (!by_name.contains("escape")) format.escape = format.quote;
   if (!format.delimiter && (!format.header || end == CopyEnd::kToClient)) format.delimiter = ',';

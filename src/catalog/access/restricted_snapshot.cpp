@@ -24,6 +24,9 @@ class RestrictedSnapshot final : public Snapshot {
   Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
   std::optional<KnownRequest> FindRequest(const std::string& id) override { return base_->FindRequest(id); }
   std::optional<Version> FindLoad(TableId table, uint64_t file) override { return base_->FindLoad(table, file); }
+  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
+    return base_->ObjectsOf(table);
+  }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
   void EndLookups() override { base_->EndLookups(); }

@@ -102,6 +102,7 @@ void Collect(State& state) {
   state.has_more_garbage = garbage.full();
   state.files.Release(std::move(garbage.dead.ids));
   state.files.Release(std::move(garbage.dead.masked_data));
+  state.object_records.EraseTablesIf([&](TableId id) { return !state.tables.Find(id); });
   CollectDerived(state, holds);
 }
 

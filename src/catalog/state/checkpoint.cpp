@@ -21,6 +21,7 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   state.history.Save(*head.mutable_history(), blobs);
   state.requests.Save(*head.mutable_requests(), blobs);
   state.loaded_files.Save(*head.mutable_loaded_files(), blobs);
+  state.object_records.Save(head, blobs);
   if (state.old_view_sources) state.old_view_sources->Save(*head.mutable_old_view_sources());
   if (state.derived->revision() > 0) state.derived->Save(*head.mutable_derived());
   return head;
@@ -57,6 +58,7 @@ Catalog Catalog::Load(const Blobs& blobs) {
   DateGrants(state);
   state.requests = Requests(head.requests(), blobs);
   state.loaded_files = LoadedFiles(head.loaded_files(), blobs);
+  state.object_records = ObjectRecords(head, blobs);
   if (head.has_old_view_sources()) state.old_view_sources = std::make_shared<OldViewSources>(head.old_view_sources());
   state.derived = std::make_shared<DerivedFiles>(head.derived());
   return catalog;

@@ -91,6 +91,12 @@ class LatestState final : public DraftBase {
     return table ? table->CompactionAt(at) : std::nullopt;
   }
 
+  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const override {
+    return state_.object_records.Of(table.id);
+  }
+
+  size_t CountRecordedObjects() const override { return state_.object_records.CountEntries(); }
+
  private:
   const State& state_;
 };
@@ -184,6 +190,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     row.set_table_id(state.tables.Apply(change, version, write.rules()));
     if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
+    if (change.objects) state.object_records.Set(row.table_id(), change.objects);
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
     row.set_rows_removed(change.rows_removed);

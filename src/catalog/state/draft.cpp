@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "catalog/access/access_draft.h"
 #include "catalog/access/policies.h"
+#include "catalog/files/object_record.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
 #include "catalog/tables/column_trail.h"
@@ -170,6 +171,9 @@ class Drafter {
     const Version epoch = change.definition.epoch;
     RestoreTies(change.definition, source->definition(), restore.version());
     change.Restore(source->files());
+    if (const auto past = base_.ObjectsOf(source->definition()); past || ObjectsOf(change)) {
+      recorder().Restore(ObjectsToChange(change), past ? past->At(restore.version()) : ObjectRecord());
+    }
     RestoreColumns(change, source->definition());
     if (!is_foreign && change.definition.epoch == epoch) return;
     access_.OnColumnsReplaced(change);
@@ -222,6 +226,7 @@ class Drafter {
     if (operation.has_append() || operation.has_rewrite() || operation.has_set_columns()) RequireSameColumns(change);
     if (operation.has_append()) change.Append(operation.append().files(), born);
     change.fingerprints.append_range(operation.append().fingerprints());
+    if (operation.append().has_objects()) RecordObjects(change, operation.append().objects());
     if (operation.has_truncate()) change.Truncate();
     if (operation.has_set_options()) SetOptions(change, operation.set_options());
     if (operation.has_set_columns()) AlterColumns(change, operation.set_columns());
@@ -233,6 +238,31 @@ class Drafter {
                      [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
     }
     if (operation.has_restore()) RestoreTable(change, operation.restore());
+  }
+
+  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableChange& change) const {
+    return change.objects || !change.base ? change.objects : base_.ObjectsOf(change.base->definition());
+  }
+
+  ObjectRecord& ObjectsToChange(TableChange& change) const {
+    const auto before = ObjectsOf(change);
+    const auto copy = std::make_shared<ObjectRecord>(before ? *before : ObjectRecord());
+    change.objects = copy;
+    return *copy;
+  }
+
+  ObjectRecorder& recorder() {
+    return recorder_ ? *recorder_ : recorder_.emplace(base_.CountRecordedObjects(), version_);
+  }
+
+  void RecordObjects(TableChange& change, const pb::ObjectChange& objects) {
+    // Another load may have taken one of them before it was deleted and forgotten.
+    const auto committed = change.base ? base_.ObjectsOf(change.base->definition()) : nullptr;
+    if (objects.must_be_new() && committed && base_.is_commit() && committed->last_forgot() > writer_saw_) {
+      throw Error(sqlstate::kWriteConflict, "table \"{}\" forgot some objects meanwhile; nothing was committed",
+                  change.definition.name.name);
+    }
+    recorder().Load(ObjectsToChange(change), objects);
   }
 
   void SetRowSecurity(TableChange& change, const pb::RowSecurity& security) {
@@ -385,6 +415,8 @@ class Drafter {
     if (!clone.undrop()) definition.options.clear_row_security();
     TableChange& change = Create(std::move(definition));
     change.Restore(past ? past->files() : FilesAsSeen(*own));
+    change.objects = past ? base_.ObjectsOf(past->definition()) : ObjectsOf(*own);
+    if (past && change.objects) change.objects = std::make_shared<ObjectRecord>(change.objects->At(clone.version()));
     if (clone.undrop()) {
       change.undrops = clone.source().id();
       Retie(ViewTies::Dropped(change.undrops), ViewTies::Live(change.definition.name));
@@ -443,6 +475,7 @@ class Drafter {
   Lineages lineages_;
   Draft draft_;
   AccessDraft access_;
+  std::optional<ObjectRecorder> recorder_;
   std::deque<TableChange> changes_;
   std::map<NameKey, TableChange*> named_;  // Null for a name that is known to be free.
   const TableChange* last_dropped_ = nullptr;

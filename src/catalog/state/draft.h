@@ -35,6 +35,10 @@ class DraftBase {
   virtual std::shared_ptr<const Table> Current(const TableName& name) const = 0;
   virtual std::shared_ptr<const Table> Past(TableId table, Version at) const = 0;
   virtual std::optional<Compaction> CompactionAt(TableId table, Version at) const = 0;
+  // Null for none.
+  virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const = 0;
+  // Of all tables. Only a commit is held to their bound.
+  virtual size_t CountRecordedObjects() const { return 0; }
 };
 
 class Drafter;

@@ -248,6 +248,12 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     return state().loaded_files.Find(table, fingerprint);
   }
 
+  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
+    const std::lock_guard lock(shared_->mutex);
+    const auto newest = state().object_records.Of(table.id);
+    return newest ? std::make_shared<ObjectRecord>(newest->At(view_.version)) : nullptr;
+  }
+
  private:
   const State& state() const { return shared_->catalog.state(); }
 

@@ -8,6 +8,7 @@
 #include "catalog/derived/derived_files.h"
 #include "catalog/files/file_fates.h"
 #include "catalog/files/loaded_files.h"
+#include "catalog/files/object_record.h"
 #include "catalog/state/requests.h"
 #include "catalog/tables/leases.h"
 #include "catalog/tables/old_view_sources.h"
@@ -32,6 +33,7 @@ struct State {
   PackedQueue<pb::HistoryRecord> history;
   Requests requests;
   LoadedFiles loaded_files;
+  ObjectRecords object_records;
   std::shared_ptr<const OldViewSources> old_view_sources;  // Null until this release opens its first lease.
 
   void SetWarehouses(std::vector<pb::Warehouse> changed) {

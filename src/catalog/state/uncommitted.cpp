@@ -25,6 +25,9 @@ class SnapshotBase final : public DraftBase {
     return snapshot_.FindTableById(table, at);
   }
   std::optional<Compaction> CompactionAt(TableId, Version) const override { return std::nullopt; }
+  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const override {
+    return snapshot_.ObjectsOf(table);
+  }
 
   std::vector<TableName> Names() const override {
     std::vector<TableName> names;
@@ -55,6 +58,7 @@ class UncommittedSnapshot final : public Snapshot {
       if (change.base) changed_.try_emplace(KeyOf(change.base->definition().name));
       if (change.dropped) continue;
       if (change.base) committed_names_[change.definition.id] = change.base->definition().name;
+      if (change.objects) objects_[{change.definition.id, KeyOf(change.definition.name)}] = change.objects;
       changed_[KeyOf(change.definition.name)] =
           MakeTable(std::make_shared<TableDefinition>(change.definition), std::move(change.files));
     }
@@ -97,6 +101,11 @@ class UncommittedSnapshot final : public Snapshot {
     return at == kStaged ? FindNow(name) : base_->FindTable(name, at);
   }
 
+  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
+    const auto staged = objects_.find({table.id, KeyOf(table.name)});
+    return staged == objects_.end() ? base_->ObjectsOf(table) : staged->second;
+  }
+
   std::vector<TableDefinition> ListObjects(Version at) override {
     if (at != kStaged) return base_->ListObjects(at);
     std::vector<TableDefinition> objects = ListNow();
@@ -127,6 +136,7 @@ class UncommittedSnapshot final : public Snapshot {
   const std::shared_ptr<Snapshot> base_;
   std::map<NameKey, std::shared_ptr<const Table>> changed_;  // Null if dropped or renamed.
   std::map<TableId, TableName> committed_names_;
+  std::map<std::pair<TableId, NameKey>, std::shared_ptr<const ObjectRecord>> objects_;
   const std::vector<pb::Warehouse> first_warehouses_;
   std::vector<pb::Warehouse> warehouses_;
   std::shared_ptr<const Users> users_;

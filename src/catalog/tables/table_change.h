@@ -42,7 +42,8 @@ struct TableChange {
   TableFiles files;
   IdList references;  // One for each object of each entry that the index has gained.
   std::vector<std::string> labels;
-  std::vector<uint64_t> fingerprints;  // Of the files that were loaded.
+  std::vector<uint64_t> fingerprints;           // Of the files that were loaded.
+  std::shared_ptr<const ObjectRecord> objects;  // Null if it is unchanged.
   bool redefined = false;
   bool dropped = false;
   bool changes_rows = false;

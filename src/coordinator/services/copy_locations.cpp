@@ -200,6 +200,15 @@ std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location&
 }
 
 Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel) const {
+  Listing listing = ListAny(pattern, cancel);
+  if (listing.objects.empty()) {
+    throw Error(sqlstate::kMissingFile, "no object matches {}{}", pattern,
+                listing.notice ? ": " + *listing.notice : "");
+  }
+  return listing;
+}
+
+Listing CopyLocations::ListAny(std::string_view pattern, const Cancellation& cancel) const {
   const Location wanted = Location::Parse(pattern);
   const Location fixed_part{wanted.bucket, wanted.key.substr(0, wanted.key.find_first_of("*?"))};
   const auto holds = [&](const Location& folder) { return folder.bucket == wanted.bucket && folder.Holds(fixed_part); };
@@ -214,10 +223,6 @@ Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel
     allowed_from = std::min(allowed_from, folder.key.size());
   }
   Search(listing, database, allowed_from, cancel).Run();
-  if (listing.objects.empty()) {
-    throw Error(sqlstate::kMissingFile, "no object matches {}{}", pattern,
-                listing.notice ? ": " + *listing.notice : "");
-  }
   std::vector<ObjectInfo*> untagged;
   for (ObjectInfo& object : listing.objects) {
     if (object.etag.empty() && object.bytes > 0) untagged.push_back(&object);

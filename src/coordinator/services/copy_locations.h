@@ -48,6 +48,8 @@ struct CopyLocations {
   // The objects that `pattern` matches. Throws 42501 for a pattern outside the allowed folders, 58P01 if nothing
   // matches, 0A000 for the files of a table format, and 55000 for a wildcard over an unfinished export.
   Listing List(std::string_view pattern, const Cancellation& cancel) const;
+  // The same, but it may be empty.
+  Listing ListAny(std::string_view pattern, const Cancellation& cancel) const;
   // Throws 42501 unless `target` lies in a folder for exports.
   std::shared_ptr<store::ObjectStore> OpenForExport(const Location& target) const;
 

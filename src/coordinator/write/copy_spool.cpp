@@ -3,6 +3,7 @@
 #include "base/crypto.h"
 #include "base/hash.h"
 #include "base/in_parallel.h"
+#include "coordinator/copy/new_objects.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/settings/settings.h"
 #include "load/sources/fetch.h"
@@ -40,36 +41,61 @@ CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, s
   }
 }
 
+CopySpool::~CopySpool() { Clear(); }
+
 // Freeing gigabytes takes one thread a good part of a second, which the client would wait for.
-CopySpool::~CopySpool() {
+void CopySpool::Clear() {
   options_.head_start.reset();
   InParallel(files_.size(), kFileThreads, [this](size_t file, size_t) {
     std::error_code ignored;
     std::filesystem::remove(files_[file].path, ignored);
   });
+  files_.clear();
+  fingerprints_.clear();
+  bulk_.reset();
 }
 
 void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
                      const EarlyStart& start_early) {
+  if (depends_on_table()) return;
   if (location_) {
     Listing listing = locations.List(*location_, cancel);
-    CheckFileCount(listing.objects.size());
-    notice_ = listing.notice;
-    if (listing.bytes() >= kLeastBulkBytes) {
-      for (const store::ObjectInfo& object : listing.objects) {
-        digest_ = Sha256(fmt::format("{}{:?} {} {}", digest_, object.key, object.bytes, object.etag));
-      }
-      bulk_ = std::move(listing);
-      return;
-    }
-    Download(listing, cancel);
-  } else if (options_.format.kind == pgtypes::CopyFormat::Kind::kBundle) {
+    objects_ = RecordOf(listing);
+    digest_ = Take(std::move(listing), cancel);
+    return;
+  }
+  if (options_.format.kind == pgtypes::CopyFormat::Kind::kBundle) {
     ReadBundle(source, start_early);
   } else {
     File file = AddFile("stdin");
     while (const auto data = source()) file.Write(*data);
   }
   digest_ = TakeFingerprints();
+}
+
+void CopySpool::FillFor(const catalog::ObjectRecord* record, const CopyLocations& locations, const Cancellation& cancel,
+                        const load::Notify& notify) {
+  Clear();
+  Listing listing =
+      options_.format.objects.mark_loaded ? locations.List(*location_, cancel) : locations.ListAny(*location_, cancel);
+  objects_ = ChooseObjects(listing, record, options_.format.objects, notify);
+  options_.is_share = true;
+  Take(std::move(listing), cancel);
+}
+
+std::string CopySpool::Take(Listing listing, const Cancellation& cancel) {
+  CheckFileCount(listing.objects.size());
+  notice_ = listing.notice;
+  if (listing.bytes() < kLeastBulkBytes) {
+    Download(listing, cancel);
+    return TakeFingerprints();
+  }
+  std::string digest;
+  for (const store::ObjectInfo& object : listing.objects) {
+    digest = Sha256(fmt::format("{}{:?} {} {}", digest, object.key, object.bytes, object.etag));
+  }
+  bulk_ = std::move(listing);
+  return digest;
 }
 
 void CopySpool::FetchBulk(const Cancellation& cancel) {

@@ -30,6 +30,13 @@ class CopySpool {
   // much.
   void Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
             const EarlyStart& start_early = {});
+  // Whether the objects to read depend on those that the table has had. Fill then does nothing, the digest stays empty,
+  // and FillFor is due for each snapshot.
+  bool depends_on_table() const { return options_.format.objects != pgtypes::CopyFormat::Objects(); }
+  void FillFor(const catalog::ObjectRecord* record, const CopyLocations& locations, const Cancellation& cancel,
+               const load::Notify& notify);
+  // For the table's record.
+  const catalog::pb::ObjectChange& objects() const { return objects_; }
 
   // What Fill has left in the store, for the workers.
   const std::optional<Listing>& bulk() const { return bulk_; }
@@ -48,6 +55,9 @@ class CopySpool {
   const std::vector<uint64_t>& fingerprints() const { return fingerprints_; }
 
  private:
+  void Clear();
+  // Reads the objects or leaves them for the workers, and returns their digest.
+  std::string Take(Listing listing, const Cancellation& cancel);
   void ReadBundle(const pgwire::CopySource& source, const EarlyStart& start_early);
   void Download(const Listing& listing, const Cancellation& cancel);
   // Returns their digest.
@@ -62,6 +72,7 @@ class CopySpool {
   std::optional<std::string> notice_;
   std::string digest_;
   std::vector<uint64_t> fingerprints_;
+  catalog::pb::ObjectChange objects_;
 };
 
 }  // namespace varve::coordinator

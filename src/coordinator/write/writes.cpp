@@ -168,7 +168,12 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   if (table && table->options.has_row_rule())
     throw Error(sqlstate::kNotSupported, "COPY FROM is not supported under row policies; use INSERT");
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
+  if (spool_->depends_on_table()) {
+    spool_->FillFor(transaction_.snapshot()->ObjectsOf(*table).get(), tools_.services.copy_locations, cancel_, notify);
+  }
   if (spool_->notice()) notify(*spool_->notice());
+  const bool changes_record = spool_->objects().ByteSizeLong() > 0;
+  if (spool_->depends_on_table() && !changes_record) return 0;
   if (!table) {
     table = {.name = transaction_.NewName(statement.table),
              .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options(), notify)};
@@ -191,6 +196,7 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
     loaded.fingerprints = spool_->fingerprints();
   }
   operations.push_back(Append(*table, "LOAD", loaded.files));
+  if (changes_record) *operations.back().mutable_append()->mutable_objects() = spool_->objects();
   if (!loaded.files.empty()) {
     operations.back().mutable_append()->mutable_fingerprints()->Assign(loaded.fingerprints.begin(),
                                                                        loaded.fingerprints.end());
