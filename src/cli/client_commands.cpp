@@ -59,6 +59,11 @@ void AddLoad(CLI::App& program) {
   add_copy_option("--empty-rows", "empty_rows", "What a CSV row of nothing but delimiters is [default: an error]")
       ->type_name("skip|null");
   add_copy_option("--encoding", "encoding", "Of CSV, such as windows-1252 [default: utf-8]")->type_name("NAME");
+  add_copy_option("--filename-column", "filename_column", "The column that gets each row's file name")
+      ->type_name("NAME");
+  add_copy_option("--rejects-table", "rejects_table", "Set bad rows aside there [default: an error]")
+      ->type_name("NAME");
+  add_copy_option("--reject-limit", "reject_limit", "Fail if more rows are bad [default: 100000]")->type_name("N");
   const auto add_switch = [&](const std::string& flag, const std::string& option, bool on, const std::string& help) {
     const auto keep = [arguments, option, on] { arguments->copy_options[option] = fmt::to_string(on); };
     return command.add_flag_callback(flag, keep, help);
@@ -71,7 +76,8 @@ void AddLoad(CLI::App& program) {
   add_switch("--single-line", "multiline", false, "Each line of CSV is a row, and a stray quote is text")
       ->excludes(multiline);
   command.add_option("TABLE", arguments->table, "Created if it is missing")->required();
-  command.add_option("FILE", arguments->files, "Parquet, CSV with a header, or a folder of them")->required();
+  command.add_option("FILE", arguments->files, "Parquet, CSV with a header, JSON lines, or a folder of them")
+      ->required();
   command.callback([arguments] {
     ExitIfFailed(RunLoad(arguments->destination.Dsn(), arguments->table, arguments->files, arguments->request_id,
                          arguments->copy_options));

@@ -205,7 +205,7 @@ Turns::Turn Loader::AwaitRoomForSort(const Cancellation& cancel) {
 }
 
 std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& table, const InputOptions& options) {
-  if (!LoadsAreSorted(table.options)) return nullptr;
+  if (!LoadsAreSorted(table.options) || !options.format.rejects_table.empty()) return nullptr;
   const SortingHeadStart::Tools tools{state_->database, state_->folders, state_->large_loads,
                                       state_->resources.encoders, state_->sort_limits};
   return std::make_shared<SortingHeadStart>(tools, table, options);
@@ -245,12 +245,19 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
         throw;
       }
     }
-    const std::vector<SourceFile> sources = state_->Open(session, files, options, target.table.columns, dir);
-    const std::vector<std::string> queries = SelectSql(sources, target.table.columns);
+    std::vector<SourceFile> sources = state_->Open(session, files, options, target.table.columns, dir);
+    std::vector<std::string> queries = SelectSql(sources, target.table.columns);
     notice_unmatched(sources);
     if (sources.empty()) return std::vector<catalog::pb::NewFile>();
     const auto turn = state_->TurnIfLarge(sources, target.table.columns, cancel);
     const VectorAllowance::Grant room(state_->vectors, std::max(MostColumns(sources), target.table.columns.size()));
+    if (options.rejects) {
+      const size_t threads = turn ? state_->sort_limits.threads : 1;
+      session.InParallel(sources.size(), threads, [&](size_t file, size_t, LoadSession& own) {
+        SetAsideBadRows(own, sources[file], target.table.columns, *options.rejects);
+      });
+      queries = SelectSql(sources, target.table.columns);
+    }
     try {
       const bool sorts = LoadsAreSorted(target.table.options);
       return embedded::IntoDuckDb([&] {

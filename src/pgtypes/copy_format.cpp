@@ -1,6 +1,7 @@
 #include "pgtypes/copy_format.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <map>
@@ -27,6 +28,7 @@ Kind ParseKind(const std::string& name, CopyEnd end) {
   if (name == "csv") return Kind::kCsv;
   if (name == "binary") return Kind::kBinary;
   if (name == "parquet") return Kind::kParquet;
+  if ((name == "json" || name == "jsonl" || name == "ndjson") && end != CopyEnd::kToClient) return Kind::kJson;
   if (name == "bundle" && end == CopyEnd::kFromClient) return Kind::kBundle;
   throw Error(sqlstate::kNotSupported, "this kind of COPY has no format \"{}\"", name);
 }
@@ -52,7 +54,16 @@ char ParseMark(std::string_view option, const std::string& text) {
 // Those that do not say how a file is written.
 bool ApplyToLoad(const std::string& name, const std::string& value, CopyEnd end, CopyFormat& format) {
   const bool from_store = end == CopyEnd::kFromStore;
-  if (name == "only_new" && from_store) {
+  const bool can_reject = format.kind != Kind::kText && format.kind != Kind::kBinary;
+  if (name == "filename_column" && !value.empty()) {
+    format.filename_column = value;
+  } else if (name == "rejects_table" && can_reject && !value.empty()) {
+    format.rejects_table = value;
+  } else if (name == "reject_limit" && can_reject) {
+    if (!absl::SimpleAtoi(value, &format.reject_limit) || format.reject_limit > CopyFormat::kMostRejects) {
+      throw Error(sqlstate::kInvalidParameter, "REJECT_LIMIT must be from 0 to {}", CopyFormat::kMostRejects);
+    }
+  } else if (name == "only_new" && from_store) {
     format.objects.only_new = ParseSwitch(name, value);
   } else if (name == "forget_deleted" && from_store) {
     format.objects.forget_others = ParseSwitch(name, value);
@@ -66,7 +77,7 @@ bool ApplyToLoad(const std::string& name, const std::string& value, CopyEnd end,
 
 // False if the format has no such option.
 bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyFormat& format) {
-  const bool has_lines = format.kind != Kind::kBinary && format.kind != Kind::kParquet;
+  const bool has_lines = format.kind != Kind::kBinary && format.kind != Kind::kParquet && format.kind != Kind::kJson;
   const bool has_quotes = has_lines && format.kind != Kind::kText;
   const bool reads = end != CopyEnd::kToClient;
   if (name == "header" && has_lines) {
@@ -90,7 +101,7 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
   } else if (name == "encoding") {
     const bool is_utf8 = Lowercase(value) == "utf8" || Lowercase(value) == "utf-8";
     format.encoding = is_utf8 ? "UTF8" : value;
-    return is_utf8 || (has_lines && reads);
+    return is_utf8 || ((has_lines || format.kind == Kind::kJson) && reads);
   } else if (name == "decimal_comma" && has_lines && reads) {
     format.decimal_comma = ParseSwitch(name, value);
   } else if (name == "ignore_extra_columns" && format.kind != Kind::kBinary && reads) {
@@ -127,6 +138,9 @@ CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optiona
       throw Error(sqlstate::kNotSupported, "the COPY option {} '{}' is not supported with this format and direction",
                   name, value.value_or(""));
     }
+  }
+  if (by_name.contains("reject_limit") && format.rejects_table.empty()) {
+    throw Error(sqlstate::kInvalidParameter, "REJECT_LIMIT needs a REJECTS_TABLE for the bad rows");
   }
   if (format.objects.only_new && format.objects.mark_loaded) {
     throw Error(sqlstate::kInvalidParameter, "MARK_LOADED reads no object, so it cannot go with ONLY_NEW");

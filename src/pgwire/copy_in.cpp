@@ -9,7 +9,8 @@ CopyIn::CopyIn(const sql::CopyIn& statement, Session& session, Channel& channel,
     : statement_(statement), session_(session), channel_(channel), interrupt_(interrupt) {
   // psql looks for lines, and for an end marker among them, unless it is told that the data is binary.
   using enum pgtypes::CopyFormat::Kind;
-  if (statement.format.kind != kText && statement.format.kind != kCsv) format_ = pgtypes::Format::kBinary;
+  if (statement.format.kind != kText && statement.format.kind != kCsv && statement.format.kind != kJson)
+    format_ = pgtypes::Format::kBinary;
   if (statement.format.kind == kBinary && !statement.location && !channel_.out.encoding().is_utf8()) {
     throw Error(sqlstate::kNotSupported, "COPY FROM STDIN in the binary format needs client_encoding UTF8");
   }

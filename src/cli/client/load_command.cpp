@@ -1,6 +1,5 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <regex>
@@ -8,6 +7,7 @@
 #include "base/files.h"
 #include "cli/client/commands.h"
 #include "cli/client/pg_client.h"
+#include "cli/client/progress_bar.h"
 #include "coordinator/write/bundle.h"
 #include "load/sources/folders.h"
 #include "load/sources/table_formats.h"
@@ -16,33 +16,6 @@ namespace varve::cli {
 namespace {
 
 constexpr size_t kPieceBytes = size_t{256} << 10;
-
-// Draws on standard error if that is a terminal, and leaves nothing behind.
-class ProgressBar {
- public:
-  explicit ProgressBar(uint64_t total_bytes) : total_(std::max<uint64_t>(total_bytes, 1)) {}
-  ProgressBar(const ProgressBar&) = delete;
-  ~ProgressBar() { Draw(""); }
-
-  void Advance(uint64_t bytes) {
-    constexpr uint64_t kWidth = 40;
-    sent_ = std::min(sent_ + bytes, total_);
-    const uint64_t percent = sent_ * 100 / total_;
-    if (std::exchange(drawn_percent_, percent) == percent) return;
-    Draw(fmt::format("[{:<{}}] {:3}% of {:.1f} MB{}", std::string(percent * kWidth / 100, '#'), kWidth, percent,
-                     total_ / double{1 << 20}, percent == 100 ? ", committing" : ""));
-  }
-
- private:
-  void Draw(std::string_view line) const {
-    if (visible_) fmt::print(stderr, "\r\x1b[K{}", line);
-  }
-
-  const bool visible_ = isatty(STDERR_FILENO) != 0;
-  const uint64_t total_;
-  uint64_t sent_ = 0;
-  std::optional<uint64_t> drawn_percent_;
-};
 
 // Looks for a log in every folder above the files, since a shell's * passes over hidden ones.
 void RefuseTableFormats(const std::vector<std::filesystem::path>& files) {
@@ -86,7 +59,7 @@ bool IsJobHistory(const std::filesystem::path& file) {
   return ("/" + file.native()).contains("/_logs/history") && !load::HasDataEnding(file.native());
 }
 
-// Such as _SUCCESS, but not _late.csv.zst.
+// Such as _SUCCESS, but not _late.csv.xz.
 bool IsMarker(const std::filesystem::path& file) {
   const std::string name = file.filename();
   return name.starts_with('_') && load::IsBookkeeping(name) && !load::HasDataEnding(file.stem().native());
@@ -205,7 +178,7 @@ int RunLoad(const std::string& dsn, const std::string& table, const std::vector<
             const std::optional<std::string>& request_id, const std::map<std::string, std::string>& copy_options) {
   return ReportFailure([&] {
     const std::vector<std::filesystem::path> files = FindFiles(paths);
-    std::optional<ProgressBar> progress(TotalBytes(files));
+    const uint64_t total_bytes = TotalBytes(files);
     PgClient client(dsn);
     // In one message with the COPY, since a pooler may reset or swap the connection between two.
     const std::string set_id =
@@ -217,6 +190,7 @@ int RunLoad(const std::string& dsn, const std::string& table, const std::vector<
     if (PQresultStatus(client.Next().get()) != PGRES_COPY_IN) {
       throw Error(sqlstate::kProtocolViolation, "the server did not ask for the data");
     }
+    std::optional<ProgressBar> progress(total_bytes);
     for (const auto& path : files) SendFile(client, path, *progress);
     const std::string tag = Commit(client, request_id.has_value());
     progress.reset();

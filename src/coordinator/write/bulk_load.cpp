@@ -7,6 +7,7 @@
 #include "base/in_parallel.h"
 #include "exec/executor.h"
 #include "exec/write/store_input.h"
+#include "load/support/rejects.h"
 #include "schedule/balancer.h"
 
 namespace varve::coordinator {
@@ -64,6 +65,17 @@ sql::Fragment FragmentOf(exec::pb::WritePlan plan, const Listing& listing, Share
   return fragment;
 }
 
+// Each share has kept to the limit, but all together may not.
+void TakeRejects(const exec::pb::Written& written, const load::InputOptions& options) {
+  for (const exec::pb::Written::Reject& reject : written.rejects()) {
+    try {
+      options.rejects->Add({reject.file(), reject.line(), reject.cause(), reject.content()});
+    } catch (const Error& error) {
+      throw Error(error.code(), "{}: {}", reject.file(), error.what());
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> ReadyWorkers(const Services& services, const std::string& warehouse) {
@@ -91,6 +103,7 @@ Loaded LoadOnWorkers(sql::Exchange& exchange, std::span<const std::string> worke
     lock.unlock();
     results[share] = AwaitWritten(*batches);
     if (results[share].has_changed_object()) FailChanged(results[share].changed_object());
+    TakeRejects(results[share], options);
   });
 
   Loaded loaded;

@@ -36,7 +36,7 @@ CopySpool::CopySpool(const sql::CopyIn& statement, const std::map<std::string, s
   if (const auto zone = settings.find(sql::kTimeZoneSetting); zone != settings.end()) options_.time_zone = zone->second;
   using enum pgtypes::CopyFormat::Kind;
   pgtypes::CopyFormat& format = options_.format;
-  if (!location_ && (format.kind == kText || format.kind == kCsv) && format.encoding.empty()) {
+  if (!location_ && (format.kind == kText || format.kind == kCsv || format.kind == kJson) && format.encoding.empty()) {
     format.encoding = settings.at(kClientEncodingSetting);
   }
 }

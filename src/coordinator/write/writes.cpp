@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "catalog/names.h"
 #include "catalog/stored_places.h"
+#include "coordinator/copy/rejects_table.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/bulk_load.h"
@@ -164,9 +165,9 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   std::vector<Operation> operations;
   std::optional<TableDefinition> table = spool_->may_create_table() && !Find(statement.table)
                                              ? std::nullopt
-                                             : std::optional(Require(statement.table, "LOAD"));
-  if (table && table->options.has_row_rule())
-    throw Error(sqlstate::kNotSupported, "COPY FROM is not supported under row policies; use INSERT");
+                                             : std::optional(RequireToLoad(statement.table));
+  const auto rejects_table =
+      statement.rejects_table.transform([&](const auto& name) { return RequireRejectsTable(name); });
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
   if (spool_->depends_on_table()) {
     spool_->FillFor(transaction_.snapshot()->ObjectsOf(*table).get(), tools_.services.copy_locations, cancel_, notify);
@@ -174,24 +175,25 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   if (spool_->notice()) notify(*spool_->notice());
   const bool changes_record = spool_->objects().ByteSizeLong() > 0;
   if (spool_->depends_on_table() && !changes_record) return 0;
+  load::InputOptions options = spool_->options();
+  load::Rejects rejects(options.format.reject_limit);
+  if (rejects_table) options.rejects = &rejects;
   if (!table) {
     table = {.name = transaction_.NewName(statement.table),
-             .columns = loader_.InferColumns(spool_->files(), cancel_, spool_->options(), notify)};
+             .columns = loader_.InferColumns(spool_->files(), cancel_, options, notify)};
+    rejects.Take();  // The load finds them again.
     notify(CreationNotice(*table));
     operations.push_back(Create(*table));
   }
-  sql::ClockDefaults defaults(tools_.services.engine, tools_.new_context);
-  for (catalog::pb::Column& column : table->columns) defaults.Evaluate(column);
   const std::vector<std::string> workers = ReadyWorkers(tools_.services, tools_.warehouse);
   if (spool_->bulk() && workers.empty()) spool_->FetchBulk(cancel_);
   Loaded loaded;
   if (spool_->bulk()) {
     const FileNames::Ticket ticket(tools_.services.file_names, transaction_.upload());
-    loaded = LoadOnWorkers(*tools_.new_context().exchange, workers, *spool_->bulk(), PlanOf(*table, ticket),
-                           spool_->options(), notify);
+    loaded = LoadOnWorkers(*tools_.new_context().exchange, workers, *spool_->bulk(), PlanOf(*table, ticket), options,
+                           notify);
   } else {
-    loaded.files =
-        loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, spool_->options(), notify);
+    loaded.files = loader_.WriteFiles(spool_->files(), Target(transaction_, *table), cancel_, options, notify);
     loaded.input_names.append_range(spool_->files() | std::views::transform(&load::InputFile::name));
     loaded.fingerprints = spool_->fingerprints();
   }
@@ -202,8 +204,32 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
                                                                        loaded.fingerprints.end());
     NoticeRepeats(loaded.input_names, loaded.fingerprints, table->id, transaction_.committed(), notify);
   }
+  if (const auto bad = rejects.Take(); !bad.empty()) operations.push_back(AppendRejects(*rejects_table, bad));
   transaction_.Stage(std::move(operations));
   return CountRows(loaded.files);
+}
+
+TableDefinition StatementWriter::RequireToLoad(const catalog::TableName& name) const {
+  TableDefinition table = Require(name, "LOAD");
+  if (table.options.has_row_rule())
+    throw Error(sqlstate::kNotSupported, "COPY FROM is not supported under row policies; use INSERT");
+  sql::ClockDefaults defaults(tools_.services.engine, tools_.new_context);
+  for (catalog::pb::Column& column : table.columns) defaults.Evaluate(column);
+  return table;
+}
+
+TableDefinition StatementWriter::RequireRejectsTable(const catalog::TableName& name) {
+  if (!Find(name)) Stage(sql::CreateTable{.table = name, .columns = RejectsColumns()});
+  TableDefinition table = RequireToLoad(name);
+  CheckRejectsTable(table);
+  return table;
+}
+
+Operation StatementWriter::AppendRejects(const TableDefinition& table, std::span<const load::Reject> rejects) {
+  const ScratchPool::Loan dir(tools_.services.spool_folders);
+  tools_.notices.push_back(fmt::format("{} bad row{} set aside in \"{}\"", rejects.size(),
+                                       rejects.size() > 1 ? "s are" : " is", catalog::DisplayName(table.name)));
+  return Append(table, "LOAD", WriteRejects(rejects, Target(transaction_, table), loader_, dir.path(), cancel_));
 }
 
 uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {

@@ -8,6 +8,7 @@
 #include "coordinator/write/copy_spool.h"
 #include "coordinator/write/row_change.h"
 #include "load/loader.h"
+#include "load/support/rejects.h"
 #include "sql/statement.h"
 
 namespace varve::coordinator {
@@ -34,6 +35,11 @@ class StatementWriter {
   std::optional<catalog::TableDefinition> Find(const catalog::TableName& name) const;
   // `label` is that of the operation, if a part of WRITE may be enough for it.
   catalog::TableDefinition Require(const catalog::TableName& name, std::string_view label = "") const;
+  // With the defaults that this statement gives.
+  catalog::TableDefinition RequireToLoad(const catalog::TableName& name) const;
+  // Creates it if it is missing.
+  catalog::TableDefinition RequireRejectsTable(const catalog::TableName& name);
+  catalog::pb::Operation AppendRejects(const catalog::TableDefinition& table, std::span<const load::Reject> rejects);
   uint64_t Hold(const catalog::TableDefinition& table, const sql::Query& values);
 
   Transaction& transaction_;

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "load/sources/fetch.h"
+#include "load/support/rejects.h"
 
 namespace varve::exec {
 namespace {
@@ -25,7 +26,10 @@ load::InputOptions OptionsOf(const pb::StoreInput& input) {
                      .encoding = input.encoding(),
                      .decimal_comma = input.has_decimal_comma() ? std::optional(input.decimal_comma()) : std::nullopt,
                      .ignore_extra_columns = input.ignore_extra_columns(),
-                     .multiline = input.has_multiline() ? std::optional(input.multiline()) : std::nullopt},
+                     .multiline = input.has_multiline() ? std::optional(input.multiline()) : std::nullopt,
+                     .filename_column = input.filename_column(),
+                     .rejects_table = input.rejects_table(),
+                     .reject_limit = input.reject_limit()},
           .columns = {input.columns().begin(), input.columns().end()},
           .time_zone = input.time_zone(),
           .is_share = true};
@@ -34,7 +38,8 @@ load::InputOptions OptionsOf(const pb::StoreInput& input) {
 }  // namespace
 
 pb::StoreInput StoreInputOf(const load::InputOptions& options) {
-  const CopyFormat& format = options.format;
+  CopyFormat format = options.format;
+  format.objects = {};  // The coordinator has chosen them.
   pb::StoreInput input;
   input.mutable_columns()->Assign(options.columns.begin(), options.columns.end());
   input.set_time_zone(options.time_zone);
@@ -51,6 +56,9 @@ pb::StoreInput StoreInputOf(const load::InputOptions& options) {
   if (format.decimal_comma) input.set_decimal_comma(*format.decimal_comma);
   input.set_ignore_extra_columns(format.ignore_extra_columns);
   if (format.multiline) input.set_multiline(*format.multiline);
+  input.set_filename_column(format.filename_column);
+  input.set_rejects_table(format.rejects_table);
+  input.set_reject_limit(format.reject_limit);
   VARVE_CHECK(OptionsOf(input).format == format);  // Or a new option would be ignored in large loads only.
   return input;
 }
@@ -76,7 +84,17 @@ pb::Written LoadFromStore(const pb::StoreInput& input, store::ObjectStore& bucke
   }
   for (const load::InputFile& file : files) written.add_fingerprints(HashBytes(load::Fingerprint(file)));
   const auto notify = [&](std::string notice) { written.add_notices(std::move(notice)); };
-  const auto table_files = loader.WriteFiles(files, target, cancel, OptionsOf(input), notify);
+  load::InputOptions options = OptionsOf(input);
+  load::Rejects rejects(input.reject_limit());
+  if (!input.rejects_table().empty()) options.rejects = &rejects;
+  const auto table_files = loader.WriteFiles(files, target, cancel, options, notify);
+  for (const load::Reject& reject : rejects.Take()) {
+    pb::Written::Reject& sent = *written.add_rejects();
+    sent.set_file(reject.file);
+    sent.set_line(reject.line);
+    sent.set_cause(reject.cause);
+    sent.set_content(reject.content);
+  }
   written.mutable_files()->Assign(table_files.begin(), table_files.end());
   return written;
 }

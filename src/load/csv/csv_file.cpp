@@ -32,7 +32,8 @@ PieceReader::PieceReader(const std::filesystem::path& file, uint64_t offset, Csv
 std::optional<TextPiece> PieceReader::Next() {
   if (offset_ == size_) return std::nullopt;
   for (size_t wanted = piece_bytes_;; wanted *= 2) {
-    TextPiece piece{.size = std::min<uint64_t>(wanted, size_ - offset_), .ends_file = wanted >= size_ - offset_};
+    TextPiece piece{
+        .size = std::min<uint64_t>(wanted, size_ - offset_), .ends_file = wanted >= size_ - offset_, .offset = offset_};
     piece.bytes = std::make_shared_for_overwrite<char[]>(piece.size);
     file_.ReadAt(offset_, {piece.bytes.get(), piece.size});
     const size_t whole = piece.ends_file ? piece.size : WholeRecordsBytes({piece.bytes.get(), piece.size}, dialect_);
@@ -65,7 +66,11 @@ std::optional<std::span<char>> RecordReader::Next() {
   const std::string_view record = FirstRecord(rest, dialect_);
   ending_ = LineEnding(rest.substr(record.size()));
   line_ = next_.line++;
+  offset_ = piece_.offset + at_;
+  ++count_;
   if (record.size() > max_record_bytes_ || (ending_.empty() && !piece_.ends_file)) {
+    if (dialect_.quote == CsvDialect::kNone)
+      throw Error(sqlstate::kLimitExceeded, "line {}: a row is longer than 2 MB", line_);
     throw Error(sqlstate::kLimitExceeded, "line {}: a row is longer than 2 MB, or a quote is not closed; {}", line_,
                 kSingleLineAdvice);
   }

@@ -30,6 +30,7 @@ struct TextPiece {
   std::shared_ptr<char[]> bytes;
   size_t size = 0;
   bool ends_file = false;
+  uint64_t offset = 0;
 };
 
 // Cuts a file at the true ends of its records, so that its pieces can be parsed side by side.
@@ -61,6 +62,8 @@ class RecordReader {
   std::optional<std::span<char>> Next();
   // Of the last record.
   uint64_t line() const { return line_; }
+  uint64_t offset() const { return offset_; }
+  uint64_t count() const { return count_; }
   std::string_view ending() const { return ending_; }
   bool ends_file() const { return piece_.ends_file && at_ == piece_.size; }
   // Of the next.
@@ -74,6 +77,8 @@ class RecordReader {
   size_t at_ = 0;
   TextPosition next_;
   uint64_t line_ = 0;
+  uint64_t offset_ = 0;
+  uint64_t count_ = 0;
   std::string_view ending_;
 };
 

@@ -1,6 +1,7 @@
 #include "load/csv/csv_rows.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <utf8_validity.h>
 
 #include <algorithm>
@@ -66,10 +67,13 @@ void CheckCount(std::vector<CsvField>& fields, const CsvShape& shape) {
   fields.pop_back();
 }
 
+std::string PlaceOfError(uint64_t line) { return fmt::format("CSV error on Line: {}; ", line); }
+
 }  // namespace
 
 bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvField>& fields) {
   while (const auto record = records.Next()) {
+    if (std::ranges::binary_search(shape.set_aside, records.offset())) continue;
     const std::string_view text(record->data(), record->size());
     if (shape.dialect.is_postgres && text == pgtypes::kCopyEndMarker) {
       if (records.ends_file()) return false;
@@ -89,7 +93,7 @@ bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvFie
       return true;
     } catch (const Error& error) {
       if (error.code().starts_with("53")) throw;
-      throw Error(error.code(), "CSV error on Line: {}; {}", records.line(), error.what());
+      throw Error(error.code(), "{}{}", PlaceOfError(records.line()), error.what());
     }
   }
   return false;
@@ -106,11 +110,44 @@ void LookAtFirstRow(const std::filesystem::path& file, TextPosition start, bool 
   shape.has_spare_delimiter = !record || CountFields({record->data(), record->size()}, shape.dialect) > shape.columns;
 }
 
-uint64_t LineOfCsvRow(const std::filesystem::path& file, TextPosition start, const CsvShape& shape, uint64_t row) {
+void VisitCsvRows(const std::filesystem::path& file, TextPosition start, const CsvShape& shape,
+                  std::span<const uint64_t> rows, const std::function<void(const RecordReader&)>& visit) {
   RecordReader records(file, start, shape.dialect, shape.max_record_bytes);
   std::vector<CsvField> fields;
-  while (row > 0 && NextCsvRow(records, shape, fields)) --row;
-  return records.line();
+  for (uint64_t passed = 0; const uint64_t row : rows) {
+    while (passed < row && NextCsvRow(records, shape, fields)) ++passed;
+    visit(records);
+  }
+}
+
+std::string OriginalRecord(const File& file, const RecordReader& records) {
+  std::string record(records.position().offset - records.ending().size() - records.offset(), '\0');
+  file.ReadAt(records.offset(), record);
+  return record;
+}
+
+bool IsOfOneRow(const Error& error) {
+  return error.code().starts_with("22") || error.code().starts_with("23") || error.code().starts_with("42");
+}
+
+void SetAsideBadRecords(const std::filesystem::path& file, TextPosition start, CsvShape& shape,
+                        const BadRecordSink& on_bad, const Cancellation& cancel) {
+  const File original(file, O_RDONLY);
+  RecordReader records(file, start, shape.dialect, shape.max_record_bytes);
+  for (std::vector<CsvField> fields;;) {
+    try {
+      while (NextCsvRow(records, shape, fields)) cancel.ThrowIfCanceled();
+      return;
+    } catch (const Error& error) {
+      if (!IsOfOneRow(error)) throw;
+      const std::string record = OriginalRecord(original, records);
+      // A stray quote may have joined good rows, and then nobody knows where the next one starts.
+      if (record.find_first_of("\r\n") != std::string::npos || record == pgtypes::kCopyEndMarker) throw;
+      const std::string place = PlaceOfError(records.line());
+      on_bad(records.line(), absl::StripPrefix(error.what(), place), record);
+      shape.set_aside.push_back(records.offset());
+    }
+  }
 }
 
 }  // namespace varve::load

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
+#include "base/cancel.h"
 #include "load/csv/csv_file.h"
 #include "pgtypes/copy_format.h"
 
@@ -16,6 +18,7 @@ struct CsvShape {
   bool has_spare_delimiter = false;  // After the last field.
   bool ends_in_bare_cr = false;      // As the first line does.
   size_t max_record_bytes = kMaxRecordBytes;
+  std::vector<uint64_t> set_aside;  // The offsets of records that are passed over, in order.
 
   size_t width() const { return columns + (has_spare_delimiter ? 1 : 0); }
   bool operator==(const CsvShape&) const = default;
@@ -30,7 +33,20 @@ bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvFie
 void LookAtFirstRow(const std::filesystem::path& file, TextPosition start, bool header_has_spare_delimiter,
                     CsvShape& shape);
 
-// The line on which a row starts, both counted from 1.
-uint64_t LineOfCsvRow(const std::filesystem::path& file, TextPosition start, const CsvShape& shape, uint64_t row);
+// Shows the reader just after each of these rows, which count from 1 and are in order.
+void VisitCsvRows(const std::filesystem::path& file, TextPosition start, const CsvShape& shape,
+                  std::span<const uint64_t> rows, const std::function<void(const RecordReader&)>& visit);
+
+// The last record as the file has it. The reader's own copy has lost its escapes.
+std::string OriginalRecord(const File& file, const RecordReader& records);
+
+using BadRecordSink = std::function<void(uint64_t line, std::string_view cause, std::string_view content)>;
+
+// As opposed to one of the file, the memory or a cancel.
+bool IsOfOneRow(const Error& error);
+
+// Adds to `shape.set_aside` the records that are no rows.
+void SetAsideBadRecords(const std::filesystem::path& file, TextPosition start, CsvShape& shape,
+                        const BadRecordSink& on_bad, const Cancellation& cancel);
 
 }  // namespace varve::load

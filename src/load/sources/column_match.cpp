@@ -12,7 +12,9 @@
 #include "base/text.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
+#include "embedded/json_text.h"
 #include "load/csv/csv_header.h"
+#include "load/support/vector_leaves.h"
 #include "load/values/exact_cast.h"
 #include "load/values/parquet_values.h"
 #include "pgtypes/nested_text.h"
@@ -31,8 +33,12 @@ struct Input {
   std::string sql = "NULL";
   LogicalType type = LogicalType::SQLNULL;
   ValueForm form;
+  std::string is_missing;  // If not empty, the rows for which this holds get the default.
 
   bool is_given() const { return sql != Input().sql; }
+  std::string OrIfMissing(const std::string& value, const std::string& by_default) const {
+    return is_missing.empty() ? value : fmt::format("CASE WHEN {} THEN {} ELSE {} END", is_missing, by_default, value);
+  }
 };
 
 struct Match {
@@ -54,6 +60,9 @@ Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& ty
   if (layout.is_parquet() && input.type == LogicalType::VARCHAR && type == LogicalType::BLOB) {
     return {fmt::format("encode({})", input.sql), type};
   }
+  if (const auto flag = std::ranges::find(layout.defaulted, field); flag != layout.defaulted.end()) {
+    input.is_missing = fmt::format("c{} IS NOT NULL", layout.names.size() + (flag - layout.defaulted.begin()));
+  }
   input.form.date_format = layout.DateFormatFor(type);
   input.form.decimal_comma = layout.decimal_comma && type.IsNumeric();
   return input;
@@ -68,6 +77,10 @@ std::string WrittenSql(const Input& input, const std::string& value) {
   return has_scale ? fmt::format("{}::VARCHAR", input.sql) : fmt::format("rtrim({}::VARCHAR, '0')", value);
 }
 
+std::string DefaultSql(const Column& column) {
+  return fmt::format("CAST({} AS {})", duckdb::KeywordHelper::WriteQuoted(column.default_value()), column.type());
+}
+
 // For a scan of `files`, which share a layout.
 Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>& columns) {
   const SourceLayout& layout = files.front().layout;
@@ -76,7 +89,7 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
     if (!catalog::IsPlacesColumn(column.id())) by_name.emplace(Lowercase(column.name()), by_name.size());
   }
 
-  Match match{std::vector<Input>(by_name.size())};
+  Match match{std::vector<Input>(by_name.size()), layout.left_out};
   const bool is_csv = layout.kind == pgtypes::CopyFormat::Kind::kCsv;
   const std::string_view header_advice = is_csv ? " (its first line must name the columns)" : "";
   for (size_t i = 0; i < layout.names.size(); ++i) {
@@ -105,16 +118,15 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
     const LogicalType type = embedded::ParseType(columns[found->second].type());
     match.inputs[found->second] = {TextSql(OfFileSql(values), type), LogicalType::VARCHAR};
   }
-  if (std::ranges::none_of(match.inputs, &Input::is_given)) {
+  const bool has_filename = layout.ends_with_filename && columns.size() > 1;
+  if (std::ranges::count_if(match.inputs, &Input::is_given) == (has_filename ? 1 : 0)) {
     throw Error(sqlstate::kUndefinedColumn, "the table has none of its columns{}", header_advice);
   }
   for (const auto& [input, column] : std::views::zip(match.inputs, columns)) {
     if (input.is_given() || !column.has_default_value()) continue;
     match.defaulted.push_back(column.name());
-    const std::string text = duckdb::KeywordHelper::WriteQuoted(column.default_value());
-    input = column.keeps_places()
-                ? Input{text, LogicalType::VARCHAR}
-                : Input{fmt::format("CAST({} AS {})", text, column.type()), embedded::ParseType(column.type())};
+    input = column.keeps_places() ? Input{Literal(column.default_value()), LogicalType::VARCHAR}
+                                  : Input{DefaultSql(column), embedded::ParseType(column.type())};
   }
   return match;
 }
@@ -158,53 +170,79 @@ std::string TextOf(duckdb::ClientContext& context, const duckdb::Value& value, c
   return (read ? read->GetValue(0) : value).ToString();
 }
 
-struct BadValue {
-  duckdb::idx_t row = 0;
-  std::string_view code;
-  std::string message;
-};
-
-std::optional<BadValue> FindBadValue(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
-                                     const Column& column, const ValueForm& form) {
-  const LogicalType type = embedded::ParseType(column.type());
-  duckdb::Vector all(type);
-  const bool has_bad_null = column.not_null() && duckdb::VectorOperations::HasNull(values, count);
-  if (!has_bad_null && !TryCastExactly(context, values, all, count, form)) return std::nullopt;
-  for (duckdb::idx_t row = 0; row < count; ++row) {
-    const duckdb::Value value = values.GetValue(row);
-    if (value.IsNull()) {
-      if (!column.not_null()) continue;
-      return BadValue{row, sqlstate::kNotNullViolation,
-                      fmt::format("column \"{}\" is NOT NULL, but has no value", column.name())};
-    }
-    duckdb::Vector from(value);
-    duckdb::Vector to(type);
-    if (const auto problem = TryCastExactly(context, from, to, 1, form)) {
-      return BadValue{
-          row, sqlstate::kInvalidText,
-          fmt::format("column \"{}\": {} {}", column.name(), Shown(TextOf(context, value, form)), *problem)};
-    }
+// If one of the values cannot be loaded. The message is right if there is only one.
+std::optional<Error> FindProblem(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
+                                 const Column& column, const LogicalType& type, const Input& input) {
+  // A default fills such an input's NULLs, since those that its file spells out have been refused.
+  if (column.not_null() && input.is_missing.empty() && duckdb::VectorOperations::HasNull(values, count)) {
+    return Error(sqlstate::kNotNullViolation, "column \"{}\" is NOT NULL, but has no value", column.name());
+  }
+  const duckdb::Value first = values.GetValue(0);
+  duckdb::Vector cast(type, count);
+  if (const auto problem = TryCastExactly(context, values, cast, count, input.form)) {
+    return Error(sqlstate::kInvalidText, "column \"{}\": {} {}", column.name(),
+                 Shown(TextOf(context, first, input.form)), *problem);
+  }
+  const auto length = embedded::TextLength::Of(column);
+  if (!length.is_limited() || type != LogicalType::VARCHAR) return std::nullopt;
+  try {
+    cast.Flatten(count);
+    ForEachValue<duckdb::string_t>(cast, count,
+                                   [&](const duckdb::string_t& text) { length.Fit({text.GetData(), text.GetSize()}); });
+  } catch (const Error& error) {
+    return Error(error.code(), "column \"{}\": {}", column.name(), error.what());
   }
   return std::nullopt;
 }
 
-void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
-  std::vector<std::string> list;
+struct BadRow {
+  uint64_t number = 0;  // From 1.
+  const Error& cause;   // Of its first bad column.
+  std::function<std::string()> as_json;
+};
+
+// In order.
+void VisitBadRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns,
+                  const std::function<void(const BadRow&)>& visit) {
   const std::vector<Input> inputs = MatchColumns({&file, 1}, columns).inputs;
-  list.reserve(inputs.size());
-  for (const Input& input : inputs) list.push_back(input.sql);
+  std::vector<LogicalType> types;
+  types.reserve(columns.size());
+  for (const Column& column : columns) types.push_back(embedded::ParseType(column.type()));
+  const auto as_json = [&](const duckdb::DataChunk& chunk, duckdb::idx_t row) {
+    std::vector<std::string> members;
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      const duckdb::Value value = chunk.GetValue(i, row);
+      members.push_back(fmt::format(
+          "{}: {}", embedded::json::Quote(columns[i].name()),
+          value.IsNull() ? "null" : embedded::json::Quote(TextOf(session.context(), value, inputs[i].form))));
+    }
+    return fmt::format("{{{}}}", fmt::join(members, ", "));
+  };
   uint64_t rows_before = 0;
   const auto check = [&](auto chunk) {
-    std::optional<BadValue> first;
+    std::map<duckdb::idx_t, Error> causes;
     for (size_t i = 0; i < inputs.size(); ++i) {
-      auto bad = FindBadValue(session.context(), chunk->data[i], first ? first->row : chunk->size(), columns[i],
-                              inputs[i].form);
-      if (bad) first = std::move(bad);
+      const auto find = [&](duckdb::Vector& values, duckdb::idx_t count) {
+        return FindProblem(session.context(), values, count, columns[i], types[i], inputs[i]);
+      };
+      if (!find(chunk->data[i], chunk->size())) continue;
+      for (duckdb::idx_t row = 0; row < chunk->size(); ++row) {
+        if (causes.contains(row)) continue;
+        duckdb::Vector value(chunk->GetValue(i, row));
+        if (auto cause = find(value, 1)) causes.emplace(row, *std::move(cause));
+      }
     }
-    if (first) throw Error(first->code, "{}, {}", PlaceOfRow(file, rows_before + first->row + 1), first->message);
+    for (const auto& [row, cause] : causes) visit({rows_before + row + 1, cause, [&] { return as_json(*chunk, row); }});
     rows_before += chunk->size();
   };
+  const auto list = inputs | std::views::transform(&Input::sql);
   session.Stream(fmt::format("SELECT {} FROM {}", fmt::join(list, ", "), ScanSql({&file, 1})), check);
+}
+
+void CheckRows(LoadSession& session, const SourceFile& file, const std::vector<Column>& columns) {
+  VisitBadRows(session, file, columns, [&](const BadRow& row) {
+    throw Error(row.cause.code(), "{}, {}", PlaceOfRow(file, row.number), row.cause.what());
+  });
 }
 
 }  // namespace
@@ -217,12 +255,15 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
     const bool is_ready = input.type == embedded::ParseType(column.type()) && input.form.leaves.empty() &&
                           !duckdb::TypeVisitor::Contains(input.type, duckdb::LogicalTypeId::MAP);
     list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
+    list.back() = input.OrIfMissing(list.back(), DefaultSql(column));
     if (!embedded::TextLength::Of(column).is_limited()) continue;
     list.back() = fmt::format("{}({}, {}, {})", embedded::kFitTextFunction, list.back(), column.max_characters(),
                               column.is_padded());
   }
   for (size_t i = 0; i < inputs.size(); ++i) {
-    if (columns[i].keeps_places()) list.push_back(PlacesSql(WrittenSql(inputs[i], list[i])));
+    if (!columns[i].keeps_places()) continue;
+    list.push_back(
+        PlacesSql(inputs[i].OrIfMissing(WrittenSql(inputs[i], list[i]), Literal(columns[i].default_value()))));
   }
   return list;
 }
@@ -270,6 +311,20 @@ bool AllValuesFit(LoadSession& session, const std::vector<SourceFile>& files, co
 } catch (const Error& error) {
   if (error.code() != sqlstate::kInvalidText) throw;
   return false;
+}
+
+void SetAsideBadRows(LoadSession& session, SourceFile& file, const std::vector<Column>& columns, Rejects& rejects) {
+  ReadingFile(file, [&] {
+    std::vector<Reject> rows;
+    uint64_t bytes = 0;
+    VisitBadRows(session, file, columns, [&](const BadRow& row) {
+      rows.push_back({file.name, row.number, row.cause.what(), file.layout.is_parquet() ? row.as_json() : ""});
+      bytes += rows.back().bytes();
+      // This throws, with the line at which the limit was passed.
+      if (!rejects.Allows(rows.size(), bytes)) SetAside(file, rows, rejects);
+    });
+    if (!rows.empty()) SetAside(file, std::move(rows), rejects);
+  });
 }
 
 void ThrowFirstBadRow(LoadSession& session, const std::vector<SourceFile>& files, const std::vector<Column>& columns) {

@@ -23,6 +23,10 @@ void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<cat
 // Whether every value that the files have for the column can be loaded into it.
 bool AllValuesFit(LoadSession& session, const std::vector<SourceFile>& files, const catalog::pb::Column& column);
 
+// Reads the file, and makes later scans pass over the rows that cannot be loaded.
+void SetAsideBadRows(LoadSession& session, SourceFile& file, const std::vector<catalog::pb::Column>& columns,
+                     Rejects& rejects);
+
 // After such a query has failed: reads the files again, one by one, and throws an error that points at the first row
 // that cannot be loaded. Returns if there is none.
 void ThrowFirstBadRow(LoadSession& session, const std::vector<SourceFile>& files,

@@ -62,13 +62,23 @@ bool IsBookkeeping(std::string_view path) {
     if (folder.starts_with('.') || (folder.starts_with('_') && !IsPartition(folder))) return true;
   }
   const std::string name = Lowercase(path.substr(path.rfind('/') + 1));
-  return name.starts_with('.') || name.ends_with("_$folder$") || (name.starts_with('_') && !HasDataEnding(name));
+  // Jobs describe their output in files such as _manifest.json.
+  const bool has_rows = HasDataEnding(name) && !name.ends_with(".json");
+  return name.starts_with('.') || name.ends_with("_$folder$") || (name.starts_with('_') && !has_rows);
 }
 
 bool IsLeftByJob(std::string_view path) {
   static const std::regex kKnown(
       R"((^|/)_(temporary/|(SUCCESS|STARTED|(common_)?metadata|(started|committed)_\w+)$)|(\.crc|_\$folder\$)$)");
   return std::regex_search(path.begin(), path.end(), kKnown);
+}
+
+std::string_view WithoutPackedEnding(std::string_view name) {
+  return absl::StripSuffix(name, name.ends_with(kZstdEnding) ? kZstdEnding : kGzipEnding);
+}
+
+bool HasJsonEnding(std::string_view name) {
+  return name.ends_with(".jsonl") || name.ends_with(".ndjson") || name.ends_with(".json");
 }
 
 bool HasParquetEnding(std::string_view name) {
@@ -81,8 +91,8 @@ bool HasCsvEnding(std::string_view name) {
 
 bool HasDataEnding(std::string_view name) {
   const std::string lower = Lowercase(name);
-  const std::string_view unpacked = absl::StripSuffix(lower, kGzipEnding);
-  return HasParquetEnding(unpacked) || HasCsvEnding(unpacked);
+  const std::string_view unpacked = WithoutPackedEnding(lower);
+  return HasParquetEnding(unpacked) || HasCsvEnding(unpacked) || HasJsonEnding(unpacked);
 }
 
 }  // namespace varve::load

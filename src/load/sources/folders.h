@@ -28,10 +28,14 @@ bool IsBookkeeping(std::string_view path);
 bool IsLeftByJob(std::string_view path);
 
 inline constexpr std::string_view kGzipEnding = ".gz";
-// Of a name in lower case, without that ending.
+inline constexpr std::string_view kZstdEnding = ".zst";
+// Of a name in lower case.
+std::string_view WithoutPackedEnding(std::string_view name);
+// Of such a name.
 bool HasParquetEnding(std::string_view name);
 bool HasCsvEnding(std::string_view name);
-// Either, in any case and perhaps with that ending.
+bool HasJsonEnding(std::string_view name);
+// Any of them, in any case and perhaps packed.
 bool HasDataEnding(std::string_view name);
 
 }  // namespace varve::load

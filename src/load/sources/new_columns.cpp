@@ -25,6 +25,7 @@ struct Finding {
   std::string name;
   LogicalType type = LogicalType::SQLNULL;  // As Parquet has it.
   TextSurvey texts;
+  JsonKinds json;
   bool may_lose = false;  // Its type was chosen without a look at each value.
 };
 
@@ -50,6 +51,7 @@ std::vector<Finding> Survey(LoadSession& session, const SourceFile& file) {
   std::vector<Finding> findings;
   findings.reserve(file.layout.names.size());
   for (const std::string& name : file.layout.names) findings.push_back({name});
+  for (const auto& [finding, kinds] : std::views::zip(findings, file.json_kinds)) finding.json = kinds;
   if (file.layout.is_parquet()) {
     SurveyParquet(session, file, findings);
   } else {
@@ -157,6 +159,16 @@ LogicalType FittingType(LoadSession& session, const std::vector<SourceFile>& fil
   return type;
 }
 
+// Unlike CSV, JSON says whether 007 or 1.10 is a number. Only its dates and times have to be recognised.
+std::optional<LogicalType> TypeOfJson(const Finding& column) {
+  const LogicalType of_texts = column.texts.Type();
+  if (column.json.nested) return LogicalType::JSON();
+  if (column.json.strings)
+    return of_texts.IsNumeric() || of_texts == LogicalType::BOOLEAN ? LogicalType::VARCHAR : of_texts;
+  if (!column.json.numbers || column.json.truths) return std::nullopt;
+  return of_texts.IsNumeric() ? of_texts : LogicalType::DOUBLE;
+}
+
 }  // namespace
 
 std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::vector<SourceFile>& files,
@@ -177,13 +189,16 @@ std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::v
       Widen(session, columns[position], finding.type, file.name);
       columns[position].may_lose |= finding.may_lose;
       columns[position].texts.Merge(finding.texts);
+      columns[position].json.Merge(finding.json);
     }
   }
   std::vector<std::string> names;
   std::vector<LogicalType> types;
   for (const auto& [column, text_file] : std::views::zip(columns, first_text_files)) {
-    std::optional<std::string> obstacle = column.texts.Obstacle();
-    if (column.texts.Type() == LogicalType::DOUBLE && column.texts.may_have_twins()) {
+    const std::optional<LogicalType> of_json = TypeOfJson(column);
+    column.may_lose |= of_json == LogicalType::DOUBLE && !column.texts.Type().IsNumeric();
+    std::optional<std::string> obstacle = of_json ? std::nullopt : column.texts.Obstacle();
+    if (!of_json && column.texts.Type() == LogicalType::DOUBLE && column.texts.may_have_twins()) {
       obstacle = FindTwins(session, files, column.name);
     }
     if (obstacle && notify) {
@@ -192,7 +207,7 @@ std::vector<catalog::pb::Column> UniteColumns(LoadSession& session, const std::v
                       "--null, --decimal-comma, --decimal-point and --date-format",
                       column.name, *obstacle));
     }
-    const LogicalType of_texts = obstacle ? LogicalType::VARCHAR : column.texts.Type();
+    const LogicalType of_texts = obstacle ? LogicalType::VARCHAR : of_json.value_or(column.texts.Type());
     if (of_texts == LogicalType::VARCHAR || (column.type == LogicalType::VARCHAR)) {
       column.type = LogicalType::VARCHAR;
     } else {

@@ -23,6 +23,8 @@
 #include "load/sources/folders.h"
 #include "load/sources/gunzip.h"
 #include "load/sources/parquet_footer.h"
+#include "load/sources/unzstd.h"
+#include "load/values/exact_cast.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 
@@ -38,7 +40,9 @@ Kind KindOf(std::string_view name, Kind stated) {
   if (stated != Kind::kByName && stated != Kind::kBundle) return stated;
   if (HasParquetEnding(name)) return Kind::kParquet;
   if (HasCsvEnding(name)) return Kind::kCsv;
-  throw Error(sqlstate::kNotSupported, "its name must end in .parquet, .csv or .tsv, with .gz if it is gzipped");
+  if (HasJsonEnding(name)) return Kind::kJson;
+  throw Error(sqlstate::kNotSupported,
+              "its name must end in .parquet, .csv, .tsv or .jsonl, with .gz or .zst if it is packed");
 }
 
 class SourceOpener {
@@ -53,14 +57,22 @@ class SourceOpener {
       listed_.push_back(*by_name_.at(Lowercase(name)));
     }
     if (listed_.empty()) listed_ = catalog::ListedColumns(columns);
+    const std::string& for_name = format().filename_column;
+    if (for_name.empty() || columns.empty()) return;
+    if (!IsColumn(for_name)) throw Error(sqlstate::kUndefinedColumn, "the table has no column \"{}\"", for_name);
+    if (columns.size() == 1) throw Error(sqlstate::kUndefinedColumn, "the table has no column but \"{}\"", for_name);
+    if (options.columns.empty())
+      std::erase_if(listed_, [&](const Column& column) { return Lowercase(column.name()) == Lowercase(for_name); });
   }
 
   void Open(SourceFile& source) {
     std::string name = Lowercase(source.name);
-    if (name.ends_with(kGzipEnding)) {
-      name.resize(name.size() - kGzipEnding.size());
-      if (IsGzipped(source.path)) Rewrite(source, [&](const auto& to) { Gunzip(source.path, to, session_.cancel()); });
+    if (name.ends_with(kGzipEnding) && IsGzipped(source.path)) {
+      Rewrite(source, [&](const auto& to) { Gunzip(source.path, to, session_.cancel()); });
+    } else if (name.ends_with(kZstdEnding) && IsZstd(source.path)) {
+      Rewrite(source, [&](const auto& to) { Unzstd(source.path, to, session_.cancel()); });
     }
+    name.resize(WithoutPackedEnding(name).size());
     source.layout = {.kind = KindOf(name, format().kind),
                      .date_format = format().date_format,
                      .timestamp_format = format().timestamp_format,
@@ -70,6 +82,7 @@ class SourceOpener {
     source.layout.is_parquet() ? OpenParquet(source) : OpenFields(source, name.ends_with(".tsv"));
     for (std::string& field : source.layout.names) field = ColumnFor(field);
     ReadFolders(source);
+    if (!format().filename_column.empty()) AddFilename(source);
   }
 
  private:
@@ -81,6 +94,7 @@ class SourceOpener {
     if (is_transcoded()) {
       Rewrite(source, [&](const auto& to) { Transcode(source.path, format().encoding, to, session_.cancel()); });
     }
+    if (source.layout.kind == Kind::kJson) return OpenJson(source);
     if (source.layout.kind == Kind::kCsv) {
       OpenCsv(source, is_named_tsv);
     } else if (source.layout.kind == Kind::kText) {
@@ -111,6 +125,56 @@ class SourceOpener {
       source.layout.folder_names.push_back(column);
       source.folder_values.push_back(value ? duckdb::Value(*value) : duckdb::Value(duckdb::LogicalType::VARCHAR));
     }
+  }
+
+  void AddFilename(SourceFile& source) const {
+    const std::string& column = format().filename_column;
+    for (const Names* names : {&source.layout.names, &source.layout.folder_names}) {
+      if (!std::ranges::contains(*names, Lowercase(column), Lowercase)) continue;
+      throw Error(sqlstate::kDuplicateColumn, "it has values for column \"{}\", which is to get the file's name",
+                  column);
+    }
+    if (source.name.contains('\0') || !duckdb::Value::StringIsValid(source.name))
+      throw Error(sqlstate::kBadFile, "its name is not UTF-8 text");
+    source.layout.folder_names.push_back(column);
+    source.layout.ends_with_filename = true;
+    source.folder_values.emplace_back(source.name);
+  }
+
+  // Empty if a bad record is an error.
+  BadRecordSink SinkFor(const SourceFile& source) const {
+    if (!options_.rejects) return nullptr;
+    return [&](uint64_t line, std::string_view cause, std::string_view content) {
+      options_.rejects->Add({source.name, line, std::string(cause), std::string(content)});
+    };
+  }
+
+  void OpenJson(SourceFile& source) {
+    if (!options_.columns.empty()) {
+      throw Error(sqlstate::kNotSupported, "JSON's keys match columns by name, so COPY takes no list of them");
+    }
+    JsonTarget target{.ignores_extra_keys = format().ignore_extra_columns, .on_bad_line = SinkFor(source)};
+    if (!by_name_.empty()) {
+      target.column_for = [this](const std::string& key) {
+        const auto found = by_name_.find(Lowercase(ColumnFor(key)));
+        return found == by_name_.end() ? nullptr : found->second;
+      };
+    }
+    source.json_path = std::exchange(source.path, NewPath());
+    JsonFields fields = JsonLinesToCsv(source.json_path, target, source.path, session_.cancel());
+    if (fields.rows > 0 && fields.names.empty())
+      throw Error(sqlstate::kUndefinedColumn, "none of its lines names a column");
+    // Without rows it lacks no column, and is no mistake.
+    if (fields.rows == 0 && !listed_.empty()) fields = {.names = NamesOfFields({}), .width = listed_.size() + 1};
+    SourceLayout& layout = source.layout;
+    layout.csv = {.columns = fields.width, .max_record_bytes = kMaxRewrittenRecordBytes};
+    layout.types.assign(fields.names.size(), duckdb::LogicalType::VARCHAR);
+    layout.names = std::move(fields.names);
+    layout.defaulted = std::move(fields.defaulted);
+    layout.left_out = std::move(fields.left_out);
+    layout.decimal_comma = false;
+    layout.has_decimal_point = true;
+    source.json_kinds = std::move(fields.kinds);
   }
 
   // As PostgreSQL's COPY does, one that states its format takes a point before a fraction for what it is.
@@ -159,6 +223,8 @@ class SourceOpener {
     source.layout.names = NamesOfFields(header.names);
     source.layout.csv = {header.dialect, source.layout.names.size(), format().empty_rows};
     LookAtFirstRow(source.path, source.first_row, header.has_spare_delimiter, source.layout.csv);
+    if (options_.rejects)
+      SetAsideBadRecords(source.path, source.first_row, source.layout.csv, SinkFor(source), session_.cancel());
     if (!format().decimal_comma) CheckPoints(source);
   }
 
@@ -264,15 +330,45 @@ std::string ScanSql(std::span<const SourceFile> files) {
   if (!files.front().layout.is_parquet()) return CsvScanSql(files);
   const auto paths = files | std::views::transform([](const SourceFile& file) { return Literal(file.path); });
   const auto names = std::views::iota(size_t{0}, files.front().layout.names.size());
-  return fmt::format("read_parquet([{}], hive_partitioning = false) AS source(c{})", fmt::join(paths, ", "),
-                     fmt::join(names, ", c"));
+  std::string scan = fmt::format("read_parquet([{}], hive_partitioning = false) AS source(c{})", fmt::join(paths, ", "),
+                                 fmt::join(names, ", c"));
+  const std::vector<uint64_t>& set_aside = files.front().layout.set_aside;
+  if (set_aside.empty()) return scan;
+  return fmt::format("(SELECT *, file_index FROM {} WHERE NOT {})", scan, IsAmongSql("file_row_number + 1", set_aside));
 }
 
 std::string PlaceOfRow(const SourceFile& file, uint64_t row) {
   const SourceLayout& layout = file.layout;
   if (layout.kind == Kind::kText) return fmt::format("line {}", file.dropped_lines + row);
-  if (layout.kind != Kind::kCsv) return fmt::format("row {}", row);
-  return fmt::format("line {}", LineOfCsvRow(file.path, file.first_row, layout.csv, row));
+  if (layout.kind != Kind::kCsv && layout.kind != Kind::kJson) return fmt::format("row {}", row);
+  uint64_t line = 0;
+  VisitCsvRows(file.path, file.first_row, layout.csv, {&row, 1}, [&](const RecordReader& records) {
+    line = layout.kind == Kind::kJson ? records.count() : records.line();
+  });
+  return fmt::format("line {}", line);
+}
+
+void SetAside(SourceFile& file, std::vector<Reject> rows, Rejects& rejects) {
+  auto numbers = rows | std::views::transform(&Reject::line) | std::ranges::to<std::vector>();
+  if (file.layout.is_parquet()) {
+    for (Reject& row : rows) rejects.Add(std::move(row));
+    file.layout.set_aside = std::move(numbers);
+    return;
+  }
+  const File csv(file.path, O_RDONLY);
+  std::optional<RecordReader> lines;
+  if (file.layout.kind == Kind::kJson) lines.emplace(file.json_path, StartOfText(file.json_path), kJsonLines);
+  std::vector<uint64_t> offsets = file.layout.csv.set_aside;
+  auto row = rows.begin();
+  VisitCsvRows(file.path, file.first_row, file.layout.csv, numbers, [&](const RecordReader& records) {
+    offsets.push_back(records.offset());
+    while (lines && lines->count() + 1 < records.count()) lines->Next();
+    row->content = lines ? std::string(std::string_view(*lines->Next())) : OriginalRecord(csv, records);
+    row->line = lines ? lines->line() : records.line();
+    rejects.Add(std::move(*row++));
+  });
+  std::ranges::sort(offsets);
+  file.layout.csv.set_aside = std::move(offsets);
 }
 
 // DuckDB reports these as it does a file that ends early.
@@ -291,10 +387,11 @@ void ReadingFile(const SourceFile& file, const std::function<void()>& read) {
     const std::string& code = error.code();
     if (code.starts_with("53") || code.starts_with("57") || IsOfTheHost(error)) throw;
     // Whatever else DuckDB's readers throw, even an internal error, comes of a file that they cannot make sense of.
-    const bool is_precise =
-        code == sqlstate::kNotSupported || code == sqlstate::kLimitExceeded || code == sqlstate::kInvalidText ||
-        code == sqlstate::kInvalidBinary || code == sqlstate::kInvalidEncoding || code == sqlstate::kNotNullViolation ||
-        code == sqlstate::kUndefinedColumn || code == sqlstate::kDuplicateColumn || code == sqlstate::kCorrupt;
+    const bool is_precise = code == sqlstate::kNotSupported || code == sqlstate::kLimitExceeded ||
+                            code == sqlstate::kInvalidText || code == sqlstate::kInvalidBinary ||
+                            code == sqlstate::kInvalidEncoding || code == sqlstate::kNotNullViolation ||
+                            code == sqlstate::kUndefinedColumn || code == sqlstate::kDuplicateColumn ||
+                            code == sqlstate::kCorrupt || code == "22001";
     throw Error(is_precise ? code : sqlstate::kBadFile, "{}: {}", file.name, ForUser(error.what(), file));
   }
 }

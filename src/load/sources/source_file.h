@@ -10,7 +10,9 @@
 
 #include "catalog/snapshot.h"
 #include "load/csv/csv_rows.h"
+#include "load/csv/json_lines.h"
 #include "load/sources/input.h"
+#include "load/support/rejects.h"
 #include "load/support/session.h"
 #include "load/values/value_form.h"
 
@@ -24,6 +26,10 @@ struct SourceLayout {
   std::vector<duckdb::LogicalType> types;  // All VARCHAR for CSV.
   std::vector<ValueForm> forms;            // Of Parquet's columns.
   std::vector<std::string> folder_names;   // The columns that only its partition folders give.
+  bool ends_with_filename = false;         // The last of those gets the file's name instead.
+  std::vector<size_t> defaulted;           // These two are as in JsonFields.
+  std::vector<std::string> left_out;
+  std::vector<uint64_t> set_aside;  // The rows of Parquet that are passed over, from 1 and in order.
   std::string date_format;
   std::string timestamp_format;
   bool decimal_comma = false;
@@ -44,6 +50,8 @@ struct SourceFile {
   uint64_t dropped_lines = 0;  // Those at its start that the copy lacks.
   uint64_t values = 0;         // Of a Parquet file, whose size may be tiny beside them.
   std::vector<duckdb::Value> folder_values;
+  std::filesystem::path json_path;  // Of JSON lines, before they became CSV.
+  std::vector<JsonKinds> json_kinds;
 };
 
 // Reads the files' headers and footers. `columns` is empty for a new table. The results need what this puts in
@@ -60,6 +68,10 @@ std::string ScanSql(std::span<const SourceFile> files);
 
 // Where the user finds a row, which is counted from 1: "line 7" or "row 6".
 std::string PlaceOfRow(const SourceFile& file, uint64_t row);
+
+// Gives `rejects` these rows with their lines and content, and makes scans pass over them. Until then, each `line` is
+// the number of a row, and they are in order.
+void SetAside(SourceFile& file, std::vector<Reject> rows, Rejects& rejects);
 
 // Runs `read`, and makes any error that it throws speak of the file as the user knows it.
 void ReadingFile(const SourceFile& file, const std::function<void()>& read);

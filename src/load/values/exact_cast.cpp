@@ -39,6 +39,7 @@ constexpr const char* kFunctionName = "varve_cast_exactly";
 constexpr const char* kEmptyAsNullName = "varve_empty_as_null";
 constexpr const char* kPlacesName = "varve_places";
 constexpr const char* kOfFileName = "varve_of_file";
+constexpr const char* kIsAmongName = "varve_is_among";
 constexpr std::string_view kRepeatedKey = "a map has a key twice";
 constexpr size_t kMaxShownCharacters = 100;
 
@@ -242,6 +243,22 @@ duckdb::ScalarFunction OfFileFunction() {
       kOfFileName, {LogicalType::UBIGINT, LogicalType::LIST(LogicalType::VARCHAR)}, LogicalType::VARCHAR, run, bind};
 }
 
+duckdb::ScalarFunction IsAmongFunction() {
+  using Sorted = std::vector<int64_t>;
+  const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
+    const Sorted& sorted = Bound<Sorted>::Of(state);
+    duckdb::UnaryExecutor::Execute<int64_t, bool>(arguments.data[0], result, arguments.size(), [&](int64_t number) {
+      return std::ranges::binary_search(sorted, number);
+    });
+  };
+  const auto bind = [](duckdb::ClientContext& context, duckdb::ScalarFunction& function,
+                       Arguments& arguments) -> duckdb::unique_ptr<duckdb::FunctionData> {
+    return duckdb::make_uniq<Bound<Sorted>>(
+        nlohmann::json::parse(TakeLast(context, function, arguments).ToString()).get<Sorted>());
+  };
+  return {kIsAmongName, {LogicalType::BIGINT, LogicalType::VARCHAR}, LogicalType::BOOLEAN, run, bind};
+}
+
 }  // namespace
 
 std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector& from, Vector& to, duckdb::idx_t count,
@@ -299,6 +316,7 @@ void RegisterExactCast(duckdb::DatabaseInstance& database) {
   loader.RegisterFunction(CastFunction());
   loader.RegisterFunction(embedded::FitTextFunction());
   loader.RegisterFunction(OfFileFunction());
+  loader.RegisterFunction(IsAmongFunction());
 }
 
 std::string EmptyAsNullSql(const std::string& text) { return fmt::format("{}({})", kEmptyAsNullName, text); }
@@ -308,6 +326,10 @@ std::string PlacesSql(const std::string& text) { return fmt::format("{}({})", kP
 std::string ExactCastSql(const std::string& expression, const std::string& type, const ValueForm& form) {
   const std::string json = nlohmann::json(form).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   return fmt::format("{}({}, {}, {})", kFunctionName, expression, Literal(type), Literal(json));
+}
+
+std::string IsAmongSql(const std::string& number, std::span<const uint64_t> sorted) {
+  return fmt::format("{}({}, '[{}]')", kIsAmongName, number, fmt::join(sorted, ","));
 }
 
 std::string OfFileSql(std::span<const duckdb::Value> values) {

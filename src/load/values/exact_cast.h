@@ -30,5 +30,7 @@ std::string PlacesSql(const std::string& text);
 std::string ExactCastSql(const std::string& expression, const std::string& type, const ValueForm& form);
 // The one of `values` that belongs to the row's file, in a scan of as many files.
 std::string OfFileSql(std::span<const duckdb::Value> values);
+// Whether a BIGINT is one of `sorted`. IN would try each, or lose the rows' order in a join.
+std::string IsAmongSql(const std::string& number, std::span<const uint64_t> sorted);
 
 }  // namespace varve::load

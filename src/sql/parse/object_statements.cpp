@@ -194,6 +194,11 @@ CopyIn ParseCopyIn(TokenReader& reader) {
   if (!reader.Accept({"stdin"})) copy.location = reader.Value();
   if (copy.location && !copy.location->starts_with("s3://")) Unsupported("COPY FROM other than STDIN and 's3://...'");
   copy.format = ReadCopyFormat(reader, copy.location ? pgtypes::CopyEnd::kFromStore : pgtypes::CopyEnd::kFromClient);
+  if (copy.format.rejects_table.empty()) return copy;
+  const std::vector<Token> tokens = Tokenize(copy.format.rejects_table);
+  TokenReader name(tokens, copy.format.rejects_table, reader.dialect());
+  copy.rejects_table = ReadTableName(name);
+  name.ExpectEnd();
   return copy;
 }
 
