@@ -34,6 +34,9 @@ MINIMUMS = {
     "values": 5,
     "savepoints": 5,
     "load": 10,
+    "loads of new objects": 5,
+    "loads that another was quicker than": 2,
+    "loads that passed over objects from before a fault": 2,
     "chain": 5,
     "truncate": 5,
     "refill": 5,
@@ -265,6 +268,14 @@ class Checker:
         for write in history.writes.values():
             counts["unknown outcomes"] += sum(map(outcome_is_unknown, write.attempts))
             counts["repeats of a committed request"] += sum(a["start"] > write.acknowledged for a in write.attempts)
+        for entry in (entry for entry in history.entries["write"] if entry["form"] == "new objects"):
+            counts["loads of new objects"] += "version" in entry
+            if "had_by" in entry and (write := history.writes[entry["batch"]]).version:
+                counts["loads that another was quicker than"] += entry["start"] < write.acknowledged
+                counts["loads that passed over objects from before a fault"] += any(
+                    write.acknowledged < fault["start"] < fault["end"] < entry["start"]
+                    for fault in history.entries["fault"]
+                )
         for read, version in self._past_reads():
             counts["past reads by time"] += "at_time" in read and read["outcome"] == "ok"
             counts["past reads refused"] += read.get("sqlstate") == "72000"

@@ -34,6 +34,7 @@ class Client:
         self.random = random
         self.in_flight = None
         self.columns = None  # Of the last statement's result.
+        self.row_count = None
         self._dsns = [make_conninfo(dsn, **NETWORK_LIMITS) for dsn in dsns]
         self._recorder = recorder
         self._connections = {}
@@ -77,7 +78,7 @@ class Client:
             entry["sent"].append(statement)
         try:
             cursor = self._connection.execute(statement)
-            self.columns = cursor.description
+            self.columns, self.row_count = cursor.description, cursor.rowcount
             return [list(row) for row in cursor.fetchall()] if cursor.description else []
         finally:
             entry["slowest"] = max(entry.get("slowest", 0), round(now() - began, 3))

@@ -6,6 +6,8 @@ and the unknown writes must pair off. The server's own account, sys.history, onl
 No write can have one of those, so any row that comes or goes with one is a breach.
 """
 
+import math
+
 from tests.faults import data
 from tests.faults.history import between
 
@@ -25,12 +27,15 @@ class Contents:
         self._claimants = {version: [] for version in history.unclaimed}
         for write in (write for write in history.unknown if not write.steps):
             floor = history.newest_seen_before(write.sent)
-            versions = [version for version in history.unclaimed if version > floor]
-            self.candidates[write.batch] = {NEVER, *versions}
+            versions = [version for version in history.unclaimed if floor < version <= write.had_by]
+            self.candidates[write.batch] = {NEVER, *versions} if write.had_by == math.inf else {*versions}
             for version in versions:
                 self._claimants[version].append(write)
 
     def breaches(self):
+        for write in self._history.writes.values():
+            if write.had_by < (write.version or math.inf) and not self.candidates.get(write.batch):
+                yield "durable", f"batch {write.batch} was passed over at version {write.had_by}, but not loaded", None
         for read in self._history.entries["read"]:
             for view in (view for view in read["views"] if view["tables"][0] in (*data.FILE_ROWS, data.VISITS)):
                 if (version := version_read(self._history, read, view)) is not None:

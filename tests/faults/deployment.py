@@ -8,6 +8,7 @@ import subprocess
 
 import psutil
 
+from tests.faults.feeders import lake_of
 from tests.faults.power import PoweredDisk
 from tests.support import minio
 from tests.support.cluster import has_ended, to_flags, wait_until
@@ -81,6 +82,7 @@ class Deployment:
         elif role == "coordinator":
             flags |= {"name": name, "listen": f"{address}:7400", "sql_listen": f"{address}:15432"}
             flags |= {"admin_password_file": self.folder / "password", "coordinator_memory": "2GB"}
+            flags |= {"copy_from": lake_of(STORE)}
         else:
             flags |= {"dir": self.folder / name, "workers_dir": self.disk(name), "name": name, "listen": address}
             flags |= WORKER_FLAGS

@@ -34,6 +34,7 @@ class Write:
     attempts: list = field(default_factory=list)  # Those that committed, or may have.
     version: int | None = None
     acknowledged: float = math.inf
+    had_by: float = math.inf  # The oldest version at which ONLY_NEW passed over its objects.
 
     @property
     def sent(self):
@@ -63,6 +64,7 @@ class History:
         for attempt in self.entries["write"]:
             fields = {name: attempt[name] for name in ("batch", "adds", "clears", "request_id")}
             write = self.writes.setdefault(attempt["batch"], Write(**fields, steps=attempt.get("steps", [])))
+            write.had_by = min(write.had_by, attempt.get("had_by", math.inf))
             if "version" in attempt or outcome_is_unknown(attempt):
                 write.attempts.append(attempt)
             if "version" in attempt and attempt["end"] < write.acknowledged:

@@ -48,6 +48,29 @@ def test_a_summary_or_sorted_copy_that_differs_from_the_rows(story, sums, broken
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(
+    ("batch", "told", "broken"),
+    [
+        (3, {"had_by": 3}, set()),
+        (3, {"had_by": 2}, {"durable"}),
+        (4, {"had_by": 3}, {"durable"}),
+        (3, {"version": 4}, {"exactly once"}),
+    ],
+)
+def test_objects_that_are_passed_over_too_soon_or_loaded_again(story, batch, told, broken):
+    story.write(batch, form="new objects", **told)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("batches", "is_sound"), [([2, 3, 4], True), ([2, 3, 5], False)])
+def test_objects_that_are_passed_over_settle_an_unknown_outcome(story, batches, is_sound):
+    story.unknown_write(4, form="new objects")
+    story.unknown_write(5)
+    story.write(4, form="new objects", had_by=4)
+    story.read(4, batches)
+    assert (story.broken() == set()) == is_sound
+
+
 def test_rows_of_a_later_version(story):
     story.read(3, [2, 3], tables=["orders"], at_version=2)
     assert story.broken() == {"exact"}

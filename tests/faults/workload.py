@@ -19,6 +19,7 @@ from psycopg.conninfo import make_conninfo
 
 from tests.faults import data, store_listing, writers
 from tests.faults.client import Client
+from tests.faults.feeders import Feeders
 from tests.faults.readers import Readers
 from tests.faults.record import Recorder, Timing, now
 from tests.faults.repairers import Repairers
@@ -82,6 +83,8 @@ class Workload:
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
         roles += [(read.derived, 0.2, None), (repair.read_derived, 0.2, None), (self._spoil_derived, 1, None)]
         roles += [(read.joined, 0.3, None)]
+        feeders = Feeders(write, self._options.store, self._options.store_endpoint)
+        roles += [(feeders.store_objects, 1, None), *((feeders.feed, 0.2, home) for home in homes)]
         if self._options.chosen:
             roles += [(write.add_visits, 2, None), *((read.visits, 0.05, home) for home in 2 * homes)]
         return [

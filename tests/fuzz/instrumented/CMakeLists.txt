@@ -12,7 +12,7 @@ set(parsers
   base/units.cpp cache/entry_blocks.cpp cache/entry_folder.cpp cache/extent.cpp cache/packing.cpp cache/word_packing.cpp
   catalog/state/checkpoint.cpp catalog/files/file_block.cpp catalog/files/index_node.cpp catalog/files/stats_block.cpp catalog/state/catalog.cpp
   columns/decode.cpp columns/layout.cpp embedded/date_format.cpp exec/shuffle/codec.cpp
-  load/sources/arrow_schema.cpp load/csv_*.cpp load/values/exact_cast.cpp load/sources/folders.cpp load/sources/gunzip.cpp load/sources/doubtful_points.cpp
+  load/sources/arrow_schema.cpp load/csv_*.cpp load/values/exact_cast.cpp load/sources/folders.cpp load/sources/gunzip.cpp load/sources/unzstd.cpp load/sources/doubtful_points.cpp
   load/csv/pg_file.cpp load/values/plain_text.cpp load/values/respell.cpp load/text_*.cpp load/csv/transcode.cpp
   meta/format.cpp
   net/address.cpp net/framed_link.cpp net/handshake.cpp

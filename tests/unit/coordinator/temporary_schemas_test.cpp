@@ -78,6 +78,7 @@ class EmptySchemas : public catalog::DraftBase {
   catalog::Version version() const override { return 1; }
   std::vector<catalog::TableName> ViewsTiedTo(const catalog::pb::TableRef&) const override { return {}; }
   bool is_commit() const override { return true; }
+  std::shared_ptr<const catalog::ObjectRecord> ObjectsOf(const catalog::TableDefinition&) const override { return {}; }
   std::vector<catalog::pb::Warehouse> Warehouses() const override { return {}; }
   std::shared_ptr<const catalog::Users> users() const override { return std::make_shared<catalog::Users>(); }
   std::optional<catalog::Fate> FateOf(catalog::TableId /*table*/) const override { return std::nullopt; }

@@ -1,0 +1,233 @@
+"""COPY ... (ONLY_NEW), as a user who may only read and insert."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tests.support.bucket import Bucket
+from tests.support.s3 import put_object
+from tests.support.sessions import commit, sqlstate, version
+from tools.local_cluster import wait_until
+
+CLUSTER_OPTIONS = {"copy_from": "s3://lake/in", "coordinators": 2, "workers": 2, "store_latency_ms": 5}
+LOGIN = {"user": "feeder", "password": "of the feeder"}
+
+
+class Feed:
+    """A folder, and a session that loads it into `t`."""
+
+    def __init__(self, cluster, db, name):
+        self.cluster, self.db, self.folder, self.notices = cluster, db, f"in/{name}", []
+        db.add_notice_handler(lambda notice: self.notices.append(notice.message_primary))
+
+    def put(self, *numbers, name=None):
+        for number in numbers:
+            put_object(self.cluster, f"lake/{self.folder}/{name or number}.csv", f"n\n{number}\n".encode())
+
+    def delete(self, name):
+        Bucket(self.cluster, "lake").delete(f"{self.folder}/{name}.csv")
+
+    def sql(self, options="ONLY_NEW", table="t", pattern="*"):
+        return f"COPY {table} FROM 's3://lake/{self.folder}/{pattern}' ({options})"
+
+    def copy(self, *arguments, **more):
+        self.notices.clear()
+        return self.db.execute(self.sql(*arguments, **more)).rowcount
+
+    def numbers(self, table="t"):
+        return [n for (n,) in self.cluster.sql(f"SELECT n FROM {table} ORDER BY n")]
+
+
+@pytest.fixture(scope="module")
+def feeder(cluster):
+    cluster.sql("CREATE USER {user} PASSWORD '{password}'".format_map(LOGIN))
+
+
+@pytest.fixture
+def feed(cluster, feeder, tmp_path):
+    cluster.sql("CREATE OR REPLACE TABLE t (n BIGINT); GRANT SELECT, INSERT ON t TO feeder")
+    with cluster.connect(**LOGIN) as db:
+        yield Feed(cluster, db, tmp_path.name)
+
+
+@pytest.fixture
+def owner(cluster, feed, tmp_path):
+    with cluster.connect() as db:
+        yield Feed(cluster, db, tmp_path.name)
+
+
+def test_each_object_is_taken_once_and_nothing_new_makes_no_version(feed):
+    assert feed.copy() == 0
+    assert "no object matches" in feed.notices[0]
+    feed.put(5, 6)
+    assert feed.copy("ONLY_NEW false", pattern="5.csv") == 1
+    assert feed.copy() == 1
+    before = version(feed.db)
+    assert (feed.copy(), feed.notices, version(feed.db)) == (0, [], before)
+    feed.put(1)
+    feed.put(1, name="same content")
+    assert feed.copy() == 2
+    assert feed.numbers() == [1, 1, 5, 6]
+
+
+def test_a_replaced_object_is_left_out_with_a_notice(feed):
+    feed.put(1, name="a")
+    feed.copy()
+    feed.put(2, name="a")
+    assert feed.copy() == 0
+    assert "a.csv was stored again" in feed.notices[0]
+    assert feed.copy("ONLY_NEW false") == 1
+    assert (feed.copy(), feed.notices) == (0, [])
+
+
+def test_an_empty_object_waits_for_its_content_and_one_without_rows_does_not(cluster, feed):
+    put_object(cluster, f"lake/{feed.folder}/1.csv", b"")
+    put_object(cluster, f"lake/{feed.folder}/2.csv", b"n\n")
+    assert feed.copy() == 0
+    feed.put(1, 2)
+    assert (feed.copy(), feed.numbers()) == (1, [1])
+
+
+def test_a_failed_load_records_nothing_and_a_bad_object_can_be_marked(feed):
+    feed.put(1, "x")
+    assert sqlstate(feed.db, feed.sql()) == "22P02"
+    assert feed.copy("MARK_LOADED", pattern="x.csv") == 0
+    assert (feed.copy(), feed.numbers()) == (1, [1])
+    assert sqlstate(feed.db, feed.sql("MARK_LOADED", pattern="typo")) == "58P01"
+    assert sqlstate(feed.db, feed.sql("MARK_LOADED, ONLY_NEW")) == "22023"
+    assert sqlstate(feed.db, "COPY t FROM STDIN (ONLY_NEW)") == "0A000"
+
+
+@pytest.mark.parametrize("options", ["ONLY_NEW", "MARK_LOADED", "FORGET_DELETED"])
+def test_the_record_needs_the_right_to_insert(cluster, feed, options):
+    feed.put(1)
+    cluster.sql("REVOKE INSERT ON t FROM feeder")
+    assert sqlstate(feed.db, feed.sql(options)) == "42501"
+
+
+def test_only_deleted_objects_of_the_same_pattern_are_forgotten(feed):
+    feed.put(11, 12, 21)
+    assert (feed.copy(pattern="1*"), feed.copy(pattern="2*")) == (2, 1)
+    feed.delete(11)
+    feed.put(13)
+    assert feed.copy("FORGET_DELETED", pattern="typo*") == 0
+    assert feed.copy("FORGET_DELETED", pattern="1*") == 0
+    feed.put(11)
+    assert feed.copy("ONLY_NEW, FORGET_DELETED") == 2
+    assert feed.numbers() == [11, 11, 12, 13, 21]
+
+
+def test_a_transaction_knows_its_own_loads_and_takes_them_back(feed):
+    feed.put(1)
+    feed.db.execute("BEGIN")
+    assert (feed.copy(), feed.copy()) == (1, 0)
+    feed.db.execute("SAVEPOINT s")
+    feed.put(2)
+    assert feed.copy() == 1
+    feed.db.execute("ROLLBACK TO s")
+    assert feed.copy() == 1
+    feed.db.execute("ROLLBACK")
+    assert feed.copy() == 2
+
+
+def test_a_transaction_loses_to_a_load_that_commits_first(cluster, feed):
+    feed.put(1)
+    feed.db.execute("BEGIN")
+    assert feed.copy() == 1
+    cluster.sql(feed.sql(), coordinator=1)
+    assert sqlstate(feed.db, "COMMIT") == "40001"
+    assert feed.numbers() == [1]
+
+
+def test_the_repeat_of_a_request_leaves_later_objects_for_the_next(feed):
+    for number, rows in [(1, 1), (2, 0)]:
+        feed.put(number)
+        feed.db.execute("SET request_id = 'minute 1'")
+        assert feed.copy() == rows
+    assert (feed.copy(), feed.numbers()) == (1, [1, 2])
+
+
+def test_the_record_outlives_the_rows_and_follows_the_versions(owner):
+    owner.put(1)
+    first = commit(owner.db, owner.sql())
+    owner.put(2)
+    second = commit(owner.db, owner.sql())
+    for statement, table, new in [
+        ("DELETE FROM t WHERE n = 1", "t", 0),
+        ("TRUNCATE t", "t", 0),
+        ("CREATE TABLE whole CLONE t", "whole", 0),
+        (f"CREATE TABLE early CLONE t AT (VERSION => {first})", "early", 1),
+        (f"RESTORE TABLE t TO VERSION {first}", "t", 1),
+        ("ALTER TABLE t ADD COLUMN more INT; ALTER TABLE t RENAME TO u", "u", 0),
+        ("CREATE OR REPLACE TABLE t (n BIGINT)", "t", 2),
+    ]:
+        with owner.db.transaction(force_rollback=True):
+            owner.db.execute(statement)
+            assert owner.copy(table=table) == new, statement
+    for statements, new in [
+        ([f"RESTORE TABLE t TO VERSION {first}"], 1),
+        ([f"RESTORE TABLE t TO VERSION {first}", f"RESTORE TABLE t TO VERSION {second}"], 0),
+        (["DROP TABLE t", "UNDROP TABLE t"], 0),
+        (["CREATE OR REPLACE TABLE t (n BIGINT)"], 2),
+        ([f"RESTORE TABLE t TO VERSION {first}"], 1),
+        (["CREATE OR REPLACE TABLE t CLONE t"], 0),
+    ]:
+        for statement in statements:
+            owner.db.execute(statement)
+        assert (owner.copy(), owner.numbers()) == (new, [1, 2]), statements
+
+
+def test_loads_that_run_together_take_each_object_once(cluster, feed):
+    all_are_stored = threading.Event()
+
+    def load(coordinator):
+        with cluster.connect(coordinator, **LOGIN) as db:
+            rows = 0
+            while not all_are_stored.is_set():
+                rows += db.execute(feed.sql()).rowcount
+            return rows + db.execute(feed.sql()).rowcount
+
+    with ThreadPoolExecutor() as pool:
+        loads = pool.map(load, [0, 1, 0, 1])
+        try:
+            feed.put(*range(300))
+        finally:
+            all_are_stored.set()
+        assert sum(loads) == 300
+    assert feed.numbers() == list(range(300))
+
+
+def test_workers_load_the_new_objects_once_though_one_is_killed(cluster, owner):
+    cluster.sql("CREATE OR REPLACE TABLE t (n BIGINT, pad TEXT, source TEXT)")
+    lines = b"".join(b'{"n": %d, "pad": "%s"}\n' % (n, b"x" * 200) for n in range(100_000)) + b'{"n": "bad"}\n'
+    load = owner.sql("ONLY_NEW, FILENAME_COLUMN source, REJECTS_TABLE bad")
+    for name in "abc":
+        put_object(cluster, f"lake/{owner.folder}/{name}.jsonl", lines)
+        if name == "a":
+            cluster.sql(load)
+
+    def fetching():
+        return [node.name for node in cluster.nodes("worker") if any(node.dir.glob("**/scratch/write/*/0"))]
+
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="more than 1 bad rows"):
+        cluster.sql(load.replace("ONLY_NEW", "ONLY_NEW, REJECT_LIMIT 1"))
+    with ThreadPoolExecutor() as pool:
+        loading = pool.submit(cluster.sql, load)
+        cluster.kill(wait_until(fetching, "a worker at its share")[0])
+        loading.result()
+    assert owner.db.execute(load).rowcount == 0
+    names = [f"s3://lake/{owner.folder}/{name}.jsonl" for name in "abc"]
+    assert cluster.sql("SELECT source, count(*) FROM t GROUP BY 1 ORDER BY 1") == [(name, 100_000) for name in names]
+    assert cluster.sql("SELECT file, line FROM bad ORDER BY 1") == [(name, 100_001) for name in names]
+
+
+def test_the_record_outlives_every_process(cluster, feed):
+    feed.put(1)
+    feed.copy()
+    cluster.kill_all()
+    cluster.up()
+    feed.put(2)
+    cluster.sql(feed.sql(), coordinator=1)
+    assert feed.numbers() == [1, 2]

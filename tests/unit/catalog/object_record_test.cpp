@@ -1,0 +1,113 @@
+#include "catalog/files/object_record.h"
+
+#include <random>
+#include <set>
+
+#include "sales_fixture.h"
+#include "support/error_code.h"
+
+namespace varve::catalog {
+namespace {
+
+using Names = std::set<uint64_t>;
+
+class ObjectRecordTest : public SalesTest {
+ protected:
+  pb::Operation Take(const Names& names, bool must_be_new = true, const std::string& table = "sales") {
+    pb::Operation operation = On(table, Now(table)->definition().id, "LOAD");
+    pb::ObjectChange& change = *operation.mutable_append()->mutable_objects();
+    change.set_must_be_new(must_be_new);
+    for (const uint64_t name : names) Add(operation, name);
+    return operation;
+  }
+
+  static void Add(pb::Operation& operation, uint64_t name, uint64_t tag = 7) {
+    for (const uint64_t word : {name, name, tag}) operation.mutable_append()->mutable_objects()->add_taken(word);
+  }
+
+  pb::Operation Forget(uint64_t name, const std::string& table = "sales") {
+    pb::Operation operation = Take({}, true, table);
+    for (const uint64_t half : {name, name}) operation.mutable_append()->mutable_objects()->add_forgotten(half);
+    return operation;
+  }
+
+  std::shared_ptr<const ObjectRecord> Record(const std::string& table = "sales") {
+    const auto record = db.Pin()->ObjectsOf(Now(table)->definition());
+    return record ? record : std::make_shared<ObjectRecord>();
+  }
+};
+
+TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
+  std::mt19937 random(1);
+  std::vector<std::string> tables = {"sales"};
+  std::map<std::string, std::map<Version, Names>> model{{"sales", {{1, {}}}}};
+  std::map<std::string, int> done;
+  for (int step = 0; step < 1500; ++step) {
+    const std::string table = tables[random() % tables.size()];
+    const TableId id = Now(table)->definition().id;
+    auto& versions = model[table];
+    Names had = versions.rbegin()->second;
+    const auto [past, had_then] = *std::next(versions.begin(), static_cast<int>(random() % versions.size()));
+    const Names names = {1 + random() % 200, 1 + random() % 200};
+    const auto is_had = [&](uint64_t name) { return had.contains(name); };
+    if (const auto choice = random() % 20; choice == 0) {
+      versions[Commit({Restore(table, id, id, past)})] = had_then;
+      ++done["restore"];
+    } else if (choice == 1 && tables.size() < 8) {
+      tables.push_back(fmt::format("clone{}", step));
+      model[tables.back()][Commit({Clone(tables.back(), id, past)})] = had_then;
+      ++done["clone"];
+    } else if (choice == 2) {
+      versions[Commit({Forget(*names.begin(), table)})] = had;
+      for (auto& [version, then] : versions) then.erase(*names.begin());
+      ++done["forget"];
+    } else if (choice == 3) {
+      versions[Commit({Truncate(table, id)})] = had;
+      db.RestartFromCheckpoint();
+      ++done["restart"];
+    } else if (std::ranges::any_of(names, is_had)) {
+      EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take(names, true, table)}); }), "40001");
+      ++done["conflict"];
+    } else {
+      had.insert(names.begin(), names.end());
+      versions[Commit({Take(names, true, table)})] = had;
+      ++done["load"];
+    }
+    for (const std::string& checked : tables) {
+      const auto record = Record(checked);
+      Names found;
+      for (uint64_t name = 0; name <= 200; ++name) {
+        if (record->Find({name, name})) found.insert(name);
+      }
+      ASSERT_EQ(found, model[checked].rbegin()->second) << step;
+      ASSERT_EQ(record->Entries().size(), found.size());
+    }
+  }
+  EXPECT_EQ(done.size(), 6);
+}
+
+TEST_F(ObjectRecordTest, ASlowLoadCannotTakeWhatWasLoadedAndForgottenMeanwhile) {
+  const Version seen = db.replica.version();
+  Commit({Take({1})});
+  Commit({Forget(1)});
+  EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({1})}, seen); }), "40001");
+}
+
+TEST_F(ObjectRecordTest, WithoutRoomNewObjectsAreRefusedAndOthersLeaveAGap) {
+  pb::Operation all = Take({});
+  for (uint64_t name = 1; name <= ObjectRecords::kMostEntries; ++name) Add(all, name);
+  Commit({Clone("trial", 1, Commit({all}))});
+  constexpr uint64_t kNew = ObjectRecords::kMostEntries + 1;
+  EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({kNew})}); }), "54000");
+  EXPECT_FALSE(Record()->Find(ObjectRecord::kGap));
+  Commit({Take({kNew}, /*must_be_new=*/false)});
+  EXPECT_TRUE(Record()->Find(ObjectRecord::kGap));
+  EXPECT_TRUE(Record("trial")->Find({1, 1}));
+
+  Commit({Drop("sales", 1), Drop("trial", 2), Create("fresh")});
+  db.Age(2h);
+  Commit({Take({kNew}, true, "fresh")});
+}
+
+}  // namespace
+}  // namespace varve::catalog
