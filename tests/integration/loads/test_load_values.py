@@ -83,7 +83,7 @@ def test_a_named_file_below_temporary_is_loaded_or_refused(loads):
     assert loads.texts() == ["1", "2", "3"]
 
 
-@pytest.mark.parametrize("name", ["_late/jan.csv.zst", "_late/000000_0", "_logs/jan.json", "_late.csv.zst"])
+@pytest.mark.parametrize("name", ["_late/jan.csv.xz", "_late/000000_0", "_logs/jan.json", "_late.csv.xz"])
 def test_what_is_named_is_not_left_out_for_its_ending(loads, name):
     loads.csv("n / 1", name)
     top = name.split("/")[0]
