@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/hash.h"
+
 namespace varve::sql {
 namespace {
 
@@ -17,10 +19,12 @@ ResultCache::Found ResultCache::Find(const std::string& key, catalog::Snapshot& 
                                      const std::function<int32_t()>& today, const ContentFinder& content_of,
                                      const Cancellation& cancel) {
   std::shared_ptr<const KeptResult> result = results_.Find(key);
+  if (!result && !first_sights_.IsWorthKeeping(HashBytes(key), Now())) return {};
   for (int waits = 0;; ++waits) {
     if (result && !result->rows) waits = kMostWaits;
     if (result && result->rows && (!result->today || *result->today == today()) &&
         result->reads.HoldAt(snapshot, content_of)) {
+      first_sights_.NoteHit();
       return {.result = std::move(result)};
     }
     std::unique_lock lock(mutex_);

@@ -12,6 +12,7 @@
 
 #include "base/bounded_map.h"
 #include "sql/cursor.h"
+#include "sql/reuse/first_sights.h"
 #include "sql/reuse/table_reads.h"
 #include "sql/statement.h"
 #include "sql/statement_context.h"
@@ -51,7 +52,7 @@ class ResultCache {
     const std::shared_ptr<Flight> flight_;
   };
 
-  // One of the two.
+  // Neither, if the result is not worth keeping.
   struct Found {
     std::shared_ptr<const KeptResult> result;
     std::unique_ptr<Lead> lead;
@@ -75,6 +76,7 @@ class ResultCache {
   };
 
   BoundedMap<std::string, KeptResult> results_;
+  FirstSights first_sights_;
   std::mutex mutex_;
   std::unordered_map<std::string, std::shared_ptr<Flight>> flights_;  // Each key's latest; at most one per thread.
 };

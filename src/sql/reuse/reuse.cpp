@@ -132,6 +132,7 @@ std::unique_ptr<Cursor> Reuse::Answer(const ReuseKey& key, std::unique_ptr<Works
   if (kept) return Replay(std::move(workspace), std::move(kept));
 
   const Watchers watchers = Watch(*workspace);
+  if (!lead) watchers.snapshot->StopRecording();
   const std::optional<TableReads>& reads = watchers.snapshot->reads();
   const auto can_keep = [&] { return key.CoversAllInputs() && reads && reads->has_tables(); };
   std::unique_ptr<Execution> execution = workspace->Run([&] { return plan(*workspace); });

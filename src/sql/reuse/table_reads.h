@@ -73,6 +73,7 @@ class RecordingSnapshot : public catalog::Snapshot {
 
   // So far. Empty if the statement saw uncommitted changes, or asked what cannot be asked again cheaply.
   const std::optional<TableReads>& reads() const { return *reads_; }
+  void StopRecording() { reads_->reset(); }
 
   const std::shared_ptr<catalog::Snapshot>& behind() const { return snapshot_; }
 
@@ -117,7 +118,7 @@ class RecordingSnapshot : public catalog::Snapshot {
   class RecordingTable;
 
   catalog::Snapshot& Unrecorded() {
-    reads_->reset();
+    StopRecording();
     return *snapshot_;
   }
 

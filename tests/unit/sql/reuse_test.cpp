@@ -1,6 +1,7 @@
 // What needs a clock or a catalog that the test controls. The rest is in tests/integration/reuse/test_reuse.py.
 
 #include "engine_fixture.h"
+#include "sql/reuse/first_sights.h"
 
 namespace varve::sql {
 namespace {
@@ -28,6 +29,44 @@ class ReuseTest : public EngineFixture {
   Engine reusing_{{.scratch_dir = scratch_.path(), .memory_bytes = 64 << 20, .reuse_bytes = 1 << 20}};
   int plans_ = 0;
 };
+
+TEST(FirstSightsTest, NewQueriesAreKeptWhileTheyAreFewOrResultsAreUsed) {
+  FirstSights sights;
+  Instant now = Now();
+  uint64_t last_query = 0;
+  const auto count_kept = [&](int queries) {
+    int kept = 0;
+    for (; queries > 0; --queries) kept += sights.IsWorthKeeping(++last_query, now) ? 1 : 0;
+    return kept;
+  };
+  EXPECT_EQ(count_kept(5000), FirstSights::kMostCredit);
+  EXPECT_TRUE(sights.IsWorthKeeping(last_query - 100, now));
+  now += 2s;
+  EXPECT_EQ(count_kept(5000), 2 * FirstSights::kCreditPerSecond);
+  sights.NoteHit();
+  EXPECT_EQ(count_kept(5000), FirstSights::kCreditPerHit);
+  now += 24h;
+  EXPECT_EQ(count_kept(5000), FirstSights::kMostCredit);
+}
+
+TEST_F(ReuseTest, InAFloodOfNewQueriesOneThatRepeatsIsStillKeptAndVoided) {
+  int next = 0;
+  const auto new_query = [&] { return fmt::format("SELECT sum(k) FROM sales WHERE k <> {}", ++next); };
+  // Until one had to run twice.
+  std::string query;
+  do {
+    ASSERT_LT(next, 100'000);
+    for (int i = 0; i < 500; ++i) Answer(query = new_query());
+    plans_ = 0;
+    Answer(query);
+  } while (plans_ == 0);
+  Answer(query);
+  EXPECT_EQ(plans_, 1);
+  AddKeys(1, 1000);
+  Answer(query);
+  Answer(query);
+  EXPECT_EQ(plans_, 2);
+}
 
 TEST_F(ReuseTest, AResultAboutTodayHoldsUntilTheSessionsMidnight) {
   const std::string query = "SELECT current_date, today(), sum(k) FROM sales";
