@@ -79,7 +79,7 @@ void Scheduler::OnStatus(WorkerId from, const pb::FromWorker::Status& status, In
     if (Scan* scan = Find(progress.scan())) scan->NoteProgress(from, progress, now);
   }
   const auto waits = [](const Progress& progress) { return Duration(progress.wait_us()) >= kWorthStealing; };
-  const bool may_match = std::ranges::any_of(status.progress(), waits) || (status.idle() && had_backlogs_);
+  const bool may_match = std::ranges::any_of(status.progress(), waits) || (status.idle() && may_have_backlogs_);
   if (may_match && now >= next_match_) MatchThieves(now);
 }
 
@@ -197,19 +197,21 @@ void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
 }
 
 void Scheduler::MatchThieves(Instant now) {
-  next_match_ = now + kMatchPausePerWorker * std::ssize(workers_);
-  std::vector<std::pair<Scan::Backlog, Scan*>> backlogs;
-  for (auto& [id, scan] : scans_) {
-    for (const Scan::Backlog& backlog : scan.Backlogs(now)) backlogs.emplace_back(backlog, &scan);
-  }
-  had_backlogs_ = !backlogs.empty();
-  if (backlogs.empty()) return;
-  std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.wait; });
-
+  next_match_ = now + kMatchPausePerWorker * std::ssize(workers_) * std::max<ptrdiff_t>(std::ssize(scans_), 1);
   std::vector<WorkerId> idle;
   for (const auto& [id, worker] : workers_) {
     if (worker.idle && worker.ready() && !worker.health.set_aside()) idle.push_back(id);
   }
+  may_have_backlogs_ = true;
+  if (idle.empty()) return;
+
+  std::vector<std::pair<Scan::Backlog, Scan*>> backlogs;
+  for (auto& [id, scan] : scans_) {
+    for (const Scan::Backlog& backlog : scan.Backlogs(now)) backlogs.emplace_back(backlog, &scan);
+  }
+  may_have_backlogs_ = !backlogs.empty();
+  std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.wait; });
+
   std::map<Scan*, std::vector<WorkerId>> able;
   for (const auto& [backlog, scan] : backlogs) {
     if (idle.empty()) return;

@@ -58,7 +58,7 @@ class Scheduler : ScanRunner {
   ScanId next_own_id_ = kFirstOwnId;
   Instant last_tick_;
   Instant next_match_;
-  bool had_backlogs_ = false;  // At the last match.
+  bool may_have_backlogs_ = false;  // At the last match.
   Instant awake_since_;
 };
 

@@ -19,23 +19,27 @@ constexpr uint64_t kHeldInMemoryDivisor = 8;
 constexpr size_t kFetchesAtOnce = 8;
 // Freeing the list of a scan with more would hold up every other query.
 constexpr size_t kMostFilesFreedOnLoop = 10'000;
+// While so little waits for a scan's reader, a batch is credited at once and need not wake the reader before the next
+// tick. Otherwise each worker's few rows would cost four switches between threads.
+constexpr size_t kMostUnannouncedBytes = 64 << 10;
 
 struct Delivery {
   schedule::WorkerId worker = schedule::kNobody;
   uint32_t group = 0;
   schedule::UnitId first_unit = 0;
-  size_t bytes = 0;
+  size_t uncredited_bytes = 0;
   std::string output;
   std::unique_ptr<Pieces> pieces;  // In its place.
 };
 
 }  // namespace
 
-// Bounded by the workers' windows.
+// Bounded by the workers' windows, and kMostUnannouncedBytes.
 struct Dispatcher::Inbox {
   ~Inbox() { DropBatches(); }
 
-  void NoteTaken(const Delivery& batch) const {
+  void NoteTaken(const Delivery& batch) {
+    waiting_bytes -= batch.output.size();
     if (watcher.on_output_taken) watcher.on_output_taken(batch.output.size());
   }
   void DropBatches() {
@@ -50,10 +54,14 @@ struct Dispatcher::Inbox {
   std::string warehouse;
   bool is_stage = false;
   bool shuffled = false;
+  // On the loop only.
+  bool has_delivered = false;
+  bool owes_wake_up = false;
 
   std::mutex mutex;
   std::condition_variable_any changed;
   std::deque<Delivery> batches;
+  size_t waiting_bytes = 0;
   bool held = false;
   bool retracted = false;  // Batches that were taken no longer count.
   sql::ScanCounters counters;
@@ -195,9 +203,9 @@ class Dispatcher::Stream : public sql::BatchStream {
     inbox.batches.pop_front();
     inbox.NoteTaken(batch);
     last_group_ = batch.group;
-    if (inbox.ended) return batch;
+    if (inbox.ended || (batch.uncredited_bytes == 0 && !inbox.is_stage)) return batch;
     Dispatcher& dispatcher = scan_.dispatcher;
-    dispatcher.loop_.Post([&dispatcher, id = scan_.id, worker = batch.worker, bytes = batch.bytes] {
+    dispatcher.loop_.Post([&dispatcher, id = scan_.id, worker = batch.worker, bytes = batch.uncredited_bytes] {
       dispatcher.scheduler_.Consumed(id, worker, bytes, Now());
     });
     return batch;
@@ -367,6 +375,9 @@ void Dispatcher::KeepTicking() {
     tick_scheduled_ = false;
     scheduler_.Tick(Now());
     StopNeedlessFetches();
+    for (const auto& [scan, inbox] : inboxes_) {
+      if (std::exchange(inbox->owes_wake_up, false)) inbox->changed.notify_one();
+    }
     KeepTicking();
   });
 }
@@ -396,16 +407,25 @@ void Dispatcher::Deliver(schedule::ScanId scan, schedule::WorkerId worker, sched
   inbox.Count(scan, counters);
   if (arriving_ && inbox.watcher.on_output_taken) inbox.watcher.on_output_taken(batch.parked().bytes());
   if (inbox.watcher.on_batch) inbox.watcher.on_batch(Duration(batch.cpu_us()));
+  const size_t bytes = schedule::OutputBytes(batch);
+  bool is_small = false;
   {
     const std::lock_guard lock(inbox.mutex);
     inbox.counters = counters;
     if (inbox.shuffled) return;
-    const size_t bytes = schedule::OutputBytes(batch);
     memory::Assign(batch.output(), inbox.owner);
-    inbox.batches.emplace_back(worker, batch.group(), batch.units(0), bytes, std::move(*batch.mutable_output()),
-                               std::move(arriving_));
+    is_small = !inbox.is_stage && !arriving_ && inbox.waiting_bytes + bytes <= kMostUnannouncedBytes;
+    inbox.waiting_bytes += batch.output().size();
+    inbox.batches.emplace_back(worker, batch.group(), batch.units(0), is_small ? 0 : bytes,
+                               std::move(*batch.mutable_output()), std::move(arriving_));
   }
-  inbox.changed.notify_one();
+  if (!is_small) return inbox.changed.notify_one();
+  inbox.owes_wake_up = true;
+  // The first rows may be all that the reader wants. If they were the last too, End has woken it by then.
+  loop_.Post([this, scan, worker, bytes, is_first = !std::exchange(inbox.has_delivered, true)] {
+    scheduler_.Consumed(scan, worker, bytes, Now());
+    if (is_first && inboxes_.contains(scan)) inboxes_.at(scan)->changed.notify_one();
+  });
 }
 
 void Dispatcher::End(schedule::ScanId scan, std::optional<Error> error, const sql::ScanCounters& counters) {
