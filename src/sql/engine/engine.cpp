@@ -34,6 +34,7 @@
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/signature_cache.h"
 #include "sql/row_rules/ruled_scans.h"
+#include "sql/run/constant_subqueries.h"
 #include "sql/run/execution.h"
 #include "sql/run/live_bounds.h"
 #include "sql/run/query_cursor.h"
@@ -341,6 +342,7 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
     workspace->state().makes_table = true;  // Or a char(n) would be padded, and no longer a bare column.
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
+    InlineConstantSubqueries(*bound.plan);
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });
 }

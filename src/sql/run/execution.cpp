@@ -15,9 +15,11 @@
 #include "sql/keys/outer_joins.h"
 #include "sql/keys/scattered_keys.h"
 #include "sql/logical/fallible_calls.h"
+#include "sql/prune/implied_ranges.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
 #include "sql/row_rules/ruled_scans.h"
+#include "sql/run/constant_subqueries.h"
 #include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
 #include "sql/run/run_probes.h"
@@ -83,6 +85,7 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   query.is_optimized = true;
   if (!IsOptimizerOn(workspace.state().context.settings)) return;
   UnnestInPlace(query.plan);
+  InlineConstantSubqueries(*query.plan);
   for (UniqueKey& key : DropUnusedJoins(workspace.connection(), query.plan)) {
     query.premises.emplace_back([key = std::move(key)](Workspace& later) { return key.Holds(later.connection()); });
   }
@@ -148,6 +151,7 @@ void Execution::ChooseFiles() {
   Probes probes = ProbesFor(workspace_, kPatienceForProbes);
   reads_derived_files_ = UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
   WidenScatteredKeySets(*query_.plan);
+  PushImpliedRanges(*query_.plan);
 }
 
 void Execution::Split(Exchange* exchange) {

@@ -1,11 +1,12 @@
-"""Conditions on expressions of a column prune files, and count whole ones, without changing an answer."""
+"""Conditions on expressions of a column prune files and rows, and count whole files, without changing an answer."""
 
 import random
 import re
 
 import pytest
 
-from tests.support.sessions import answer
+from tests.support.metrics import count
+from tests.support.sessions import answer, sqlstate
 
 CLUSTER_OPTIONS = {"workers": 1}
 ZONES = ["UTC", "America/New_York", "Pacific/Apia", "Australia/Lord_Howe"]
@@ -58,8 +59,9 @@ def files(db, query):
     return sum(map(int, re.findall(r"(\d+) of \d+ files", plan)))
 
 
-def test_random_conditions_count_the_same_rows(db):
+def test_random_conditions_count_the_same_rows(cluster, db):
     rng = random.Random(42)
+    other = random.Random(43)
     pruned = 0
     for _ in range(600):
         db.execute(f"SET TimeZone = '{rng.choice(ZONES)}'; SET pruning = off")
@@ -71,11 +73,17 @@ def test_random_conditions_count_the_same_rows(db):
         )
         table = "t" if re.match("extract|to_char", value) else "odd"  # Those refuse an infinity.
         query = f"SELECT count(*) FROM {table} WHERE {value} {test}"
-        expected = answer(db, query)
+        # No file's statistics give a sum, and a second condition widens the range that the first implies.
+        wider = other.choice(["", "", " OR plain IS NULL", " OR zoned IS NULL OR day IS NULL", f" OR {value} = {b}"])
+        summed = f"SELECT count(*), sum(millis) FROM {table} WHERE {value} {test}{wider}"
+        expected, expected_sum = answer(db, query), answer(db, summed)
         db.execute("SET pruning = on")
         assert answer(db, query) == expected, query
+        summed = summed.replace(a, other.choice([a, f"(SELECT {a})"]))
+        assert answer(db, summed) == expected_sum, summed
         pruned += files(db, query) < FILES / 2
     assert pruned > 250
+    assert count(cluster, "implied_bounds") > 250
 
 
 @pytest.mark.parametrize(
@@ -87,8 +95,41 @@ def test_random_conditions_count_the_same_rows(db):
         ("date_trunc('month', plain::timestamptz AT TIME ZONE 'UTC') = '2012-03-01'", 16),
         ("(zoned AT TIME ZONE 'America/New_York')::date >= '2012-06-01'", 16),
         ("to_timestamp(millis / 1000) < '2011-12-01'", 16),
+        ("plain >= (SELECT date_trunc('day', now()) + INTERVAL '-7 day')", 0),
+        ("day BETWEEN (SELECT date '2012-03-31' - 30) AND (SELECT date '2012-03-31')", 16),
     ],
 )
 def test_what_tools_write_prunes(db, condition, most):
     db.execute("SET TimeZone = 'America/New_York'; SET pruning = on")
     assert files(db, f"SELECT sum(millis) FROM t WHERE {condition}") <= most
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "year(plain) = 2011 OR plain IS NULL",
+        "year(plain) = 2011 OR year(zoned) = 2013",
+        "plain + INTERVAL '1 hour' > '2012-06-01'",
+        "plain + INTERVAL '1 hour' < '2012-06-01'",
+        "plain BETWEEN '2012-01-01' AND '2012-06-01' OR plain IS NULL",
+        "(SELECT 1) = 1",
+        "(SELECT 1) = 2",
+        "day_key > (SELECT NULL::int)",
+        "day_key > (SELECT 0 WHERE false)",
+        "day_key > (SELECT 0 LIMIT 0)",
+        "day_key > (SELECT count(*) + 20120309)",
+        "day_key > (SELECT day_key - 1) AND day_key < (SELECT 20120310)",
+        "day_key < (SELECT 20120310) AND day_key > (SELECT min(day_key) FROM t WHERE day_key > (SELECT 20111105))",
+        "EXISTS (SELECT FROM t WHERE t.day = odd.day + 1 AND day_key > (SELECT 20120310))",
+    ],
+)
+def test_inferred_ranges_and_constants_change_no_answer(db, condition):
+    query = f"SELECT count(*), sum(millis) FROM odd WHERE {condition}"
+    db.execute("SET pruning = off; SET optimizer = off")
+    expected = answer(db, query)
+    db.execute("SET pruning = on; SET optimizer = on")
+    assert answer(db, query) == expected
+
+
+def test_a_subquery_of_several_constants_still_fails(db):
+    assert sqlstate(db, "SELECT count(*) FROM t WHERE day_key > (SELECT unnest([1, 2]))") == "21000"
