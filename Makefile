@@ -57,12 +57,13 @@ tpc-data: deps
 	@$(DEPS)/tpc/bin/python tools/tpc_data.py $(DEPS)/tpc-data
 
 integration: build tpc-data
-	@python -m pytest tests --ignore tests/clients --dist loadfile --no-loadscope-reorder \
+	@python -m pytest tests --ignore tests/clients --ignore tests/iceberg --dist loadfile --no-loadscope-reorder \
 		--numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
 client-tools: deps
 	@tools/conda-env.sh $(DEPS)/clients tools/clients-environment.txt
 	@tools/conda-env.sh $(DEPS)/analysis tools/analysis-environment.txt
+	@tools/conda-env.sh $(DEPS)/iceberg tools/iceberg-environment.txt
 	@tools/deb-unpack.sh $(DEPS)/jdbc libpostgresql-jdbc-java
 	@tools/deb-unpack.sh $(DEPS)/pgbouncer pgbouncer
 	@test -d $(DEPS)/node-pg/node_modules/pg-cursor || PATH=$(DEPS)/clients/bin:$$PATH npm install --silent \
@@ -73,6 +74,7 @@ client-tools: deps
 
 clients: build client-tools
 	@$(DEPS)/clients/bin/python -m pytest tests/clients
+	@$(DEPS)/iceberg/bin/python -m pytest tests/iceberg
 
 sanitize: sanitize-address sanitize-thread
 

@@ -42,6 +42,8 @@ set_source_files_properties(sql/dialect/regex_functions.cpp sql/dialect/regex_sy
 target_link_libraries(varve_cache PRIVATE hwy::hwy)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
+set_source_files_properties(load/iceberg/compression.cpp PROPERTIES
+  COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/snappy)
 target_link_libraries(varve_pgwire PRIVATE ICU::uc ICU::data)
 set_source_files_properties(pgtypes/nested_text.cpp PROPERTIES COMPILE_OPTIONS
   -isystem${DUCKDB_SOURCE}/third_party/yyjson/include)

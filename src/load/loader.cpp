@@ -10,10 +10,12 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "load/head_start.h"
+#include "load/iceberg/sources.h"
 #include "load/period_sort.h"
 #include "load/row_order.h"
 #include "load/sources/column_match.h"
 #include "load/sources/csv_scan.h"
+#include "load/sources/dead_rows.h"
 #include "load/sources/new_columns.h"
 #include "load/support/vector_allowance.h"
 #include "load/values/exact_cast.h"
@@ -96,6 +98,7 @@ struct Loader::State {
         small_chunk_bytes(options.memory_bytes / kSmallChunksPerMemory) {
     RegisterExactCast(*database.instance);
     RegisterCsvScan(*database.instance);
+    RegisterDeadRows(*database.instance);
   }
 
   // Runs work(session, scratch_dir) for one load.
@@ -136,6 +139,9 @@ struct Loader::State {
     for (const InputFile& file : files) bytes += file_size(file.path);
     auto sources =
         OpenSources(session, files, options, columns, dir, bytes > small_load_bytes ? sort_limits.threads : 1);
+    // Read as plain Parquet, a table's files would give their deleted rows too.
+    VARVE_CHECK(options.iceberg || options.format.kind != pgtypes::CopyFormat::Kind::kIceberg);
+    if (options.iceberg) iceberg::Adapt(session, *options.iceberg, sources, dir);
     if (!sources.empty() || files.empty() || options.is_share) return sources;
     throw Error(sqlstate::kBadFile, "{}: its first line must name the columns, but is empty", files.front().name);
   }

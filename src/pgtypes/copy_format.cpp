@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <map>
@@ -29,6 +31,7 @@ Kind ParseKind(const std::string& name, CopyEnd end) {
   if (name == "binary") return Kind::kBinary;
   if (name == "parquet") return Kind::kParquet;
   if ((name == "json" || name == "jsonl" || name == "ndjson") && end != CopyEnd::kToClient) return Kind::kJson;
+  if (name == "iceberg" && end != CopyEnd::kFromClient) return Kind::kIceberg;
   if (name == "bundle" && end == CopyEnd::kFromClient) return Kind::kBundle;
   throw Error(sqlstate::kNotSupported, "this kind of COPY has no format \"{}\"", name);
 }
@@ -77,7 +80,8 @@ bool ApplyToLoad(const std::string& name, const std::string& value, CopyEnd end,
 
 // False if the format has no such option.
 bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyFormat& format) {
-  const bool has_lines = format.kind != Kind::kBinary && format.kind != Kind::kParquet && format.kind != Kind::kJson;
+  const bool has_lines = format.kind != Kind::kBinary && format.kind != Kind::kParquet && format.kind != Kind::kJson &&
+                         format.kind != Kind::kIceberg;
   const bool has_quotes = has_lines && format.kind != Kind::kText;
   const bool reads = end != CopyEnd::kToClient;
   if (name == "header" && has_lines) {
@@ -98,6 +102,8 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
   } else if ((name == "dateformat" || name == "timestampformat") && format.kind != Kind::kBinary && reads) {
     const embedded::DateFormat checked(value);
     (name == "dateformat" ? format.date_format : format.timestamp_format) = value;
+  } else if (name == "partition_by" && (format.kind == Kind::kCsv || format.kind == Kind::kParquet) && !reads) {
+    format.partition_by = absl::StrSplit(value, '\0');
   } else if (name == "encoding") {
     const bool is_utf8 = Lowercase(value) == "utf8" || Lowercase(value) == "utf-8";
     format.encoding = is_utf8 ? "UTF8" : value;
@@ -136,7 +142,7 @@ CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optiona
   for (const auto& [name, value] : options) {
     if (!Apply(name, value.value_or(""), end, format)) {
       throw Error(sqlstate::kNotSupported, "the COPY option {} '{}' is not supported with this format and direction",
-                  name, value.value_or(""));
+                  name, absl::StrReplaceAll(value.value_or(""), {{std::string(1, '\0'), ", "}}));
     }
   }
   if (by_name.contains("reject_limit") && format.rejects_table.empty()) {

@@ -7,6 +7,8 @@
 #include "embedded/column_type.h"
 #include "fuzz/loading.h"
 #include "fuzz/targets.h"
+#include "load/iceberg/export.h"
+#include "load/iceberg/metadata.h"
 #include "load/sources/arrow_schema.h"
 #include "load/sources/source_file.h"
 #include "load/sources/text_survey.h"
@@ -101,7 +103,48 @@ Seeds ArrowSchemas() {
   return {schema};
 }
 
-const bool registered = Register("csv_file", {OpenCsv, CsvFiles}) && Register("text_value", {ReadValue, Values}) &&
+// An export of one row, by the names of its files.
+const std::map<std::string, std::string>& IcebergMetadata() {
+  static const auto files = [] {
+    std::map<std::string, std::string> stored;
+    const auto upload = [&](const std::string& name, const std::filesystem::path& file) {
+      if (name.ends_with(".avro") || name.ends_with(".json")) stored[name] = ReadFile(file);
+    };
+    duckdb::DataChunk row;
+    row.data.emplace_back(duckdb::Value::INTEGER(1));
+    row.SetCardinality(1);
+    const ScratchDir dir;
+    load::iceberg::ExportTable([next = &row]() mutable { return std::exchange(next, nullptr); },
+                               embedded::MakeColumns({"n"}, row.GetTypes()),
+                               {.dir = dir.path(), .encoding_bytes = 1 << 20}, {"", upload, [] {}});
+    return stored;
+  }();
+  return files;
+}
+
+// The first byte chooses the file that the rest replaces.
+void ReadIcebergTable(std::string_view input) {
+  const size_t choice = TakeByte(input) % IcebergMetadata().size();
+  const std::string& replaced = std::next(IcebergMetadata().begin(), static_cast<int>(choice))->first;
+  load::iceberg::ReadSnapshot(load::iceberg::kMetadataName, [&](const std::string& path) {
+    // Names are random, so an input that another process made has others.
+    for (const auto& [name, content] : IcebergMetadata()) {
+      if (name.contains("snap-") == path.contains("snap-") && name.ends_with(".json") == path.ends_with(".json")) {
+        return name == replaced ? std::string(input) : content;
+      }
+    }
+    return std::string();
+  });
+}
+
+Seeds IcebergFiles() {
+  Seeds seeds;
+  for (const auto& [name, content] : IcebergMetadata()) seeds.push_back(static_cast<char>(seeds.size()) + content);
+  return seeds;
+}
+
+const bool registered = Register("iceberg", {ReadIcebergTable, IcebergFiles}) &&
+                        Register("csv_file", {OpenCsv, CsvFiles}) && Register("text_value", {ReadValue, Values}) &&
                         Register("arrow_schema", {ReadArrowSchema, ArrowSchemas});
 
 }  // namespace

@@ -39,6 +39,7 @@ PATHS = {
     "shuffles": "shuffled_bytes > 0",
     "redone shuffles": "units_redone > 0",
     "bulk loads on workers": BULK,
+    "Iceberg loads on workers": f"{BULK} AND contains(sql, 'metadata.json')",
     "redone bulk loads": f"{BULK} AND files_reissued + units_redone > 0",
 } | {saving: f"contains(savings, '{saving}')" for saving in SAVINGS}
 LAYOUTS = {
@@ -87,6 +88,7 @@ class User(Client):
             *(() if is_plain else model.LAYOUT),
             *model.bulk_exports_sql(self.rows * BULK_FACTOR),
             f"COPY staged FROM '{model.BULK_FOLDER}/*.parquet'",
+            f"COPY staged TO '{model.BULK_FOLDER}/table/' (FORMAT iceberg)",
             *(f"CREATE USER {guest} PASSWORD '{guest_password}'" for guest in grants.GUESTS + policies.TENANTS),
             f"CREATE ROLE {grants.ROLE}",
             *policies.SCHEMA,
@@ -320,7 +322,7 @@ class User(Client):
     def archivist(self):
         """Loads that are large enough for the workers to write."""
         count = self.rows * BULK_FACTOR
-        for step in (["bulk_copy", count], ["bulk_insert", count, self.random.randrange(99)]):
+        for step in (["bulk_copy", count], ["bulk_insert", count, self.random.randrange(99)], ["bulk_iceberg", count]):
             if self.write(step):
                 self.read(["archived", 0, 9999, 0], plain=True)
             self.write(["truncate_archive"])

@@ -343,6 +343,11 @@ def bulk_copy(count):
 
 
 @write
+def bulk_iceberg(count):
+    return f"COPY archive FROM '{BULK_FOLDER}/table/metadata/v1.metadata.json'", archiving(count, 0)
+
+
+@write
 def bulk_insert(count, extra):
     return f"INSERT INTO archive SELECT id, day, amount + {extra}, noise FROM staged", archiving(count, extra)
 

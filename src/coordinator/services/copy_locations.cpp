@@ -21,13 +21,17 @@ namespace {
 using store::ObjectInfo;
 
 constexpr std::string_view kScheme = "s3://";
-constexpr size_t kLongestKey = 1024;
 constexpr size_t kKeysPerPage = 10'000;
 constexpr size_t kMostListedKeys = 1'000'000;
 constexpr size_t kLogKeysPerPage = 1000;
 constexpr size_t kRequestsAtOnce = 8;
 
 std::string FolderOf(std::string_view key) { return std::string(key.substr(0, key.rfind('/') + 1)); }
+
+// A test of an operator's folder.
+auto Allows(const Location& wanted) {
+  return [&wanted](const Location& folder) { return folder.bucket == wanted.bucket && folder.Holds(wanted); };
+}
 
 // Finds the objects that a pattern stands for. Each listing goes on until its question is answered, and a match is
 // left out without a word only if it is a job's marker or provably a database's.
@@ -38,16 +42,20 @@ class Search {
       : listing_(listing), database_(database), allowed_from_(allowed_from), cancel_(cancel) {}
 
   void Run() {
-    // The listing of such a pattern may not pass the markers. Looking for the last one before it and for the first
-    // after it also catches an export that runs meanwhile.
-    const bool may_be_unfinished = has_wildcard() && prefix_ != folder_ && !Exists(folder_ + kSuccess);
+    // The listing may not pass the markers of these. Looking for the last one before it and for the first after it also
+    // catches an export that runs meanwhile.
+    std::vector<std::string> above = has_wildcard() ? PossibleExportsOf(prefix_) : std::vector<std::string>();
+    std::erase_if(above, [&](const std::string& folder) { return folder == prefix_ || Exists(folder + kSuccess); });
     ListMatches();
-    if (may_be_unfinished && Exists(folder_ + kStarted)) unfinished_exports_.insert(folder_);
+    if (has_late_marker_) ListMatchesAgain();
+    for (const std::string& folder : above) {
+      if (Exists(folder + kStarted)) unfinished_exports_.insert(folder);
+    }
     DropObjectsOfDatabases();
     if (!listing_.objects.empty()) FindTablesAbove();
     for (const ObjectInfo& object : listing_.objects) {
       load::RefuseTableFormat(object.key, table_folders_);
-      if (!has_wildcard() || !unfinished_exports_.contains(FolderOf(object.key))) continue;
+      if (!has_wildcard() || !IsOfUnfinishedExport(object.key)) continue;
       throw Error("55000", "{} is part of an export that has not finished: its folder has {} but no {}", object.key,
                   kStarted, kSuccess);
     }
@@ -63,6 +71,29 @@ class Search {
 
   bool Exists(const std::string& key) const {
     return std::ranges::contains(bucket_.List(key, "", 1), key, &ObjectInfo::key);
+  }
+
+  // The key's folder, and those above it for as long as they may be partitions.
+  std::vector<std::string> PossibleExportsOf(std::string_view key) const {
+    std::vector<std::string> folders{FolderOf(key)};
+    const size_t shortest = std::max(load::AbovePartitions(folders[0]).size(), allowed_from_);
+    while (folders.back().size() > shortest + 1) {
+      folders.push_back(FolderOf(folders.back().substr(0, folders.back().size() - 1)));
+    }
+    return folders;
+  }
+
+  bool IsOfUnfinishedExport(const std::string& key) const {
+    const auto is_unfinished = [&](const std::string& folder) { return unfinished_exports_.contains(folder); };
+    return !unfinished_exports_.empty() && std::ranges::any_of(PossibleExportsOf(key), is_unfinished);
+  }
+
+  // Partitions such as Day=1 sort before the markers, so an export may have added some since their page was listed.
+  void ListMatchesAgain() {
+    finished_earlier_ = std::exchange(finished_exports_, {});
+    listing_.objects.clear();
+    hidden_ = 0;
+    ListMatches();
   }
 
   void ListMatches() {
@@ -81,10 +112,17 @@ class Search {
   void See(const ObjectInfo& object) {
     const std::string& key = object.key;
     if (const auto table = load::FolderOfLog(key)) table_folders_.insert(*table);
-    // Both markers sort before the parts, so a listing that has shown the second shows all of those.
+    // A listing that has shown the second marker shows all the parts that sort after it.
     const std::string folder = FolderOf(key);
-    if (key == folder + kStarted) unfinished_exports_.insert(folder);
-    if (key == folder + kSuccess) unfinished_exports_.erase(folder);
+    if (key == folder + kStarted) {
+      unfinished_exports_.insert(folder);
+      has_late_marker_ |= last_key_.starts_with(folder) && last_key_ != folder;
+    }
+    if (key == folder + kSuccess && (!finished_earlier_ || finished_earlier_->contains(folder))) {
+      unfinished_exports_.erase(folder);
+      finished_exports_.insert(folder);
+    }
+    last_key_ = key;
 
     const Location& pattern = listing_.pattern;
     if (key == folder || database_.Holds({pattern.bucket, key}) || !MatchesPattern(pattern.key, key)) return;
@@ -159,6 +197,10 @@ class Search {
   const std::string folder_ = FolderOf(prefix_);
   std::set<std::string> table_folders_;
   std::set<std::string> unfinished_exports_;
+  std::set<std::string> finished_exports_;
+  std::optional<std::set<std::string>> finished_earlier_;  // By the end of the first listing, during a second.
+  std::string last_key_;
+  bool has_late_marker_ = false;
   size_t hidden_ = 0;
   std::string first_hidden_;
 };
@@ -188,8 +230,7 @@ bool Location::Holds(const Location& other) const {
 std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location& target) const {
   const auto refusal = [] { return Error(sqlstate::kNotAllowed, "COPY cannot write among a database's own files"); };
   if (database.Holds(target)) throw refusal();
-  const auto holds = [&](const Location& folder) { return folder.bucket == target.bucket && folder.Holds(target); };
-  if (std::ranges::none_of(for_exports, holds)) {
+  if (std::ranges::none_of(for_exports, Allows(target))) {
     throw Error(sqlstate::kNotAllowed, "COPY may not write {}; an operator can allow its folder with --copy-to",
                 target.ToString());
   }
@@ -197,6 +238,13 @@ std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location&
   const auto owner = meta::FolderOfPossibleOwner(target.key);
   if (owner && meta::HoldsDatabase(*bucket, *owner)) throw refusal();
   return bucket;
+}
+
+void CopyLocations::RequireReadable(const Location& start, std::string_view as_written) const {
+  if (database.Holds(start)) throw Error(sqlstate::kNotAllowed, "COPY cannot read the database's own files");
+  if (std::ranges::any_of(allowed, Allows(start))) return;
+  throw Error(sqlstate::kNotAllowed, "COPY may not read {}; an operator can allow its folder with --copy-from",
+              as_written);
 }
 
 Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel) const {
@@ -211,15 +259,10 @@ Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel
 Listing CopyLocations::ListAny(std::string_view pattern, const Cancellation& cancel) const {
   const Location wanted = Location::Parse(pattern);
   const Location fixed_part{wanted.bucket, wanted.key.substr(0, wanted.key.find_first_of("*?"))};
-  const auto holds = [&](const Location& folder) { return folder.bucket == wanted.bucket && folder.Holds(fixed_part); };
-  if (database.Holds(fixed_part)) throw Error(sqlstate::kNotAllowed, "COPY cannot read the database's own files");
-  if (std::ranges::none_of(allowed, holds)) {
-    throw Error(sqlstate::kNotAllowed, "COPY may not read {}; an operator can allow its folder with --copy-from",
-                pattern);
-  }
+  RequireReadable(fixed_part, pattern);
   Listing listing{wanted, open_bucket(wanted.bucket)};
   size_t allowed_from = fixed_part.key.size();
-  for (const Location& folder : allowed | std::views::filter(holds)) {
+  for (const Location& folder : allowed | std::views::filter(Allows(fixed_part))) {
     allowed_from = std::min(allowed_from, folder.key.size());
   }
   Search(listing, database, allowed_from, cancel).Run();

@@ -9,10 +9,16 @@
 #include "base/cancel.h"
 #include "store/object_store.h"
 
+namespace varve::load::iceberg::pb {
+class Snapshot;
+}
+
 namespace varve::coordinator {
 
 // s3://BUCKET/KEY.
 struct Location {
+  static constexpr size_t kLongestKey = 1024;  // With its bucket.
+
   // Throws 22023, also for a key with an empty, "." or ".." part, which a store might take for another key.
   static Location Parse(std::string_view text);
 
@@ -37,6 +43,9 @@ struct Listing {
   std::shared_ptr<store::ObjectStore> bucket;
   std::vector<store::ObjectInfo> objects;  // In the order of their keys. Those with content have an ETag.
   std::optional<std::string> notice;       // Of hidden objects that match too, and may hold rows.
+  // If the objects are an Iceberg table's data files: how to read them, and the digest of its metadata file.
+  std::shared_ptr<const load::iceberg::pb::Snapshot> snapshot;
+  std::string snapshot_digest;
 };
 
 // Throws 58030 for an object that was replaced or removed between a load's listing and its reading.
@@ -50,6 +59,8 @@ struct CopyLocations {
   Listing List(std::string_view pattern, const Cancellation& cancel) const;
   // The same, but it may be empty.
   Listing ListAny(std::string_view pattern, const Cancellation& cancel) const;
+  // Throws 42501 unless `start` lies in an allowed folder and outside this database. Others may lie there too.
+  void RequireReadable(const Location& start, std::string_view as_written) const;
   // Throws 42501 unless `target` lies in a folder for exports.
   std::shared_ptr<store::ObjectStore> OpenForExport(const Location& target) const;
 

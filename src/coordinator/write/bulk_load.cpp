@@ -7,6 +7,7 @@
 #include "base/in_parallel.h"
 #include "exec/executor.h"
 #include "exec/write/store_input.h"
+#include "load/iceberg/share.h"
 #include "load/support/rejects.h"
 #include "schedule/balancer.h"
 
@@ -54,6 +55,9 @@ sql::Fragment FragmentOf(exec::pb::WritePlan plan, const Listing& listing, Share
     named.set_etag(object.etag);
     named.set_name(listing.NameOf(object));
     bytes += object.bytes + kBytesPerObject;
+  }
+  if (listing.snapshot) {
+    plan.mutable_store_input()->set_iceberg(load::iceberg::Narrow(*listing.snapshot, share).SerializeAsString());
   }
   sql::Fragment fragment{.plan = exec::WithWriting({}, plan),
                          .batch_time = kTimeToStart + Duration(bytes / kBytesPerMicrosecond)};

@@ -4,8 +4,10 @@
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "coordinator/copy/new_objects.h"
+#include "coordinator/lake/iceberg_listing.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/settings/settings.h"
+#include "load/iceberg/share.h"
 #include "load/sources/fetch.h"
 
 namespace varve::coordinator {
@@ -58,6 +60,12 @@ void CopySpool::Clear() {
 void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
                      const EarlyStart& start_early) {
   if (depends_on_table()) return;
+  if (options_.format.kind == pgtypes::CopyFormat::Kind::kIceberg) {
+    Listing listing = ListIcebergTable(locations, *location_, cancel);
+    digest_ = listing.snapshot_digest;
+    digest_ += Take(std::move(listing), cancel);
+    return;
+  }
   if (location_) {
     Listing listing = locations.List(*location_, cancel);
     objects_ = RecordOf(listing);
@@ -109,6 +117,11 @@ void CopySpool::Download(const Listing& listing, const Cancellation& cancel) {
   if (const auto changed = load::Download(*listing.bucket, listing.objects, add_file, kBytesInFlight, cancel)) {
     FailChanged(listing.NameOf(listing.objects[*changed]));
   }
+  if (!listing.snapshot) return;
+  const auto share = load::iceberg::FetchDeletes(load::iceberg::Narrow(*listing.snapshot, listing.objects),
+                                                 *listing.bucket, dir_.path(), cancel);
+  if (!share) FailChanged(share.error());
+  options_.iceberg = *share;
 }
 
 std::string CopySpool::TakeFingerprints() {

@@ -1,7 +1,10 @@
 #include "coordinator/write/export.h"
 
+#include "coordinator/lake/partitioned_messages.h"
 #include "coordinator/write/export_target.h"
+#include "load/iceberg/export.h"
 #include "load/write/parquet_export.h"
+#include "load/write/partitioned_rows.h"
 #include "pgtypes/bytes.h"
 #include "pgwire/copy_out.h"
 #include "pgwire/portal.h"
@@ -15,6 +18,7 @@ using Kind = pgtypes::CopyFormat::Kind;
 constexpr char kCopyOutResponse = 'H';
 constexpr char kCopyData = 'd';
 constexpr char kCopyDone = 'c';
+constexpr size_t kMostPartitions = 100'000;
 
 // The messages of COPY ... TO STDOUT for one file, which it takes for its own.
 class FileAsCopyData : public pgtypes::Rows {
@@ -67,14 +71,14 @@ uint64_t ExportCsv(std::unique_ptr<pgtypes::Rows> rows, const pgtypes::CopyForma
       rest = fields.Rest();
     }
     if (!file && (count > 0 || files_begun == 0)) {
-      path = files.dir / std::to_string(files_begun++);
+      path = files.dir / fmt::format("{}-{}", files.prefix, files_begun++);
       file.emplace(File::Scratch(path)).Write(header.value_or(""));
     }
     if (!file) continue;
     file->Write(text);
     if (count > 0 && file->Size() < files.bytes_each) continue;
     file.reset();
-    files.take(path);
+    files.take({path});
   }
   return total;
 }
@@ -90,13 +94,56 @@ bool NarrowHugeIntegers(std::vector<catalog::pb::Column>& columns) {
   return any;
 }
 
+// `write` exports the current partition. An export without rows still has one file, which tells its columns.
+uint64_t ExportPartitions(auto& partitions, load::ExportFiles files, ExportTarget& target,
+                          const std::function<uint64_t(const load::ExportFiles&)>& write) {
+  auto values = partitions.NextPartition();
+  if (!values) return write(files);
+  files.take = [&](const load::ExportedFile& file) { target.Add(file.path, load::PartitionFolders(*values)); };
+  uint64_t count = 0;
+  for (size_t number = 0; values; values = partitions.NextPartition()) {
+    if (++number > kMostPartitions) {
+      throw Error(sqlstate::kLimitExceeded, "an export has at most {} partitions", kMostPartitions);
+    }
+    files.prefix = std::to_string(number);
+    count += write(files);
+  }
+  return count;
+}
+
+// `columns` are those of Parquet files, and empty for CSV.
+uint64_t ExportRows(std::unique_ptr<sql::Cursor> rows, const std::vector<catalog::pb::Column>& columns,
+                    const pgtypes::CopyFormat& format, const load::ExportFiles& files,
+                    std::optional<ExportTarget>& target) {
+  const load::RowSource chunks = std::bind_front(&sql::Cursor::NextChunk, rows.get());
+  if (format.kind == Kind::kIceberg) {
+    return load::iceberg::ExportTable(chunks, columns, files,
+                                      {target->url(), std::bind_front(&ExportTarget::AddAs, &*target),
+                                       std::bind_front(&ExportTarget::AwaitUploads, &*target)});
+  }
+  const bool is_csv = format.kind == Kind::kCsv;
+  if (format.partition_by.empty()) {
+    return is_csv ? ExportCsv(std::move(rows), format, files) : load::ExportParquet(chunks, columns, files);
+  }
+  const std::vector<size_t> keys = load::PartitionKeys(rows->TableColumns(), format.partition_by);
+  if (is_csv) {
+    PartitionedMessages partitions(std::move(rows), keys);
+    return ExportPartitions(partitions, files, *target,
+                            [&](const auto& own) { return ExportCsv(partitions.RowsOfPartition(), format, own); });
+  }
+  load::PartitionedRows partitions(chunks, columns, keys);
+  return ExportPartitions(partitions, files, *target, [&](const auto& own) {
+    return load::ExportParquet([&] { return partitions.NextChunk(); }, partitions.columns(), own);
+  });
+}
+
 }  // namespace
 
 pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
                        const std::function<std::unique_ptr<sql::Cursor>()>& start, std::vector<std::string>& notices) {
   const pgtypes::CopyFormat& format = std::get<sql::CopyOut>(copy.body).format;
   const std::optional<std::string> destination = sql::CopyDestination(copy);
-  const bool is_parquet = format.kind == Kind::kParquet;
+  const bool is_parquet = format.kind == Kind::kParquet || format.kind == Kind::kIceberg;
   if (!destination && !is_parquet) return {"COPY", start()};
 
   bool narrowed = false;
@@ -104,23 +151,24 @@ pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
     pgwire::Outcome outcome;
     const ScratchPool::Loan dir(services.spool_folders);
     std::optional<ExportTarget> target;
-    load::ExportFiles files{.dir = dir.path(),
-                            .encoding_bytes = services.loader.encoding_bytes(),
-                            .take = [&](const auto& path) { outcome.rows = std::make_unique<FileAsCopyData>(path); }};
+    load::ExportFiles files{
+        .dir = dir.path(), .encoding_bytes = services.loader.encoding_bytes(), .take = [&](const auto& file) {
+          outcome.rows = std::make_unique<FileAsCopyData>(file.path);
+        }};
     if (destination) {
       target.emplace(services.copy_locations, services.export_sweeper, *destination, is_parquet ? ".parquet" : ".csv");
-      files.take = std::bind_front(&ExportTarget::Add, &*target);
+      files.take = [&](const load::ExportedFile& file) { target->Add(file.path); };
       if (target->is_folder()) files.bytes_each = load::kFileBytes;
     }
-    uint64_t count = 0;
-    if (std::unique_ptr<sql::Cursor> rows = start(); is_parquet) {
-      std::vector<catalog::pb::Column> columns = rows->TableColumns();
-      narrowed = narrow && NarrowHugeIntegers(columns);
-      count = load::ExportParquet([&] { return rows->NextChunk(); }, columns, files);
-    } else {
-      count = ExportCsv(std::move(rows), format, files);
-    }
+    std::unique_ptr<sql::Cursor> rows = start();
+    std::vector<catalog::pb::Column> columns;
+    if (is_parquet) columns = rows->TableColumns();
+    narrowed = narrow && NarrowHugeIntegers(columns);
+    const uint64_t count = ExportRows(std::move(rows), columns, format, files, target);
     if (target) target->Finish(dir.path());
+    if (format.kind == Kind::kIceberg) {
+      notices.push_back(fmt::format("the table's metadata file is {}{}", target->url(), load::iceberg::kMetadataName));
+    }
     outcome.tag = fmt::format("COPY {}", count);
     return outcome;
   };

@@ -63,18 +63,20 @@ ExportTarget::~ExportTarget() {
   sweeper_.Add(std::move(remains_));
 }
 
-void ExportTarget::Add(const std::filesystem::path& file) {
-  while (uploads_->full() || uploads_->oldest_is_done()) uploads_->TakeOldest();
-  Upload(is_folder() ? fmt::format("{}part-{:06}{}", location_.key, remains_.objects.size(), ending_) : location_.key,
-         file);
+void ExportTarget::Add(const std::filesystem::path& file, std::string_view subfolder) {
+  AddAs(is_folder() ? fmt::format("{}part-{:06}{}", subfolder, remains_.objects.size(), ending_) : "", file);
 }
 
-// Every export has a first part, so a late PUT of that one fails its condition. The next export may lack any other
-// name, and only an upload in parts can be called back.
-void ExportTarget::Upload(std::string key, const std::filesystem::path& file) {
-  const bool always_in_parts = !remains_.objects.empty();
-  uploads_->Submit(0, [this, &object = remains_.objects.emplace_back(std::move(key)), file, always_in_parts] {
-    if (!bucket_->CreateFile(object.key, file, always_in_parts, object.open)) {
+// The next export to a folder may lack any of this one's names, so a late PUT could add to it. Only an upload in parts
+// can be called back.
+void ExportTarget::AddAs(const std::string& name, const std::filesystem::path& file) {
+  std::string key = location_.key + name;
+  if (location_.bucket.size() + key.size() >= Location::kLongestKey) {
+    throw Error(sqlstate::kLimitExceeded, "the name {:.100}... is too long for the store", key);
+  }
+  while (uploads_->full() || uploads_->oldest_is_done()) uploads_->TakeOldest();
+  uploads_->Submit(0, [this, &object = remains_.objects.emplace_back(std::move(key)), file] {
+    if (!bucket_->CreateFile(object.key, file, /*always_in_parts=*/is_folder(), object.open)) {
       object.open = {};
       throw Taken(location_);
     }
@@ -83,12 +85,16 @@ void ExportTarget::Upload(std::string key, const std::filesystem::path& file) {
   });
 }
 
-void ExportTarget::Finish(const std::filesystem::path& scratch_dir) try {
+void ExportTarget::AwaitUploads() {
   while (!uploads_->empty()) uploads_->TakeOldest();
+}
+
+void ExportTarget::Finish(const std::filesystem::path& scratch_dir) try {
+  AwaitUploads();
   if (is_folder()) {
     const File marker(scratch_dir / kSuccess, O_WRONLY | O_CREAT | O_TRUNC);
-    Upload(location_.key + kSuccess, scratch_dir / kSuccess);
-    uploads_->TakeOldest();
+    AddAs(kSuccess, scratch_dir / kSuccess);
+    AwaitUploads();
   }
   is_finished_ = true;
 } catch (const Error& error) {

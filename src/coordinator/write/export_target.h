@@ -19,14 +19,17 @@ class ExportTarget {
   ~ExportTarget();
 
   bool is_folder() const { return location_.key.empty() || location_.key.ends_with('/'); }
+  std::string url() const { return location_.ToString(); }
   // Uploads the next part while the caller goes on, and then removes it.
-  void Add(const std::filesystem::path& file);
+  void Add(const std::filesystem::path& file, std::string_view subfolder = "");
+  // The same, for any file of a folder.
+  void AddAs(const std::string& name, const std::filesystem::path& file);
+  void AwaitUploads();
   // `scratch_dir` is for the marker.
   void Finish(const std::filesystem::path& scratch_dir);
 
  private:
   void Claim();
-  void Upload(std::string key, const std::filesystem::path& file);
 
   static constexpr size_t kUploadsAtOnce = 4;
 

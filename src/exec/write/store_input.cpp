@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "load/iceberg/share.h"
 #include "load/sources/fetch.h"
 #include "load/support/rejects.h"
 
@@ -82,9 +83,19 @@ pb::Written LoadFromStore(const pb::StoreInput& input, store::ObjectStore& bucke
     written.set_changed_object(files[*changed].name);
     return written;
   }
+  load::InputOptions options = OptionsOf(input);
+  if (options.format.kind == CopyFormat::Kind::kIceberg) {
+    load::iceberg::pb::Snapshot snapshot;
+    if (!snapshot.ParseFromString(input.iceberg())) throw Error(sqlstate::kProtocolViolation, "a share is malformed");
+    const auto share = load::iceberg::FetchDeletes(std::move(snapshot), bucket, dir.path(), cancel);
+    if (!share) {
+      written.set_changed_object(share.error());
+      return written;
+    }
+    options.iceberg = *share;
+  }
   for (const load::InputFile& file : files) written.add_fingerprints(HashBytes(load::Fingerprint(file)));
   const auto notify = [&](std::string notice) { written.add_notices(std::move(notice)); };
-  load::InputOptions options = OptionsOf(input);
   load::Rejects rejects(input.reject_limit());
   if (!input.rejects_table().empty()) options.rejects = &rejects;
   const auto table_files = loader.WriteFiles(files, target, cancel, options, notify);

@@ -1,8 +1,10 @@
 #include "load/sources/folders.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -36,7 +38,35 @@ std::string Unescaped(std::string_view text) {
   return plain;
 }
 
+// Hive takes an escape for a whole character, so those beyond ASCII stay as they are.
+std::string Escaped(std::string_view text, bool escapes_first) {
+  std::string escaped;
+  for (const char c : text) {
+    const bool is_safe = !absl::ascii_isascii(c) || absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
+    escaped += is_safe && !(escapes_first && escaped.empty()) ? std::string(1, c) : fmt::format("%{:02X}", c);
+  }
+  return escaped;
+}
+
 }  // namespace
+
+std::string PartitionFolders(const std::vector<PartitionValue>& values) {
+  std::string path;
+  for (const auto& [column, value] : values) {
+    // Readers would pass over a hidden folder, and take such a text for NULL.
+    path +=
+        fmt::format("{}={}/", Escaped(column, column.starts_with('.') || column.starts_with('_')),
+                    value ? Escaped(*value, std::ranges::contains(kNullNames, *value)) : std::string(kNullNames[0]));
+  }
+  return path;
+}
+
+std::string_view AbovePartitions(std::string_view folder) {
+  for (auto names = FoldersOf(folder); !names.empty() && IsPartition(names.back()); names.pop_back()) {
+    folder.remove_suffix(names.back().size() + 1);
+  }
+  return folder;
+}
 
 std::vector<PartitionValue> PartitionValues(std::string_view path) {
   std::vector<PartitionValue> values;

@@ -17,6 +17,11 @@ struct PartitionValue {
 // From the outermost folder in. If a column is named twice, the inner folder counts.
 std::vector<PartitionValue> PartitionValues(std::string_view path);
 
+// The reverse, with a slash after each folder.
+std::string PartitionFolders(const std::vector<PartitionValue>& values);
+// A folder's path without the partitions at its end.
+std::string_view AbovePartitions(std::string_view folder);
+
 // The file's name, and its folders from the first partition on.
 std::string FromFirstPartition(std::string_view path);
 

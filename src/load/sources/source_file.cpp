@@ -19,6 +19,7 @@
 #include "load/csv/pg_file.h"
 #include "load/csv/transcode.h"
 #include "load/sources/csv_scan.h"
+#include "load/sources/dead_rows.h"
 #include "load/sources/doubtful_points.h"
 #include "load/sources/folders.h"
 #include "load/sources/gunzip.h"
@@ -37,6 +38,7 @@ using Kind = pgtypes::CopyFormat::Kind;
 constexpr size_t kMaxCharactersPerLine = 400;
 
 Kind KindOf(std::string_view name, Kind stated) {
+  if (stated == Kind::kIceberg) return Kind::kParquet;
   if (stated != Kind::kByName && stated != Kind::kBundle) return stated;
   if (HasParquetEnding(name)) return Kind::kParquet;
   if (HasCsvEnding(name)) return Kind::kCsv;
@@ -81,7 +83,7 @@ class SourceOpener {
     if (has_header && File(source.path, O_RDONLY).Size() == 0) return;
     source.layout.is_parquet() ? OpenParquet(source) : OpenFields(source, name.ends_with(".tsv"));
     for (std::string& field : source.layout.names) field = ColumnFor(field);
-    ReadFolders(source);
+    if (!options_.iceberg) ReadFolders(source);
     if (!format().filename_column.empty()) AddFilename(source);
   }
 
@@ -326,21 +328,33 @@ std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& fil
   return groups;
 }
 
-std::string ScanSql(std::span<const SourceFile> files) {
-  if (!files.front().layout.is_parquet()) return CsvScanSql(files);
+std::string ParquetScanSql(std::span<const SourceFile> files, char letter, size_t columns) {
   const auto paths = files | std::views::transform([](const SourceFile& file) { return Literal(file.path); });
-  const auto names = std::views::iota(size_t{0}, files.front().layout.names.size());
-  std::string scan = fmt::format("read_parquet([{}], hive_partitioning = false) AS source(c{})", fmt::join(paths, ", "),
-                                 fmt::join(names, ", c"));
-  const std::vector<uint64_t>& set_aside = files.front().layout.set_aside;
-  if (set_aside.empty()) return scan;
-  return fmt::format("(SELECT *, file_index FROM {} WHERE NOT {})", scan, IsAmongSql("file_row_number + 1", set_aside));
+  return fmt::format("read_parquet([{}], hive_partitioning = false) AS source({}{})", fmt::join(paths, ", "), letter,
+                     fmt::join(std::views::iota(size_t{0}, columns), fmt::format(", {}", letter)));
+}
+
+std::string ScanSql(std::span<const SourceFile> files) {
+  const SourceLayout& layout = files.front().layout;
+  if (!layout.is_parquet()) return CsvScanSql(files);
+  if (layout.expressions.empty()) {
+    std::string scan = ParquetScanSql(files, 'c', layout.names.size());
+    if (layout.set_aside.empty()) return scan;
+    return fmt::format("(SELECT *, file_index FROM {} WHERE NOT {})", scan,
+                       IsAmongSql("file_row_number + 1", layout.set_aside));
+  }
+  std::string list;
+  for (const auto& [i, sql] : std::views::enumerate(layout.expressions)) list += fmt::format("{} AS c{}, ", sql, i);
+  const auto dead = files | std::views::transform(&SourceFile::dead_rows) | std::ranges::to<std::vector>();
+  return fmt::format("(SELECT {}file_index FROM {} WHERE {})", list, ParquetScanSql(files, 's', layout.stored_columns),
+                     std::ranges::all_of(dead, &std::filesystem::path::empty) ? "true" : IsLiveSql(dead));
 }
 
 std::string PlaceOfRow(const SourceFile& file, uint64_t row) {
   const SourceLayout& layout = file.layout;
   if (layout.kind == Kind::kText) return fmt::format("line {}", file.dropped_lines + row);
-  if (layout.kind != Kind::kCsv && layout.kind != Kind::kJson) return fmt::format("row {}", row);
+  if (layout.kind != Kind::kCsv && layout.kind != Kind::kJson)
+    return fmt::format("{}row {}", file.dead_rows.empty() ? "" : "live ", row);
   uint64_t line = 0;
   VisitCsvRows(file.path, file.first_row, layout.csv, {&row, 1}, [&](const RecordReader& records) {
     line = layout.kind == Kind::kJson ? records.count() : records.line();

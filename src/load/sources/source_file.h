@@ -30,6 +30,9 @@ struct SourceLayout {
   std::vector<size_t> defaulted;           // These two are as in JsonFields.
   std::vector<std::string> left_out;
   std::vector<uint64_t> set_aside;  // The rows of Parquet that are passed over, from 1 and in order.
+  // If any, SQL for each of `names` over the file's own columns s0, s1 and so on.
+  std::vector<std::string> expressions;
+  size_t stored_columns = 0;
   std::string date_format;
   std::string timestamp_format;
   bool decimal_comma = false;
@@ -52,6 +55,7 @@ struct SourceFile {
   std::vector<duckdb::Value> folder_values;
   std::filesystem::path json_path;  // Of JSON lines, before they became CSV.
   std::vector<JsonKinds> json_kinds;
+  std::filesystem::path dead_rows;  // A saved DeadRows, if it has any. Only with `expressions`.
 };
 
 // Reads the files' headers and footers. `columns` is empty for a new table. The results need what this puts in
@@ -65,6 +69,8 @@ std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& fil
 
 // For a FROM clause: the rows of files that share a layout, in order, as the columns c0, c1 and so on, and file_index.
 std::string ScanSql(std::span<const SourceFile> files);
+// The same for all that Parquet files store, with `letter` in place of c.
+std::string ParquetScanSql(std::span<const SourceFile> files, char letter, size_t columns);
 
 // Where the user finds a row, which is counted from 1: "line 7" or "row 6".
 std::string PlaceOfRow(const SourceFile& file, uint64_t row);

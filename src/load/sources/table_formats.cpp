@@ -40,7 +40,7 @@ void RefuseTableFormat(std::string_view path, const std::set<std::string>& table
     if ((end > 0 && path[end - 1] != '/') || !table_folders.contains(std::string(path.substr(0, end)))) continue;
     throw Error(sqlstate::kNotSupported,
                 "{} is part of a Delta, Hudi or Iceberg table, whose folder also keeps deleted rows; export that table "
-                "first",
+                "first, or COPY from an Iceberg table's metadata file",
                 path);
   }
 }

@@ -16,6 +16,7 @@
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
 #include "embedded/text_length.h"
+#include "load/support/bound_argument.h"
 #include "load/support/session.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/parquet_values.h"
@@ -181,28 +182,6 @@ std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from
     return NotValid(type, form);
   }
   return Unfit(type, FindTextLoss(texts, count, type));
-}
-
-using Arguments = duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>;
-
-// What a function has made of its last argument, which would otherwise be evaluated for every chunk.
-template <typename T>
-struct Bound : duckdb::FunctionData {
-  explicit Bound(T made) : value(std::move(made)) {}
-  duckdb::unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<Bound>(value); }
-  bool Equals(const FunctionData& other) const override { return value == other.Cast<Bound>().value; }
-
-  static const T& Of(duckdb::ExpressionState& state) {
-    return state.expr.Cast<duckdb::BoundFunctionExpression>().bind_info->Cast<Bound>().value;
-  }
-
-  const T value;
-};
-
-duckdb::Value TakeLast(duckdb::ClientContext& context, duckdb::ScalarFunction& function, Arguments& arguments) {
-  duckdb::Value value = duckdb::ExpressionExecutor::EvaluateScalar(context, *arguments.back());
-  duckdb::Function::EraseArgument(function, arguments, arguments.size() - 1);
-  return value;
 }
 
 duckdb::ScalarFunction CastFunction() {

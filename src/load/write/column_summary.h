@@ -23,6 +23,9 @@ class ColumnSummary {
   void Add(duckdb::Vector& values, duckdb::idx_t count);
   void Merge(const ColumnSummary& other);
 
+  // NULL without values, or for a type that has no order keys.
+  const duckdb::Value& min() const { return min_; }
+  const duckdb::Value& max() const { return max_; }
   uint64_t null_count() const { return null_count_; }
   // An estimate, within about 13%.
   uint64_t distinct_count() const { return std::min<uint64_t>(distinct_.Count(), value_count_); }

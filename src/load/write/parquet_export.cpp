@@ -25,10 +25,11 @@ struct SharedTools {
 
 class Exporter {
  public:
-  Exporter(const std::vector<catalog::pb::Column>& columns, const ExportFiles& files)
+  Exporter(const std::vector<catalog::pb::Column>& columns, const ExportFiles& files, Readers readers)
       : columns_(columns),
         files_(files),
-        encoder_(*connection_.context, columns, files.dir),
+        readers_(readers),
+        encoder_(*connection_.context, columns, files.dir, readers),
         groups_(encoder_, SharedTools::Get().threads,
                 {kEncoderThreads, std::min(files.encoding_bytes, kMostEncodingBytes)},
                 [this](EncodedRowGroup& group, bool) { Write(group); }) {}
@@ -45,35 +46,40 @@ class Exporter {
   void Write(EncodedRowGroup& group) {
     if (!writer_) BeginFile();
     writer_->FlushRowGroup(group.pages);
+    file_.rows += group.rows;
+    for (size_t i = 0; i < summaries_.size(); ++i) summaries_[i].Merge(group.summaries[i]);
     if (writer_->FileSize() >= files_.bytes_each) EndFile();
   }
 
   void BeginFile() {
-    path_ = files_.dir / fmt::format("output-{}", files_begun_++);
-    writer_ = NewParquetWriter(*connection_.context, columns_, path_);
+    summaries_.assign(columns_.size(), {});
+    file_ = {files_.dir / fmt::format("{}-{}", files_.prefix, files_begun_++), 0, &summaries_};
+    writer_ = NewParquetWriter(*connection_.context, columns_, file_.path, Dictionaries::kWhereTheyPay, readers_);
   }
 
   void EndFile() {
     std::exchange(writer_, nullptr)->Finalize();
-    files_.take(path_);
+    files_.take(file_);
   }
 
   const std::vector<catalog::pb::Column>& columns_;
   const ExportFiles& files_;
+  const Readers readers_;
   duckdb::Connection connection_{SharedTools::Get().database};
   const RowGroupEncoder encoder_;
   size_t files_begun_ = 0;
-  std::filesystem::path path_;
+  ExportedFile file_;
+  std::vector<ColumnSummary> summaries_;
   std::unique_ptr<duckdb::ParquetWriter> writer_;
   RowGroupLine groups_;
 };
 
 }  // namespace
 
-uint64_t ExportParquet(const RowSource& rows, const std::vector<catalog::pb::Column>& columns,
-                       const ExportFiles& files) {
+uint64_t ExportParquet(const RowSource& rows, const std::vector<catalog::pb::Column>& columns, const ExportFiles& files,
+                       Readers readers) {
   return embedded::IntoDuckDb([&] {
-    Exporter exporter(columns, files);
+    Exporter exporter(columns, files, readers);
     uint64_t count = 0;
     while (duckdb::DataChunk* chunk = rows()) {
       if (chunk->size() > 0) exporter.Append(*chunk);

@@ -10,13 +10,47 @@ namespace {
 
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
+using Codec = duckdb_parquet::CompressionCodec;
 
-constexpr auto kCodec = duckdb_parquet::CompressionCodec::LZ4_RAW;
 constexpr duckdb::idx_t kMaxDictionaryBytes = 1 << 20;
+
+LogicalType ForIceberg(const LogicalType& stored) {
+  switch (stored.id()) {
+    case LogicalTypeId::TINYINT:
+    case LogicalTypeId::SMALLINT:
+    case LogicalTypeId::UTINYINT:
+    case LogicalTypeId::USMALLINT:
+      return LogicalType::INTEGER;
+    case LogicalTypeId::UINTEGER:
+      return LogicalType::BIGINT;
+    case LogicalTypeId::UBIGINT:
+      return LogicalType::DECIMAL(20, 0);
+    case LogicalTypeId::TIMESTAMP_NS:
+    case LogicalTypeId::VARCHAR:  // It may be JSON.
+      return LogicalType::VARCHAR;
+    default:
+      return stored;
+  }
+}
+
+void NumberParts(const LogicalType& stored, duckdb::FieldID& field, int32_t& last_id) {
+  const auto add = [&](const std::string& name, const LogicalType& part) {
+    NumberParts(part, field.child_field_ids.ids->emplace(name, duckdb::FieldID(++last_id)).first->second, last_id);
+  };
+  if (stored.id() == LogicalTypeId::STRUCT) {
+    for (const auto& [name, part] : duckdb::StructType::GetChildTypes(stored)) add(name, part);
+  } else if (stored.id() == LogicalTypeId::MAP) {
+    add("key", duckdb::MapType::KeyType(stored));
+    add("value", duckdb::MapType::ValueType(stored));
+  } else if (stored.id() == LogicalTypeId::LIST) {
+    add("element", duckdb::ListType::GetChildType(stored));
+  }
+}
 
 }  // namespace
 
-LogicalType StoredType(const LogicalType& type) {
+LogicalType StoredType(const LogicalType& type, Readers readers) {
+  if (readers == Readers::kIceberg) return duckdb::TypeVisitor::VisitReplace(StoredType(type), ForIceberg);
   return duckdb::TypeVisitor::VisitReplace(type, [](const LogicalType& part) -> LogicalType {
     switch (part.id()) {
       // DuckDB would write the first two as doubles, drop an interval's microseconds and a time's zone, or refuse.
@@ -40,26 +74,41 @@ LogicalType StoredType(const LogicalType& type) {
   });
 }
 
+duckdb::ChildFieldIDs FieldIdsOf(const std::vector<catalog::pb::Column>& columns, Readers readers) {
+  duckdb::ChildFieldIDs fields;
+  int32_t last_id = 0;
+  for (const catalog::pb::Column& column : columns) {
+    fields.ids->emplace(column.name(), duckdb::FieldID(static_cast<int32_t>(column.id())));
+    last_id = std::max(last_id, static_cast<int32_t>(column.id()));
+  }
+  if (readers != Readers::kIceberg) return fields;
+  for (const catalog::pb::Column& column : columns) {
+    NumberParts(StoredType(embedded::ParseType(column.type())), fields.ids->at(column.name()), last_id);
+  }
+  return fields;
+}
+
 std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& context,
                                                         const std::vector<catalog::pb::Column>& columns,
-                                                        const std::filesystem::path& path, Dictionaries dictionaries) {
+                                                        const std::filesystem::path& path, Dictionaries dictionaries,
+                                                        Readers readers) {
+  const bool is_ours = readers == Readers::kVarve;
   duckdb::vector<LogicalType> types;
   duckdb::vector<std::string> names;
-  duckdb::ChildFieldIDs field_ids;
   for (const catalog::pb::Column& column : columns) {
-    types.push_back(StoredType(embedded::ParseType(column.type())));
+    types.push_back(StoredType(embedded::ParseType(column.type()), readers));
     names.push_back(column.name());
-    field_ids.ids->emplace(column.name(), duckdb::FieldID(static_cast<int32_t>(column.id())));
   }
   duckdb::optional_idx max_dictionary_entries;
   if (dictionaries == Dictionaries::kOnlySmall) max_dictionary_entries = kSmallDictionaryEntries;
   if (dictionaries == Dictionaries::kNever) max_dictionary_entries = 0;
   return std::make_unique<duckdb::ParquetWriter>(
-      context, embedded::ScratchFileSystem(), path, std::move(types), std::move(names), kCodec, std::move(field_ids),
+      context, embedded::ScratchFileSystem(), path, std::move(types), std::move(names),
+      is_ours ? Codec::LZ4_RAW : Codec::SNAPPY, FieldIdsOf(columns, readers),
       duckdb::vector<std::pair<std::string, std::string>>(), /*encryption_config=*/nullptr, max_dictionary_entries,
       kMaxDictionaryBytes, /*enable_bloom_filters=*/false, /*bloom_filter_false_positive_ratio=*/0,
-      /*compression_level=*/0, /*debug_use_openssl=*/false, duckdb::ParquetVersion::V2,
-      duckdb::GeoParquetVersion::NONE);
+      /*compression_level=*/0, /*debug_use_openssl=*/false,
+      is_ours ? duckdb::ParquetVersion::V2 : duckdb::ParquetVersion::V1, duckdb::GeoParquetVersion::NONE);
 }
 
 }  // namespace varve::load

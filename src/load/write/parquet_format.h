@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/write.pb.h"
+#include "load/write/readers.h"
 
 // How table files are laid out. journal/file-format.md has the measurements behind these choices.
 namespace varve::load {
@@ -18,7 +19,9 @@ inline constexpr uint64_t kRowGroupRows = 122880;
 inline constexpr uint64_t kRowGroupBytes = 32 << 20;
 
 // The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
-duckdb::LogicalType StoredType(const duckdb::LogicalType& type);
+duckdb::LogicalType StoredType(const duckdb::LogicalType& type, Readers readers = Readers::kVarve);
+// For Iceberg, the parts of nested columns have IDs too, above those of the columns.
+duckdb::ChildFieldIDs FieldIdsOf(const std::vector<catalog::pb::Column>& columns, Readers readers);
 
 // DuckDB tries a dictionary of up to a fifth of the rows. For integers, one of more than this saves nothing over
 // deltas, and is the slowest part of writing them.
@@ -29,6 +32,7 @@ enum class Dictionaries { kWhereTheyPay, kOnlySmall, kNever };
 std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& context,
                                                         const std::vector<catalog::pb::Column>& columns,
                                                         const std::filesystem::path& path,
-                                                        Dictionaries dictionaries = Dictionaries::kWhereTheyPay);
+                                                        Dictionaries dictionaries = Dictionaries::kWhereTheyPay,
+                                                        Readers readers = Readers::kVarve);
 
 }  // namespace varve::load

@@ -48,9 +48,9 @@ bool HasNegativeZero(duckdb::DataChunk& chunk) {
 }  // namespace
 
 RowGroupEncoder::RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                                 std::filesystem::path scratch_dir)
-    : context_(context), columns_(columns), scratch_dir_(std::move(scratch_dir)) {
-  for (const auto& column : columns) stored_types_.push_back(StoredType(embedded::ParseType(column.type())));
+                                 std::filesystem::path scratch_dir, Readers readers)
+    : context_(context), columns_(columns), scratch_dir_(std::move(scratch_dir)), readers_(readers) {
+  for (const auto& column : columns) stored_types_.push_back(StoredType(embedded::ParseType(column.type()), readers));
 }
 
 // A writer has one limit for all its columns.
@@ -71,7 +71,7 @@ duckdb::ParquetWriter& RowGroupEncoder::WriterWith(Dictionaries dictionaries) co
   auto& writer = writers_[dictionaries];
   if (!writer) {
     const auto path = scratch_dir_ / fmt::format("encoder-{}", std::to_underlying(dictionaries));
-    writer = NewParquetWriter(context_, columns_, path, dictionaries);
+    writer = NewParquetWriter(context_, columns_, path, dictionaries, readers_);
   }
   return *writer;
 }

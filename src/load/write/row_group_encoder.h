@@ -29,7 +29,7 @@ struct EncodedRowGroup {
 class RowGroupEncoder {
  public:
   RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                  std::filesystem::path scratch_dir);
+                  std::filesystem::path scratch_dir, Readers readers = Readers::kVarve);
 
   // `chunks` have the table's columns. Throws 23502 for a NULL in a NOT NULL column.
   std::unique_ptr<EncodedRowGroup> Encode(Chunks chunks) const;
@@ -44,6 +44,7 @@ class RowGroupEncoder {
   const std::vector<catalog::pb::Column>& columns_;
   duckdb::vector<duckdb::LogicalType> stored_types_;
   const std::filesystem::path scratch_dir_;
+  const Readers readers_;
   mutable std::mutex mutex_;
   mutable std::map<Dictionaries, std::unique_ptr<duckdb::ParquetWriter>> writers_;  // Their files stay empty.
 };

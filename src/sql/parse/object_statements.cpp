@@ -28,6 +28,11 @@ OptionList ReadOptions(TokenReader& reader) {
   do {
     std::string name = Lowercase(reader.Name());
     const bool alone = !reader.Accept({"="}) && (reader.AtEnd() || reader.AtAnyOf({",", ")"}));
+    if (name == "partition_by" && reader.At({"("})) {
+      // No name holds a zero byte.
+      AddOption(options, name, fmt::to_string(fmt::join(ReadEnclosedNames(reader), std::string(1, '\0'))));
+      continue;
+    }
     if (reader.AtAnyOf({"(", "*"})) Unsupported(fmt::format("a list as the value of option \"{}\"", name));
     AddOption(options, std::move(name), alone ? "true" : reader.Value());
   } while (reader.Accept({","}));
@@ -160,8 +165,18 @@ OptionList ReadCopyOptions(TokenReader& reader) {
   return options;
 }
 
-pgtypes::CopyFormat ReadCopyFormat(TokenReader& reader, pgtypes::CopyEnd end) {
-  return pgtypes::ParseCopyFormat(ReadCopyOptions(reader), end);
+bool Lacks(const OptionList& options, const char* name) {
+  return !std::ranges::contains(options, name, &OptionList::value_type::first);
+}
+
+bool NeedsFolder(const pgtypes::CopyFormat& format) {
+  return format.kind == pgtypes::CopyFormat::Kind::kIceberg || !format.partition_by.empty();
+}
+
+pgtypes::CopyFormat ReadFormatForClient(TokenReader& reader) {
+  pgtypes::CopyFormat format = pgtypes::ParseCopyFormat(ReadCopyOptions(reader), pgtypes::CopyEnd::kToClient);
+  if (NeedsFolder(format)) Unsupported("COPY TO STDOUT with FORMAT iceberg or PARTITION_BY");
+  return format;
 }
 
 // Without FORMAT, the defaults are those that COPY FROM reads by a file's name.
@@ -171,15 +186,17 @@ pgtypes::CopyFormat ReadExportFormat(TokenReader& reader) {
   if (!location.starts_with("s3://")) Unsupported("COPY TO other than STDOUT and 's3://...'");
   const bool csv_name = location.ends_with(".csv");
   OptionList options = ReadCopyOptions(reader);
-  const auto lacks = [&](const char* name) {
-    return !std::ranges::contains(options, name, &OptionList::value_type::first);
-  };
-  if (lacks("format")) {
+  if (Lacks(options, "format")) {
     options.emplace_back("format", csv_name ? "csv" : "parquet");
-    if (csv_name && lacks("header")) options.emplace_back("header", "true");
+    if (csv_name && Lacks(options, "header")) options.emplace_back("header", "true");
   }
   pgtypes::CopyFormat format = pgtypes::ParseCopyFormat(options, pgtypes::CopyEnd::kToClient);
-  if (format.kind != kCsv && format.kind != kParquet) Unsupported("an export other than Parquet and CSV");
+  if (format.kind != kCsv && format.kind != kParquet && format.kind != kIceberg) {
+    Unsupported("an export other than Parquet, CSV and Iceberg");
+  }
+  if (NeedsFolder(format) && !location.ends_with('/')) {
+    throw Error(sqlstate::kInvalidParameter, "this export makes a folder, so end its location with /");
+  }
   const char* ending = format.kind == kCsv ? ".csv" : ".parquet";
   if (!location.ends_with('/') && !location.ends_with(ending)) {
     throw Error(sqlstate::kInvalidParameter, "end the location with {} for one file, or with / for a folder", ending);
@@ -193,13 +210,31 @@ CopyIn ParseCopyIn(TokenReader& reader) {
   reader.Expect({"from"});
   if (!reader.Accept({"stdin"})) copy.location = reader.Value();
   if (copy.location && !copy.location->starts_with("s3://")) Unsupported("COPY FROM other than STDIN and 's3://...'");
-  copy.format = ReadCopyFormat(reader, copy.location ? pgtypes::CopyEnd::kFromStore : pgtypes::CopyEnd::kFromClient);
+  OptionList options = ReadCopyOptions(reader);
+  const std::string source = copy.location.value_or("");
+  if ((source.ends_with(".metadata.json") || source.ends_with(".metadata.json.gz")) && Lacks(options, "format")) {
+    options.emplace_back("format", "iceberg");
+  }
+  copy.format =
+      pgtypes::ParseCopyFormat(options, copy.location ? pgtypes::CopyEnd::kFromStore : pgtypes::CopyEnd::kFromClient);
   if (copy.format.rejects_table.empty()) return copy;
   const std::vector<Token> tokens = Tokenize(copy.format.rejects_table);
   TokenReader name(tokens, copy.format.rejects_table, reader.dialect());
   copy.rejects_table = ReadTableName(name);
   name.ExpectEnd();
   return copy;
+}
+
+// Brings each partition's rows together, so that one file is open at a time. `source` is at the table or the query.
+std::string SortedByPartition(const std::string& query, const std::vector<std::string>& columns, TokenReader source) {
+  std::vector<std::string> keys;
+  keys.reserve(columns.size() + 1);
+  for (const std::string& column : columns) keys.push_back(duckdb::KeywordHelper::WriteQuoted(column, '"'));
+  while (!source.AtEnd() && !source.At({"order", "by"})) {
+    if (!source.AcceptAnyOf({"(", ")"})) source.Skip();
+  }
+  if (!source.AtEnd()) keys.emplace_back("row_number() OVER ()");
+  return fmt::format("SELECT * FROM ({}\n) AS exported ORDER BY {}", query, fmt::join(keys, ", "));
 }
 
 StatementBody ParseCopy(TokenReader& reader) {
@@ -221,8 +256,8 @@ StatementBody ParseCopy(TokenReader& reader) {
   }
   reader.Expect({"to"});
   if (reader.At({"program"})) Unsupported("COPY TO PROGRAM");
-  pgtypes::CopyFormat format =
-      reader.Accept({"stdout"}) ? ReadCopyFormat(reader, pgtypes::CopyEnd::kToClient) : ReadExportFormat(reader);
+  pgtypes::CopyFormat format = reader.Accept({"stdout"}) ? ReadFormatForClient(reader) : ReadExportFormat(reader);
+  if (!format.partition_by.empty()) query = SortedByPartition(query, format.partition_by, start);
   return CopyOut{std::get<Query>(ParseByDuckDb(query, reader.dialect())), std::move(format)};
 }
 

@@ -14,6 +14,7 @@ set(parsers
   columns/decode.cpp columns/layout.cpp embedded/date_format.cpp exec/shuffle/codec.cpp
   load/sources/arrow_schema.cpp load/csv_*.cpp load/values/exact_cast.cpp load/sources/folders.cpp load/sources/gunzip.cpp load/sources/unzstd.cpp load/sources/doubtful_points.cpp
   load/csv/pg_file.cpp load/values/plain_text.cpp load/values/respell.cpp load/text_*.cpp load/csv/transcode.cpp
+  load/iceberg/avro.cpp load/iceberg/metadata.cpp load/iceberg/schema.cpp
   meta/format.cpp
   net/address.cpp net/framed_link.cpp net/handshake.cpp
   pgwire/conversation.cpp pgwire/copy_in.cpp pgwire/handshake.cpp pgwire/inbox.cpp pgwire/scram.cpp

@@ -31,17 +31,20 @@ def sqlstate(cluster, statement):
     return None
 
 
-def test_every_type_comes_back_equal_from_parquet(cluster, lake):
+@pytest.mark.parametrize(
+    ("format", "source", "data"), [("parquet", "*", ""), ("iceberg", "metadata/v1.metadata.json", "data/")]
+)
+def test_every_type_comes_back_equal(cluster, lake, format, source, data):
     columns = ", ".join(f"{column_sql(type, i, 3000)} AS c{i}" for i, type in enumerate(TYPES))
-    cluster.sql(f"CREATE TABLE typed AS SELECT i AS id, {columns} FROM range(3000) r(i)")
-    cluster.sql("CREATE TABLE again AS FROM typed LIMIT 0")
-    cluster.sql("COPY typed TO 's3://lake/out/typed/'")
-    cluster.sql("COPY again FROM 's3://lake/out/typed/*'")
+    cluster.sql(f"CREATE OR REPLACE TABLE typed AS SELECT i AS id, {columns} FROM range(3000) r(i)")
+    cluster.sql("CREATE OR REPLACE TABLE again AS FROM typed LIMIT 0")
+    cluster.sql(f"COPY typed TO 's3://lake/out/{format}/' (FORMAT {format})")
+    cluster.sql(f"COPY again FROM 's3://lake/out/{format}/{source}'")
     texts = "SELECT COLUMNS(*)::TEXT FROM {} ORDER BY id"
     # PostgreSQL's dialect makes no text of a numeric column without a declared scale.
     with cluster.connect(options="-c dialect=duckdb") as session:
         assert session.execute(texts.format("again")).fetchall() == session.execute(texts.format("typed")).fetchall()
-    exported = read(lake, "out/typed/part-000000.parquet")
+    exported = read(lake, f"out/{format}/{data}part-000000.parquet")
     exported.validate()
     assert exported.shape == (3000, len(TYPES) + 1)
 

@@ -164,6 +164,21 @@ def test_an_export_that_starts_during_the_listing_is_noticed(lake, db):
     assert sqlstate(db, "COPY t FROM 's3://lake/meanwhile/part-*'") == "55000"
 
 
+def test_a_partition_that_sorts_before_the_markers_and_came_during_the_listing_is_loaded(lake, db):
+    def add_a_partition_after_its_page(request):
+        if "prefix=pages/" not in unquote(request.path).replace("?", "&").split("&"):
+            return None
+        reply = lake.forward(request)
+        lake.intercept = lambda request: None
+        lake.put("pages/K=2/part-000001.csv", "n\n2\n")
+        return reply
+
+    for key in ["K=1/part-000000.csv", "_STARTED", "_SUCCESS"]:
+        lake.put("pages/" + key, "n\n1\n")
+    lake.intercept = add_a_partition_after_its_page
+    assert db.execute("COPY t FROM 's3://lake/pages/**'").rowcount == 2
+
+
 @pytest.mark.parametrize("lists_etags", [True, False])
 def test_a_repeat_with_other_content_of_equal_size_is_refused(lake, db, lists_etags):
     if not lists_etags:

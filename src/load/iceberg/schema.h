@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "load/iceberg/avro.h"
+#include "load/iceberg/snapshot.pb.h"
+
+// Iceberg's types and single values, in DuckDB's terms.
+namespace varve::load::iceberg {
+
+// Iceberg's name for one of ours.
+std::string NameOfLeafType(const std::string& type);
+// As a struct of its columns. Throws 0A000 for a type that no table can hold.
+pb::Field ParseSchema(const Json& schema);
+// The leaf with this ID, unless it lies in a list or map.
+std::optional<pb::Field> FindLeaf(const Json& schema, int32_t id);
+pb::MappedName ParseNameMapping(const Json& mapping);
+// SQL for a partition's value as ReadAvro gives it.
+std::string PartitionValueSql(const pb::Field& leaf, const Json& value);
+
+// Null if the object lacks it.
+const Json& Member(const Json& object, const char* name);
+
+}  // namespace varve::load::iceberg
