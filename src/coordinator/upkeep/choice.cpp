@@ -29,7 +29,7 @@ constexpr double kShareLeftByIndex = 0.05;
 // Of the cost that is left, for a tiny one. The gap between the two keeps the choice from flapping.
 constexpr double kGainToAdd = 0.006;
 constexpr double kGainToKeep = 0.002;
-// Any change voids the plans that are kept for the table.
+// Any change costs builds, and voids some of the kept plans.
 constexpr double kCostToChange = 0.96;
 constexpr double kCostToStartAnew = 0.85;
 constexpr size_t kFewestSamplesServed = 5;

@@ -4,8 +4,10 @@
 #include <duckdb/optimizer/optimizer.hpp>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/hash.h"
+#include "base/memory/budget.h"
 #include "sql/derived/derived_use.h"
 #include "sql/logical/statement_state.h"
 #include "sql/split/look_ups.h"
@@ -79,46 +81,90 @@ uint64_t NameSummaries(duckdb::ClientContext& connection) {
   return name;
 }
 
+const catalog::Table* TableIn(duckdb::ClientContext& connection, uint32_t slot) {
+  return connection.registered_state->Get<BoundTables>(BoundTables::kKey)->tables.at(slot).get();
+}
+
+// How one aggregate is put.
+struct Decision {
+  // Empty if none of them covers it.
+  std::optional<Distincts> WayFor(const Sets& sets) const {
+    const auto covering = [&](const std::optional<pb::SummaryNeeds>& needs) {
+      return std::ranges::count_if(sets,
+                                   [&](const auto* set) { return needs && Covers(SummaryOf(*set), needs->summary()); });
+    };
+    const ptrdiff_t with_keys = covering(by_keys);
+    if (with_keys < covering(by_counts)) return Distincts::kAsCounts;
+    return with_keys > 0 ? std::optional(Distincts::kAsKeys) : std::nullopt;
+  }
+
+  uint32_t slot = 0;  // Of its facts, in BoundTables.
+  std::optional<pb::SummaryNeeds> by_counts;
+  std::optional<pb::SummaryNeeds> by_keys;
+  std::optional<Distincts> way;
+};
+
+// That the decisions suit the summaries of one name.
+struct Confirmation {
+  uint64_t name = 0;
+  std::map<uint32_t, std::map<catalog::DefinitionId, std::string>> lacks;  // By slot.
+};
+
+// Null if they do not.
+std::shared_ptr<const Confirmation> Review(duckdb::ClientContext& connection, const std::vector<Decision>& decisions,
+                                           uint64_t name) {
+  const memory::WorkingFor shared(memory::kNobody);
+  auto confirmation = std::make_shared<Confirmation>(name);
+  for (const Decision& decision : decisions) {
+    const catalog::Table* table = TableIn(connection, decision.slot);
+    const Sets sets = table ? SummariesOf(connection, *table) : Sets();
+    if (decision.WayFor(sets) != decision.way) return nullptr;
+    for (const catalog::DerivedSet* set : decision.way ? Sets() : sets) {
+      const auto& needs = decision.by_counts;
+      confirmation->lacks[decision.slot][set->id] =
+          needs ? DescribeLack(SummaryOf(*set), needs->summary(), table->definition()) : "the query needs single rows";
+    }
+  }
+  return confirmation;
+}
+
 }  // namespace
 
+struct SeenSummaries::Decisions {
+  std::vector<Decision> all;
+  std::atomic<std::shared_ptr<const Confirmation>> latest;
+};
+
 bool SeenSummaries::Confirm(duckdb::ClientContext& connection) const {
-  if (NameSummaries(connection) != name) return false;
-  for (const auto of_scan :
-       unfit | std::views::chunk_by([](const Unfit& a, const Unfit& b) { return a.slot == b.slot; })) {
-    const auto& table =
-        connection.registered_state->Get<BoundTables>(BoundTables::kKey)->tables.at(of_scan.front().slot);
-    for (const catalog::DerivedSet* set : table ? SummariesOf(connection, *table) : Sets()) {
-      const auto one = std::ranges::find(of_scan, set->id, &Unfit::summary);
-      if (one != of_scan.end())
-        StatementState::Find(connection)->context.derived->NoteUnused(table->definition(), *set, one->reason);
+  const uint64_t name = NameSummaries(connection);
+  if (!decisions) return name == 0;
+  std::shared_ptr<const Confirmation> confirmation = decisions->latest;
+  if (!confirmation || confirmation->name != name)
+    decisions->latest = confirmation = Review(connection, decisions->all, name);
+  if (!confirmation) return false;
+  for (const auto& [slot, lacks] : confirmation->lacks) {
+    const catalog::Table& table = *TableIn(connection, slot);
+    for (const catalog::DerivedSet* set : SummariesOf(connection, table)) {
+      if (const auto lack = lacks.find(set->id); lack != lacks.end())
+        StatementState::Find(connection)->context.derived->NoteUnused(table.definition(), *set, lack->second);
     }
   }
   return true;
 }
 
 SeenSummaries PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
-  SeenSummaries seen{.name = NameSummaries(binder.context)};
-  if (seen.name == 0 || StatementState::Find(binder.context)->context.change) return seen;
+  if (NameSummaries(binder.context) == 0) return {};
+  SeenSummaries seen{std::make_shared<SeenSummaries::Decisions>()};
+  if (StatementState::Find(binder.context)->context.change) return seen;
   ForEachStar(binder, plan, [&](OperatorPtr& top, const Star& star) {
-    const catalog::Table& table = *AsTableScan(star.facts())->table;
-    const Sets sets = SummariesOf(binder.context, table);
-    if (sets.empty()) return;
+    const Sets sets = SummariesOf(binder.context, *AsTableScan(star.facts())->table);
     CellAggregate by_counts(binder, *top, star, Distincts::kAsCounts);
     CellAggregate by_keys(binder, *top, star, Distincts::kAsKeys);
-    const auto count_covering = [&](const CellAggregate& way) {
-      return std::ranges::count_if(
-          sets, [&](const auto* set) { return way.needs() && Covers(SummaryOf(*set), way.needs()->summary()); });
-    };
-    CellAggregate& chosen =
-        count_covering(by_keys) >= std::max<ptrdiff_t>(count_covering(by_counts), 1) ? by_keys : by_counts;
-    const std::optional<pb::SummaryNeeds>& needs = chosen.needs();
-    if (needs && star.sides().empty() && HasShortcut(needs->summary())) return;
-    if (count_covering(chosen) > 0) return std::move(chosen).Apply(top, plan);
-    for (const catalog::DerivedSet* set : sets) {
-      seen.unfit.emplace_back(
-          AsTableScan(star.facts())->slot, set->id,
-          needs ? DescribeLack(SummaryOf(*set), needs->summary(), table.definition()) : "the query needs single rows");
-    }
+    if (const auto& needs = by_counts.needs(); needs && star.sides().empty() && HasShortcut(needs->summary())) return;
+    Decision& decision =
+        seen.decisions->all.emplace_back(AsTableScan(star.facts())->slot, by_counts.needs(), by_keys.needs());
+    decision.way = decision.WayFor(sets);
+    if (decision.way) std::move(decision.way == Distincts::kAsKeys ? by_keys : by_counts).Apply(top, plan);
   });
   seen.Confirm(binder.context);
   return seen;

@@ -10,20 +10,15 @@
 
 namespace varve::sql {
 
-// What a plan was told of the summaries of its tables.
+// What a plan has made of the summaries of its tables. Thread-safe.
 struct SeenSummaries {
-  struct Unfit {
-    uint32_t slot = 0;  // In BoundTables.
-    catalog::DefinitionId summary = 0;
-    std::string reason;
-  };
+  struct Decisions;
 
-  // Whether the connection's bound tables have the same ones. If not, the plan is still right, but may miss one. If so,
-  // it tells the statement why some cannot serve it.
+  // Whether those of the connection's bound tables would lead to the same plan. If not, it is still right, but may miss
+  // one. If so, it tells the statement why some cannot serve it.
   bool Confirm(duckdb::ClientContext& connection) const;
 
-  uint64_t name = 0;  // 0 if there were none.
-  std::vector<Unfit> unfit;
+  std::shared_ptr<Decisions> decisions;  // Null if there were none.
 };
 
 // These two take a plan that is not yet optimised.

@@ -110,6 +110,24 @@ def test_a_join_by_several_columns_adds_counts_only_while_those_are_unique(db):
     assert not checked(db, query)
 
 
+def test_a_plan_is_kept_until_a_summary_comes_that_serves_it(cluster, db):
+    query = "SELECT shop, sum(units) FROM sales GROUP BY 1"
+
+    def has_kept_plan():
+        db.execute(query)
+        [(savings,)] = cluster.sql(
+            "SELECT savings FROM sys.queries WHERE sql = %s ORDER BY started_at DESC LIMIT 1", [query]
+        )
+        return "kept plan" in (savings or "")
+
+    summarise(db, "SELECT sum(price) FROM sales")
+    assert [has_kept_plan() for _ in range(4)][-1]
+    summarise(db, "SELECT sum(weight) FROM sales")
+    assert has_kept_plan()
+    summarise(db, query)
+    assert checked(db, query)
+
+
 @pytest.mark.parametrize("kind", ["timestamp", "timestamptz"])
 def test_a_calendar_that_is_joined_to_a_time_s_date_prunes_files(db, kind):
     db.execute(f"CREATE TABLE visits (seen {kind}) WITH (cluster_by = 'seen', file_rows = 6000)")
@@ -190,9 +208,8 @@ def random_query(rng):
         )
 
     groups = rng.sample([*tags, "type", "units > 0", "(sold + INTERVAL '5 hours')::date"], rng.randint(0, 2))
-    columns = ", ".join(
-        f"{each} AS c{n}" for n, each in enumerate([*groups, aggregate(), rng.choice([aggregate(), BASKETS])])
-    )
+    last = BASKETS if "coalesce" in source else aggregate()
+    columns = ", ".join(f"{each} AS c{n}" for n, each in enumerate([*groups, aggregate(), last]))
     where = " AND ".join(["true"] + [condition() for _ in range(rng.randint(0, 1))])
     return f"SELECT {columns} FROM {source} WHERE {where} GROUP BY {', '.join(groups) or '()'}"
 
