@@ -208,7 +208,7 @@ ExpressionPtr CellAggregate::OrOfRow(ExpressionPtr of_cell, Measure::Kind kind, 
 }
 
 ExpressionPtr CellAggregate::ShareOfValue(Measure::Kind kind, const Expression& value, const LogicalType& type) {
-  const std::optional<std::string> text = TextOf(value, star_.facts());
+  const std::optional<std::string> text = DividesUnguarded(value) ? std::nullopt : TextOf(value, star_.facts());
   if (!text && kind == Measure::COUNT) {
     ExpressionPtr counts = IsNotNull(value.Copy());
     keys_.NoteRead(*counts);

@@ -17,6 +17,14 @@ using enum duckdb::ExpressionClass;
 
 constexpr size_t kMostOutcomes = 16;
 
+bool DividesByVariable(const Expression& value) {
+  constexpr std::array kOperators{"/", "//", "%"};
+  constexpr std::array kChecked{dialect::kCheckedDivide, dialect::kCheckedIntegerDivide, dialect::kCheckedRemainder,
+                                dialect::kNumericDivide};
+  return (IsCallOf(value, kOperators) || IsCallOf(value, kChecked)) &&
+         !value.Cast<duckdb::BoundFunctionExpression>().children[1]->IsFoldable();
+}
+
 size_t CountOutcomes(const Expression& value) {
   const auto* choices = dynamic_cast<const BoundCaseExpression*>(&value);
   size_t outcomes = choices ? CountOutcomes(*choices->else_expr) : 1;
@@ -32,7 +40,7 @@ size_t CountOutcomes(const Expression& value) {
 ExpressionPtr* FindChoice(ExpressionPtr& value) {
   const duckdb::ExpressionClass kind = value->GetExpressionClass();
   if (kind == BOUND_CASE) return &value;
-  const bool evaluates_all = kind == BOUND_CAST || kind == BOUND_FUNCTION;
+  const bool evaluates_all = kind == BOUND_CAST || (kind == BOUND_FUNCTION && !DividesByVariable(*value));
   bool is_evaluated = evaluates_all || value->GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE;
   ExpressionPtr* found = nullptr;
   duckdb::ExpressionIterator::EnumerateChildren(*value, [&](ExpressionPtr& part) {
@@ -44,17 +52,13 @@ ExpressionPtr* FindChoice(ExpressionPtr& value) {
 }  // namespace
 
 bool IsBestStoredWhole(const Expression& argument) {
-  constexpr std::array kDivisions{"/",
-                                  "//",
-                                  "%",
-                                  dialect::kCheckedDivide,
-                                  dialect::kCheckedIntegerDivide,
-                                  dialect::kCheckedRemainder,
-                                  dialect::kNumericDivide};
-  return HasPart(argument, [&](const Expression& part) {
-    if (IsCallOf(part, kDivisions)) return !part.Cast<duckdb::BoundFunctionExpression>().children[1]->IsFoldable();
-    return part.GetExpressionClass() == BOUND_COMPARISON && ColumnsUsedBy(part).size() > 1;
+  return HasPart(argument, [](const Expression& part) {
+    return DividesByVariable(part) || (part.GetExpressionClass() == BOUND_COMPARISON && ColumnsUsedBy(part).size() > 1);
   });
+}
+
+bool DividesUnguarded(const Expression& value) {
+  return HasPart(value, DividesByVariable) && CountOutcomes(value) == 1;
 }
 
 ExpressionPtr WithChoiceOutermost(const Expression& argument) {

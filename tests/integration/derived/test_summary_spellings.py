@@ -110,6 +110,10 @@ def test_a_join_by_several_columns_adds_counts_only_while_those_are_unique(db):
     assert not checked(db, query)
 
 
+def test_no_measure_divides_by_the_zeros_that_its_query_leaves_out(db):
+    assert summarise(db, "SELECT sum(price / units) FROM sales WHERE units <> 0") is None
+
+
 def test_a_plan_is_kept_until_a_summary_comes_that_serves_it(cluster, db):
     query = "SELECT shop, sum(units) FROM sales GROUP BY 1"
 
@@ -147,6 +151,8 @@ def test_a_calendar_that_is_joined_to_a_time_s_date_prunes_files(db, kind):
 # Other rows have values that the table has, and some that it lacks.
 UNION = """(SELECT * FROM sales UNION ALL SELECT item_id, DATE '2026-01-02', NULL, maker, item_id, item_tag,
   kind - 4, NULL, -item_id, 1, NULL, 't1', 0 FROM items) AS sales"""
+# A basket has one shop, so its counts add up unless the join repeats it.
+JOINS_BY_SHOP = ["", "JOIN shops ON shop_id = coalesce(shop, 3)", "JOIN shops ON shop_tag = coalesce(shop, 0)"]
 LINKS = {"item": "sales", "shop": "sales", "kind": "item", "maker": "item", "aisle": "kind"}
 
 
@@ -176,7 +182,7 @@ def random_joins(rng):
 
 
 def random_query(rng):
-    source, names = random_joins(rng) if rng.random() < 0.7 else ("sales", [])
+    source, names = random_joins(rng) if rng.random() < 0.7 else (f"sales {rng.choice(JOINS_BY_SHOP)}", [])
     tags = [f"{name}_tag" for name in names]
 
     def condition():
