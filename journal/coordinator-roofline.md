@@ -65,6 +65,12 @@ It gains only where it caps the rate, so it was not built. **The wrong guess** w
 
 Asking fewer workers was not built either. A tile's files are too large for other workers to cache, and a tiny file is replaced before its copies would pay.
 
+## The nursery silted up
+
+Under the portal it grew by 8 MB a minute, so it was full, and of no use, after about eight minutes. Short runs never showed that. Stack traces of objects older
+than 8 s put about three quarters of the held pages down to the handles of DuckDB's blocks, to which its queue for eviction keeps weak pointers. Held columns of
+small tables were most of the rest. Both are now made elsewhere.
+
 ## Two cliffs found on the way
 
 Conditions on an expression of a column pruned files, but were then computed for each row of those. Now the scan also gets the range that pruning

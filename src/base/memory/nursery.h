@@ -24,6 +24,18 @@ class ShortLived {
     own_.pages_taken = 0;
   }
 
+  // Suspends this thread's scopes. Use it around DuckDB's buffer manager, whose queue for eviction keeps the handles of
+  // tens of thousands of freed blocks.
+  class Pause {
+   public:
+    Pause() = default;
+    Pause(const Pause&) = delete;
+    ~Pause() { own_.scopes = scopes_; }
+
+   private:
+    const int32_t scopes_ = std::exchange(own_.scopes, 0);
+  };
+
   // The rest is for the allocator.
 
   static constexpr size_t kPageBytes = 4096;

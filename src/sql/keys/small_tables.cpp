@@ -121,6 +121,7 @@ size_t Fetch(duckdb::ClientContext& connection, OperatorPtr scan, bool keeps_chu
       bytes += kept.GetAllocationSize();
     }
   }
+  const memory::WorkingFor shared(memory::kNobody);
   hasher.Finish(rows);
   for (size_t column = 0; rows.chunks.size() >= kFewestIndexedChunks && column < types.size(); ++column) {
     rows.indexes.emplace_back(rows.chunks, column);
@@ -157,7 +158,10 @@ std::shared_ptr<const HeldRows> SmallTables::Hold(duckdb::ClientContext& connect
     rows = rows_.Find(name);
   }
   if (!rows) {
-    auto fetched = std::make_shared<HeldRows>();
+    auto fetched = [] {
+      const memory::WorkingFor shared(memory::kNobody);
+      return std::make_shared<HeldRows>();
+    }();
     size_t bytes = kBytesPerEntry + 2 * name.size();
     if (OperatorPtr scan = ScanOf(*table, files, columns)) {
       bytes += Fetch(connection, std::move(scan), keeps_chunks, rows_.capacity_bytes() / kSetsThatFit, *fetched);

@@ -60,6 +60,7 @@ class LocalRun {
 
   duckdb::unique_ptr<duckdb::DataChunk> Next() {
     if (finished_) return nullptr;
+    const memory::ShortLived::Pause takes_blocks;
     if (!result_) result_ = pending_->Execute();
     auto chunk = result_->HasError() ? nullptr : result_->Fetch();
     if (result_->HasError()) result_->ThrowError();
@@ -104,6 +105,7 @@ struct Execution::Attempt {
         steps(
             binder, exchange,
             [&workspace, &binder](OperatorPtr plan, duckdb::ColumnDataCollection& rows) {
+              const memory::ShortLived::Pause takes_blocks;
               LocalRun run(workspace, binder, std::move(plan));
               while (const auto chunk = run.Next()) rows.Append(*chunk);
             },

@@ -3,6 +3,10 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+from tests.support.metrics import metrics
+
 
 def test_a_joined_table_gets_its_loaded_version_with_the_commit(cluster):
     query = "SELECT count(p._loaded_version) FROM sales JOIN products p USING (product)"
@@ -55,3 +59,22 @@ def test_a_kept_plan_sorts_lists_on_any_connection(cluster):
         )
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(ask, range(4)))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (id % 9)::float8, count(*) FROM readings GROUP BY 1",
+        "SELECT count(*) FROM readings WHERE id > (SELECT id FROM readings ORDER BY hash(id) LIMIT 1)",
+    ],
+)
+def test_ended_queries_leave_the_nursery_free(cluster, query):
+    [coordinator, *_] = cluster.nodes("coordinator")
+    held = []
+    with cluster.connect() as db:
+        db.execute("CREATE OR REPLACE TABLE readings AS SELECT range AS id FROM range(1000); SET result_reuse = off")
+        for runs in (10, 400):
+            for _ in range(runs):
+                db.execute(query)
+            held.append(metrics(coordinator)["varve_memory_nursery_bytes"])
+    assert held[1] - held[0] < 100 * 4096

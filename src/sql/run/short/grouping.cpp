@@ -7,6 +7,7 @@
 #include <deque>
 #include <ranges>
 
+#include "base/memory/nursery.h"
 #include "sql/run/short/rows.h"
 #include "sql/run/short/states.h"
 #include "sql/wire/group_table.h"
@@ -223,6 +224,7 @@ bool CanRun(const duckdb::LogicalDistinct& op) { return !op.order_by && AreGroup
 
 RowsPtr Group(ClientContext& connection, const LogicalAggregate& op, Rows& input, bool is_tiny) {
   if (SuitsHashTable(op) && (!is_tiny || !AreGroupable(KeysOf(op.groups)))) {
+    const memory::ShortLived::Pause takes_blocks;
     return std::make_unique<ManyGroups>(connection, op, input);
   }
   return std::make_unique<FewGroups>(connection, op, input);
