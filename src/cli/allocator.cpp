@@ -12,12 +12,14 @@
 
 #include "base/memory/buffer_pool.h"
 #include "base/memory/nursery.h"
+#include "base/memory/recent_blocks.h"
 #include "base/memory/tally.h"
 
 namespace {
 
 using varve::memory::Bears;
 using varve::memory::BufferPool;
+using varve::memory::RecentBlocks;
 using varve::memory::ShortLived;
 using varve::memory::tally;
 using varve::memory::totals;
@@ -31,6 +33,24 @@ struct Request {
   Bears bears = Bears::kNothing;
   bool zeroed = false;
 };
+
+constinit thread_local RecentBlocks recent;
+// A thread that hardly allocates keeps no blocks.
+constinit thread_local int64_t objects_before_keeping = 10'000;
+
+[[gnu::noinline]] void KeepRecentBlocks() {
+  struct UntilThreadEnds {
+    UntilThreadEnds() { recent.Open(); }
+    UntilThreadEnds(const UntilThreadEnds&) = delete;
+    ~UntilThreadEnds() {
+      recent.Close([](void* block, size_t bytes) {
+        tally.Charge(bytes, Bears::kNothing);  // It was credited when it was kept.
+        free(block);
+      });
+    }
+  };
+  thread_local const UntilThreadEnds kOpen;
+}
 
 [[gnu::noinline]] void* AllocateBuffer(Request request) {
   const size_t bytes = BufferPool::Rounded(request.size);
@@ -53,10 +73,14 @@ struct Request {
   if (request.bears != Bears::kNothing && request.alignment <= kPlainAlignment) {
     if (void* block = ShortLived::Allocate(request.size, request.bears)) return block;
   }
-  size_t bytes = 0;
-  void* block = request.alignment <= kPlainAlignment ? mi_umalloc(request.size, &bytes)
-                                                     : mi_umalloc_aligned(request.size, request.alignment, &bytes);
-  if (!block) return nullptr;
+  const bool is_plain = request.alignment <= kPlainAlignment;
+  size_t bytes = RecentBlocks::Rounded(request.size);
+  void* block = is_plain && request.size <= RecentBlocks::kLargest ? recent.Take(bytes) : nullptr;
+  if (!block) {
+    if (--objects_before_keeping == 0) KeepRecentBlocks();
+    block = is_plain ? mi_umalloc(request.size, &bytes) : mi_umalloc_aligned(request.size, request.alignment, &bytes);
+    if (!block) return nullptr;
+  }
   if (!tally.Charge(bytes, request.bears)) [[unlikely]] {
     mi_free(block);
     return nullptr;
@@ -75,8 +99,8 @@ struct Request {
   if (!block) return;
   if (ShortLived::Holds(block)) return ShortLived::Free(block);
   if (BufferPool::Holds(block)) return FreeBuffer(block);
-  size_t bytes = 0;
-  mi_ufree(block, &bytes);
+  size_t bytes = mi_usable_size(block);
+  if (!recent.Keep(block, bytes)) mi_ufree(block, &bytes);
   tally.Credit(bytes);
 }
 

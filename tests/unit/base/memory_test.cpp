@@ -4,6 +4,7 @@
 
 #include "base/bounded_map.h"
 #include "base/memory/buffer_pool.h"
+#include "base/memory/recent_blocks.h"
 #include "base/memory/registry.h"
 #include "base/memory/tally.h"
 
@@ -31,6 +32,28 @@ TEST(ExtentsTest, JoinsNeighboursAndTakesTheBestFit) {
   EXPECT_EQ(free.Take(12)->first, 0);
   EXPECT_EQ(free.TakeUpTo(100)->pages, 2);
   EXPECT_EQ(free.pages(), 0);
+}
+
+TEST(RecentBlocksTest, GiveTheNewestOfASizeFirstAndHoldFew) {
+  std::array<std::array<void*, 128>, 3> blocks{};
+  RecentBlocks recent;
+  EXPECT_FALSE(recent.Keep(blocks.data(), 1024));
+  recent.Open();
+  EXPECT_TRUE(recent.Keep(blocks.data(), 1024));
+  EXPECT_TRUE(recent.Keep(&blocks[1], 1024));
+  EXPECT_FALSE(recent.Keep(&blocks[2], 1024));
+  EXPECT_TRUE(recent.Keep(&blocks[2], 16));
+  EXPECT_EQ(recent.Take(32), nullptr);
+  EXPECT_EQ(recent.Take(1024), &blocks[1]);
+  size_t released = 0;
+  recent.Close([&](void*, size_t bytes) { released += bytes; });
+  EXPECT_EQ(released, 1024 + 16);
+  EXPECT_FALSE(recent.Keep(&blocks[1], 16));
+}
+
+TEST(RecentBlocksTest, RoundAsMimallocDoes) {
+  for (size_t size = 0; size <= RecentBlocks::kLargest; ++size)
+    ASSERT_EQ(RecentBlocks::Rounded(size), mi_good_size(size)) << size;
 }
 
 TEST(BufferPoolTest, KeepsFreedPagesForOtherSizesUntilTheyAreReleased) {
