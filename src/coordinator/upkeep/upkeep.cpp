@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/in_parallel.h"
+#include "base/metrics.h"
 #include "catalog/files/file_checksums.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
@@ -102,7 +103,11 @@ struct Upkeep::Visit {
     const FileNames::Ticket ticket(services.file_names, *upload);
     use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, pace),
          run->cancel(), *upload, ticket});
-    return Duration(run->Record().worker_cpu_us()) + (ThreadCpuTime() - own_before);
+    static metrics::Counter spent("upkeep_cpu_microseconds_total",
+                                  "What choosing and building derived files took of the workers and upkeep's threads.");
+    const Duration cpu = Duration(run->Record().worker_cpu_us()) + (ThreadCpuTime() - own_before);
+    spent.Add(cpu / 1us);
+    return cpu;
   }
 
   std::shared_ptr<catalog::Snapshot> snapshot;
