@@ -1,6 +1,8 @@
 #include "exec/kernels/groups/looked_up_numbers.h"
 
+#include <bit>
 #include <ranges>
+#include <utility>
 
 #include "base/packed_bits.h"
 #include "exec/kernels/batches/kept.h"
@@ -143,8 +145,14 @@ Integers LookedUpNumbers::Get(const Batch& batch) {
   const Integers& keys = *key_.AsIntegers(batch);
   const auto& [first_key, size, width, numbers, rows] = *arrays_;
   int64_t* out = numbers_.get();
-  simd::Offsets(keys.values, first_key, size, size, batch.size, places_.get());
-  simd::GatherAnywhere({numbers.data(), width}, size + 1, 0, 1, places_.get(), batch.size, out);
+  if (keys.min >= first_key && std::cmp_less(static_cast<uint64_t>(keys.max) - first_key, size)) {
+    // Wraps around to where key 0 would be.
+    const uintptr_t origin = std::bit_cast<uintptr_t>(numbers.data()) - static_cast<uintptr_t>(first_key) * width;
+    simd::GatherAnywhere({std::bit_cast<const void*>(origin), width}, size, 0, 1, keys.values, batch.size, out);
+  } else {
+    simd::Offsets(keys.values, first_key, size, size, batch.size, places_.get());
+    simd::GatherAnywhere({numbers.data(), width}, size + 1, 0, 1, places_.get(), batch.size, out);
+  }
   if (keys.nulls != nullptr) simd::Apply(simd::Operation::kAndNot, out, keys.nulls, batch.size, out);
   return {out, nullptr, kNumberOfNull, std::ssize(rows) - 1};
 }

@@ -120,6 +120,14 @@ void Reduce(const Groups& groups, const int64_t* values, size_t count, int64_t* 
   if (const Addend column{values}; ReduceFew<How, 1>(groups, &column, count, cells, 1)) return;
   const int64_t* ids = groups.ids;
   const size_t prefetching = PrefetchingRows(groups, count, 1);
+  // Among so few groups, an extreme soon stops changing.
+  if (constexpr int64_t kFewGroups = 4096; !std::is_same_v<How, RealSum> && groups.bounds.max < kFewGroups) {
+    HWY_UNROLL(4)
+    for (size_t i = 0; i < count; ++i) {
+      if (HWY_UNLIKELY(How::CombineOne(cells[ids[i]], values[i]) != cells[ids[i]])) cells[ids[i]] = values[i];
+    }
+    return;
+  }
   for (size_t i = 0; i < count; ++i) {
     if (i < prefetching) __builtin_prefetch(cells + ids[i + kPrefetchedRows]);
     cells[ids[i]] = How::CombineOne(cells[ids[i]], values[i]);

@@ -146,8 +146,7 @@ struct Addend {
   const int64_t* values = nullptr;
   size_t cell = 0;
 };
-// For each row, adds each of `columns` to cells[group * stride + cell]. The first one's values may be null for all
-// ones.
+// For each row, adds each of `columns` to cells[group * stride + cell]. Neighbouring cells cost least.
 void AddToGroups(const Groups& groups, const Addend* columns, size_t column_count, size_t count, int64_t* cells,
                  size_t stride);
 
