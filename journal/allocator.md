@@ -49,3 +49,11 @@ The machine was two to three times overcommitted, and each figure is from one ru
 | Their peak GB | 5.6, 5.8 | 5.2, 5.2 |
 
 Eight small workers never queued for the lock, and gain nothing. Huge pages and shelves were not measured by themselves.
+
+## Later
+
+A portal's load is not steady: an analyst's query comes every few tenths of a second, and a large one every few seconds. So each peak
+faulted its pages anew. A node that is taking buffers now gives back only a 64th each second.
+
+mimalloc hands out a page's other free blocks before those just freed, and after a scan each of them misses the cache. So a thread keeps
+up to 2 KB of each size up to 1 KB, newest first: about 40 KB, which count as overhead. [The figures](cost-of-a-worker.md) have both gains.
