@@ -62,16 +62,18 @@ void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
 
 void AdmissionQueue::Enqueue(Entries::iterator entry, Instant now) {
   const ScanSize size = entry->second.size;
+  constexpr double kLongestRanked = 30;  // Times a short one. It bounds how long a huge statement is overtaken.
   const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
   const bool is_long = IsLong(size);
   if (is_long && !size.is_write && In(Stage::kLongWaiting).size() >= kMostLongWaiting) return Refuse(entry);
-  entry->second = {.stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
-                   .user = entry->second.user,
-                   .is_light = size.is_light,
-                   .width = WidthOf(size),
-                   .since = now,
-                   .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, 1.0)),
-                   .size = size};
+  entry->second = {
+      .stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
+      .user = entry->second.user,
+      .is_light = size.is_light,
+      .width = WidthOf(size),
+      .since = now,
+      .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, kLongestRanked)),
+      .size = size};
 }
 
 void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
@@ -197,9 +199,12 @@ void AdmissionQueue::StartShort(Instant now) {
 }
 
 void AdmissionQueue::StartLong(Instant now) {
-  for (const auto next : In(Stage::kLongWaiting)) {
+  auto waiting = In(Stage::kLongWaiting);
+  std::ranges::stable_sort(waiting, {}, [](auto entry) { return entry->second.since + entry->second.setback; });
+  const double usual = std::min(kLongWidth * DepthFor(capacity_), kWidestLong - kLongWidth);
+  for (const auto next : waiting) {
     const bool stuck = now - last_long_start_ >= kLongPatience;
-    if (Width(Stage::kLongRunning) >= (stuck ? kWidestLong : kLongWidth) * capacity_.share) return;
+    if (Width(Stage::kLongRunning) >= (stuck ? kWidestLong : usual) * capacity_.share) return;
     Start(next, Stage::kLongRunning, now);
     last_long_start_ = now;
   }

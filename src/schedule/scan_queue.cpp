@@ -93,9 +93,9 @@ struct ScanQueue::Scan {
   }
   // Upkeep is light only if queries suffer until it ends. Then it stays so, and none overtakes it.
   bool is_hurried() const { return is_background && is_light; }
-  // The scan with the earliest goes next.
-  Instant due() const {
-    return last_served + std::min(service, is_hurried() ? Duration() : kLongestSetback) + turns * kLongestSlice;
+  // The scan that has had least goes next, however many others have waited longer.
+  std::pair<Duration, Instant> due() const {
+    return {std::min(service, is_hurried() ? Duration() : kLongestSetback) + turns * kLongestSlice, last_served};
   }
 
   pb::FromWorker NewMessage() const {
@@ -113,6 +113,7 @@ std::optional<UnitName> ScanQueue::Turn::NextReserved(Instant now) {
   return next;
 }
 
+bool ScanQueue::Turn::seems_runaway() const { return scan->had_long_unit || scan->output_bytes >= kLongInputBytes; }
 bool ScanQueue::Turn::is_short() const { return scan->lane == Lane::kShort; }
 bool ScanQueue::Turn::is_light() const { return scan->is_light; }
 

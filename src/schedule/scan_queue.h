@@ -108,6 +108,8 @@ class ScanQueue {
     // It is heavy by what it has computed or sent. One that was only slow may have waited for the store.
     // Upkeep never rests: it has a budget of its own, and queries get dearer while it lags.
     bool may_rest() const;
+    // It multiplies its rows, or sends more than anybody reads.
+    bool seems_runaway() const;
   };
 
   struct Step {

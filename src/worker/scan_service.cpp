@@ -4,6 +4,7 @@
 
 #include "base/cancel_scope.h"
 #include "base/memory/budget.h"
+#include "base/paced_slices.h"
 #include "base/thread_priority.h"
 #include "base/waiting.h"
 #include "catalog/files/masked_file.h"
@@ -452,6 +453,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     const auto ahead = turn ? queue_.TakePrefetches(*turn) : std::vector<schedule::UnitName>();
     thread.turn = turn ? &*turn : nullptr;
     thread.may_rest = turn && turn->may_rest();
+    thread.seems_runaway = turn && turn->seems_runaway();
     const bool is_light = turn && turn->is_short() && turn->is_light();
     if (!is_light) KeepWatch();
     TurnPool::Work earlier = turn ? static_cast<OpenScan&>(*turn->attachment).pool().Begin(*turn) : TurnPool::Work();
@@ -461,7 +463,7 @@ void ScanService::Work(ScanThreads::Thread& thread, const std::stop_token& stop)
     auto& scan = static_cast<OpenScan&>(*turn->attachment);
     schedule::pb::FromWorker::Batch batch;
     try {
-      CpuPacer::Work work(pacer_, [&](Duration) { return thread.may_rest.load(); });
+      CpuPacer::Work work(pacer_, [&](Duration) { return thread.may_rest && IsPacedSlice(thread.seems_runaway); });
       scan.Charging([&] { RunTurn(*turn, ahead, std::move(earlier), batch); });
       // A stage would hold back the heavy stages of its own query.
       if (is_light && !scan.is_stage()) work.NoteLight(turn_width_);

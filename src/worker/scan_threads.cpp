@@ -132,6 +132,7 @@ void ScanThreads::ReplaceStuck(schedule::ScanQueue& queue, Instant now) {
       std::tie(thread.arrival, thread.cpu_on_arrival) = std::pair(now, cpu);
     const bool is_stuck = queue.IsStuck(*thread.turn, now - thread.arrival, cpu - thread.cpu_on_arrival);
     thread.may_rest = thread.turn->may_rest();
+    thread.seems_runaway = thread.turn->seems_runaway();
     if (!is_stuck) continue;
     const bool is_long = thread.lane == Lane::kLong;
     const size_t most_stuck = is_long ? schedule::kStuckTurnsPerThread : schedule::kStuckShortTurnsPerThread;

@@ -27,7 +27,9 @@ class ScanThreads {
     bool ended = false;
     bool waits = false;
 
-    std::atomic<bool> may_rest = false;  // Its turn. It reads this without the lock.
+    // Of its turn. It reads these without the lock.
+    std::atomic<bool> may_rest = false;
+    std::atomic<bool> seems_runaway = false;
 
     // The turn and unit that it was last seen in, when it was first seen there, and its CPU time then.
     std::pair<Instant, std::optional<Instant>> place;

@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/paced_slices.h"
 #include "sql/savings.h"
 
 namespace varve::coordinator {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr uint64_t kSmallestScanBuffer = 8 << 20;
 constexpr uint64_t kLargestScanBuffer = 256 << 20;
+// A statement that computes more than this here is not just merging what its workers sent.
+constexpr int kMostMergingPerScanning = 4;
 constexpr uint64_t kNoScan = 0;  // Scans are numbered from 1.
 
 std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
@@ -67,7 +70,9 @@ bool QueryRun::IsLight() {
 void QueryRun::Paced(const std::function<void()>& work) {
   const Duration before(own_cpu_us_);
   CpuPacer::Work paced(log_.pacer_, [&](Duration cpu) {
-    return before + cpu >= schedule::kLongUnit && (before + cpu >= schedule::kLongService || !IsLight());
+    cpu += before;
+    return cpu >= schedule::kLongUnit && (cpu >= schedule::kLongService || !IsLight()) &&
+           IsPacedSlice(/*is_runaway=*/cpu > kMostMergingPerScanning * Duration(workers_cpu_us_));
   });
   sql::Savings savings;
   const absl::Cleanup count = [&] {

@@ -173,6 +173,16 @@ TEST_F(AdmissionQueueTest, LongStatementsHaveTheirOwnLaneAndBlockNobodyForGood) 
   EXPECT_EQ(running.size(), 16U + 16U);
 }
 
+TEST_F(AdmissionQueueTest, TheLongLaneGrowsWithTheWarehouseAndTakesSmallerStatementsFirst) {
+  queue.SetCapacity({.threads = 2 * kThreads});
+  Arrive(kHuge, 20);
+  EXPECT_EQ(running.size(), 8U);
+  const Id smaller = Arrive({kHuge.rows / 2, kHuge.units});
+  ASSERT_FALSE(decided.contains(smaller));
+  FinishOldest();
+  EXPECT_EQ(running.back(), smaller);
+}
+
 TEST_F(AdmissionQueueTest, StatementsThatOnlySeemedShortMakeRoomUpToALimit) {
   Arrive(kTile, 60);
   for (int i = 0; i < 10; ++i) Pass(1s);

@@ -198,6 +198,17 @@ TEST_F(ScanQueueTest, ShortScansOvertakeALongOneThatStillFinishes) {
   EXPECT_EQ(long_units, 80);
 }
 
+TEST_F(ScanQueueTest, ATileWaitsOnlyForWhatIsOwedToAnyNumberOfHeavyScans) {
+  for (uint64_t heavy = 1; heavy <= 85; ++heavy) Assign(heavy, 1000, false, true);
+  for (uint64_t tile = 100; tile < 110; ++tile) {
+    for (int turns = 0; turns < (tile == 100 ? 200 : 10); ++turns) RunTurn();
+    Assign(tile, 1, false, true);
+    int turns_before = 0;
+    while (RunTurn() != tile) ++turns_before;
+    EXPECT_LE(turns_before, 2);
+  }
+}
+
 TEST_F(ScanQueueTest, OvertakenScansShareAQuarterOfASaturatedWorker) {
   for (const uint64_t old : {1, 2}) {
     Assign(old, 1000, false, true);
