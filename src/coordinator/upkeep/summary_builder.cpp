@@ -85,8 +85,9 @@ class SummaryBuilder : public Builder {
     const catalog::DerivedPart* earlier = PartOfSameFiles(job);
     const std::optional<std::string> outdated = earlier ? work.FindOutdated(*earlier, job.sources) : std::nullopt;
     if (earlier && !outdated && !HasSources(*earlier, job.sources)) earlier = nullptr;
-    const std::optional<sql::pb::SummaryFacts> facts = work.FindFacts(earlier);
+    std::optional<sql::pb::SummaryFacts> facts = work.FindFacts(earlier);
     if (!facts) return part;
+    work.AddComparisons(*job.set, job.sources, *facts);
     part.set_facts(facts->SerializeAsString());
     if (outdated == "") {
       *part.mutable_files() = earlier->stored.files();
@@ -121,7 +122,7 @@ class SummaryBuilder : public Builder {
     if (OnlyLocates(set, part)) return kDecayOfLocator;
     if (std::cmp_less(live.size(), part.stored.sources_size())) return 1;
     return sql::SummaryWork(tools.services.engine, tools.Context(), *tools.table, sql::SummaryOf(set))
-        .Decay(part, live);
+        .Decay(set, part, live);
   }
 
   std::string Describe(const catalog::pb::DerivedDefinition& definition,

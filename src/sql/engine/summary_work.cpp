@@ -104,6 +104,11 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
   return CellsWith(same_rows, AmongText("facts." + TextOfColumn(changed), members->front().type(), integers));
 }
 
+void SummaryWork::AddComparisons(const catalog::DerivedSet& set, const std::vector<catalog::pb::DataFile>& sources,
+                                 pb::SummaryFacts& facts) const {
+  Check(AddressesOf(sources), [&](PartCheck& check) { check.AddComparisons(set, facts); });
+}
+
 std::optional<std::string> SummaryWork::FindOutdated(const catalog::DerivedPart& part,
                                                      const std::vector<catalog::pb::DataFile>& live) const {
   std::optional<std::string> condition;
@@ -145,7 +150,8 @@ std::vector<double> SummaryWork::SizesOfCells() const {
   return sizes;
 }
 
-double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const {
+double SummaryWork::Decay(const catalog::DerivedSet& set, const catalog::DerivedPart& part,
+                          const std::vector<catalog::pb::DataFile>& live) const {
   // Every query reads a gap's rows, so a small share of them repays building the part again.
   constexpr double kWeightOfGap = 4;
   // So that a part is built again well before its digests differ by more than they can tell.
@@ -155,7 +161,7 @@ double SummaryWork::Decay(const catalog::DerivedPart& part, const std::vector<ca
   for (const catalog::pb::DataFile& file : live) rows += static_cast<double>(file.row_count());
   double decay = 0;
   Check(files, [&](PartCheck& check) {
-    check.CompareFiles(summary_);
+    check.CompareFiles(set);
     if (!check.DigestsOf(summary_)) return;  // Building would not help.
     const auto gap = check.GapOf(summary_, part, files);
     decay = gap ? std::min(1.0, std::max(kWeightOfGap * static_cast<double>(gap->rows) / rows,

@@ -24,11 +24,15 @@ class SummaryWork {
   // The same, from the cells of a part of the same data files, and the rows that meet the condition.
   std::unique_ptr<Cursor> CellsWith(const catalog::DerivedPart& part, const std::string& outdated) const;
 
+  // With the table's other files, for a new part of the set.
+  void AddComparisons(const catalog::DerivedSet& set, const std::vector<catalog::pb::DataFile>& sources,
+                      pb::SummaryFacts& facts) const;
   // The condition for CellsWith, or "" if all cells hold. Empty if too many do not.
   std::optional<std::string> FindOutdated(const catalog::DerivedPart& part,
                                           const std::vector<catalog::pb::DataFile>& live) const;
   // The share of its use that the part has lost, if its data files now have these entries.
-  double Decay(const catalog::DerivedPart& part, const std::vector<catalog::pb::DataFile>& live) const;
+  double Decay(const catalog::DerivedSet& set, const catalog::DerivedPart& part,
+               const std::vector<catalog::pb::DataFile>& live) const;
 
  private:
   std::unique_ptr<Cursor> Run(const Probe& query) const;

@@ -8,8 +8,17 @@
 #include "embedded/column_type.h"
 
 namespace varve::sql {
+namespace {
 
 using catalog::pb::Column;
+
+auto CountedBy(const pb::Summary& summary) {
+  return summary.measures() |
+         std::views::filter([](const Measure& measure) { return measure.kind() == Measure::DISTINCT_COUNT; }) |
+         std::views::transform([](const Measure& measure) { return measure.column_ids(0); });
+}
+
+}  // namespace
 
 const std::optional<PartCheck::Digests>& PartCheck::DigestsOf(const pb::Summary& summary) {
   const auto [entry, is_new] = digests_.try_emplace(&summary);
@@ -28,7 +37,7 @@ const std::optional<PartCheck::Digests>& PartCheck::DigestsOf(const pb::Summary&
 std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& summary,
                                                             const catalog::DerivedPart& part,
                                                             const std::vector<const File*>& sources,
-                                                            bool reads_counts) {
+                                                            const catalog::DerivedSet* counting) {
   constexpr const char* kTableChanged = "a table that it looks up has changed";
   std::vector<Doubt> doubts;
   size_t moved_members = 0;
@@ -46,9 +55,8 @@ std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& s
   }
   const bool has_lost_rows = !doubts.empty();
   bool is_known = true;
-  for (const Measure& measure : summary.measures()) {
-    if (reads_counts && measure.kind() == Measure::DISTINCT_COUNT)
-      is_known = is_known && AddSharing(ColumnOf(measure.column_ids(0)), part, sources, doubts);
+  for (const catalog::ColumnId counted : CountedBy(summary)) {
+    if (counting != nullptr) is_known = is_known && AddSharing(*counting, ColumnOf(counted), part, sources, doubts);
   }
   if (auto gap = is_known ? Enclose(summary, doubts, source_rows) : std::nullopt) {
     gap->moved_members = moved_members;
@@ -84,11 +92,11 @@ bool PartCheck::AddMoved(const pb::Summary& summary, const catalog::DerivedPart&
   return true;
 }
 
-const PartCheck::Sharers& PartCheck::SharersOf(const Column& counted) {
+const PartCheck::Sharers& PartCheck::SharersOf(const catalog::DerivedSet& set, const Column& counted) {
   const auto [entry, is_new] = sharers_.try_emplace(counted.id());
   Sharers& sharers = entry->second;
-  if (is_new) sharers.all = FindSharedValues(probes_, table_, counted, files_);
-  if (!is_new || !sharers.all) return sharers;
+  if (!is_new) return sharers;
+  sharers.all = FindSharedValues(probes_, table_, set, counted, files_);
   for (const File* file : files_) {
     const SharedValues::OfFile& shared = sharers.all->files.at(catalog::DataId(*file));
     if (shared.is_crowded || !shared.others.empty()) sharers.listed[catalog::DataId(*file)] = file;
@@ -97,17 +105,19 @@ const PartCheck::Sharers& PartCheck::SharersOf(const Column& counted) {
   return sharers;
 }
 
-void PartCheck::CompareFiles(const pb::Summary& summary) {
-  for (const Measure& measure : summary.measures()) {
-    if (measure.kind() == Measure::DISTINCT_COUNT) SharersOf(ColumnOf(measure.column_ids(0)));
-  }
+void PartCheck::CompareFiles(const catalog::DerivedSet& set) {
+  for (const catalog::ColumnId counted : CountedBy(SummaryOf(set))) SharersOf(set, ColumnOf(counted));
 }
 
-bool PartCheck::AddSharing(const Column& counted, const catalog::DerivedPart& part,
+void PartCheck::AddComparisons(const catalog::DerivedSet& set, pb::SummaryFacts& facts) {
+  for (const catalog::ColumnId counted : CountedBy(SummaryOf(set)))
+    *facts.add_comparisons() = CompareWithOthers(probes_, table_, set, ColumnOf(counted), files_);
+}
+
+bool PartCheck::AddSharing(const catalog::DerivedSet& set, const Column& counted, const catalog::DerivedPart& part,
                            const std::vector<const File*>& sources, std::vector<Doubt>& doubts) {
   if (sources.size() == files_.size()) return true;
-  const Sharers& sharers = SharersOf(counted);
-  if (!sharers.all) return false;
+  const Sharers& sharers = SharersOf(set, counted);
   size_t crowded = 0;
   for (const File* source : sources) {
     if (!sharers.listed.contains(catalog::DataId(*source))) continue;

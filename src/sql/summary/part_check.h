@@ -27,11 +27,15 @@ class PartCheck {
   using Digests = std::vector<std::shared_ptr<const std::string>>;
   // As SummaryFacts has them. Empty if a look-up cannot be made, or can find several rows.
   const std::optional<Digests>& DigestsOf(const pb::Summary& summary);
-  // `sources` are those of the files that the part was made from. The error says why it is of no use.
+  // `sources` are those of the files that the part was made from. `counting` is its set, if the scan reads its
+  // distinct counts. The error says why it is of no use.
   std::expected<Gap, std::string> GapOf(const pb::Summary& summary, const catalog::DerivedPart& part,
-                                        const std::vector<const File*>& sources, bool reads_counts = true);
+                                        const std::vector<const File*>& sources,
+                                        const catalog::DerivedSet* counting = nullptr);
   // Compares the files' counted values ahead of the queries that will need that.
-  void CompareFiles(const pb::Summary& summary);
+  void CompareFiles(const catalog::DerivedSet& set);
+  // For a new part of the set, whose sources are the files.
+  void AddComparisons(const catalog::DerivedSet& set, pb::SummaryFacts& facts);
 
  private:
   // Tells which values of a key the rows have that spoil their cells.
@@ -39,7 +43,7 @@ class PartCheck {
 
   // Those of the files that may share a counted value with any other.
   struct Sharers {
-    std::shared_ptr<const SharedValues> all;  // Null if that is not known.
+    std::shared_ptr<const SharedValues> all;
     absl::flat_hash_map<catalog::FileId, const File*> listed;
     size_t crowded = 0;
   };
@@ -47,9 +51,9 @@ class PartCheck {
   // These two give false if the rows in doubt cannot be found.
   bool AddMoved(const pb::Summary& summary, const catalog::DerivedPart& part, std::vector<Doubt>& doubts,
                 size_t& members);
-  bool AddSharing(const catalog::pb::Column& counted, const catalog::DerivedPart& part,
+  bool AddSharing(const catalog::DerivedSet& set, const catalog::pb::Column& counted, const catalog::DerivedPart& part,
                   const std::vector<const File*>& sources, std::vector<Doubt>& doubts);
-  const Sharers& SharersOf(const catalog::pb::Column& counted);
+  const Sharers& SharersOf(const catalog::DerivedSet& set, const catalog::pb::Column& counted);
   std::optional<Gap> Enclose(const pb::Summary& summary, const std::vector<Doubt>& doubts, uint64_t source_rows) const;
   const catalog::pb::Column& ColumnOf(catalog::ColumnId id) const;
 

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
+#include "base/metrics.h"
 #include "catalog/files/file_bounds.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
@@ -18,6 +20,7 @@ using catalog::Bounds;
 using catalog::FileId;
 using catalog::pb::Column;
 using catalog::pb::DataFile;
+using Comparison = pb::SummaryFacts::Comparison;
 using Findings = std::vector<std::shared_ptr<const SharedValues>>;  // The newest first.
 
 // For queries of earlier versions.
@@ -27,6 +30,9 @@ constexpr uint64_t kNewRowsOfSlice = 1 << 24;
 constexpr uint64_t kMostSoughtRows = 1 << 22;
 constexpr int64_t kMostSharedValues = 1 << 18;
 constexpr size_t kMostListedFiles = 1 << 15;
+// By one part, since every replica and coordinator holds that.
+constexpr int kMostRecordedFiles = 1 << 13;
+constexpr int kMostRecordedPairs = 1 << 9;
 // Before crowded files are compared again. That costs about a fiftieth of a core.
 constexpr auto kPauseForEachRow = 1us;
 constexpr Duration kShortestPause = 10s;
@@ -34,7 +40,9 @@ constexpr Duration kShortestPause = 10s;
 struct Candidate {
   DataFile file;  // Without a mask.
   Bounds bounds;
+  const Comparison* record = nullptr;  // Of its part, if it has one.
   bool is_new = false;
+  bool is_sought = false;  // All its values are compared.
   // Of integers. For other types, these enclose everything.
   int64_t min = INT64_MIN;
   int64_t max = INT64_MAX;
@@ -45,15 +53,16 @@ struct Slice {
   int64_t min = INT64_MIN;
   int64_t max = INT64_MAX;
   std::vector<DataFile> files;
-  std::vector<DataFile> new_files;
+  std::vector<DataFile> sought;
 };
 
-bool MayShare(const Bounds& one, const Bounds& other) {
+bool MayShare(const Candidate& one, const Candidate& other) {
   const auto is_below = [](const Bounds& low, const Bounds& high) {
     return low.Has(Bounds::kOnlyNulls) ||
            (low.Has(Bounds::kHasMax) && high.Has(Bounds::kHasMin) && low.max.view() < high.min.view());
   };
-  return !is_below(one, other) && !is_below(other, one);
+  return one.min <= other.max && other.min <= one.max && !is_below(one.bounds, other.bounds) &&
+         !is_below(other.bounds, one.bounds);
 }
 
 bool Knows(const SharedValues& shared, const DataFile& entry, Instant now) {
@@ -78,30 +87,54 @@ std::vector<Candidate> CandidatesOf(const catalog::Table& table, const Column& c
   return all;
 }
 
-// Those whose bounds meet another's, where one of the two is new.
-std::vector<const Candidate*> Suspects(const std::vector<Candidate>& all) {
-  std::vector<bool> is_suspect(all.size());
-  for (size_t one = 0; one < all.size(); ++one) {
-    for (size_t other = 0; all[one].is_new && other < all.size() && all[other].min <= all[one].max; ++other) {
-      if (other == one || all[other].max < all[one].min || (is_suspect[one] && is_suspect[other])) continue;
-      if (MayShare(all[one].bounds, all[other].bounds)) is_suspect[one] = is_suspect[other] = true;
-    }
-  }
-  std::vector<const Candidate*> suspects;
-  for (size_t one = 0; one < all.size(); ++one) {
-    if (is_suspect[one]) suspects.push_back(&all[one]);
-  }
-  return suspects;
+const Comparison* RecordOf(const catalog::DerivedSet& set, const DataFile& file, const Column& column) {
+  const catalog::DerivedPart* part = set.PartOf(file);
+  if (part == nullptr) return nullptr;
+  const auto& records = FactsOf(*part).comparisons();
+  const auto found = std::ranges::find(records, column.id(), &Comparison::counted_id);
+  return found == records.end() ? nullptr : &*found;
 }
 
-// They enclose all values of the new files. No file is cut into many, since each slice reads all of its column.
+void AddSharer(FileId one, FileId other, SharedValues& shared) {
+  std::vector<FileId>& others = shared.files.at(one).others;
+  if (other != one && !std::ranges::contains(others, other)) others.push_back(other);
+}
+
+// False unless the part of `source` tells whether the two share a value.
+bool Recall(const Candidate& source, const Candidate& other, SharedValues& shared) {
+  if (source.record == nullptr || !std::ranges::binary_search(source.record->others(), other.file.id())) return false;
+  for (const Comparison::Pair& pair : source.record->sharing()) {
+    if (pair.source() != source.file.id() || pair.other() != other.file.id()) continue;
+    AddSharer(pair.source(), pair.other(), shared);
+    AddSharer(pair.other(), pair.source(), shared);
+  }
+  return true;
+}
+
+// The files of each pair that is not known yet, and whose bounds meet. One of each pair is then sought.
+std::vector<const Candidate*> Suspects(std::vector<Candidate>& all, SharedValues& shared) {
+  std::set<const Candidate*> suspects;
+  for (Candidate& one : all | std::views::filter(&Candidate::is_new)) {
+    for (Candidate& other : all) {
+      if (other.min > one.max) break;
+      // Of two new files, the smaller is sought in the larger.
+      if (&other == &one || (other.is_new && other.file.row_count() < one.file.row_count())) continue;
+      if (!MayShare(one, other) || Recall(one, other, shared) || Recall(other, one, shared)) continue;
+      one.is_sought = true;
+      suspects.insert({&one, &other});
+    }
+  }
+  return {std::from_range, suspects};
+}
+
+// They enclose all values of the sought files. No file is cut into many, since each slice reads all of its column.
 std::vector<Slice> SlicesOf(const std::vector<const Candidate*>& suspects) {
   constexpr uint64_t kMostSlicesOfFile = 16;
   const auto span = [](int64_t from, int64_t to) { return static_cast<uint64_t>(to) - static_cast<uint64_t>(from); };
   std::vector<Slice> slices;
   uint64_t rows = 0;
   for (const Candidate* one : suspects) {
-    if (!one->is_new) continue;
+    if (!one->is_sought) continue;
     if (slices.empty() ||
         (rows >= kNewRowsOfSlice && span(slices.back().min, one->min) > span(one->min, one->max) / kMostSlicesOfFile)) {
       const int64_t max = slices.empty() ? one->max : slices.back().max;
@@ -116,7 +149,7 @@ std::vector<Slice> SlicesOf(const std::vector<const Candidate*>& suspects) {
     for (const Candidate* one : suspects) {
       if (one->max < slice.min || one->min > slice.max) continue;
       slice.files.push_back(one->file);
-      if (one->is_new) slice.new_files.push_back(one->file);
+      if (one->is_sought) slice.sought.push_back(one->file);
     }
   }
   return slices;
@@ -124,11 +157,13 @@ std::vector<Slice> SlicesOf(const std::vector<const Candidate*>& suspects) {
 
 // For each set of files that store one value, gives minus the number of such values, and then the files.
 Probe ProbeOf(const Slice& slice, const Column& column) {
+  static metrics::Counter sought("summary_sought_files_total", "Files whose counted values were looked for in others");
+  sought.Add(slice.sought.size());
   const std::string within = slice.min == INT64_MIN && slice.max == INT64_MAX
                                  ? "c0 IS NOT NULL"
                                  : fmt::format("c0 BETWEEN {} AND {}", slice.min, slice.max);
   Probe probe{
-      .inputs = {ProbeInput(slice.files, {column, HiddenColumn(kFileColumn)}), ProbeInput(slice.new_files, {column})}};
+      .inputs = {ProbeInput(slice.files, {column, HiddenColumn(kFileColumn)}), ProbeInput(slice.sought, {column})}};
   const bool seeks =
       probe.inputs[1].estimated_rows() <= std::min(kMostSoughtRows, probe.inputs[0].estimated_rows() / 2);
   probe.text =
@@ -157,10 +192,7 @@ bool AddSets(const ProbeAnswer& answer, SharedValues& shared) {
   if (values >= kMostSharedValues || pairs >= kMostListedFiles) return false;
   for (const auto set : sets) {
     for (const FileId one : set | std::views::drop(1)) {
-      std::vector<FileId>& others = shared.files.at(one).others;
-      for (const FileId other : set | std::views::drop(1)) {
-        if (other != one && !std::ranges::contains(others, other)) others.push_back(other);
-      }
+      for (const FileId other : set | std::views::drop(1)) AddSharer(one, other, shared);
     }
   }
   return true;
@@ -191,7 +223,8 @@ SharedValues TakeOver(const Findings& findings, std::vector<Candidate>& all, Ins
 
 }  // namespace
 
-std::shared_ptr<const SharedValues> FindSharedValues(Probes& probes, const catalog::Table& table, const Column& column,
+std::shared_ptr<const SharedValues> FindSharedValues(Probes& probes, const catalog::Table& table,
+                                                     const catalog::DerivedSet& set, const Column& column,
                                                      const std::vector<const DataFile*>& files) {
   const std::string subject = fmt::format("sharing {} {}", table.definition().id, NameOfProbed(column));
   const auto kept = probes.Find<Findings>(subject);
@@ -207,18 +240,21 @@ std::shared_ptr<const SharedValues> FindSharedValues(Probes& probes, const catal
 
   std::vector<Candidate> all = CandidatesOf(table, column);
   SharedValues shared = TakeOver(findings, all, began);
-  for (const Slice& slice : SlicesOf(Suspects(all))) {
+  for (Candidate& one : all) one.record = RecordOf(set, one.file, column);
+  bool is_answered = true;
+  for (const Slice& slice : SlicesOf(Suspects(all, shared))) {
     constexpr auto kIds = std::views::transform(&DataFile::id);
-    const auto answer = probes.Ask(
-        fmt::format("{} {} {} {} {}", subject, slice.min, slice.max, slice.files | kIds, slice.new_files | kIds),
-        [&] { return ProbeOf(slice, column); });
-    if (!answer) return nullptr;
-    if (AddSets(*answer, shared)) continue;
+    const auto question =
+        fmt::format("{} {} {} {} {}", subject, slice.min, slice.max, slice.files | kIds, slice.sought | kIds);
+    const auto answer = is_answered ? probes.Ask(question, [&] { return ProbeOf(slice, column); }) : nullptr;
+    is_answered = answer != nullptr;
+    if (answer && AddSets(*answer, shared)) continue;
     uint64_t rows = 0;
     for (const DataFile& file : slice.files) shared.files.at(file.id()).is_crowded = true;
     for (const Candidate& one : all) rows += shared.files.at(one.file.id()).is_crowded ? one.file.row_count() : 0;
     shared.expiry = began + kShortestPause + std::chrono::duration_cast<Duration>(rows * kPauseForEachRow);
   }
+  if (!is_answered) return std::make_shared<const SharedValues>(std::move(shared));
 
   constexpr size_t kBytesOfFile = 100;
   const memory::WorkingFor everyone(memory::kNobody);
@@ -227,6 +263,36 @@ std::shared_ptr<const SharedValues> FindSharedValues(Probes& probes, const catal
   next->append_range(findings);
   probes.Keep(subject, next, next->size() * all.size() * kBytesOfFile);
   return next->front();
+}
+
+Comparison CompareWithOthers(Probes& probes, const catalog::Table& table, const catalog::DerivedSet& set,
+                             const Column& column, const std::vector<const DataFile*>& sources) {
+  const std::vector<Candidate> all = CandidatesOf(table, column);
+  std::vector<const DataFile*> files;
+  std::map<FileId, const Candidate*> own;
+  for (const DataFile* source : sources) own[catalog::DataId(*source)] = nullptr;
+  for (const Candidate& one : all) {
+    files.push_back(&one.file);
+    if (own.contains(one.file.id())) own[one.file.id()] = &one;
+  }
+  const auto shared = FindSharedValues(probes, table, set, column, files);
+  Comparison record;
+  record.set_counted_id(column.id());
+  for (const Candidate& other : all) {
+    const SharedValues::OfFile& found = shared->files.at(other.file.id());
+    const auto meets = [&](const auto& source) { return MayShare(*source.second, other); };
+    if (found.is_crowded || std::ranges::none_of(own, meets)) continue;
+    if (record.others_size() >= kMostRecordedFiles || record.sharing_size() >= kMostRecordedPairs) break;
+    record.add_others(other.file.id());
+    for (const FileId source : found.others) {
+      if (!own.contains(source)) continue;
+      Comparison::Pair& pair = *record.add_sharing();
+      pair.set_source(source);
+      pair.set_other(other.file.id());
+    }
+  }
+  std::ranges::sort(*record.mutable_others());
+  return record;
 }
 
 }  // namespace varve::sql

@@ -20,9 +20,15 @@ struct SharedValues {
   Instant expiry = Instant::max();
 };
 
-// Has at least these files, which are entries of the table. Null if a probe gives nothing.
+// Has at least these files, which are entries of the table. It compares only what the set's parts do not record. Files
+// whose probe gives nothing count as crowded.
 std::shared_ptr<const SharedValues> FindSharedValues(Probes& probes, const catalog::Table& table,
-                                                     const catalog::pb::Column& column,
+                                                     const catalog::DerivedSet& set, const catalog::pb::Column& column,
                                                      const std::vector<const catalog::pb::DataFile*>& files);
+
+// What a new part of the set records, if it has these sources.
+pb::SummaryFacts::Comparison CompareWithOthers(Probes& probes, const catalog::Table& table,
+                                               const catalog::DerivedSet& set, const catalog::pb::Column& column,
+                                               const std::vector<const catalog::pb::DataFile*>& sources);
 
 }  // namespace varve::sql

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/metrics.h"
 #include "catalog/files/masked_file.h"
@@ -27,7 +28,7 @@ constexpr double kMostCellsPerRow = 0.5;
 constexpr double kCellsPerCopiedRow = 3;
 
 // A query waits for probes about as long as a core would take to read these rows in their place.
-constexpr uint64_t kRowsForEachMicrosecond = 2000;
+constexpr uint64_t kRowsForEachMicrosecond = 200;
 
 struct Offer {
   const DerivedSet* set = nullptr;
@@ -35,6 +36,7 @@ struct Offer {
   std::vector<const DataFile*> sources;  // Those that the scan lists.
   uint64_t rows = 0;                     // Of those.
   uint64_t cells = 0;
+  std::expected<PartCheck::Gap, std::string> gap = std::unexpected("");
 };
 
 std::vector<const DataFile*> FilesOf(const pb::TableScan& scan) {
@@ -101,15 +103,20 @@ class Chooser {
   void Serve(const DerivedSet& set, double share, std::vector<const DataFile*>& left) {
     const size_t before = left.size();
     std::string reason = std::cmp_equal(before, data_.scan.files_size()) ? "it is not yet built for these files" : "";
-    for (const Offer& offer : TakeOffers(set, left)) {
-      if (HasServedSource(offer)) {
-        left.append_range(offer.sources);
-      } else if (auto gap = Judge(offer, share)) {
-        Take(offer, std::move(gap->region));
-      } else {
-        reason = std::move(gap).error();
-        left.append_range(offer.sources);
+    std::vector<Offer> offers = TakeOffers(set, left);
+    // Each query begins at another part, so that they share the probes that a changed table needs for all parts.
+    static std::atomic<size_t> turns = 0;
+    for (size_t first = absl::HashOf(turns++) / 2, i = 0; i < offers.size(); ++i) {
+      Offer& offer = offers[(first + i) % offers.size()];
+      if (!HasServedSource(offer)) offer.gap = Judge(offer, share);
+    }
+    for (Offer& offer : offers) {
+      if (offer.gap) {
+        Take(offer, std::move(offer.gap->region));
+        continue;
       }
+      if (!offer.gap.error().empty()) reason = std::move(offer.gap).error();
+      left.append_range(offer.sources);
     }
     if (left.size() < before) {
       derived_.NoteServed(table_->definition(), set, before - left.size());
@@ -157,7 +164,7 @@ class Chooser {
     if (!JoinsRepeatNothing()) return std::unexpected("a join may repeat rows");
     const bool reads_counts =
         std::ranges::contains(needs_.summary().measures(), Measure::DISTINCT_COUNT, &Measure::kind);
-    auto gap = check_.GapOf(SummaryOf(*offer.set), *offer.part, offer.sources, reads_counts);
+    auto gap = check_.GapOf(SummaryOf(*offer.set), *offer.part, offer.sources, reads_counts ? offer.set : nullptr);
     if (gap && !pays(offer.cells + gap->rows)) return too_large();
     return gap;
   }

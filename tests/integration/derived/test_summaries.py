@@ -234,6 +234,33 @@ def test_counts_add_up_again_once_a_repeated_load_is_taken_back(db):
             assert checked(db, query) == {"doors"}
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_a_coordinator_that_starts_compares_only_new_files(make_cluster, seed):
+    cluster, rng = make_cluster(dialect="duckdb"), random.Random(seed)
+    query = "SELECT count(DISTINCT visit) FROM visits"
+
+    def load(number, rows):
+        """The loads' ranges overlap, and each repeats two visits of earlier ones."""
+        repeats = [(rng.randrange(rows) * 8 + rng.randrange(number), 500 + n) for n in range(2 if number else 0)]
+        own = f"SELECT n * 8 + {number}, n % 500 FROM range({rows - len(repeats)}) r(n)"
+        return "INSERT INTO visits " + " UNION ALL VALUES ".join([own, *map(str, repeats)])
+
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE visits (visit bigint, door int) WITH (auto_compact = false, file_rows = 50000)")
+        db.execute("CREATE SUMMARY doors AS SELECT count(DISTINCT visit) FROM visits GROUP BY door")
+        for number, rows in enumerate([1_350_000, 450_000, 150_000, 50_000]):  # Each gets a part of its own.
+            db.execute(load(number, rows))
+            db.execute("OPTIMIZE visits")
+    cluster.down()
+    with cluster.up().connect(options="-c result_reuse=off") as db:
+        assert checked(db, query) == {"doors"}
+        assert count(cluster, "summary_regions") > 0
+        assert count(cluster, "summary_sought_files") == 0
+        db.execute(load(4, 100))
+        assert checked(db, query) == {"doors"}
+        assert count(cluster, "summary_sought_files") == 1
+
+
 def test_a_declaration_s_conditions_and_joins_lose_no_rows(db):
     for name in SUMMARIES:
         db.execute(f"DROP SUMMARY {name}")

@@ -78,7 +78,7 @@ TEST_F(PartCheckTest, BillionsOfRowsAreComparedInSlicesThatMissNoPair) {
     }
     const auto table = Facts();
     const std::vector<catalog::LiveFile> live = table->Prune({});
-    const auto shared = FindSharedValues(probes, *table, column, {&live.back().file});
+    const auto shared = FindSharedValues(probes, *table, {}, column, {&live.back().file});
     for (const auto& [one, values] : stored) {
       for (const auto& [other, others] : stored) {
         const bool shares = one != other && std::ranges::find_first_of(values, others) != values.end();
