@@ -259,7 +259,12 @@ Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partition
   LateJoins late(binder_, aggregate, !distincts ? HUGE_VAL : chooses ? 0 : kMostGrowthByLateJoins);
   const bool has_routes = !late.empty() && late.EstimateRoutes() >= kTooFewToSpread;
   const double rows = distincts ? sent_rows * late.growth() : RowsOf(*child);
-  const bool postpones = has_routes || (!late.empty() && rows <= kMostRowsForOneThread);
+  // Many senders' groups are few enough for one thread once all workers have merged them by the joins' keys.
+  const double merged_rows = RowsOf(aggregate) * late.growth();
+  const bool merges_twice = !has_routes && rows > kMostRowsForOneThread && distincts == Distincts::kAsGroups &&
+                            merged_rows <= std::min(kMostRowsForOneThread, rows / kFewestRowsPerGroup) &&
+                            FindExtraGroups(context_, aggregate, *distincts) == Keys();
+  const bool postpones = has_routes || (!late.empty() && (rows <= kMostRowsForOneThread || merges_twice));
   if (postpones) late.Postpone();
   if (distincts) {
     AllowWholeScan(AddPartialAggregate(binder_, aggregate, *distincts), aggregate,
@@ -270,6 +275,10 @@ Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partition
   if (!postpones) {
     const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
     return AfterGrouping(BringTogether(child, distincts ? Partitioning() : input, keys), aggregate);
+  }
+  if (merges_twice) {
+    Partition(child, {}, KeysOf(aggregate.groups));
+    AddEarlierMerge(binder_, aggregate);
   }
   const duckdb::BoundConstantExpression one_place(duckdb::Value::BOOLEAN(true));
   const Partitioning spread = BringTogether(child, {}, has_routes ? late.RoutingKeys() : Keys{&one_place});

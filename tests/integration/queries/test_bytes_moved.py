@@ -1,6 +1,10 @@
 """Dashboards on busy workers move few bytes. Links are free here, so bytes stand for their time between hosts."""
 
+import itertools
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
 
 ROWS = 12_000_000
 FILES = 6
@@ -37,3 +41,25 @@ def test_busy_workers_neither_read_through_each_other_nor_go_back_to_the_store(m
     assert moved < 0.005 * queries * float(table_bytes)
     assert from_store < 0.001 * queries * float(table_bytes)
     assert output < 4 * STORES * 50
+
+
+def test_many_workers_merge_their_groups_before_texts_are_joined(make_cluster):
+    """Some keys have no partner, some two, and some share their texts."""
+    cluster, peer = make_cluster(workers=6, worker_threads=1, dialect="duckdb"), duckdb.connect()
+    tables = [
+        """CREATE TABLE items AS SELECT (n % 239000)::INT AS item, nullif('item number ' || n % 230000, 'item number 7')
+            AS title FROM range(240000) r(n)""",
+        "CREATE TABLE sold (item INT, cents BIGINT, note VARCHAR)",
+    ]
+    load = """INSERT INTO sold SELECT nullif(n * 7 % 241001, 5), n % 1009, 'n' || n % 13 FROM range(7200000) r(n)"""
+    for statement in [*tables, "ALTER TABLE sold SET (file_rows = 240000, auto_compact = false)", load]:
+        cluster.sql(statement)
+    for statement in [*tables, load]:
+        peer.execute(statement)
+    measures = ["sum(cents), count(*)", "avg(cents), min(note), max(cents) FILTER (note > 'n3')", "1"]
+    for join, measure in itertools.product(["JOIN", "LEFT JOIN"], measures):
+        groups = f"SELECT title, {measure} FROM sold {join} items USING (item) GROUP BY 1"
+        plan = "".join(line for (line,) in cluster.sql("EXPLAIN " + groups))
+        assert plan.count("; shuffled") == 2, plan
+        for query in groups, groups + " ORDER BY 2 DESC, 1 NULLS FIRST LIMIT 9":
+            assert Counter(cluster.sql(query)) == Counter(peer.execute(query).fetchall())
