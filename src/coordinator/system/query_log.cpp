@@ -203,12 +203,11 @@ void QueryRun::End(std::string_view code) {
   const Duration own_cpu(own_cpu_us_);
   if (!ran_away && (!code.empty() || (rows_admitted_ == 0 && own_cpu < schedule::kLongUnit))) return;
   const Duration cpu = std::max(own_cpu, Duration(workers_cpu_us_ / static_cast<int64_t>(ticket_.threads())));
-  Duration work{};
-  for (const auto& [scan, counters] : scans_) work += Duration(counters.worker_us);
   const std::lock_guard costs_lock(log_.costs_mutex_);
   log_.costs_.NoteIfLight(shape_, !ran_away && cpu <= schedule::kLightCpu);
   log_.costs_.NoteCpu(shape_, rows_admitted_, own_cpu + Duration(workers_cpu_us_));
-  if (!ran_away) log_.costs_.Note(shape_, rows_admitted_, work);
+  // By CPU, since a stage between hosts waits several times as long as it computes.
+  if (!ran_away) log_.costs_.Note(shape_, rows_admitted_, Duration(workers_cpu_us_));
 }
 
 bool QueryRun::HasRunFor(Duration time, Instant now) const {
