@@ -119,8 +119,7 @@ bool ScanQueue::Turn::is_light() const { return scan->is_light; }
 
 bool ScanQueue::Turn::may_rest() const {
   return is_heavy() && !scan->is_background &&
-         (scan->had_long_unit || scan->computing_time >= kLightCpu ||
-          scan->output_bytes + scan->kept_bytes >= kLongInputBytes);
+         (scan->had_long_unit || scan->computing_time >= kLightCpu || scan->output_bytes >= kLongInputBytes);
 }
 
 void ScanQueue::OpenLink(LinkId link, Instant now) {

@@ -2,16 +2,14 @@
 
 #include <algorithm>
 
-#include "schedule/thresholds.h"
-
 namespace varve::worker {
 namespace {
 
 using Hold = exec::Tally::Hold;
 
-// Together with the heir's own slice, it stays below the delay after which a coordinator asks another worker.
-constexpr Duration kOldestLeft = schedule::kLongestSlice / 2;
-// There is no other worker to ask then. It bounds the work that is lost with this one.
+// These bound the work that is lost with the worker. Each batch repeats most groups, so with less, a busy worker would
+// send many times as much as an idle one. Meanwhile its growing count of open units keeps coordinators from hedging.
+constexpr Duration kOldestLeft = 1s;
 constexpr Duration kOldestLeftForWholeScan = 10s;
 
 }  // namespace

@@ -79,11 +79,11 @@ TEST_F(TurnPoolTest, ALaterTurnGoesOnWithTheSameTally) {
 
 TEST_F(TurnPoolTest, OutputIsNotPassedOnForEver) {
   auto& first = Begin({0}, "a");
-  now_ += 60ms;
+  now_ += 600ms;
   auto& second = Begin({1}, "b");
   auto& third = Begin({2}, "c");
   End(first);
-  now_ += 60ms;
+  now_ += 600ms;
   EXPECT_EQ(End(second), "ba");
   EXPECT_EQ(second.turn.units, Units({1, 0}));
   EXPECT_EQ(End(third), "c");
