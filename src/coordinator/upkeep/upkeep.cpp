@@ -392,6 +392,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   if (visit.registry->ClaimsOf(table).empty()) return {};
   const catalog::Catalog catalog = services_.meta.CopyCatalog();
   const std::vector<DataFile> files = FilesByTime(*visit.table);
+  const std::set<catalog::FileId> followers = FollowersInPeriods(*visit.table, files);
   std::vector<Task> tasks;
   catalog::pb::DerivedChange drops;
   const auto unsorted = visit.is_complete ? std::set<catalog::FileId>() : FilesAwaitingSort(*visit.table);
@@ -408,13 +409,16 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     // A table without a claim may have a source for ever, but never reads the part.
     std::optional<absl::flat_hash_set<catalog::FileId>> kept;
     const BuildRules rules{
-        builder.RowsOfFullPart(), builder.MostSourceRows(), visit.is_complete,
+        builder.RowsOfFullPart(),
+        builder.MostSourceRows(),
+        visit.is_complete,
         [&](const catalog::DerivedPart& part, const auto& live) { return builder.Decay(*set, part, live, tools); },
         [&](const catalog::DerivedPart& part) {
           if (!kept) kept = KeptDataFiles(catalog, visit.registry->ClaimantsOf(set->id));
           return std::ranges::any_of(part.stored.sources(),
                                      [&](const DataFile& file) { return !kept->contains(catalog::DataId(file)); });
-        }};
+        },
+        is_summary ? &followers : nullptr};
     // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
     std::vector<DataFile> live = files;
     std::set<catalog::FileId> of_elders;
