@@ -127,6 +127,7 @@ struct Upkeep::Task {
   bool is_declared = false;
   double unserved_rows = 0;
   double gain = 0;  // Of its whole set.
+  bool serves_nothing = false;
 };
 
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
@@ -459,10 +460,12 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
       const bool is_missed = !visit.is_complete && is_summary && (claim.is_chosen || !job.replaced.empty());
       job.is_hurried = is_urgent ? is_hurried || is_missed : is_missed && transition.minor.contains(set->id);
       tasks.push_back({std::move(job), is_urgent, !claim.is_chosen, build.unserved_rows,
-                       transition.gains.contains(set->id) ? transition.gains.at(set->id) : 0});
+                       transition.gains.contains(set->id) ? transition.gains.at(set->id) : 0,
+                       build.unserved_rows >= static_cast<double>(build.rows)});
     }
   };
-  visit.WithTools(*this, Pace::kAsQueries, [&](const BuildTools& tools) {
+  // Queries wait for the same probes.
+  visit.WithTools(*this, Pace::kHurried, [&](const BuildTools& tools) {
     for (const auto& claim : visit.registry->ClaimsOf(table)) plan_set(claim, tools);
   });
   Commit(std::move(drops), visit.cancel);
@@ -475,7 +478,8 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   // Refreshes never end, so they follow the rows that have no part at all.
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
     return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
-                      task.is_urgent || task.job.is_hurried ? task.gain : 0, task.is_urgent ? 0 : task.unserved_rows);
+                      task.is_urgent && task.serves_nothing, task.is_urgent || task.job.is_hurried ? task.gain : 0,
+                      task.is_urgent ? 0 : task.unserved_rows);
   });
   return tasks;
 }
