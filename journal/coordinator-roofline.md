@@ -67,9 +67,10 @@ Asking fewer workers was not built either. A tile's files are too large for othe
 
 ## The nursery silted up
 
-Under the portal it grew by 8 MB a minute, so it was full, and of no use, after about eight minutes. Short runs never showed that. Stack traces of objects older
+Under the portal it grew by 8 MB a minute, so it would be full, and of no use, within eight minutes. Short runs never showed that. Stack traces of objects older
 than 8 s put about three quarters of the held pages down to the handles of DuckDB's blocks, to which its queue for eviction keeps weak pointers. Held columns of
-small tables were most of the rest. Both are now made elsewhere.
+small tables were most of the rest. Both are now made elsewhere. On 30 million lines under writes it then held 2.2 MB after 45,000 queries. The gain
+was not timed; the nursery itself [had given 10%](cost-of-a-query.md#memory).
 
 ## Two cliffs found on the way
 
