@@ -143,3 +143,83 @@ def test_places_that_no_writer_knew_are_refused_only_where_they_count(both):
     assert varve.execute("SELECT sum(x), avg(round(x, 2)) FROM t").fetchall() == [(2, 1)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="lost its places"):
         varve.execute("SELECT avg(x) FROM t")
+
+
+def test_a_change_of_places_alone_is_a_change(both):
+    varve = both[1]
+    varve.execute("INSERT INTO t VALUES (1, 1.5), (1, 1.500), (2, 2.0)")
+    (version,) = varve.execute("SELECT max(version) FROM sys.history").fetchone()
+    varve.execute("UPDATE t SET x = 1.50 WHERE x::text = '1.5'")
+    changes = f"SELECT x::text, _change FROM table_changes('t', {version}, {version + 1}) ORDER BY 1"
+    assert varve.execute(changes).fetchall() == [("1.5", "delete"), ("1.50", "insert")]
+
+
+DRAWN = "CASE WHEN random() < 0.3 THEN 1.25 WHEN random() < 0.5 THEN 3 END"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"INSERT INTO t SELECT id, {DRAWN} FROM t",
+        f"INSERT INTO t SELECT id, max({DRAWN}) FROM t GROUP BY id",
+        f"INSERT INTO t SELECT id, lag({DRAWN}) OVER (ORDER BY id) FROM t",
+        pytest.param("INSERT INTO t VALUES " + ", ".join([f"(0, {DRAWN})"] * 100), id="values"),
+        f"UPDATE t SET x = {DRAWN}",
+        f"MERGE INTO t USING t s ON s.id = t.id WHEN MATCHED THEN UPDATE SET x = {DRAWN}",
+        f"MERGE INTO t USING t s ON s.id = -t.id WHEN NOT MATCHED THEN INSERT VALUES (0, {DRAWN})",
+        f"CREATE TABLE u AS SELECT id, coalesce(x, {DRAWN}) FROM t; INSERT INTO t SELECT * FROM u",
+    ],
+)
+def test_a_random_number_has_its_own_places(both, statement):
+    run(both, "INSERT INTO t (id) SELECT generate_series(1, 500)", statement)
+    expected, got = (set(db.execute("SELECT x, x::text, x / 7 FROM t")) for db in both)
+    assert got == expected
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT x::text, count(*) FROM t GROUP BY 1",
+        "SELECT x / 7, sum(id) FROM t GROUP BY 1",
+        "SELECT rate::text, count(*) FROM t JOIN u USING (id) GROUP BY 1",
+        "SELECT sum(x) / rate FROM t JOIN u USING (id) WHERE rate > 1 GROUP BY rate",
+    ],
+)
+def test_summaries_of_queries_that_tell_rows_apart_by_places(both, query):
+    run(both, "CREATE TABLE u (id int, rate numeric)", "INSERT INTO u VALUES (0, 1.0), (1, 1.00), (2, 3)")
+    run(both, "INSERT INTO t SELECT id, rate FROM u, generate_series(1, 50000)")
+    both[1].execute(f"CREATE MATERIALIZED VIEW m AS {query}")
+    both[1].execute("OPTIMIZE t")
+    expected, got = (Counter(db.execute(query).fetchall()) for db in both)
+    assert both[1].execute("SELECT error FROM sys.derived WHERE error <> ''").fetchall() == []
+    both[1].execute("DROP MATERIALIZED VIEW m")
+    assert got == expected
+
+
+@pytest.mark.parametrize("condition", ["x / 7 > 0.2", "x::text IN ('1.50', '3')"])
+def test_policies(both, cluster, condition):
+    run(
+        both, f"INSERT INTO t VALUES {ROWS}, (9, 1.5)", "DROP USER IF EXISTS ada", "CREATE USER ada PASSWORD 'l0velace'"
+    )
+    run(both, "GRANT SELECT, INSERT, UPDATE, DELETE ON t TO ada", "ALTER TABLE t ENABLE ROW LEVEL SECURITY")
+    run(both, f"CREATE POLICY p ON t USING ({condition})")
+    both[0].execute("SET ROLE ada")
+
+    def outcome(db, statement):
+        try:
+            return db.execute(statement).statusmessage
+        except psycopg.errors.InsufficientPrivilege:
+            return "refused"
+
+    with cluster.connect(user="ada", password="l0velace") as ada:
+        for number in ("1.5", "1.50", "0.5"):
+            for statement in (
+                f"INSERT INTO t VALUES (20, {number})",
+                f"UPDATE t SET x = {number} WHERE id = 1",
+                f"MERGE INTO t USING (SELECT 1) s ON false WHEN NOT MATCHED THEN INSERT VALUES (21, {number})",
+                "UPDATE t SET id = 22 WHERE id = 20",
+            ):
+                assert outcome(ada, statement) == outcome(both[0], statement)
+        assert_same((both[0], ada))
+    both[0].execute("RESET ROLE")
+    assert_same(both)

@@ -46,7 +46,7 @@ void CheckInsertedRows(duckdb::Binder& binder, Plan& rows, const duckdb::TableCa
   const catalog::pb::RowRule& rule = definition.options.row_rule();
   Expressions columns = ColumnsOf(*rows);
   auto test = TestOver(binder.context, {rule, catalog::pb::Policy::INSERT, true}, [&](size_t place) {
-    return columns.at(table.GetColumn(ColumnOfRule(rule, place).name()).Physical().index)->Copy();
+    return columns.at(StoredPosition(binder.context, table, ColumnOfRule(rule, place).id()))->Copy();
   });
   columns[0] = Checked(binder.context, std::move(columns[0]), std::move(test), table.name);
   rows = Project(binder, std::move(columns), std::move(rows));

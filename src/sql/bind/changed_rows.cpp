@@ -270,7 +270,7 @@ void HeedRule(LogicalOperator& input, Change& change, LogicalOperatorType statem
   if (statement == LogicalOperatorType::LOGICAL_DELETE) return;
   change.ruled = &scan;
   VARVE_CHECK(input.type == LogicalOperatorType::LOGICAL_PROJECTION);
-  for (int place = 0; place < scan.row_rule().columns_size(); ++place) {
+  for (size_t place = 0, count = ColumnsOfRule(scan.row_rule()).size(); place < count; ++place) {
     input.expressions.push_back(RuleColumn(*found, place));
     change.old_values.push_back(ColumnOf(input, input.expressions.size() - 1));
   }
@@ -333,7 +333,7 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
       const auto old_value = [&](size_t place) { return at(first_old + place); };
       const auto new_value = [&](size_t place) {
         const size_t column =
-            change.table.GetColumn(ColumnOfRule(change.ruled->row_rule(), place).name()).Physical().index;
+            StoredPosition(binder.context, change.table, ColumnOfRule(change.ruled->row_rule(), place).id());
         if (!change.actions[i].values.contains(column)) return old_value(place);
         return at(std::ranges::find(choices.at(column), i, &std::pair<size_t, size_t>::first)->second);
       };

@@ -14,6 +14,7 @@
 #include <array>
 
 #include "catalog/access/policies.h"
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/changed_files.h"
@@ -34,7 +35,7 @@ using duckdb::LogicalType;
 constexpr std::string_view kQuery = R"(
   SELECT {named}, CASE WHEN change > 0 THEN 'insert' ELSE 'delete' END AS _change, abs(change) AS _version
   FROM (
-    FROM ({one_way})
+    SELECT {columns}, change FROM ({one_way})
     UNION ALL
     SELECT {columns}, unnest(repeat([sign(net) * version], abs(net)))
     FROM (
@@ -126,6 +127,9 @@ pb::TableScan ScanOf(const Range& range, const ChangedFiles& changed) {
     }
     column = changed.columns.at(shown - range.table.columns.begin());
   }
+  for (const auto [last, column] : std::views::zip(range.table.columns, changed.columns)) {
+    if (last.keeps_places()) *scan.add_columns() = catalog::PlacesColumnOf(column);
+  }
   *scan.add_columns() = HiddenColumn(kChangeColumn);
   scan.mutable_files()->Assign(changed.files.begin(), changed.files.end());
   for (const catalog::pb::DataFile& file : changed.files)
@@ -183,6 +187,9 @@ duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& con
     compared.push_back(alias);
     if (HasEqualValuesThatDiffer(embedded::ParseType(column.type()))) compared.push_back(alias + "::VARCHAR");
   }
+  // These tell 1.5 from 1.50.
+  for (size_t i = columns.size(), count = catalog::AsStored(range.table).columns.size(); i < count; ++i)
+    compared.push_back(ColumnAlias(i));
   const auto list = [](const auto& items) { return fmt::to_string(fmt::join(items, ", ")); };
   const auto scans = [&](bool rewrites) {
     std::vector<pb::TableScan>& known = StatementState::Find(connection)->changed_files;

@@ -9,6 +9,7 @@
 #include <duckdb/storage/table_storage_info.hpp>
 
 #include <duckdb/parser/expression/constant_expression.hpp>
+#include "catalog/stored_places.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
@@ -135,6 +136,11 @@ void ScanSystemRows(ClientContext& connection, duckdb::TableFunctionInput& input
   out.SetCardinality(count);
 }
 
+std::shared_ptr<const catalog::Table> WrittenTable(ClientContext& connection, const duckdb::TableCatalogEntry& table) {
+  catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
+  return snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
+}
+
 }  // namespace
 
 std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry& schema,
@@ -152,13 +158,17 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
 }
 
 std::vector<size_t> ColumnsKeepingPlaces(ClientContext& connection, const duckdb::TableCatalogEntry& table) {
-  catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
-  const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
+  const auto stored = WrittenTable(connection, table);
   std::vector<size_t> positions;
   for (const auto [position, column] : stored->definition().columns | std::views::enumerate) {
     if (column.keeps_places()) positions.push_back(position);
   }
   return positions;
+}
+
+size_t StoredPosition(ClientContext& connection, const duckdb::TableCatalogEntry& table, catalog::ColumnId column) {
+  const auto columns = catalog::AsStored(WrittenTable(connection, table)->definition()).columns;
+  return std::ranges::find(columns, column, &catalog::pb::Column::id) - columns.begin();
 }
 
 std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,

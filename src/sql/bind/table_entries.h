@@ -27,5 +27,8 @@ duckdb::TableFunction SystemScanFunction();
 
 // Their positions in a table that the statement writes to. See catalog/stored_places.h.
 std::vector<size_t> ColumnsKeepingPlaces(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table);
+// Among the columns of such a table's files.
+size_t StoredPosition(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table,
+                      catalog::ColumnId column);
 
 }  // namespace varve::sql

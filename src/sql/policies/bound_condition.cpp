@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "catalog/names.h"
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "sql/bind/sized_text.h"
 #include "sql/bind/view_sources.h"
@@ -55,10 +56,14 @@ ExpressionPtr AllOf(Expressions terms) {
 class ConditionBinder {
  public:
   ConditionBinder(duckdb::ClientContext& connection, const Condition& condition, const catalog::pb::RowRule& rule)
-      : connection_(connection), condition_(condition), binder_(duckdb::Binder::CreateBinder(connection)) {
+      : connection_(connection),
+        condition_(condition),
+        stored_(ColumnsOfRule(rule)),
+        binder_(duckdb::Binder::CreateBinder(connection)) {
     Stability& stability = StatementState::Find(connection)->stability;
     binder_->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
     auto data = make_uniq<TableScanData>();
+    scan_ = &data->scan;
     Types types;
     for (const uint32_t place : condition.columns())
       types.push_back(embedded::ParseType((*data->scan.add_columns() = ColumnOfRule(rule, place)).type()));
@@ -179,6 +184,12 @@ class ConditionBinder {
     tests_.push_back(AllOf(std::move(terms)));
   }
 
+  // Binding may have added the places of a number to the columns that the condition names.
+  duckdb::idx_t PlaceInRule(int column) const {
+    if (column < condition_.columns_size()) return condition_.columns(column);
+    return std::ranges::find(stored_, scan_->columns(column).id(), &catalog::pb::Column::id) - stored_.begin();
+  }
+
   // The steps that follow any binding need one plan with all tables and expressions, which is then taken apart again.
   BoundCondition Finish(const duckdb::SQLStatement& statement) {
     PutProjectionAbove(all_, binder_->GenerateTableIndex(), std::move(tests_));
@@ -191,7 +202,7 @@ class ConditionBinder {
           test, [&](duckdb::BoundColumnRefExpression& column, ExpressionPtr& place) {
             const duckdb::idx_t index = column.binding.column_index;
             if (column.binding.table_index == row_) {
-              column.binding = {0, condition_.columns(static_cast<int>(index))};
+              column.binding = {0, PlaceInRule(static_cast<int>(index))};
             } else {
               place = make_uniq<duckdb::BoundReferenceExpression>(column.return_type, index);
             }
@@ -215,6 +226,8 @@ class ConditionBinder {
 
   duckdb::ClientContext& connection_;
   const Condition& condition_;
+  const std::vector<catalog::pb::Column> stored_;
+  const pb::TableScan* scan_ = nullptr;
   const duckdb::shared_ptr<duckdb::Binder> binder_;
   const duckdb::idx_t row_ = binder_->GenerateTableIndex();
   OperatorPtr all_;  // The product of the policy's table and each look-up in turn.
@@ -255,8 +268,10 @@ void DefineCondition(duckdb::ClientContext& connection, Condition& condition, co
   for (const PolicyLookUp& look_up : bound.look_ups) {
     if (look_up.test) used.append_range(ColumnsUsedBy(*look_up.test));
   }
-  for (const auto [place, column] : table.columns | std::views::enumerate) {
-    if (!std::ranges::contains(used, ColumnBinding(0, place))) continue;
+  const std::vector<catalog::pb::Column> stored = ColumnsOfRule(rule);
+  const auto listed_id = [&](ColumnBinding place) { return catalog::ListedId(stored.at(place.column_index).id()); };
+  for (const catalog::pb::Column& column : table.columns) {
+    if (!std::ranges::contains(used, column.id(), listed_id)) continue;
     condition.add_column_names(column.name());
     condition.add_columns(column.id());
   }

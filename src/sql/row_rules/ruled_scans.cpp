@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/metrics.h"
+#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/integer_set.h"
 #include "embedded/key_set_filter.h"
@@ -156,7 +157,12 @@ const Policy::Condition* ConditionFor(const Policy& policy, const RowQuestion& q
   return policy.has_old_rows() ? &policy.old_rows() : nullptr;
 }
 
-const catalog::pb::Column& ColumnOfRule(const catalog::pb::RowRule& rule, size_t place) {
+std::vector<catalog::pb::Column> ColumnsOfRule(const catalog::pb::RowRule& rule) {
+  return catalog::AsStored({.columns = {rule.columns().begin(), rule.columns().end()}}).columns;
+}
+
+catalog::pb::Column ColumnOfRule(const catalog::pb::RowRule& rule, size_t place) {
+  if (std::cmp_greater_equal(place, rule.columns_size())) return ColumnsOfRule(rule).at(place);
   const catalog::pb::Column& column = rule.columns().at(static_cast<int>(place));
   if (!column.type().empty()) return column;
   throw Error(sqlstate::kNotAllowed, "permission denied: a row policy needs column \"{}\", which that version lacks",
@@ -188,7 +194,11 @@ Expressions ColumnsThatHideRows(LogicalGet& scan) {
   for (const Policy& policy : rule.policies()) {
     const Policy::Condition* condition = ConditionFor(policy, {rule});
     if (condition == nullptr) continue;
-    for (const uint32_t place : condition->columns()) columns.push_back(RuleColumn(scan, place));
+    for (const uint32_t place : condition->columns()) {
+      columns.push_back(RuleColumn(scan, place));
+      if (const catalog::pb::Column column = ColumnOfRule(rule, place); column.keeps_places())
+        columns.push_back(ReadColumn(scan, PositionInScan(scan, catalog::PlacesColumnOf(column))));
+    }
   }
   return columns;
 }

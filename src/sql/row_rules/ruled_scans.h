@@ -14,8 +14,10 @@ bool MayFail(const duckdb::Expression& term);
 // Null if the policy has no say in the question.
 const catalog::pb::Policy::Condition* ConditionFor(const catalog::pb::Policy& policy, const RowQuestion& question);
 
+// Those that it lists, and then those that files have beside them. A place in the rule counts these.
+std::vector<catalog::pb::Column> ColumnsOfRule(const catalog::pb::RowRule& rule);
 // Throws 42501 if the table's version lacks it.
-const catalog::pb::Column& ColumnOfRule(const catalog::pb::RowRule& rule, size_t place);
+catalog::pb::Column ColumnOfRule(const catalog::pb::RowRule& rule, size_t place);
 
 // For a scan that is read as by SELECT. Does nothing for a table without a rule.
 void GiveRule(pb::TableScan& scan, const catalog::TableDefinition& table);

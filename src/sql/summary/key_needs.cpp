@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "catalog/stored_places.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/summary/expression_text.h"
@@ -35,6 +36,12 @@ const Expression& PinnedBy(const Star::Condition& condition) {
   const bool has_one_choice = type == ExpressionType::COMPARE_IN && operands.size() == 2 && operands[1]->IsFoldable();
   const bool pins = has_one_choice || type == ExpressionType::OPERATOR_NOT;
   return pins ? *operands[0] : test;
+}
+
+// The queries that build a summary must name its keys.
+bool HasName(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
+  const catalog::pb::Column* listed = ListedColumn(scan, column);
+  return listed != nullptr && !catalog::IsPlacesColumn(listed->id());
 }
 
 std::string NameOf(const Star::Side& side, duckdb::ColumnBinding column) {
@@ -114,13 +121,12 @@ std::optional<SummaryKey> KeyNeeds::KeyOf(const Expression& resolved) const {
     const Star::Side* side = star_.SideOf(used[0]);
     if (!is_bare || side == nullptr || !side->from || !ListedColumn(*side->table, used[0])) return std::nullopt;
     SummaryLookUp found;
-    found.add_columns(NameOf(*side, has_classes ? used[0] : side->key));
+    found.add_columns(NameOf(*side, has_classes && HasName(*side->table, used[0]) ? used[0] : side->key));
     return KeyThrough(*side, std::move(found));
   }
-  const catalog::pb::Column* column = ListedColumn(star_.facts(), used[0]);
-  if (column == nullptr || !has_classes) return std::nullopt;
+  if (!HasName(star_.facts(), used[0]) || !has_classes) return std::nullopt;
   SummaryKey key;
-  key.set_column_id(column->id());
+  key.set_column_id(ListedColumn(star_.facts(), used[0])->id());
   key.set_is_whole(is_bare);
   if (const auto use = AsTimeUse(connection_, resolved)) key.set_grain(use->grain);
   if (const auto use = AsSignUse(connection_, resolved)) key.set_grain(use->grain);
@@ -160,7 +166,7 @@ bool KeyNeeds::AddUniqueJoins(pb::SummaryNeeds& needs) const {
     std::set<std::string> fixed;
     const auto fix = [&](const Expression& value) {
       const auto column = BindingOf(WithoutWidening(value));
-      if (column && star_.SideOf(*column) == &side && ListedColumn(*side.table, *column) &&
+      if (column && star_.SideOf(*column) == &side && HasName(*side.table, *column) &&
           kernels::EqualsByBytes(value.return_type))
         fixed.insert(NameOf(side, *column));
     };

@@ -51,7 +51,8 @@ void WithAllPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
   // A type with fewer places than an average of bigints was chosen because it holds all digits.
   const int held = DigitsOf(operands.data[0].GetType()).places;
   ComputePlaced(operands, result, [=](Decimal number, Decimal wanted) {
-    if (held < embedded::kNumericPlaces - 1 || wanted.digits <= held) return WithPlaces(number, wanted);
+    if (held < embedded::kNumericPlaces - 1 || wanted.digits <= held || wanted.digits >= catalog::kUnknownPlaces)
+      return WithPlaces(number, wanted);
     throw duckdb::OutOfRangeException("a numeric with over %d places cannot become text here; round it", held);
   });
 }

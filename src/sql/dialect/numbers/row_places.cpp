@@ -265,6 +265,18 @@ bool MayDependOnPlaces(const Expression& expression) {
          IsVariance(expression) || AnyOperand(expression, MayDependOnPlaces);
 }
 
+// Puts it above `slot`, whose columns its first ones replace in the rest of the plan.
+void Interpose(duckdb::unique_ptr<duckdb::LogicalProjection> projection, Operator& slot, Operator& plan) {
+  duckdb::ColumnBindingReplacer replacer;
+  for (const auto [old, fresh] : std::views::zip(slot->GetColumnBindings(), projection->GetColumnBindings()))
+    replacer.replacement_bindings.emplace_back(old, fresh);
+  replacer.stop_operator = projection.get();
+  projection->AddChild(std::move(slot));
+  slot = std::move(projection);
+  replacer.VisitOperator(*plan);
+  plan->ResolveOperatorTypes();
+}
+
 // An average whose rows have places of their own becomes a quotient, in a projection over its operator.
 void SpellOutAverages(duckdb::Binder& binder, Operator& plan) {
   plan->ResolveOperatorTypes();
@@ -279,19 +291,45 @@ void SpellOutAverages(duckdb::Binder& binder, Operator& plan) {
     const auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op);
     const duckdb::idx_t table = grouping ? grouping->aggregate_index : op.GetTableIndex()[0];
     auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(op));
-    duckdb::ColumnBindingReplacer replacer;
-    for (const auto [place, column] : projection->expressions | std::views::enumerate) {
+    for (Bound& column : projection->expressions) {
       const duckdb::ColumnBinding old = column->Cast<duckdb::BoundColumnRefExpression>().binding;
-      replacer.replacement_bindings.emplace_back(old, duckdb::ColumnBinding(projection->table_index, place));
       if (old.table_index == table && is_spelled(op.expressions[old.column_index]))
         column = AppendCalls(table, op.expressions, AsSumByCount(binder.context, *op.expressions[old.column_index]));
     }
-    replacer.stop_operator = projection.get();
-    projection->AddChild(std::move(slot));
-    slot = std::move(projection);
-    replacer.VisitOperator(*plan);
-    plan->ResolveOperatorTypes();
+    Interpose(std::move(projection), slot, plan);
     finder.Visit(*plan);
+  });
+}
+
+// Moves each call such as random() on which an exact number depends to the end of `below`.
+void TakeDraws(Bound& part, bool is_in_number, duckdb::LogicalProjection& below) {
+  const auto* call = dynamic_cast<BoundFunctionExpression*>(part.get());
+  if (is_in_number && call && call->children.empty() && call->IsVolatile()) {
+    const duckdb::ColumnBinding drawn(below.table_index, below.expressions.size());
+    below.expressions.push_back(
+        std::exchange(part, duckdb::make_uniq<duckdb::BoundColumnRefExpression>(call->return_type, drawn)));
+    return;
+  }
+  is_in_number |= part->return_type.id() == duckdb::LogicalTypeId::DECIMAL;
+  duckdb::ExpressionIterator::EnumerateChildren(*part, [&](Bound& child) { TakeDraws(child, is_in_number, below); });
+}
+
+// A number and its places are computed apart, and must not each get a random() of their own.
+void DrawOnce(duckdb::Binder& binder, Operator& plan) {
+  using enum duckdb::LogicalOperatorType;
+  constexpr std::array kMakeColumns{LOGICAL_PROJECTION, LOGICAL_AGGREGATE_AND_GROUP_BY, LOGICAL_WINDOW,
+                                    LOGICAL_EXPRESSION_GET};
+  ForEachOperator(plan, [&](Operator& op) {
+    if (!std::ranges::contains(kMakeColumns, op->type)) return;
+    std::vector<Bound*> roots;
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(*op, [&](Bound* root) {
+      if ((*root)->IsVolatile()) roots.push_back(root);
+    });
+    if (roots.empty()) return;
+    auto below = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(*op->children[0]));
+    const size_t passed = below->expressions.size();
+    for (Bound* root : roots) TakeDraws(*root, /*is_in_number=*/false, *below);
+    if (below->expressions.size() > passed) Interpose(std::move(below), op->children[0], plan);
   });
 }
 
@@ -341,6 +379,7 @@ void UnifyDistinctNumbers(duckdb::Binder& binder, Operator& plan) {
 
 void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   if (std::ranges::none_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); })) return;
+  DrawOnce(binder, plan);
   SpellOutAverages(binder, plan);
   UnifyDistinctNumbers(binder, plan);
   std::vector<duckdb::LogicalOperator*> operators;
@@ -358,6 +397,7 @@ void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
 }
 
 Bound PlacesToStore(duckdb::Binder& binder, Operator& plan, const Expression& number) {
+  DrawOnce(binder, plan);
   Follower follower(binder, plan);
   Bound places;
   try {
