@@ -60,6 +60,8 @@ These are single runs, and [another change](skimmed-scans.md) lies between them.
 The calm median of `bench.overload.runaways` was 41 and 47 ms on 13169cdc, against 22 and 23 on c63fb75. Its tiles each sum another constant,
 and upkeep had chosen a summary with hundreds of those measures. The workers took 27 s of CPU against 19.
 
+The idle third that remained after all this was [a convoy on one lock](the-queue-lock.md).
+
 ## Not built
 
 - **No pacing while a core idles.** Pacing works by leaving cores free for the other processes of a host, so this would undo it.

@@ -40,6 +40,8 @@ the light load falls below 40%, stages never complain, and 50 ms without light w
 loop was not measured. Clearing a large fresh buffer has no resting point: lists of 164 MB still double the dashboards'
 latency for 200 ms.
 
+That floor now holds [only for runaways](the-queue-lock.md#three-rules-that-failed-on-separate-hosts).
+
 ## What is light
 
 A unit's CPU time cannot tell a runaway from a dashboard on a cold worker, which converts files and builds joined tables
