@@ -150,6 +150,10 @@ def test_small_files_that_stand_for_much(db, table):
     for content, code in [(nulls, "22P04"), (avro("long", [1], "lzo"), "0A000"), (b"", "22P04")]:
         put(table.manifest_list, content)
         assert refusal(db, location) == code
+    item = {"type": "record", "name": "item", "fields": [{"name": "n" * 10_000, "type": "int", "default": 0}]}
+    put(table.manifest_list, avro({"type": "array", "items": item}, [[{}] * 10_000], "null"))
+    with pytest.raises(psycopg.Error, match="too many values"):
+        db.execute(f"COPY t FROM '{location}'")
     assert refusal(db, put(location, b"[" * 1_000_000 + b"]" * 1_000_000)) == "22P04"
     assert refusal(db, put(location, b'{"a":' * 300_000 + b"1" + b',"b":1,"c":1}' * 300_000)) == "22P04"
     assert refusal(db, put(location, zlib.compress(b" " * (257 << 20), wbits=31))) == "54000"

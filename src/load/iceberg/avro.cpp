@@ -17,6 +17,8 @@ constexpr size_t kMostJsonDepth = 256;
 // A null or an empty record takes no bytes, so a small file could otherwise hold any number of them.
 constexpr size_t kMostValuesPerByte = 8;
 constexpr size_t kMostValuesPerRecord = 1 << 20;
+// Each record has a copy of its fields' names, so a long name counts as further values.
+constexpr size_t kBytesOfValue = 64;
 
 [[noreturn]] void Fail(std::string_view why) { throw Error(sqlstate::kBadFile, "it is not valid Avro: {}", why); }
 
@@ -158,8 +160,10 @@ class Decoder {
       case kRecord: {
         Json::object_t fields;
         fields.reserve(type.parts.size());
-        for (size_t i = 0; i < type.parts.size(); ++i)
+        for (size_t i = 0; i < type.parts.size(); ++i) {
+          values_ += type.names[i].size() / kBytesOfValue;
           fields.emplace_back(type.names[i], Value(*type.parts[i], depth + 1));
+        }
         return Json(std::move(fields));  // NOLINT(modernize-return-braced-init-list): braces would make an array.
       }
       case kArray:
