@@ -93,6 +93,7 @@ class Drafter {
       if (rules_ > 0 && operation.keeps_grants() && inherits && last_dropped_) RequireSameOptions(*last_dropped_);
       if (operation.keeps_grants() && last_dropped_) RequireSamePolicies(*last_dropped_);
       access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
+      if (operation.keeps_grants() && last_dropped_) objects_of_replaced_ = ObjectsOf(*last_dropped_);
       if (operation.keeps_grants())
         ties_.Point(std::exchange(of_last_dropped_, {}), ViewTies::Live(created.definition.name));
       return created;
@@ -256,6 +257,11 @@ class Drafter {
   }
 
   void RecordObjects(TableChange& change, const pb::ObjectChange& objects) {
+    // No load gives an empty change. It comes with the rows of CREATE OR REPLACE ... AS.
+    if (objects.ByteSizeLong() == 0) {
+      change.objects = objects_of_replaced_;
+      return;
+    }
     // Another load may have taken one of them before it was deleted and forgotten.
     const auto committed = change.base ? base_.ObjectsOf(change.base->definition()) : nullptr;
     if (objects.must_be_new() && committed && base_.is_commit() && committed->last_forgot() > writer_saw_) {
@@ -481,6 +487,7 @@ class Drafter {
   const TableChange* last_dropped_ = nullptr;
   std::shared_ptr<const TableChange> before_drop_;  // That one, for a clone that replaces its own source.
   std::shared_ptr<const std::multimap<std::string, TableName>> names_by_schema_;
+  std::shared_ptr<const ObjectRecord> objects_of_replaced_;
   ViewTies ties_;
   bool is_last_dropped_tied_ = false;
   ViewTies::Sources of_last_dropped_;  // Its replacement takes these over.

@@ -112,6 +112,8 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   operations.emplace_back(Create(table)).set_keeps_grants(existing.has_value());
   const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
   if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
+  // These are mostly the old rows again, so the table keeps its record of loaded objects.
+  if (!files.empty() && existing) operations.back().mutable_append()->mutable_objects();
   transaction_.Stage(std::move(operations));
   if (existing) KeepPolicies(transaction_, name, &*existing);
   for (const sql::DeclaredKey& key : statement.keys) StageNewKey(transaction_, name, key);

@@ -162,6 +162,8 @@ def test_the_record_outlives_the_rows_and_follows_the_versions(owner):
         (f"RESTORE TABLE t TO VERSION {first}", "t", 1),
         ("ALTER TABLE t ADD COLUMN more INT; ALTER TABLE t RENAME TO u", "u", 0),
         ("CREATE OR REPLACE TABLE t (n BIGINT)", "t", 2),
+        ("CREATE OR REPLACE TABLE t AS SELECT * FROM t WITH NO DATA", "t", 2),
+        ("CREATE OR REPLACE TABLE t AS SELECT * FROM t", "t", 0),
     ]:
         with owner.db.transaction(force_rollback=True):
             owner.db.execute(statement)
@@ -173,6 +175,8 @@ def test_the_record_outlives_the_rows_and_follows_the_versions(owner):
         (["CREATE OR REPLACE TABLE t (n BIGINT)"], 2),
         ([f"RESTORE TABLE t TO VERSION {first}"], 1),
         (["CREATE OR REPLACE TABLE t CLONE t"], 0),
+        (["CREATE OR REPLACE TABLE t AS SELECT n::int FROM t"], 0),
+        (["BEGIN", *["CREATE OR REPLACE TABLE t AS SELECT * FROM t", "UPDATE t SET n = n"] * 2, "COMMIT"], 0),
     ]:
         for statement in statements:
             owner.db.execute(statement)
