@@ -477,6 +477,8 @@ void ScanQueue::Finish(Turn& turn, pb::FromWorker::Batch batch, Instant now) {
   EndTurn(turn);
   --scan.turns;
   scan.is_on_trial = false;
+  // Finishing a large tally also takes long, but unlike a runaway's unit it ends.
+  if (scan.stuck_turns == 0 && now - turn.began < kLongHold) scan.had_long_unit = false;
   scan.booked_bytes -= turn.booked_bytes;
   scan.open_units -= turn.units.size();
   const Duration time = now - turn.began - turn.waited;

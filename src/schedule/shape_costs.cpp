@@ -64,7 +64,11 @@ uint64_t ShapeCosts::Weigh(Shape shape, uint64_t rows) const {
 }
 
 void ShapeCosts::NoteIfLight(Shape shape, bool is_light) {
-  if (std::exchange(Entry(shape).is_light, is_light).has_value()) return;
+  Known& known = Entry(shape);
+  // A newcomer that was only overdue gives back the trust that it took.
+  if (is_light && known.is_light == false && !known.last_run)
+    newcomers_light_ = std::min(newcomers_light_ + kPartOfLatestNewcomer, 1.0);
+  if (std::exchange(known.is_light, is_light).has_value()) return;
   newcomers_light_ = std::lerp(newcomers_light_, is_light ? 1 : 0, kPartOfLatestNewcomer);
 }
 

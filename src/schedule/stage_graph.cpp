@@ -151,6 +151,7 @@ bool StageGraph::RunWhatIsNeeded(Instant now) {
 
 void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
   uint64_t input_bytes = 0;
+  std::set<WorkerId> holders;
   for (const StageInput& input : stage.request.inputs) {
     Stage& source = stages_.at(input.stage);
     if (input.whole) CollectSmallOutputs(source, now);
@@ -158,8 +159,9 @@ void StageGraph::Launch(ScanId id, Stage& stage, Instant now) {
     if (source.collected && are_moving && stage.done.empty()) return;
     input_bytes += std::reduce(source.bucket_bytes.begin(), source.bucket_bytes.end());
     stage.request.is_long |= source.request.is_long;
+    if (!input.whole) holders.insert_range(source.outputs | std::views::transform(&Output::holder));
   }
-  stage.request.is_long |= input_bytes > kLongInputBytes;
+  stage.request.is_long |= input_bytes > kLongInputBytes * std::max<size_t>(holders.size(), 1);
   if (stage.partitions.empty()) ChoosePartitions(stage);
 
   StageRun run{.done = stage.done};

@@ -79,7 +79,7 @@ std::unique_ptr<Cursor> SummaryWork::Cells() const { return Run({CellsQuery(summ
 // The members of the classes that any has left or joined make whole classes, before and after.
 std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same_rows,
                                                 const pb::SummaryFacts& facts) const {
-  constexpr size_t kMostMembers = 1 << 14;
+  constexpr size_t kMostMembers = 1 << 17;
   std::shared_ptr<const ProbeAnswer> members;
   catalog::ColumnId changed = 0;
   int position = 0;

@@ -278,6 +278,9 @@ TEST_F(ScanQueueTest, ALongScanRestsOnlyOnceItHasComputedForLong) {
   EXPECT_FALSE(turn.may_rest());
   queue.IsStuck(turn, 1s, kRunawayShortUnit);
   EXPECT_TRUE(turn.may_rest());
+  EXPECT_TRUE(turn.seems_runaway());
+  queue.Finish(turn, {}, now += 1s);
+  EXPECT_FALSE(queue.BeginTurn(Lane::kLong, now).value().seems_runaway());
 }
 
 TEST_F(ScanQueueTest, BesideLightScansAnUnknownShapeIsTriedOnHalfOfTheThreads) {

@@ -44,6 +44,10 @@ TEST(ShapeCostsTest, ANewShapeIsJudgedByThoseBeforeIt) {
   for (const Shape runaway : {100, 101}) costs.NoteOverdue(runaway);
   EXPECT_FALSE(costs.IsLight(kTile));
   EXPECT_TRUE(costs.IsLight(7));
+  costs.NoteIfLight(100, false);
+  EXPECT_FALSE(costs.IsLight(kTile));
+  costs.NoteIfLight(101, true);
+  EXPECT_TRUE(costs.IsLight(kTile));
 }
 
 TEST(ShapeCostsTest, OnlyALightShapeThatHasRunIsNarrow) {
