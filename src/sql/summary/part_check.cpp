@@ -12,6 +12,10 @@ namespace {
 
 using catalog::pb::Column;
 
+constexpr size_t kMostValuesOnFewDays = 8;
+
+bool CanEnclose(const Column& key) { return IsIntegerOrDate(embedded::ParseType(key.type())); }
+
 auto CountedBy(const pb::Summary& summary) {
   return summary.measures() |
          std::views::filter([](const Measure& measure) { return measure.kind() == Measure::DISTINCT_COUNT; }) |
@@ -85,6 +89,13 @@ bool PartCheck::AddMoved(const pb::Summary& summary, const catalog::DerivedPart&
       if (!moved) return false;
       members += moved->members.size();
       doubts.emplace_back([this, &part, &column, &values = moved->members](const Column& by) {
+        // Rows under many values of the sort key are on most days of a period too, which is not worth a second probe.
+        const catalog::pb::TableOptions& options = table_.definition().options;
+        if (by.id() == options.period().column_id() && !options.cluster_by().empty() &&
+            options.cluster_by(0) != by.id() && CanEnclose(ColumnOf(options.cluster_by(0)))) {
+          const auto touched = probes_.RowsWith(part, column, values, ColumnOf(options.cluster_by(0)));
+          if (touched && touched->values.size() > kMostValuesOnFewDays) return std::optional<Probes::Touched>();
+        }
         return probes_.RowsWith(part, column, values, by);
       });
     }
@@ -145,7 +156,7 @@ std::optional<PartCheck::Gap> PartCheck::Enclose(const pb::Summary& summary, con
   const auto& order = table_.definition().options.cluster_by();
   std::vector<std::pair<uint64_t, catalog::ColumnId>> candidates;
   for (const SummaryKey& key : summary.keys()) {
-    if (!key.is_whole() || !IsIntegerOrDate(embedded::ParseType(ColumnOf(key.column_id()).type()))) continue;
+    if (!key.is_whole() || !CanEnclose(ColumnOf(key.column_id()))) continue;
     const auto place = std::ranges::find(order, key.column_id());
     const uint64_t tests = source_rows / (place == order.end() ? kTestsPerRow : kTestsOfRunsPerRow);
     candidates.emplace_back(!order.empty() && place == order.begin() ? 0 : tests, key.column_id());
