@@ -244,5 +244,5 @@ One coordinator on one core served 1,233, 863 and 1,461 small queries a second. 
 
 To look for a hang, `bench.wide` ran at 60 million rows with eight workers of 2 GB on the last build. With the machine at nearly
 four times its cores' load it had not ended after 230 s, and where it waited was not recorded. With the machine nearly idle it
-ended twice: 88, 124 and 135 queries a second, then 122, 120 and 120 beside 63, 68 and 67 for the build before this round. Samples of
+ended twice: 88, 124 and 135 queries a second, then 122, 120 and 120 beside 63, 68 and 67 for the earlier build. Samples of
 answers were checked. Workers used only 5.4 to 7.3 of the 12 cores in both builds. The timeouts at 200 million rows stay unexplained.

@@ -5,7 +5,7 @@ The speed work was measured on the retail portal, so its gains might belong to t
 
 ## How it was written
 
-Its author read the project's brief, the prose that describes the retail portal, and `bench/harness`. Of `bench/retail` the author
+Its author read the project's goals, the prose that describes the retail portal, and `bench/harness`. Of `bench/retail` the author
 read the runner, loader, traffic, report, oracle and writes, and the imports and `Query` type of `users.py`. Those show some of
 retail's column names and its writes, but none of its queries. The author did not read `src/`, the journal, the docs, or retail's
 shapes, styles, data and set-up, but knew from the names of three pages that derived files, summaries and sort orders exist.

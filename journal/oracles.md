@@ -109,7 +109,7 @@ After that fix, 212,000 more from seed 4000 gave no finding.
 |---|--:|---|
 | Oracles, from seed 6000 | 200,000 | Seven. Two were PostgreSQL's (above). A lone worker's `HAVING` left a row of NULLs where there were no groups; distinct `TINYINT`s gave `XX000`, three times; both were new. One `XX000` in decorrelation was old |
 | Plain DuckDB, from seed 7000 | 33,600 | One, the harness's (above) |
-| Oracles after those fixes, 26 seeds from 8000 | 104,000 | **Open:** seed 8033, query 156, gives `XX000` for an `ASOF` join over a `LEFT JOIN`; so did the build before this round. A small hand-made copy does not |
+| Oracles after those fixes, 26 seeds from 8000 | 104,000 | **Open:** seed 8033, query 156, gives `XX000` for an `ASOF` join over a `LEFT JOIN`; so did the earlier build. A small hand-made copy does not |
 | Plain DuckDB likewise, 40 seeds from 9000 | 32,000 | **Open:** seed 9027, query 544, gives `42804`, since DuckDB's selecting `BETWEEN` has no case for fixed-size arrays |
 
 The last two runs were stopped for lack of time. The tests of whole scans had groups in every query, which is how the first

@@ -80,3 +80,13 @@ The sort caught up once, and 60 checked answers agreed.
 A range of a clustered `INSERT ... SELECT` was held whole in memory, so it had at most 32 MB, and became a file of 6 MB. Now it streams
 into the sort, and has up to 2 GB. The first try ran out of memory on workers of 256 MB, and fell back to 48 files: two sorts ran where
 one fits. With a turn for each thread of the loader it wrote 6, in 8.8 s instead of 13.1.
+
+## Beside the order of arrival
+
+CPU milliseconds of a warm query on 69 million rows of 120 stores and 24 weeks, without derived files or reuse, on four
+busy cores of a shared x86-64 host. `python -m bench.unclustered.periods` repeats it.
+
+| Order | One store | Ten stores | Seven days | One receipt | One store, cold |
+|---|--:|--:|--:|--:|--:|
+| Of arrival | 10.0 | 30 | 13.5 | 1.7 | 93 MB |
+| `period(day, 7), outlet, day` | 1.8 | 10 | 3.3 | 2.0 | 3.1 MB |

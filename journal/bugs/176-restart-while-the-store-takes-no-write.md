@@ -1,6 +1,6 @@
 # 176. While the store takes no writes, restarted replicas do not serve
 
-- **Found by** a tester of this round's fixes, a model.
+- **Found by** a tester of the fixes, a model.
 - **Shown:** with the stand-in's disk full, replicas were restarted one at a time, and reads got `57P03` from the second
   on. Release 6ad3da6 went on answering.
 - **Cause:** the fix of [bug 2](002-node-with-another-store.md). A starting replica proves its store by writing a

@@ -1,6 +1,6 @@
 # 208. A filter on a joined table's constant column read past its memory
 
-- **Found by** the lead developer, with AddressSanitizer, a model.
+- **Found by** a model, with AddressSanitizer.
 - **Shown:** a heap overflow in `ValueIndex`, for `WHERE region = 7` on a joined table of 16,384 rows or more whose
   `region` is 7 or NULL. The answers were right, since that index is never consulted. No worker of 6ad3da6 ended in
   eight such queries on 1 and 10 million rows, so only the sanitizer has shown it.

@@ -14,7 +14,7 @@ FOLDER = Path(__file__).resolve().parents[3].parent / "shared" / "parquet-files"
 AS_TEXT = "SELECT COLUMNS(*)::VARCHAR FROM {}"
 # As the collection's notes give them.
 SPARKS_MICROSECONDS = [1704141296123456, 1704070800000000, 253402225200000000, 1735599600000000, 9089380393200000000]
-# They have the old LZ4 codec, as docs/loading.md says. Every other file must load.
+# They have the old LZ4 codec, which loads refuse. Every other file must load.
 REFUSED = {"hadoop_lz4_compressed", "non_hadoop_lz4_compressed"}
 
 pytestmark = pytest.mark.skipif(not FOLDER.is_dir(), reason="the public Parquet files are not beside the checkout")
