@@ -133,6 +133,13 @@ class RestrictedSnapshot final : public Snapshot {
     if (open.empty()) visibility_.Refuse(whole, at);
     if (const auto newer = RevokingVisibility(whole, at, open)) newer->Refuse(whole, at);
     std::optional<pb::RowRule> rule = visibility_.RuleOf(whole, at);
+    // A recent time can name such a version. Roles and the policies' subqueries would be older than its rows.
+    if (at > version() && (rule || visibility_.HidesRowsOf(whole.id))) {
+      throw Error(sqlstate::kWriteConflict,
+                  "row policies apply, so table \"{}\" cannot be read at a time after the transaction's snapshot; run "
+                  "the transaction again",
+                  DisplayName(whole.name));
+    }
     if (const std::shared_ptr<Visibility> newer = newer_visibility_) {
       const std::optional<pb::RowRule> next = newer->RuleOf(whole, at);
       if (next && !(rule && AreSame(*rule, *next))) RefuseChangedPolicies(whole);

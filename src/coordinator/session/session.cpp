@@ -51,6 +51,19 @@ void RefuseIfFailed(TransactionStatus status, const RequestGuard& guard, const s
               "current transaction is aborted, commands ignored until end of transaction block");
 }
 
+// A read under row policies conflicts if a time in it names a version after its pin. The next pin has that version.
+auto Repinning(SessionState& state, const auto& read) {
+  constexpr int kMostTries = 3;  // For now(), the second try has another time than the first.
+  for (int tries = 1;; ++tries) {
+    try {
+      return read();
+    } catch (const Error& error) {
+      if (error.code() != sqlstate::kWriteConflict || state.work() || tries == kMostTries) throw;
+    }
+    state.transaction().StartClock();
+  }
+}
+
 }  // namespace
 
 pgtypes::Description Session::Describe(const sql::Statement& statement,
@@ -61,7 +74,9 @@ pgtypes::Description Session::Describe(const sql::Statement& statement,
     const auto run = services_.queries.BeginUnlisted(settings().warehouse());
     // The version that a description was made at is nobody's result.
     const auto unreported = state_.unreported_version();
-    Complete(run, [&] { description = DescribeQuery(statement, *query, parameter_types, run); });
+    Complete(run, [&] {
+      description = Repinning(state_, [&] { return DescribeQuery(statement, *query, parameter_types, run); });
+    });
     state_.unreported_version() = unreported;
   }
   if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
@@ -128,7 +143,8 @@ Outcome Session::Dispatch(const Call& call) {
       return {writes_.Write(call)};
     } else if constexpr (requires { this->Run(body, call); }) {
       state_.guard().EndBatch();
-      return Run(body, call);
+      if (!QueryOf(call.statement)) return Run(body, call);
+      return Repinning(state_, [&] { return Run(body, call); });
     } else {
       throw Error(sqlstate::kInternal, "the protocol passed on a statement that is its own to handle");
     }

@@ -2,6 +2,8 @@
 PostgreSQL's."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import psycopg
 import pytest
@@ -62,6 +64,36 @@ def test_todays_policies_govern_the_past(sessions):
     assert shops(ann, f"table_changes('t', {first}, {last})") == [1, 3]
     ann.execute(f"SET as_of = {first}")
     assert shops(ann) == [1, 3]
+
+
+def just_now():
+    return f"t AT (TIMESTAMP => '{datetime.now(UTC)}')"
+
+
+def test_a_transactions_old_rights_open_no_later_rows(sessions):
+    admin, ann, _ = sessions
+    admin.execute(PROTECT)
+    ann.execute("BEGIN")
+    assert shops(ann) == [1, 3]
+    admin.execute("DELETE FROM access WHERE shop = 3; UPDATE t SET note = 'secret' WHERE shop = 3")
+    assert sqlstate(ann, f"SELECT note FROM {just_now()}") == "40001"
+
+
+def test_a_recent_time_mixes_no_versions_of_a_policy_and_its_subquery(sessions):
+    admin, ann, _ = sessions
+    admin.execute(PROTECT)
+
+    def renumber():
+        for shift in range(1, 150):
+            admin.execute(f"""UPDATE access SET shop = shop + 1;
+                ALTER POLICY own ON t USING (shop IN (SELECT shop - {shift} FROM access WHERE name = current_user))""")
+
+    with ThreadPoolExecutor(1) as pool:
+        renumbering = pool.submit(renumber)
+        while not renumbering.done():
+            assert shops(ann, just_now()) == shops(ann, "t AT (TIMESTAMP => now())") == [1, 3]
+            assert ann.execute(SHOPS.format(f"{just_now()} WHERE id > %s"), [0]).fetchall() == [(1,), (3,)]
+        renumbering.result()
 
 
 def test_a_version_without_the_policys_column_is_closed(sessions):
