@@ -1,10 +1,11 @@
 """Hosts for the nodes: network namespaces around one router, or else addresses on loopback."""
 
+import contextlib
 import os
 import random
 import shutil
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 # Makes its command root of a private network, mount table and process table, all of which end with it.
@@ -38,6 +39,9 @@ class LoopbackHosts:
     def prefix(self, _: str) -> list[str]:
         return []
 
+    def entered(self, _: str) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext()
+
     def make_disk(self, folder: Path) -> None:
         folder.mkdir(parents=True)
 
@@ -62,6 +66,16 @@ class IsolatedHosts:
 
     def prefix(self, name: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{name}"]
+
+    @contextlib.contextmanager
+    def entered(self, name: str) -> Iterator[None]:
+        """Sockets that this thread opens meanwhile are that host's."""
+        with open("/proc/thread-self/ns/net") as own, open(f"/run/netns/{name}") as other:
+            os.setns(other, os.CLONE_NEWNET)
+            try:
+                yield
+            finally:
+                os.setns(own, os.CLONE_NEWNET)
 
     def make_disk(self, folder: Path) -> None:
         folder.mkdir(parents=True)

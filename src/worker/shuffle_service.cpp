@@ -68,6 +68,7 @@ schedule::pb::Outputs ShuffleService::Adopt(const schedule::pb::ToWorker::Adopt&
                                     request.are_spares()));
       }
       copies.add_ids(store_.Publish(std::move(output)).id());
+      if (request.are_spares()) spares_.Add();
     }
   } catch (...) {
     spdlog::warn("cannot take over shuffled rows from {}: {}", request.address(), CurrentError().what());

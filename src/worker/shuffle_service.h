@@ -3,6 +3,7 @@
 #include <memory>
 #include <stop_token>
 
+#include "base/metrics.h"
 #include "exec/shuffle/session.h"
 #include "net/caller.h"
 #include "net/server.h"
@@ -28,6 +29,7 @@ class ShuffleService {
   exec::ShuffleStore store_;
   const uint64_t partition_bytes_;
   net::Caller caller_;  // Its own, so that bulk transfers hold up no read of a short scan.
+  metrics::Counter spares_{"shuffle_spares_total", "Outputs of other workers that got a spare here."};
 };
 
 }  // namespace varve::worker

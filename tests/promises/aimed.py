@@ -1,4 +1,4 @@
-"""Records large scans, repeated requests, both dialects, masks and derived files, while faults are aimed at them."""
+"""Records large scans, repeated requests, both dialects, masks, derived files, loads and exports under aimed faults."""
 
 import argparse
 import contextlib
@@ -15,11 +15,19 @@ from pathlib import Path
 from random import Random
 
 import psycopg
+import pyarrow as pa
 
 from tests.promises.aimed_checker import (
+    ARRIVALS,
     DATED,
     DIALECTS,
     ERASURES,
+    EXPORTS,
+    FED,
+    FEED,
+    FLIPS,
+    LAKE,
+    MOMENTS,
     NEEDED,
     RANKED,
     REQUESTS,
@@ -30,10 +38,13 @@ from tests.promises.aimed_checker import (
     UNKNOWN,
     Checker,
     moments,
+    object_text,
+    object_url,
 )
 from tests.promises.clients import GIVE_UP_S, Recorder, plain_rows
 from tests.support.cluster import Cluster, has_ended, wait_until
 from tests.support.metrics import metrics
+from tests.support.s3 import put_object
 from tests.support.sessions import committed_version, version
 
 FILE_ROWS, LEDGER_ROWS, FIRST_JOB = 4, 1000, 10**6
@@ -52,6 +63,7 @@ class Run:
         self.cluster, self.recorder, self.files = cluster, recorder, files
         self.jobs = itertools.count(FIRST_JOB)
         self.erasures, self.masks, self.dated_versions = itertools.count(), set(), []
+        self.stored, self.exports = 0, enumerate(itertools.cycle(EXPORTS))
         self.committing = {coordinator: threading.Event() for coordinator in STRUCK}
 
     def set_up(self):
@@ -64,9 +76,11 @@ class Run:
         for dialect in DIALECTS:
             with self.cluster.connect(options=f"-c dialect={dialect}") as db:
                 db.execute(f"CREATE VIEW {dialect}_view AS SELECT n, n / 2 AS half FROM ledger")
-        for sql in (*DATED, RANKED, "OPTIMIZE ranked"):
+        for sql in (*DATED, RANKED, "OPTIMIZE ranked", FED):
             self.cluster.sql(sql)
         self.erase(Random(0))
+        self.store_object(Random(0))
+        self.feed(Random(0), SPARED)
 
     def exchange(self, kind, coordinator, talk, **event):
         """Records one session, in which `talk` fills the event in."""
@@ -75,7 +89,7 @@ class Run:
             with contextlib.closing(self.cluster.connect(coordinator, cursor_factory=psycopg.RawCursor)) as db:
                 db.execute(f"SET statement_timeout = '{GIVE_UP_S}s'")
                 talk(db, event)
-                event["version"] = version(db)
+                event.setdefault("version", version(db))
         except psycopg.Error as error:
             if first := committed_version(error):
                 event |= {"version": first, "stopped": True}
@@ -135,11 +149,40 @@ class Run:
 
     def merge(self, draw):
         def talk(db, event):
-            db.execute(f"SET masks = always; UPDATE ranked SET rank = 996 - rank WHERE n % 90 = {draw.randrange(90)}")
+            db.execute(f"SET masks = always; UPDATE ranked SET rank = 996 - rank WHERE n % {FLIPS} = {event['k']}")
             db.execute("OPTIMIZE ranked")
-            event["answer"] = plain_rows(db.execute("SELECT count(*), count(DISTINCT n) FROM ranked"))[0]
+            event["answer"] = plain_rows(db.execute("SELECT count(*), count(DISTINCT n), sum(n * rank) FROM ranked"))[0]
 
-        self.exchange("merge", SPARED, talk)
+        self.exchange("merge", SPARED, talk, k=draw.randrange(FLIPS))
+
+    def store_object(self, _):
+        content = pa.compress(object_text(self.stored).encode(), "zstd", asbytes=True)
+        with contextlib.suppress(OSError):
+            put_object(self.cluster, object_url(self.stored).removeprefix("s3://"), content)
+            self.stored += 1
+
+    def feed(self, _, coordinator):
+        def load(db, event):
+            event["count"] = db.execute(FEED).rowcount
+
+        def read(db, event):
+            event["answer"] = plain_rows(db.execute(ARRIVALS))
+
+        self.exchange("feed", coordinator, load, stored=self.stored)
+        self.exchange("arrivals", SPARED, read)
+
+    def export(self, _):
+        number, options = next(self.exports)
+
+        def talk(db, event):
+            db.execute(f"COPY (SELECT n - n % 3 AS rest, n % 3 AS part FROM ledger) TO '{LAKE}/{number}/' ({options})")
+            exported = version(db)
+            db.execute("CREATE TEMP TABLE back (rest BIGINT, part BIGINT)")
+            db.execute(f"COPY back FROM '{LAKE}/{number}/{EXPORTS[options]}'")
+            (answer,) = plain_rows(db.execute(f"SELECT {MOMENTS} FROM (SELECT rest + part AS n FROM back) a"))
+            event |= {"answer": answer, "version": exported}
+
+        self.exchange("export", SPARED, talk, options=options)
 
     def erase(self, draw):
         job, deadline = next(self.erasures), time.time() + GIVE_UP_S
@@ -232,6 +275,7 @@ class Run:
         clients += [(self.ask_in_both_dialects, 0.03)] * 3 + [(self.request, 0.1)] * 3
         clients += [(self.strike_workers, 0), (self.strike_coordinator, 1.5)]
         clients += [(self.read_slices, 0.05), (self.erase, 0.3), (self.merge, 0.5)]
+        clients += [(self.export, 0.5), (self.store_object, 0.3), *((self.feed, 0.2, struck) for struck in STRUCK)]
         with ThreadPoolExecutor(len(clients)) as pool:
             tasks = [pool.submit(repeat, number, *client) for number, client in enumerate(clients)]
             try:
@@ -245,6 +289,7 @@ class Run:
         self.scan(Random(0), ["total"])
         self.ask_in_both_dialects(Random(0))
         self.read_slices(Random(0))
+        self.feed(Random(0), SPARED)
         named = self.cluster.sql("SELECT DISTINCT request_id::int, version FROM sys.history WHERE request_id <> ''")
         end = {"commits": [row for row in named if row[0] >= FIRST_JOB], "wide": self.files * FILE_ROWS}
         end |= {"erasures": [row for row in named if row[0] < FIRST_JOB], "ledger": LEDGER_ROWS}
@@ -256,7 +301,7 @@ class Run:
 
 @contextlib.contextmanager
 def prepared_run(folder, files):
-    store = {"store_latency_ms": 3, "store_error_rate": 0.002}
+    store = {"store_latency_ms": 3, "store_error_rate": 0.002, "copy_from": LAKE, "copy_to": LAKE}
     with Cluster(folder / "cluster", coordinators=3, coordinator_memory="1GB", **store) as cluster:
         run = Run(cluster, Recorder(folder / "record.jsonl"), files)
         run.set_up()

@@ -6,7 +6,8 @@ import numpy as np
 
 LONGEST_S = 60
 UNKNOWN = ("lost", "40003")
-EXCHANGES = ("scan", "text", "try", "slice", "erase", "merge")
+EXCHANGES = ("scan", "text", "try", "slice", "erase", "merge", "feed", "arrivals", "export")
+READS = ("scan", "text", "slice", "merge", "arrivals", "export")
 
 
 def moments(values):
@@ -90,7 +91,29 @@ SLICES = {
 RANKED_ROWS = 8000
 RANKED = f"""CREATE TABLE ranked WITH (cluster_by = 'period(n, 100000), rank', file_rows = 500, auto_compact = false)
     AS SELECT n + 4 AS n, n % 997 AS rank FROM range({RANKED_ROWS}) r(n)"""
+FLIPS = 90
+
+# Objects with the numbers 0, 1, 2... arrive in one folder. Each has a row for each of PRICES, and then a bad one.
+LAKE = "s3://lake/aimed"
+PRICES = ("1.50", "2", "3.125")
+FED = "CREATE TABLE fed (n BIGINT, price NUMERIC, source TEXT)"
+FEED = f"COPY fed FROM '{LAKE}/in/*' (ONLY_NEW, FILENAME_COLUMN source, REJECTS_TABLE 'rejected')"
+ARRIVALS = """SELECT coalesce(source, file), ns, prices, lines
+    FROM (SELECT source, sum(n) AS ns, string_agg(price::text, ' ' ORDER BY price) AS prices FROM fed GROUP BY 1) f
+    FULL JOIN (SELECT file, array_agg(line) AS lines FROM rejected GROUP BY 1) r ON source = file ORDER BY 1"""
+# The options of an export, and what loads it back.
+EXPORTS = {"FORMAT iceberg": "metadata/v1.metadata.json", "PARTITION_BY (part)": "**"}
+
 NEEDED = ("masks", "wide merges", "sorts by periods", "reads of a sorted copy", "reads of a summary")
+NEEDED += ("loads of new objects", "exports")
+
+
+def object_url(n):
+    return f"{LAKE}/in/{n:06}.jsonl.zst"
+
+
+def object_text(n):
+    return "".join(f'{{"n": {n}, "price": "{price}"}}\n' for price in (*PRICES, "dear"))
 
 
 def is_told(attempt):
@@ -117,7 +140,7 @@ class Checker:
             if "error" in event and not self.may_fail(event):
                 yield "available", event
         seen = sorted((event["received"], event["version"]) for event in exchanges if is_told(event))[::-1]
-        newest, reads = 0, self.of["scan"] + self.of["text"] + self.of["slice"] + self.of["merge"]
+        newest, reads = 0, [event for kind in READS for event in self.of[kind]]
         for read in sorted(filter(is_told, reads), key=lambda event: event["sent"]):
             while seen and seen[-1][0] < read["sent"]:
                 newest = max(newest, seen.pop()[1])
@@ -130,6 +153,17 @@ class Checker:
         for erasure in filter(is_told, self.of["erase"]):
             if [version for job, version in self.end["erasures"] if job == erasure["job"]] != [erasure["version"]]:
                 yield "exactly once", erasure
+        yield from self.check_feeds()
+
+    def check_feeds(self):
+        """A load has taken at least what was stored before it, and loads together count no row twice."""
+        feeds = list(filter(is_told, self.of["feed"]))
+        for read in filter(is_told, self.of["arrivals"]):
+            earlier, objects = [feed for feed in feeds if feed["version"] <= read["version"]], len(read["answer"])
+            if any(feed["stored"] > objects for feed in earlier):
+                yield "durable", read
+            if sum(feed["count"] for feed in earlier) > objects * len(PRICES):
+                yield "exactly once", read
 
     def may_fail(self, event):
         if event["error"] == "22023":
@@ -143,13 +177,21 @@ class Checker:
 
     def expected(self, read):
         if read["kind"] == "merge":
-            return [RANKED_ROWS, RANKED_ROWS]
+            n = np.arange(RANKED_ROWS) + 4
+            flips = [merge["k"] for merge in filter(is_told, self.of["merge"]) if merge["sent"] <= read["sent"]]
+            rank = np.where(np.bincount(flips, minlength=FLIPS)[n % FLIPS] % 2, 996 - (n - 4) % 997, (n - 4) % 997)
+            return [RANKED_ROWS, RANKED_ROWS, int(n @ rank)]
+        if read["kind"] == "arrivals":
+            rows = len(PRICES)
+            return [[object_url(n), n * rows, " ".join(PRICES), [rows + 1]] for n in range(len(read["answer"]))]
         if read["kind"] == "slice":
             n = np.arange(DATED_ROWS)
             erased = np.isin(n % ERASURES, [job for job, version in self.end["erasures"] if version <= read["as_of"]])
             n = n[SLICES[read["condition"]](n, read["k"]) & ~erased]
             return [len(n), int(n.sum())]
         booked = [job for job, version in self.end["commits"] if version <= read["version"]]
+        if read["kind"] == "export":
+            return moments([*range(self.end["ledger"]), *booked])
         if read["kind"] == "scan":
             return SCANS[read["shape"]][1]([*range(self.end["wide"]), *booked], read["k"])
         return TEXTS[read["text"]][DIALECTS.index(read["dialect"])]([*range(self.end["ledger"]), *booked], read["k"])
@@ -187,5 +229,7 @@ class Checker:
         for tries in self.tries.values():
             if (first := next(filter(is_told, tries), None)) and first["overlaps"]:
                 counts[f"lost at its commit, then {self.outcome(first)}"] += 1
+        counts["loads of new objects"] = sum(feed.get("count", 0) > 0 for feed in self.of["feed"][1:])
+        counts["exports"] = counts.pop("export ok", 0)
         counts["25V01"] = sum("stopped" in attempt for attempt in self.of["try"])
         return dict(sorted(counts.items())) | self.end["paths"]

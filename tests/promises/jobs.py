@@ -49,7 +49,7 @@ LAYOUTS = {
 }
 # A run without one of these has shown too little.
 NEEDED = (*LAYOUTS, *SAVINGS, "sorted copies", "summaries", "distinct counts", "look-ups", "materialized views")
-NEEDED += ("tenants' derived files", "spoilt notes", "damaged masks")
+NEEDED += ("tenants' derived files", "spoilt notes", "damaged masks", "Iceberg loads on workers")
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
@@ -64,7 +64,8 @@ def coverage(events):
 
 
 def shortfalls(events):
-    return [] if any(event.get("plain") for event in events) else sorted(NEEDED - coverage(events).keys())
+    needed = {*NEEDED, *(path for event in events for path in event.get("needed", ()))}
+    return [] if any(event.get("plain") for event in events) else sorted(needed - coverage(events).keys())
 
 
 class User(Client):

@@ -1,6 +1,7 @@
 """One run: clients and faults together, then a quiet end."""
 
 import contextlib
+import itertools
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,8 @@ from tests.promises.clients import Recorder, plain_rows
 from tests.promises.faults import Faults
 from tests.promises.grants import GUESTS
 from tests.promises.hosts import Hosts
-from tests.promises.jobs import JOBS, LASTING, User, shortfalls
+from tests.promises.jobs import JOBS, LASTING, LEAST_WORKERS, MOST_WORKERS, User, shortfalls
+from tests.promises.movements import MOVEMENTS, watch_movements
 from tests.promises.policies import TENANTS
 from tests.promises.spoilers import SPOILERS, stored_keys
 from tools.local_cluster import wait_until
@@ -43,9 +45,12 @@ def watch_for_stalls(recorder):
 
 
 def await_coverage(user):
-    """Sorting and building take a busy machine longer than a short run's faults do."""
+    """Sorting and building take a busy machine longer than a short run's faults do, and it may have had no resize."""
     deadline = time.time() + OVERTIME_S
-    while shortfalls(list(user.recorder.events)) and time.time() < deadline:
+    sizes = itertools.cycle([LEAST_WORKERS] * 5 + [MOST_WORKERS] * 5)
+    while (lacking := shortfalls(list(user.recorder.events))) and time.time() < deadline:
+        if set(lacking) <= set(MOVEMENTS):
+            user.control(f"ALTER WAREHOUSE main SET SIZE = {next(sizes)}")
         user.note_coverage()
         time.sleep(0.5)
 
@@ -112,10 +117,11 @@ def record_outside(cluster, path, options):
 
 def record_here(path, options, is_isolated):
     recorder = Recorder(path)
-    with Hosts(path.parent / "cluster", is_isolated).running() as hosts, ThreadPoolExecutor(1) as pool:
-        backups = []
+    with Hosts(path.parent / "cluster", is_isolated).running() as hosts, ThreadPoolExecutor(2) as pool:
+        backups, watchers = [], []
 
         def inject_faults():
+            watchers.append(pool.submit(watch_movements, hosts, recorder))
             if options.backups:
                 backups.append(pool.submit(take_backups, hosts, recorder))
             try:
@@ -125,6 +131,7 @@ def record_here(path, options, is_isolated):
                 raise
 
         drive(hosts, recorder, options, inject_faults)
+        watchers[0].result()
         for taking in backups:
             taking.result()
             with contextlib.closing(User(hosts.dsns, recorder, Random(options.seed), rows=options.rows)) as user:

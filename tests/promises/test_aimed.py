@@ -3,7 +3,7 @@
 import pytest
 
 from tests.promises.aimed import prepared_run
-from tests.promises.aimed_checker import NEEDED, Checker
+from tests.promises.aimed_checker import NEEDED, PRICES, Checker, object_url
 
 RAN = {"shape": "writes", "counts": [1, 1], "found": [], "stopped": False, "altered": False}
 SKIPPED = RAN | {"counts": [0, 0]}
@@ -37,6 +37,11 @@ def test_a_row_that_the_cluster_loses_is_missed(records):
     assert broken(records[1]) == {"exact"}
 
 
+def test_a_lost_update_is_missed(records):
+    last = Checker(records[0]).of["merge"][-1]
+    assert broken([*records[0], last | {"k": 0, "sent": last["sent"] + 1e-6}]) == {"exact"}
+
+
 @pytest.mark.parametrize(
     ("promise", "kind", "change"),
     [
@@ -50,6 +55,10 @@ def test_a_row_that_the_cluster_loses_is_missed(records):
         ("exact", "text", {"answer": 0.5}),
         ("exact", "slice", {"as_of": 1, "condition": "day <> {k} % 20"}),
         ("exactly once", "erase", {"version": 1}),
+        ("durable", "feed", {"count": 0, "stored": 10**6}),
+        ("exactly once", "feed", {}),
+        ("exact", "arrivals", {"answer": [[object_url(0), 0, " ".join(PRICES), [4, 4]]]}),
+        ("exact", "export", {"answer": [0, None, None]}),
         ("monotonic", "scan", {"version": 1, "sent": 1e12, "received": 1e12}),
         ("available", "scan", {"error": "40000"}),
         ("bounded time", "scan", {"received": 1e12}),

@@ -28,6 +28,7 @@ void Standbys::KeepUntil(const std::stop_token& stop) {
     std::vector<pb::Entry> entries = view->draining() == 0 ? DueEntries(*view, heirs) : std::vector<pb::Entry>();
     rest = std::max(schedule::kStandbyPeriod, kRestOverListing * (Now() - began));
     const Handover::Outcome outcome = handover_.Offer(std::move(entries), heirs, true, Now() + kLongestRound, stop);
+    sent_bytes_.Add(outcome.bytes);
     std::erase_if(offered_, [&](const auto& file) { return outcome.unfinished.contains(file.second.heir); });
   }
 }

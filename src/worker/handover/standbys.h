@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <string>
 
+#include "base/metrics.h"
 #include "worker/handover/handover.h"
 
 namespace varve::worker {
@@ -38,6 +39,7 @@ class Standbys {
   const Neighbours& neighbours_;
   Handover& handover_;
   std::map<catalog::FileId, Offered> offered_;
+  metrics::Counter sent_bytes_{"standby_bytes_total", "Hot data that was copied to the disks of other hosts."};
 };
 
 }  // namespace varve::worker
