@@ -141,6 +141,8 @@ def test_a_write_computes_with_the_same_places(both):
     [
         "SELECT stddev(DISTINCT {}) FROM t GROUP BY ROLLUP (g)",
         "SELECT x / 3 FROM (SELECT unnest(array_agg({})) AS x FROM t) s",
+        "SELECT x / 0.7 FROM t, unnest(ARRAY[{}]) x",
+        "SELECT x::text FROM unnest((SELECT array_agg({}) FROM t)) x",
         "SELECT x / 3 FROM (SELECT {} AS x FROM t EXCEPT SELECT 2.000) s",
         "SELECT (SELECT max(x / (id + 1)) FROM t WHERE id < s.id) FROM (SELECT id, {} AS x FROM t) s",
     ],
@@ -149,6 +151,18 @@ def test_places_that_cannot_be_followed_are_refused(both, query):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="round"):
         both[1].execute(query.format("n / 7.0"))
     assert_same(both, query.format("round(n / 7.0, 3)"))
+
+
+def test_few_places_that_an_array_evens_out_matter_only_in_text(both):
+    rows = "t, unnest(ARRAY[id * 1.0, 2.50]) x"
+    assert_same(both, f"SELECT avg(x), sum(x) / 7 FROM {rows}")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="round"):
+        both[1].execute(f"SELECT x::text FROM {rows}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1582: a constant array has one scale")
+def test_the_numbers_of_a_constant_array_keep_their_places(both):
+    assert_same(both, "SELECT x::text FROM unnest(ARRAY[1.0, 2.50]) x")
 
 
 def test_a_random_number_is_drawn_once(both):

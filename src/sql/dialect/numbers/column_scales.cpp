@@ -24,8 +24,6 @@ using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 
 constexpr int kInferredWidth = embedded::kMostDigits - 1;
-// Any quotient below 1e12 gets this many anyway, whatever its operands have.
-constexpr int kHarmlessPlaces = 8;
 
 // Where a decimal's scale comes from.
 enum class Scale : uint8_t {

@@ -18,6 +18,9 @@ duckdb::LogicalType WithNumericType(const duckdb::LogicalType& declared);
 // Changes the `types` of a bound query's columns to those of a table that is made from it.
 void ChooseColumnScales(duckdb::LogicalOperator& query, duckdb::vector<duckdb::LogicalType>& types);
 
+// Any quotient below 1e12 gets this many anyway, whatever its operands have.
+constexpr int kHarmlessPlaces = 8;
+
 bool HasInferredScale(const duckdb::LogicalType& decimal);
 // Of a table that is made from the query. See catalog/stored_places.h.
 std::vector<size_t> ColumnsToKeepPlaces(duckdb::LogicalOperator& query);

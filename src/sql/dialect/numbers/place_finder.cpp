@@ -22,9 +22,6 @@ using duckdb::Expression;
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 
-// Whatever is rounded by the places of a zero gets more than these anyway.
-constexpr int kHarmlessPlacesOfZero = 8;
-
 int AllPlacesIn(const LogicalType& type) {
   int places = 0;
   duckdb::TypeVisitor::Contains(type, [&](const LogicalType& part) {
@@ -109,7 +106,7 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
   Places places = OfOperands(value);
   const Expression& written = AsWritten(value);
   if (AllPlacesIn(written.return_type) < AllPlacesIn(type)) {
-    (IsZero(written) && AllPlacesIn(type) <= kHarmlessPlacesOfZero ? places.zero_lacks_them : places.vary) = true;
+    (IsZero(written) && AllPlacesIn(type) <= kHarmlessPlaces ? places.zero_lacks_them : places.vary) = true;
   }
   // Our other functions of numerics give each value the places that its size calls for.
   places.vary |= NameOf(value).starts_with("numeric_") || IsVariance(value);
@@ -149,10 +146,15 @@ bool PlaceFinder::IsStored(const Expression& value) const {
 PlaceFinder::Facts PlaceFinder::OfScan(duckdb::LogicalGet& scan) const {
   scans_.insert(scan.table_index);
   Facts all;
-  for (const LogicalType& type : scan.types) {
+  // Such as the array of unnest in FROM.
+  const Places given =
+      scan.children.empty() ? Places() : OfColumn(scan.children[0]->GetColumnBindings()[0]).value_or(Places());
+  for (const LogicalType& type : std::span(scan.types).first(scan.types.size() - scan.projected_input.size())) {
     const catalog::pb::Column* column = TableColumnAt(scan, all.size());
     all.push_back(column && column->keeps_places() ? Places{.vary = true} : OfStored(type));
     if (column) all.back() = InTable(all.back());
+    if (const int places = given.are_shown() ? 0 : AllPlacesIn(type); places > 0)
+      (given.vary && places > kHarmlessPlaces ? all.back().vary : all.back().are_lost) = true;
   }
   return all;
 }

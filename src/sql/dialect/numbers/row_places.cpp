@@ -84,6 +84,7 @@ bool NeedsPlacesOfRows(const PlaceFinder& finder, const Expression& call) {
 
 // Null for a number inside an array or a row.
 Bound ReadPlaces(duckdb::LogicalGet& scan, size_t place) {
+  if (TableColumnAt(scan, place) == nullptr) return nullptr;
   const catalog::pb::Column& number = *TableColumnAt(scan, place);
   if (!number.keeps_places())
     return embedded::IsNumericType(scan.types[place]) ? Integer(embedded::kNumericPlaces) : nullptr;
