@@ -324,3 +324,40 @@ wrongly named path until it was stopped, and its record could not be judged.
 
 A program whose cache ignores its blocks' checksums got 421 `exact`, 13 `no crash` and 5 `available` in 50 s. In that run workers
 logged 32 fetches by notes. In one of CI's short runs they logged none, and nothing requires one.
+
+## Loads, exports and what workers move
+
+A model that wrote none of them listed the promises again, from the brief, the manual and the changes of 0.3.0. All rows above
+still stand. These had no check, or none that was sure to run:
+
+| Promise | Checked as |
+|---|---|
+| `ONLY_NEW` takes each object once, though loads race or their coordinator dies | Aimed: `exact`, `durable`, `exactly once`. Two clients load one growing folder of zstd JSON lines, on the coordinators that are killed |
+| A bad row is set aside in its load's commit; rows name their file; a bare `numeric` keeps its places | Aimed: `exact`, in one query over both tables |
+| An Iceberg or partitioned export is one version, and loads back whole | Aimed: `exact`, `monotonic`, `available` |
+| An `UPDATE` survives a merge in slices | Aimed: `exact` now covers the ranks |
+| Workers load an Iceberg table as one commit | As before, but now required |
+| Handover, standbys, spares and warming by notes change no answer | `exact`. Each is now required, by the workers' metrics and logs, except with `--plain` or `--dsn` |
+
+The counts show that a standby or spare was *made*, not that a query then read it. A leaver's handover is not counted, since its
+log is deleted with it. In CI's short run a path may come only after the last fault: on two busy cores the faults ended after
+14 s, and the Iceberg load came after 31 s. The new checks were shown to catch breaches planted in the record, not in the program.
+
+Still **not** checked under faults here: `MARK_LOADED`, `FORGET_DELETED`, and the record of objects through restores and clones;
+Iceberg's deletes; the new spellings that summaries serve; ranges implied by expressions; and overload, which nothing in these
+runs causes. Layouts that Varve chooses are only in the fault harness.
+
+### Runs
+
+On two to six cores of a busy machine. Writes include repeats.
+
+| Commit | Run | Faults | Answers | Writes | Breaches |
+|---|---|--:|--:|--:|---|
+| 37204653 | By an earlier checker | 125 | | | 0 |
+| 0379b1e3 | Seed 151, 300 s, backups | 48 | 13,771 | 2,235 | 0 |
+| The same | Aimed, seed 151, 120 s | 108 | 4,629 | 1,294 | 0 |
+| The same | The fault harness, seed 151, `--chosen`, 12,408 operations | 24 | | | 0 |
+| The same, with the counters | The short run, on four cores | 11 | | | 0 |
+| The same | The short run, on two cores | 9 | | | **1** `exact`: [1560](bugs/1560-later-policy-with-older-subquery.md) |
+
+Three earlier short runs were not judged: the new watcher ended on an address that a fault had damaged.

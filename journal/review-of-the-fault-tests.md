@@ -115,3 +115,18 @@ No seed, limit or timing changed, and no minimum fell. Old clients keep their na
 | A policy on `stock`, and a guest (49e2288e) | Stricter. All other clients are administrators, whom no policy binds. One disruptive run had 3,917 operations, 50 of them the guest's reads, and no breach. A row too many and one too few, planted in its record, were both caught. The guest never writes or reads the past |
 | The run with `--chosen` (d2f6a69a) | Stricter: the two old runs are unchanged. Its one new excuse is for a `CLUSTER` by upkeep that changes no row of `visits`, a table that they lack. Read, not run |
 | Merges in `tests/promises/aimed.py` (ba8efeb3) | Stricter: one more client, which may never fail, and one more needed path. It would see a lost or doubled row, but not a lost update of `rank`. Read, not run |
+
+## The last day's changes, checked by another developer, a model
+
+| Change | Verdict |
+|---|---|
+| Policies, notes, masks and backups (79b28332, 46de48ca) | Stricter. The one new excuse, `XX001`, is only for reads of a mask that the client has set out to damage. Old clients keep their seeds |
+| Damage to every entry (84af93e3) | Stricter: the old damage stays, and the new has its own random numbers |
+| The cut with default spares (b19ecfa5) | Stricter. But spares can hide a meeting with the cut, so the new cases mostly show that answers are right |
+| `chosen-3` as an expected failure under sanitizers (060aa691) | **Weaker, and wholly gone** since 4dec56d5. The file is as it was before, and no minimum fell |
+| Clients with `ONLY_NEW` (7105536b) | Stricter in its checks. But they came before the clients of `--chosen` in the list, which **changed those seeds. Restored** |
+| A third bulk load, from Iceberg (2e417042) | As strict: it follows the other two |
+| Simulated workers take several units at a step (c5e79bef) | As strict: they follow the product, and no check changed |
+| `OutputIsNotPassedOnForEver` waits ten times as long | No fault test, and as exact about the product's new limits of 1 and 10 s. A lost worker can now lose that much finished work |
+| Tests of overload, admission and pacing | Only additions, but for one: a shape now stays light until its second failure, as the product intends |
+| The simulator lets a commit wait 2 minutes (8f6fac3a) | Wider, with the documented limit (bug 408). It holds only while the store gives slow answers; otherwise 10 s stands |

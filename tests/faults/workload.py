@@ -83,10 +83,11 @@ class Workload:
         roles = [(*role, None) for role in single] + [(*role, home) for home in homes for role in many]
         roles += [(read.derived, 0.2, None), (repair.read_derived, 0.2, None), (self._spoil_derived, 1, None)]
         roles += [(read.joined, 0.3, None)]
-        feeders = Feeders(write, self._options.store, self._options.store_endpoint)
-        roles += [(feeders.store_objects, 1, None), *((feeders.feed, 0.2, home) for home in homes)]
         if self._options.chosen:
             roles += [(write.add_visits, 2, None), *((read.visits, 0.05, home) for home in 2 * homes)]
+        # A client's place decides its seed, so new ones go last.
+        feeders = Feeders(write, self._options.store, self._options.store_endpoint)
+        roles += [(feeders.store_objects, 1, None), *((feeders.feed, 0.2, home) for home in homes)]
         return [
             (self._new_client(f"{task.__name__}-{n}", home), task, pause) for n, (task, pause, home) in enumerate(roles)
         ] + [(self._new_client("guest", **data.GUEST), repair.read_as_guest, 0.2)]
