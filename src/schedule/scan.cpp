@@ -264,6 +264,7 @@ void Scan::Relocate(const exec::pb::InputLocations& locations) {
   ToWorker message = NewMessage();
   *message.mutable_relocate() = Difference(stage_->task.locations(), locations);
   *stage_->task.mutable_locations() = locations;
+  stage_->task.clear_lost_holders();  // None of these outputs is lost, even if its holder once was.
   if (message.relocate().moves().empty()) return;
   for (const auto& [worker, attempt] : attempts_) effects_.Send(worker, message);
 }

@@ -44,6 +44,11 @@ bool ShuffleSession::IsLost(uint64_t holder) const {
 
 void ShuffleSession::Relocate(pb::InputLocations locations) {
   const std::lock_guard lock(mutex_);
+  // One that was only paused may have been given outputs again.
+  for (const auto& input : locations.inputs()) {
+    for (const uint32_t position : input.holders())
+      lost_holders_.erase(locations.holders().at(static_cast<int>(position)).worker());
+  }
   locations_ = std::make_shared<pb::InputLocations>(std::move(locations));
   moved_.notify_all();
 }
