@@ -7,6 +7,8 @@
 namespace varve::schedule {
 namespace {
 
+constexpr double kWidthForWrites = 4;
+
 // A statement waits for its slowest worker while the others idle, so many workers need more statements to stay busy.
 // Past a few dozen, more workers no longer make a statement quicker, so their number alone must raise the rate.
 double DepthFor(const AdmissionQueue::Capacity& capacity) {
@@ -137,9 +139,8 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
 }
 
 // A refused tile is asked for again, but a refused load or repair may be lost. So writes have places that queries
-// cannot take, besides those that they wait for like any statement, and no full queue refuses them.
+// cannot take, besides those that they wait for like any statement, and no queue of queries refuses them.
 void AdmissionQueue::StartWrites(Instant now) {
-  constexpr double kWidthForWrites = 4;
   double width = 0;
   std::vector<Entries::iterator> waiting;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
@@ -200,11 +201,19 @@ void AdmissionQueue::StartShort(Instant now) {
 
 void AdmissionQueue::StartLong(Instant now) {
   auto waiting = In(Stage::kLongWaiting);
+  if (waiting.empty()) return;
   std::ranges::stable_sort(waiting, {}, [](auto entry) { return entry->second.since + entry->second.setback; });
   const double usual = std::min(kLongWidth * DepthFor(capacity_), kWidestLong - kLongWidth);
+  // A write's own place passes straight to the next write, so a query that waited for it would starve.
+  double of_writes = 0;
+  for (const auto entry : In(Stage::kLongRunning)) of_writes += entry->second.size.is_write ? entry->second.width : 0;
+  const double limit = usual * capacity_.share + std::min(of_writes, kWidthForWrites * capacity_.share);
+  double width = Width(Stage::kLongRunning);
   for (const auto next : waiting) {
     const bool stuck = now - last_long_start_ >= kLongPatience;
-    if (Width(Stage::kLongRunning) >= (stuck ? kWidestLong : usual) * capacity_.share) return;
+    const double own_limit = next->second.size.is_write ? usual * capacity_.share : limit;
+    if (width >= (stuck ? kWidestLong * capacity_.share : own_limit)) continue;
+    width += next->second.width;
     Start(next, Stage::kLongRunning, now);
     last_long_start_ = now;
   }
@@ -214,25 +223,33 @@ void AdmissionQueue::StartLong(Instant now) {
 // are not starved.
 void AdmissionQueue::Shed(Instant now) {
   while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestRush) recent_starts_.pop_front();
-  std::map<User, std::vector<Entries::iterator>> by_user;
-  size_t waiting = 0;
-  for (const auto entry : In(Stage::kShortWaiting)) {
-    if (entry->second.size.is_write) continue;
-    if (now - entry->second.since >= kLongestWait) {
-      Refuse(entry);
-    } else {
-      by_user[entry->second.user].push_back(entry);
-      ++waiting;
+  std::vector<Entries::iterator> writes;
+  std::vector<Entries::iterator> queries;
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto entry = next++;
+    const Stage stage = entry->second.stage;
+    if (entry->second.size.is_write) {
+      if (stage == Stage::kShortWaiting || stage == Stage::kLongWaiting) writes.push_back(entry);
+    } else if (stage == Stage::kShortWaiting) {
+      now - entry->second.since >= kLongestWait ? Refuse(entry) : queries.push_back(entry);
     }
   }
   const auto greed = [](const auto& user) {
     return std::pair(user.second.size(), user.second.empty() ? 0 : user.second.back()->first);
   };
-  for (; waiting > Room(now) || (waiting > 0 && entries_.size() > capacity_.statements); --waiting) {
-    auto& own = std::ranges::max_element(by_user, {}, greed)->second;
-    Refuse(own.back());
-    own.pop_back();
-  }
+  const auto keep = [&](const std::vector<Entries::iterator>& waiting, size_t most) {
+    if (waiting.size() <= most) return;
+    std::map<User, std::vector<Entries::iterator>> by_user;
+    for (const auto entry : waiting) by_user[entry->second.user].push_back(entry);
+    for (size_t left = waiting.size(); left > most; --left) {
+      auto& own = std::ranges::max_element(by_user, {}, greed)->second;
+      Refuse(own.back());
+      own.pop_back();
+    }
+  };
+  keep(writes, capacity_.statements * 3 / 4);  // Or one user's writes could shut everybody out.
+  const size_t others = entries_.size() - queries.size();
+  keep(queries, std::min(Room(now), capacity_.statements - std::min(capacity_.statements, others)));
 }
 
 void AdmissionQueue::Start(Entries::iterator entry, Stage stage, Instant now) {

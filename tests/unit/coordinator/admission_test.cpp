@@ -127,6 +127,31 @@ TEST_F(AdmissionQueueTest, WritesGetThroughFullQueues) {
   }
 }
 
+TEST_F(AdmissionQueueTest, AStreamOfLongWritesLeavesLongQueriesTheirPlaces) {
+  schedule::ScanSize write = kHuge;
+  write.is_write = true;
+  Arrive(write, 12);
+  const Id last_query = Arrive(kHuge, 4);
+  for (int i = 0; i < 30; ++i) {
+    FinishOldest();
+    Arrive(write);
+  }
+  EXPECT_TRUE(decided.contains(last_query));
+  EXPECT_TRUE(refused.empty());
+}
+
+TEST_F(AdmissionQueueTest, AFloodOfWritesShutsNoOtherUserOut) {
+  constexpr schedule::AdmissionQueue::User kOther = 1;
+  for (schedule::ScanSize write : {kTile, kHuge}) {
+    write.is_write = true;
+    Arrive(write, 700);
+    EXPECT_TRUE(queue.Approach(++last_id, kOther, now, /*is_light=*/true));
+    queue.Arrive(++last_id, write, now, kOther);
+    Pass(0s);
+    EXPECT_FALSE(std::ranges::contains(refused, last_id));
+  }
+}
+
 TEST_F(AdmissionQueueTest, AUserWhoFloodsItIsRefusedInPlaceOfOthers) {
   for (int i = 0; i < 500; ++i) {
     Pass(10ms);
