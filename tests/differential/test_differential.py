@@ -18,6 +18,11 @@ def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
     nodes = cluster.nodes()
     with Comparison(cluster.dsn, seed, large_rows) as comparison:
         outcomes = [comparison.check(number) for number in range(QUERIES)]
+        # Hardly one random join in 200 is by a small table's bare column, as a key set needs.
+        join = f"{comparison.tables[-1].name} JOIN {comparison.tables[3].name} small USING (id)"
+        by_key = Query(f"SELECT sum(id)::VARCHAR FROM {join} WHERE small.id % 50 < 7", (), "UTC", False, 0)
+        comparison.varve.set({"force_exchange": "off", "pruning": "on"})
+        assert comparison.judge(by_key)[0] == Verdict.AGREED
         assert cluster.sql("SELECT sum(masked_rows) > 0 FROM sys.files") == [(True,)]
     findings = [outcome.report for outcome in outcomes if outcome.is_finding]
     assert not findings, f"replay with python -m tests.differential --large-rows {large_rows}\n" + "\n\n".join(findings)
@@ -27,8 +32,7 @@ def test_random_queries_agree_with_duckdb(cluster, seed, large_rows):
     assert verdicts[Verdict.AGREED] > QUERIES / 2
     assert cluster.sql("SELECT sum(files_reused) > 0 FROM sys.queries") == [(True,)]
     [(savings,)] = cluster.sql("SELECT string_agg(DISTINCT savings) FROM sys.queries")
-    # These joins are seldom of unique keys. test_random_small_tables.py counts the dropped ones.
-    assert {saving for saving in SAVINGS if saving not in savings} <= {"dropped join"}
+    assert [saving for saving in SAVINGS if saving not in savings] == []
     assert cluster.nodes() == nodes
 
 
