@@ -2,7 +2,9 @@
 
 #include <duckdb/common/enums/date_part_specifier.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
+#include <duckdb/planner/operator/logical_set_operation.hpp>
 
 #include <algorithm>
 #include <array>
@@ -100,7 +102,10 @@ Comparison AsComparison(const Expression& expression) {
 
 struct CutFinder {
   void Visit(duckdb::LogicalOperator& op) {
-    for (const OperatorPtr& child : op.children) Visit(*child);
+    for (const OperatorPtr& child : op.children) {
+      Visit(*child);
+      FollowByPosition(*child, op);
+    }
     size_t position = 0;
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) {
       if (op.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION &&
@@ -111,6 +116,18 @@ struct CutFinder {
       }
       ++position;
     });
+  }
+
+  // Some operators pass a child's columns on under new names, without an expression that reads them.
+  void FollowByPosition(duckdb::LogicalOperator& child, duckdb::LogicalOperator& op) {
+    const auto* set_operation = dynamic_cast<duckdb::LogicalSetOperation*>(&op);
+    const bool is_stored = dynamic_cast<duckdb::LogicalCTE*>(&op) != nullptr && &child == op.children[0].get();
+    if (set_operation == nullptr && !is_stored) return;
+    for (const auto [position, column] : std::views::enumerate(child.GetColumnBindings())) {
+      if (!std::ranges::contains(names, column)) continue;
+      if (set_operation != nullptr) names.emplace_back(set_operation->table_index, position);
+      is_known &= !is_stored;
+    }
   }
 
   void Note(const Expression& expression) {

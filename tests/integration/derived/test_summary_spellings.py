@@ -110,6 +110,21 @@ def test_a_join_by_several_columns_adds_counts_only_while_those_are_unique(db):
     assert not checked(db, query)
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sold < {cut} AS early, sum(price) FROM {union} GROUP BY 1",
+        "SELECT sum(CASE WHEN sold < {cut} THEN price END) AS early FROM {union}",
+        "SELECT sum(price) FROM {union} JOIN shops ON shop_id = shop WHERE sold < {cut} OR shop_tag = 1",
+    ],
+)
+def test_a_condition_above_a_union_divides_no_cell(db, query):
+    at_midnight, at_noon = (query.format(union=UNION, cut=f"'2026-01-03 {hour}:00'") for hour in (0, 12))
+    summarise(db, at_midnight)
+    assert checked(db, at_midnight)
+    assert not checked(db, at_noon)
+
+
 def test_no_measure_divides_by_the_zeros_that_its_query_leaves_out(db):
     assert summarise(db, "SELECT sum(price / units) FROM sales WHERE units <> 0") is None
 
@@ -193,7 +208,7 @@ def random_query(rng):
             f"{rng.choice(['coupon', 'client', 'price', *tags])} IS {negation} NULL", f"units {test} ordered",
             f"item {negation} IN (SELECT i.{rng.choice(['item_id', 'kind'])} FROM items i WHERE i.maker = 2)",
             f"{negation} EXISTS (SELECT 1 FROM rights WHERE allowed = shop AND who = 'u2')",
-            "day > (SELECT min(day_id) FROM days)",
+            "day > (SELECT min(day_id) FROM days)", f"sold {test} '2026-01-03 {rng.choice([0, 12])}:00'",
         ])  # fmt: skip
 
     def value(depth=2):
@@ -210,7 +225,9 @@ def random_query(rng):
     def aggregate():
         counted = rng.choice(["client", *tags])
         return rng.choice(
-            [f"sum({value()})"] * 3 + [f"count({value()})", f"min({value()})", f"count({counted})", BASKETS]
+            [f"sum({value()})"] * 3
+            + [f"max({value(0)} / nullif(units, 0))"]
+            + [f"count({value()})", f"min({value()})", f"count({counted})", BASKETS]
         )
 
     groups = rng.sample([*tags, "type", "units > 0", "(sold + INTERVAL '5 hours')::date"], rng.randint(0, 2))
