@@ -121,6 +121,7 @@ class Chooser {
                                   Least(CostsOf(before, /*as_built=*/true), CostsOf(fixed_, /*as_built=*/true)).sum()};
     for (const Option& copy : best.copies) choice.definitions.push_back(copy.definition);
     std::vector<Option> summaries;
+    summaries.reserve(best.summaries.size());
     for (const SummaryPick& pick : best.summaries)
       summaries.push_back({pick.definition ? *pick.definition : rules_.Define(pick.traits), 0, CostsOf({{}, {pick}})});
     for (Costs now = CostsWith(best.copies); !summaries.empty();) {
