@@ -9,3 +9,5 @@
   queries of that table in the whole run.
 - **Test:** `test_samples_outlast_coordinators_and_their_disks_but_not_their_table`. `chosen-3` again needs all its counts in
   every build.
+- **Not explained:** with the fix, a second such run reached the four counts, but made no rename and left 9 uncollected files at
+  its end. Its sort, which gave way to the machine's other work, failed only during the closing audit, so they may be that sort's.
