@@ -66,6 +66,18 @@ def test_each_path_is_checked_as_if_the_user_had_written_it(db, table, role, pat
     assert refusal(db, naming(table, role, path)) == code
 
 
+@pytest.mark.parametrize("manifests_left", [0, 1])
+def test_a_manifest_list_that_was_cut_between_blocks(db, table, manifests_left):
+    table.commit(table.equality_deletes({"id": [1]}))
+    del table.manifests[manifests_left:]
+    table.publish()
+    summary = {"total-data-files": "1", "total-delete-files": "1"}
+    location = table.publish(
+        {"snapshots": [{"snapshot-id": 7, "manifest-list": table.manifest_list, "summary": summary}]}
+    )
+    assert refusal(db, location) == "22P04"
+
+
 @pytest.mark.parametrize("role", ["manifest", "rows"])
 def test_no_local_file_is_read(db, table, tmp_path, role):
     (tmp_path / "a.parquet").write_bytes(get(table.first["file_path"]))

@@ -1,5 +1,7 @@
 #include "load/iceberg/metadata.h"
 
+#include <absl/strings/numbers.h>
+
 #include <map>
 #include <mutex>
 #include <vector>
@@ -112,10 +114,19 @@ class Table {
   std::optional<std::string> ManifestList() const {
     const Json& id = Member(json_, "current-snapshot-id");
     if (id.is_null() || id == -1) return std::nullopt;
-    const Json& snapshot = WithId(json_.at("snapshots"), "snapshot-id", id.get<int64_t>());
+    const Json& snapshot = CurrentSnapshot();
     RefuseEncrypted(Member(snapshot, "key-id"));
     if (snapshot.contains("manifest-list")) return snapshot.at("manifest-list").get<std::string>();
     throw Error(sqlstate::kNotSupported, "a snapshot without a manifest list is not supported");
+  }
+
+  // Avro has no mark at its end, so only these totals show that a manifest list was cut between two blocks.
+  void RequireFiles(const char* total, size_t found) const {
+    const Json& text = Member(Member(CurrentSnapshot(), "summary"), total);
+    if (size_t promised = 0;
+        text.is_string() && absl::SimpleAtoi(text.get<std::string>(), &promised) && found < promised) {
+      throw Error(sqlstate::kBadFile, "its {} is {}, but its manifest list leads to only {}", total, promised, found);
+    }
   }
 
   // As the newest schema that has it says.
@@ -142,6 +153,10 @@ class Table {
     bool divides = false;
     std::vector<std::optional<pb::Field>> identities;  // For each field, the column whose values it has.
   };
+
+  const Json& CurrentSnapshot() const {
+    return WithId(json_.at("snapshots"), "snapshot-id", json_.at("current-snapshot-id").get<int64_t>());
+  }
 
   // The first format had only one schema and one spec.
   const Json& schema() const {
@@ -214,11 +229,11 @@ pb::Snapshot ReadSnapshot(const std::string& metadata_path, const ReadObject& re
   Table table = parse_object(metadata_path, [](std::string_view text) { return Table(text); });
   pb::Snapshot snapshot = Parsing(metadata_path, [&] { return table.Outline(); });
   std::vector<Manifest> manifests;
-  if (const auto list = Parsing(metadata_path, [&] { return table.ManifestList(); })) {
-    parse_object(*list, [&](std::string_view file) {
-      ReadAvro(file, [&](const Json& record) { manifests.push_back(ManifestOf(record)); });
-    });
-  }
+  const auto list = Parsing(metadata_path, [&] { return table.ManifestList(); });
+  if (!list) return snapshot;
+  parse_object(*list, [&](std::string_view file) {
+    ReadAvro(file, [&](const Json& record) { manifests.push_back(ManifestOf(record)); });
+  });
   InParallel(manifests.size(), kManifestsAtOnce, [&](size_t i, size_t) {
     parse_object(manifests[i].path, [&](std::string_view file) { table.ReadManifest(file, manifests[i]); });
   });
@@ -232,6 +247,10 @@ pb::Snapshot ReadSnapshot(const std::string& metadata_path, const ReadObject& re
       added = std::move(entry);
     }
   }
+  Parsing(metadata_path, [&] {
+    table.RequireFiles("total-data-files", snapshot.data_size());
+    table.RequireFiles("total-delete-files", snapshot.deletes_size());
+  });
   return snapshot;
 }
 
