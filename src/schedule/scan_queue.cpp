@@ -93,9 +93,12 @@ struct ScanQueue::Scan {
   }
   // Upkeep is light only if queries suffer until it ends. Then it stays so, and none overtakes it.
   bool is_hurried() const { return is_background && is_light; }
+  // Until then it keeps its place, however many batches it sends. Afterwards it is owed a share if it is overtaken.
+  bool had_a_slice() const { return service >= kShortestSlice; }
   // The scan that has had least goes next, however many others have waited longer.
   std::pair<Duration, Instant> due() const {
-    return {std::min(service, is_hurried() ? Duration() : kLongestSetback) + turns * kLongestSlice, last_served};
+    const Duration setback = had_a_slice() && !is_hurried() ? std::min(service, kLongestSetback) : Duration();
+    return {setback + turns * kLongestSlice, last_served};
   }
 
   pb::FromWorker NewMessage() const {
@@ -288,7 +291,7 @@ std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
   for (const auto& [key, scan] : scans_) {
     if (scan->lane != lane || !scan->runnable()) continue;
     if (!next || scan->due() < next->due()) next = scan;
-    if (scan->service >= kShortestSlice && (!overtaken || scan->last_begun < overtaken->last_begun)) overtaken = scan;
+    if (scan->had_a_slice() && (!overtaken || scan->last_begun < overtaken->last_begun)) overtaken = scan;
   }
   if (!next) return std::nullopt;
   const bool is_owed = overtaken && overtaken != next && owed_[lane] >= kShortestSlice;
@@ -493,7 +496,8 @@ void ScanQueue::Finish(Turn& turn, pb::FromWorker::Batch batch, Instant now) {
       scan.kept_bytes >= kLongInputBytes) {
     if (!scan.is_hurried()) scan.lane = Lane::kLong;
   }
-  scan.last_served = last_batch_ = now;
+  if (scan.had_a_slice()) scan.last_served = now;
+  last_batch_ = now;
   // Copies do not help a worker that waits for the network.
   const bool fetched = batch.bytes_from_peers() + batch.bytes_from_store() > batch.bytes_from_cache();
   if (turn.lane == Lane::kShort && !fetched) load_.Add(now - turn.began, turn.units.size(), now);

@@ -86,6 +86,17 @@ TEST_F(ScanQueueTest, AShortTurnEndsOnceItsOutputIsLarge) {
   EXPECT_EQ(turn.units.size(), 2U);
 }
 
+TEST_F(ScanQueueTest, AScanOfSeveralQuickBatchesEndsThoughNewScansKeepComing) {
+  Assign(1, 10);
+  for (uint64_t newer = 2; newer < 100; ++newer) {
+    Assign(newer, 1);
+    auto turn = queue.BeginTurn(Lane::kShort, now).value();
+    ASSERT_TRUE(queue.NextUnit(turn, now));
+    queue.Finish(turn, {}, now += 1ms);
+  }
+  EXPECT_EQ(std::ranges::count(sent, 1U, &pb::FromWorker::scan), 10);
+}
+
 TEST_F(ScanQueueTest, AFurtherTurnBeginsOnlyIfTheWorkLeftRepaysIt) {
   Assign(1, 12);
   auto first = queue.BeginTurn(Lane::kShort, now).value();
