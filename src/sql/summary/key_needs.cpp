@@ -44,6 +44,11 @@ bool HasName(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   return listed != nullptr && !catalog::IsPlacesColumn(listed->id());
 }
 
+// Otherwise a query that reads this column needs a class for each of the side's rows.
+bool CanLookUp(const Star::Side& side, const Expression& column) {
+  return HasName(*side.table, BindingOf(column).value()) && kernels::EqualsByBytes(column.return_type);
+}
+
 std::string NameOf(const Star::Side& side, duckdb::ColumnBinding column) {
   return Lowercase(ListedColumn(*side.table, column)->name());
 }
@@ -116,15 +121,15 @@ std::optional<SummaryKey> KeyNeeds::KeyOf(const Expression& resolved) const {
   const Bindings used = ColumnsUsedBy(resolved);
   if (used.size() != 1) return std::nullopt;
   const bool is_bare = BindingOf(resolved).has_value();
-  const bool has_classes = !is_bare || kernels::EqualsByBytes(resolved.return_type);
   if (used[0].table_index != star_.facts().table_index) {
     const Star::Side* side = star_.SideOf(used[0]);
     if (!is_bare || side == nullptr || !side->from || !ListedColumn(*side->table, used[0])) return std::nullopt;
     SummaryLookUp found;
-    found.add_columns(NameOf(*side, has_classes && HasName(*side->table, used[0]) ? used[0] : side->key));
+    found.add_columns(NameOf(*side, CanLookUp(*side, resolved) ? used[0] : side->key));
     return KeyThrough(*side, std::move(found));
   }
-  if (!HasName(star_.facts(), used[0]) || !has_classes) return std::nullopt;
+  if (!HasName(star_.facts(), used[0]) || (is_bare && !kernels::EqualsByBytes(resolved.return_type)))
+    return std::nullopt;
   SummaryKey key;
   key.set_column_id(ListedColumn(star_.facts(), used[0])->id());
   key.set_is_whole(is_bare);
@@ -134,9 +139,12 @@ std::optional<SummaryKey> KeyNeeds::KeyOf(const Expression& resolved) const {
 }
 
 std::optional<SummaryKey> KeyNeeds::KeyNamedBy(const Expression& resolved) const {
-  const auto use = AsTimeUse(connection_, resolved);
-  return BindingOf(WithoutWidening(resolved)) || (use && use->names_class) ? KeyOf(WithoutWidening(resolved))
-                                                                           : std::nullopt;
+  if (const auto use = AsTimeUse(connection_, resolved)) return use->names_class ? KeyOf(resolved) : std::nullopt;
+  const Expression& value = WithoutWidening(resolved);
+  const auto column = BindingOf(value);
+  if (!column) return std::nullopt;
+  const Star::Side* side = star_.SideOf(*column);
+  return side == nullptr || CanLookUp(*side, value) ? KeyOf(value) : std::nullopt;
 }
 
 SummaryKey KeyNeeds::KeyThrough(const Star::Side& side, SummaryLookUp found) const {
@@ -166,8 +174,7 @@ bool KeyNeeds::AddUniqueJoins(pb::SummaryNeeds& needs) const {
     std::set<std::string> fixed;
     const auto fix = [&](const Expression& value) {
       const auto column = BindingOf(WithoutWidening(value));
-      if (column && star_.SideOf(*column) == &side && HasName(*side.table, *column) &&
-          kernels::EqualsByBytes(value.return_type))
+      if (column && star_.SideOf(*column) == &side && CanLookUp(side, WithoutWidening(value)))
         fixed.insert(NameOf(side, *column));
     };
     for (const Star::Condition& condition : star_.conditions()) {

@@ -125,6 +125,15 @@ def test_a_condition_above_a_union_divides_no_cell(db, query):
     assert not checked(db, at_noon)
 
 
+@pytest.mark.parametrize("constant", ["1::float8", "INTERVAL '1 day'", "ARRAY[1]"])
+def test_a_value_that_is_no_key_fixes_no_row_of_its_table(db, constant):
+    db.execute(f"CREATE TABLE traits AS SELECT shop_id, {constant} AS trait FROM shops")
+    query = f"SELECT count(DISTINCT client) FROM sales JOIN traits ON shop_id = shop WHERE trait = {constant}"
+    assert summarise(db, query)
+    assert not checked(db, query)
+    assert checked(db, query + " AND shop_id = 3")
+
+
 def test_no_measure_divides_by_the_zeros_that_its_query_leaves_out(db):
     assert summarise(db, "SELECT sum(price / units) FROM sales WHERE units <> 0") is None
 
