@@ -63,5 +63,5 @@ Whether the crowded machine or another change did that is not known.
   is flat, at about 350 ns a group.
 - Of the worker in the mix, 8% converts columns, 5% waits for the allocator's free lists, and 4% for the lock of the scan queue.
 - An area's products still read rows, at 0.4 ms of the mean. That does not grow with the table.
-- Each coordinator compares the files anew when it starts. Until then, distinct counts read rows.
+- Each coordinator compared the files anew when it started. [Parts now store that](two-billion-lines-again.md#proofs-in-the-parts).
 - Masked scans, time zones and the fixed cost of a fragment were left as they were.
