@@ -34,7 +34,7 @@ three turns each.
 | `stddev(r) / avg(r)` | 20, 14, 19 | 51, 58, 53 |
 | `avg` of a bare `numeric` | 35, 27, 31 | 107, 122, 116 |
 
-Places are not followed through arrays, `INTERSECT`, `EXCEPT`, or into a correlated subquery. Those were answered with the
+Places are not followed through most arrays, `INTERSECT`, `EXCEPT`, or into a correlated subquery. Those were answered with the
 wrong last digits, and are now refused. None of 25,000 random statements met that.
 
 ## What failed
@@ -63,3 +63,20 @@ A column that a query computes with up to 8 places, such as a sum of money, is a
 later put there with fewer places has all `s`, as in PostgreSQL's column of that type. PostgreSQL's own `CREATE TABLE AS` would have made a bare
 one. That can add places to a quotient of 1e12 or more, or of a product of such values. Keeping places there too would add an aggregate to
 every ratio over such a table. The cost of the further column was not measured.
+
+## In arrays
+
+A parameter or a literal whose numbers differ in places is wrapped in `with_given_places(array, places)`. An even one is left alone.
+In a select list, the places are a second `unnest`. In `FROM` the binder keeps only a constant's value, so the array becomes one of
+pairs first. A parameter's places are among the statement's values, and so in the key of a kept plan.
+
+| Option | Verdict |
+|---|---|
+| Carry the places in the list's type | Not built. A sorted or joined list would inherit them |
+| Refuse wherever they cannot be followed | Not built. A correlated subquery could no longer divide by `unnest(ARRAY[0.5, 0.25])` |
+| **Refuse text there, but round as before if the array has at most 8 places** | Chosen. Only a quotient of 1e12 or more, or a root as long, can then have further digits |
+
+They are not followed through a slice, a `CASE` or an array that is a subquery's column. A table stores "unknown" for such numbers.
+
+An array that is made of columns in `FROM`, as in `t, unnest(ARRAY[id * 1.0, 2.50])`, is no constant. Its text is refused, but with at
+most 8 places a table still stores those of the longest (bug 1650).

@@ -160,11 +160,6 @@ def test_few_places_that_an_array_evens_out_matter_only_in_text(both):
         both[1].execute(f"SELECT x::text FROM {rows}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1582: a constant array has one scale")
-def test_the_numbers_of_a_constant_array_keep_their_places(both):
-    assert_same(both, "SELECT x::text FROM unnest(ARRAY[1.0, 2.50]) x")
-
-
 def test_a_random_number_is_drawn_once(both):
     [(mean,)] = both[1].execute("SELECT avg(CASE WHEN random() < 0.5 THEN (id - id + 7) / 7.0 END) FROM t")
     assert mean == 1

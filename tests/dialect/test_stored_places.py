@@ -138,7 +138,7 @@ def test_the_past_and_clones(both):
 
 def test_places_that_no_writer_knew_are_refused_only_where_they_count(both):
     varve = both[1]
-    varve.execute("INSERT INTO t SELECT 1, unnest(ARRAY[n / 7.0]) FROM (VALUES (7)) v(n)")
+    varve.execute("INSERT INTO t SELECT 1, unnest(array_agg(n / 7.0)) FROM (VALUES (7)) v(n)")
     varve.execute("INSERT INTO t SELECT * FROM t")
     assert varve.execute("SELECT sum(x), avg(round(x, 2)) FROM t").fetchall() == [(2, 1)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="lost its places"):

@@ -16,9 +16,11 @@
 #include "sql/bind/sized_text.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
+#include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/row_places.h"
+#include "sql/dialect/syntax.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/syntax/syntax_tree.h"
@@ -104,13 +106,25 @@ void SpellOutList(SyntaxVisitor::Expression& expression, const ParameterValues& 
   });
 }
 
+void GivePlaces(SyntaxVisitor::Expression& expression, const ParameterValues& parameters) {
+  const auto* parameter = dynamic_cast<const duckdb::ParameterExpression*>(expression.get());
+  const auto places = parameter ? parameters.find(dialect::NameOfPlaces(parameter->identifier)) : parameters.end();
+  if (places == parameters.end()) return;
+  const std::string alias = std::exchange(expression->alias, {});
+  expression =
+      dialect::MakeCall(dialect::kGivenPlaces, std::move(expression), dialect::MakeConstant(places->second.GetValue()));
+  expression->SetAlias(alias);
+}
+
 }  // namespace
 
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                      ParameterValues parameters) {
   auto copy = statement.Copy();
   if (!parameters.empty()) {
-    SyntaxVisitor{.before_children = [&](auto& expression) { SpellOutList(expression, parameters); }}.Visit(*copy);
+    SyntaxVisitor{.before_children = [&](auto& expression) { SpellOutList(expression, parameters); },
+                  .after_children = [&](auto& expression) { GivePlaces(expression, parameters); }}
+        .Visit(*copy);
   }
   const auto scope = DialectScope(connection);
   duckdb::Planner planner(connection);

@@ -128,6 +128,14 @@ void SelectFrom(Table& function, duckdb::vector<Syntax> columns) {
   function = std::move(subquery);
 }
 
+void ReplaceValue(Table& function, Syntax value) {
+  auto columns = duckdb::make_uniq<duckdb::StarExpression>();
+  columns->replace_list[kValue] = std::move(value);
+  duckdb::vector<Syntax> list;
+  list.push_back(std::move(columns));
+  SelectFrom(function, std::move(list));
+}
+
 void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
   if (arguments.size() != 2 && arguments.size() != 3) return;
   Syntax value = MakeCall("pg_series_value", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue));
@@ -142,11 +150,7 @@ void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
     arguments[place] =
         MakeCall("pg_series_argument", written[1]->Copy(), written[2]->Copy(), written[3]->Copy(), MakeConstant(place));
   }
-  auto columns = duckdb::make_uniq<duckdb::StarExpression>();
-  columns->replace_list[kValue] = std::move(value);
-  duckdb::vector<Syntax> list;
-  list.push_back(std::move(columns));
-  SelectFrom(table, std::move(list));
+  ReplaceValue(table, std::move(value));
 }
 
 // unnest(a, b) has a column for each array.
@@ -154,9 +158,10 @@ void UnnestSideBySide(Table& table, duckdb::TableFunctionRef& function) {
   auto& call = function.function->Cast<FunctionExpression>();
   duckdb::vector<Syntax> columns;
   for (Syntax& array : call.children) {
-    array = MakeCall("pg_elements", std::move(array));
+    array = MakeCall("pg_pair_with_places", MakeCall("pg_elements", std::move(array)));
     columns.push_back(MakeCall("struct_extract_at", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue),
                                MakeConstant(duckdb::Value::BIGINT(std::ssize(columns) + 1))));
+    columns.back() = MakeCall("pg_number_of_pair", std::move(columns.back()));
     columns.back()->SetAlias("unnest");
   }
   if (function.with_ordinality == duckdb::OrdinalityType::WITH_ORDINALITY) {
@@ -183,6 +188,9 @@ void UnnestInFrom(const Rules& rules, Table& table) {
   } else if (name != "unnest") {
     call->function_name = rules.set_returning.at(name);
     function->function = MakeCall("unnest", std::move(function->function));
+  } else if (call->children.size() == 1 && call->children[0]->IsScalar()) {
+    call->children[0] = MakeCall("pg_pair_with_places", MakeCall("pg_elements", std::move(call->children[0])));
+    ReplaceValue(table, MakeCall("pg_number_of_pair", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue)));
   }
 }
 

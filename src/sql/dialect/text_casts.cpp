@@ -27,10 +27,15 @@ using Id = duckdb::LogicalTypeId;
 
 constexpr const char* kInput = "pg_input";
 
+// DuckDB counts no decimal type as complete.
+bool IsComplete(const LogicalType& list) {
+  return list.IsComplete() || (list.AuxInfo() && duckdb::ListType::GetChildType(list).id() == Id::DECIMAL);
+}
+
 void CastToText(ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
   // An array becomes one of texts by way of its own text.
   const bool is_of_elements = operand->return_type.id() == Id::LIST &&
-                              target == LogicalType::LIST(LogicalType::VARCHAR) && operand->return_type.IsComplete();
+                              target == LogicalType::LIST(LogicalType::VARCHAR) && IsComplete(operand->return_type);
   const Bound element =
       is_of_elements ? BindConstant(Value(duckdb::ListType::GetChildType(operand->return_type))) : nullptr;
   const duckdb::Expression& value = element ? *element : *operand;

@@ -3,11 +3,14 @@
 #include <absl/strings/ascii.h>
 
 #include <ranges>
-#include "embedded/jsonb.h"
 
+#include "embedded/jsonb.h"
 #include "pgtypes/changed_result.h"
+#include "pgtypes/dimensions.h"
+#include "pgtypes/nested_text.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
+#include "sql/dialect/numbers/array_places.h"
 
 namespace varve::sql {
 namespace {
@@ -43,6 +46,8 @@ class Reader {
     ParameterValues values = versions_;
     for (size_t i = 0; i < query_.parameter_count; ++i) {
       if (!query_.version_parameters.contains(i)) values.emplace(std::to_string(i + 1), ValueOf(i, signature));
+      if (auto places = UnevenPlaces(parameters_[i], values.at(std::to_string(i + 1)).GetValue()))
+        values.emplace(dialect::NameOfPlaces(std::to_string(i + 1)), *std::move(places));
     }
     // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
     if (signature && std::ranges::none_of(parameters_, &pgtypes::Parameter::described) &&
@@ -100,6 +105,27 @@ class Reader {
     }
     if (!type) return pgtypes::ParameterValue(parameter, workspace_.connection());
     return pgtypes::ParameterValue(parameter, *type, workspace_.connection());
+  }
+
+  std::optional<Value> UnevenPlaces(const pgtypes::Parameter& parameter, const Value& array) const {
+    if (query_.dialect != Dialect::kPostgres || array.IsNull() || !dialect::IsArrayOfNumerics(array.type()))
+      return std::nullopt;
+    return dialect::UnevenPlaces(TextsOfNumbers(parameter, duckdb::ArrayType::ConvertToList(array.type())),
+                                 array.type());
+  }
+
+  // NULL for binary JSON.
+  Value TextsOfNumbers(const pgtypes::Parameter& array, const LogicalType& type) const {
+    duckdb::ClientContext& connection = workspace_.connection();
+    if (array.format == pgtypes::Format::kText)
+      return pgtypes::ParameterValue(array, pgtypes::WithTextLeaves(type), connection);
+    if (IsJson(array.type) || pgtypes::DimensionsOf(type) > 1) return Value();
+    duckdb::vector<Value> texts;
+    for (auto& bytes : pgtypes::SplitBinaryArray(array.bytes.value(), pgtypes::oid::kNumeric, 1).elements) {
+      texts.push_back(pgtypes::ParameterValue({pgtypes::oid::kNumeric, array.format, std::move(bytes)},
+                                              LogicalType::VARCHAR, connection));
+    }
+    return Value::LIST(LogicalType::VARCHAR, std::move(texts));
   }
 
   // A whole number has PostgreSQL's type, and so divides as it does there. Any other keeps its digits.

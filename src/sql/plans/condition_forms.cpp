@@ -12,6 +12,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "sql/bind/dialect_scope.h"
+#include "sql/dialect/numbers/array_places.h"
 #include "sql/parse/trees.h"
 
 namespace varve::sql {
@@ -83,7 +84,8 @@ ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condit
 std::string ParametersIn(std::string_view text, const ParameterValues& parameters) {
   std::string values;
   for (const auto& [number, value] : parameters) {
-    if (text.contains("$" + number)) absl::StrAppend(&values, "$", number, "=", SerializeNode(value));
+    if (text.contains("$" + dialect::ParameterNamed(number)))
+      absl::StrAppend(&values, "$", number, "=", SerializeNode(value));
   }
   return values;
 }

@@ -60,6 +60,10 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       [[fallthrough]];
     case LOGICAL_WINDOW:
       return AppendCalls(table, source.expressions, describe_(*source.expressions[index]));
+    case LOGICAL_UNNEST: {
+      Bound described = describe_(*source.expressions[index]);
+      return described ? Append(table, source.expressions, std::move(described)) : nullptr;
+    }
     case LOGICAL_GET:
       return read_(source.Cast<duckdb::LogicalGet>(), index);
     case LOGICAL_PROJECTION:

@@ -16,6 +16,7 @@ class Companions {
  public:
   using Operator = duckdb::unique_ptr<duckdb::LogicalOperator>;
   // Gives the companion of an expression. That of an aggregate or window function is made from others of its kind.
+  // That of an unnest is another, or null.
   using Describe = std::function<Bound(const duckdb::Expression&)>;
   // Gives that of a scan's column.
   using Read = Bound (*)(duckdb::LogicalGet&, size_t place);
@@ -23,7 +24,8 @@ class Companions {
   // If `describe` throws, the plan stays valid, but this object must not be asked again.
   Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read);
 
-  // Null if the column comes from an array, an outer query or a set operation other than UNION.
+  // Null if the column comes from an array that cannot be described, an outer query or a set operation other than
+  // UNION.
   Bound Of(duckdb::ColumnBinding column);
   // Call it after the last of those.
   void Finish() { KeepDuplicatesOut(plan_); }

@@ -7,6 +7,8 @@
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include "embedded/numeric_type.h"
+#include "pgtypes/dimensions.h"
+#include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
@@ -45,6 +47,14 @@ void RedirectBareCast(Syntax& expression) {
 void KeepCastToAllPlaces(Syntax& expression) {
   const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
   if (cast && cast->cast_type.AuxInfo() && embedded::IsNumericType(cast->cast_type))
+    expression = MakeCall(kDeclaredPlaces, std::move(expression));
+}
+
+// So it would for an array whose longest number has the places that the cast gives to all.
+void KeepCastOfArray(Syntax& expression) {
+  const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
+  if (cast && IsArrayOfNumerics(cast->cast_type) &&
+      !duckdb::PostgresSpellings::IsOpenNumeric(pgtypes::InnermostElement(cast->cast_type)))
     expression = MakeCall(kDeclaredPlaces, std::move(expression));
 }
 
@@ -107,6 +117,7 @@ void AddNumberCasts(Rules& rules) {
   rules.OnExpression(RedirectBareCast);
   rules.OnExpression(ForgetLocation);
   rules.OnExpression(KeepCastToAllPlaces);
+  rules.OnExpression(KeepCastOfArray);
   rules.Add(kAsNumeric, ResolveBareCast);
   rules.Add("pg_as_compared", ResolveAsCompared);
   rules.AddMacros(R"(CREATE MACRO "pg:nullif"(a, b) AS CASE WHEN a = b THEN NULL ELSE pg_as_compared(a, b) END)");

@@ -10,6 +10,7 @@ void AddNumbers(Rules& rules) {
   AddBitLengths(rules);
   AddIntegerResults(rules);
   AddLostPlaces(rules);
+  AddArrayPlaces(rules);
   AddMathFunctions(rules);
   AddNumberAggregates(rules);
   AddNumberCasts(rules);

@@ -12,6 +12,7 @@ void AddArithmetic(Rules& rules);
 void AddBitLengths(Rules& rules);
 void AddIntegerResults(Rules& rules);
 void AddLostPlaces(Rules& rules);
+void AddArrayPlaces(Rules& rules);
 void AddMathFunctions(Rules& rules);
 void AddNumberAggregates(Rules& rules);
 void AddNumberCasts(Rules& rules);

@@ -3,8 +3,10 @@
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 
+#include "catalog/stored_places.h"
 #include "embedded/jsonb.h"
 #include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/names.h"
@@ -62,6 +64,13 @@ bool OnlyWidens(const Expression& number) {
   return was_exact && AllPlacesIn(before) <= AllPlacesIn(cast->return_type);
 }
 
+bool EvensOutQuotedNumber(const Expression& array) {
+  return Calls(array, {"list_value"}) && AnyOperand(array, [](const Expression& element) {
+           const std::optional<int> places = PlacesInQuotes(element);
+           return places && *places < AllPlacesIn(element.return_type);
+         });
+}
+
 // Leaves out what only orders, filters or partitions its rows.
 void ForEachInput(const Expression& value, const std::function<void(const Expression&)>& visit) {
   if (const auto* aggregate = dynamic_cast<const duckdb::BoundAggregateExpression*>(&value)) {
@@ -99,6 +108,8 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
   }
   const bool drops_zeros = embedded::IsNumericType(type);
   if (Calls(value, {kAnyPlaces})) return {.are_of_value = drops_zeros};
+  if (Calls(value, {kGivenPlaces}) || EvensOutQuotedNumber(value))
+    return {.vary = AllPlacesIn(type) > kHarmlessPlaces, .are_evened = true};
   if (Calls(value, {kNumericOfFloat})) return {.are_of_value = drops_zeros, .are_lost = drops_zeros};
   if (FixesPlaces(value)) return {.vary = drops_zeros};
   if (Calls(value, {"+", "-", "*", "%", kCheckedRemainder, kNumericMultiply})) return OfArithmetic(value);
@@ -113,6 +124,7 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
   const bool is_cast = value.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST;
   if (!places.vary && !is_cast && !AnyOperand(value, HasPlaces)) return OfStored(type);
   places.vary |= drops_zeros && (!places.are_of_value || Calls(value, {"sum"}));
+  places.are_evened |= !places.are_shown() && IsArrayOfNumerics(type) && value.IsFoldable();
   return places;
 }
 
@@ -132,6 +144,7 @@ Places PlaceFinder::OfArithmetic(const Expression& number) const {
     all = all | OfSteady(AsWritten(operand));
     has_coarser_operand |= AllPlacesIn(AsWritten(operand).return_type) < AllPlacesIn(number.return_type);
   });
+  all.vary |= all.are_evened && AllPlacesIn(number.return_type) > kHarmlessPlaces;
   all.vary |= all.are_of_value || (all.zero_lacks_them && has_coarser_operand && !is_product);
   return all;
 }
@@ -153,8 +166,10 @@ PlaceFinder::Facts PlaceFinder::OfScan(duckdb::LogicalGet& scan) const {
     const catalog::pb::Column* column = TableColumnAt(scan, all.size());
     all.push_back(column && column->keeps_places() ? Places{.vary = true} : OfStored(type));
     if (column) all.back() = InTable(all.back());
-    if (const int places = given.are_shown() ? 0 : AllPlacesIn(type); places > 0)
+    if (const int places = given.are_shown() ? 0 : AllPlacesIn(type); places > 0) {
       (given.vary && places > kHarmlessPlaces ? all.back().vary : all.back().are_lost) = true;
+      all.back().are_evened = given.are_evened;
+    }
   }
   return all;
 }
@@ -197,6 +212,13 @@ bool IsVariance(const Expression& expression) {
 
 bool FixesPlaces(const Expression& number) {
   return IsWrittenCast(number) || Calls(number, {"round", "trunc", "floor", "ceil", "ceiling", kDeclaredPlaces});
+}
+
+std::optional<int> PlacesInQuotes(const Expression& number) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number);
+  const auto* quoted = cast ? dynamic_cast<const duckdb::BoundConstantExpression*>(cast->child.get()) : nullptr;
+  if (!quoted || IsWrittenCast(number) || !IsText(quoted->return_type) || quoted->value.IsNull()) return std::nullopt;
+  return catalog::PlacesOfText(duckdb::StringValue::Get(quoted->value));
 }
 
 bool HasDocuments(const LogicalType& type) {

@@ -14,16 +14,19 @@ namespace varve::sql::dialect {
 struct Places {
   Places operator|(Places other) const {
     return {vary || other.vary, are_of_value || other.are_of_value, zero_lacks_them || other.zero_lacks_them,
-            are_lost || other.are_lost};
+            are_lost || other.are_lost, are_evened || other.are_evened};
   }
   bool operator==(const Places&) const = default;
   // Whether the text of its type is PostgreSQL's.
-  bool are_shown() const { return !vary && !zero_lacks_them && !are_lost; }
+  bool are_shown() const { return !differ() && !zero_lacks_them && !are_lost; }
+  bool differ() const { return vary || are_evened; }
 
   bool vary = false;             // They must be computed for each row.
   bool are_of_value = false;     // It has no zeros at its end.
   bool zero_lacks_them = false;  // As in coalesce(amount, 0). That shows in text, but changes no rounding.
   bool are_lost = false;         // It comes from a column with an inferred scale, or from a float.
+  // They vary, but in an array with at most kHarmlessPlaces. Rounding does without them where they cannot be followed.
+  bool are_evened = false;
 };
 
 class PlaceFinder : public ColumnFacts<Places> {
@@ -51,6 +54,8 @@ bool Calls(const duckdb::Expression& expression, std::initializer_list<std::stri
 bool IsVariance(const duckdb::Expression& expression);
 // Whether it gives all rows the places of its type, as round does.
 bool FixesPlaces(const duckdb::Expression& number);
+// Of a number in quotes that only took the type of its neighbours.
+std::optional<int> PlacesInQuotes(const duckdb::Expression& number);
 bool HasDocuments(const duckdb::LogicalType& type);
 // Looks through the casts that only gave it the type of its neighbours.
 const duckdb::Expression& AsWritten(const duckdb::Expression& number);

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "catalog/stored_places.h"
 #include "embedded/numeric_type.h"
+#include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/companions.h"
 #include "sql/dialect/numbers/names.h"
@@ -73,7 +74,7 @@ Bound AsSumByCount(duckdb::ClientContext& connection, const Expression& average)
 
 bool NeedsPlacesOfRows(const PlaceFinder& finder, const Expression& call) {
   const Places places = finder.Of(InputOf(call));
-  return (places.vary || places.are_of_value) && !call.IsVolatile();
+  return (places.differ() || places.are_of_value) && !call.IsVolatile();
 }
 
 [[noreturn]] void ThrowUnfollowed() {
@@ -114,7 +115,8 @@ class Follower {
     auto* call = dynamic_cast<BoundFunctionExpression*>(&expression);
     if (call && (RoundsByPlaces(call->function.name) || Calls(expression, {kPlacesOf}))) {
       for (Bound& operand : call->children) {
-        if (operand->return_type != PlacedType() && finder_.Of(*operand).vary) operand = Placed(*operand, kWithPlaces);
+        if (operand->return_type != PlacedType() && finder_.Of(*operand).differ())
+          operand = Placed(*operand, kWithPlaces);
       }
     } else if (Calls(expression, {kOutput}) && call->children[0]->return_type.id() == duckdb::LogicalTypeId::DECIMAL) {
       if (const Places places = finder_.Of(*call->children[0]); !places.are_shown() && !places.are_lost) {
@@ -134,9 +136,47 @@ class Follower {
 
   void Finish() { companions_.Finish(); }
 
+  // Call it first, with all that will be mended. Text shares its companions with rounding, and needs the true places.
+  void AllowEvenedPlaces(const std::vector<Expression*>& roots) {
+    allows_evened_ = std::ranges::none_of(roots, [&](const Expression* root) { return ShowsEvened(*root); });
+  }
+
+  // A list of the array's shape. Null if they cannot be followed.
+  Bound PlacesOfElements(const Expression& array) {
+    const Expression& written = AsWritten(array);
+    if (const auto even = finder_.Of(written) == Places() ? ValueOf(connection_, written) : std::nullopt)
+      return BindConstant(PlacesOfEach(*even));
+    if (written.GetExpressionType() == ExpressionType::OPERATOR_COALESCE) {
+      Bound choice = written.Copy();
+      for (Bound& alternative : choice->Cast<duckdb::BoundOperatorExpression>().children) {
+        alternative = PlacesOfElements(*alternative);
+        if (!alternative || alternative->return_type != LogicalType::LIST(LogicalType::INTEGER)) return nullptr;
+        choice->return_type = alternative->return_type;
+      }
+      return choice;
+    }
+    const auto* call = dynamic_cast<const BoundFunctionExpression*>(&written);
+    if (call && Calls(*call, {kGivenPlaces})) return call->children[1]->Copy();
+    if (!call || !Calls(*call, {"list_value", "list_concat", "flatten", "pg_unless_all_null"})) return nullptr;
+    Arguments parts;
+    for (const Bound& part : call->children) {
+      const std::optional<int> quoted = part->return_type.IsNested() ? std::nullopt : PlacesInQuotes(*part);
+      parts.push_back(quoted ? Integer(*quoted) : IsExact(KindOf(part)) ? PlacesOf(*part) : PlacesOfElements(*part));
+      if (!parts.back()) return nullptr;
+    }
+    return BindCall(connection_, call->function.name, std::move(parts));
+  }
+
   Bound PlacesOf(const Expression& number) {
+    if (const auto* element = dynamic_cast<const duckdb::BoundUnnestExpression*>(&number)) {
+      auto places = duckdb::make_uniq<duckdb::BoundUnnestExpression>(LogicalType::INTEGER);
+      Bound list = PlacesOfElements(*element->child);
+      if (!list) return nullptr;
+      places->child = BindCast(connection_, std::move(list), LogicalType::LIST(LogicalType::INTEGER));
+      return places;
+    }
     const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&AsWritten(number));
-    if (column && finder_.Of(*column).vary) return UnlessNull(*column, CompanionOf(*column));
+    if (column && finder_.Of(*column).differ()) return UnlessNull(*column, CompanionOf(*column));
     const bool is_of_rows = number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
                             number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW;
     Bound places = is_of_rows ? PlacesOfRows(number) : Call(kPlacesOf, Operand(number, kWithPlaces));
@@ -145,10 +185,22 @@ class Follower {
   }
 
  private:
+  bool ShowsEvened(const Expression& expression) const {
+    return AnyOperand(expression, [&](const Expression& operand) {
+      return (Calls(expression, {kOutput}) && finder_.Of(operand).are_evened) || ShowsEvened(operand);
+    });
+  }
+
+  // What stands in for places that cannot be followed.
+  Bound Unfollowed(const Expression& number) const {
+    if (const Places places = finder_.Of(number); !allows_evened_ || !places.are_evened || places.vary)
+      ThrowUnfollowed();
+    return Integer(DigitsOf(number.return_type).places);
+  }
+
   Bound CompanionOf(const duckdb::BoundColumnRefExpression& column) {
     Bound companion = companions_.Of(column.binding);
-    if (!companion) ThrowUnfollowed();
-    return companion;
+    return companion ? std::move(companion) : Unfollowed(column);
   }
 
   Bound PlacesOfRows(const Expression& call) {
@@ -164,7 +216,7 @@ class Follower {
       const char* name = NameOf(call).ends_with("_pop") ? kPlacesOfPopulationVariance : kPlacesOfSampleVariance;
       return OverSameRows(connection_, call, name, ArgumentsOf(input.Copy(), PlacesOf(input)));
     }
-    if (!NameOf(call).empty()) ThrowUnfollowed();
+    if (!NameOf(call).empty()) return Unfollowed(call);
     // Such as lag, which takes one row's value.
     Bound copy = call.Copy();
     auto& window = copy->Cast<BoundWindowExpression>();
@@ -178,7 +230,7 @@ class Follower {
   Bound Operand(const Expression& given, const char* join) {
     const Expression& number = AsWritten(given);
     const Places places = finder_.Of(number);
-    if (number.return_type == PlacedType() || (!places.vary && !places.zero_lacks_them)) return number.Copy();
+    if (number.return_type == PlacedType() || (!places.differ() && !places.zero_lacks_them)) return number.Copy();
     if (FixesPlaces(number)) return Call(join, number.Copy(), Integer(DigitsOf(number.return_type).places));
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number)) {
       return Call(join, number.Copy(), CompanionOf(*column));
@@ -219,6 +271,12 @@ class Follower {
       return Call(name, operands.size() == 2 ? Operand(*operands[0], join) : Integer(0),
                   Operand(*operands.back(), join));
     }
+    if (Calls(call, {kGivenPlaces}) && !operands[1]->IsFoldable())
+      return Call(join, operands[0]->Copy(), BindCast(connection_, operands[1]->Copy(), LogicalType::INTEGER));
+    if (Bound list = Calls(call, {"array_extract"}) ? PlacesOfElements(*operands[0]) : nullptr) {
+      Bound places = BindCall(connection_, "array_extract", std::move(list), operands[1]->Copy());
+      return Call(join, call.Copy(), BindCast(connection_, std::move(places), LogicalType::INTEGER));
+    }
     if (Calls(call, {kUnrounded})) return Placed(*operands[0], join);
     if (Calls(call, {"%", kCheckedRemainder})) {
       return Call(join, call.Copy(), BindCall(connection_, "greatest", PlacesOf(*operands[0]), PlacesOf(*operands[1])));
@@ -236,7 +294,7 @@ class Follower {
       return PlacedChoice(std::move(first_equal), join);
     }
     const bool is_product = Calls(call, {"*", kNumericMultiply});
-    if (!is_product && !RoundsByPlaces(call.function.name)) ThrowUnfollowed();
+    if (!is_product && !RoundsByPlaces(call.function.name)) return Call(join, call.Copy(), Unfollowed(call));
     Bound result = is_product ? BindProduct(Operand(*operands[0], join), Operand(*operands[1], join), 0) : call.Copy();
     result->return_type = result->Cast<BoundFunctionExpression>().function.return_type = PlacedType();
     return result;
@@ -245,6 +303,7 @@ class Follower {
   duckdb::ClientContext& connection_;
   PlaceFinder finder_;
   Companions companions_;
+  bool allows_evened_ = false;
 };
 
 // Inputs come first.
@@ -357,7 +416,7 @@ void UnifyDistinctNumbers(duckdb::Binder& binder, Operator& plan) {
   finder.Visit(*plan);
   ForEachOperator(plan, [&](Operator& op) {
     for (const Bound& call : op->expressions) {
-      if (!IsVariance(*call) || !finder.Of(InputOf(*call)).vary) continue;
+      if (!IsVariance(*call) || !finder.Of(InputOf(*call)).differ()) continue;
       auto* window = dynamic_cast<BoundWindowExpression*>(call.get());
       if (!(window ? window->distinct : call->Cast<duckdb::BoundAggregateExpression>().IsDistinct())) continue;
       Bound& number = (window ? window->children : call->Cast<duckdb::BoundAggregateExpression>().children)[0];
@@ -386,6 +445,7 @@ void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   std::vector<duckdb::LogicalOperator*> operators;
   ForEachOperator(plan, [&](Operator& op) { operators.push_back(op.get()); });
   Follower follower(binder, plan);
+  follower.AllowEvenedPlaces(ExpressionsOf(plan));
   for (duckdb::LogicalOperator* op : operators) {
     // Companions may be appended meanwhile.
     for (size_t i = op->expressions.size(); i-- > 0;) {
@@ -410,6 +470,14 @@ Bound PlacesToStore(duckdb::Binder& binder, Operator& plan, const Expression& nu
   follower.Finish();
   plan->ResolveOperatorTypes();
   return places;
+}
+
+Bound PlacesOfConstantArray(duckdb::ClientContext& connection, const Expression& array) try {
+  Operator no_plan = duckdb::make_uniq<duckdb::LogicalDummyScan>(0);
+  return Follower(*duckdb::Binder::CreateBinder(connection), no_plan).PlacesOfElements(array);
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kNotSupported) throw;
+  return nullptr;
 }
 
 }  // namespace varve::sql::dialect

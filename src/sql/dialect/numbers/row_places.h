@@ -15,4 +15,8 @@ duckdb::unique_ptr<duckdb::Expression> PlacesToStore(duckdb::Binder& binder,
                                                      duckdb::unique_ptr<duckdb::LogicalOperator>& plan,
                                                      const duckdb::Expression& number);
 
+// A list with those of each of its numbers. Null if they cannot be followed.
+duckdb::unique_ptr<duckdb::Expression> PlacesOfConstantArray(duckdb::ClientContext& connection,
+                                                             const duckdb::Expression& array);
+
 }  // namespace varve::sql::dialect
