@@ -228,7 +228,8 @@ class Checker:
         spoilt = [event["spoilt"] for event in self.of["damage"] if "spoilt" in event]
         for event in self.of["backup"]:
             if "error" in event:
-                if not (self.met_fault(event["sent"], event["received"]) or any(k in event["error"] for k in spoilt)):
+                is_excused = self.met_fault(event["sent"], event["received"]) and "damaged" not in event["error"]
+                if not (is_excused or any(key in event["error"] for key in spoilt)):
                     yield "available", brief(event)
             elif event["saved"] < self.newest_seen.below(event["sent"]):
                 yield "backups", f"it lacks an acknowledged write: {brief(event)}"
