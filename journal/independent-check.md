@@ -359,5 +359,13 @@ On two to six cores of a busy machine. Writes include repeats.
 | The same | The fault harness, seed 151, `--chosen`, 12,408 operations | 24 | | | 0 |
 | The same, with the counters | The short run, on four cores | 11 | | | 0 |
 | The same | The short run, on two cores | 9 | | | **1** `exact`: [1560](bugs/1560-later-policy-with-older-subquery.md) |
+| c94556ea, with that fix | Aimed, seed 152, 120 s; 209 loads of new objects, 106 exports | 96 | 4,793 | 1,627 | 0 |
+| The same | Seed 152, 300 s, backups | 58 | 15,521 | 2,219 | 0 |
+| 3f9a0b10 | Seed 153, 300 s, backups | 51 | 17,501 | 2,390 | 0 |
 
 Three earlier short runs were not judged: the new watcher ended on an address that a fault had damaged.
+
+In seed 153, 23 workers got a handover, 23 sent standbys, 26 kept spares and 54 warmed by notes. Before that run, any disruptive
+fault could excuse a backup that found a damaged file. Now only a spoilt mask does.
+
+On 3f9a0b10, all 22 scripts of the bugs that were known in 0.2.0 found them fixed.

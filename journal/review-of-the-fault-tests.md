@@ -129,4 +129,5 @@ No seed, limit or timing changed, and no minimum fell. Old clients keep their na
 | Simulated workers take several units at a step (c5e79bef) | As strict: they follow the product, and no check changed |
 | `OutputIsNotPassedOnForEver` waits ten times as long | No fault test, and as exact about the product's new limits of 1 and 10 s. A lost worker can now lose that much finished work |
 | Tests of overload, admission and pacing | Only additions, but for one: a shape now stays light until its second failure, as the product intends |
+| `LostHolder` (430d5390) | Stricter: the old case only shares its set-up with a new one |
 | The simulator lets a commit wait 2 minutes (8f6fac3a) | Wider, with the documented limit (bug 408). It holds only while the store gives slow answers; otherwise 10 s stands |
