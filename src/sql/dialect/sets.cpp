@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
+#include "sql/dialect/walk.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -194,6 +195,61 @@ void UnnestInFrom(const Rules& rules, Table& table) {
   }
 }
 
+// The aliases of the functions in it whose one column has another name.
+void FindRenamedValues(duckdb::TableRef& table, std::vector<std::string>& aliases) {
+  if (auto* join = dynamic_cast<duckdb::JoinRef*>(&table)) {
+    FindRenamedValues(*join->left, aliases);
+    return FindRenamedValues(*join->right, aliases);
+  }
+  if (table.column_name_alias.size() != 1 || table.column_name_alias[0] == table.alias) return;
+  const auto* subquery = dynamic_cast<duckdb::SubqueryRef*>(&table);
+  const auto* select = subquery ? dynamic_cast<duckdb::SelectNode*>(subquery->subquery->node.get()) : nullptr;
+  const auto* function = dynamic_cast<duckdb::TableFunctionRef*>(&table);
+  if (function ? AsCall(function->function, {"unnest"}) != nullptr : select && select->from_table->alias == kValue)
+    aliases.push_back(table.alias);
+}
+
+// The alias of a function with one column stands for its value, and not for a row.
+void MarkRowsOfFunctions(duckdb::QueryNode& query) {
+  auto* select = dynamic_cast<duckdb::SelectNode*>(&query);
+  if (select == nullptr || !select->from_table) return;
+  std::vector<std::string> aliases;
+  FindRenamedValues(*select->from_table, aliases);
+  for (const std::string& alias : aliases) {
+    const auto names_it = [&](const Syntax& part) {
+      const auto* name = dynamic_cast<duckdb::ColumnRefExpression*>(part.get());
+      return name && !name->IsQualified() && name->GetColumnName() == alias;
+    };
+    // ORDER BY and GROUP BY find a result's column first.
+    std::vector<const duckdb::ParsedExpression*> of_result;
+    if (std::ranges::any_of(select->select_list, [&](const Syntax& one) { return one->alias == alias; })) {
+      duckdb::ParsedExpressionIterator::EnumerateQueryNodeModifiers(
+          query, [&](Syntax& key) { of_result.push_back(key.get()); });
+      for (const Syntax& key : select->groups.group_expressions) of_result.push_back(key.get());
+    }
+    for (Syntax& column : select->select_list) {
+      if (names_it(column) && !column->HasAlias()) column->SetAlias(alias);
+    }
+    Walk{.expression = [&](Syntax& part) {
+      if (!names_it(part) || std::ranges::contains(of_result, part.get())) return;
+      std::string name = std::exchange(part->alias, {});
+      part = MakeCall("pg_value_of_function", std::move(part));
+      part->alias = std::move(name);
+    }}.Over(query);
+  }
+}
+
+// Only the binder knows whether a column has that name, and so goes first.
+Bound ResolveValueOfFunction(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  const LogicalType& type = arguments[0]->return_type;
+  const bool is_row = type.id() == duckdb::LogicalTypeId::STRUCT && duckdb::StructType::GetChildCount(type) == 1 &&
+                      arguments[0]->GetExpressionClass() != ExpressionClass::BOUND_COLUMN_REF;
+  if (!is_row) return std::move(arguments[0]);
+  Bound field = BindConstant(duckdb::Value(duckdb::StructType::GetChildName(type, 0)));
+  return BindCall(connection, "struct_extract", std::move(arguments[0]), std::move(field));
+}
+
 void NameColumnsOfValues(Table& table) {
   auto* rows = dynamic_cast<duckdb::ExpressionListRef*>(table.get());
   if (rows == nullptr) return;
@@ -215,6 +271,8 @@ void AllowNoColumnsInExists(Syntax& expression) {
 void AddSets(Rules& rules) {
   rules.OnQuery([&rules](duckdb::QueryNode& query) { UnnestInSelectList(rules, query); });
   rules.OnTable([&rules](Table& table) { UnnestInFrom(rules, table); });
+  rules.OnQuery(MarkRowsOfFunctions);
+  rules.Add("pg_value_of_function", ResolveValueOfFunction);
   rules.OnTable(NameColumnsOfValues);
   rules.OnExpression(AllowNoColumnsInExists);
   rules.Add("pg_no_columns", [](duckdb::ClientContext&, Arguments&) -> Bound {

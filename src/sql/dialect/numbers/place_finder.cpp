@@ -168,7 +168,7 @@ PlaceFinder::Facts PlaceFinder::OfScan(duckdb::LogicalGet& scan) const {
     if (column) all.back() = InTable(all.back());
     if (const int places = given.are_shown() ? 0 : AllPlacesIn(type); places > 0) {
       (given.vary && places > kHarmlessPlaces ? all.back().vary : all.back().are_lost) = true;
-      all.back().are_evened = given.are_evened;
+      all.back().are_evened = given.are_evened || (given.vary && !all.back().vary);
     }
   }
   return all;
