@@ -124,6 +124,7 @@ struct Client::State final : OwnLoop, Driver {
   Node& node() override { return follower; }
   void AfterInput() override {
     cut_off = follower.IsOutOfReach();
+    store_full = follower.is_store_full();
     awaits_slow_store = follower.AwaitsSlowStore();
   }
   void OnFailure(const Error& error) override { failure.Cancel(error); }
@@ -207,6 +208,7 @@ struct Client::State final : OwnLoop, Driver {
   Follower follower;
   std::vector<std::unique_ptr<net::Peer>> peers;
   std::atomic<bool> cut_off = false;
+  std::atomic<bool> store_full = false;
   std::atomic<bool> awaits_slow_store = false;
   Cancellation failure;  // Why the follower stopped, for other threads.
 };
@@ -273,6 +275,8 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
 std::unique_ptr<Upload> Client::BeginUpload() { return std::make_unique<LeasedUpload>(*state_); }
 
 bool Client::IsCutOff() const { return state_->cut_off; }
+
+bool Client::IsStoreFull() const { return state_->store_full; }
 
 catalog::Catalog Client::CopyCatalog() const { return state_->registry.Copy(); }
 

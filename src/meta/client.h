@@ -63,6 +63,9 @@ class Client {
   // better.
   bool IsCutOff() const;
 
+  // If so, the room that is left is the log's alone.
+  bool IsStoreFull() const;
+
   // As far as this process has applied the log, which a majority has.
   catalog::Catalog CopyCatalog() const;
 

@@ -60,6 +60,7 @@ class Follower final : public Node {
   bool IsCutOff() const { return silence_.IsCutOff(); }
   bool IsOutOfReach() const { return silence_.IsOutOfReach(); }
   bool AwaitsSlowStore() const;
+  bool is_store_full() const { return is_store_full_; }
 
  private:
   struct WaitingRead {

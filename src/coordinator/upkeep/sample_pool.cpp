@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "meta/format.h"
 #include "store/database_id.h"
 
@@ -9,6 +11,9 @@ namespace varve::coordinator {
 namespace {
 
 constexpr std::string_view kPrefix = "meta/samples/";
+// A measure holds its query's constants, which may be of any length.
+constexpr size_t kMostBytesOfSample = 32 << 10;
+constexpr size_t kMostBytesOfPool = 16 << 20;
 constexpr uint64_t kUsualNews = 250;
 // Slow queries give few samples, and need a choice the most. So fewer will do once they have taken this long in all.
 constexpr Duration kLongestWait = 30s;
@@ -27,7 +32,18 @@ std::string Encoded(const Sample& sample) {
   stored.set_rows(sample.scan.rows);
   stored.set_weight(sample.weight);
   if (sample.summary) *stored.mutable_summary() = *sample.summary;
+  if (stored.ByteSizeLong() > kMostBytesOfSample) stored.clear_summary();
   return stored.SerializeAsString();
+}
+
+void DropOldest(pb::PooledSamples& pooled) {
+  int kept = 0;
+  for (size_t bytes = 0; const std::string& sample : pooled.samples() | std::views::reverse) {
+    bytes += sample.size();
+    if (kept == SamplePool::kKeptSamples || bytes > kMostBytesOfPool) break;
+    ++kept;
+  }
+  pooled.mutable_samples()->DeleteSubrange(0, pooled.samples_size() - kept);
 }
 
 Sample Decoded(const pb::Sample& stored) {
@@ -42,7 +58,10 @@ Sample Decoded(const pb::Sample& stored) {
 }  // namespace
 
 pb::PooledSamples SamplePool::Read(catalog::TableId table) const {
-  const std::optional<std::string> bytes = store_.Get(meta::NumberedKey(kPrefix, table));
+  const std::string key = meta::NumberedKey(kPrefix, table);
+  // Whatever has taken its place need not fit in memory.
+  const auto may_be_pool = [](const store::ObjectInfo& object) { return object.bytes <= 2 * kMostBytesOfPool; };
+  const auto bytes = std::ranges::all_of(store_.List(key, "", 1), may_be_pool) ? store_.Get(key) : std::nullopt;
   try {
     const meta::pb::Part part = bytes ? meta::DecodePart(*bytes) : meta::pb::Part();
     if (pb::PooledSamples pooled; part.blobs_size() == 1 && pooled.ParseFromString(part.blobs(0))) return pooled;
@@ -55,7 +74,7 @@ pb::PooledSamples SamplePool::Read(catalog::TableId table) const {
 pb::PooledSamples SamplePool::Add(catalog::TableId table, const Addition& addition) const {
   pb::PooledSamples pooled = Read(table);
   for (const Sample& sample : addition.samples) pooled.add_samples(Encoded(sample));
-  pooled.mutable_samples()->DeleteSubrange(0, std::max(0, pooled.samples_size() - kKeptSamples));
+  DropOldest(pooled);
   pooled.set_total(pooled.total() + addition.samples.size());
   pooled.set_waited_us(pooled.waited_us() + addition.waited.count());
   if (addition.is_of_owner) pooled.set_total_seen_by_owner(pooled.total());
@@ -63,7 +82,7 @@ pb::PooledSamples SamplePool::Add(catalog::TableId table, const Addition& additi
   if (pooled.created_at_us() == 0) pooled.set_created_at_us(pooled.written_at_us());
   const std::string bytes = meta::EncodePart(std::array{catalog::MakeBlob(pooled.SerializeAsString())});
   // A store that was emptied for a restore must stay so.
-  if (store::HasDatabaseId(store_)) store_.Put(meta::NumberedKey(kPrefix, table), bytes);
+  if (!meta_.IsStoreFull() && store::HasDatabaseId(store_)) store_.Put(meta::NumberedKey(kPrefix, table), bytes);
   return pooled;
 }
 

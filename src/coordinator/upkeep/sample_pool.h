@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "coordinator/upkeep/sample.h"
 #include "coordinator/upkeep/sample.pb.h"
+#include "meta/client.h"
 #include "store/object_store.h"
 
 namespace varve::coordinator {
@@ -24,9 +25,9 @@ class SamplePool {
     bool is_of_owner = false;
   };
 
-  explicit SamplePool(store::ObjectStore& store) : store_(store) {}
+  SamplePool(store::ObjectStore& store, const meta::Client& meta) : store_(store), meta_(meta) {}
 
-  // Gives what it has stored.
+  // Gives the whole pool. A full store gets nothing, or DROP would find no room.
   pb::PooledSamples Add(catalog::TableId table, const Addition& addition) const;
   // When a sample was last added, or else when this was first asked.
   Timestamp LastRead(catalog::TableId table) const;
@@ -37,6 +38,7 @@ class SamplePool {
   pb::PooledSamples Read(catalog::TableId table) const;
 
   store::ObjectStore& store_;
+  const meta::Client& meta_;
 };
 
 // Whether enough samples for a choice have come since the pool had that total.

@@ -7,6 +7,7 @@
 #include "base/cancel_scope.h"
 #include "catalog/access/rights.h"
 #include "catalog/names.h"
+#include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
 #include "coordinator/upkeep/builder.h"
 
@@ -25,6 +26,7 @@ constexpr uint64_t kEnoughSamples = 2 * uint64_t{SamplePool::kKeptSamples};
 constexpr int kPoolingsForEachLife = 8;
 constexpr Duration kShortestPoolingPause = 500ms;
 constexpr Duration kLongestPoolingPause = 1min;
+constexpr Duration kSweepPeriod = 5s;
 constexpr Duration kAbandonedAfter = 7 * 24h;
 constexpr Duration kAbandonmentCheckPeriod = 1h;
 
@@ -71,11 +73,12 @@ void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter>
 }
 
 void Traffic::Work(const std::stop_token& stop) {
+  Instant next_sweep;
   for (Instant next_sample; !stop.stop_requested();) {
     std::unique_lock lock(mutex_);
     has_offer_.wait_until(lock, stop, next_sample, [] { return false; });
     const auto [due, table] = NextPooling();
-    has_offer_.wait_until(lock, stop, due, [&] { return offered_.has_value(); });
+    has_offer_.wait_until(lock, stop, std::min(due, next_sweep), [&] { return offered_.has_value(); });
     std::optional<Offered> offered = std::exchange(offered_, std::nullopt);
     if (offered) {
       offered->spending.runs = std::exchange(work_since_sample_, 0) / offered->work;
@@ -91,7 +94,13 @@ void Traffic::Work(const std::stop_token& stop) {
       Attempt("study a query", [&] { pause = Study(*std::move(offered), cancel) ? kFirstPauseForEachWork : pause; });
       next_sample = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
     }
-    if (table != 0 && Now() >= due) Attempt("pool samples", [&] { Pool(table, *cancel); });
+    if (table != 0 && Now() >= due) Attempt("pool samples", [&] { Pool(table); });
+    if (Now() < next_sweep) continue;
+    next_sweep = Now() + kLongestPoolingPause;
+    Attempt("sweep samples", [&] {
+      Sweep(*cancel);
+      next_sweep = Now() + kSweepPeriod;
+    });
   }
 }
 
@@ -135,7 +144,7 @@ std::pair<Instant, catalog::TableId> Traffic::NextPooling() const {
   return next;
 }
 
-void Traffic::Pool(catalog::TableId table, const Cancellation& cancel) {
+void Traffic::Pool(catalog::TableId table) {
   std::unique_lock lock(mutex_);
   OfTable& seen = tables_.at(table);
   Duration waited{};
@@ -157,16 +166,25 @@ void Traffic::Pool(catalog::TableId table, const Cancellation& cancel) {
   // The owner sorts and builds, so it should choose too. But it may have no clients.
   if (HasNewsSince(pooled, seen.total_at_choice) && (is_owner || HasNewsSince(pooled, pooled.total_seen_by_owner())))
     seen.news = std::move(pooled);
-  lock.unlock();
-  if (std::exchange(seen.has_pooled, true)) return;
+}
+
+void Traffic::Sweep(const Cancellation& cancel) {
+  if (tables_.empty()) return;
+  const auto is_settled = [catalog = services_.meta.CopyCatalog()](const auto& entry) {
+    const auto* history = catalog.state().tables.Find(entry.first);
+    return !entry.second.is_new && history && history->At(catalog.version());
+  };
+  if (std::ranges::all_of(tables_, is_settled)) return;
+  std::set<catalog::TableId> live;
   pool_.KeepOnly([&] {
     const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
-    auto live = snapshot->ListTables(snapshot->version()) | std::views::transform(&catalog::TableDefinition::id) |
-                std::ranges::to<std::set>();
-    const std::lock_guard again(mutex_);
-    std::erase_if(tables_, [&](const auto& entry) { return !live.contains(entry.first); });
+    live = snapshot->ListTables(snapshot->version()) | std::views::transform(&catalog::TableDefinition::id) |
+           std::ranges::to<std::set>();
     return live;
   });
+  const std::lock_guard lock(mutex_);
+  std::erase_if(tables_, [&](const auto& entry) { return !live.contains(entry.first); });
+  for (OfTable& seen : tables_ | std::views::values) seen.is_new = false;
 }
 
 double Traffic::ThreadsWantedBy(catalog::TableId table) {

@@ -18,7 +18,7 @@ namespace varve::coordinator {
 // those of the other coordinators in the store. Thread-safe.
 class Traffic {
  public:
-  Traffic(const Services& services, store::ObjectStore& store) : services_(services), pool_(store) {}
+  Traffic(const Services& services, store::ObjectStore& store) : services_(services), pool_(store, services.meta) {}
 
   void Start();
   void Stop() { thread_ = {}; }
@@ -53,7 +53,7 @@ class Traffic {
     std::vector<Sample> unpooled;
     Instant first_sampled = Now();
     Instant next_pooling;
-    bool has_pooled = false;
+    bool is_new = true;
     bool has_enough = false;
     uint64_t total_at_choice = 0;
     std::optional<pb::PooledSamples> news;
@@ -65,7 +65,9 @@ class Traffic {
   bool Study(Offered offered, const std::shared_ptr<Cancellation>& cancel);
   // The table whose samples are due first, and when. The caller holds the lock.
   std::pair<Instant, catalog::TableId> NextPooling() const;
-  void Pool(catalog::TableId table, const Cancellation& cancel);
+  void Pool(catalog::TableId table);
+  // Deletes the samples of dropped tables, if one of its own tables is new or gone.
+  void Sweep(const Cancellation& cancel);
 
   const Services& services_;
   const SamplePool pool_;
