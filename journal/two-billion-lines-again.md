@@ -11,7 +11,7 @@ show. The smallest cluster that can is the first run's: eight workers of 4 cores
 coordinators, eight hosts for the store, and a client.
 
 Each figure is from one run, on virtual machines whose network is slow and uses their own cores: about a quarter of a busy worker's.
-Workers had 10 GB of memory and 15 GB of cache, or 19 from the third row of the next table on.
+Workers had 10 GB of memory and 15 GB of cache, or 19 once the changes below were in.
 
 ## What was wrong
 
@@ -52,3 +52,38 @@ days instead. Parts now end with periods. They may also have more cells, since a
 | By product and day | 481 | 155 |
 
 Building the summaries again took 558 s on 80 cores with cold caches. The first build took about as long with the sorted copy.
+
+## The answer
+
+**It does not hold.** Without writes, 250 a second held and 300 just missed. With them, no rate that we tried did. So 20 billion lines were not made.
+All rows but the first three are of ceb4aefe. "Events" are a destroyed host after about 115 s, and growth to 12 workers from 160 s.
+
+| Run | Seconds | Asked | Served | Refused | Tiles' worst p99, s | Analysts' p99, s | Worker, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Writes, before these changes | 130 | 150 | 149 | 560 | 140 | 150 | 124 |
+| Writes, the first batch | 110 | 200 | 203 | 0 | 5.7 | 30 | 89 |
+| Writes, the second | 110 | 200 | 203 | 22 | 7.5 | 23 | 86 |
+| No writes | 60 | 250 | 246 | 0 | 0.56 | 8.8 | 53 |
+| No writes | 60 | 300 | 300 | 0 | 1.02 | 10.4 | 51 |
+| Writes | 130 | 70 | 69 | 0 | 3.1 | 5.6 | 171 |
+| Writes | 130 | 100 | 101 | 0 | 1.3 | 6.0 | 111 |
+| Writes and events | 270 | 100 | 99 | 0 | 3.5 | 13 | 140 |
+| Writes and events | 270 | 300 | 245 | 15,164 | 38 | 62 | 81 |
+
+The later rows include that day's other changes to scheduling. All answers were fresh, and the 56 that were computed anew agreed. Only one of those
+was the chain's, since the checker must make the rows. Every write committed, but for one change of a dimension in the first row.
+
+Two early runs without writes are left out. One began with empty caches and served 97 of 100 a second. The other served 193 of 200, and 89 queries
+failed on the plan that joined right after the first merge.
+
+## What is left, worst first
+
+- **A moved product.** It outdates about 500 parts every two minutes. Each coordinator probes all parts, the chain's tiles by class then cost 400 ms
+  and not 80, and upkeep refreshed one or two parts a second, so it never caught up. Writes so cost about 6 cores at any rate. Rewriting parts is the
+  wrong design here: a part would need a small file of corrections for its moved members.
+- **Ad hoc queries** take 2 to 3 CPU-seconds each, or 7 cores at 300 a second. A median, or a group for each customer, shuffles over 1 GB.
+- **A lost host** takes an eighth of the cores and the cache. Its successor, and later the newcomers, pulled only about 25 MB/s in their first minute, while the store was
+  nearly idle. Growing took 119 s at both rates. The cause was not traced.
+- **Each merge of small files** has its values sought anew. With a correction among them that takes 2 CPU-seconds, and distinct counts wait.
+- After a restart of all workers with their disks, queries were refused for 20 to 40 s.
+- The last change, which spares a second probe for a widely sold member, was not measured by itself.
