@@ -362,6 +362,9 @@ On two to six cores of a busy machine. Writes include repeats.
 | c94556ea, with that fix | Aimed, seed 152, 120 s; 209 loads of new objects, 106 exports | 96 | 4,793 | 1,627 | 0 |
 | The same | Seed 152, 300 s, backups | 58 | 15,521 | 2,219 | 0 |
 | 3f9a0b10 | Seed 153, 300 s, backups | 51 | 17,501 | 2,390 | 0 |
+| 63172823, after the last fix | Seed 154, 300 s, backups | 50 | 12,227 | 1,926 | 0 |
+| The same | Aimed, seed 155, 120 s | 94 | 3,513 | 1,343 | 0 |
+| The same | The fault harness, seed 155, `--chosen`, 8,758 operations | 24 | | | 0 |
 
 Three earlier short runs were not judged: the new watcher ended on an address that a fault had damaged.
 

@@ -78,15 +78,24 @@ def median_ms(run: Callable[[str], Rows], query: str, repeats: int) -> float:
     return statistics.median(times)
 
 
+def with_floats_of(theirs: Rows, ours: Rows) -> Rows:
+    """DuckDB's averages and quotients are floats, where Varve's are exact."""
+    floats = {place for row in theirs for place, value in enumerate(row) if isinstance(value, float)}
+    return [
+        [float(value) if place in floats and value is not None else value for place, value in enumerate(row)]
+        for row in ours
+    ]
+
+
 def compare(options: argparse.Namespace, cluster: Cluster, engines: dict[str, Callable[[str], Rows]]) -> None:
     numbers = options.queries or sorted(int(file.stem) for file in (tpc.DATA / options.suite).glob("*.sql"))
     print(f"| Query | {' | '.join(engines)} | Varve's CPU | Coordinator's |\n|---|{'--:|' * (len(engines) + 2)}")
     totals = [0.0] * (len(engines) + 2)
     for number in numbers:
         query = tpc.query(options.suite, number)
-        answer, *expected = (tpc.in_any_order(run(query)) for run in engines.values())
+        answer, *expected = (run(query) for run in engines.values())
         for rows in expected:
-            tpc.assert_same_rows(answer, rows)
+            tpc.assert_same_rows(tpc.in_any_order(with_floats_of(rows, answer)), tpc.in_any_order(rows))
         if options.repeats == 0:
             print(f"| {number} | agrees |")
             continue

@@ -223,3 +223,10 @@ def test_policies(both, cluster, condition):
         assert_same((both[0], ada))
     both[0].execute("RESET ROLE")
     assert_same(both)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1652: a computed column pads its numbers")
+def test_a_computed_column_with_few_places_keeps_them_too(both):
+    run(both, "CREATE TABLE u AS SELECT sum(x::numeric(12, 2)) AS x FROM t", "UPDATE u SET x = 100000000000000000")
+    expected, got = (db.execute("SELECT x / 3 FROM u").fetchall() for db in both)
+    assert got == expected
