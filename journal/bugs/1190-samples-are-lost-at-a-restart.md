@@ -11,3 +11,5 @@
   every build.
 - **Not explained:** with the fix, a second such run reached the four counts, but made no rename and left 9 uncollected files at
   its end. Its sort, which gave way to the machine's other work, failed only during the closing audit, so they may be that sort's.
+- **Still slow under ThreadSanitizer.** `chosen-3` passed on 3183ee45. On 26990ada, beside other tests, it chose an order, but no query read a chosen
+  summary or copy, so it failed, without a breach. The cause was not traced.
