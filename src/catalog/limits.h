@@ -7,8 +7,9 @@
 
 namespace varve::catalog {
 
-// Of the writes that this release logs. Those of 0.1.0 have 0, and only builds between the releases logged 1 or 2.
-inline constexpr uint32_t kRules = 3;
+// Of the writes that this release logs. Those of 0.1.0 have 0, and those of 0.2.0 and 0.3.0 have 3. Only builds between
+// the releases logged 1 or 2.
+inline constexpr uint32_t kRules = 4;
 
 // Each changed definition is kept whole while its version is.
 inline constexpr uint64_t kMaxDefinitionBytes = uint64_t{512} << 20;
@@ -30,6 +31,7 @@ inline constexpr size_t kMaxRequestIdBytes = 255;
 inline constexpr size_t kMaxRequestIds = 5'000'000;
 // Of all requests together. Past half of it, no more milestones are kept.
 inline constexpr uint64_t kMaxRequestTraceBytes = uint64_t{256} << 20;
+inline constexpr uint64_t kMaxLaterMilestoneBytes = uint64_t{32} << 20;
 inline constexpr Duration kRequestIdLifetime = std::chrono::days(7);
 
 // sys.history covers the longest retention of any table, but at least this many versions and at most this many rows.

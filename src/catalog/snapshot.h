@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -20,6 +21,18 @@ struct TableName {
   std::string name;
 };
 
+// Where a column was first made, which names it through all that continues it. See tables/column_origins.h.
+struct ColumnOrigin {
+  auto operator<=>(const ColumnOrigin&) const = default;
+
+  TableId table = 0;
+  Version epoch = 0;
+  ColumnId column = 0;
+};
+using InheritedColumns = std::map<ColumnId, ColumnOrigin>;
+// By user and column, which is 0 for the whole table.
+using NewGrants = std::map<std::pair<std::string, ColumnId>, pb::Grant>;
+
 struct TableDefinition {
   TableId id = 0;  // 0 for a table that an open transaction created.
   TableName name;
@@ -30,6 +43,9 @@ struct TableDefinition {
   ColumnId last_column_id = 0;  // Dropped columns count.
   Version columns_changed = 0;  // 0 if they are as the table was created.
   Version epoch = 0;            // The RESTORE that brought these column IDs from another table, or 0.
+  std::shared_ptr<const InheritedColumns> inherited;  // Null if every column was made here.
+  // Only as an open transaction sees a table that it has created, since no grant of a user can name that yet.
+  std::shared_ptr<const NewGrants> new_grants;
 };
 
 // Without the schema if that is the default one.
@@ -43,13 +59,32 @@ struct DatedDefinition {
   Version last = 0;  // The last version that had it.
 };
 
+// A source of a policy, by what no rename changes. With table 0, it is unknown.
+struct IdentifiedSource {
+  TableId table = 0;
+  std::vector<ColumnOrigin> columns;
+};
+
+// What a dropped table leaves to govern its past and that of the tables which it replaced.
+struct Remains {
+  std::shared_ptr<const TableDefinition> definition;  // The last that was committed.
+  std::vector<IdentifiedSource> sources;              // As TiedSourcesOf lists them.
+};
+
 // What has become of a table or view.
 struct Fate {
   TableName name;  // That it has, or had when it was dropped.
   Version dropped = kNever;
-  TableId heir = 0;            // Replaced it or brought it back.
-  bool heir_is_guess = false;  // Earlier releases noted none.
-  bool name_reused = false;    // It has no heir, and a table has since been made under its name.
+  TableId heir = 0;                        // Replaced it or brought it back.
+  bool heir_is_guess = false;              // Earlier releases noted none.
+  bool name_reused = false;                // It has no heir, and a table has since been made under its name.
+  std::shared_ptr<const Remains> remains;  // Null if it is not dropped, or an earlier release has collected it.
+  // If it is dropped: for each name that it has had, the last other table to take that place, by a rename or in the
+  // commit that freed the name.
+  std::vector<TableId> successors;
+  // If it is not: since when it exists, and since when its name has only passed from one holder straight to the next.
+  Version created = 0;
+  Version name_held_since = 0;
 };
 
 struct LiveFile {
@@ -65,8 +100,10 @@ struct FileCount {
 };
 
 struct TableFiles;
+class EarlierTables;
 class ObjectRecord;
 class OldViewSources;
+class PolicyUse;
 class Users;
 
 // One table at one version. Immutable and thread-safe. Its files exist while the snapshot that gave it is held.
@@ -79,7 +116,8 @@ class Table {
   virtual std::optional<Version> last_change() const = 0;
   virtual uint64_t row_count() const = 0;
   virtual uint64_t file_count() const = 0;
-  // Encloses every live value, perhaps loosely. Its null_count is 0 only if there is no NULL.
+  // Encloses every live value, perhaps loosely. Its null_count is 0 only if there is no NULL. It says nothing of a
+  // table that has a row rule.
   virtual pb::ColumnStats Summarize(ColumnId column) const = 0;
   // The files that may hold a matching row, oldest first.
   virtual std::vector<LiveFile> Prune(const Predicate& predicate) const = 0;
@@ -128,7 +166,8 @@ struct HistoryEntry {
 struct KnownRequest {
   Version version = 0;
   std::string digest;
-  std::shared_ptr<const pb::RequestTrace> trace;  // Never null.
+  std::shared_ptr<const pb::RequestTrace> trace;             // Never null.
+  std::shared_ptr<const std::string_view> later_milestones;  // As in pb::Write, or null.
 };
 
 // Not a version, but what a transaction with changes of its own reads at. A version always means committed state.
@@ -169,8 +208,12 @@ class Snapshot {
   virtual std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) = 0;
   // May be null.
   virtual std::shared_ptr<const OldViewSources> old_view_sources() = 0;
+  // The one whose reads this only records. Null for any other kind.
+  virtual std::shared_ptr<Snapshot> behind() const { return nullptr; }
   // From now on it refuses what its user may no longer read in `newer`.
   virtual void HeedRevocations(Snapshot& /*newer*/) {}
+  // Null for the snapshots of the built-in administrator and of the system, whom no policy binds.
+  virtual std::shared_ptr<PolicyUse> policy_use() { return nullptr; }
   // From now on it also keeps what a rewrite of its files needs to undo later compactions.
   virtual void ExpectRewrites() {}
   // Its statement will look up no further table, so it need not keep them all for much longer.
@@ -184,7 +227,14 @@ class Snapshot {
   virtual std::optional<Version> FindLoad(TableId /*table*/, uint64_t /*fingerprint*/) { return std::nullopt; }
   // Which of the store's objects the table has had by now(). Null for none.
   virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& /*table*/) { return nullptr; }
+  // By now(). Null only in a snapshot that no write is drafted on.
+  virtual std::shared_ptr<const EarlierTables> earlier_tables() { return nullptr; }
 };
+
+inline std::shared_ptr<Snapshot> Unrecorded(std::shared_ptr<Snapshot> snapshot) {
+  while (auto behind = snapshot->behind()) snapshot = std::move(behind);
+  return snapshot;
+}
 
 // What a transaction sees: `base` with the operations of `write` applied, at now(). Reads of versions are
 // unchanged. Throws what committing `write` on top of `base` would.

@@ -33,10 +33,13 @@ Amount AboveZero(Amount amount) {
   return amount;
 }
 
-void AddDuration(CLI::App& command, const std::string& flag, Duration& duration, const std::string& help) {
-  AddParsed(command, flag, help, [&duration](const std::string& text) { duration = AboveZero(ParseDuration(text)); })
-      ->type_name("DURATION")
-      ->default_str(FormatDuration(duration));
+void AddDuration(CLI::App& command, const std::string& flag, Duration& duration, const std::string& help,
+                 void (*check)(Duration) = nullptr) {
+  const auto take = [&duration, check](const std::string& text) {
+    duration = AboveZero(ParseDuration(text));
+    if (check != nullptr) check(duration);
+  };
+  AddParsed(command, flag, help, take)->type_name("DURATION")->default_str(FormatDuration(duration));
 }
 
 void AddBytes(CLI::App& command, const std::string& flag, uint64_t& bytes, const std::string& help) {
@@ -143,7 +146,7 @@ CLI::App* AddMetaTuning(CLI::App& command, meta::ServiceOptions& options) {
   AddDuration(*group, "--gc-interval", options.gc_interval, "The time between rounds of garbage collection");
   AddDuration(*group, "--lease-timeout", options.lease_timeout, "How long a silent coordinator keeps its pins");
   AddDuration(*group, "--read-lease", options.read_lease,
-              "How long reads go on without the store, and a take-over may wait");
+              "How long reads go on without the store, and a take-over may wait", meta::CheckReadLease);
   return group;
 }
 

@@ -7,6 +7,7 @@
 #include <future>
 #include <regex>
 
+#include "base/crash_log.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/memory/keeper.h"
@@ -29,6 +30,7 @@ class NodeProcess {
   explicit NodeProcess(const ProcessOptions& options)
       : dir_(fs::absolute(options.dir)), lock_(LockPath(options)), monitor_(options.monitor) {
     StartLog(dir_ / "node.log", !options.quiet);
+    StartCrashLog(dir_ / "crashes.log");
     spdlog::info("Varve {} starts, pid {}", VARVE_VERSION, getpid());
   }
 

@@ -11,6 +11,7 @@ struct HostResources {
   size_t cpus = 1;
   uint64_t memory_bytes = 0;
   uint64_t free_disk_bytes = 0;
+  uint64_t own_disk_bytes = 0;  // That the node's folder takes already.
 };
 
 HostResources MeasureHost(const std::filesystem::path& dir);

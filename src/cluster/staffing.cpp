@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "base/hash.h"
 
@@ -102,6 +103,13 @@ Workers AssignWorkers(const placement::Roster& roster, const Member& host) {
     if (next.has_room()) next.Take(worker, warehouse);
   }
   return std::ranges::find(hosts, &host, &Host::member)->workers;
+}
+
+bool HasRoomElsewhere(const placement::Roster& roster, const Member& host) {
+  return std::ranges::any_of(roster.members, [&](const Member& other) {
+    return other.role() == Member::HOST && other.name() != host.name() &&
+           std::cmp_less(other.claimed_workers_size(), other.worker_slots());
+  });
 }
 
 }  // namespace varve::cluster

@@ -24,4 +24,7 @@ Workers WantedWorkers(const std::vector<catalog::pb::Warehouse>& warehouses);
 // roster reach the same result.
 Workers AssignWorkers(const placement::Roster& roster, const placement::pb::Member& host);
 
+// Whether any other host has a free slot.
+bool HasRoomElsewhere(const placement::Roster& roster, const placement::pb::Member& host);
+
 }  // namespace varve::cluster

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <csignal>
 #include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "base/thread_pool.h"
@@ -27,6 +28,13 @@ constexpr std::string_view kSharersFlag = "--workers-on-host=";
 constexpr double kMostOversize = 1.25;
 // By then the roster no longer shows a worker's previous process.
 constexpr Duration kRosterLag = 2s;
+// A worker is left to another host after so many starts in vain, which take six seconds, or after so long a start.
+constexpr int kMostStartsInVain = 7;
+constexpr Duration kLongestStart = 40s;
+constexpr Duration kPauseOfOffers = 30s;
+// Time is counted in checks, so that a pause of this process is not taken for the disk's.
+constexpr Duration kStuckCheckPeriod = 1s;
+constexpr int kChecksOfStuckStep = 10;
 
 }  // namespace
 
@@ -43,6 +51,8 @@ Supervisor::Supervisor(SupervisorOptions options)
   self_.set_name(options_.name);
   self_.set_role(placement::pb::Member::HOST);
   self_.set_incarnation(WallNow().time_since_epoch().count());
+  if (!options_.alone)
+    loop_.Every(kStuckCheckPeriod, [this, without_slots = self_] { WithdrawIfStuck(without_slots); });
   self_.set_worker_slots(options_.worker_slots);
   try {
     Claim(site_.LoadWorkers());
@@ -63,14 +73,26 @@ Supervisor::~Supervisor() { loop_.Stop(); }
 
 void Supervisor::Step() {
   std::shared_ptr<const placement::Roster> roster;
+  bool was_stuck = false;
   {
     const std::lock_guard lock(mutex_);
     roster = std::move(new_roster_);
+    checks_since_step_ = 0;
+    was_stuck = std::exchange(has_withdrawn_, false);
   }
-  if (roster && (roster->settled || options_.alone)) {
-    roster_ = std::move(roster);
+  const bool is_news = roster && (roster->settled || options_.alone);
+  if (is_news) roster_ = std::move(roster);
+  // Until then, another host may be running the workers that this one had, and a namesake would displace them.
+  if (!roster_ && !options_.alone) {
+    if (was_stuck) directory_.Announce(self_);
+    return;
+  }
+  if (was_stuck) {
+    KeepOnlyClaims([this](const std::string& name) { return workers_.at(name).child != 0 || site_.IsHeld(name); });
+  } else if (is_news) {
     Follow(*roster_);
   }
+  if (!options_.alone) HandOverFailingWorkers();
 
   ReapChildren();
   std::vector<std::string> gone;
@@ -85,6 +107,11 @@ void Supervisor::Step() {
       }
     } catch (const std::exception& error) {
       spdlog::error("{}: {}", name, error.what());
+      // A disk that has failed may not even let it get as far as a start.
+      if (worker.starts == 0 && worker.child == 0) {
+        worker.starts = 1;
+        worker.first_start = Now();
+      }
     }
   }
   for (const std::string& name : gone) workers_.erase(name);
@@ -133,6 +160,52 @@ void Supervisor::StopWorkers() {
 void Supervisor::Follow(const placement::Roster& roster) {
   const Workers assigned = AssignWorkers(roster, self_);
   if (!std::ranges::equal(std::views::keys(assigned), self_.claimed_workers())) Claim(assigned);
+}
+
+void Supervisor::KeepOnlyClaims(const std::function<bool(const std::string&)>& is_kept) {
+  const auto kept = self_.claimed_workers() | std::views::filter(is_kept) | std::ranges::to<std::vector>();
+  self_.mutable_claimed_workers()->Assign(kept.begin(), kept.end());
+  if (offers_slots_at_) self_.set_worker_slots(kept.size());
+  Claim(AssignWorkers(*roster_, self_));
+}
+
+bool Supervisor::FailsToJoin(const std::string& name, Worker& worker) {
+  if (worker.starts == 0 || worker.leaving) return false;
+  if (Now() - worker.started > kRosterLag &&
+      std::ranges::contains(roster_->members, name, &placement::pb::Member::name)) {
+    worker.starts = hand_overs_ = 0;
+    return false;
+  }
+  // The patience grows, since all hosts may be slow alike, as with a slow store.
+  return worker.starts >= kMostStartsInVain || Now() - worker.first_start > kLongestStart * (1 + hand_overs_);
+}
+
+void Supervisor::HandOverFailingWorkers() {
+  if (offers_slots_at_ && Now() >= *offers_slots_at_) {
+    offers_slots_at_.reset();
+    self_.set_worker_slots(options_.worker_slots);
+    Claim(AssignWorkers(*roster_, self_));
+  }
+  std::set<std::string> failing;
+  for (auto& [name, worker] : workers_) {
+    if (FailsToJoin(name, worker)) failing.insert(name);
+  }
+  if (failing.empty() || !HasRoomElsewhere(*roster_, self_)) return;
+  for (const std::string& name : failing) {
+    spdlog::error("{} does not come up on this host, so it is left to another", name);
+    workers_.at(name).starts = 0;
+  }
+  ++hand_overs_;
+  offers_slots_at_ = Now() + kPauseOfOffers;
+  KeepOnlyClaims([&](const std::string& name) { return !failing.contains(name); });
+}
+
+// Workers that still run are left alone by the other hosts.
+void Supervisor::WithdrawIfStuck(const placement::pb::Member& without_slots) {
+  const std::lock_guard lock(mutex_);
+  if (++checks_since_step_ != kChecksOfStuckStep) return;
+  has_withdrawn_ = true;
+  directory_.Announce(without_slots);
 }
 
 void Supervisor::Claim(const Workers& claims) {
@@ -224,12 +297,17 @@ void Supervisor::KeepRunning(const std::string& name, Worker& worker) {
   if (site_.IsHeld(name)) return EndIfStray(name, worker);
   worker.kill_at.reset();
   const Duration lifetime = Now() - worker.started;
-  if (lifetime < worker.restart_delay || site_.IsBarred(name)) return;
+  if (lifetime < worker.restart_delay) return;
+  if (site_.IsBarred(name)) {
+    worker.starts = 0;
+    return;
+  }
 
   worker.restart_delay = lifetime > kHealthyLifetime
                              ? kFirstRestartDelay
                              : std::clamp(2 * worker.restart_delay, kFirstRestartDelay, kMaxRestartDelay);
   worker.started = Now();
+  if (worker.starts++ == 0) worker.first_start = worker.started;
   worker.sharers = CountSharers();
   worker.fewest_sharers = std::min(worker.fewest_sharers, worker.sharers);
   std::vector<std::string> flags = {"--name=" + name, "--warehouse=" + worker.warehouse,
@@ -241,7 +319,11 @@ void Supervisor::KeepRunning(const std::string& name, Worker& worker) {
 
 bool Supervisor::SeeOut(const std::string& name, Worker& worker) {
   if (worker.child == 0 && !site_.IsHeld(name)) {
-    site_.Erase(name);
+    try {
+      site_.Erase(name);
+    } catch (const std::exception& error) {
+      spdlog::error("cannot remove the folder of {}: {}", name, error.what());
+    }
     return true;
   }
   if (!worker.kill_at) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -57,6 +58,8 @@ class Supervisor {
     std::optional<Instant> lockless_since;
     std::optional<Instant> unlisted_since;  // Of an adopted one, until the roster has it.
     bool has_joined = false;
+    int starts = 0;  // Since the roster last had it.
+    Instant first_start{};
     Instant turn{};  // To start or to leave, in a resize.
     Instant started{};
     Duration restart_delay{};
@@ -66,6 +69,12 @@ class Supervisor {
 
   void Follow(const placement::Roster& roster);
   void Claim(const Workers& claims);
+  // A host that cannot run a worker offers no slot, so that another host does.
+  void HandOverFailingWorkers();
+  bool FailsToJoin(const std::string& name, Worker& worker);
+  void KeepOnlyClaims(const std::function<bool(const std::string&)>& is_kept);
+  // On the loop, since a disk that hangs holds up Step.
+  void WithdrawIfStuck(const placement::pb::Member& without_slots);
   void Save() const;
   void ReapChildren();
   void Signal(const std::string& name, const Worker& worker, int signal) const;
@@ -85,9 +94,14 @@ class Supervisor {
   placement::pb::Member self_;
   std::map<std::string, Worker> workers_;
   std::shared_ptr<const placement::Roster> roster_;  // The last that was followed.
+  std::optional<Instant> offers_slots_at_;           // While it offers none.
+  int hand_overs_ = 0;                               // Since a worker last joined.
 
   std::mutex mutex_;
-  std::shared_ptr<const placement::Roster> new_roster_;  // Guarded by mutex_.
+  // These three are guarded by mutex_.
+  std::shared_ptr<const placement::Roster> new_roster_;
+  int checks_since_step_ = 0;
+  bool has_withdrawn_ = false;
   net::EventLoop loop_;
   placement::DirectoryClient directory_;
 };

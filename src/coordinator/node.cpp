@@ -1,6 +1,7 @@
 #include "coordinator/node.h"
 
 #include "base/thread_pool.h"
+#include "coordinator/database_namer.h"
 #include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/scratch_watch.h"
 #include "coordinator/session/session.h"
@@ -80,6 +81,7 @@ struct Node::State : pgwire::Backend {
     compactor.reset();
     upkeep.Stop();
     checksum_recorder.reset();
+    namer = {};
     loop.Stop();
     queries.Sweep();
   }
@@ -110,7 +112,8 @@ struct Node::State : pgwire::Backend {
     if (user == catalog::kAdminUser) return verifier;
     const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
     const catalog::pb::User* found = users->Find(user);
-    return found && !found->verifier().empty() ? std::optional(found->verifier()) : std::nullopt;
+    if (!found || !catalog::CanLogIn(*found) || found->verifier().empty()) return std::nullopt;
+    return found->verifier();
   }
 
   std::unique_ptr<pgwire::Session> OpenSession(pgwire::Login login) override {
@@ -136,7 +139,9 @@ struct Node::State : pgwire::Backend {
   void AnnounceIfChanged() {
     const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
     const bool takes_no_writers = disk.HasFailed() || draining;
-    if (prefix == self.pid_prefix() && takes_no_writers == self.takes_no_writers()) return;
+    const auto woken_before = std::exchange(woken, monitor.WokenWarehouses());
+    if (prefix == self.pid_prefix() && takes_no_writers == self.takes_no_writers() && woken == woken_before) return;
+    *self.mutable_woken_warehouses() = {woken.begin(), woken.end()};
     self.set_takes_no_writers(takes_no_writers);
     self.set_pid_prefix(current_pid_prefix = prefix);
     directory->Announce(self);
@@ -169,6 +174,7 @@ struct Node::State : pgwire::Backend {
   Upkeep upkeep;
 
   placement::pb::Member self;
+  std::map<std::string, uint64_t> woken;
   std::atomic<uint32_t> current_pid_prefix = 0;
   Instant end_of_wait_for_prefix;
   std::atomic<bool> draining = false;
@@ -176,6 +182,7 @@ struct Node::State : pgwire::Backend {
   std::optional<placement::DirectoryClient> directory;
   std::optional<Compactor> compactor;
   std::optional<ChecksumRecorder> checksum_recorder;
+  std::jthread namer;
   std::optional<pgwire::Server> clients;
 };
 
@@ -188,6 +195,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.table_holds.Serve(*state.server);
   state.optimized_tables.Serve(*state.server);
   state.monitor.Serve(*state.server);
+  state.upkeep.Serve(*state.server);
   state.directory.emplace(state.loop, options.replicas, options.secret,
                           [&state](std::shared_ptr<const placement::Roster> roster) {
                             state.dispatcher.OnRoster(*roster);
@@ -202,6 +210,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::IsHurried, &state.upkeep));
   state.upkeep.Start();
   state.checksum_recorder.emplace(state.meta, store);
+  state.namer = NameDatabase(state.meta, store);
   state.AnnounceIfChanged();
   state.loop.Every(QueryLog::kSweepPeriod, [&state] {
     for (const int32_t pid : state.queries.Sweep()) {

@@ -66,7 +66,13 @@ void SetDefault(Column& column, const Value& value) {
     throw Error(sqlstate::kInvalidText, "the default of column \"{}\" does not fit {}", column.name(), column.type());
   }
   if (IsJsonb(type)) cast = AsJsonb(duckdb::StringValue::Get(cast));
-  if (const auto length = TextLength::Of(column)) cast = std::string(length.Fit(duckdb::StringValue::Get(cast)));
+  // It is stored as a wider type would hold it. Whoever reads it makes it fit the type of that time.
+  if (const auto length = TextLength::Of(column)) {
+    const std::string fitted(length.Fit(duckdb::StringValue::Get(cast)));
+    if (length.is_padded) cast = fitted;
+  }
+  if (type == duckdb::LogicalType::FLOAT)
+    cast = (value.type().IsNumeric() ? value : cast).DefaultCastAs(duckdb::LogicalType::DOUBLE);
   if (column.keeps_places()) cast = WithPlacesOf(value.ToString(), cast);
   column.set_default_value(duckdb::StringValue::Get(cast.DefaultCastAs(duckdb::LogicalType::VARCHAR)));
 }
@@ -96,9 +102,15 @@ duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const Column& col
   return column.default_expression().empty() ? nullptr : ParseExpression(column.default_expression());
 }
 
+void SetAbsentToDefault(Column& column) {
+  if (!column.has_default_value()) return;
+  const auto length = TextLength::Of(column);
+  column.set_absent_value(std::string(length ? length.Fit(column.default_value()) : column.default_value()));
+}
+
 void SetType(Column& column, const std::string& type) {
   const auto widened = [&](const Value& value) { return value.DefaultCastAs(ParseType(type)).ToString(); };
-  if (column.has_default_value()) column.set_default_value(widened(DefaultValue(column)));
+  if (column.has_default_value()) column.set_default_value(widened(Value(column.default_value())));
   if (column.has_absent_value()) column.set_absent_value(widened(AbsentValue(column)));
   column.set_type(type);
 }

@@ -10,6 +10,7 @@
 namespace varve::embedded {
 
 // What a new row gets that leaves the column out, and what the rows of a file without it have. Either may be NULL.
+// The former may have more trailing spaces than fit.
 duckdb::Value DefaultValue(const catalog::pb::Column& column);
 duckdb::Value AbsentValue(const catalog::pb::Column& column);
 
@@ -22,7 +23,10 @@ bool SetClockDefault(catalog::pb::Column& column, const duckdb::ParsedExpression
 // Null if it has none.
 duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const catalog::pb::Column& column);
 
-// To a wider type. Its default and absent values stay the same numbers.
+// For a column that is added.
+void SetAbsentToDefault(catalog::pb::Column& column);
+
+// To a wider type. Its absent value stays the same number, and its default is the one that was written.
 void SetType(catalog::pb::Column& column, const std::string& type);
 
 }  // namespace varve::embedded

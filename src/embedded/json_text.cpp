@@ -1,5 +1,7 @@
 #include "embedded/json_text.h"
 
+#include <duckdb/common/stop_point.hpp>
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <nlohmann/json.hpp>
@@ -18,6 +20,7 @@ Kind KindOf(std::string_view value) {
 }
 
 std::vector<Member> MembersOf(std::string_view container) {
+  duckdb::StopPoint();  // Whoever descends reads the rest again at each level.
   std::vector<Member> members;
   if (KindOf(container) < Kind::kArray) return members;
   std::string_view key;

@@ -29,7 +29,8 @@ struct TextLength {
   bool is_padded = false;
 };
 
-// varve_fit_text(text, characters, is_padded) is TextLength::Fit.
+// varve_fit_text(text, characters, is_padded) is TextLength::Fit, of a text or of each element of an array. But
+// an array holds a char with its padding.
 inline constexpr const char* kFitTextFunction = "varve_fit_text";
 duckdb::ScalarFunction FitTextFunction();
 

@@ -13,6 +13,7 @@
 #include "base/waiting.h"
 #include "embedded/instance.h"
 #include "embedded/key_set_filter.h"
+#include "embedded/zoned_call.h"
 #include "exec/batch_merger.h"
 #include "exec/fragment/runner.h"
 #include "exec/kernels/kernels.h"
@@ -130,6 +131,7 @@ struct Executor::State {
     loader.RegisterFunction(TableReaderFunction());
     loader.RegisterFunction(sql::RangeRouteFunction());
     loader.RegisterFunction(embedded::KeySetFunction());
+    loader.RegisterFunction(embedded::ZonedCallFunction());
     sql::dialect::InstallFunctions(*database.instance);
   }
 

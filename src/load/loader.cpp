@@ -19,9 +19,11 @@
 #include "load/sources/new_columns.h"
 #include "load/support/vector_allowance.h"
 #include "load/values/exact_cast.h"
+#include "load/values/exported_places.h"
 #include "load/write/mask_writer.h"
 #include "load/write/splicer.h"
 #include "load/write/table_writer.h"
+#include "store/outage.h"
 
 namespace varve::load {
 namespace {
@@ -66,6 +68,14 @@ void NoticeEmpty(const std::vector<InputFile>& files, const std::vector<SourceFi
   notify(fmt::format("{} is empty{}", first->name, count > 1 ? fmt::format(", and so are {} more", count - 1) : ""));
 }
 
+void NoticeTitles(const std::vector<SourceFile>& sources, const Notify& notify) {
+  const auto first = std::ranges::find_if(sources, &SourceFile::title_lines);
+  if (first == sources.end()) return;
+  const auto more = std::ranges::count_if(sources, &SourceFile::title_lines) - 1;
+  notify(fmt::format("{}: passed over {} title line{} above its header{}", first->name, first->title_lines,
+                     first->title_lines > 1 ? "s" : "", more > 0 ? fmt::format(", and so in {} more", more) : ""));
+}
+
 // Whether the rows or the files may be to blame, and not the store, the memory or a cancel.
 bool MayBeBadInput(const Error& error) { return !error.code().starts_with("53") && !error.code().starts_with("57"); }
 
@@ -99,6 +109,7 @@ struct Loader::State {
     RegisterExactCast(*database.instance);
     RegisterCsvScan(*database.instance);
     RegisterDeadRows(*database.instance);
+    RegisterExportedPlaces(*database.instance);
   }
 
   // Runs work(session, scratch_dir) for one load.
@@ -111,7 +122,7 @@ struct Loader::State {
     } catch (...) {
       cancel.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
-      if (error.code() != "53100") throw Error(error);
+      if (error.code() != "53100" || std::string_view(error.what()).contains(store::kIsFull)) throw Error(error);
       throw Error(error.code(), "a node's disk is too full for this write; give it room, or load less at once");
     }
   }
@@ -233,6 +244,7 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
   if (files.empty()) return {};
   const auto notice_unmatched = [&](const std::vector<SourceFile>& sources) {
     if (notify) NoticeEmpty(files, sources, notify);
+    if (notify) NoticeTitles(sources, notify);
     if (notify && options.columns.empty()) NoticeUnmatched(sources, target.table.columns, notify);
   };
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {

@@ -228,11 +228,30 @@ bool IsUnusedRestore(ObjectStore& target, ObjectStore& backup, const std::string
   return false;
 }
 
+// A large catalog or a slow store takes longer than a pin waits. So it tries again while there is work on a store that
+// answers. That work may have ended just before a try did, so one more follows.
+void CatchUp(Client& client, ObjectStore& database) {
+  constexpr Duration kLongestCatchUp = 1h;
+  const Instant limit = Now() + kLongestCatchUp;
+  for (bool was_busy = true;;) {
+    try {
+      client.PinEvenUnleased("backup", PinScope::kTablesRead, Cancellation());
+      return;
+    } catch (const Error& error) {
+      const bool is_busy = client.IsBusyWithStore();
+      if (error.code() != sqlstate::kUnavailable || Now() > limit || !(is_busy || was_busy)) throw;
+      was_busy = is_busy;
+      if (is_busy) store::HasDatabaseId(database);  // Throws if the store is away.
+    }
+  }
+}
+
 }  // namespace
 
 Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
   const Cancellation never;
-  // The first pin catches up with the log. The second can see the copy's version, which may be past the first one's.
+  CatchUp(client, database);
+  // The first pin opens a lease. The second can see the copy's version, which may be past the first one's.
   try {
     client.Pin("backup", PinScope::kTablesRead, never);
   } catch (const Error& error) {
@@ -270,6 +289,7 @@ Copied Restore(ObjectStore& backup, ObjectStore& target) {
   const std::optional<std::string> summary = backup.Get(kSummaryKey);
   if (!summary) throw Error(sqlstate::kUndefinedObject, "there is no complete backup at that location");
   Checkpoint checkpoint = CheckpointOf(LoadCatalog(backup, *summary));
+  checkpoint.catalog.BeginAtPresent();
   const Slot slot = checkpoint.catalog.slot();
   const std::vector<DataFile> files = checkpoint.catalog.LiveFiles();
   RequireAll(backup, files);

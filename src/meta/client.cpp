@@ -6,8 +6,11 @@
 
 #include "base/cancel_scope.h"
 #include "base/crypto.h"
+#include "base/memory/tally.h"
+#include "catalog/state/definition_room.h"
 #include "meta/driver.h"
 #include "meta/follower.h"
+#include "meta/full_store.h"
 #include "meta/witnesses.h"
 #include "net/peer.h"
 
@@ -126,6 +129,7 @@ struct Client::State final : OwnLoop, Driver {
     cut_off = follower.IsOutOfReach();
     store_full = follower.is_store_full();
     awaits_slow_store = follower.AwaitsSlowStore();
+    is_busy_with_store = follower.IsReadingStore() || witnesses.IsLooking();
   }
   void OnFailure(const Error& error) override { failure.Cancel(error); }
 
@@ -210,6 +214,7 @@ struct Client::State final : OwnLoop, Driver {
   std::atomic<bool> cut_off = false;
   std::atomic<bool> store_full = false;
   std::atomic<bool> awaits_slow_store = false;
+  std::atomic<bool> is_busy_with_store = false;
   Cancellation failure;  // Why the follower stopped, for other threads.
 };
 
@@ -263,8 +268,12 @@ std::shared_ptr<const catalog::DerivedFiles> Client::PinDerived() { return state
 Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& cancel) {
   cancel.ThrowIfCanceled();
   state_->failure.ThrowIfCanceled();
+  PackedWrite packed(write);
+  // A write with files began before the store was full, and has taken its room already.
+  if (IsStoreFull() && packed.files.empty() && !GoesOnInFullStore(write, CopyCatalog())) throw StoreIsFull();
+  if (catalog::KeepsMoreDefinitions(write)) catalog::RequireRoomForDefinitions(CopyCatalog(), memory::totals.limit);
   Reply<Committed> reply = state_->Ask<Committed>(
-      [&follower = state_->follower, write = PackedWrite(write)](Clocks clocks, Callback<Committed> done) mutable {
+      [&follower = state_->follower, write = std::move(packed)](Clocks clocks, Callback<Committed> done) mutable {
         follower.Commit(clocks, std::move(write), std::move(done));
       });
   if (state_->Arrives(reply, cancel.token()) || reply.Wait(kGrace)) return reply.Get();
@@ -275,6 +284,8 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
 std::unique_ptr<Upload> Client::BeginUpload() { return std::make_unique<LeasedUpload>(*state_); }
 
 bool Client::IsCutOff() const { return state_->cut_off; }
+
+bool Client::IsBusyWithStore() const { return state_->is_busy_with_store; }
 
 bool Client::IsStoreFull() const { return state_->store_full; }
 

@@ -62,6 +62,8 @@ class Client {
   // Whether a majority of the replicas has been silent or away for a while, in which case another coordinator may do
   // better.
   bool IsCutOff() const;
+  // Whether it is reading the catalog from the store, or finding out whether a replica has the same store.
+  bool IsBusyWithStore() const;
 
   // If so, the room that is left is the log's alone.
   bool IsStoreFull() const;

@@ -9,6 +9,7 @@
 #include "catalog/limits.h"
 #include "catalog/stored_messages.h"
 #include "catalog/tables/timeline.h"
+#include "meta/full_store.h"
 #include "meta/majority.h"
 
 namespace varve::meta {
@@ -115,6 +116,8 @@ void Follower::FinishReadsByTime() {
     if (!have_kept_up && clocks_.now < read.began + kStepSpreadsIn) return;
     if (have_kept_up && registry_.time() >= time) {
       read.done(applied_);
+    } else if (log_only_grows_) {
+      read.done(std::unexpected(StoreIsFull()));
     } else {
       LogNoOp(clocks_.now, read.began + kRequestTimeout, time, std::move(read.done));
     }
@@ -141,10 +144,7 @@ void Follower::NewFileId(Clocks clocks, Callback<catalog::FileId> done) {
   // The read waits for a lease, and finds out if it has been closed.
   Read(clocks, [this, done = std::move(done)](std::expected<Slot, Error> slot) mutable {
     if (!slot) return done(std::unexpected(slot.error()));
-    if (is_store_full_) {
-      return done(std::unexpected(
-          Error("53100", "the object store is full; add room, or drop tables and shorten their retention")));
-    }
+    if (is_store_full_) return done(std::unexpected(StoreIsFull()));
     const catalog::FileId file = catalog::MakeFileId(lease_, next_file_number_++);
     uncommitted_files_.insert(file);
     unsent_files_.insert(file);
@@ -250,6 +250,7 @@ void Follower::ApplyConfirmedSlots() {
     applied_ = slot->number();
     if (slot->has_batch()) last_reading_ = Timestamp(Duration(slot->batch().timestamp_us()));
     is_store_full_ = slot->store_is_full();
+    log_only_grows_ = slot->log_only_grows();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
     hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);
     for (const Command& command : slot->batch().commands()) {

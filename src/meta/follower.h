@@ -60,6 +60,7 @@ class Follower final : public Node {
   bool IsCutOff() const { return silence_.IsCutOff(); }
   bool IsOutOfReach() const { return silence_.IsOutOfReach(); }
   bool AwaitsSlowStore() const;
+  bool IsReadingStore() const { return reader_.running(); }
   bool is_store_full() const { return is_store_full_; }
 
  private:
@@ -126,6 +127,7 @@ class Follower final : public Node {
   std::set<catalog::FileId> files_to_give_up_;
   std::set<catalog::FileId> unsent_files_;  // Of those two, the ones that have been in no commit.
   Task deleter_;
+  bool log_only_grows_ = false;  // Then slots for reads would use up the room of the reserve.
   bool is_store_full_ = false;
   bool hold_due_ = false;
   bool opening_ = false;

@@ -82,6 +82,7 @@ class TakeOver {
   std::optional<Instant> End(Instant now, const Term& term, Scope scope, Duration lease);
   // Deletes the witnesses, and is false until it has. The log must have been read after End, and be in that term still.
   bool RecordEnd();
+  bool is_writing() const { return task_.running(); }
 
  private:
   Task LeaveNotice(Term term);

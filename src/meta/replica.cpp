@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "catalog/tables/timeline.h"
+#include "meta/full_store.h"
 
 namespace varve::meta {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr Duration kHeartbeatPeriod = 75ms;
 // How long work waits for the preferred replica before any other proposes it.
 constexpr Duration kPatience = 1s;
-constexpr Duration kStuckAfter = 2s;
 constexpr Duration kTakeOverReadingPeriod = 1s;
 // A version is refused up to two rounds and one PUT after its window ends, which is then within two intervals.
 constexpr int kRoundsPerInterval = 2;
@@ -81,19 +81,40 @@ void Replica::OnDisconnected(NodeId peer) {
 
 void Replica::OnTick() {
   queue_.DropOlderThan(clocks_.now - (calls_.IsStoreSlow() ? kSlowStoreTimeout : kRequestTimeout));
+  ReleaseReserveIfStuck();
   if (!IsActive()) return;
   read_lease_.Tick(clocks_, term_, has_witness_);
-  const bool is_stuck = proposer_.running() && clocks_.now - proposal_.began > kStuckAfter;
-  if (is_stuck && read_lease_.WasRenewedWithin(kStuckAfter) && !calls_.IsStoreSlow()) reserve_.Release();
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
   // Only what a majority has is acted on. Followers rely on that when they load a checkpoint.
   if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
   collector_.Tick(clocks_.now);
+  // Room may be added at any time, and the next slot may be far off.
+  if (round_timer_.is_slowing() && clocks_.now >= next_look_for_room_) {
+    next_look_for_room_ = clocks_.now + std::max<Duration>(RoundPeriod(config_), kPatience);
+    reserve_.Restore(clocks_.now);
+  }
   if (IsCheckpointDue()) {
     since_checkpoint_ = {};
     truncator_.Start(
         stored_log_.Truncate({tail_.head_hash(), term_, catalog_, tail_.ancestry(), clock_origins_}, config_.seed));
   }
+}
+
+// A starting replica must write before it proposes anything: its witness, its probes, or the notice of a take-over.
+void Replica::ReleaseReserveIfStuck() {
+  const bool awaits_first_write =
+      IsActive() ? !may_write_ && peers_.HaveMajority(clocks_.now) : take_over_.is_writing();
+  if (!awaits_first_write) first_write_due_.reset();
+  if (awaits_first_write && !first_write_due_) first_write_due_ = clocks_.now;
+  if (owes_reserve_ && IsActive() && may_write_) {
+    reserve_.Restore(clocks_.now);
+    owes_reserve_ = !reserve_.IsStoreFull().has_value();
+  }
+  const std::optional<Instant> since = proposer_.running() ? proposal_.began : first_write_due_;
+  if (!since || clocks_.now - *since <= Reserve::kStuckAfter || calls_.IsStoreSlow()) return;
+  owes_reserve_ |= awaits_first_write;
+  if (!IsActive() || awaits_first_write || read_lease_.WasRenewedWithin(Reserve::kStuckAfter))
+    reserve_.Release(clocks_.now);
 }
 
 void Replica::Advance() {
@@ -163,6 +184,13 @@ void Replica::Apply(const pb::Slot& slot) {
   if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
   if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
   is_logged_full_ = slot.store_is_full();
+  // What a commit frees goes only by later rounds, so those come at the usual pace again at first.
+  const auto frees = [](const catalog::pb::Command& command) { return MayFreeRoom(command.commit().write()); };
+  if (!slot.log_only_grows()) {
+    round_timer_.KeepPeriod();
+  } else if (!round_timer_.is_slowing() || std::ranges::any_of(slot.batch().commands(), frees)) {
+    round_timer_.SlowDown(clocks_.now);
+  }
   if (!own) reserve_.Doubt();
   if (own && IsActive()) reserve_.Restore(clocks_.now);
   if (contested && !own && IsActive()) HandCommandsTo(slot.proposer());
@@ -282,7 +310,7 @@ bool Replica::HasSlotToPropose() const {
   const Instant due = std::min(round_timer_.due(), queue_.oldest_arrival().value_or(Instant::max()));
   if (!IsPreferred()) return clocks_.now >= due + kPatience;
   return clocks_.now >= due || WantedSettings() || WantedReadLease() || set_back_to_ ||
-         reserve_.IsStoreFull() != is_logged_full_;
+         reserve_.IsStoreFull() == !is_logged_full_;
 }
 
 // It takes a majority to change them, or one replica started with a wrong retention could expire history.
@@ -313,7 +341,9 @@ pb::Slot Replica::NextSlot() {
 void Replica::Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands) {
   slot.set_number(tail_.head() + 1);
   slot.set_previous_hash(tail_.head_hash());
-  slot.set_store_is_full(reserve_.IsStoreFull());
+  // A replica that has just become the proposer has yet to find out, and goes by the log meanwhile.
+  slot.set_store_is_full(reserve_.IsStoreFull().value_or(is_logged_full_));
+  slot.set_log_only_grows(slot.store_is_full() && LacksRoomForCheckpoint());
   slot.set_proposer(config_.index);
   slot.set_proposer_seed(config_.seed);
   proposal_ = {.number = slot.number(), .began = clocks_.now};
@@ -328,10 +358,18 @@ void Replica::HandCommandsTo(NodeId winner) {
   effects_.Send(winner, message);
 }
 
+// The next checkpoint is taken to have grown by the whole log since the last that this replica saved or loaded. It may
+// use a quarter of the room, since earlier ones are deleted late. Once the log says that it does not fit, that holds
+// until the store has room again.
+bool Replica::LacksRoomForCheckpoint() const {
+  return round_timer_.is_slowing() ||
+         4 * (checkpoints_.bytes() + since_checkpoint_.bytes) > config_.sizes.reserve_bytes;
+}
+
 bool Replica::IsCheckpointDue() const {
   const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), checkpoints_.slot());
   if (truncator_.running() || slots < config_.sizes.checkpoint_slots) return false;
-  if (is_logged_full_ && 4 * checkpoints_.bytes() > config_.sizes.reserve_bytes) return false;
+  if (is_logged_full_ && LacksRoomForCheckpoint()) return false;
   return since_checkpoint_.bytes * kCheckpointBytesPerLogByte >= checkpoints_.bytes() ||
          since_checkpoint_.commands >= kMaxCommandsSinceCheckpoint ||
          slots >= kMaxCheckpointGap * config_.sizes.checkpoint_slots;

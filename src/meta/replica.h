@@ -67,6 +67,7 @@ class Replica final : public Node {
   void OnDisconnected(NodeId peer) override;
   void Advance() override;
 
+  void ReleaseReserveIfStuck();
   void ApplyNewSlots();
   void Apply(const pb::Slot& slot);
   void Join();
@@ -90,12 +91,15 @@ class Replica final : public Node {
   pb::Slot NextSlot();
   void Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands);
   void HandCommandsTo(NodeId winner);
+  bool LacksRoomForCheckpoint() const;
   bool IsCheckpointDue() const;
 
   const ReplicaConfig config_;
   const catalog::pb::Settings settings_;
   Phase phase_ = Phase::kNew;
   bool may_write_ = true;
+  std::optional<Instant> first_write_due_;
+  bool owes_reserve_ = false;  // It released it to start, which the proposer cannot know.
   bool has_witness_ = false;
   bool is_reached_ = false;
   std::optional<Instant> time_asked_;     // Since when a slot has waited only for its timestamp.
@@ -135,6 +139,7 @@ class Replica final : public Node {
   Instant read_at_;
   Reserve reserve_{calls_, config_.sizes.reserve_bytes};
   bool is_logged_full_ = false;
+  Instant next_look_for_room_;
   Collector collector_;
   Task proposer_;
   Task truncator_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "meta/store_calls.h"
 #include "meta/task.h"
 
@@ -7,17 +9,21 @@ namespace varve::meta {
 
 // Only the log can free room in the store, and it needs room to do so. This keeps some, as an object without meaning.
 // Stores have no common way to say that they are full, so one counts as full while it takes slots but not that object.
+// Writers may take its room before the log can tell them to stand back, so smaller objects follow it, one at a time.
 class Reserve {
  public:
   Reserve(StoreCalls& calls, size_t bytes) : calls_(calls), bytes_(bytes) {}
 
-  // The store answers, but does not take this replica's slot.
-  void Release();
-  // The store has just taken one.
+  static constexpr Duration kStuckAfter = 2s;
+
+  // The store answers, but has not taken this replica's write for that long.
+  void Release(Instant now);
+  // The store has just taken one, or is known to be full.
   void Restore(Instant now);
   // Another replica may have released it.
   void Doubt() { next_check_ = {}; }
-  bool IsStoreFull() const;
+  // Empty until the store has taken the reserve, or has refused it often enough.
+  std::optional<bool> IsStoreFull() const;
 
  private:
   Task Delete();
@@ -26,7 +32,7 @@ class Reserve {
   StoreCalls& calls_;
   const size_t bytes_;
   Instant next_check_;
-  bool is_released_ = false;
+  Instant next_release_;
   int refusals_ = 0;  // In a row.
   Task task_;
 };

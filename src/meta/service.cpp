@@ -58,10 +58,7 @@ ReplicaConfig ConfigOf(const ServiceOptions& options) {
     throw Error(sqlstate::kInvalidParameter,
                 "the collection interval and the lease timeout must be positive, and retention must not be negative");
   }
-  if (options.read_lease < kShortestReadLease || options.read_lease > kLongestReadLease) {
-    throw Error(sqlstate::kInvalidParameter, "--read-lease must be from {}s to {}d", kShortestReadLease / 1s,
-                kLongestReadLease / 24h);
-  }
+  CheckReadLease(options.read_lease);
   ReplicaConfig config{.index = options.index,
                        .take_over = options.take_over,
                        .old_replicas_stopped = options.old_replicas_stopped,
@@ -78,6 +75,12 @@ ReplicaConfig ConfigOf(const ServiceOptions& options) {
 }
 
 }  // namespace
+
+void CheckReadLease(Duration lease) {
+  if (lease >= kShortestReadLease && lease <= kLongestReadLease) return;
+  throw Error(sqlstate::kInvalidParameter, "--read-lease must be from {}s to {}d", kShortestReadLease / 1s,
+              kLongestReadLease / 24h);
+}
 
 // A replica sends to the others on links that it opens, and hears from them on links that they open.
 struct Service::State final : Driver {

@@ -58,4 +58,7 @@ class Service {
   std::unique_ptr<State> state_;
 };
 
+// Throws 22023 if it is out of range.
+void CheckReadLease(Duration lease);
+
 }  // namespace varve::meta

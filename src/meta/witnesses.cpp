@@ -14,6 +14,8 @@ namespace varve::meta {
 namespace {
 
 constexpr Duration kLookPause = 1s;
+// A key that has not been named for so long is forgotten once another is.
+constexpr Duration kSilenceOfEndedProcess = 2s;
 // One may come of a replica that has just started again.
 constexpr int kMissesOfForeign = 2;
 constexpr std::string_view kUnwritten = "unwritten:";
@@ -72,7 +74,7 @@ void ServeProbes(net::Server& server, std::shared_ptr<store::ObjectStore> store,
                  std::shared_ptr<const SharedPosition> last, std::shared_ptr<std::atomic<bool>> is_probed) {
   server.ServeCalls(kProbeService, [store = std::move(store), witness = std::move(witness), last = std::move(last),
                                     is_probed = std::move(is_probed)](std::string probe) {
-    // Only this process sends that, and it shows no more than how its own host routes the address.
+    // That shows no more than who answers at the address.
     if (probe == witness) return witness;
     RequireSealOrHistory(*store, last->Get());
     if (probe.empty()) return store->Url();
@@ -111,14 +113,19 @@ void RequireSealOrHistory(store::ObjectStore& store, LogPosition position) {
   if (store.Get(NumberedKey(kSealPrefix, position.slot)) != EncodeSeal(position.hash)) RequireHistory(store, position);
 }
 
+size_t Witnesses::CountReplicas(bool (*has)(const Case&)) const {
+  return std::ranges::count_if(cases_ | std::views::values, [has](const auto& by_key) {
+    return std::ranges::any_of(by_key | std::views::values, has);
+  });
+}
+
 size_t Witnesses::CountProved() const {
-  return std::ranges::count(cases_ | std::views::values, Verdict::kProved, &Case::verdict);
+  return CountReplicas([](const Case& one) { return one.verdict == Verdict::kProved; });
 }
 
 bool Witnesses::IsOutsider() const {
-  const size_t foreign = std::ranges::count_if(cases_ | std::views::values, [](const Case& one) {
-    return one.verdict == Verdict::kForeign && one.misses >= kMissesOfForeign;
-  });
+  const size_t foreign =
+      CountReplicas([](const Case& one) { return one.verdict == Verdict::kForeign && one.misses >= kMissesOfForeign; });
   return foreign >= Majority(options_.replicas.size());
 }
 
@@ -129,10 +136,17 @@ void Witnesses::RequireInsider() const {
               "location, and start again after a restore");
 }
 
+bool Witnesses::IsAtAddress(size_t replica, const std::string& key) const {
+  const std::string witness = key.substr(key.starts_with(kUnwritten) ? kUnwritten.size() : 0);
+  return TakeReply(
+             net::Caller(options_.secret).Call(options_.replicas[replica], kProbeService, witness, kProbeLimit)) ==
+         witness;
+}
+
 // Nothing is written to a store that lacks the witness. A probe's key begins with it, so that it is cleared with it.
 Witnesses::Verdict Witnesses::Look(size_t replica, const std::string& key, const StoreCall& check_self) const {
   const bool is_written = !key.starts_with(kUnwritten);
-  if (is_written && !store_->Get(key)) return Verdict::kForeign;
+  if (is_written && !store_->Get(key)) return IsAtAddress(replica, key) ? Verdict::kForeign : Verdict::kStranger;
   try {
     check_self(*store_);
   } catch (const Error& error) {
@@ -140,6 +154,7 @@ Witnesses::Verdict Witnesses::Look(size_t replica, const std::string& key, const
     spdlog::error("{}; start the node again", error.what());
     return Verdict::kForeign;
   }
+  if (!IsAtAddress(replica, key)) return Verdict::kStranger;
   net::Caller caller(options_.secret);
   std::string probe = "." + Hex(RandomBytes(16));
   if (!is_written || !TryToLeave(*store_, key + probe)) probe.clear();
@@ -156,11 +171,15 @@ Witnesses::Verdict Witnesses::Look(size_t replica, const std::string& key, const
 
 bool Witnesses::IsOurs(size_t replica, const std::string& key) {
   if (key.empty()) return false;
-  Case& known = cases_[replica];
-  if (known.key != key) known = {key};
+  const Instant now = Now();
+  Case& known = cases_[replica][key];
+  known.last_named = now;
+  std::erase_if(cases_[replica],
+                [&](const auto& other) { return now - other.second.last_named > kSilenceOfEndedProcess; });
   if (known.verdict == Verdict::kProved) return true;
-  if (Now() >= known.next_look) {
+  if (now >= known.next_look) {
     known.next_look = Instant::max();
+    ++looks_;
     threads_.Submit([this, replica, key, check_self = options_.check_self()] {
       Verdict verdict = Verdict::kUnknown;
       try {
@@ -175,8 +194,17 @@ bool Witnesses::IsOurs(size_t replica, const std::string& key) {
 }
 
 void Witnesses::Note(size_t replica, const std::string& key, Verdict verdict) {
-  Case& known = cases_[replica];
-  if (known.key != key) return;
+  --looks_;
+  if (!cases_[replica].contains(key)) return;
+  Case& known = cases_[replica][key];
+  if (verdict == Verdict::kStranger && known.verdict != verdict) {
+    spdlog::warn("a process speaks as replica {}, but another answers at that address; it is ignored", replica);
+  } else if (verdict > Verdict::kStranger) {
+    // One process has the address, so whichever had it before must show that again.
+    for (auto& [other_key, other] : cases_[replica]) {
+      if (other_key != key && other.verdict > Verdict::kStranger) other = {other.last_named};
+    }
+  }
   if (verdict != Verdict::kUnknown) known.verdict = verdict;
   known.next_look = Now() + kLookPause;
   if (verdict == Verdict::kForeign && ++known.misses == kMissesOfForeign) {

@@ -87,28 +87,34 @@ class Witnesses {
   bool IsOutsider() const;
   // Throws XX001 if so.
   void RequireInsider() const;
-  // By the witness that the replica has named last, if any. False until that is proved or presumed; asks the store if
-  // that is due.
+  // By the witness that a message in that replica's name has, if any. False until that is proved or presumed; asks the
+  // store if that is due. Each key has a verdict of its own, since a replaced replica may go on using the name.
   bool IsOurs(size_t replica, const std::string& key);
   // How many are ours, and not only presumed to be.
   size_t CountProved() const;
+  // Whether the store is being asked just now.
+  bool IsLooking() const { return looks_ > 0; }
 
  private:
-  enum class Verdict { kUnknown, kForeign, kPresumed, kProved };
+  // A stranger is not the process at the replica's address, so its store says nothing about the replica's.
+  enum class Verdict { kUnknown, kStranger, kForeign, kPresumed, kProved };
   struct Case {
-    std::string key;
+    Instant last_named;
     Verdict verdict = Verdict::kUnknown;
     int misses = 0;
     Instant next_look;
   };
 
   Verdict Look(size_t replica, const std::string& key, const StoreCall& check_self) const;
+  bool IsAtAddress(size_t replica, const std::string& key) const;
+  size_t CountReplicas(bool (*has)(const Case&)) const;
   void Note(size_t replica, const std::string& key, Verdict verdict);
 
   net::EventLoop& loop_;
   const std::shared_ptr<store::ObjectStore> store_;
   const Options options_;
-  std::map<size_t, Case> cases_;
+  std::map<size_t, std::map<std::string, Case>> cases_;  // By replica and key.
+  int looks_ = 0;
   ThreadPool threads_{4};
 };
 

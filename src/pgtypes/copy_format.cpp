@@ -105,7 +105,10 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
   } else if (name == "partition_by" && (format.kind == Kind::kCsv || format.kind == Kind::kParquet) && !reads) {
     format.partition_by = absl::StrSplit(value, '\0');
   } else if (name == "encoding") {
-    const bool is_utf8 = Lowercase(value) == "utf8" || Lowercase(value) == "utf-8";
+    // These are PostgreSQL's names. ICU would take the second for UTF-16.
+    std::string letters = Lowercase(value);
+    std::erase_if(letters, [](char c) { return c == '-' || c == '_' || c == ' '; });
+    const bool is_utf8 = letters == "utf8" || letters == "unicode";
     format.encoding = is_utf8 ? "UTF8" : value;
     return is_utf8 || ((has_lines || format.kind == Kind::kJson) && reads);
   } else if (name == "decimal_comma" && has_lines && reads) {
@@ -151,6 +154,7 @@ CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optiona
   if (format.objects.only_new && format.objects.mark_loaded) {
     throw Error(sqlstate::kInvalidParameter, "MARK_LOADED reads no object, so it cannot go with ONLY_NEW");
   }
+  format.is_from_client = format.kind == Kind::kCsv && end == CopyEnd::kFromClient;
   if (!by_name.contains("escape")) format.escape = format.quote;
   if (!format.delimiter && (!format.header || end == CopyEnd::kToClient)) format.delimiter = ',';
   CheckMarks(format);

@@ -29,6 +29,8 @@ struct CopyFormat {
   std::string null;
   char quote = '"';
   char escape = '"';
+  // Up to release 17, psql sends the end marker of a script's CSV. In a stored file of one column it is a value.
+  bool is_from_client = false;
   EmptyRows empty_rows = EmptyRows::kRefuse;
   // As for strptime. Empty for ISO 8601.
   std::string date_format;

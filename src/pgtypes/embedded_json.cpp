@@ -11,6 +11,8 @@
 #include <string>
 #include <vector>
 
+#include "embedded/jsonb.h"
+
 namespace varve::pgtypes {
 namespace {
 
@@ -25,6 +27,8 @@ constexpr std::string_view kOpeningMark = " \t";
 constexpr std::string_view kClosingMark = "\t ";
 constexpr std::string_view kNull = "null";
 
+bool IsJson(const LogicalType& type) { return type.IsJSONType() || embedded::IsJsonb(type); }
+
 std::string_view TextAt(Vector& texts, idx_t row) {
   const duckdb::string_t& text = duckdb::FlatVector::GetData<duckdb::string_t>(texts)[row];
   return {text.GetData(), text.GetSize()};
@@ -37,7 +41,7 @@ class Writer {
   Texts Write(Vector& values, idx_t count) const {
     if (count == 0) return {};
     const LogicalType& type = values.GetType();
-    if (!type.IsJSONType() && !HasEmbeddedJson(type)) return WriteByCast(values, count);
+    if (!IsJson(type) && !HasEmbeddedJson(type)) return WriteByCast(values, count);
     values.Flatten(count);
     const Texts parts = PartsOf(values, count);
     Texts texts(count, std::string(kNull));
@@ -75,7 +79,7 @@ class Writer {
   // The elements or members of all rows, each row's side by side.
   Texts PartsOf(Vector& values, idx_t count) const {
     const LogicalType& type = values.GetType();
-    if (type.IsJSONType()) return {};
+    if (IsJson(type)) return {};
     if (type.id() == LogicalTypeId::ARRAY) {
       return Write(duckdb::ArrayVector::GetEntry(values), count * duckdb::ArrayType::GetSize(type));
     }
@@ -99,7 +103,7 @@ class Writer {
 
   static std::string Join(Vector& values, idx_t row, std::span<const std::string> parts) {
     const LogicalType& type = values.GetType();
-    if (type.IsJSONType()) {
+    if (IsJson(type)) {
       const std::string_view json = TextAt(values, row);
       return EmbeddedJsonAt(json) == json ? std::string(json) : fmt::format("{}{}{}", kOpeningMark, json, kClosingMark);
     }
@@ -123,7 +127,7 @@ class Writer {
 // No table has a union.
 bool HasEmbeddedJson(const LogicalType& type) {
   return type.IsNested() && !duckdb::TypeVisitor::Contains(type, LogicalTypeId::UNION) &&
-         duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) { return part.IsJSONType(); });
+         duckdb::TypeVisitor::Contains(type, IsJson);
 }
 
 Vector WithEmbeddedJsonAsSpelled(duckdb::ClientContext& context, Vector& values, idx_t count) {

@@ -1,5 +1,6 @@
 #include "pgtypes/nested_text.h"
 
+#include <duckdb/common/stop_point.hpp>
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/common/types/blob.hpp>
 #include <duckdb/common/vector_operations/vector_operations.hpp>
@@ -8,6 +9,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -88,6 +90,7 @@ class Elements {
   }
 
   Slot Add() {
+    duckdb::StopPoint();
     if (is_array()) {
       const duckdb::idx_t size = duckdb::ArrayType::GetSize(whole_.type);
       if (count_ == size) Fail("it has too many elements");
@@ -438,8 +441,14 @@ void ReadNestedText(std::string_view text, const LogicalType& type, const Respel
 }
 
 std::optional<std::string> FromPostgresBytes(std::string_view text) {
+  if (!absl::ConsumePrefix(&text, "\\x")) return std::nullopt;
   std::string bytes;
-  if (!absl::ConsumePrefix(&text, "\\x") || !absl::HexStringToBytes(text, &bytes)) return std::nullopt;
+  // White space may stand between the pairs of digits.
+  for (const std::string_view digits : absl::StrSplit(text, absl::ByAnyChar(" \t\r\n"))) {
+    std::string more;
+    if (!absl::HexStringToBytes(digits, &more)) return std::nullopt;
+    bytes += more;
+  }
   return duckdb::Blob::ToString(duckdb::string_t(bytes));
 }
 

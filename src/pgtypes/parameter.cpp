@@ -44,10 +44,9 @@ Value ParseBytea(std::string_view text) {
     std::string error;
     if (Value(std::string(text)).DefaultTryCastAs(LogicalType::BLOB, escaped, &error)) return escaped;
   }
+  if (const auto hex = FromPostgresBytes(text)) return Value::BLOB(*hex);
   std::string bytes;
-  const bool valid =
-      text.starts_with("\\x") ? absl::HexStringToBytes(text.substr(2), &bytes) : absl::CUnescape(text, &bytes);
-  if (!valid) FailInput(text, LogicalType::BLOB);
+  if (text.starts_with("\\x") || !absl::CUnescape(text, &bytes)) FailInput(text, LogicalType::BLOB);
   return Value::BLOB_RAW(bytes);
 }
 
@@ -81,6 +80,12 @@ LogicalType Unify(duckdb::vector<Value>& values, const LogicalType& of_none, Cli
     if (!value.IsNull()) common = LogicalType::ForceMaxLogicalType(common.value_or(value.type()), value.type());
   }
   const LogicalType type = common.value_or(of_none);
+  const auto is_exact = [](const Value& value) { return !value.IsNull() && !value.type().IsFloating(); };
+  if (type.IsFloating() && std::ranges::any_of(values, is_exact)) {
+    throw Error(
+        sqlstate::kNotSupported,
+        "an array of numerics cannot hold NaN or infinity beside exact numbers; send NULL, or an array of floats");
+  }
   for (Value& value : values) value = Convert(value, type, context);
   return type;
 }
@@ -243,7 +248,9 @@ BinaryArray SplitBinaryArray(std::string_view bytes, TypeOid element_type, size_
   FieldReader reader(bytes, sqlstate::kInvalidBinary);
   const auto dimensions = reader.Int<uint32_t>();
   reader.Int<int32_t>();  // Whether it holds a NULL.
-  if (const auto found = reader.Int<TypeOid>(); found != element_type) {
+  const auto found = reader.Int<TypeOid>();
+  const bool is_text = found == oid::kVarchar || found == oid::kBpchar;  // All three have one binary form.
+  if (found != element_type && !(is_text && element_type == oid::kText)) {
     throw Error(sqlstate::kInvalidBinary, "the array holds type {} instead of type {}", found, element_type);
   }
   if (dimensions != 0 && dimensions != type_dimensions) {
@@ -255,7 +262,9 @@ BinaryArray SplitBinaryArray(std::string_view bytes, TypeOid element_type, size_
   for (uint32_t i = 0; i < dimensions; ++i) {
     // A count that the bytes cannot hold fails below.
     count = std::min<uint64_t>(count * array.sizes.emplace_back(reader.Int<uint32_t>()), bytes.size());
-    reader.Int<int32_t>();  // The first element's index.
+    if (const auto first_index = reader.Int<int32_t>(); first_index != 1 && count > 0) {
+      throw Error(sqlstate::kNotSupported, "an array must start at the index 1, not at {}", first_index);
+    }
   }
   if (count == 0) array.sizes.clear();
   while (array.elements.size() < count) array.elements.push_back(reader.Sized());

@@ -23,7 +23,7 @@ struct BinaryArray {
   std::vector<std::optional<std::string>> elements;  // The bytes of each.
 };
 
-// Throws 22P03, or 0A000 for other dimensions than the type's.
+// Throws 22P03, or 0A000 for other dimensions than the type's, or another first index than 1.
 BinaryArray SplitBinaryArray(std::string_view bytes, TypeOid element_type, size_t type_dimensions);
 
 }  // namespace varve::pgtypes

@@ -109,7 +109,8 @@ std::optional<LogicalType> TypeOfOid(TypeOid type) {
   if (oid::IsOpen(type)) return std::nullopt;
   if (const auto element = ElementOid(type)) return LogicalType::LIST(*TypeOfOid(*element));
   if (type == oid::kNumeric) return LogicalType::DECIMAL(38, 10);
-  if (type == oid::kJson || type == oid::kJsonb) return LogicalType::JSON();
+  if (type == oid::kJson) return LogicalType::JSON();
+  if (type == oid::kJsonb) return embedded::JsonbType();
   if (const PgType* scalar = Find(type, &PgType::oid)) return LogicalType(scalar->parameter);
   throw Error(sqlstate::kNotSupported, "parameters of the type with OID {} are not supported", type);
 }

@@ -41,6 +41,10 @@ class Session {
   // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
   virtual Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const CopySource& copy, bool last) = 0;
+  // Like Execute, for a query whose rows are not wanted yet. They are settled now, but need not be computed.
+  virtual Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) {
+    return Execute(query, parameters, {}, /*last=*/false);
+  }
   // A query has been bound, and may be executed much later. It is to see no commit that follows.
   virtual void TakeSnapshot() {}
   // While the backend is overloaded, for a simple query that has not been parsed or given a thread. Must not block.
@@ -48,7 +52,8 @@ class Session {
   // How many columns the client is told to send.
   virtual size_t CountColumns(const sql::CopyIn& copy) { return copy.columns.size(); }
   // Commits the implicit transaction, if there is one.
-  virtual void Sync() = 0;
+  // `unsent_tag` is the last statement's, if the client has not been sent it. A write that is run again amends it.
+  virtual void Sync(std::string* unsent_tag) = 0;
   // Called for every error that the client is sent, wherever it arose. To throw ends the connection instead.
   virtual void Fail(const Error& error) = 0;
 

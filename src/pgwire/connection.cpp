@@ -1,5 +1,6 @@
 #include "pgwire/connection.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -209,7 +210,9 @@ void Connection::OpenSession(Login login) {
   login.process_id = key_.process_id;
   auto conversation = std::make_unique<Conversation>(
       commons_.backend.OpenSession(login),
-      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders}, key_);
+      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders,
+              [this](Duration patience) { Listen(patience); }},
+      key_);
   {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);
@@ -264,6 +267,13 @@ void Connection::AwaitCopyData() {
   waiting_ = false;
   has_news_ = false;
   drained_ = false;
+}
+
+void Connection::Listen(Duration patience) try {
+  pollfd readable{.fd = socket_.descriptor(), .events = POLLIN};
+  if (Receive() == 0 && poll(&readable, 1, static_cast<int>(patience / 1ms)) > 0) Receive();
+} catch (const Error&) {
+  drained_ = false;  // The next read meets it again, once the statement has had its answer.
 }
 
 size_t Connection::Receive() {

@@ -72,6 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool Converse();
   bool Park(bool pinned);
   void AwaitCopyData();
+  void Listen(Duration patience);
   size_t Receive();
   void CountInput(size_t bytes);
   bool Flush();

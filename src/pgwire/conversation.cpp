@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "pgtypes/changed_result.h"
 #include "pgtypes/oids.h"
+#include "pgwire/keeping.h"
 
 namespace varve::pgwire {
 namespace {
@@ -57,24 +59,17 @@ std::optional<std::vector<pgtypes::ResultColumn>> ColumnsOf(const Portal& starte
   return has_data_rows ? std::optional(started.rows->columns()) : std::nullopt;
 }
 
-constinit KeptMemory kept_texts;
-constinit KeptMemory kept_trees;
+// Whether a client that was told the earlier ones would misread rows of the later.
+bool Differ(const std::optional<std::vector<pgtypes::ResultColumn>>& earlier,
+            const std::optional<std::vector<pgtypes::ResultColumn>>& later) {
+  const auto are_alike = [](const pgtypes::ResultColumn& a, const pgtypes::ResultColumn& b) {
+    return a.name == b.name && a.type == b.type;
+  };
+  return earlier && later && !std::ranges::equal(*earlier, *later, are_alike);
+}
 
-// Throws 53200 if not even its text has room. A connection that keeps little may go on when others are refused.
-void KeepWithinMemory(Prepared& prepared, std::string text, int64_t tree_bytes, size_t connection_bytes) {
-  constexpr int64_t kBytesPerEntry = 512;
-  constexpr size_t kLittle = 256 << 10;
-  const int64_t bytes = kBytesPerEntry + std::ssize(text);
-  prepared.text_share = kept_texts.Take(bytes, connection_bytes + bytes <= kLittle ? 3 : 2);
-  if (!prepared.text_share) {
-    throw Error(sqlstate::kOutOfMemory, "this coordinator keeps too many prepared statements; close some");
-  }
-  // The measure misses a tree that the parser had remembered.
-  constexpr int64_t kTreeOverText = 40;
-  prepared.tree_share = kept_trees.Take(std::max(tree_bytes, kTreeOverText * std::ssize(text)));
-  if (prepared.tree_share || !prepared.statement) return;
-  prepared.text = std::move(text);
-  prepared.statement.reset();
+bool CountsRows(const Prepared& write) {
+  return write.As<sql::Change>() || write.As<sql::Insert>() || write.As<sql::CreateTable>();
 }
 
 }  // namespace
@@ -97,6 +92,7 @@ Conversation::Next Conversation::Advance() {
         interrupt_.EndWork();
         return Next::kReceive;
       }
+      if (message->type != kSync) SendHeldTag();
       if (message->type == kTerminate) return Next::kClose;
       if (!kKnownTypes.contains(message->type)) {
         throw Error(sqlstate::kProtocolViolation, "invalid message type {:#04x}", message->type);
@@ -177,7 +173,7 @@ void Conversation::OnQuery(pgtypes::FieldReader& reader) {
 void Conversation::OnParse(pgtypes::FieldReader& reader) {
   const std::string name = ReadText(reader);
   if (name.empty()) runner_.statements().Remove(name);
-  const std::string text = ReadText(reader);
+  std::string text = ReadText(reader);
   auto prepared = std::make_shared<Prepared>(Prepared{.named = !name.empty(), .dialect = runner_.dialect()});
   prepared->declared_types.resize(reader.Int<uint16_t>());
   for (pgtypes::TypeOid& type : prepared->declared_types) type = reader.Int<pgtypes::TypeOid>();
@@ -190,7 +186,12 @@ void Conversation::OnParse(pgtypes::FieldReader& reader) {
     throw Error(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
   }
   if (!statements.empty()) prepared->statement = std::move(statements.front());
-  if (!name.empty()) KeepWithinMemory(*prepared, text, tree.bytes(), runner_.statements().bytes());
+  prepared->tree_bytes = tree.bytes();
+  if (!name.empty()) {
+    KeepWithinMemory(*prepared, std::move(text), tree.bytes(), runner_.statements().bytes());
+  } else if (!KeepUnnamedTree(*prepared, std::move(text), tree.bytes())) {
+    parsed_again_.push_back(prepared);
+  }
   runner_.statements().Add(name, std::move(prepared));
   channel_.out.Send(Signal::kParseComplete);
 }
@@ -214,6 +215,15 @@ void Conversation::DropUnusedTrees() {
     prepared->statement.reset();
     return true;
   });
+}
+
+// What is unnamed cannot be refused when it comes, and nearly no client comes back to it once it has run.
+void Conversation::DropUnnamedWithoutRoom() {
+  const std::shared_ptr<Portal> portal = runner_.portals().Find("");
+  const bool has_ended = portal && portal->started && (!portal->rows || portal->has_given_all_rows);
+  if (has_ended && !KeepUnnamed(*portal)) runner_.portals().Remove("");
+  const std::shared_ptr<Prepared> prepared = runner_.statements().Find("");
+  if (prepared && prepared->has_run && !KeepUnnamedText(*prepared)) runner_.statements().Remove("");
 }
 
 void Conversation::OnBind(pgtypes::FieldReader& reader) {
@@ -270,7 +280,21 @@ void Conversation::OnDescribe(pgtypes::FieldReader& reader) {
 }
 
 void Conversation::DescribeStatement(Prepared& prepared) {
-  prepared.promised = runner_.Describe(prepared, prepared.declared_types);
+  pgtypes::Description description = runner_.Describe(prepared, prepared.declared_types);
+  if (prepared.named && prepared.promised && prepared.promised->parameters != description.parameters) {
+    // As in PostgreSQL, its parameters keep the types that were told first. Other clients of a pooler still send those.
+    prepared.declared_types.resize(description.parameters.size());
+    for (auto [declared, first, now] :
+         std::views::zip(prepared.declared_types, prepared.promised->parameters, description.parameters)) {
+      if (first != now) declared = first;
+    }
+    description = runner_.Describe(prepared, prepared.declared_types);
+  }
+  prepared.has_changed_columns |=
+      prepared.named && prepared.promised && Differ(prepared.promised->columns, description.columns);
+  prepared.has_changed_columns |= prepared.named && Differ(prepared.portal_columns, description.columns);
+  prepared.described_in_turn = turn_;
+  prepared.promised = std::move(description);
   prepared.portal_columns.reset();
   channel_.out.ParameterDescription(prepared.promised->parameters);
   SendColumns(prepared.promised->columns, {});
@@ -305,7 +329,18 @@ void Conversation::SendPortalColumns(const Portal& portal, std::optional<std::ve
   }
   SendColumns(columns, portal.formats);
   // A cursor's portal shares the statement that declared it, which gives no rows.
-  if (!portal.prepared->As<sql::DeclareCursor>()) portal.prepared->portal_columns = std::move(columns);
+  Prepared& prepared = *portal.prepared;
+  if (prepared.As<sql::DeclareCursor>()) return;
+  prepared.has_changed_columns |= prepared.named && Differ(prepared.portal_columns, columns);
+  prepared.portal_columns = std::move(columns);
+  prepared.portal_described_in_turn = turn_;
+}
+
+void Conversation::RefuseIfColumnsAreInDoubt(const Portal& portal) const {
+  const Prepared& prepared = *portal.prepared;
+  const bool is_known =
+      portal.promised || std::max(prepared.described_in_turn, prepared.portal_described_in_turn) == turn_;
+  if (prepared.has_changed_columns && !is_known && !portal.with_hold) throw pgtypes::ChangedResult();
 }
 
 // If the next message executes this portal, takes it and returns its row limit.
@@ -330,6 +365,7 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
   if (const auto found = runner_.portals().Find(name); !found || found->started) runner_.RefuseInFailedTransaction();
   auto portal = runner_.portals().Get(name);
   portal->RefuseIfFailed(name);
+  RefuseIfColumnsAreInDoubt(*portal);
   if (!portal->started) {
     runner_.Start(*portal, channel_.in.NextIs(kSync));
   } else if (portal->rows) {
@@ -378,7 +414,11 @@ void Conversation::CompleteBeforeSending(size_t begin) {
 
 void Conversation::BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit) {
   if (!portal->prepared->statement) return channel_.out.Send(Signal::kEmptyQuery);
-  if (!portal->rows) return channel_.out.CommandComplete(portal->tag);
+  if (!portal->rows) {
+    held_tag_ = portal->tag;
+    if (script_ || !CountsRows(*portal->prepared) || session_->status() != TransactionStatus::kIdle) SendHeldTag();
+    return;
+  }
   if (portal->prepared->As<sql::CopyOut>()) limit = kAllRows;
   std::vector<pgtypes::Format> formats = ExpandFormats(portal->formats, portal->rows->columns().size());
   delivery_ = {std::move(portal), std::move(formats), limit};
@@ -405,6 +445,7 @@ void Conversation::AddRows() {
     channel_.out.CommandComplete(counted ? fmt::format("{} {}", portal->tag, sent) : portal->tag);
   }
   is_complete = sent == limit || count == 0;
+  portal->has_given_all_rows = is_complete && sent != limit;
 }
 
 void Conversation::Fail(const Error& error) {
@@ -419,13 +460,20 @@ void Conversation::Fail(const Error& error) {
   if (script_) Sync();
 }
 
+void Conversation::SendHeldTag() {
+  if (const auto tag = std::exchange(held_tag_, std::nullopt)) channel_.out.CommandComplete(*tag);
+}
+
 void Conversation::Sync() {
   script_.reset();
   try {
-    runner_.Sync();
+    runner_.Sync(held_tag_ ? &*held_tag_ : nullptr);
+    SendHeldTag();
   } catch (...) {
+    SendHeldTag();
     Fail(CurrentError());
   }
+  DropUnnamedWithoutRoom();
   DropUnusedTrees();
   SendReady();
 }
@@ -435,6 +483,7 @@ void Conversation::SendReady() {
   channel_.out.encoding().Use(session_->client_encoding());
   for (const auto& [name, value] : session_->TakeChangedSettings()) channel_.out.ParameterStatus(name, value);
   channel_.out.ReadyForQuery(session_->status());
+  if (session_->status() == TransactionStatus::kIdle) ++turn_;
   skipping_to_sync_ = false;
   flush_ = true;
 }

@@ -62,6 +62,7 @@ class Conversation {
 
   std::string ReadText(pgtypes::FieldReader& reader) const { return channel_.out.encoding().ReadText(reader); }
   void TypeOpenParameters(Portal& portal);
+  void RefuseIfColumnsAreInDoubt(const Portal& portal) const;
   void DescribeStatement(Prepared& prepared);
   void DescribePortal(const std::string& name);
   void SendPortalColumns(const Portal& portal, std::optional<std::vector<pgtypes::ResultColumn>> columns);
@@ -75,10 +76,12 @@ class Conversation {
   void ContinueDelivery();
   void AddRows();
   void Fail(const Error& error);
+  void SendHeldTag();
   void Sync();
   void SendReady();
   std::shared_ptr<Prepared> GetParsed(const std::string& name);
   void DropUnusedTrees();
+  void DropUnnamedWithoutRoom();
 
   // The order matters: rows are destroyed before their session.
   std::unique_ptr<Session> session_;
@@ -88,7 +91,10 @@ class Conversation {
   std::optional<Script> script_;
   std::optional<Delivery> delivery_;
   std::optional<HeldAnswer> held_;  // Of the delivery.
+  // Of a write outside BEGIN, until the next message. If that is the Sync, the write may still be run again.
+  std::optional<std::string> held_tag_;
   std::vector<std::weak_ptr<Prepared>> parsed_again_;
+  uint64_t turn_ = 1;  // See Prepared.
   bool skipping_to_sync_ = false;
   bool flush_ = false;
 };

@@ -26,12 +26,20 @@ struct Prepared {
   std::optional<pgtypes::Description> promised;
   // The same for its portals: JDBC describes one, and reads all later ones by that.
   std::optional<std::vector<pgtypes::ResultColumn>> portal_columns;
+  // A pooler shares a named one among its clients. Once its columns were described in two ways, only a description in
+  // the same turn, which ends when the pooler could pass the connection on, is known to be the one that the client has.
+  bool has_changed_columns = false;
+  uint64_t described_in_turn = 0;
+  uint64_t portal_described_in_turn = 0;
   bool named = false;
   sql::Dialect dialect = sql::Dialect::kDuckDb;
-  // A named one keeps its tree only if the node has room for that. Otherwise it is parsed again from `text`.
+  // It keeps its tree only if the node has room for that. Otherwise it is parsed again from `text`.
   std::optional<std::string> text;
   KeptMemory::Share text_share;
   KeptMemory::Share tree_share;
+  int64_t tree_bytes = 0;                  // As measured at a Parse.
+  std::weak_ptr<void> portals_tree_share;  // That its portals hold together, for a tree without room of its own.
+  bool has_run = false;
 
   // Null for another kind of statement.
   template <typename Body>
@@ -62,6 +70,9 @@ struct Portal {
   std::string tag;
   std::shared_ptr<pgtypes::Rows> rows;  // A FETCH shares its cursor's.
   uint64_t rows_allowed = kAllRows;
+  bool has_given_all_rows = false;
+  KeptMemory::Share share;
+  KeptMemory::Share tree_share;
 
   void Fail() {
     failed = true;

@@ -6,6 +6,7 @@
 
 #include "pgtypes/changed_result.h"
 #include "pgwire/copy_out.h"
+#include "pgwire/keeping.h"
 #include "sql/parse/clauses.h"
 
 namespace varve::pgwire {
@@ -42,6 +43,7 @@ void StatementRunner::AddPortal(const std::string& name, std::shared_ptr<Portal>
   const bool is_full = portals_.size() >= kMaxPortals;
   if (old || is_full)
     portals_.RemoveIf([&](const Portal& other) { return other.failed && (is_full || &other == old.get()); });
+  if (!name.empty()) KeepWithinMemory(*portal, portals_.bytes());
   if (IsWaitingQuery(*portal)) {
     portal->savepoint = session_.savepoint();
     // The unnamed one does not outlast the next statement.
@@ -67,7 +69,7 @@ pgtypes::Description StatementRunner::Describe(const Prepared& prepared,
 void StatementRunner::Start(Portal& portal, bool last) {
   const Prepared& prepared = *portal.prepared;
   if (!IsWaitingQuery(portal)) portal.savepoint = session_.savepoint();
-  portal.started = true;
+  portal.started = portal.prepared->has_run = true;
   if (portal.early_error) {
     portal.Fail();
     throw Error(*portal.early_error);
@@ -94,11 +96,11 @@ void StatementRunner::Start(Portal& portal, bool last) {
   if (portal.rows) CheckPromises(portal);
 }
 
-void StatementRunner::Sync() {
+void StatementRunner::Sync(std::string* unsent_tag) {
   const bool commits = session_.status() == TransactionStatus::kIdle;
   if (commits) portals_.RemoveIf([](const Portal& portal) { return !portal.with_hold; });
   unsynced_ = false;
-  session_.Sync();
+  session_.Sync(unsent_tag);
   if (commits) NoteCommit();
 }
 
@@ -178,7 +180,7 @@ void StatementRunner::Discard(Portal& portal, bool last) {
   statements_.Clear();
 }
 
-// A portal reads what its Bind saw, so it must start before anything that could change that.
+// A portal reads what its Bind saw, so it must be planned before anything that could change that.
 void StatementRunner::StartBoundQueries() {
   std::vector<Portal*> waiting;
   portals_.ForEach([&](Portal& portal) {
@@ -186,7 +188,12 @@ void StatementRunner::StartBoundQueries() {
   });
   for (Portal* portal : waiting) {
     try {
-      Start(*portal, false);
+      interrupt_.ThrowIfRequested();
+      unsynced_ = portal->started = true;
+      Outcome outcome = session_.Plan(*portal->prepared->statement, portal->parameters);
+      portal->tag = std::move(outcome.tag);
+      portal->rows = std::move(outcome.rows);
+      if (portal->rows) CheckPromises(*portal);
     } catch (const Error& error) {
       if (error.code().starts_with("57")) throw;  // The client's statement is what was canceled, or took too long.
       portal->rows.reset();

@@ -29,7 +29,7 @@ class StatementRunner {
   // Gives the portal its tag and rows. `last` says that the implicit transaction ends after it.
   void Start(Portal& portal, bool last);
 
-  void Sync();
+  void Sync(std::string* unsent_tag);
   void Fail(const Error& error, const pgtypes::Rows* being_sent);
   void RefuseInFailedTransaction() const;
   // Or holding a cursor, which pins a version just as well.

@@ -8,6 +8,20 @@
 #include "placement/directory.h"
 
 namespace varve::placement {
+namespace {
+
+// Nothing that a read needs waits for a commit, since the store may take no writes.
+void WakeWarehouses(Roster& roster) {
+  for (const pb::Member& member : roster.members) {
+    for (const auto& [name, revision] : member.woken_warehouses()) {
+      const auto warehouse = std::ranges::find(roster.warehouses, name, &catalog::pb::Warehouse::name);
+      if (warehouse != roster.warehouses.end() && warehouse->revision() == revision && warehouse->size() == 0)
+        warehouse->set_size(warehouse->size_when_resumed());
+    }
+  }
+}
+
+}  // namespace
 
 void RosterMerger::OnUpdate(size_t replica, const pb::DirectoryUpdate& update) {
   View& view = views_[replica];
@@ -60,6 +74,7 @@ std::optional<Roster> RosterMerger::TakeChange() {
   Roster roster{.warehouses = {warehouses_->all().begin(), warehouses_->all().end()}, .settled = settled_};
   roster.members.reserve(merged_.size());
   for (const auto& [name, listing] : merged_) roster.members.push_back(listing.member());
+  WakeWarehouses(roster);
   return roster;
 }
 

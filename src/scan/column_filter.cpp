@@ -5,6 +5,8 @@
 #include <duckdb/planner/filter/optional_filter.hpp>
 #include <parquet_reader.hpp>
 
+#include "base/fallback.h"
+#include "embedded/instance.h"
 #include "scan/filter_bounds.h"
 
 namespace varve::scan {
@@ -115,6 +117,7 @@ void ColumnFilter::FindDictionaryCodes() try {
   }
   codes_.emplace(*column_, std::move(codes));
 } catch (const duckdb::Exception&) {
+  NoteFallback("filtering a dictionary", embedded::CurrentDuckDbError(), Expected::kFaultsAndRefusals);
   // Only excluded rows may have the entry that fails.
   row_test_ = &required_;
 }

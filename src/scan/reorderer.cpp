@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fallback.h"
 #include "base/thread_priority.h"
 #include "columns/part.h"
 #include "columns/reorder.h"
@@ -134,7 +135,9 @@ void Reorderer::Reorder(const columns::Unit& unit, const OrderPtr& from, const O
     for (const ScanColumn& column : source.request()) cache.Erase(FormName(column, unit, previous));
   }
 } catch (...) {
-  spdlog::debug("cannot reorder a row group of file {}: {}", unit.file.id(), embedded::CurrentDuckDbError().what());
+  const Error error = embedded::CurrentDuckDbError();
+  NoteFallback("reordering a row group", error, Expected::kFaults);
+  spdlog::debug("cannot reorder a row group of file {}: {}", unit.file.id(), error.what());
 }
 
 }  // namespace varve::scan

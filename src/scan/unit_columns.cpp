@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "cache/entry_name.h"
+#include "catalog/files/scan_entry.h"
 #include "columns/encoder.h"
 #include "scan/candidates.h"
 #include "scan/needles.h"
@@ -85,8 +86,8 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
   filtered_.clear();
   row_group_ = unit.row_group;
   row_count_ = next_row_ = 0;
-  may_be_reordered_ = reorderer_ != nullptr && !unit.copy && !live.only && unit.file.region().empty();
-  if (NeedsNoRead(request_, unit) && !unit.copy && !live.dead && !live.only) {
+  may_be_reordered_ = reorderer_ != nullptr && !unit.copy && !live.only && catalog::IsWhole(unit.file);
+  if (NeedsNoRead(request_, unit) && !live.dead && !live.only) {
     plan_.columns.resize(request_.size());
     return row_count_ = unit.file.row_count();
   }
@@ -147,7 +148,10 @@ void UnitColumns::KeepRegion(const columns::Unit& unit) {
   if (!region_ || region_->region() != unit.file.region()) {
     region_ = std::make_shared<RegionRows>(context_, chunks_, footers_, reads_, unit.file.region());
   }
-  if (!region_->ExcludeOthers(unit, plan_.rows, excluded_)) row_count_ = 0;
+  if (region_->ExcludeOthers(unit, plan_.rows, excluded_)) return;
+  // Readers count a unit's live rows as its rows less the excluded ones, so the two must describe the same rows.
+  row_count_ = 0;
+  excluded_.Reset(0);
 }
 
 // Named by content, since a file's next mask leaves most row groups as they were.

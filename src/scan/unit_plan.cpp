@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "cache/entry_name.h"
+#include "catalog/files/scan_entry.h"
 #include "columns/integers.h"
 #include "columns/layout.h"
 #include "embedded/column_default.h"
@@ -17,7 +18,7 @@
 namespace varve::scan {
 namespace {
 
-ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const RowGroupInfo& group) {
+ColumnBounds StoredBounds(const ScanColumn& column, const FileColumn* source, const RowGroupInfo& group) {
   if (source == nullptr) return {.may_have_value = false};
   const duckdb::ParquetColumnSchema& schema = *source->schema;
   if (!schema.children.empty()) return {};
@@ -38,7 +39,7 @@ std::span<const IntegerBounds::Bounds> IntegerBoundsOf(const ScanColumn& column,
     const memory::WorkingFor shared(memory::kNobody);
     std::vector<IntegerBounds::Bounds> all(footer.row_groups.size());
     for (auto [group, integers] : std::views::zip(footer.row_groups, all)) {
-      const ColumnBounds bounds = BoundsOf(column, &source, group);
+      const ColumnBounds bounds = StoredBounds(column, &source, group);
       integers.may_have_null = bounds.may_have_null;
       if (!bounds.may_have_value) {
         std::swap(integers.min, integers.max);
@@ -56,8 +57,10 @@ bool IsSignedWord(const duckdb::LogicalType& type) {
   return std::ranges::contains(std::array{INT8, INT16, INT32, INT64}, type.InternalType());
 }
 
+// They are kept with the footer, so they cannot serve a hidden column, whose NULLs mean what the unit's entry says.
 bool HasIntegerBounds(const ScanColumn& column, const FileColumn& source) {
-  return column.passing && source.schema->type == column.type && IsSignedWord(column.type);
+  return column.id < catalog::kLoadedVersionColumn && column.passing && source.schema->type == column.type &&
+         IsSignedWord(column.type);
 }
 
 bool MayHave(const IntegerBounds::Bounds& bounds, const columns::IntegerSet& values) {
@@ -85,6 +88,13 @@ ColumnBounds ImpliedBounds(catalog::ColumnId id, const columns::Unit& unit, cons
   const catalog::Version birth = unit.file.birth_version();
   if (id == catalog::kLoadedVersionColumn && birth != 0) return Between(birth, birth);
   return {.may_have_value = false};
+}
+
+// Of the values that a scan gives. Whatever rules a unit out must ask here.
+ColumnBounds BoundsOf(const ScanColumn& column, const FileColumn* source, const columns::Unit& unit,
+                      const RowGroupInfo& group) {
+  ColumnBounds stored = StoredBounds(column, source, group);
+  return stored.may_have_value ? std::move(stored) : ImpliedBounds(column.id, unit, group);
 }
 
 std::optional<duckdb::Value> OnlyValue(const ColumnBounds& bounds, const duckdb::LogicalType& type) {
@@ -244,7 +254,7 @@ void ChooseMeasures(std::vector<ScanColumn>& columns, const FileSchema& schema) 
 }
 
 bool NeedsNoRead(const std::vector<ScanColumn>& columns, const columns::Unit& unit) {
-  return unit.file.row_groups() == 1 && unit.file.region().empty() &&
+  return unit.file.row_groups() == 1 && !unit.copy && catalog::IsWhole(unit.file) &&
          std::ranges::all_of(columns, [](const auto& column) { return column.id == 0; });
 }
 
@@ -262,12 +272,12 @@ void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer
     if (source == nullptr) continue;
     std::span<const IntegerBounds::Bounds> integers;
     if (HasIntegerBounds(column, *source)) integers = IntegerBoundsOf(column, *source, footer);
-    const auto is_empty = [&](uint32_t row_group) {
-      const RowGroupInfo& group = footer.row_groups.at(row_group);
-      return integers.empty() ? Excludes(*column.filter, BoundsOf(column, source, group))
-                              : !MayHave(integers[row_group], *column.passing);
+    const auto is_empty = [&](const columns::Unit& unit) {
+      const RowGroupInfo& group = footer.row_groups.at(unit.row_group);
+      return integers.empty() ? Excludes(*column.filter, BoundsOf(column, source, unit, group))
+                              : !MayHave(integers[unit.row_group], *column.passing);
     };
-    for (auto [unit, flag] : std::views::zip(units, flags)) flag = flag != 0 || is_empty(unit.row_group);
+    for (auto [unit, flag] : std::views::zip(units, flags)) flag = flag != 0 || is_empty(unit);
   }
 }
 
@@ -295,8 +305,7 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
       continue;
     }
     if (source != nullptr && IsSpared(column, *source, footer, unit.row_group)) continue;
-    ColumnBounds bounds = BoundsOf(column, source, group);
-    if (!bounds.may_have_value) bounds = ImpliedBounds(column.id, unit, group);
+    const ColumnBounds bounds = BoundsOf(column, source, unit, group);
     if (column.filter != nullptr) {
       if (Excludes(*column.filter, bounds)) return std::nullopt;
       step.needs_filter = HasResidual(*column.filter, bounds);

@@ -57,7 +57,8 @@ void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
   const size_t most = capacity_.statements + (size.is_write ? kSpareForFairness : 0);
   if (entries_.erase(id) == 0 && entries_.size() >= most) return verdicts_.push_back({id, false});
   const auto [entry, is_new] = entries_.emplace(
-      id, Entry{.stage = Stage::kAwaitingWorkers, .user = user, .width = 1, .since = now, .size = size});
+      id,
+      Entry{.stage = Stage::kAwaitingWorkers, .user = user, .width = 1, .since = now, .size = size, .arrived = now});
   if (capacity_.phase != Phase::kResuming) Enqueue(entry, now);
   Decide(now);
 }
@@ -75,7 +76,8 @@ void AdmissionQueue::Enqueue(Entries::iterator entry, Instant now) {
       .width = WidthOf(size),
       .since = now,
       .setback = std::chrono::duration_cast<Duration>(kLongestOvertaking * std::min(length, kLongestRanked)),
-      .size = size};
+      .size = size,
+      .arrived = entry->second.arrived};
 }
 
 void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
@@ -101,7 +103,7 @@ double AdmissionQueue::demand() const {
 
 void AdmissionQueue::Decide(Instant now) {
   for (const auto entry : In(Stage::kAwaitingWorkers)) {
-    if (capacity_.phase == Phase::kResuming && now - entry->second.since < kLongestWait) continue;
+    if (capacity_.phase == Phase::kResuming && now - entry->second.since < kWaitForWorkers) continue;
     last_empty_ = now;
     Enqueue(entry, now);
   }
@@ -255,7 +257,8 @@ void AdmissionQueue::Shed(Instant now) {
 void AdmissionQueue::Start(Entries::iterator entry, Stage stage, Instant now) {
   entry->second.stage = stage;
   entry->second.since = now;
-  verdicts_.push_back({entry->first, true});
+  const bool still_lacks_workers = capacity_.phase == Phase::kResuming;
+  verdicts_.push_back({entry->first, true, still_lacks_workers ? now - entry->second.arrived : Duration()});
 }
 
 void AdmissionQueue::Refuse(Entries::iterator entry) {

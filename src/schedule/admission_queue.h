@@ -48,6 +48,7 @@ class AdmissionQueue {
   struct Verdict {
     Id id = 0;
     bool admitted = false;
+    Duration waited_for_workers{};
   };
 
   void SetCapacity(Capacity capacity) { capacity_ = capacity; }
@@ -88,6 +89,7 @@ class AdmissionQueue {
     Duration setback{};
     ScanSize size;  // On arrival.
     Instant cold_until;
+    Instant arrived;
   };
   using Entries = std::map<Id, Entry>;
 

@@ -45,7 +45,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       balancer_(balancer),
       effects_(effects),
       ledger_(std::move(request.files), stage_ ? std::move(stage_->done) : UnitSet()),
-      last_had_workers_(now),
+      last_had_workers_(now - request.waited_for_workers),
       longest_batch_(request.fragment.batch_time) {
   counters_.files_pruned = request.fragment.files_pruned;
   counters_.files_total = counters_.files_pruned + ledger_.files().size();

@@ -42,6 +42,7 @@ struct ScanRequest {
   bool is_light = false;  // By its shape.
   size_t units_per_worker = kUnitsPerWorker;
   std::shared_ptr<const ScanFiles> files;
+  Duration waited_for_workers{};  // In the queue, which counts toward kWaitForWorkers.
 
   // The rest is for a stage: a fragment that reads or makes a shuffle. All stages of a query have the same random
   // number.

@@ -30,6 +30,8 @@ bool IsWidening(const std::string& from, const std::string& to) {
 
 void SetColumnType(catalog::pb::Column& column, const std::string& type) { embedded::SetType(column, type); }
 
+void SetAbsentToDefault(catalog::pb::Column& column) { embedded::SetAbsentToDefault(column); }
+
 void SetColumnDefault(catalog::pb::Column& column, const catalog::pb::Column& source) {
   const auto expression = embedded::DefaultExpression(source);
   if (expression && embedded::SetClockDefault(column, *expression)) return;

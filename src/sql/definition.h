@@ -38,7 +38,8 @@ struct ColumnChange {
   std::string name;
   catalog::pb::Column to;  // The new column, or the one property that changes.
   Dialect dialect = Dialect::kDuckDb;
-  bool cascade = false;  // The views and policies that need a dropped column go too.
+  bool cascade = false;    // The views and policies that need a dropped column go too.
+  bool restricts = false;  // It says RESTRICT, so no view may need that column.
 };
 
 struct AlterColumns {
@@ -107,6 +108,7 @@ struct CreateView {
 struct DropView {
   bool if_exists = false;
   catalog::TableName name;
+  bool restricts = false;
   bool cascade = false;
   Dialect dialect = Dialect::kDuckDb;
 };
@@ -191,6 +193,8 @@ bool IsWidening(const std::string& from, const std::string& to);
 
 // Keeps the values of its defaults.
 void SetColumnType(catalog::pb::Column& column, const std::string& type);
+// For a column that is added: the rows that lack it have its default of now.
+void SetAbsentToDefault(catalog::pb::Column& column);
 // To that of `source`, cast. Throws 22P02.
 void SetColumnDefault(catalog::pb::Column& column, const catalog::pb::Column& source);
 

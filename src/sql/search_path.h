@@ -18,10 +18,13 @@ bool IsReservedSchema(std::string_view name);
 
 // The schemas that a value of the setting lists, in order. They need not exist. "$user" names none.
 std::vector<std::string> ParseSearchPath(std::string_view setting);
+// In quotes, if SET would otherwise not read it back.
+std::string AsItemOfSearchPath(std::string_view schema);
 
 // The session's schema for temporary tables; empty until it has one.
 std::string TemporarySchemaOf(const std::map<std::string, std::string>& settings);
-// That, if there is one, and then the schemas of the setting.
+// The schemas of the setting, and that one if there is one: just before "pg_temp", or else first. "pg_temp" holds
+// nothing itself, but says that new objects may go there.
 std::vector<std::string> SearchPathOf(const SettingValues& settings, const ClientFacts& client);
 
 }  // namespace varve::sql

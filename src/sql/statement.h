@@ -43,7 +43,8 @@ struct CreateTable {
 struct DropTable {
   catalog::TableName table;
   bool if_exists = false;
-  bool cascade = false;  // The views that read it go too.
+  bool restricts = false;  // It says RESTRICT, so nothing may read it.
+  bool cascade = false;    // The views that read it go too.
   Dialect dialect = Dialect::kDuckDb;
 };
 

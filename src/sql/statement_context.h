@@ -32,6 +32,7 @@ struct SystemTable {
   std::string name;
   std::vector<std::pair<std::string, std::string>> columns;  // Name and type.
   std::function<std::vector<TextRow>()> rows;                // Called only if a running statement reads the table.
+  std::function<std::vector<TextRow>()> rows_in_policy;      // If set, in place of `rows` for a policy's subquery.
 };
 
 // They are made when they are first asked for, which few statements do.

@@ -30,6 +30,7 @@ struct TableScanData : duckdb::TableFunctionData {
   uint64_t files_pruned = 0;                              // On the coordinator only.
   std::optional<catalog::Predicate> conditions;           // That pruned it, if it may be pruned further.
   std::optional<catalog::FileCount> unlisted;             // The files that meet `conditions`, until listed.
+  std::optional<catalog::Predicate> visible;              // What policies ask of its rows, once they are applied.
 
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
   bool Equals(const duckdb::FunctionData& other) const override;

@@ -71,6 +71,9 @@ class ObjectStore {
   virtual std::vector<ObjectInfo> List(const std::string& prefix, const std::string& start_after, size_t limit) = 0;
   // Returns once none of the keys exists.
   virtual void Delete(const std::vector<std::string>& keys) = 0;
+  // The same, for keys that may be used again. Sets `may_recur` if a request's outcome is unknown, so that it may yet
+  // take a later object of such a key, and leaves it alone otherwise.
+  virtual void DeleteReusable(const std::vector<std::string>& keys, bool& /*may_recur*/) { Delete(keys); }
 };
 
 }  // namespace varve::store

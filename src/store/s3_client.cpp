@@ -129,12 +129,18 @@ class S3Client : public ObjectStore {
   }
 
   void Delete(const std::vector<std::string>& keys) override {
+    bool may_recur = false;
+    DeleteReusable(keys, may_recur);
+  }
+
+  void DeleteReusable(const std::vector<std::string>& keys, bool& may_recur) override {
     std::optional<KeysLeft> failure;
     int halvings_left = kMostHalvings;
     for (const auto batch : keys | std::views::chunk(kMaxKeysPerRequest)) {
       std::vector<std::string> left;
       for (const std::string& key : batch) left.push_back(prefix_ + key);
-      for (Retries retries = caller_.NewRetries(); !(left = TryDelete(left, failure, halvings_left)).empty();) {
+      for (Retries retries = caller_.NewRetries();
+           !(left = TryDelete(left, failure, halvings_left, may_recur)).empty();) {
         try {
           retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
         } catch (const Error& error) {
@@ -206,7 +212,7 @@ class S3Client : public ObjectStore {
   // Takes whole keys, and returns those that met a passing fault. Notes in `refusal` if any is denied. A store may deny
   // a whole request for one of its keys, so such a request is halved.
   std::vector<std::string> TryDelete(std::span<const std::string> keys, std::optional<KeysLeft>& refusal,
-                                     int& halvings_left) {
+                                     int& halvings_left, bool& may_recur) {
     pugi::xml_document document;
     pugi::xml_node root = document.append_child("Delete");
     AddElement(root, "Quiet", true);
@@ -214,12 +220,15 @@ class S3Client : public ObjectStore {
     const std::string body = FormatXml(document);
     const HttpRequest request{
         .method = "POST", .target = bucket_path_ + "?delete=", .headers = {DigestHeader(body)}, .body = body};
+    const bool might_before = std::exchange(may_recur, true);
     const S3Reply reply = caller_.Call({.request = request, .tolerated = "AccessDenied", .root = "DeleteResult"});
+    may_recur = might_before || reply.repeated;
     if (!reply.succeeded) {
       refusal = KeysLeft(sqlstate::kIoError, "the object store refused to delete {}: AccessDenied", keys.front());
       if (keys.size() == 1 || halvings_left-- <= 0) return {};
-      std::vector<std::string> failed = TryDelete(keys.first(keys.size() / 2), refusal, halvings_left);
-      std::ranges::move(TryDelete(keys.subspan(keys.size() / 2), refusal, halvings_left), std::back_inserter(failed));
+      std::vector<std::string> failed = TryDelete(keys.first(keys.size() / 2), refusal, halvings_left, may_recur);
+      std::ranges::move(TryDelete(keys.subspan(keys.size() / 2), refusal, halvings_left, may_recur),
+                        std::back_inserter(failed));
       return failed;
     }
 
@@ -227,11 +236,12 @@ class S3Client : public ObjectStore {
     for (const pugi::xml_node error : reply.xml.document_element().children("Error")) {
       const std::string_view code = error.child_value("Code");
       const char* key = error.child_value("Key");
-      // MinIO gives the second for a locked object.
-      if (code == "AccessDenied" || code == "InvalidRequest") {
-        refusal = KeysLeft(sqlstate::kIoError, "the object store refused to delete {}: {}", key, code);
-      } else if (code != "NoSuchKey") {
+      // Any other code would come again, as for a locked object or a name that the store cannot hold.
+      if (code == "InternalError" || code == "ServiceUnavailable" || code == "RequestTimeout" ||
+          code == "OperationAborted" || code.starts_with("SlowDown")) {
         failed.emplace_back(key);
+      } else if (code != "NoSuchKey") {
+        refusal = KeysLeft(sqlstate::kIoError, "the object store refused to delete {}: {}", key, code);
       }
     }
     return failed;

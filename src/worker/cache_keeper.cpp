@@ -13,13 +13,14 @@ namespace {
 constexpr Duration kChoresPeriod = 1s;
 constexpr int kChoresPerFitting = 5;
 constexpr int kChoresPerCooling = 10min / kChoresPeriod;
-// Past this, as while the disk hangs, deleted files are left to eviction.
+// Past this, as while the disk hangs, deleted files are left to the CacheAudit.
 constexpr size_t kMostDeletedFiles = 1 << 20;
 
 }  // namespace
 
-CacheKeeper::CacheKeeper(cache::DiskCache& cache, uint64_t worker_memory_bytes)
+CacheKeeper::CacheKeeper(cache::DiskCache& cache, CacheAudit& audit, uint64_t worker_memory_bytes)
     : cache_(cache),
+      audit_(audit),
       worker_memory_bytes_(worker_memory_bytes),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
@@ -27,7 +28,9 @@ std::string CacheKeeper::OnDeletedFiles(const std::string& request) {
   pb::DeletedFiles files;
   if (!files.ParseFromString(request)) throw Error(sqlstate::kProtocolViolation, "malformed list of deleted files");
   const std::lock_guard lock(mutex_);
-  if (deleted_.size() >= kMostDeletedFiles) return {};
+  const bool is_full = deleted_.size() >= kMostDeletedFiles;
+  if (is_full || files.may_have_missed_some()) audit_.Request();
+  if (is_full) return {};
   for (catalog::FileId file = 0; const uint64_t step : files.steps()) deleted_.insert(file += step);
   return {};
 }

@@ -8,6 +8,7 @@
 
 #include "cache/disk_cache.h"
 #include "catalog/ids.h"
+#include "worker/cache_audit.h"
 
 namespace varve::worker {
 
@@ -15,7 +16,7 @@ namespace varve::worker {
 // cache to count on, and lets entries cool. Thread-safe.
 class CacheKeeper {
  public:
-  CacheKeeper(cache::DiskCache& cache, uint64_t worker_memory_bytes);
+  CacheKeeper(cache::DiskCache& cache, CacheAudit& audit, uint64_t worker_memory_bytes);
 
   // Serves kDeletedFilesService.
   std::string OnDeletedFiles(const std::string& request);
@@ -24,6 +25,7 @@ class CacheKeeper {
   void Run(const std::stop_token& stop);
 
   cache::DiskCache& cache_;
+  CacheAudit& audit_;
   const uint64_t worker_memory_bytes_;
   std::mutex mutex_;
   absl::flat_hash_set<catalog::FileId> deleted_;

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "base/time.h"
+#include "meta/full_store.h"
 #include "scan/heat_map.h"
 #include "store/database_id.h"
 
@@ -38,6 +39,7 @@ HotNote Decode(std::string_view stored) {
 }  // namespace
 
 void HotNotes::Write(const std::string& worker, std::vector<HotFile> files) const {
+  if (!meta::HasRoomToSpare(store_)) throw meta::StoreIsFull();
   HotNote note;
   note.set_database(database_);
   note.set_written_at_us(WallNow().time_since_epoch().count());

@@ -10,6 +10,7 @@
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
+#include "worker/cache_audit.h"
 #include "worker/cache_keeper.h"
 #include "worker/disk_watch.h"
 #include "worker/handover/join.h"
@@ -62,7 +63,8 @@ struct Work {
                 .spare_memory = varve::memory::SpareBytes,
                 .scope = database},
                store),
-        keeper(reader.cache(), options.memory_bytes),
+        audit(reader.cache(), *store),
+        keeper(reader.cache(), audit, options.memory_bytes),
         shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
               {.on_new_file = std::bind_front(&Warmth::Prepare, &warmth),
                .on_handed_over = [this](catalog::FileId file, uint64_t bytes) { scans.NoteWarmed(file, bytes); },
@@ -91,6 +93,7 @@ struct Work {
   net::Caller caller;
   PeerReads peers;
   cache::ChunkReader reader;
+  CacheAudit audit;
   CacheKeeper keeper;
   Shelf shelf;
   Handover handover;

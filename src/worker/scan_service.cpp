@@ -3,6 +3,8 @@
 #include <bit>
 
 #include "base/cancel_scope.h"
+#include "base/crash_log.h"
+#include "base/hash.h"
 #include "base/memory/budget.h"
 #include "base/paced_slices.h"
 #include "base/thread_priority.h"
@@ -16,6 +18,7 @@
 namespace varve::worker {
 namespace {
 
+constexpr Duration kRefusalAfterCrash = 10min;
 constexpr size_t kAdoptionsAtOnce = 8;
 // Freeing more takes milliseconds, which short scans should not wait for.
 constexpr int64_t kMostBytesFreedAsShort = 16 << 20;
@@ -104,13 +107,18 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
 
   exec::OpenFragment& Fragment(exec::Executor& executor) {
     const std::lock_guard lock(opening_);
-    if (!fragment_) fragment_ = executor.Open(plan_, reads_, shuffles_);
+    if (fragment_) return *fragment_;
+    // Or each retry and each repeat of the query would end this worker again, and stall all other queries.
+    if (HasCrashedLately(plan_name_, kRefusalAfterCrash))
+      throw Error(sqlstate::kInternal, "internal error: this query has crashed a worker, which refuses it for now");
+    fragment_ = executor.Open(plan_, reads_, shuffles_);
     return *fragment_;
   }
 
   // What `work` allocates is this scan's, and its waits end with the scan.
   void Charging(const auto& work) const {
     const CancelScope statement({reads_, &reads_->cancel});
+    const BlamedWork blamed(plan_name_);
     account_.Charging(work);
   }
 
@@ -131,6 +139,7 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
   ScanService& service_;
   const schedule::Lane lane_;  // Where it began.
   const std::string plan_;
+  const uint64_t plan_name_ = HashBytes(plan_);
   const uint32_t all_units_;
   std::atomic<Duration> least_work_;
   exec::pb::InputLocations locations_;

@@ -54,7 +54,7 @@ class Session : public pgwire::Session {
     return {"SELECT", pgtypes::TextRows({"n"}, {{"1"}, {"2"}, {"3"}})};
   }
 
-  void Sync() override {}
+  void Sync(std::string* /*unsent_tag*/) override {}
   void Fail(const Error&) override {
     if (status_ == Status::kOpen) status_ = Status::kFailed;
   }

@@ -114,9 +114,9 @@ const std::map<std::string, std::string>& IcebergMetadata() {
     row.data.emplace_back(duckdb::Value::INTEGER(1));
     row.SetCardinality(1);
     const ScratchDir dir;
-    load::iceberg::ExportTable([next = &row]() mutable { return std::exchange(next, nullptr); },
-                               embedded::MakeColumns({"n"}, row.GetTypes()),
-                               {.dir = dir.path(), .encoding_bytes = 1 << 20}, {"", upload, [] {}});
+    load::iceberg::ExportTable(
+        [next = &row]() mutable { return std::exchange(next, nullptr); }, embedded::MakeColumns({"n"}, row.GetTypes()),
+        {.dir = dir.path(), .encoding_bytes = 1 << 20}, {"", upload, [] {}}, /*times_as_text=*/false);
     return stored;
   }();
   return files;

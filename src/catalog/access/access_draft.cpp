@@ -23,7 +23,8 @@ AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& wr
 void AccessDraft::Authorize(const pb::Operation& operation) const {
   if (rights_.is_admin()) return;
   if (const pb::UserChange& change = operation.change_user(); operation.has_change_user()) {
-    const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ && !change.has_admin();
+    const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ &&
+                              !change.has_admin() && !change.has_can_log_in();
     if (!own_password) rights_.RequireAdmin("create, change or drop users");
     const auto is_own_limit = [&](const pb::SettingDefault& old) {
       return old.user() == writer_ && IsLimit(old.name());
@@ -61,12 +62,27 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
   if (target.name() != OnSchema(table.name.schema).name()) rights_.Require(pb::WRITE, target);
 }
 
+void AccessDraft::NoteRightsChanged() {
+  if (rules_ > 3) users().set_rights_changed(version_);
+}
+
+void AccessDraft::ChangeUser(const pb::UserChange& change) {
+  users().Apply(change, rules_ > 3 ? version_ : 0);
+  if (change.verb() != pb::UserChange::ALTER || change.has_admin() || change.has_can_log_in()) NoteRightsChanged();
+}
+
+void AccessDraft::ChangeRole(const pb::RoleChange& change) {
+  users().Apply(change, version_);
+  NoteRightsChanged();
+}
+
 void AccessDraft::Grant(const pb::GrantChange& change, const pb::Grant& object) {
+  NoteRightsChanged();
   const pb::Grant* held = FindGrant(current().Require(change.user()), object);
   pb::Grant grant = object;
   grant.set_level(held ? held->level() : pb::NONE);
   grant.set_actions(held ? held->actions() : 0);
-  grant = GrantAfter(grant, change);
+  grant = GrantAfter(grant, change, rules_);
   grant.set_since(version_);
   if (granted_names_) granted_names_->insert(grant.name());
   if (grantees_) (*grantees_)[grant.table_id()].push_back(change.user());
@@ -98,7 +114,7 @@ void AccessDraft::SetLevel(TableChange& table, const std::string& user, const pb
   }
   pb::Grant& grant = table.grants[{user, 0}];
   if (grant.level() == pb::NONE) grant.set_since(version_);
-  grant = GrantAfter(grant, change);
+  grant = GrantAfter(grant, change, rules_);
 }
 
 std::vector<const pb::User*> AccessDraft::GranteesOf(TableId table) {

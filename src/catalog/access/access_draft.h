@@ -22,8 +22,11 @@ class AccessDraft {
   void Authorize(const pb::Operation& operation) const;
   void Authorize(const pb::Operation& operation, const TableDefinition& table) const;
 
-  void ChangeUser(const pb::UserChange& change) { users().Apply(change); }
-  void ChangeRole(const pb::RoleChange& change) { users().Apply(change, version_); }
+  // As the write has left them so far.
+  const Users& current() const { return changed_ ? *changed_ : *before_; }
+
+  void ChangeUser(const pb::UserChange& change);
+  void ChangeRole(const pb::RoleChange& change);
   void Grant(const pb::GrantChange& change, const pb::Grant& object);
   void Grant(const pb::GrantChange& change, TableChange& table);
   // The creator administers it, and it has the grants of `replaced`, but for those on columns.
@@ -41,7 +44,7 @@ class AccessDraft {
   void SetLevel(TableChange& table, const std::string& user, const pb::GrantChange& change) const;
   // At least those who have a grant on it, or on a column of it.
   std::vector<const pb::User*> GranteesOf(TableId table);
-  const Users& current() const { return changed_ ? *changed_ : *before_; }
+  void NoteRightsChanged();
   Users& users() { return changed_ ? *changed_ : changed_.emplace(*before_); }
 
   const std::shared_ptr<const Users> before_;

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "catalog/limits.h"
-#include "catalog/tables/column_trail.h"
+#include "catalog/tables/view_ties.h"
 
 namespace varve::catalog {
 namespace {
@@ -21,6 +21,33 @@ uint32_t PlaceIn(pb::RowRule& rule, const TableDefinition& table, ColumnId id, c
   return rule.columns_size() - 1;
 }
 
+// Without what differs between two tables that the same statements have protected.
+pb::RowRule MeaningOf(pb::RowRule rule) {
+  for (pb::Policy& policy : *rule.mutable_policies()) {
+    policy.clear_name();
+    for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
+      condition->clear_found();
+      condition->clear_table_name();
+      for (pb::TableRef& source : *condition->mutable_sources()) {
+        source.clear_columns();
+        source.clear_lost_columns();
+      }
+    }
+  }
+  return rule;
+}
+
+// No write changes the ties of a dropped table, so its sources are followed from their identities instead.
+void FollowSource(pb::TableRef& tie, const IdentifiedSource& source, Snapshot& snapshot, Version today) {
+  Lineages lineages(snapshot, today);
+  const Lineage* lineage = source.table == 0 ? nullptr : lineages.Of(source.table);
+  const auto heir = lineage ? LastDefinition(snapshot, today, lineage->last) : nullptr;
+  if (!heir) return PointTie(tie, ViewTies::Dropped(0));
+  PointTie(tie, lineage->last.fate.dropped == kNever ? ViewTies::Live(heir->name) : ViewTies::Dropped(heir->id));
+  std::ranges::fill(*tie.mutable_columns(), "");
+  FindLostColumns(tie, *heir, source.columns);
+}
+
 }  // namespace
 
 std::vector<pb::Policy::Condition*> ConditionsOf(pb::Policy& policy) {
@@ -33,6 +60,15 @@ std::vector<pb::Policy::Condition*> ConditionsOf(pb::Policy& policy) {
 bool AreSame(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
   return &a == &b || a.SerializeAsString() == b.SerializeAsString();
 }
+
+std::shared_ptr<const TableDefinition> LastDefinition(Snapshot& snapshot, Version today, const Lineage::Member& table) {
+  if (table.fate.dropped != kNever) return table.fate.remains ? table.fate.remains->definition : nullptr;
+  std::vector<DatedDefinition> kept = snapshot.DefinitionsOf(table.id, today, today);
+  if (kept.empty()) kept = snapshot.DefinitionsOf(table.id, today, kStaged);
+  return kept.empty() ? nullptr : kept.back().definition;
+}
+
+bool OpenSameRows(const pb::RowRule& a, const pb::RowRule& b) { return AreSame(MeaningOf(a), MeaningOf(b)); }
 
 bool HaveSameRule(const TableDefinition& a, const TableDefinition& b) {
   return a.options.has_row_rule() == b.options.has_row_rule() && AreSame(a.options.row_rule(), b.options.row_rule());
@@ -50,45 +86,40 @@ void CheckRowSecurity(const pb::RowSecurity& security) {
   }
 }
 
-pb::RowSecurity SecurityThrough(const std::vector<const TableDefinition*>& definitions) {
-  const TableDefinition& first = *definitions.front();
-  pb::RowSecurity security = first.options.row_security();
-  if (security.policies().empty()) return security;
-  ColumnTrail trail(first);
-  std::vector<const pb::Column*> last;
-  for (const TableDefinition* next : definitions) last = trail.StepTo(*next);
+pb::RowSecurity WithColumns(pb::RowSecurity security, const ColumnPairs& pairs) {
   for (pb::Policy& policy : *security.mutable_policies()) {
     for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
-      for (ColumnId& id : *condition->mutable_columns()) {
-        const size_t place = std::ranges::find(first.columns, id, &pb::Column::id) - first.columns.begin();
-        id = place < last.size() && last[place] ? last[place]->id() : 0;
-      }
+      for (ColumnId& id : *condition->mutable_columns()) id = pairs.contains(id) ? pairs.at(id) : 0;
     }
   }
   return security;
 }
 
-pb::RowSecurity TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage, const TableDefinition& table,
-                               std::shared_ptr<const TableDefinition> governing) {
-  const auto last_of = [&](TableId id, Version dropped) {
-    const Version last = std::min(today, dropped - 1);
-    std::vector<DatedDefinition> kept = snapshot.DefinitionsOf(id, last, last);
-    if (kept.empty()) kept = snapshot.DefinitionsOf(id, last, kStaged);
-    return kept.empty() ? nullptr : kept.back().definition;
-  };
-  if (!governing) governing = last_of(lineage.last.id, lineage.last.fate.dropped);
-  if (!governing) governing = last_of(table.id, lineage.dropped);  // Its heir has left retention first.
-  if (!governing) return table.options.row_security();
-  std::vector<DatedDefinition> between;
-  // Columns pass to another numbering by the names that they had at that step.
-  if (governing->options.has_row_security() && NumberingOf(*governing) != NumberingOf(table)) {
-    between = snapshot.DefinitionsOf(table.id, table.epoch, today);
-    if (governing->id != table.id) between.append_range(snapshot.DefinitionsOf(governing->id, 0, today));
+std::vector<pb::TableRef*> TiedSourcesOf(pb::RowSecurity& security) {
+  std::vector<pb::TableRef*> ties;
+  for (pb::Policy& policy : *security.mutable_policies()) {
+    for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
+      for (pb::TableRef& source : *condition->mutable_sources()) {
+        if (!source.columns().empty()) ties.push_back(&source);
+      }
+    }
   }
-  std::vector<const TableDefinition*> steps = {governing.get()};
-  for (const DatedDefinition& earlier : between | std::views::reverse) steps.push_back(earlier.definition.get());
-  steps.push_back(&table);
-  return SecurityThrough(steps);
+  return ties;
+}
+
+std::optional<pb::RowSecurity> TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage,
+                                              const TableDefinition& table) {
+  const auto heir = LastDefinition(snapshot, today, lineage.last);
+  if (!heir) return std::nullopt;
+  pb::RowSecurity security = heir->options.row_security();
+  if (security.policies().empty()) return security;
+  if (const auto& remains = lineage.last.fate.remains) {
+    const std::vector<pb::TableRef*> ties = TiedSourcesOf(security);
+    VARVE_CHECK(ties.size() == remains->sources.size());
+    for (const auto& [tie, source] : std::views::zip(ties, remains->sources))
+      FollowSource(*tie, source, snapshot, today);
+  }
+  return WithColumns(std::move(security), SameColumns(*heir, table));
 }
 
 std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& table) {
@@ -102,6 +133,13 @@ std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& 
   if (!security.is_enabled()) return std::nullopt;
   pb::RowRule rule;
   for (const pb::Policy& policy : security.policies()) {
+    // DROP ROLE heeds only live tables, and up to 0.3.0 it heeded none. Nobody can tell whom the policy should
+    // restrict.
+    if (policy.is_restrictive() &&
+        std::ranges::any_of(policy.role_ids(), [&](uint64_t id) { return rights.users().WasDropped(id); })) {
+      rule.set_refusal(fmt::format("policy \"{}\" of table \"{}\" restricts a role that was dropped; alter or drop it",
+                                   policy.name(), table.name.name));
+    }
     if (std::ranges::none_of(policy.role_ids(), [&](uint64_t id) { return rights.HasRoleWithId(id); })) continue;
     for (pb::Policy::Condition* condition : ConditionsOf(*rule.add_policies() = policy)) {
       for (auto [column, name] : std::views::zip(*condition->mutable_columns(), condition->column_names()))
@@ -122,6 +160,11 @@ void RequireObeyed(const pb::Operation& operation, const TableDefinition& table,
 void RefuseUnderPolicies(std::string_view verb, const TableDefinition& table) {
   throw Error(sqlstate::kNotAllowed, "permission denied: row policies apply, so it takes ADMIN to {} table \"{}\"",
               verb, DisplayName(table.name));
+}
+
+void RefuseToDropRole(std::string_view role, const pb::Policy& policy, const TableDefinition& table) {
+  throw Error(sqlstate::kDependentObjects, "policy \"{}\" of table \"{}\" names \"{}\"; alter or drop it first",
+              policy.name(), DisplayName(table.name), role);
 }
 
 void RefuseChangedPolicies(const TableDefinition& table) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/access/rights.h"
+#include "catalog/tables/column_origins.h"
 
 // Which policies bind whom. What their conditions mean is for sql/policies.
 namespace varve::catalog {
@@ -18,13 +19,16 @@ bool HaveSameRule(const TableDefinition& a, const TableDefinition& b);
 // Throws for repeated or long names, and past the limit on size.
 void CheckRowSecurity(const pb::RowSecurity& security);
 
-// The policies of the first definition with the column IDs of the last, which are 0 where that lacks a column.
-pb::RowSecurity SecurityThrough(const std::vector<const TableDefinition*>& definitions);
+// With the column IDs of another definition, which are 0 where that lacks a column.
+pb::RowSecurity WithColumns(pb::RowSecurity security, const ColumnPairs& pairs);
 
-// Those that govern `table`, which may be of any version, with its column IDs: the policies of its last heir at
-// `today`, or of `governing` if a transaction sees that heir so.
-pb::RowSecurity TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage, const TableDefinition& table,
-                               std::shared_ptr<const TableDefinition> governing = nullptr);
+// The sources of subqueries that follow their tables and columns.
+std::vector<pb::TableRef*> TiedSourcesOf(pb::RowSecurity& security);
+
+// The policies that govern `table`, which may be of any version: those of its last heir at `today`. They have the
+// table's column IDs, and today's names for their sources. Empty if an earlier release has forgotten them.
+std::optional<pb::RowSecurity> TodaysSecurity(Snapshot& snapshot, Version today, const Lineage& lineage,
+                                              const TableDefinition& table);
 
 // Empty if all rows are open. The first is for a table of the present, whose ADMIN is never bound.
 std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& table);
@@ -35,7 +39,14 @@ void RequireObeyed(const pb::Operation& operation, const TableDefinition& table,
 
 // Throws 42501. `verb` takes the table as its object.
 [[noreturn]] void RefuseUnderPolicies(std::string_view verb, const TableDefinition& table);
+// Throws 2BP01.
+[[noreturn]] void RefuseToDropRole(std::string_view role, const pb::Policy& policy, const TableDefinition& table);
 // Throws 40001.
 [[noreturn]] void RefuseChangedPolicies(const TableDefinition& table);
+
+// Null if none is kept.
+std::shared_ptr<const TableDefinition> LastDefinition(Snapshot& snapshot, Version today, const Lineage::Member& table);
+// Whether two rules for one definition have the same conditions, perhaps from the policies of different tables.
+bool OpenSameRows(const pb::RowRule& a, const pb::RowRule& b);
 
 }  // namespace varve::catalog

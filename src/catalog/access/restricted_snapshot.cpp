@@ -4,9 +4,11 @@
 
 #include "base/error.h"
 #include "catalog/access/policies.h"
+#include "catalog/access/policy_use.h"
 #include "catalog/access/rights.h"
 #include "catalog/access/visibility.h"
 #include "catalog/files/table_files.h"
+#include "catalog/tables/definition.h"
 
 namespace varve::catalog {
 namespace {
@@ -27,6 +29,7 @@ class RestrictedSnapshot final : public Snapshot {
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
     return base_->ObjectsOf(table);
   }
+  std::shared_ptr<const EarlierTables> earlier_tables() override { return base_->earlier_tables(); }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
   void EndLookups() override { base_->EndLookups(); }
@@ -43,7 +46,9 @@ class RestrictedSnapshot final : public Snapshot {
   void HeedRevocations(Snapshot& newer) override {
     if (newer.version() == version()) return;
     newer_visibility_ = std::make_shared<Visibility>(*base_, newer.version(), Rights(newer.users(), user_));
+    if (newer.users()->rights_changed() > version()) policy_use_->newer_users = newer.users();
   }
+  std::shared_ptr<PolicyUse> policy_use() override { return policy_use_; }
 
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
     return Visible(base_->FindTable(name, at), at, Purpose::kRead);
@@ -92,16 +97,20 @@ class RestrictedSnapshot final : public Snapshot {
     const std::shared_ptr<Visibility> newer = newer_visibility_;
     const bool is_admin = visibility_.rights().is_admin() && (!newer || newer->rights().is_admin());
     std::vector<HistoryEntry> entries = base_->History();
+    // An earlier user may have had the name.
+    const auto is_own = [&, created = base_->users()->Require(user_.name).created()](const HistoryEntry& entry) {
+      return entry.user_name == user_.name && entry.version > created;
+    };
     std::map<TableId, bool> readable;
     std::set<TableId> ruled;
     std::erase_if(entries, [&](const HistoryEntry& entry) {
       const TableId id = entry.table_id;
-      if (id == 0) return !is_admin && entry.user_name != user_.name;
+      if (id == 0) return !is_admin && !is_own(entry);
       const auto [known, is_new] = readable.try_emplace(id);
       if (is_new) known->second = visibility_.OpensAnyVersion(id) && (!newer || newer->OpensAnyVersion(id));
       if (is_new && (visibility_.HidesRowsOf(id) || (newer && newer->HidesRowsOf(id)))) ruled.insert(id);
       // Even the user's own OPTIMIZE counts all rows.
-      return !known->second || (ruled.contains(id) && (entry.user_name != user_.name || entry.operation == "OPTIMIZE"));
+      return !known->second || (ruled.contains(id) && (!is_own(entry) || entry.operation == "OPTIMIZE"));
     });
     return entries;
   }
@@ -110,6 +119,7 @@ class RestrictedSnapshot final : public Snapshot {
   static void KeepOnly(const std::set<ColumnId>& open, TableDefinition& table) {
     if (std::erase_if(table.columns, [&](const pb::Column& column) { return !open.contains(column.id()); }) > 0) {
       table.options.clear_cluster_by();
+      DropOptionsOfLostColumns(table);
     }
   }
 
@@ -146,6 +156,7 @@ class RestrictedSnapshot final : public Snapshot {
     }
     if (open.size() == whole.columns.size() && !rule) return table;
     const auto definition = std::make_shared<TableDefinition>(whole);
+    if (rule) policy_use_->has_given_rule = true;
     if (rule) *definition->options.mutable_row_rule() = *std::move(rule);
     KeepOnly(open, *definition);
     return MakeTable(definition, table->files());
@@ -162,6 +173,7 @@ class RestrictedSnapshot final : public Snapshot {
   const Principal user_;
   Visibility visibility_;
   std::atomic<std::shared_ptr<Visibility>> newer_visibility_;
+  const std::shared_ptr<PolicyUse> policy_use_ = std::make_shared<PolicyUse>();
 };
 
 }  // namespace

@@ -18,6 +18,19 @@ std::vector<std::string> NamesOfActions(uint32_t actions) {
   return names;
 }
 
+std::multimap<std::string, pb::Grant> NewGrantsOn(const TableDefinition& table) {
+  std::multimap<std::string, pb::Grant> grants;
+  if (!table.new_grants) return grants;
+  for (const auto& [holder, held] : *table.new_grants) {
+    if (held.level() == pb::NONE && held.actions() == 0) continue;
+    const auto& [user, column] = holder;
+    pb::Grant& grant = grants.emplace(user, column == 0 ? OnTable(table.id) : OnColumn(table.id, column))->second;
+    grant.set_level(held.level());
+    grant.set_actions(held.actions());
+  }
+  return grants;
+}
+
 Rights::Rights(std::shared_ptr<const Users> users, const Principal& principal) : users_(std::move(users)) {
   if (principal.id == 0) return;
   user_ = users_->Find(principal.name);
@@ -50,6 +63,23 @@ uint32_t Rights::ActionsOn(const TableDefinition& table) const {
     if (const pb::Grant* grant = FindGrant(*role, OnTable(table.id))) actions |= grant->actions();
   }
   return actions;
+}
+
+pb::Grant Rights::Held(const TableDefinition& table, ColumnId column) const {
+  pb::Grant held;
+  held.set_level(On(OnSchema(table.name.schema)));
+  for (const auto& [role, since] : roles_) {
+    const pb::Grant* grant = nullptr;
+    if (table.id != 0) {
+      grant = FindGrant(*role, column == 0 ? OnTable(table.id) : OnColumn(table.id, column));
+    } else if (table.new_grants && table.new_grants->contains({role->name(), column})) {
+      grant = &table.new_grants->at({role->name(), column});
+    }
+    if (grant == nullptr) continue;
+    held.set_level(std::max(held.level(), grant->level()));
+    held.set_actions(held.actions() | grant->actions());
+  }
+  return held;
 }
 
 Version Rights::Since(const pb::Grant& object) const {

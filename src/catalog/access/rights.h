@@ -27,6 +27,9 @@ class Rights {
   // For a table that may have been dropped. A guess can only lower it.
   pb::Level On(const Lineage& lineage) const;
   uint32_t ActionsOn(const TableDefinition& table) const;
+  // The level and actions on the table, or with a column on that alone. Unlike the others, this does not take the user
+  // for the maker of a table that is not yet committed.
+  pb::Grant Held(const TableDefinition& table, ColumnId column = 0) const;
   // The version from which the user has had a level on it, by whatever role; kNever if there is none.
   Version Since(const pb::Grant& object) const;
   // Those that are granted one by one.
@@ -34,6 +37,7 @@ class Rights {
   bool HasRole(const std::string& name) const;
   // Of the user, a role of theirs, or everyone.
   bool HasRoleWithId(uint64_t id) const;
+  const Users& users() const { return *users_; }
 
   // For a schema or a warehouse.
   void Require(pb::Level level, const pb::Grant& object) const;
@@ -56,5 +60,8 @@ class Rights {
 // open has only those columns, and lists leave out closed tables and the warehouses that the user may not use. Throws
 // 28000 if the user has been dropped.
 std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot);
+
+// Those that a table will have once it is committed, by user.
+std::multimap<std::string, pb::Grant> NewGrantsOn(const TableDefinition& table);
 
 }  // namespace varve::catalog

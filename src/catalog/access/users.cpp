@@ -79,8 +79,13 @@ uint32_t ActionsOf(const pb::Grant& grant) {
   return grant.level() >= pb::WRITE ? uint32_t{pb::ALL_ACTIONS} : grant.actions();
 }
 
-pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change) {
-  const pb::Grant& named = change.grant();
+pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change, uint32_t rules) {
+  pb::Grant named = change.grant();
+  // A revocation takes only what is at or above its level, and the actions are below ADMIN.
+  if (change.revoke() && named.level() == pb::ADMIN && rules > 3) {
+    if (named.actions() == 0 && grant.level() < pb::ADMIN) return grant;
+    if (named.actions() != 0) named.set_level(pb::NONE);
+  }
   const uint32_t actions = change.revoke() ? ActionsOf(grant) & ~ActionsOf(named) : ActionsOf(grant) | ActionsOf(named);
   if (!change.revoke()) {
     grant.set_level(std::max(grant.level(), named.level()));
@@ -104,11 +109,20 @@ Users::Users() {
 Users::Users(const pb::SavedUsers& saved) : Users() {
   last_id_ = saved.last_id();
   defaults_ = std::make_shared<std::vector<pb::SettingDefault>>(std::from_range, saved.defaults());
-  for (const pb::User& user : saved.users()) Put(user.name(), std::make_shared<pb::User>(user));
+  rights_changed_ = saved.rights_changed();
+  IdList given;
+  IdList present;
+  given.Add({1, last_id_ + 1});
+  for (const pb::User& user : saved.users()) {
+    Put(user.name(), std::make_shared<pb::User>(user));
+    present.Add(user.id());
+  }
+  dropped_ = std::make_shared<IdSet>(IdSet(given).Without(IdSet(present)));
 }
 
 void Users::Save(pb::SavedUsers& saved) const {
   saved.set_last_id(last_id_);
+  saved.set_rights_changed(rights_changed_);
   saved.mutable_defaults()->Add(defaults_->begin(), defaults_->end());
   for (const pb::User* user : All()) *saved.add_users() = *user;
 }
@@ -140,7 +154,7 @@ const pb::User& Users::Require(const std::string& name) const {
 }
 
 std::vector<std::pair<const pb::User*, Version>> Users::WithRoles(const pb::User& user) const {
-  std::vector<std::pair<const pb::User*, Version>> all = {{&user, 0}, {&Require(kEveryone), 0}};
+  std::vector<std::pair<const pb::User*, Version>> all = {{&user, 0}, {&Require(kEveryone), user.created()}};
   std::map<const pb::User*, size_t> places = {{all[1].first, 1}, {&user, 0}};
   // The oldest way to a role counts, so one that is reached by an older way is followed again.
   for (std::deque<size_t> open = {0, 1}; !open.empty(); open.pop_front()) {
@@ -204,7 +218,7 @@ void Users::SetDefault(const std::string& user, pb::SettingDefault setting) {
   defaults_ = std::make_shared<std::vector<pb::SettingDefault>>(std::move(all));
 }
 
-void Users::Apply(const pb::UserChange& change) {
+void Users::Apply(const pb::UserChange& change, Version version) {
   const std::string& name = change.name();
   if (change.has_setting() && name != kEveryone) return SetDefault(name, change.setting());
   CheckName(name);
@@ -218,11 +232,18 @@ void Users::Apply(const pb::UserChange& change) {
   } else {
     user.set_name(name);
     user.set_id(++last_id_);
+    user.set_created(version);
   }
   if (change.verb() == pb::UserChange::DROP) {
     RemoveMembers(name);
     if (std::ranges::binary_search(*defaults_, name, {}, &pb::SettingDefault::user)) SetDefault(name, {});
+    IdList dropped;
+    for (const IdRun run : dropped_->runs()) dropped.Add(run);
+    dropped.Add(user.id());
+    dropped_ = std::make_shared<IdSet>(std::move(dropped));
   }
+  // It is settled before the password changes, so that no password gives the right.
+  if (version != 0) user.set_can_log_in(change.has_can_log_in() ? change.can_log_in() : CanLogIn(user));
   if (change.has_verifier()) user.set_verifier(change.verifier());
   if (change.has_admin()) user.set_admin(change.admin());
   Put(name, change.verb() == pb::UserChange::DROP ? nullptr : std::make_shared<pb::User>(std::move(user)));

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "catalog/access.pb.h"
+#include "catalog/containers/id_set.h"
 #include "catalog/ids.h"
 
 namespace varve::catalog {
@@ -45,8 +46,12 @@ pb::Level LevelOf(const pb::User& user, const pb::Grant& object);
 std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table);
 // With those that its level includes.
 uint32_t ActionsOf(const pb::Grant& grant);
-// With the level and actions that the change leaves.
-pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change);
+// With the level and actions that the change leaves. `rules` are those of its write.
+pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change, uint32_t rules);
+
+inline bool CanLogIn(const pb::User& user) {
+  return user.has_can_log_in() ? user.can_log_in() : !user.verifier().empty();
+}
 
 // All users with their grants, and the defaults of settings. A copy shares the records.
 class Users {
@@ -64,6 +69,12 @@ class Users {
   // Throws 42704.
   const pb::User& Require(const std::string& name) const;
 
+  // Whether a user once had this ID, and has been dropped.
+  bool WasDropped(uint64_t id) const { return dropped_->Has(id); }
+  // See SavedUsers.
+  Version rights_changed() const { return rights_changed_; }
+  void set_rights_changed(Version version) { rights_changed_ = version; }
+
   // The user, everyone, and their roles at any depth, each with the version since which it has counted.
   std::vector<std::pair<const pb::User*, Version>> WithRoles(const pb::User& user) const;
 
@@ -74,7 +85,8 @@ class Users {
   const std::vector<pb::SettingDefault>& defaults() const { return *defaults_; }
   void SetDefault(const std::string& user, pb::SettingDefault setting);
 
-  void Apply(const pb::UserChange& change);
+  // `version` is 0 for a write of release 0.3.0 or earlier, which knew neither a user's age nor a right to log in.
+  void Apply(const pb::UserChange& change, Version version = 0);
   void Apply(const pb::RoleChange& change, Version version);
   // The grant also gets the actions of `object`.
   void SetLevel(const std::string& user, pb::Grant object, pb::Level level);
@@ -113,6 +125,8 @@ class Users {
   Made made_;
   size_t count_ = 0;
   uint64_t last_id_ = 0;
+  std::shared_ptr<const IdSet> dropped_ = std::make_shared<IdSet>();
+  Version rights_changed_ = 0;
 };
 
 }  // namespace varve::catalog

@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "catalog/access/policies.h"
-#include "catalog/tables/column_trail.h"
+#include "catalog/tables/column_origins.h"
 #include "catalog/tables/definition.h"
 
 namespace varve::catalog {
@@ -15,9 +15,11 @@ std::set<ColumnId> AllColumns(const TableDefinition& table) {
   return std::ranges::to<std::set>(table.columns | std::views::transform(&pb::Column::id));
 }
 
-// Below ADMIN, which could undrop it, grants on a dropped table rest once a new table has been given its name.
-bool GrantsRest(const Lineage& lineage, Visibility::Purpose purpose) {
-  return lineage.last.fate.name_reused && purpose != Visibility::Purpose::kKeepReading;
+pb::RowRule Closed(const TableDefinition& table, std::string_view why) {
+  pb::RowRule rule;
+  rule.set_refusal(
+      fmt::format("the last row policies of table \"{}\" {}, so its past needs ADMIN", table.name.name, why));
+  return rule;
 }
 
 }  // namespace
@@ -30,6 +32,27 @@ const Lineage* Visibility::LineageOf(TableId table) {
   return lineages_.Of(table);
 }
 
+std::vector<const Lineage*> Visibility::SuccessorsOf(TableId table, const Lineage& lineage) {
+  if (lineage.last.fate.dropped == kNever) return {};
+  std::set<TableId> ids(std::from_range, lineage.last.fate.successors);
+  if (const auto own = table == lineage.last.id ? std::nullopt : snapshot_.FateOf(table, today_))
+    ids.insert_range(own->successors);
+  std::vector<const Lineage*> successors;
+  for (const TableId id : ids) {
+    const Lineage* other = LineageOf(id);
+    if (!other || other->last.id != lineage.last.id) successors.push_back(other);
+  }
+  return successors;
+}
+
+// Below ADMIN, which could undrop it, grants on a dropped table rest once a new table has been given its name, or one
+// that the user may not read has taken its place.
+bool Visibility::GrantsRest(TableId table, const Lineage& lineage, Purpose purpose) {
+  const auto is_closed = [&](const Lineage* other) { return !other || rights_.On(*other) == pb::NONE; };
+  return purpose != Purpose::kKeepReading &&
+         (lineage.last.fate.name_reused || std::ranges::any_of(SuccessorsOf(table, lineage), is_closed));
+}
+
 std::set<ColumnId> Visibility::OpenColumns(const TableDefinition& table, Version at, Purpose purpose) {
   if (rights_.is_admin()) return AllColumns(table);
   if (at >= today_ && rights_.OnTableIn(table.name.schema, table.id) != pb::NONE) return AllColumns(table);
@@ -38,52 +61,48 @@ std::set<ColumnId> Visibility::OpenColumns(const TableDefinition& table, Version
   if (!lineage) return {};
   if (rights_.On(*lineage) == pb::ADMIN || ReadableFrom(table, *lineage, purpose) <= at) return AllColumns(table);
 
-  std::set<ColumnId> open = GrantedColumns(table, at, *lineage, purpose);
+  std::set<ColumnId> open = GrantedColumns(table, *lineage, purpose);
   if (rights_.On(*lineage) == pb::NONE) return open;
-  ColumnTrail trail(table);
   for (const DatedDefinition& later : snapshot_.DefinitionsOf(table.id, at, today_)) {
-    const std::vector<const pb::Column*> same = trail.StepTo(*later.definition);
     if (ReadableFrom(*later.definition, *lineage, purpose) > later.last) continue;
-    for (const auto& [column, kept] : std::views::zip(table.columns, same)) {
-      if (kept) open.insert(column.id());
-    }
+    open.insert_range(SameColumns(table, *later.definition) | std::views::keys);
     if (open.size() == table.columns.size()) break;
   }
   return open;
 }
 
-Version Visibility::ReadableFrom(const TableDefinition& table, const Lineage& lineage, Purpose purpose) const {
+Version Visibility::ReadableFrom(const TableDefinition& table, const Lineage& lineage, Purpose purpose) {
   const auto since = [&](const pb::Grant& then, const pb::Grant& today) {
     return rights_.On(today) == pb::NONE ? kNever : rights_.Since(then);
   };
   const Version by_schema = since(OnSchema(table.name.schema), OnSchema(lineage.last.fate.name.schema));
-  if (GrantsRest(lineage, purpose)) return by_schema;
+  if (GrantsRest(table.id, lineage, purpose)) return by_schema;
   return std::min(by_schema, since(OnTable(lineage.holder.id), OnTable(lineage.last.id)));
 }
 
 // Those that have grants of their own, which name them by the IDs that they have in the last definition.
-std::set<ColumnId> Visibility::GrantedColumns(const TableDefinition& table, Version at, const Lineage& lineage,
-                                              Purpose purpose) {
+std::set<ColumnId> Visibility::GrantedColumns(const TableDefinition& table, const Lineage& lineage, Purpose purpose) {
   std::set<ColumnId> granted = rights_.ColumnsOf(lineage.holder.id);
   std::erase_if(granted, [&](ColumnId id) {
     return std::max(rights_.Since(OnColumn(lineage.holder.id, id)), rights_.Since(OnColumn(lineage.last.id, id))) >=
            lineage.dropped;
   });
-  if (granted.empty() || GrantsRest(lineage, purpose)) return {};
-  const std::vector<DatedDefinition> later = snapshot_.DefinitionsOf(table.id, std::min(at, today_), today_);
-  if (later.empty()) return {};
-  const Version last = std::min(today_, lineage.last.fate.dropped - 1);
-  const std::vector<DatedDefinition> present = snapshot_.DefinitionsOf(lineage.last.id, last, last);
-  if (present.empty()) return {};
-  const TableDefinition& named = *present.back().definition;
+  if (granted.empty() || GrantsRest(table.id, lineage, purpose)) return {};
+  const auto last_of = [&](const Lineage::Member& member) {
+    const Version last = std::min(today_, member.fate.dropped - 1);
+    const std::vector<DatedDefinition> kept = snapshot_.DefinitionsOf(member.id, last, last);
+    return kept.empty() ? nullptr : kept.back().definition;
+  };
+  const auto holder = last_of(lineage.holder);
+  const auto named = last_of(lineage.last);
+  if (!holder || !named) return {};
 
-  ColumnTrail trail(*later.back().definition);
-  for (const DatedDefinition& earlier : later | std::views::reverse) trail.StepTo(*earlier.definition);
+  const auto columns = ColumnsByOrigin(table);
   std::set<ColumnId> open;
-  for (const auto& [column, then] : std::views::zip(later.back().definition->columns, trail.StepTo(table))) {
-    const auto now = std::ranges::find(named.columns, column.id(), &pb::Column::id);
-    if (!then || !granted.contains(column.id()) || now == named.columns.end()) continue;
-    if (purpose != Purpose::kRead || then->name() == now->name()) open.insert(then->id());
+  for (const pb::Column& now : named->columns) {
+    const auto then = columns.find(OriginOf(*holder, now.id()));
+    if (!granted.contains(now.id()) || then == columns.end()) continue;
+    if (purpose != Purpose::kRead || then->second->name() == now.name()) open.insert(then->second->id());
   }
   return open;
 }
@@ -93,7 +112,24 @@ std::optional<pb::RowRule> Visibility::RuleOf(const TableDefinition& table, Vers
   const Lineage* lineage = at < today_ ? LineageOf(table.id) : nullptr;
   if (!lineage) return RuleFor(rights_, table);
   if (rights_.On(*lineage) == pb::ADMIN) return std::nullopt;
-  return RuleFor(rights_, table, TodaysSecurity(snapshot_, today_, *lineage, table));
+  const auto security = TodaysSecurity(snapshot_, today_, *lineage, table);
+  if (!security) return Closed(table, "are no longer known");
+  std::optional<pb::RowRule> rule = RuleFor(rights_, table, *security);
+  for (const Lineage* successor : SuccessorsOf(table.id, *lineage)) {
+    if (AsksMore(successor, table, rule)) return Closed(table, "are not those of the table that took its place");
+  }
+  return rule;
+}
+
+// No record pairs the columns of the two, so the successor's policies cannot be applied in the rule's stead.
+bool Visibility::AsksMore(const Lineage* successor, const TableDefinition& table,
+                          const std::optional<pb::RowRule>& rule) {
+  if (successor && rights_.On(*successor) == pb::ADMIN) return false;
+  const auto last = successor ? LastDefinition(snapshot_, today_, successor->last) : nullptr;
+  const auto security = last ? TodaysSecurity(snapshot_, today_, *successor, *last) : std::nullopt;
+  if (!security) return true;
+  const auto asked = RuleFor(rights_, table, WithColumns(*security, Namesakes(*last, table)));
+  return asked && !(rule && OpenSameRows(*rule, *asked));
 }
 
 bool Visibility::HidesRowsOf(TableId table) { return RuleOf({.id = table}, 0).has_value(); }

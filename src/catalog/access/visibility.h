@@ -36,9 +36,15 @@ class Visibility {
 
  private:
   const Lineage* LineageOf(TableId table);
+  // No statement reaches a dropped table, so it is no more open than those that have taken its place, as in a rebuild
+  // by renames. Null stands for one that is forgotten.
+  std::vector<const Lineage*> SuccessorsOf(TableId table, const Lineage& lineage);
+  bool GrantsRest(TableId table, const Lineage& lineage, Purpose purpose);
+  // Whether the successor's policies ask anything of the user but what `rule` asks of the table's rows.
+  bool AsksMore(const Lineage* successor, const TableDefinition& table, const std::optional<pb::RowRule>& rule);
   // Since when grants that still count have covered the table, in the schema that `table` gives it; or kNever.
-  Version ReadableFrom(const TableDefinition& table, const Lineage& lineage, Purpose purpose) const;
-  std::set<ColumnId> GrantedColumns(const TableDefinition& table, Version at, const Lineage& lineage, Purpose purpose);
+  Version ReadableFrom(const TableDefinition& table, const Lineage& lineage, Purpose purpose);
+  std::set<ColumnId> GrantedColumns(const TableDefinition& table, const Lineage& lineage, Purpose purpose);
 
   Snapshot& snapshot_;
   const Version today_;

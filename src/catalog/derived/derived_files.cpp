@@ -4,9 +4,11 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/fallback.h"
 #include "base/hash.h"
 #include "catalog/files/file_fates.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
 #include "catalog/stored_places.h"
 
 namespace varve::catalog {
@@ -16,6 +18,17 @@ IdList ListOf(const std::vector<FileId>& objects) {
   IdList list;
   for (const FileId object : objects) list.Add(object);
   return list;
+}
+
+void CheckSources(const DerivedSet& set) {
+  size_t sources = 0;
+  bool are_listed = true;
+  for (const auto& part : set.parts | std::views::values) {
+    sources += part->stored.sources_size();
+    for (const pb::DataFile& source : part->stored.sources()) are_listed &= set.PartOf(source) == part.get();
+  }
+  if (!are_listed || sources != set.by_data_file.size())
+    NoteUnexpectedFallback(fmt::format("the list of sources of derived set {} differs from its parts", set.id));
 }
 
 }  // namespace
@@ -30,14 +43,13 @@ pb::DerivedDefinition DefineDerived(pb::DerivedDefinition::Kind kind, const Tabl
   std::vector<pb::Column> places;
   for (const ColumnId id : columns) {
     if (IsPlacesColumn(id)) continue;
-    const auto column = std::ranges::find(table.columns, id, &pb::Column::id);
-    VARVE_CHECK(column != table.columns.end());
+    const pb::Column& column = ColumnWithId(table.columns, id);
     pb::Column& used = *definition.add_columns();
     used.set_id(id);
-    used.set_type(column->type());
-    used.set_keeps_places(column->keeps_places());
-    if (column->has_absent_value()) used.set_absent_value(column->absent_value());
-    if (column->keeps_places()) places.push_back(PlacesColumnOf(*column));
+    used.set_type(column.type());
+    used.set_keeps_places(column.keeps_places());
+    if (column.has_absent_value()) used.set_absent_value(column.absent_value());
+    if (column.keeps_places()) places.push_back(PlacesColumnOf(column));
   }
   if (kind == pb::DerivedDefinition::SORTED_COPY) definition.mutable_columns()->Add(places.begin(), places.end());
   return definition;
@@ -75,7 +87,12 @@ uint64_t BytesOf(const pb::DerivedPart& part) {
 
 const DerivedPart* DerivedSet::PartOf(const pb::DataFile& entry) const {
   const auto found = by_data_file.find(DataId(entry));
-  return found == by_data_file.end() ? nullptr : found->second;
+  if (found == by_data_file.end()) return nullptr;
+  // A reader takes the file out of its scan on this word alone, so a wrong part would lose rows in silence.
+  const auto [part, number] = found->second;
+  if (number < part->stored.sources_size() && DataId(part->stored.sources(number)) == DataId(entry)) return part;
+  NoteUnexpectedFallback(fmt::format("part {} is listed for file {}, which it lacks", part->stored.id(), entry.id()));
+  return nullptr;
 }
 
 DerivedFiles::DerivedFiles(const pb::SavedDerivedFiles& saved)
@@ -158,6 +175,9 @@ DerivedFiles DerivedFiles::Changed(const pb::DerivedChange& change, FileFates& f
     throw Error(sqlstate::kWriteConflict, "a file of the sorted copy or summary was collected meanwhile");
   }
   fates.Refer(ListOf(objects));
+  for (const auto& [id, set] : next.sets_) {
+    if (const auto before = sets_.find(id); before == sets_.end() || before->second != set) CheckSources(*set);
+  }
   return next;
 }
 
@@ -220,7 +240,8 @@ void DerivedFiles::Add(DerivedSet& set, pb::DerivedPart part) {
     if (const DerivedPart* old = set.PartOf(source)) Drop(set, old->stored.id());
   }
   const auto added = std::make_shared<const DerivedPart>(std::move(part));
-  for (const pb::DataFile& source : added->stored.sources()) set.by_data_file[DataId(source)] = added.get();
+  for (const auto [number, source] : std::views::enumerate(added->stored.sources()))
+    set.by_data_file[DataId(source)] = {added.get(), static_cast<int>(number)};
   set.parts[added->stored.id()] = added;
 }
 

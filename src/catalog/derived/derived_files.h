@@ -60,13 +60,19 @@ uint64_t BytesOf(const pb::DerivedPart& part);
 
 // All that has been built for one definition. A data file is a source of at most one part, under whichever mask.
 struct DerivedSet {
-  // Null if there is none. The part may have seen another mask, and have sources that the reader's version lacks.
+  struct Source {
+    const DerivedPart* part = nullptr;
+    int number = 0;  // Among that part's sources.
+  };
+
+  // Null unless one was made from that data file, which this checks. The part may have seen another mask, and have
+  // sources that the reader's version lacks.
   const DerivedPart* PartOf(const pb::DataFile& entry) const;
 
   DefinitionId id = 0;
   std::shared_ptr<const DerivedDefinition> definition;
   std::map<PartId, std::shared_ptr<const DerivedPart>> parts;
-  absl::flat_hash_map<FileId, const DerivedPart*> by_data_file;
+  absl::flat_hash_map<FileId, Source> by_data_file;  // Exactly the sources of `parts`.
 };
 
 // The registry of sorted copies and summaries. It has no versions: each part is a fact about immutable files. Copies

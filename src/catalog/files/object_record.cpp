@@ -1,7 +1,5 @@
 #include "catalog/files/object_record.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <cstring>
 #include <ranges>
@@ -12,6 +10,15 @@ namespace varve::catalog {
 
 using Entry = ObjectRecord::Entry;
 static_assert(sizeof(Entry) == 32, "Checkpoints have these bytes.");
+
+ObjectRecord::Run::Run(Blob entries, Version last) : blob(std::move(entries)), through(last) {
+  for (size_t i = 0; i < size(); ++i) {
+    const Entry entry = (*this)[i];
+    if (entry.tag != kForgotten) continue;
+    ++forgotten;
+    first_forgotten = std::min<Version>(first_forgotten, entry.version);
+  }
+}
 
 Entry ObjectRecord::Run::operator[](size_t index) const {
   Entry entry;
@@ -37,7 +44,7 @@ std::vector<Entry> ObjectRecord::Merged(std::span<const Run> runs) {
 }
 
 ObjectRecord::ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs) : last_forgot_(saved.last_forgot()) {
-  for (const pb::SavedObjectRecord::Run& run : saved.runs()) runs_.push_back({blobs.at(run.blob()), run.through()});
+  for (const pb::SavedObjectRecord::Run& run : saved.runs()) runs_.emplace_back(blobs.at(run.blob()), run.through());
 }
 
 void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const {
@@ -54,7 +61,7 @@ std::optional<Entry> ObjectRecord::Find(const ObjectName& name) const {
     const auto places = std::views::iota(size_t{0}, run.size());
     for (const size_t place : std::ranges::equal_range(places, name, {}, [&](size_t i) { return run[i].name; })) {
       const Entry entry = run[place];
-      if (entry.version <= run.through) return entry.tag == 0 ? std::nullopt : std::optional(entry);
+      if (entry.version <= run.through) return entry.is_had() ? std::optional(entry) : std::nullopt;
     }
   }
   return std::nullopt;
@@ -63,8 +70,39 @@ std::optional<Entry> ObjectRecord::Find(const ObjectName& name) const {
 std::vector<Entry> ObjectRecord::Entries() const {
   std::vector<Entry> entries = Merged(runs_);
   entries.erase(std::ranges::unique(entries, {}, &Entry::name).begin(), entries.end());
-  std::erase_if(entries, [](const Entry& entry) { return entry.tag == 0; });
+  std::erase_if(entries, [](const Entry& entry) { return !entry.is_had(); });
   return entries;
+}
+
+bool ObjectRecord::has_objects() const {
+  for (const Run& run : runs_ | std::views::reverse) {
+    for (size_t i = 0; i < run.size(); ++i) {
+      if (const Entry entry = run[i]; entry.name != kOtherRows && entry.is_had() && Find(entry.name)) return true;
+    }
+  }
+  return false;
+}
+
+bool ObjectRecord::HasEntryOf(Version version) const {
+  return std::ranges::any_of(Merged(runs_), [&](const Entry& entry) { return entry.version == version; });
+}
+
+bool ObjectRecord::HasForgottenBy(Version version) const {
+  return std::ranges::any_of(runs_,
+                             [&](const Run& run) { return run.first_forgotten <= std::min(run.through, version); });
+}
+
+ObjectRecord ObjectRecord::WithoutForgotten(Version version) const {
+  std::vector<Entry> kept;
+  std::optional<ObjectName> gone;
+  for (const Entry& entry : Merged(runs_)) {
+    if (entry.tag == kForgotten && entry.version <= version) gone = entry.name;
+    if (entry.name != gone) kept.push_back(entry);
+  }
+  ObjectRecord smaller;
+  smaller.last_forgot_ = last_forgot_;
+  if (!kept.empty()) smaller.runs_ = {RunOf(kept, std::ranges::max(runs_, {}, &Run::through).through)};
+  return smaller;
 }
 
 ObjectRecord ObjectRecord::At(Version version) const {
@@ -95,10 +133,10 @@ void ObjectRecord::Add(std::vector<Entry> entries, Version version) {
     count += runs_[--first].size();
   if (first + 1 == runs_.size()) return;
   runs_[first] = RunOf(Merged(std::span(runs_).subspan(first)), version);
-  runs_.resize(first + 1);
+  runs_.erase(runs_.begin() + static_cast<ptrdiff_t>(first) + 1, runs_.end());
 }
 
-void ObjectRecord::Forget(std::vector<ObjectName> names, Version version) {
+void ObjectRecord::Erase(std::vector<ObjectName> names, Version version) {
   if (names.empty()) return;
   last_forgot_ = version;
   std::ranges::sort(names);
@@ -111,6 +149,39 @@ void ObjectRecord::Forget(std::vector<ObjectName> names, Version version) {
       runs_.push_back(RunOf(kept, run.through));
     }
   }
+}
+
+void RequireNoneForgotten(const ObjectRecord* record, Version since) {
+  if (record == nullptr || record->last_forgot() <= since) return;
+  throw Error(sqlstate::kWriteConflict,
+              "the table was restored or forgot some objects meanwhile; nothing was committed");
+}
+
+std::vector<Entry> TakenBy(const pb::ObjectChange& change) {
+  std::vector<Entry> taken;
+  for (int i = 0; i + 2 < change.taken_size(); i += 3) {
+    taken.push_back({{change.taken(i), change.taken(i + 1)}, change.taken(i + 2)});
+    if (i / 3 < change.digests_size()) taken.back().digest = change.digests(i / 3);
+  }
+  return taken;
+}
+
+std::vector<Entry> ForgottenBy(const pb::ObjectChange& change) {
+  std::vector<Entry> forgotten;
+  for (int i = 0; i + 1 < change.forgotten_size(); i += 2) {
+    forgotten.push_back({{change.forgotten(i), change.forgotten(i + 1)}});
+  }
+  return forgotten;
+}
+
+size_t EntryCounter::Add(const ObjectRecord& record) {
+  const size_t before = entries_;
+  for (const ObjectRecord::Run& run : record.runs_) {
+    if (!seen_.insert(run.blob).second) continue;
+    entries_ += run.size();
+    forgotten_ += run.forgotten;
+  }
+  return entries_ - before;
 }
 
 ObjectRecords::ObjectRecords(const pb::CheckpointHead& head, const Blobs& blobs) {
@@ -132,30 +203,33 @@ std::shared_ptr<const ObjectRecord> ObjectRecords::Of(TableId table) const {
   return found == by_table_.end() ? nullptr : found->second;
 }
 
-size_t ObjectRecords::CountEntries() const {
-  absl::flat_hash_set<const void*> seen;
-  size_t count = 0;
-  for (const auto& [table, record] : by_table_) {
-    for (const ObjectRecord::Run& run : record->runs_) count += seen.insert(run.blob.get()).second ? run.size() : 0;
+EntryCounter ObjectRecords::Counted() const {
+  EntryCounter counter;
+  for (const auto& record : by_table_ | std::views::values) counter.Add(*record);
+  return counter;
+}
+
+void ObjectRecords::Collect(const std::function<std::optional<Version>(TableId)>& oldest_kept) {
+  std::erase_if(by_table_, [&](const auto& entry) { return !oldest_kept(entry.first); });
+  for (auto& [table, record] : by_table_) {
+    const Version oldest = *oldest_kept(table);
+    if (record->HasForgottenBy(oldest)) record = std::make_shared<ObjectRecord>(record->WithoutForgotten(oldest));
   }
-  return count;
 }
 
 void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change) {
-  std::vector<ObjectName> forgotten;
-  for (int i = 0; i + 1 < change.forgotten_size(); i += 2) {
-    forgotten.push_back({change.forgotten(i), change.forgotten(i + 1)});
-  }
-  entries_ -= std::min(entries_, forgotten.size());
-  record.Forget(std::move(forgotten), version_);
+  Forget(record, ForgottenBy(change));
+  Renew(record, change);
   std::vector<Entry> taken;
-  for (int i = 0; i + 2 < change.taken_size(); i += 3) {
-    const Entry entry{{change.taken(i), change.taken(i + 1)}, change.taken(i + 2)};
+  for (Entry& entry : TakenBy(change)) {
     const std::optional<Entry> had = record.Find(entry.name);
     if (had && change.must_be_new()) {
       throw Error(sqlstate::kWriteConflict, "another load took some of these objects meanwhile; nothing was committed");
     }
-    if (entry.tag != (had ? had->tag : 0)) taken.push_back(entry);
+    // A mark does not undo that rows came from the object.
+    if (had && entry.is_unread() && !had->is_unread())
+      entry.digest = had->content() == entry.content() ? had->digest : 0;
+    if (entry.tag != (had ? had->tag : 0) || (had && had->is_unread() != entry.is_unread())) taken.push_back(entry);
   }
   if (change.must_be_new() && !taken.empty() && entries_ + taken.size() > ObjectRecords::kMostEntries) {
     throw Error(sqlstate::kLimitExceeded,
@@ -167,7 +241,39 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change) 
 }
 
 void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
-  AddOrLeaveGap(record, record.WayTo(past));
+  std::vector<Entry> way = record.WayTo(past);
+  if (keeps_past_) {
+    const auto lacking = std::ranges::stable_partition(way, &Entry::is_had);
+    Forget(record, std::ranges::to<std::vector>(lacking));
+    way.erase(lacking.begin(), lacking.end());
+  }
+  AddOrLeaveGap(record, std::move(way));
+}
+
+// The old entries go as forgotten ones do, so this takes no room. No load can be misled, so it is no conflict.
+void ObjectRecorder::Renew(ObjectRecord& record, const pb::ObjectChange& change) const {
+  std::vector<Entry> old;
+  std::vector<Entry> renewed;
+  for (int i = 0; i + 3 < change.renewed_size(); i += 4) {
+    const std::optional<Entry> had = record.Find({change.renewed(i), change.renewed(i + 1)});
+    if (!had) continue;
+    old.push_back({had->name, ObjectRecord::kForgotten});
+    renewed.push_back({.name = had->name, .tag = change.renewed(i + 2), .digest = change.renewed(i + 3)});
+  }
+  record.Add(std::move(old), version_);
+  record.Add(std::move(renewed), version_);
+}
+
+void ObjectRecorder::Forget(ObjectRecord& record, std::vector<Entry> entries) {
+  if (keeps_past_) std::erase_if(entries, [&](const Entry& entry) { return !record.Find(entry.name); });
+  if (entries.empty()) return;
+  entries_ -= std::min(entries_, entries.size());
+  if (!keeps_past_) {
+    return record.Erase(entries | std::views::transform(&Entry::name) | std::ranges::to<std::vector>(), version_);
+  }
+  for (Entry& entry : entries) entry.tag = ObjectRecord::kForgotten;
+  record.Add(std::move(entries), version_);
+  record.last_forgot_ = version_;
 }
 
 void ObjectRecorder::AddOrLeaveGap(ObjectRecord& record, std::vector<Entry> entries) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -21,13 +24,28 @@ using ObjectName = std::array<uint64_t, 2>;
 // object would be loaded again. Copies share nearly all their memory.
 class ObjectRecord {
  public:
+  // The loader makes these bits of a tag from an object's size and ETag, and never leaves them all 0.
+  static constexpr uint64_t kContentBits = (1 << 24) - 1;
+  // The table has not had the object after all. Unlike a tag of 0, this goes once no kept version needs it.
+  static constexpr uint64_t kForgotten = ~kContentBits;
+  // The digest of an object that MARK_LOADED recorded.
+  static constexpr uint32_t kUnread = kContentBits;
+
   struct Entry {
+    bool is_had() const { return tag != 0 && tag != kForgotten; }
+    bool is_unread() const { return digest == kUnread; }
+    uint64_t content() const { return tag & kContentBits; }
+    uint64_t pattern() const { return tag & ~kContentBits; }
+
     ObjectName name;
-    uint64_t tag = 0;  // The loader's own. 0 says that the table has not had the object after all.
-    Version version = 0;
+    uint64_t tag = 0;
+    Version version : 40 = 0;
+    uint64_t digest : 24 = 0;  // Of the content that was read, if that is known.
   };
   // A table has had this if it may have had objects for which there was no room.
   static constexpr ObjectName kGap{};
+  // And this if a statement has given it rows other than those of recorded objects.
+  static constexpr ObjectName kOtherRows{0, 1};
 
   ObjectRecord() = default;
   ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs);
@@ -39,23 +57,39 @@ class ObjectRecord {
   ObjectRecord At(Version version) const;
   // What Add must be given for this to say what `wanted` does.
   std::vector<Entry> WayTo(const ObjectRecord& wanted) const;
+  // The last version that took an object out.
   Version last_forgot() const { return last_forgot_; }
+  bool has_other_rows() const { return Find(kOtherRows).has_value(); }
+  // Whether it has an entry other than that one.
+  bool has_objects() const;
+  // Whether that version recorded an object.
+  bool HasEntryOf(Version version) const;
+  // Whether WithoutForgotten has anything to do.
+  bool HasForgottenBy(Version version) const;
+  // Says the same for that version and all later ones, in less room.
+  ObjectRecord WithoutForgotten(Version version) const;
 
   // The names must differ, and `version` be no older than any before.
   void Add(std::vector<Entry> entries, Version version);
-  // In the past too, or it would make no room.
-  void Forget(std::vector<ObjectName> names, Version version);
+  // Takes them out of the past too, as logged writes of 0.3.0 do.
+  void Erase(std::vector<ObjectName> names, Version version);
 
  private:
-  friend class ObjectRecords;
+  friend class EntryCounter;
+  friend class ObjectRecorder;
 
   // Entries in the order of their names, and for each name the newest first. Those after `through` do not count.
   struct Run {
+    Run(Blob entries, Version last);
+
     size_t size() const { return blob->size() / sizeof(Entry); }
     Entry operator[](size_t index) const;
 
     Blob blob;
     Version through = 0;
+    // These are of the whole blob, so that they are the same after a checkpoint.
+    size_t forgotten = 0;
+    Version first_forgotten = kNever;
   };
 
   static std::vector<Entry> Merged(std::span<const Run> runs);
@@ -63,6 +97,26 @@ class ObjectRecord {
 
   std::vector<Run> runs_;  // The oldest first.
   Version last_forgot_ = 0;
+};
+
+// Throws 40001 if a restore or a load has taken objects out of it after that version. It may be null.
+void RequireNoneForgotten(const ObjectRecord* record, Version since);
+
+std::vector<ObjectRecord::Entry> TakenBy(const pb::ObjectChange& change);
+std::vector<ObjectRecord::Entry> ForgottenBy(const pb::ObjectChange& change);
+
+// Counts once what records share.
+class EntryCounter {
+ public:
+  // Returns how many entries only this record has brought into memory.
+  size_t Add(const ObjectRecord& record);
+  // Without what only past versions still need. Each forgotten entry takes an earlier one with it.
+  size_t present() const { return entries_ - std::min(entries_, 2 * forgotten_); }
+
+ private:
+  absl::flat_hash_set<Blob> seen_;
+  size_t entries_ = 0;
+  size_t forgotten_ = 0;
 };
 
 // Those of all tables.
@@ -77,13 +131,11 @@ class ObjectRecords {
 
   // Null if the table has none.
   std::shared_ptr<const ObjectRecord> Of(TableId table) const;
-  // What clones share counts once.
-  size_t CountEntries() const;
+  EntryCounter Counted() const;
 
   void Set(TableId table, std::shared_ptr<const ObjectRecord> record) { by_table_[table] = std::move(record); }
-  void EraseTablesIf(const auto& is_gone) {
-    std::erase_if(by_table_, [&](const auto& entry) { return is_gone(entry.first); });
-  }
+  // `oldest_kept` gives a table's oldest readable version, or nothing if the table is gone.
+  void Collect(const std::function<std::optional<Version>(TableId)>& oldest_kept);
 
  private:
   std::map<TableId, std::shared_ptr<const ObjectRecord>> by_table_;
@@ -92,17 +144,22 @@ class ObjectRecords {
 // Applies the loads and restores of one write to records, within the room that all tables share.
 class ObjectRecorder {
  public:
-  ObjectRecorder(size_t entries, Version version) : entries_(entries), version_(version) {}
+  // Without `keeps_past`, it does what 0.3.0 did: forgetting changes all versions, and a restore is no forgetting.
+  ObjectRecorder(size_t entries, Version version, bool keeps_past)
+      : entries_(entries), version_(version), keeps_past_(keeps_past) {}
 
   // Throws 40001 or 54000 only for objects that must be new. If there is no room for others, it records a gap.
   void Load(ObjectRecord& record, const pb::ObjectChange& change);
   void Restore(ObjectRecord& record, const ObjectRecord& past);
 
  private:
+  void Renew(ObjectRecord& record, const pb::ObjectChange& change) const;
+  void Forget(ObjectRecord& record, std::vector<ObjectRecord::Entry> entries);
   void AddOrLeaveGap(ObjectRecord& record, std::vector<ObjectRecord::Entry> entries);
 
   size_t entries_;
   Version version_;
+  bool keeps_past_;
 };
 
 }  // namespace varve::catalog

@@ -23,18 +23,20 @@ class IndexedTable final : public Table {
   }
 
   std::vector<LiveFile> Prune(const Predicate& predicate) const override {
-    return files_.index.Prune(WithAbsentValues(predicate, definition_->columns), files_.at);
+    return files_.index.Prune(ForIndex(predicate), files_.at);
   }
 
   std::vector<LiveFile> PruneTo(const Predicate& predicate, Match match, uint64_t enough_rows) const override {
-    return files_.index.PruneTo(WithAbsentValues(predicate, definition_->columns), files_.at, match, enough_rows);
+    return files_.index.PruneTo(ForIndex(predicate), files_.at, match, enough_rows);
   }
 
   FileCount Count(const Predicate& predicate) const override {
-    return files_.index.Count(WithAbsentValues(predicate, definition_->columns), files_.at);
+    return files_.index.Count(ForIndex(predicate), files_.at);
   }
 
   pb::ColumnStats Summarize(ColumnId column) const override {
+    // Whatever a plan made of the values in hidden rows, its user could observe.
+    if (definition_->options.has_row_rule()) return Bounds().ToStats(column);
     const auto has_absent_value = [&](const pb::Column& known) {
       return known.id() == column && known.has_absent_value();
     };
@@ -45,6 +47,11 @@ class IndexedTable final : public Table {
   }
 
  private:
+  Predicate ForIndex(const Predicate& predicate) const {
+    if (!definition_->options.has_row_rule()) return WithAbsentValues(predicate, definition_->columns);
+    return WithAbsentValues(predicate, ScannedColumns(*definition_));
+  }
+
   std::shared_ptr<const TableDefinition> definition_;
   TableFiles files_;
 };
@@ -62,6 +69,14 @@ std::optional<IndexDiff> DiffInOneIndex(const TableFiles& before, const TableFil
 
 std::shared_ptr<const Table> MakeTable(std::shared_ptr<const TableDefinition> definition, TableFiles files) {
   return std::make_shared<IndexedTable>(std::move(definition), std::move(files));
+}
+
+std::vector<pb::Column> ScannedColumns(const TableDefinition& table) {
+  std::vector<pb::Column> columns = table.columns;
+  for (const pb::Column& ruled : table.options.row_rule().columns()) {
+    if (ruled.id() != 0 && !std::ranges::contains(columns, ruled.id(), &pb::Column::id)) columns.push_back(ruled);
+  }
+  return columns;
 }
 
 IndexDiff Diff(const TableFiles& before, const TableFiles& after) {

@@ -29,4 +29,7 @@ struct IndexDiff {
 // The files that only one of them has.
 IndexDiff Diff(const TableFiles& before, const TableFiles& after);
 
+// With those that only its row rule reads, since the user's grants hide them.
+std::vector<pb::Column> ScannedColumns(const TableDefinition& table);
+
 }  // namespace varve::catalog

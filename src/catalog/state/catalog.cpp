@@ -65,7 +65,10 @@ void ForgetThePast(State& state, Duration longest_retention) {
   const Version recent = timeline.version() - std::min(timeline.version(), kMinHistoryVersions);
   const Version first_kept = std::min(timeline.AgedBy(longest_retention), recent);
   state.history.Pop(state.history.CountLeading([&](const auto& row) { return row.version() < first_kept; }));
-  state.requests.ForgetThrough(timeline.AgedBy(kRequestIdLifetime));
+  const Version last_old_request = timeline.AgedBy(kRequestIdLifetime);
+  state.requests.ForgetThrough(last_old_request);
+  state.later_milestones.ForgetThrough(last_old_request);
+  state.batches.ForgetThrough(last_old_request);
   if (state.old_view_sources && state.old_view_sources->IsObsolete(state.tables)) {
     state.old_view_sources = std::make_shared<OldViewSources>();
   }
@@ -102,8 +105,19 @@ void Collect(State& state) {
   state.has_more_garbage = garbage.full();
   state.files.Release(std::move(garbage.dead.ids));
   state.files.Release(std::move(garbage.dead.masked_data));
-  state.object_records.EraseTablesIf([&](TableId id) { return !state.tables.Find(id); });
+  state.object_records.Collect([&](TableId id) {
+    const TableHistory* table = state.tables.Find(id);
+    return table ? std::optional(table->oldest_kept()) : std::nullopt;
+  });
   CollectDerived(state, holds);
+}
+
+void TrimEarlierTables(State& state) {
+  const auto earlier = std::make_shared<EarlierTables>(*state.earlier_tables);
+  earlier->Trim(state.object_records, [&](const NameKey& name) {
+    return state.tables.Resolve({name.first, name.second}, state.timeline.version()) != nullptr;
+  });
+  state.earlier_tables = earlier;
 }
 
 // Before the settings are logged, a round would take their zeros for the retention and the lease timeout.
@@ -115,6 +129,7 @@ bool RunRound(State& state, const pb::Command::Round& round) {
   for (const LeaseId lease : state.leases.CountSilence(state.settings.max_silent_rounds())) CloseLease(state, lease);
   state.tables.AdvanceHorizons(state.timeline, retention, state.slot);
   Collect(state);
+  TrimEarlierTables(state);
   ForgetThePast(state, state.tables.LongestRetention(retention));
   return true;
 }
@@ -189,6 +204,8 @@ void Catalog::ForgetAllButPresent() {
   } while (state.has_more_garbage);
   for (const FileId file : Condemned(SIZE_MAX)) state.files.Forget(file);
 }
+
+void Catalog::BeginAtPresent() { state_->tables.set_first_version(version()); }
 
 Slot Catalog::slot() const { return state_->slot; }
 Version Catalog::version() const { return state_->timeline.version(); }

@@ -35,6 +35,8 @@ class Catalog {
 
   // For a copy that starts a new database: closes all leases, and drops every past version and derived file.
   void ForgetAllButPresent();
+  // From now on earlier versions are refused, even of a table that has not changed since.
+  void BeginAtPresent();
 
   Slot slot() const;
   Version version() const;

@@ -20,8 +20,11 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   head.set_has_more_garbage(state.has_more_garbage);
   state.history.Save(*head.mutable_history(), blobs);
   state.requests.Save(*head.mutable_requests(), blobs);
+  state.later_milestones.Save(head, blobs);
+  state.batches.Save(head, blobs);
   state.loaded_files.Save(*head.mutable_loaded_files(), blobs);
   state.object_records.Save(head, blobs);
+  state.earlier_tables->Save(head, blobs);
   if (state.old_view_sources) state.old_view_sources->Save(*head.mutable_old_view_sources());
   if (state.derived->revision() > 0) state.derived->Save(*head.mutable_derived());
   return head;
@@ -57,8 +60,11 @@ Catalog Catalog::Load(const Blobs& blobs) {
   state.tables = Tables(head.tables(), blobs);
   DateGrants(state);
   state.requests = Requests(head.requests(), blobs);
+  state.later_milestones = LaterMilestones(head, blobs);
+  state.batches = Batches(head.batches(), blobs);
   state.loaded_files = LoadedFiles(head.loaded_files(), blobs);
   state.object_records = ObjectRecords(head, blobs);
+  state.earlier_tables = std::make_shared<EarlierTables>(head, blobs);
   if (head.has_old_view_sources()) state.old_view_sources = std::make_shared<OldViewSources>(head.old_view_sources());
   state.derived = std::make_shared<DerivedFiles>(head.derived());
   return catalog;

@@ -8,6 +8,7 @@
 #include "catalog/access/rights.h"
 #include "catalog/limits.h"
 #include "catalog/state/draft.h"
+#include "catalog/state/protected_names.h"
 
 namespace varve::catalog {
 namespace {
@@ -32,6 +33,12 @@ void CheckFiles(const State& state, const std::vector<FileId>& files) {
 }
 
 void CheckReads(const State& state, const pb::Write& write) {
+  for (const TableId table : write.objects_read())
+    RequireNoneForgotten(state.object_records.Of(table).get(), write.base_version());
+  if (write.rests_on_rights() && state.users->rights_changed() > write.base_version()) {
+    throw Error(sqlstate::kWriteConflict,
+                "a row policy asked about roles or grants, and some have changed meanwhile; nothing was committed");
+  }
   for (const pb::Write::Read& read : write.reads()) {
     const TableHistory* table = state.tables.Find(read.table_id());
     if (table && !table->MayHaveChanged(write.base_version(), ToPredicate(read.rows()), write.rules() > 0)) continue;
@@ -75,6 +82,21 @@ class LatestState final : public DraftBase {
     return state_.tables.tied_views().Of(source);
   }
 
+  std::vector<TableName> TablesWithPolicies() const override {
+    std::vector<TableName> names;
+    for (const TableHistory& history : state_.tables.all() | std::views::values) {
+      const auto table = history.At(version());
+      if (table && !table->definition().options.row_security().policies().empty())
+        names.push_back(table->definition().name);
+    }
+    return names;
+  }
+
+  std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) const override {
+    const TableHistory* table = state_.tables.Find(id);
+    return table ? table->Definitions(first, last) : std::vector<DatedDefinition>();
+  }
+
   std::shared_ptr<const Table> Current(const TableName& name) const override {
     const TableHistory* table = state_.tables.Resolve(name, version());
     return table ? table->At(version()) : nullptr;
@@ -95,7 +117,8 @@ class LatestState final : public DraftBase {
     return state_.object_records.Of(table.id);
   }
 
-  size_t CountRecordedObjects() const override { return state_.object_records.CountEntries(); }
+  std::shared_ptr<const EarlierTables> earlier_tables() const override { return state_.earlier_tables; }
+  size_t CountRecordedObjects() const override { return state_.object_records.Counted().present(); }
 
  private:
   const State& state_;
@@ -131,7 +154,7 @@ void CheckNewSchemas(const State& state, const pb::Write& write) {
     if (rights.is_admin()) return;
     Lineages lineages([&](TableId id) { return state.tables.FateOf(id, state.timeline.version()); });
     for (const auto& [id, table] : state.tables.all()) {
-      const Lineage* lineage = table.dropped() == kNever ? nullptr : lineages.Of(id);
+      const Lineage* lineage = table.dropped() == kNever || table.collected() ? nullptr : lineages.Of(id);
       if (!lineage) continue;
       const TableName& name = lineage->holder.fate.name;
       if (Lowercase(name.schema) != Lowercase(schema) || KeyOf(name) == KeyOf(NameOfSchema(schema))) continue;
@@ -151,6 +174,7 @@ Draft CheckedDraft(const State& state, const pb::Write& write) {
   }
   if (write.rules() > 0) CheckDefinitionBytes(state, draft);
   CheckNewSchemas(state, write);
+  if (write.rules() > 3) CheckProtectedNames(state.tables, draft, state.timeline.version());
   return draft;
 }
 
@@ -187,7 +211,8 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   std::map<TableId, const TableChange*> with_grants;
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
-    row.set_table_id(state.tables.Apply(change, version, write.rules()));
+    row.set_table_id(
+        state.tables.Apply(change, version, write.rules(), Duration(state.settings.default_retention_us())));
     if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
     if (change.objects) state.object_records.Set(row.table_id(), change.objects);
@@ -199,6 +224,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   }
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
+  if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
   if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});
@@ -210,6 +236,8 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     *request.mutable_trace() = write.request_trace();
     state.requests.Remember(std::move(request));
   }
+  if (!write.later_milestones().empty()) state.later_milestones.Remember(version, MakeBlob(write.later_milestones()));
+  if (write.has_batch()) state.batches.Remember(write.batch(), version);
 }
 
 pb::Outcome ApplyDerived(State& state, const pb::DerivedChange& change) try {
@@ -244,6 +272,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
   Draft draft;
   try {
     if (const auto first = state.requests.Check(write); first) return Success(*first, true);
+    state.batches.Check(write);
     CheckReads(state, write);
     CheckUndrops(state, write);
     CheckFiles(state, files);

@@ -1,20 +1,20 @@
 #include "catalog/state/draft.h"
 
 #include <algorithm>
-#include <deque>
-#include <map>
 
 #include "base/error.h"
 #include "catalog/access/access_draft.h"
 #include "catalog/access/policies.h"
-#include "catalog/files/object_record.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
+#include "catalog/state/draft_conflicts.h"
+#include "catalog/state/draft_tables.h"
+#include "catalog/state/object_draft.h"
+#include "catalog/state/tie_draft.h"
+#include "catalog/tables/column_origins.h"
 #include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
 #include "catalog/tables/lineage.h"
-#include "catalog/tables/sort_order.h"
-#include "catalog/tables/view_ties.h"
 #include "catalog/tables/warehouses.h"
 
 namespace varve::catalog {
@@ -23,12 +23,6 @@ namespace {
 void AddLabel(std::vector<std::string>& labels, const std::string& label) {
   if (!std::ranges::contains(labels, label)) labels.push_back(label);
 }
-
-TableName NameOf(const std::string& schema, const std::string& name) {
-  return {schema.empty() ? kDefaultSchema : schema, name};
-}
-
-TableName NameOf(const pb::TableRef& table) { return NameOf(table.schema(), table.name()); }
 
 }  // namespace
 
@@ -44,10 +38,13 @@ class Drafter {
         access_(base.users(), write, version_, rules_) {}
 
   void Add(const pb::Operation& operation) {
-    if (!operation.keeps_grants()) UntieLastDropped();
-    is_last_dropped_tied_ = false;
+    ties_.BeforeOperation(operation);
     access_.Authorize(operation);
     if (operation.has_change_user()) {
+      if (rules_ > 3 && operation.change_user().verb() == pb::UserChange::DROP) {
+        RequireUnnamed(operation.change_user());
+        RevokeOnNewTables(operation.change_user().name());
+      }
       access_.ChangeUser(operation.change_user());
     } else if (operation.has_change_role()) {
       access_.ChangeRole(operation.change_role());
@@ -62,15 +59,10 @@ class Drafter {
     AddLabel(draft_.labels, operation.label());
   }
 
-  // Put off in case a replacement comes next, which saves a transaction from listing all objects.
-  void UntieLastDropped() {
-    if (!std::exchange(is_last_dropped_tied_, false)) return;
-    const TableDefinition& dropped = last_dropped_->definition;
-    of_last_dropped_ = Retie(ViewTies::Live(dropped.name), ViewTies::Dropped(dropped.id));
-  }
+  void UntieLastDropped() { ties_.UntieLastDropped(); }
 
   Draft Finish() && {
-    for (TableChange& change : changes_) {
+    for (TableChange& change : tables_.changes()) {
       if (change.base && !HaveSameSources(change.definition, change.base->definition())) {
         change.redefined = true;
         if (change.labels.empty())
@@ -80,6 +72,7 @@ class Drafter {
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
     }
     draft_.users = std::move(access_).Finish();
+    draft_.earlier_tables = std::move(objects_).FinishEarlierTables();
     return std::move(draft_);
   }
 
@@ -89,21 +82,25 @@ class Drafter {
     if (operation.has_create_table() || operation.has_clone()) {
       TableChange& created = operation.has_clone() ? Clone(name, operation.clone(), operation.keeps_grants())
                                                    : Create(NewDefinition(name, operation.create_table()));
-      const bool inherits = !operation.has_clone() || IsTemporary(operation.clone().source().schema());
-      if (rules_ > 0 && operation.keeps_grants() && inherits && last_dropped_) RequireSameOptions(*last_dropped_);
-      if (operation.keeps_grants() && last_dropped_) RequireSamePolicies(*last_dropped_);
+      const bool inherits = rules_ > 3 || !operation.has_clone() || IsTemporary(operation.clone().source().schema());
+      if (rules_ > 0 && operation.keeps_grants() && inherits && last_dropped_)
+        conflicts_.RequireSameOptions(*last_dropped_);
+      if (operation.keeps_grants() && last_dropped_) conflicts_.RequireSamePolicies(*last_dropped_);
+      if (Replaces(operation, name)) Continue(*last_dropped_, created.definition);
       access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
-      if (operation.keeps_grants() && last_dropped_) objects_of_replaced_ = ObjectsOf(*last_dropped_);
-      if (operation.keeps_grants())
-        ties_.Point(std::exchange(of_last_dropped_, {}), ViewTies::Live(created.definition.name));
+      objects_.NoteOldRows(created);
+      if (operation.keeps_grants() && last_dropped_ && !operation.has_clone())
+        objects_.OnReplaced(created, *last_dropped_);
+      if (operation.keeps_grants() && last_dropped_)
+        ties_.OnLastDroppedReplaced(last_dropped_->definition, created.definition);
       return created;
     }
-    TableChange& change = Existing(operation.table());
+    TableChange& change = tables_.Existing(operation.table());
     if (!IsPastTemporary(change.definition)) access_.Authorize(operation, change.definition);
     const bool names_columns = operation.set_comment().column_id() != 0 || operation.set_options().cluster_by() ||
                                operation.has_set_key() || operation.has_set_derived() ||
                                operation.has_set_row_security();
-    if (rules_ > 0 && names_columns) RequireSameColumns(change);
+    if (rules_ > 0 && names_columns) conflicts_.RequireSameColumns(change);
     if (operation.has_drop_table()) {
       Drop(change);
     } else if (operation.has_set_comment()) {
@@ -117,6 +114,42 @@ class Drafter {
     return change;
   }
 
+  // Release 0.1.0 logged a replacement as a plain drop and creation.
+  bool Replaces(const pb::Operation& creation, const TableName& name) const {
+    if (!last_dropped_ || creation.clone().undrop()) return false;
+    return creation.keeps_grants() || (rules_ == 0 && KeyOf(last_dropped_->definition.name) == KeyOf(name));
+  }
+
+  void Continue(const TableChange& replaced, TableDefinition& heir) const {
+    RequireColumnsOfPolicies(replaced);
+    heir.inherited = Inherit(replaced.definition, Namesakes(replaced.definition, heir), version_);
+  }
+
+  // The writer has moved the policies to other column IDs by the columns that it saw.
+  void RequireColumnsOfPolicies(const TableChange& change) const {
+    if (rules_ > 3 && change.definition.options.has_row_security()) conflicts_.RequireSameColumns(change);
+  }
+
+  void RequireUnnamed(const pb::UserChange& drop) {
+    const pb::User* role = access_.current().Find(drop.name());
+    if (!role || role->id() == 0) return;
+    if (!std::exchange(has_found_policies_, true)) {
+      for (const TableName& name : base_.TablesWithPolicies()) tables_.Find(name);
+    }
+    for (const TableChange& table : tables_.changes()) {
+      for (const pb::Policy& policy : table.definition.options.row_security().policies()) {
+        if (!table.dropped && std::ranges::contains(policy.role_ids(), role->id()))
+          RefuseToDropRole(role->name(), policy, table.definition);
+      }
+    }
+  }
+
+  // Their grants go by name until the commit, so a new namesake would get them.
+  void RevokeOnNewTables(const std::string& user) {
+    for (TableChange& table : tables_.changes())
+      std::erase_if(table.grants, [&](const auto& entry) { return entry.first.first == user; });
+  }
+
   // Only the repeat of the request that dropped it finds one, and its grants may have gone to its replacement.
   bool IsPastTemporary(const TableDefinition& table) const {
     if (base_.is_commit() || table.id == 0 || !IsTemporary(table.name.schema)) return false;
@@ -128,14 +161,14 @@ class Drafter {
     const pb::Grant& object = change.grant();
     if (object.scope() == pb::Grant::TABLE || object.scope() == pb::Grant::COLUMN) {
       if (change.revoke() && table.name().empty()) return RevokeOnDropped(change);
-      TableChange& granted = Existing(table);
+      TableChange& granted = tables_.Existing(table);
       access_.rights().Require(pb::ADMIN, granted.definition);
-      if (rules_ > 0 && object.scope() == pb::Grant::COLUMN) RequireSameColumns(granted);
+      if (rules_ > 0 && object.scope() == pb::Grant::COLUMN) conflicts_.RequireSameColumns(granted);
       return access_.Grant(change, granted);
     }
     access_.rights().Require(pb::ADMIN, object);
     if (object.scope() == pb::Grant::SCHEMA) {
-      SchemaSpelling(object.name());
+      tables_.SchemaSpelling(object.name());
     } else if (object.scope() == pb::Grant::WAREHOUSE &&
                !std::ranges::contains(draft_.warehouses, object.name(), &pb::Warehouse::name)) {
       throw Error(sqlstate::kUndefinedObject, "warehouse \"{}\" does not exist", object.name());
@@ -167,73 +200,44 @@ class Drafter {
   void RestoreTable(TableChange& change, const pb::Operation::Restore& restore) {
     const auto source = Past(restore.source_id(), restore.version());
     RequireOnSource(pb::READ, source->definition());
-    RequireSamePolicies(change);
+    conflicts_.RequireSamePolicies(change);
+    if (source->definition().id != change.definition.id) RequireColumnsOfPolicies(change);
     const bool is_foreign = source->definition().id != change.definition.id;
     const Version epoch = change.definition.epoch;
-    RestoreTies(change.definition, source->definition(), restore.version());
+    ties_.BeforeRestore(change.definition, source->definition(), restore.version());
     change.Restore(source->files());
-    if (const auto past = base_.ObjectsOf(source->definition()); past || ObjectsOf(change)) {
-      recorder().Restore(ObjectsToChange(change), past ? past->At(restore.version()) : ObjectRecord());
-    }
+    objects_.Restore(change, source->definition(), restore.version());
+    change.definition.inherited = InheritRestored(change.definition, source->definition(), version_);
+    const std::vector<pb::Column> before = change.definition.columns;
     RestoreColumns(change, source->definition());
-    if (!is_foreign && change.definition.epoch == epoch) return;
+    if (!is_foreign && change.definition.epoch == epoch) {
+      if (rules_ > 3) RestoreOptionsOfReturnedColumns(change, before, source->definition());
+      return;
+    }
     access_.OnColumnsReplaced(change);
     if (is_foreign || rules_ > 0) RestoreOptionsOfColumns(change, source->definition());
   }
 
-  // A view gets back the columns that it had then. A younger one finds those of a replaced table by name.
-  void RestoreTies(const TableDefinition& table, const TableDefinition& past, Version at) {
-    for (const auto& [view, place] : ColumnTiesTo(table)) {
-      pb::TableRef& tie = *TiesOf(*view)[place];
-      const auto then = view->id != 0 && IsTied(*view) ? base_.Past(view->id, at) : nullptr;
-      const pb::TableRef* old = then ? &then->definition().options.sources(place) : nullptr;
-      if (old && KeyOf(NameOf(*old)) == KeyOf(past.name)) {
-        *tie.mutable_columns() = old->columns();
-      } else if (NumberingOf(past) == NumberingOf(table)) {
-        FollowColumns(tie, table.columns, past.columns);
-      }
-    }
-  }
-
   void AlterColumns(TableChange& change, const pb::Operation::SetColumns& set) {
-    const std::vector<pb::Column> before = change.definition.columns;
+    const TableDefinition before = change.definition;
     SetColumns(change, set);
-    const auto is_kept = [](const pb::Column& a, const pb::Column& b) {
-      return a.id() == b.id() && a.name() == b.name();
-    };
-    if (std::ranges::equal(before, change.definition.columns, is_kept)) return;
-    for (const auto& [view, place] : ColumnTiesTo(change.definition)) {
-      FollowColumns(*TiesOf(*view)[place], before, change.definition.columns);
-    }
-  }
-
-  // The views that are tied to its columns, each with its place among their sources.
-  std::vector<std::pair<TableDefinition*, int>> ColumnTiesTo(const TableDefinition& table) {
-    const pb::TableRef live = ViewTies::Live(table.name);
-    for (const TableName& view : base_.ViewsTiedTo(live)) Find(view);
-    std::vector<std::pair<TableDefinition*, int>> ties;
-    for (TableChange& view : changes_) {
-      if (view.dropped) continue;
-      for (const auto [place, source] : TiesOf(view.definition) | std::views::enumerate) {
-        if (source->columns().empty() || ViewTies::KeyFor(*source) != ViewTies::KeyFor(live)) continue;
-        ties.emplace_back(&view.definition, place);
-      }
-    }
-    return ties;
+    ties_.OnColumnsChanged(change.definition, before);
   }
 
   void ChangeTable(TableChange& change, const pb::Operation& operation) {
     const Version born = base_.is_commit() ? version_ : 0;
-    if (operation.has_append() || operation.has_rewrite() || operation.has_set_columns()) RequireSameColumns(change);
+    if (operation.has_append() || operation.has_rewrite() || operation.has_set_columns())
+      conflicts_.RequireSameColumns(change);
+    objects_.Record(change, operation);
     if (operation.has_append()) change.Append(operation.append().files(), born);
     change.fingerprints.append_range(operation.append().fingerprints());
-    if (operation.append().has_objects()) RecordObjects(change, operation.append().objects());
     if (operation.has_truncate()) change.Truncate();
     if (operation.has_set_options()) SetOptions(change, operation.set_options());
     if (operation.has_set_columns()) AlterColumns(change, operation.set_columns());
     if (operation.has_set_key()) SetKey(change, operation.set_key());
     if (operation.has_set_derived()) SetDerived(change, operation.set_derived());
     if (operation.has_set_row_security()) SetRowSecurity(change, operation.set_row_security());
+    change.opens_rows = (change.opens_rows || operation.opens_rows()) && !operation.set_row_security().is_enabled();
     if (operation.has_rewrite()) {
       change.Rewrite(operation.rewrite(), writer_saw_, born,
                      [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
@@ -241,99 +245,13 @@ class Drafter {
     if (operation.has_restore()) RestoreTable(change, operation.restore());
   }
 
-  std::shared_ptr<const ObjectRecord> ObjectsOf(const TableChange& change) const {
-    return change.objects || !change.base ? change.objects : base_.ObjectsOf(change.base->definition());
-  }
-
-  ObjectRecord& ObjectsToChange(TableChange& change) const {
-    const auto before = ObjectsOf(change);
-    const auto copy = std::make_shared<ObjectRecord>(before ? *before : ObjectRecord());
-    change.objects = copy;
-    return *copy;
-  }
-
-  ObjectRecorder& recorder() {
-    return recorder_ ? *recorder_ : recorder_.emplace(base_.CountRecordedObjects(), version_);
-  }
-
-  void RecordObjects(TableChange& change, const pb::ObjectChange& objects) {
-    // No load gives an empty change. It comes with the rows of CREATE OR REPLACE ... AS.
-    if (objects.ByteSizeLong() == 0) {
-      change.objects = objects_of_replaced_;
-      return;
-    }
-    // Another load may have taken one of them before it was deleted and forgotten.
-    const auto committed = change.base ? base_.ObjectsOf(change.base->definition()) : nullptr;
-    if (objects.must_be_new() && committed && base_.is_commit() && committed->last_forgot() > writer_saw_) {
-      throw Error(sqlstate::kWriteConflict, "table \"{}\" forgot some objects meanwhile; nothing was committed",
-                  change.definition.name.name);
-    }
-    recorder().Load(ObjectsToChange(change), objects);
-  }
-
   void SetRowSecurity(TableChange& change, const pb::RowSecurity& security) {
-    RequireSamePolicies(change);
+    conflicts_.RequireSamePolicies(change);
     CheckRowSecurity(security);
     change.definition.options.clear_row_security();
     if (security.ByteSizeLong() > 0) *change.definition.options.mutable_row_security() = security;
     change.redefined = true;
-    if (base_.is_commit()) CheckSources(change.definition);
-    ties_ = {};  // Some were in the old policies.
-    for (TableChange& known : changes_) ties_.Add(known.definition);
-  }
-
-  void RequireSamePolicies(const TableChange& change) const {
-    if (!base_.is_commit() || !change.base || change.base->last_change() <= writer_saw_) return;
-    const auto seen = base_.Past(change.definition.id, writer_saw_);
-    const pb::RowSecurity& now = change.base->definition().options.row_security();
-    if (AreSame(seen ? seen->definition().options.row_security() : pb::RowSecurity(), now)) return;
-    RefuseChangedPolicies(change.definition);
-  }
-
-  void RequireSameColumns(const TableChange& change) const {
-    if (!change.base || change.base->definition().columns_changed <= writer_saw_) return;
-    throw Error(sqlstate::kWriteConflict, "the columns of table \"{}\" were changed meanwhile; nothing was committed",
-                change.definition.name.name);
-  }
-
-  // A replacement has the options that its writer saw in the table that it replaces.
-  void RequireSameOptions(const TableChange& replaced) const {
-    if (!base_.is_commit() || !replaced.base || replaced.definition.kind != pb::TABLE) return;
-    const auto options_of = [](const Table& table) {
-      pb::TableOptions options = table.definition().options;
-      options.clear_comments();
-      options.clear_keys();
-      if (options.order_is_chosen()) CopyOrder({}, options);
-      options.clear_derived();
-      return options.SerializeAsString();
-    };
-    const auto seen = base_.Past(replaced.definition.id, writer_saw_);
-    if (seen && options_of(*seen) == options_of(*replaced.base)) return;
-    throw Error(sqlstate::kWriteConflict, "the options of table \"{}\" were changed meanwhile; nothing was committed",
-                replaced.definition.name.name);
-  }
-
-  // The change is left out of the draft unless it gets a label.
-  TableChange* Find(const TableName& name) {
-    const auto [known, is_new] = named_.try_emplace(KeyOf(name));
-    if (auto table = is_new ? base_.Current(name) : nullptr) {
-      known->second = &changes_.emplace_back(std::move(table), version_);
-      ties_.Add(known->second->definition);
-    }
-    return known->second;
-  }
-
-  TableChange& Existing(const pb::TableRef& table) {
-    const TableName name = NameOf(table);
-    TableChange* change = Find(name);
-    if (!change) {
-      SchemaSpelling(name.schema);
-      throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist", DisplayName(name));
-    }
-    if (change->definition.id != table.id()) {
-      throw Error(sqlstate::kWriteConflict, "\"{}\" was dropped and created again meanwhile", DisplayName(name));
-    }
-    return *change;
+    ties_.OnPoliciesChanged(change.definition);
   }
 
   std::shared_ptr<const Table> Past(TableId id, Version at) const {
@@ -343,57 +261,10 @@ class Drafter {
     return table;
   }
 
-  std::string SchemaSpelling(const std::string& schema) {
-    if (Lowercase(schema) == kDefaultSchema) return kDefaultSchema;
-    if (const TableChange* found = Find(NameOfSchema(schema))) return found->definition.name.schema;
-    throw Error(sqlstate::kUndefinedSchema, "schema \"{}\" does not exist", schema);
-  }
-
-  // Checks that an object may take the name.
-  TableName FreeName(TableName name, pb::ObjectKind kind) {
-    CheckName(name, kind);
-    if (kind != pb::SCHEMA) name.schema = SchemaSpelling(name.schema);
-    const TableChange* other = Find(name);
-    if (kind == pb::SCHEMA && (other || Lowercase(name.schema) == kDefaultSchema)) {
-      throw Error(sqlstate::kDuplicateSchema, "schema \"{}\" already exists", name.schema);
-    }
-    if (!other) return name;
-    throw Error(sqlstate::kDuplicateTable, "{} \"{}\" already exists", KindName(other->definition.kind),
-                DisplayName(name));
-  }
-
   TableChange& Create(TableDefinition definition) {
-    definition.name = FreeName(definition.name, definition.kind);
-    TableChange& change = changes_.emplace_back(nullptr, version_);
-    named_[KeyOf(definition.name)] = &change;
-    change.definition = std::move(definition);
-    if (base_.is_commit()) CheckSources(change.definition);
-    ties_.Add(change.definition);
+    TableChange& change = tables_.Create(std::move(definition));
+    ties_.OnCreated(change.definition);
     return change;
-  }
-
-  // Another write may have renamed or dropped one since the view's query was bound.
-  void CheckSources(TableDefinition& view) {
-    for (pb::TableRef* tie : TiesOf(view)) {
-      pb::TableRef& source = *tie;
-      if (source.id() != 0) continue;
-      const TableChange* holder = Find(NameOf(source));
-      // It may also be built in, and then the view does not ask for it.
-      if (!holder) source = ViewTies::Dropped(0);
-      if (!holder || !holder->base || holder->base->last_change() <= writer_saw_) continue;
-      if (!source.columns().empty()) RequireSameColumns(*holder);
-      const auto seen = base_.Past(holder->definition.id, writer_saw_);
-      if (seen && KeyOf(seen->definition().name) == KeyOf(holder->base->definition().name)) continue;
-      throw Error(sqlstate::kWriteConflict, "another table took the name \"{}\" meanwhile; nothing was committed",
-                  source.name());
-    }
-  }
-
-  ViewTies::Sources Retie(const pb::TableRef& from, const pb::TableRef& to) {
-    for (const TableName& view : base_.ViewsTiedTo(from)) Find(view);
-    ViewTies::Sources sources = ties_.Take(from);
-    ties_.Point(sources, to);
-    return sources;
   }
 
   // The writer may go on to rewrite a clone's files, and a new table has no compactions to undo.
@@ -406,10 +277,11 @@ class Drafter {
   TableChange& Clone(const TableName& name, const pb::Operation::Clone& clone, bool replaces) {
     const auto past = clone.has_version() ? Past(clone.source().id(), clone.version()) : nullptr;
     const bool replaces_source = replaces && before_drop_ && KeyOf(NameOf(clone.source())) == KeyOf(name);
-    const TableChange* own = past ? nullptr : replaces_source ? before_drop_.get() : &Existing(clone.source());
+    const TableChange* own = past ? nullptr : replaces_source ? before_drop_.get() : &tables_.Existing(clone.source());
     TableDefinition definition = past ? past->definition() : own->definition;
     RequireKind(definition, pb::TABLE);
     RequireOnSource(clone.undrop() ? pb::ADMIN : pb::READ, definition);
+    definition.inherited = clone.undrop() ? InheritAll(definition) : nullptr;
     definition.id = 0;
     definition.epoch = 0;
     definition.name = name;
@@ -421,12 +293,13 @@ class Drafter {
     if (!clone.undrop()) definition.options.clear_row_security();
     TableChange& change = Create(std::move(definition));
     change.Restore(past ? past->files() : FilesAsSeen(*own));
-    change.objects = past ? base_.ObjectsOf(past->definition()) : ObjectsOf(*own);
+    change.objects = past ? base_.ObjectsOf(past->definition()) : objects_.Of(*own);
     if (past && change.objects) change.objects = std::make_shared<ObjectRecord>(change.objects->At(clone.version()));
     if (clone.undrop()) {
       change.undrops = clone.source().id();
-      Retie(ViewTies::Dropped(change.undrops), ViewTies::Live(change.definition.name));
+      ties_.OnUndropped(change.undrops, change.definition.name);
       const Lineage* lineage = lineages_.Of(change.undrops);
+      if (lineage && rules_ > 3) conflicts_.RequireSameHeir(*lineage);
       access_.OnUndropped(change, lineage ? lineage->holder.id : change.undrops, lineage ? lineage->dropped : kNever);
     }
     return change;
@@ -434,44 +307,26 @@ class Drafter {
 
   void Drop(TableChange& change) {
     if (change.definition.kind == pb::SCHEMA) {
-      RequireEmpty(change.definition.name.schema);
+      tables_.RequireEmpty(change.definition.name.schema);
       access_.OnDropped(OnSchema(change.definition.name.schema));
     }
-    named_[KeyOf(change.definition.name)] = nullptr;
+    objects_.OnLeavingName(change);
+    tables_.ReleaseName(change);
     if (rules_ > 1) before_drop_ = std::make_shared<TableChange>(change);
     change.Truncate();
     change.dropped = true;
     change.undrops = 0;
     last_dropped_ = &change;
-    is_last_dropped_tied_ = change.definition.kind != pb::SCHEMA;
-    of_last_dropped_.clear();
-  }
-
-  // Listed once, since one write may drop thousands of schemas.
-  const std::multimap<std::string, TableName>& NamesBySchema() {
-    if (names_by_schema_) return *names_by_schema_;
-    const auto names = std::make_shared<std::multimap<std::string, TableName>>();
-    for (const TableName& name : base_.Names()) names->emplace_hint(names->end(), Lowercase(name.schema), name);
-    return *(names_by_schema_ = names);
-  }
-
-  void RequireEmpty(const std::string& schema) {
-    const std::string key = Lowercase(schema);
-    for (auto [entry, end] = NamesBySchema().equal_range(key); entry != end; ++entry) Find(entry->second);
-    for (const auto& [name, change] : std::ranges::subrange(named_.upper_bound({key, ""}), named_.end())) {
-      if (name.first != key) return;
-      if (!change) continue;
-      throw Error(sqlstate::kDependentObjects, "schema \"{}\" still holds \"{}\"; drop that first, or add CASCADE",
-                  schema, change->definition.name.name);
-    }
+    ties_.OnDropped(change);
   }
 
   void Rename(TableChange& change, const TableName& name) {
-    named_[KeyOf(change.definition.name)] = nullptr;
-    const TableName before = std::exchange(change.definition.name, FreeName(name, change.definition.kind));
-    named_[KeyOf(name)] = &change;
-    Retie(ViewTies::Live(before), ViewTies::Live(change.definition.name));
-    change.redefined = true;
+    objects_.OnLeavingName(change);
+    const TableName before = change.definition.name;
+    tables_.Rename(change, name);
+    objects_.NoteOldRows(change);
+    ties_.OnRenamed(before, change.definition.name);
+    change.redefined = change.is_renamed = true;
   }
 
   const DraftBase& base_;
@@ -481,16 +336,13 @@ class Drafter {
   Lineages lineages_;
   Draft draft_;
   AccessDraft access_;
-  std::optional<ObjectRecorder> recorder_;
-  std::deque<TableChange> changes_;
-  std::map<NameKey, TableChange*> named_;  // Null for a name that is known to be free.
+  ObjectDraft objects_{base_, writer_saw_, rules_};
+  DraftTables tables_{base_};
+  TieDraft ties_{base_, tables_, writer_saw_, rules_};
+  const DraftConflicts conflicts_{base_, writer_saw_};
   const TableChange* last_dropped_ = nullptr;
   std::shared_ptr<const TableChange> before_drop_;  // That one, for a clone that replaces its own source.
-  std::shared_ptr<const std::multimap<std::string, TableName>> names_by_schema_;
-  std::shared_ptr<const ObjectRecord> objects_of_replaced_;
-  ViewTies ties_;
-  bool is_last_dropped_tied_ = false;
-  ViewTies::Sources of_last_dropped_;  // Its replacement takes these over.
+  bool has_found_policies_ = false;                 // Every table with policies is among tables_.
 };
 
 GrowingDraft::GrowingDraft(const pb::Write& write, const DraftBase& base)
@@ -507,7 +359,7 @@ void GrowingDraft::Add(const pb::Operation& operation) {
   drafter_->Add(operation);
 }
 
-// The copy's named_ and ties_ point into the original, but Finish does not use them.
+// The copy's names and ties point into the original, but Finish does not use them.
 Draft GrowingDraft::SoFar() const {
   drafter_->UntieLastDropped();
   return Drafter(*drafter_).Finish();

@@ -15,8 +15,9 @@ struct Draft {
   std::vector<TableChange> tables;
   std::vector<pb::Warehouse> warehouses;
   bool changes_warehouses = false;
-  std::optional<Users> users;       // Empty if they are unchanged.
-  std::vector<std::string> labels;  // Of the operations that change no table.
+  std::optional<Users> users;                           // Empty if they are unchanged.
+  std::shared_ptr<const EarlierTables> earlier_tables;  // Null if they are unchanged.
+  std::vector<std::string> labels;                      // Of the operations that change no table.
 };
 
 // The database that a write is applied to: the latest one when it commits, and its own snapshot until then.
@@ -31,12 +32,21 @@ class DraftBase {
   virtual std::optional<Fate> FateOf(TableId table) const = 0;
   virtual std::vector<TableName> Names() const = 0;
   virtual std::vector<TableName> ViewsTiedTo(const pb::TableRef& source) const = 0;
+  // The live tables that have policies.
+  virtual std::vector<TableName> TablesWithPolicies() const = 0;
+  // As Snapshot's. Unlike Past, these need no grant and never throw.
+  virtual std::vector<DatedDefinition> DefinitionsOf(TableId table, Version first, Version last) const = 0;
+  std::shared_ptr<const TableDefinition> DefinitionAt(TableId table, Version at) const {
+    const std::vector<DatedDefinition> kept = DefinitionsOf(table, at, at);
+    return kept.empty() ? nullptr : kept.back().definition;
+  }
   // Both are null if there is no such table.
   virtual std::shared_ptr<const Table> Current(const TableName& name) const = 0;
   virtual std::shared_ptr<const Table> Past(TableId table, Version at) const = 0;
   virtual std::optional<Compaction> CompactionAt(TableId table, Version at) const = 0;
   // Null for none.
   virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const = 0;
+  virtual std::shared_ptr<const EarlierTables> earlier_tables() const = 0;
   // Of all tables. Only a commit is held to their bound.
   virtual size_t CountRecordedObjects() const { return 0; }
 };

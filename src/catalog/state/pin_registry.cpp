@@ -157,7 +157,8 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     RequireExists(at);
     const TableHistory* history = state().tables.Find(id);
     if (history && at < history->created()) return nullptr;
-    auto table = history ? Readable(*history, at) : nullptr;
+    // UNDROP names the table's last change, which may precede the first version of a restored database.
+    auto table = history ? Kept(*history, at) : nullptr;
     if (table) return Pinned(std::move(table), at);
     throw Error(sqlstate::kVersionExpired, "version {} of the table has left retention{}", at,
                 history ? fmt::format("; the oldest readable version is {}", history->horizon()) : "");
@@ -240,7 +241,8 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     const std::lock_guard lock(shared_->mutex);
     const std::optional<pb::SavedRequest> request = state().requests.Find(request_id);
     if (!request || request->version() > view_.version) return std::nullopt;
-    return KnownRequest{request->version(), request->digest(), std::make_shared<pb::RequestTrace>(request->trace())};
+    return KnownRequest{request->version(), request->digest(), std::make_shared<pb::RequestTrace>(request->trace()),
+                        state().later_milestones.Of(request->version())};
   }
 
   std::optional<Version> FindLoad(TableId table, uint64_t fingerprint) override {
@@ -252,6 +254,13 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     const std::lock_guard lock(shared_->mutex);
     const auto newest = state().object_records.Of(table.id);
     return newest ? std::make_shared<ObjectRecord>(newest->At(view_.version)) : nullptr;
+  }
+
+  std::shared_ptr<const EarlierTables> earlier_tables() override {
+    std::unique_lock lock(shared_->mutex);
+    const std::shared_ptr<const EarlierTables> newest = state().earlier_tables;
+    lock.unlock();
+    return std::make_shared<EarlierTables>(newest->At(view_.version));
   }
 
  private:
@@ -270,6 +279,10 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   }
 
   std::shared_ptr<const Table> Readable(const TableHistory& history, Version at) const {
+    return at < state().tables.first_version() ? nullptr : Kept(history, at);
+  }
+
+  std::shared_ptr<const Table> Kept(const TableHistory& history, Version at) const {
     auto table = history.At(at);
     const bool readable = table && (at >= history.horizon() || IsPinned(history, *table, at));
     return readable ? table : nullptr;

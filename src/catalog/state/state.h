@@ -6,9 +6,12 @@
 
 #include "catalog/access/users.h"
 #include "catalog/derived/derived_files.h"
+#include "catalog/files/earlier_tables.h"
 #include "catalog/files/file_fates.h"
 #include "catalog/files/loaded_files.h"
 #include "catalog/files/object_record.h"
+#include "catalog/state/batches.h"
+#include "catalog/state/later_milestones.h"
 #include "catalog/state/requests.h"
 #include "catalog/tables/leases.h"
 #include "catalog/tables/old_view_sources.h"
@@ -32,8 +35,11 @@ struct State {
   bool has_more_garbage = false;  // The last step of collection stopped at its bound.
   PackedQueue<pb::HistoryRecord> history;
   Requests requests;
+  LaterMilestones later_milestones;
+  Batches batches;
   LoadedFiles loaded_files;
   ObjectRecords object_records;
+  std::shared_ptr<const EarlierTables> earlier_tables = std::make_shared<EarlierTables>();
   std::shared_ptr<const OldViewSources> old_view_sources;  // Null until this release opens its first lease.
 
   void SetWarehouses(std::vector<pb::Warehouse> changed) {

@@ -28,11 +28,24 @@ class SnapshotBase final : public DraftBase {
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const override {
     return snapshot_.ObjectsOf(table);
   }
+  std::shared_ptr<const EarlierTables> earlier_tables() const override { return snapshot_.earlier_tables(); }
 
   std::vector<TableName> Names() const override {
     std::vector<TableName> names;
     for (TableDefinition& object : snapshot_.ListObjects(snapshot_.now())) names.push_back(std::move(object.name));
     return names;
+  }
+
+  std::vector<TableName> TablesWithPolicies() const override {
+    std::vector<TableName> names;
+    for (const TableDefinition& table : snapshot_.ListObjects(snapshot_.now())) {
+      if (!table.options.row_security().policies().empty()) names.push_back(table.name);
+    }
+    return names;
+  }
+
+  std::vector<DatedDefinition> DefinitionsOf(TableId table, Version first, Version last) const override {
+    return snapshot_.DefinitionsOf(table, first, last);
   }
 
   std::vector<TableName> ViewsTiedTo(const pb::TableRef& source) const override {
@@ -59,9 +72,11 @@ class UncommittedSnapshot final : public Snapshot {
       if (change.dropped) continue;
       if (change.base) committed_names_[change.definition.id] = change.base->definition().name;
       if (change.objects) objects_[{change.definition.id, KeyOf(change.definition.name)}] = change.objects;
+      if (!change.grants.empty()) change.definition.new_grants = std::make_shared<NewGrants>(std::move(change.grants));
       changed_[KeyOf(change.definition.name)] =
           MakeTable(std::make_shared<TableDefinition>(change.definition), std::move(change.files));
     }
+    earlier_tables_ = std::move(draft.earlier_tables);
     warehouses_ = std::move(draft.warehouses);
     users_ = draft.users ? std::make_shared<const Users>(*std::move(draft.users)) : base_->users();
   }
@@ -83,6 +98,7 @@ class UncommittedSnapshot final : public Snapshot {
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
   std::shared_ptr<const OldViewSources> old_view_sources() override { return base_->old_view_sources(); }
   void ExpectRewrites() override { base_->ExpectRewrites(); }
+  std::shared_ptr<PolicyUse> policy_use() override { return base_->policy_use(); }
   std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) override {
     return base_->DefinitionsOf(id, first, last);
   }
@@ -104,6 +120,10 @@ class UncommittedSnapshot final : public Snapshot {
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
     const auto staged = objects_.find({table.id, KeyOf(table.name)});
     return staged == objects_.end() ? base_->ObjectsOf(table) : staged->second;
+  }
+
+  std::shared_ptr<const EarlierTables> earlier_tables() override {
+    return earlier_tables_ ? earlier_tables_ : base_->earlier_tables();
   }
 
   std::vector<TableDefinition> ListObjects(Version at) override {
@@ -137,6 +157,7 @@ class UncommittedSnapshot final : public Snapshot {
   std::map<NameKey, std::shared_ptr<const Table>> changed_;  // Null if dropped or renamed.
   std::map<TableId, TableName> committed_names_;
   std::map<std::pair<TableId, NameKey>, std::shared_ptr<const ObjectRecord>> objects_;
+  std::shared_ptr<const EarlierTables> earlier_tables_;
   const std::vector<pb::Warehouse> first_warehouses_;
   std::vector<pb::Warehouse> warehouses_;
   std::shared_ptr<const Users> users_;

@@ -15,7 +15,8 @@ using Numbering = std::pair<TableId, Version>;
 inline Numbering NumberingOf(const TableDefinition& table) { return {table.id, table.epoch}; }
 
 // Follows the columns of one definition through the next or the previous ones. A column is known by its ID within a
-// numbering, and passes to another numbering by the name that it has at that step.
+// numbering, and passes to another numbering by the name that it has at that step. This is for the changes under a
+// name, which unrelated tables may have held. Grants and policies go by column_origins.h.
 class ColumnTrail {
  public:
   explicit ColumnTrail(const TableDefinition& start);

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "catalog/derived/derived_files.h"
 #include "catalog/files/implied_stats.h"
+#include "catalog/find_column.h"
 #include "catalog/limits.h"
 #include "catalog/stored_places.h"
 #include "catalog/tables/sort_order.h"
@@ -88,28 +89,7 @@ void ReplaceColumns(TableChange& change, std::vector<pb::Column> columns) {
   table.columns = std::move(columns);
   table.last_column_id = std::max(table.last_column_id, HighestId(table.columns));
   table.columns_changed = change.files.at;
-  auto& keys = *table.options.mutable_cluster_by();
-  const auto is_gone = [&](ColumnId id) {
-    return !std::ranges::contains(table.columns, ListedId(id), &pb::Column::id);
-  };
-  keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
-  if (table.options.has_period() && (keys.empty() || is_gone(table.options.period().column_id()))) {
-    table.options.clear_period();
-    if (table.options.order_is_chosen()) CopyOrder({}, table.options);
-  }
-  const auto is_void = [&](const pb::Key& key) {
-    return std::ranges::any_of(key.column_ids(), [&](ColumnId id) {
-      return is_gone(id) ||
-             (key.kind() == pb::Key::PRIMARY && !std::ranges::find(table.columns, id, &pb::Column::id)->not_null());
-    });
-  };
-  auto& declared = *table.options.mutable_keys();
-  declared.erase(std::remove_if(declared.begin(), declared.end(), is_void), declared.end());
-  auto& derived = *table.options.mutable_derived();
-  const auto reads_gone = [&](const pb::DerivedDeclaration& each) {
-    return std::ranges::any_of(each.definition().columns(), is_gone, &pb::Column::id);
-  };
-  derived.erase(std::remove_if(derived.begin(), derived.end(), reads_gone), derived.end());
+  DropOptionsOfLostColumns(table);
   change.redefined = true;
 }
 
@@ -123,6 +103,30 @@ void RequireNoNulls(const TableChange& change, const pb::Column& column) {
 }
 
 }  // namespace
+
+void DropOptionsOfLostColumns(TableDefinition& table) {
+  auto& keys = *table.options.mutable_cluster_by();
+  const auto is_gone = [&](ColumnId id) {
+    return !std::ranges::contains(table.columns, ListedId(id), &pb::Column::id);
+  };
+  keys.erase(std::remove_if(keys.begin(), keys.end(), is_gone), keys.end());
+  if (table.options.has_period() && (keys.empty() || is_gone(table.options.period().column_id()))) {
+    table.options.clear_period();
+    if (table.options.order_is_chosen()) CopyOrder({}, table.options);
+  }
+  const auto is_void = [&](const pb::Key& key) {
+    return std::ranges::any_of(key.column_ids(), [&](ColumnId id) {
+      return is_gone(id) || (key.kind() == pb::Key::PRIMARY && !ColumnWithId(table.columns, id).not_null());
+    });
+  };
+  auto& declared = *table.options.mutable_keys();
+  declared.erase(std::remove_if(declared.begin(), declared.end(), is_void), declared.end());
+  auto& derived = *table.options.mutable_derived();
+  const auto reads_gone = [&](const pb::DerivedDeclaration& each) {
+    return std::ranges::any_of(each.definition().columns(), is_gone, &pb::Column::id);
+  };
+  derived.erase(std::remove_if(derived.begin(), derived.end(), reads_gone), derived.end());
+}
 
 bool SameColumn(const pb::Column& a, const pb::Column& b) {
   const auto traits = [](const pb::Column& column) {
@@ -237,6 +241,48 @@ void RestoreColumns(TableChange& change, const TableDefinition& source) {
   change.definition.last_column_id = std::max(change.definition.last_column_id, source.last_column_id);
   change.redefined = true;
   ReplaceColumns(change, source.columns);
+}
+
+void RestoreOptionsOfReturnedColumns(TableChange& change, const std::vector<pb::Column>& before,
+                                     const TableDefinition& source) {
+  const auto has_returned = [&](ColumnId id) {
+    const auto is_in = [&](const auto& columns) {
+      return std::ranges::contains(columns, ListedId(id), &pb::Column::id);
+    };
+    return !is_in(before) && is_in(source.columns);
+  };
+  pb::TableOptions& options = change.definition.options;
+  // An order that has been declared since stays.
+  const bool is_remnant = std::ranges::all_of(
+      options.cluster_by(), [&](ColumnId id) { return std::ranges::contains(source.options.cluster_by(), id); });
+  if ((is_remnant || (!HasDeclaredOrder(options) && HasDeclaredOrder(source.options))) &&
+      (std::ranges::any_of(source.options.cluster_by(), has_returned) ||
+       has_returned(source.options.period().column_id()))) {
+    CopyOrder(source.options, options);
+  }
+  for (const pb::Key& key : source.options.keys()) {
+    const auto is_in_the_way = [&](const pb::Key& other) {
+      return Lowercase(other.name()) == Lowercase(key.name()) ||
+             (key.kind() == pb::Key::PRIMARY && other.kind() == pb::Key::PRIMARY);
+    };
+    if (std::ranges::any_of(key.column_ids(), has_returned) && options.keys_size() < kMaxKeys &&
+        std::ranges::none_of(options.keys(), is_in_the_way)) {
+      *options.add_keys() = key;
+    }
+  }
+  for (const pb::DerivedDeclaration& derived : source.options.derived()) {
+    if (std::ranges::any_of(derived.definition().columns(), has_returned, &pb::Column::id) &&
+        options.derived_size() < kMaxKeys &&
+        !std::ranges::contains(options.derived(), derived.name(), &pb::DerivedDeclaration::name)) {
+      *options.add_derived() = derived;
+    }
+  }
+  for (const pb::Comment& comment : source.options.comments()) {
+    if (has_returned(comment.column_id()) &&
+        !std::ranges::contains(options.comments(), comment.column_id(), &pb::Comment::column_id)) {
+      *options.add_comments() = comment;
+    }
+  }
 }
 
 void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source) {

@@ -22,6 +22,11 @@ void SetComment(TableChange& change, const pb::Comment& comment);
 void RestoreColumns(TableChange& change, const TableDefinition& source);
 // For after RestoreColumns, if the IDs that the table's own options name now mean other columns.
 void RestoreOptionsOfColumns(TableChange& change, const TableDefinition& source);
+// Otherwise this: what went with the columns that the table lacked `before` comes back with them, where it has room.
+void RestoreOptionsOfReturnedColumns(TableChange& change, const std::vector<pb::Column>& before,
+                                     const TableDefinition& source);
+// After columns were dropped or hidden, so that no sort order, key or declaration names one that the table lacks.
+void DropOptionsOfLostColumns(TableDefinition& table);
 
 bool SameColumn(const pb::Column& a, const pb::Column& b);
 

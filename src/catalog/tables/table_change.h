@@ -47,9 +47,11 @@ struct TableChange {
   bool redefined = false;
   bool dropped = false;
   bool changes_rows = false;
+  bool is_renamed = false;
+  bool opens_rows = false;  // See Operation.opens_rows.
   TableId undrops = 0;
-  TableId succeeds = 0;                                          // The table that it replaces or undrops.
-  std::map<std::pair<std::string, ColumnId>, pb::Grant> grants;  // While it has no ID: by user, and column or 0.
+  TableId succeeds = 0;  // The table that it replaces or undrops.
+  NewGrants grants;      // While it has no ID.
   uint64_t rows_added = 0;
   uint64_t rows_removed = 0;
 

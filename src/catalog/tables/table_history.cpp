@@ -48,6 +48,7 @@ void TableHistory::Apply(const TableChange& change, Version version) {
   if (change.base && (change.dropped || new_generation)) generations_.back().to = version;
   if (change.dropped) {
     dropped_ = version;
+    remains_ = std::make_shared<Remains>(states_.back().definition);
     if (change.redefined) options_at_drop_ = change.definition.options;
     return;
   }
@@ -70,6 +71,10 @@ void TableHistory::Apply(const TableChange& change, Version version) {
     state.definition = states_.back().definition;
   }
   PushState(std::move(state));
+}
+
+void TableHistory::SetSources(std::vector<IdentifiedSource> sources) {
+  remains_ = std::make_shared<Remains>(remains_->definition, std::move(sources));
 }
 
 std::shared_ptr<const TableDefinition> TableHistory::State::Whole() const {
@@ -229,7 +234,9 @@ std::vector<FileIndex> TableHistory::indexes() const {
 Duration TableHistory::Retention(Duration by_default) const {
   if (states_.empty()) return 0s;
   const pb::TableOptions& options = options_at_drop_ ? *options_at_drop_ : states_.back().definition->options;
-  const Duration own = options.has_retention_us() ? Duration(options.retention_us()) : by_default;
+  // No statement can give a dropped table a retention, so a new default only ever lengthens its own.
+  const Duration longest_default = std::max(default_at_drop_.value_or(by_default), by_default);
+  const Duration own = options.has_retention_us() ? Duration(options.retention_us()) : longest_default;
   // A view's is that of its tables, and only ever lengthens the default.
   return states_.back().definition->kind == pb::VIEW ? std::max(own, by_default) : own;
 }
@@ -246,11 +253,19 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
   saved.set_undropped(undropped_);
   saved.set_undropped_in(undropped_in_);
   saved.set_heir(heir_);
+  saved.set_has_origins(true);
+  if (remains_) SaveSources(remains_->sources, saved);
+  if (remains_ && states_.empty()) {
+    SaveDefinition(*remains_->definition, *saved.mutable_last_definition());
+    saved.mutable_last_definition()->set_epoch(remains_->definition->epoch);
+    OriginsWriter().Write(*remains_->definition, *saved.mutable_last_definition());
+  }
   if (dropped_as_) {
     saved.mutable_dropped_as()->set_schema(dropped_as_->schema);
     saved.mutable_dropped_as()->set_name(dropped_as_->name);
   }
   if (options_at_drop_) *saved.mutable_options_at_drop() = *options_at_drop_;
+  if (default_at_drop_) saved.set_default_at_drop_us(default_at_drop_->count());
   saved.set_rows_changed(rows_changed_);
   for (const Compaction& compaction : compactions_.items()) {
     auto& out = *saved.add_compactions();
@@ -264,6 +279,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
     out.set_horizon(step.horizon);
   }
   const void* previous = nullptr;
+  OriginsWriter origins;
   const PackedDefinition* last_packed = nullptr;
   const auto add = [&](const State& state) {
     auto* out = saved.add_states();
@@ -279,6 +295,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
     const TableDefinition& definition = state.packed ? difference.definition : *state.definition;
     SaveDefinition(definition, *out->mutable_definition());
     out->mutable_definition()->set_epoch(definition.epoch);  // Is inferred at times, so BytesOf leaves it out.
+    origins.Write(definition, *out->mutable_definition());   // Likewise.
     return out;
   };
   for (const PinnedState& old : pinned_) add(old.state)->set_to(old.to);
@@ -291,7 +308,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
   }
 }
 
-TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs) {
+TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs, OriginsGuesser& guessed) {
   TableHistory table(saved.id(), saved.created());
   table.floor_ = saved.floor();
   table.dropped_ = saved.dropped();
@@ -300,22 +317,40 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs)
   table.heir_ = saved.heir();
   if (saved.has_dropped_as()) table.dropped_as_ = {saved.dropped_as().schema(), saved.dropped_as().name()};
   if (saved.has_options_at_drop()) table.options_at_drop_ = saved.options_at_drop();
+  if (saved.has_default_at_drop_us()) table.default_at_drop_ = Duration(saved.default_at_drop_us());
   table.rows_changed_ = saved.rows_changed();
   for (const auto& in : saved.compactions()) table.compactions_.Push({in.version(), in.inputs(), in.outputs()});
   for (const auto& step : saved.steps()) table.steps_.push_back({step.slot(), step.horizon()});
   State state;
   std::shared_ptr<const PackedDefinition> last_packed;
+  OriginsReader origins;
   for (const auto& in : saved.states()) {
-    if (in.has_sharing()) {
-      state.Pack({LoadDefinition(saved.id(), in.definition()), in.sharing()}, last_packed.get());
-      last_packed = state.packed;
-    } else if (in.has_definition()) {
-      state = {.definition = std::make_shared<TableDefinition>(LoadDefinition(saved.id(), in.definition()))};
+    if (in.has_definition()) {
+      TableDefinition definition = LoadDefinition(saved.id(), in.definition());
+      if (saved.has_origins()) {
+        definition.inherited = origins.Read(in.definition());
+      } else {
+        definition.inherited = guessed.Next(
+            in.has_sharing() ? PackedDefinition({definition, in.sharing()}, last_packed.get()).Unpack() : definition);
+      }
+      if (in.has_sharing()) {
+        state.Pack({std::move(definition), in.sharing()}, last_packed.get());
+        last_packed = state.packed;
+      } else {
+        state = {.definition = std::make_shared<TableDefinition>(std::move(definition))};
+      }
     }
     state.from = in.from();
     state.row_count = in.row_count();
     state.file_count = in.file_count();
     in.has_to() ? table.pinned_.push_back({state, in.to()}) : table.PushState(state);
+  }
+  if (saved.has_last_definition()) {
+    TableDefinition last = LoadDefinition(saved.id(), saved.last_definition());
+    last.inherited = OriginsReader().Read(saved.last_definition());
+    table.remains_ = std::make_shared<Remains>(std::make_shared<TableDefinition>(std::move(last)), LoadSources(saved));
+  } else if (table.dropped_ != kNever && !table.states_.empty()) {
+    table.remains_ = std::make_shared<Remains>(table.states_.back().definition, LoadSources(saved));
   }
   for (const auto& in : saved.generations()) {
     table.generations_.push_back({in.from(), in.to(), FileIndex::Load(in.index(), blobs)});

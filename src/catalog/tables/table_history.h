@@ -7,6 +7,7 @@
 
 #include "catalog/containers/shared_queue.h"
 #include "catalog/tables/packed_definition.h"
+#include "catalog/tables/saved_origins.h"
 #include "catalog/tables/table_change.h"
 
 namespace varve::catalog {
@@ -41,7 +42,11 @@ class TableHistory {
     undropped_ = true;
     undropped_in_ = version;
   }
+  // A dropped table keeps the retention that it had, also if that was the default.
+  void set_default_at_drop(Duration retention) { default_at_drop_ = retention; }
   void set_heir(TableId heir) { heir_ = heir; }
+  // For a table that has just been dropped.
+  void SetSources(std::vector<IdentifiedSource> sources);
   void set_dropped_as(TableName name) { dropped_as_ = std::move(name); }
 
   Version created() const { return created_; }
@@ -51,6 +56,8 @@ class TableHistory {
   // The table that replaced it or brought it back, or 0. Like the next, it is unset if an earlier release did that.
   TableId heir() const { return heir_; }
   const std::optional<TableName>& dropped_as() const { return dropped_as_; }
+  // Outlasts its versions. See Fate.
+  const std::shared_ptr<const Remains>& remains() const { return remains_; }
   Version horizon() const { return steps_.empty() ? floor_ : steps_.back().horizon; }
   Version oldest_kept() const { return pinned_.empty() ? floor_ : pinned_.front().state.from; }
   Version dropped() const { return dropped_; }
@@ -65,7 +72,8 @@ class TableHistory {
   bool collected() const { return states_.empty() && pinned_.empty() && generations_.empty(); }
 
   void Save(pb::SavedTable& saved, BlobNumbers& blobs) const;
-  static TableHistory Load(const pb::SavedTable& saved, const Blobs& blobs);
+  // `guessed` gives origins to the columns of an earlier release.
+  static TableHistory Load(const pb::SavedTable& saved, const Blobs& blobs, OriginsGuesser& guessed);
 
  private:
   struct State {
@@ -105,10 +113,12 @@ class TableHistory {
   Version created_;
   Version dropped_ = kNever;
   std::optional<pb::TableOptions> options_at_drop_;  // If the transaction that dropped it changed it first.
+  std::optional<Duration> default_at_drop_;
   bool undropped_ = false;
   Version undropped_in_ = 0;
   TableId heir_ = 0;
   std::optional<TableName> dropped_as_;
+  std::shared_ptr<const Remains> remains_;
   Version rows_changed_ = 0;  // The last version that did, which a compaction is not.
   Version floor_;
   std::deque<HorizonStep> steps_;    // Those that some lease has not seen.

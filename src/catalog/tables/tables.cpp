@@ -4,9 +4,12 @@
 #include <queue>
 
 #include "base/hash.h"
+#include "base/text.h"
 #include "catalog/containers/range_readers.h"
 #include "catalog/limits.h"
+#include "catalog/tables/column_origins.h"
 #include "catalog/tables/definition.h"
+#include "catalog/tables/saved_origins.h"
 
 namespace varve::catalog {
 namespace {
@@ -16,12 +19,28 @@ uint16_t HashOf(const NameKey& name) { return static_cast<uint16_t>(HashBytes(na
 }  // namespace
 
 Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
-    : last_id_(saved.last_id()), names_known_from_(saved.names_known_from()) {
+    : last_id_(saved.last_id()), first_version_(saved.first_version()), names_known_from_(saved.names_known_from()) {
   for (const auto& in : saved.bindings()) {
-    bindings_[{in.schema(), in.name()}].push_back({in.table_id(), in.from(), in.to()});
+    Binding& binding = Bind({in.schema(), in.name()}, in.table_id(), in.from(), 0);
+    binding.to = in.to();
+    binding.ended_protected = in.ended_protected();
+    binding.ended_as_table = in.ended_as_table();
+    if (in.held_since() != 0) binding.held_since = in.held_since();
   }
   for (const auto& names : saved.forgotten_names()) hashes_known_from_[names.hash()] = names.known_from();
-  for (const auto& table : saved.tables()) tables_.emplace(table.id(), TableHistory::Load(table, blobs));
+  std::map<TableId, TableId> predecessors = PredecessorsIn(saved);
+  std::map<TableId, OriginsGuesser> of_dropped;
+  for (const auto& table : saved.tables()) {
+    auto before = of_dropped.extract(predecessors[table.id()]);
+    OriginsGuesser guessed = before ? std::move(before.mapped()) : OriginsGuesser();
+    tables_.emplace(table.id(), TableHistory::Load(table, blobs, guessed));
+    // Its last definition is among its states, unless it is collected.
+    const bool has_last = !table.states().empty() && !table.states().rbegin()->has_to();
+    if (!table.has_origins() && table.dropped() != kNever && has_last) of_dropped[table.id()] = std::move(guessed);
+  }
+  for (const auto& table : saved.tables()) {
+    if (!table.has_origins()) IdentifySources(tables_.at(table.id()));
+  }
   for (const auto& [id, table] : tables_) {
     if (table.dropped() == kNever) tied_views_.Add(table.At(kNever - 1)->definition());
   }
@@ -35,6 +54,7 @@ void Tables::CountDefinitions() {
 
 void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
   saved.set_last_id(last_id_);
+  saved.set_first_version(first_version_);
   saved.set_names_known_from(names_known_from_);
   for (const auto& [hash, version] : hashes_known_from_) {
     auto& out = *saved.add_forgotten_names();
@@ -49,32 +69,69 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
       out.set_table_id(binding.table);
       out.set_from(binding.from);
       out.set_to(binding.to);
+      out.set_ended_protected(binding.ended_protected);
+      out.set_ended_as_table(binding.ended_as_table);
+      out.set_held_since(binding.held_since);
     }
   }
   for (const auto& [id, table] : tables_) table.Save(*saved.add_tables(), blobs);
 }
 
-TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules) {
+// Only who administers a name's holder can pass the name on in one commit, or bring that holder back.
+Tables::Binding& Tables::Bind(const NameKey& name, TableId table, Version from, TableId undropped) {
+  std::vector<Binding>& bindings = bindings_[name];
+  const TableId same = undropped != 0 ? undropped : table;
+  const bool continues = !bindings.empty() && (bindings.back().to >= from || bindings.back().table == same);
+  const Version held_since = continues ? bindings.back().held_since : from;
+  names_of_tables_.emplace(table, name);
+  return bindings.emplace_back(Binding{.table = table, .from = from, .held_since = held_since});
+}
+
+TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules, Duration default_retention) {
   const TableId id = change.base ? change.definition.id : ++last_id_;
   const NameKey name = KeyOf(change.definition.name);
   const bool renamed = change.base && KeyOf(change.base->definition().name) != name;
   if (change.base && (change.dropped || renamed)) {
     // Not the last binding, if this write has already given the name to another table.
     auto bindings = bindings_[KeyOf(change.base->definition().name)] | std::views::reverse;
-    std::ranges::find(bindings, id, &Binding::table)->to = version;
+    Binding& ended = *std::ranges::find(bindings, id, &Binding::table);
+    ended.to = version;
+    ended.ended_protected = rules > 3 && change.definition.options.row_security().is_enabled();
+    ended.ended_as_table = rules > 3 && change.definition.kind == pb::TABLE;
   }
-  if (!change.dropped && (!change.base || renamed)) bindings_[name].push_back({id, version});
+  if (!change.dropped && (!change.base || renamed)) Bind(name, id, version, change.undrops);
   if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped(rules > 0 ? version : 0);
   TableHistory& table = tables_.try_emplace(id, id, version).first->second;
   if (rules > 0 && change.dropped) table.set_dropped_as(change.definition.name);
+  if (rules > 3 && change.dropped) table.set_default_at_drop(default_retention);
   if (rules > 0 && change.succeeds != 0) tables_.at(change.succeeds).set_heir(id);
   definition_bytes_ -= table.definition_bytes();
   table.Apply(change, version);
+  if (change.dropped) IdentifySources(table);
   if (change.base) tied_views_.Remove(change.base->definition());
   if (!change.dropped && !TiesOf(change.definition).empty()) tied_views_.Add(table.At(version)->definition());
   if (rules > 0 && change.dropped) table.PackDefinitions();
   definition_bytes_ += table.definition_bytes();
   return id;
+}
+
+void Tables::IdentifySources(TableHistory& dropped) const {
+  if (!dropped.remains() || dropped.remains()->definition->kind != pb::TABLE) return;
+  std::vector<IdentifiedSource> sources;
+  for (const pb::TableRef* tie : TiesOf(*dropped.remains()->definition)) {
+    if (!tie->columns().empty()) sources.push_back(Identify(*tie, dropped.dropped() - 1));
+  }
+  dropped.SetSources(std::move(sources));
+}
+
+IdentifiedSource Tables::Identify(const pb::TableRef& tie, Version at) const {
+  const TableHistory* source = IsDropped(tie) ? Find(tie.id()) : HolderOf({tie.schema(), tie.name()}, at);
+  if (!source) return {};
+  const std::vector<DatedDefinition> kept = source->Definitions(std::min(at, source->dropped() - 1), kStaged);
+  // A checkpoint of an earlier release may lack that version, and a later one tells only if it has the same columns.
+  if (kept.empty() || kept.front().definition->columns_changed > at) return {};
+  const TableDefinition& then = *kept.front().definition;
+  return {then.id, OriginsOf(tie, then)};
 }
 
 void Tables::ExpirePast(Version current, Slot slot) {
@@ -151,7 +208,8 @@ Garbage Tables::Collect(const Holds& holds) {
   return garbage;
 }
 
-// The last heir of a kept table stays, as its schema and grants decide who reads that.
+// The last heir of a kept table stays, as its schema, grants and policies decide who reads that. So do the sources of
+// those policies, which lead to their own heirs.
 void Tables::EraseCollected() {
   std::set<TableId> last_heirs;
   for (auto& [id, table] : tables_ | std::views::reverse) {
@@ -160,8 +218,13 @@ void Tables::EraseCollected() {
     if (heir->heir() != 0) table.set_heir(heir->heir());
     if (!table.collected()) last_heirs.insert(table.heir());
   }
-  std::erase_if(tables_,
-                [&](const auto& entry) { return entry.second.collected() && !last_heirs.contains(entry.first); });
+  std::set<TableId> needed = last_heirs;
+  for (const auto& [id, table] : tables_) {
+    if (!table.remains() || table.heir() != 0 || (table.collected() && !last_heirs.contains(id))) continue;
+    needed.insert_range(table.remains()->sources | std::views::transform(&IdentifiedSource::table));
+  }
+  std::erase_if(tables_, [&](const auto& entry) { return entry.second.collected() && !needed.contains(entry.first); });
+  std::erase_if(names_of_tables_, [&](const auto& entry) { return !tables_.contains(entry.first); });
 }
 
 bool Tables::IsForgotten(const Binding& binding) const {
@@ -216,8 +279,12 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
   const TableHistory* table = Find(id);
   const auto name = table ? LastName(*table, id, newest) : std::nullopt;
   if (!name) return std::nullopt;
-  if (table->dropped() > newest) return Fate{*name};
-  Fate fate{*name, table->dropped()};
+  if (table->dropped() > newest) {
+    const Binding* binding = BindingAt(KeyOf(*name), newest);
+    return Fate{.name = *name, .created = table->created(), .name_held_since = binding ? binding->held_since : kNever};
+  }
+  Fate fate{
+      .name = *name, .dropped = table->dropped(), .remains = table->remains(), .successors = SuccessorsOf(id, newest)};
   if (const TableHistory* heir = Find(table->heir()); heir && heir->created() <= newest) {
     fate.heir = table->heir();
   } else if (!table->dropped_as()) {
@@ -230,6 +297,33 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
         return later.from >= fate.dropped && later.from <= newest && (!other || other->created() == later.from);
       });
   return fate;
+}
+
+std::vector<TableId> Tables::SuccessorsOf(TableId id, Version newest) const {
+  const auto may_be_table = [&](const Binding& binding) {
+    const TableHistory* other = Find(binding.table);
+    if (!other) return binding.ended_protected;
+    const auto last = other->At(other->dropped() - 1);
+    return !last || last->definition().kind == pb::TABLE;
+  };
+  // The place passes on only until something new is made under the free name.
+  const auto is_new = [&](const Binding& earlier, const Binding& later) {
+    const TableHistory* other = Find(later.table);
+    return other && earlier.to != later.from && other->created() == later.from;
+  };
+  std::vector<TableId> successors;
+  for (auto name = names_of_tables_.lower_bound({id, {}}); name != names_of_tables_.end() && name->first == id;
+       ++name) {
+    const std::span<const Binding> bindings = BindingsAfter({name->second.first, name->second.second}, 0);
+    const auto own = std::ranges::find_last(bindings, id, &Binding::table);
+    TableId last = 0;
+    for (size_t i = own.empty() ? 0 : bindings.size() - own.size() + 1; i < bindings.size(); ++i) {
+      if (bindings[i].from > newest || (i > 0 && is_new(bindings[i - 1], bindings[i]))) break;
+      if (may_be_table(bindings[i])) last = bindings[i].table;
+    }
+    if (last != 0) successors.push_back(last);
+  }
+  return successors;
 }
 
 // The table that the same commit made under its name or, if it was undropped, the next one there with its columns.
@@ -271,6 +365,20 @@ std::optional<TableName> Tables::LastName(const TableHistory& history, TableId i
 const TableHistory* Tables::HolderOf(const TableName& name, Version at) const {
   const Binding* binding = BindingAt(KeyOf(name), at);
   return binding ? Find(binding->table) : nullptr;
+}
+
+std::optional<Tables::Naming> Tables::LastNaming(const TableName& name) const {
+  const std::span<const Binding> all = BindingsAfter(name, 0);
+  if (all.empty()) return std::nullopt;
+  return Naming{KeyOf(name), all.back().table, all.back().from, all.back().to};
+}
+
+std::vector<Tables::Naming> Tables::NamingsOf(const TableName& name) const {
+  std::vector<Naming> namings;
+  for (const Binding& binding : BindingsAfter(name, 0))
+    namings.push_back(
+        {KeyOf(name), binding.table, binding.from, binding.to, binding.ended_protected, binding.ended_as_table});
+  return namings;
 }
 
 const TableHistory* Tables::Resolve(const TableName& name, Version at) const {
@@ -361,7 +469,7 @@ std::vector<Tables::Naming> Tables::Namings() const {
 
 Error Tables::Expired(const TableName& name, Version at) const {
   const NameKey key = KeyOf(name);
-  Version oldest = BindingAt(key, at) ? at : std::max(at, KnownFrom(key));
+  Version oldest = std::max({at, first_version_, BindingAt(key, at) ? at : KnownFrom(key)});
   while (const Binding* binding = BindingAt(key, oldest)) {
     const TableHistory* table = Find(binding->table);
     oldest = std::max(oldest, table ? std::min(table->horizon(), binding->to) : binding->to);

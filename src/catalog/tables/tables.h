@@ -23,6 +23,8 @@ class Tables {
     TableId table;
     Version from;
     Version to;
+    bool ended_protected = false;  // The table then had row security. Releases up to 0.3.0 did not note that.
+    bool ended_as_table = false;   // Nor that it was no view.
   };
 
   Tables() = default;
@@ -30,7 +32,7 @@ class Tables {
   void Save(pb::SavedTables& saved, BlobNumbers& blobs) const;
 
   // `rules` are those of the write.
-  TableId Apply(const TableChange& change, Version version, uint32_t rules);
+  TableId Apply(const TableChange& change, Version version, uint32_t rules, Duration default_retention);
   // Whatever the retention.
   void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
@@ -47,6 +49,10 @@ class Tables {
   std::optional<Fate> FateOf(TableId id, Version newest) const;
   // Null if no table had the name at that version, or it is forgotten.
   const TableHistory* HolderOf(const TableName& name, Version at) const;
+  // The newest for the name, which may have ended, and whose table may be forgotten.
+  std::optional<Naming> LastNaming(const TableName& name) const;
+  // Oldest first. Their tables may be forgotten.
+  std::vector<Naming> NamingsOf(const TableName& name) const;
   // Null if no table had the name at that version. Throws 72000 if one did, or may have, and is forgotten.
   const TableHistory* Resolve(const TableName& name, Version at) const;
   // Of the tables in retention, the last that was dropped under the name, and not brought back, by version `at`.
@@ -58,6 +64,9 @@ class Tables {
   // Every name that Resolve may know at that version, in order.
   std::vector<TableName> Names(Version at) const;
   std::vector<Naming> Namings() const;
+  // That of the backup from which the database was restored, or 0. No earlier version may be read.
+  Version first_version() const { return first_version_; }
+  void set_first_version(Version version) { first_version_ = version; }
   Error Expired(const TableName& name, Version at) const;
   Duration LongestRetention(Duration default_retention) const;
 
@@ -67,8 +76,13 @@ class Tables {
     TableId table;
     Version from;
     Version to = kNever;
+    bool ended_protected = false;
+    bool ended_as_table = false;
+    Version held_since = 0;  // As Fate's. It never decides a commit's outcome.
   };
 
+  Binding& Bind(const NameKey& name, TableId table, Version from, TableId undropped);
+  std::vector<TableId> SuccessorsOf(TableId id, Version newest) const;
   const Binding* BindingAt(const NameKey& name, Version at) const;
   // The bindings of the name that last beyond that version.
   std::span<const Binding> BindingsAfter(const TableName& name, Version version) const;
@@ -77,6 +91,9 @@ class Tables {
   TableId GuessHeir(const TableHistory& table, const TableName& name, Version newest) const;
   bool WasUndropped(const TableHistory& table, const TableName& name, Version at) const;
   std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
+  // For a dropped table, by the names that its last version had.
+  void IdentifySources(TableHistory& dropped) const;
+  IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;
   void EraseCollected();
   bool IsForgotten(const Binding& binding) const;
   void ForgetOldestNames();
@@ -86,6 +103,8 @@ class Tables {
   uint64_t definition_bytes_ = 0;
   std::map<TableId, TableHistory> tables_;
   std::map<NameKey, std::vector<Binding>> bindings_;
+  std::set<std::pair<TableId, NameKey>> names_of_tables_;  // All that each has had.
+  Version first_version_ = 0;
   TiedViews tied_views_;
   // Bindings that ended by these versions may be gone: of any name, and of those with a hash.
   Version names_known_from_ = 0;

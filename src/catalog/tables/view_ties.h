@@ -8,6 +8,7 @@
 
 #include "catalog/names.h"
 #include "catalog/snapshot.h"
+#include "catalog/tables/column_origins.h"
 
 // A tied view keeps its tables, views and their columns as PostgreSQL's does: each write that renames or drops one also
 // changes the view's `options.sources`. So they say at every version what these are called, whatever the query says.
@@ -59,8 +60,21 @@ class TiedViews {
   std::set<std::tuple<ViewTies::Key, NameKey, TableId>> views_;
 };
 
+// It keeps its columns.
+void PointTie(pb::TableRef& source, const pb::TableRef& to);
+
 // For a table whose columns have changed but keep their IDs.
 void FollowColumns(pb::TableRef& source, std::span<const pb::Column> before, std::span<const pb::Column> after);
+void FollowColumns(pb::TableRef& source, const TableDefinition& before, const TableDefinition& after,
+                   const ColumnPairs& pairs);
+
+// Those of the tie's columns, in `source` or lost. An unknown one has table 0.
+std::vector<ColumnOrigin> OriginsOf(const pb::TableRef& tie, const TableDefinition& source);
+// Of the tie's columns that `source` lacks by name, finds those that it has by origin, and notes the others as lost.
+void FindLostColumns(pb::TableRef& tie, const TableDefinition& source, std::span<const ColumnOrigin> origins);
+
+// The tie at this place of TiesOf(object), as an earlier version of the object had it. Null if its policy is younger.
+const pb::TableRef* SameTie(const TableDefinition& object, int place, const TableDefinition& earlier);
 
 bool HaveSameSources(const TableDefinition& a, const TableDefinition& b);
 

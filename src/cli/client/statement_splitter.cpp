@@ -58,7 +58,11 @@ size_t StatementSplitter::TokenLength() const {
     const std::string_view tag = text.substr(0, WordLength(text.substr(1)) + 2);
     if (tag.ends_with('$')) return Through(text, tag, tag.size());
   }
-  return std::max<size_t>(WordLength(text), 1);
+  size_t length = WordLength(text);
+  // Within a name, a dollar sign opens no quote.
+  const bool is_name = length > 0 && !absl::ascii_isdigit(text.front());
+  while (is_name && text.substr(length).starts_with('$')) length += 1 + WordLength(text.substr(length + 1));
+  return std::max<size_t>(length, 1);
 }
 
 std::optional<std::string> StatementSplitter::TakeStatement() {

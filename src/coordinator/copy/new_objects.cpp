@@ -2,27 +2,38 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <ranges>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/hash.h"
-#include "catalog/files/object_record.h"
+#include "load/sources/fetch.h"
 
 namespace varve::coordinator {
 namespace {
 
 using catalog::ObjectName;
 using catalog::ObjectRecord;
+using catalog::Version;
 using catalog::pb::ObjectChange;
 
-// Names and tags are stored, so neither may change. A tag's low bits are of the object's content, and decide only on a
-// notice. The others are of the pattern that found it.
-constexpr uint64_t kContentBits = (1 << 24) - 1;
+// Names and tags are stored, so neither may change. A tag's low bits are of the object's size and ETag. The others are
+// of the pattern that found it.
+constexpr uint64_t kContentBits = ObjectRecord::kContentBits;
+constexpr uint64_t kBytesInFlight = 32 << 20;
 
-ObjectName HashName(const Listing& listing, const store::ObjectInfo& object) {
+ObjectName HashName(const std::string& url) {
   ObjectName name;
-  std::memcpy(name.data(), Sha256(listing.NameOf(object)).data(), sizeof name);
+  std::memcpy(name.data(), Sha256(url).data(), sizeof name);
   return name;
 }
+
+ObjectName HashName(const Listing& listing, const store::ObjectInfo& object) {
+  return HashName(listing.NameOf(object));
+}
+
+uint32_t DigestOf(uint64_t fingerprint) { return 1 + fingerprint % (ObjectRecord::kUnread - 1); }
 
 uint64_t PatternTag(const Listing& listing) { return HashBytes(listing.pattern.ToString()) & ~kContentBits; }
 
@@ -35,36 +46,77 @@ void Take(ObjectChange& change, const ObjectName& name, uint64_t tag) {
 }
 
 // Those that this same pattern found once, and finds no more.
-void ForgetDeleted(const Listing& listing, const ObjectRecord& record, ObjectChange& change) {
+void ForgetDeleted(const Listing& listing, const LoadHistory& history, ObjectChange& change) {
   std::vector<ObjectName> listed;
   listed.reserve(listing.objects.size());
   for (const store::ObjectInfo& object : listing.objects) listed.push_back(HashName(listing, object));
   std::ranges::sort(listed);
   const uint64_t pattern = PatternTag(listing);
-  for (const ObjectRecord::Entry& entry : record.Entries()) {
-    if ((entry.tag & ~kContentBits) != pattern || std::ranges::binary_search(listed, entry.name)) continue;
-    change.mutable_forgotten()->Add(entry.name.begin(), entry.name.end());
-  }
+  std::set<ObjectName> deleted;
+  const auto look_through = [&](const ObjectRecord& record) {
+    for (const ObjectRecord::Entry& entry : record.Entries()) {
+      if (entry.pattern() == pattern && !std::ranges::binary_search(listed, entry.name)) deleted.insert(entry.name);
+    }
+  };
+  look_through(history.record());
+  for (const auto& earlier : history.earlier()) look_through(*earlier);
+  for (const ObjectName& name : deleted) change.mutable_forgotten()->Add(name.begin(), name.end());
 }
 
-void LeaveOutLoaded(Listing& listing, const ObjectRecord& record, const load::Notify& notify) {
-  if (record.Find(ObjectRecord::kGap)) {
+std::string FirstOf(const Listing& listing, std::span<const store::ObjectInfo> objects) {
+  return listing.NameOf(objects.front()) +
+         (objects.size() > 1 ? fmt::format(" (like {} more)", objects.size() - 1) : "");
+}
+
+// A producer's repeat can change the ETag and not the content, so that decides.
+void RenewOrRefuse(const Listing& listing, std::span<const store::ObjectInfo> replaced, const LoadHistory& history,
+                   const Cancellation& cancel, ObjectChange& change) {
+  const auto name_of = std::bind_front(&Listing::NameOf, &listing);
+  const auto contents = load::Fingerprints(*listing.bucket, replaced, name_of, kBytesInFlight, cancel);
+  if (!contents) FailChanged(name_of(replaced[contents.error()]));
+  std::vector<store::ObjectInfo> changed;
+  for (const auto& [object, content] : std::views::zip(replaced, *contents)) {
+    const ObjectRecord::Entry had = *history.record().Find(HashName(listing, object));
+    const uint64_t fingerprint = HashBytes(content);
+    // An entry of 0.3.0 has no digest, but the commit that made it may still be known to have read this content.
+    if (had.digest != 0 ? had.digest != DigestOf(fingerprint)
+                        : history.FindContent(fingerprint) != Version{had.version})
+      changed.push_back(object);
+    const uint64_t tag = had.pattern() | ContentTag(object);
+    for (const uint64_t word : {had.name[0], had.name[1], tag, uint64_t{DigestOf(fingerprint)}})
+      change.add_renewed(word);
+  }
+  if (changed.empty()) return;
+  throw Error("55000",
+              "{} was overwritten after the table had it; nothing was loaded. COPY it without ONLY_NEW to add all its "
+              "rows, or with MARK_LOADED to leave them out",
+              FirstOf(listing, changed));
+}
+
+void LeaveOutLoaded(Listing& listing, const LoadHistory& history, const Cancellation& cancel, ObjectChange& change) {
+  if (history.record().Find(ObjectRecord::kGap)) {
     throw Error("55000",
                 "ONLY_NEW cannot tell what is new, since this table was loaded or restored while there was no room to "
                 "remember more objects; make room, and then COPY those that it has with MARK_LOADED");
   }
-  size_t replaced = 0;
-  std::string first;
+  catalog::Doubts doubts(history.record(), history.earlier());
+  std::vector<store::ObjectInfo> in_doubt;
+  std::vector<store::ObjectInfo> replaced;
   std::erase_if(listing.objects, [&](const store::ObjectInfo& object) {
-    const auto had = record.Find(HashName(listing, object));
-    if (had && (had->tag & kContentBits) != ContentTag(object) && ++replaced == 1) first = listing.NameOf(object);
+    if (object.bytes == 0) return true;
+    const ObjectName name = HashName(listing, object);
+    const auto had = history.record().Find(name);
+    if (had && had->content() != ContentTag(object)) replaced.push_back(object);
+    if (!had && doubts.Cover(name)) in_doubt.push_back(object);
     return had.has_value();
   });
-  if (replaced == 0) return;
-  notify(
-      fmt::format("{}{} stored again after the table had it, and is left out; COPY it without ONLY_NEW to add its "
-                  "rows, or with MARK_LOADED to end this notice",
-                  first, replaced > 1 ? fmt::format(" (like {} more) was", replaced - 1) : " was"));
+  if (!in_doubt.empty()) {
+    throw Error("55000",
+                "{} was loaded into an earlier table of this name, and this one may have got its rows from there; "
+                "nothing was loaded. {}",
+                FirstOf(listing, in_doubt), catalog::Doubts::kRemedy);
+  }
+  if (!replaced.empty()) RenewOrRefuse(listing, replaced, history, cancel, change);
 }
 
 }  // namespace
@@ -79,18 +131,29 @@ ObjectChange RecordOf(const Listing& listing) {
   return change;
 }
 
-ObjectChange ChooseObjects(Listing& listing, const ObjectRecord* record, const pgtypes::CopyFormat::Objects& wanted,
-                           const load::Notify& notify) {
+ObjectChange WithDigests(ObjectChange change, std::span<const std::string> names,
+                         std::span<const uint64_t> fingerprints) {
+  std::map<ObjectName, uint32_t> digests;
+  for (const auto& [name, fingerprint] : std::views::zip(names, fingerprints))
+    digests[HashName(name)] = DigestOf(fingerprint);
+  for (int i = 0; i < change.taken_size() && !digests.empty(); i += 3)
+    change.add_digests(digests[{change.taken(i), change.taken(i + 1)}]);
+  return change;
+}
+
+ObjectChange ChooseObjects(Listing& listing, const LoadHistory& history, const pgtypes::CopyFormat::Objects& wanted,
+                           const Cancellation& cancel, const load::Notify& notify) {
   if (listing.objects.empty()) notify(fmt::format("no object matches {}", listing.pattern.ToString()));
   ObjectChange change;
-  if (record && wanted.forget_others) ForgetDeleted(listing, *record, change);
-  if (record && wanted.only_new) LeaveOutLoaded(listing, *record, notify);
+  if (wanted.forget_others) ForgetDeleted(listing, history, change);
+  if (wanted.only_new) LeaveOutLoaded(listing, history, cancel, change);
   // FORGET_DELETED alone only makes room.
   const bool takes = wanted.only_new || wanted.mark_loaded;
   std::erase_if(listing.objects, [&](const store::ObjectInfo& object) { return !takes || object.bytes == 0; });
   change.MergeFrom(RecordOf(listing));
   change.set_must_be_new(!wanted.mark_loaded && change.ByteSizeLong() > 0);
   if (wanted.mark_loaded) {
+    change.mutable_digests()->resize(change.taken_size() / 3, ObjectRecord::kUnread);
     Take(change, ObjectRecord::kGap, 0);
     notify(fmt::format("objects marked as loaded: {}", listing.objects.size()));
     listing.objects.clear();

@@ -143,10 +143,11 @@ void Admission::Change(const std::string& warehouse,
                      .phase = supply.phase});
   const Instant now = Now();
   change(queue, now);
-  for (const auto [id, admitted] : queue.TakeVerdicts()) {
+  for (const auto [id, admitted, waited_for_workers] : queue.TakeVerdicts()) {
     Ticket& ticket = *waiting_.extract(id).mapped();
     ticket.Judge(queue);
     ticket.admitted_ = admitted;
+    ticket.waited_for_workers_ = waited_for_workers;
     ticket.waited_ = now - ticket.arrived_;
     ticket.decided_.notify_one();
   }

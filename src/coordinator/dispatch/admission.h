@@ -46,6 +46,8 @@ class Admission {
     void MarkAsWrite() { is_write_ = true; }
     // Call before each scan. The first call waits for its turn, or throws 53000.
     void Enter(schedule::ScanSize size, const Cancellation& cancel);
+    // How long it queued for workers that did not come. Only the scan that waited gets that.
+    Duration TakeWaitForWorkers() { return waited_for_workers_.exchange({}); }
     // A statement that waits for its client, or has ended, has no place. It comes back without queueing.
     void SetAway(bool away);
     void NoteWork(Duration work);
@@ -81,6 +83,7 @@ class Admission {
     schedule::ScanSize size_;
     Instant arrived_;
     std::optional<Duration> waited_;
+    std::atomic<Duration> waited_for_workers_{};
     std::atomic<bool> admitted_ = false;
     std::atomic<bool> away_ = false;
     std::condition_variable_any decided_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <future>
+#include <map>
 #include <mutex>
 #include <span>
 #include <string>
@@ -12,7 +15,7 @@
 namespace varve::coordinator {
 
 // Tells the workers which files have left the store, so that their caches drop them. Nothing is sent twice: a worker
-// that misses it evicts those files like any that nobody reads. Thread-safe.
+// that may have missed some is told that until it answers, and then runs its CacheAudit.
 class DeletionNews {
  public:
   static constexpr Duration kPeriod = 1s;
@@ -20,14 +23,24 @@ class DeletionNews {
   DeletionNews(std::string coordinator, std::string secret)
       : coordinator_(std::move(coordinator)), caller_(std::move(secret)) {}
 
+  // Thread-safe.
   void Add(std::span<const catalog::FileId> files);
   // Never blocks. Every coordinator hears of each deletion, so only the first by name sends.
   void Send(const placement::Roster& roster);
 
  private:
+  struct Worker {
+    uint64_t files_sent = 0;
+    std::deque<std::future<std::string>> calls;
+  };
+
+  void SendTo(const std::string& address, Worker& worker, std::span<const catalog::FileId> newest, uint64_t total);
+
   const std::string coordinator_;
   net::Caller caller_;
+  std::map<std::string, Worker> workers_;  // By address.
   std::mutex mutex_;
+  uint64_t files_added_ = 0;
   std::vector<catalog::FileId> files_;
 };
 

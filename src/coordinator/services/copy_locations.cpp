@@ -11,6 +11,7 @@
 #include "base/in_parallel.h"
 #include "base/text.h"
 #include "coordinator/services/key_pattern.h"
+#include "load/sources/export_markers.h"
 #include "load/sources/folders.h"
 #include "load/sources/table_formats.h"
 #include "meta/own_objects.h"
@@ -18,6 +19,8 @@
 namespace varve::coordinator {
 namespace {
 
+using load::kStarted;
+using load::kSuccess;
 using store::ObjectInfo;
 
 constexpr std::string_view kScheme = "s3://";
@@ -55,9 +58,7 @@ class Search {
     if (!listing_.objects.empty()) FindTablesAbove();
     for (const ObjectInfo& object : listing_.objects) {
       load::RefuseTableFormat(object.key, table_folders_);
-      if (!has_wildcard() || !IsOfUnfinishedExport(object.key)) continue;
-      throw Error("55000", "{} is part of an export that has not finished: its folder has {} but no {}", object.key,
-                  kStarted, kSuccess);
+      if (has_wildcard() && IsOfUnfinishedExport(object.key)) load::RefuseUnfinishedExport(object.key);
     }
     if (hidden_ == 0) return;
     listing_.notice = fmt::format(
@@ -73,13 +74,9 @@ class Search {
     return std::ranges::contains(bucket_.List(key, "", 1), key, &ObjectInfo::key);
   }
 
-  // The key's folder, and those above it for as long as they may be partitions.
   std::vector<std::string> PossibleExportsOf(std::string_view key) const {
-    std::vector<std::string> folders{FolderOf(key)};
-    const size_t shortest = std::max(load::AbovePartitions(folders[0]).size(), allowed_from_);
-    while (folders.back().size() > shortest + 1) {
-      folders.push_back(FolderOf(folders.back().substr(0, folders.back().size() - 1)));
-    }
+    std::vector<std::string> folders = load::PossibleExportsOf(key);
+    std::erase_if(folders, [&](const std::string& folder) { return folder.size() < allowed_from_; });
     return folders;
   }
 
@@ -153,22 +150,23 @@ class Search {
 
   // A pattern may begin inside a table, so that its own listing does not pass the log.
   void FindTablesAbove() {
-    std::vector<std::pair<std::string, bool>> logs;
+    std::vector<std::pair<std::string, std::string>> logs;
     for (size_t end = 0; end <= prefix_.size(); ++end) {
       if (end > 0 && prefix_[end - 1] != '/') continue;
-      for (const std::string_view log : load::LogPrefixesFor(std::string_view(prefix_).substr(end))) {
-        std::string start = fmt::format("{}{}", prefix_.substr(0, end), log);
-        if (!start.starts_with(prefix_)) logs.emplace_back(std::move(start), end >= allowed_from_);
+      const std::string_view below = std::string_view(prefix_).substr(end);
+      for (const std::string_view log : load::LogPrefixesFor(below)) {
+        if (!log.starts_with(below)) logs.emplace_back(prefix_.substr(0, end), log);
       }
     }
     std::vector<std::set<std::string>> found(logs.size());
     InParallel(logs.size(), kRequestsAtOnce, [&](size_t i, size_t) {
-      const auto& [start, is_allowed] = logs[i];
+      const auto& [folder, log] = logs[i];
       try {
-        found[i] = TablesOfLog(start);
+        found[i] = TablesOfLog(folder + log);
       } catch (const Error& error) {
         // The cluster's keys need not reach above the allowed folder.
-        if (is_allowed || error.code() != sqlstate::kIoError) throw;
+        if (folder.size() >= allowed_from_ || error.code() != sqlstate::kIoError) throw;
+        for (const ObjectInfo& object : listing_.objects) load::RefuseLikelyTable(object.key, folder, log);
       }
     });
     for (std::set<std::string>& tables : found) table_folders_.merge(tables);

@@ -30,10 +30,6 @@ struct Location {
   std::string key;
 };
 
-// An export's folder gets these first and last.
-inline constexpr const char* kStarted = "_STARTED";
-inline constexpr const char* kSuccess = "_SUCCESS";
-
 // The objects of one load.
 struct Listing {
   std::string NameOf(const store::ObjectInfo& object) const { return Location(pattern.bucket, object.key).ToString(); }

@@ -1,11 +1,15 @@
 #include "coordinator/services/export_sweeper.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
+#include "base/crypto.h"
 #include "base/error.h"
+#include "store/keys_left.h"
 
 namespace varve::coordinator {
 namespace {
@@ -16,10 +20,46 @@ constexpr Duration kTimeForLatePuts = 3s;
 // An outage ends, but keys that may not delete stay so. The pause doubles with each.
 constexpr int kMostRefusals = 12;
 
+constexpr std::chrono::seconds kSignatureLife = 15min;
+
+int64_t SecondsNow() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
+
+// A store also refuses to delete a name that it could never hold, which is no reason to leave the rest.
+void DeleteIfThere(ExportRemains& remains, const std::vector<std::string>& keys) try {
+  remains.bucket->DeleteReusable(keys, remains.needs_rest);
+} catch (const store::KeysLeft&) {
+  const std::set<std::string> wanted(keys.begin(), keys.end());
+  const std::string folder = remains.claim_key.substr(0, remains.claim_key.rfind('/') + 1);
+  for (const store::ObjectInfo& object : remains.bucket->List(folder, "", SIZE_MAX)) {
+    if (wanted.contains(object.key)) throw;
+  }
+}
+
 }  // namespace
 
-void ExportRemains::Remove() const {
-  if (bucket->Get(claim_key) != claim) return;
+FolderRest::FolderRest(const CopyLocations& locations, const Location& folder)
+    : bucket_(locations.open_bucket(locations.database.bucket)), folder_(folder.ToString()) {
+  const std::string& database = locations.database.key;
+  key_ = fmt::format("{}{}meta/exports/{}", database, database.empty() || database.ends_with('/') ? "" : "/",
+                     Hex(Sha256(folder_)));
+}
+
+void FolderRest::Begin() const { bucket_->Put(key_, std::to_string(SecondsNow() + kSignatureLife.count())); }
+
+void FolderRest::RequireOver() const {
+  int64_t end = 0;
+  if (!absl::SimpleAtoi(bucket_->Get(key_).value_or(""), &end) || end <= SecondsNow()) return;
+  throw Error("58P02",
+              "{} is in use for {} s more, since a failed export's delete may still reach it; choose a new name",
+              folder_, end - SecondsNow());
+}
+
+void ExportRemains::Remove() {
+  const auto rest_if_needed = [this] {
+    if (needs_rest) rest.Begin();
+    needs_rest = false;
+  };
+  if (bucket->Get(claim_key) != claim) return rest_if_needed();
   std::vector<std::string> keys;
   for (const Object& object : objects) {
     if (object.is_stored || object.open.has_put || !object.open.uploads.empty()) keys.push_back(object.key);
@@ -27,9 +67,11 @@ void ExportRemains::Remove() const {
     for (const std::string& upload : object.open.uploads) bucket->Abort(object.key, upload);
   }
   // The marker of success goes first, and the claim last.
-  if (keys.size() > 1) bucket->Delete({keys.back()});
-  bucket->Delete(keys);
-  bucket->Delete({claim_key});
+  if (keys.size() > 1) DeleteIfThere(*this, {keys.back()});
+  DeleteIfThere(*this, keys);
+  rest_if_needed();
+  bucket->DeleteReusable({claim_key}, needs_rest);
+  rest_if_needed();
 }
 
 void ExportSweeper::Add(ExportRemains remains) {

@@ -83,7 +83,7 @@ class DispatchingExchange : public sql::Exchange {
   }
 
   void Restart() override {
-    if (query_ != 0) spdlog::info("query {} starts again: it had used shuffled rows that were then lost", run_->id());
+    if (query_ != 0) spdlog::info("query {} starts again, after lost rows or with another plan", run_->id());
     ++attempt_;
     for (const auto& [identity, weak] : std::exchange(shuffles_, {})) {
       const std::shared_ptr<sql::Shuffle> shuffle = weak.lock();
@@ -107,6 +107,7 @@ class DispatchingExchange : public sql::Exchange {
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
     request.is_long = pace == Pace::kBehindQueries || (is_users && run_->ticket().is_long());
     request.is_light = is_users ? run_->IsLight() : is_probe || pace == Pace::kHurried;
+    if (is_users) request.waited_for_workers = run_->ticket().TakeWaitForWorkers();
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     if (!is_stage) return request;
     if (query_ == 0) {

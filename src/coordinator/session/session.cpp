@@ -94,14 +94,16 @@ pgtypes::Description Session::DescribeQuery(const sql::Statement& statement, con
   const auto first = state_.FindFirstCommit(*context.snapshot);
   RequestGuard& guard = state_.guard();
   const bool is_write = Writes(statement);
-  if (!is_write) guard.NoteQueryDescribed();
-  if (auto types = first ? guard.FirstTypesOf({statement, {}, settings().all()}, *first) : std::nullopt) {
+  const Request::Write write{statement, {}, settings().all()};
+  is_write ? guard.AdmitDescription(write, first) : guard.NoteQueryDescribed();
+  if (auto types = first ? guard.FirstTypesOf(write, *first) : std::nullopt) {
     for (auto [type, given] : std::views::zip(*types, declared)) type = pgtypes::oid::IsOpen(given) ? type : given;
     return {.parameters = *std::move(types)};
   }
   try {
     return services_.engine.Describe(query, declared, std::move(context));
   } catch (const Error& error) {
+    if (is_write && !first) guard.NoteUndescribed(write, error);
     if (!MissesItsTables(error)) throw;
     // A repeat's write is only compared with the first, and so needs its tables for nothing but parameters' types.
     if (first && is_write && DeclaresAll(query, declared)) return {.parameters = {declared.begin(), declared.end()}};
@@ -112,10 +114,19 @@ pgtypes::Description Session::DescribeQuery(const sql::Statement& statement, con
 
 Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                          const pgwire::CopySource& copy, bool last) {
+  return Execute({statement, parameters, &copy, last});
+}
+
+Outcome Session::Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) {
+  return Execute({.statement = query, .parameters = parameters, .runs_later = true});
+}
+
+Outcome Session::Execute(Call call) {
+  const sql::Statement& statement = call.statement;
   RefuseIfFailed(status(), state_.guard(), statement);
   notices_.clear();
   transaction().writes().lone.reset();
-  const Call call{statement, parameters, &copy, last, NewRun(statement.text)};
+  call.run = NewRun(statement.text);
   TimeBudget budget{settings().statement_timeout()};
   Outcome outcome;
   WorkFor(call.run, current_run_, budget, [&] {
@@ -142,7 +153,7 @@ Outcome Session::Dispatch(const Call& call) {
     if constexpr (WritingStatement<Body>) {
       return {writes_.Write(call)};
     } else if constexpr (requires { this->Run(body, call); }) {
-      state_.guard().EndBatch();
+      state_.guard().NoteStatementThatIsNoWrite();
       if (!QueryOf(call.statement)) return Run(body, call);
       return Repinning(state_, [&] { return Run(body, call); });
     } else {
@@ -198,7 +209,8 @@ std::optional<Error> Session::RefuseAtOnce(std::string_view text) {
 }
 
 size_t Session::CountColumns(const sql::CopyIn& copy) {
-  if (!copy.columns.empty() || copy.format.kind == pgtypes::CopyFormat::Kind::kBundle) return copy.columns.size();
+  const bool is_told = !copy.columns.empty() || copy.format.kind == pgtypes::CopyFormat::Kind::kBundle;
+  if (is_told && !DependsOnColumns(copy)) return copy.columns.size();
   // The statement takes its snapshot only once the data has arrived.
   std::optional<Transaction> own;
   const auto run = services_.queries.BeginUnlisted(settings().warehouse());
@@ -208,13 +220,14 @@ size_t Session::CountColumns(const sql::CopyIn& copy) {
   lookup.set_search_path(state_.SearchPath());
   const auto table = lookup.Find(copy.table);
   run->End();
-  return table ? table->definition().columns.size() : 0;
+  if (table && DependsOnColumns(copy)) transaction().writes().copy_fields = FieldsOf(copy, table->definition());
+  return table && !is_told ? table->definition().columns.size() : copy.columns.size();
 }
 
-void Session::Sync() {
+void Session::Sync(std::string* unsent_tag) {
   if (transaction().is_implicit() && state_.guard().has_written()) {
     const auto run = NewRun("COMMIT");
-    Complete(run, [&] { writes_.CommitAtSync(run); });
+    Complete(run, [&] { writes_.CommitAtSync(run, unsent_tag); });
   } else if (transaction().is_implicit()) {
     state_.EndTransaction(/*committed=*/true);
   }
@@ -234,6 +247,8 @@ void Session::Fail(const Error& error) {
 Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELECT", StartQuery(query, call)}; }
 
 Outcome Session::Run(const sql::CopyOut& copy, const Call& call) {
+  // A repeat would otherwise stop at the files of its first try.
+  if (sql::CopyDestination(call.statement)) state_.guard().AdmitQuery(/*may_scan=*/true);
   return Export(services_, call.statement, [&] { return StartQuery(copy.query, call); }, notices_);
 }
 
@@ -274,6 +289,7 @@ Outcome Session::Run(const sql::Show& show, const Call& call) {
 }
 
 Outcome Session::Run(const sql::Begin& begin, const Call& call) {
+  state_.guard().EndBatch();
   transaction().StartClock();
   if (begin.read_only) state_.Set({kReadOnlySetting, *begin.read_only ? "on" : "off", true}, call);
   transaction().set_status(TransactionStatus::kOpen);
@@ -322,16 +338,18 @@ Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
 }
 
 sql::StatementContext Session::ContextOfQuery(const Call& call) {
-  state_.guard().AdmitQuery();
+  const auto* plain = std::get_if<sql::Query>(&call.statement.body);
+  state_.guard().AdmitQuery(/*may_scan=*/!plain || plain->may_scan);
   state_.JoinTransaction(call);
   return state_.Context(call.run);
 }
 
 std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const Call& call) {
-  const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body);
+  const bool is_plain = std::holds_alternative<sql::Query>(call.statement.body) && !call.runs_later;
   // With reuse, a kept result is worth the snapshot that finding it takes.
   if (is_plain && query.may_scan && settings().Show("result_reuse") == "off") call.run->Approach();
   const auto start = [&](sql::StatementContext context) {
+    if (call.runs_later) return services_.engine.ExecuteOnDemand(query, call.parameters, std::move(context));
     if (!is_plain) return services_.engine.Execute(query, call.parameters, std::move(context));
     if (query.may_scan) context.before_planning = [&call] { call.run->Approach(); };
     const auto derived = context.derived;
@@ -347,6 +365,7 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
   sql::StatementContext context = ContextOfQuery(call);
   if (Transaction* work = state_.work()) {
     auto cursor = start(context);
+    if (!cursor->TablesRead().empty()) state_.guard().AdmitQuery(/*may_scan=*/true);
     work->NoteReads(cursor->TablesRead(), RowsReadBy(services_.engine, query, call.parameters, std::move(context)));
     return cursor;
   }

@@ -26,10 +26,11 @@ class Session : public pgwire::Session {
                                 std::span<const pgtypes::TypeOid> parameter_types) override;
   pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const pgwire::CopySource& copy, bool last) override;
+  pgwire::Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) override;
   void TakeSnapshot() override;
   std::optional<Error> RefuseAtOnce(std::string_view text) override;
   size_t CountColumns(const sql::CopyIn& copy) override;
-  void Sync() override;
+  void Sync(std::string* unsent_tag) override;
   void Fail(const Error& error) override;
   pgwire::TransactionStatus status() const override { return state_.transaction().status(); }
   sql::Dialect dialect() const override { return settings().dialect(); }
@@ -41,6 +42,7 @@ class Session : public pgwire::Session {
  private:
   pgtypes::Description DescribeQuery(const sql::Statement& statement, const sql::Query& query,
                                      std::span<const pgtypes::TypeOid> declared, const std::shared_ptr<QueryRun>& run);
+  pgwire::Outcome Execute(Call call);
   pgwire::Outcome Dispatch(const Call& call);
   pgwire::Outcome DispatchUnderSavepoint(const Call& call);
   pgwire::Outcome Run(const sql::Query& query, const Call& call);

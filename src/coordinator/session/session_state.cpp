@@ -28,7 +28,7 @@ catalog::Principal Identify(meta::Client& meta, const pgwire::Login& login) {
   if (login.user == catalog::kAdminUser) return {login.user};
   const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
   const catalog::pb::User* user = users->Find(login.user);
-  if (!user || user->verifier() != login.verifier) throw pgwire::WrongPassword(login.user);
+  if (!user || !catalog::CanLogIn(*user) || user->verifier() != login.verifier) throw pgwire::WrongPassword(login.user);
   return {login.user, user->id()};
 }
 
@@ -51,7 +51,7 @@ SessionState::SessionState(const Services& services, const pgwire::Login& login)
 
 void SessionState::EndTransaction(bool committed) {
   committed ? settings_.Commit() : settings_.Rollback();
-  guard_.EndTransaction(committed, work() ? work()->version() : last_version_);
+  guard_.EndTransaction(committed);
   transaction_.emplace(settings_, guard_);
 }
 
@@ -108,11 +108,12 @@ std::map<std::string, std::string> SessionState::TakeChangedSettings() {
 
 void SessionState::NoteVersion(catalog::Version version, QueryRun& run) {
   run.SetVersion(version);
-  unreported_version_ = last_version_ = version;
+  unreported_version_ = version;
 }
 
 std::shared_ptr<catalog::Snapshot> SessionState::Pin(QueryRun& run, meta::PinScope scope) {
   auto snapshot = catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+  run.Watch(snapshot->policy_use());
   if (!temporary_schema_) return snapshot;
   const bool exists = snapshot->FindTable(catalog::NameOfSchema(*temporary_schema_), snapshot->version()) != nullptr;
   // Their names would now find other tables.
@@ -142,6 +143,7 @@ Transaction& SessionState::OpenWork(QueryRun& run, meta::PinScope scope) {
     if (scope == meta::PinScope::kAllTables && !settings().read_only()) work()->committed().ExpectRewrites();
   }
   NoteVersion(work()->version(), run);
+  run.Watch(work()->committed().policy_use());
   return *work();
 }
 
@@ -153,7 +155,9 @@ void SessionState::JoinTransaction(const Call& call) {
 
 void SessionState::CatchUpBefore(const sql::Statement& statement, QueryRun& run) {
   is_demoted_ = false;
-  if (!work() || sql::InsertsOnlyValues(statement)) return;
+  if (!work()) return;
+  run.Watch(work()->committed().policy_use());
+  if (sql::InsertsOnlyValues(statement)) return;
   // What only writes has its rights checked at the commit.
   if (user_.id != 0 && (QueryOf(statement) || std::holds_alternative<sql::Definition>(statement.body))) {
     const auto newest = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());

@@ -19,6 +19,7 @@ struct Call {
   const pgwire::CopySource* copy = nullptr;
   bool last = false;  // A Sync comes next.
   std::shared_ptr<QueryRun> run;
+  bool runs_later = false;  // It is a query whose rows are not wanted yet.
 };
 
 // What a session keeps between statements, and what a statement therefore sees: its snapshot and its context.
@@ -90,7 +91,6 @@ class SessionState {
   std::optional<SessionTransaction> transaction_{std::in_place, settings_, guard_};
   std::shared_ptr<std::set<catalog::TableId>> tables_seen_;
   std::optional<std::string> reported_request_id_;
-  catalog::Version last_version_ = 0;
   std::optional<catalog::Version> unreported_version_;
 };
 

@@ -25,6 +25,7 @@ void SessionTransaction::MakeSavepoint(const std::string& name, uint64_t number)
                 kMaxSavepoints, catalog::kMaxNameBytes);
   }
   savepoints_.push_back({name, number, work_ ? work_->mark() : Transaction::Mark(), settings_.mark(), guard_.mark()});
+  guard_.set_has_savepoint(true);
   if (work_) work_->SetLastSavepoint(savepoints_.back().work);
 }
 
@@ -47,6 +48,7 @@ std::vector<SessionTransaction::Savepoint>::iterator SessionTransaction::Find(co
 
 void SessionTransaction::ForgetFrom(std::vector<Savepoint>::iterator first) {
   savepoints_.erase(first, savepoints_.end());
+  guard_.set_has_savepoint(!savepoints_.empty());
   if (work_) work_->SetLastSavepoint(savepoints_.empty() ? Transaction::Mark() : savepoints_.back().work);
 }
 

@@ -29,6 +29,7 @@ class SessionTransaction {
   // What WriteRunner keeps from one statement to the next.
   struct WriteState {
     std::optional<LoneWrite> lone;
+    std::optional<std::vector<std::string>> copy_fields;  // FieldsOf the running COPY, when its data was asked for.
     std::optional<TableHolds::Hold> hold;
     std::map<catalog::TableId, catalog::TableName> optimized;  // OPTIMIZE merged these after the snapshot was taken.
   };

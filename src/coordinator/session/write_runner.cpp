@@ -31,7 +31,7 @@ bool LostARace(const Error& error) {
                                error.code());
 }
 
-uint64_t Stage(StatementWriter writer, const sql::Statement& statement) {
+uint64_t Stage(StatementWriter writer, const sql::Statement& statement, RequestGuard& guard) try {
   uint64_t rows = 0;
   std::visit(
       [&]<typename Body>(const Body& body) {
@@ -39,27 +39,36 @@ uint64_t Stage(StatementWriter writer, const sql::Statement& statement) {
       },
       statement.body);
   return rows;
+} catch (...) {
+  guard.NoteFailure(CurrentError());
+  throw;
 }
 
 }  // namespace
 
-std::string WriteRunner::Write(const Call& call, const std::string* reported_tag) {
+std::string WriteRunner::Write(const Call& sent, const std::string* reported_tag) {
   RefuseIfReadOnly();
-  call.run->ticket().MarkAsWrite();
-  if (CreatesTemporaryTable(call.statement)) state_.NameTemporarySchema();
+  sent.run->ticket().MarkAsWrite();
+  state_.transaction().writes().copy_fields.reset();
   std::unique_ptr<CopySpool> spool;
-  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
+  if (const auto* copy = std::get_if<sql::CopyIn>(&sent.statement.body)) {
     spool = std::make_unique<CopySpool>(*copy, state_.settings().all(), services_.spool_folders);
-    Receive(*copy, call, *spool);
+    Receive(*copy, sent, *spool);
   }
 
   SessionTransaction& transaction = state_.transaction();
   const bool begins = transaction.is_implicit() && !transaction.work();
-  const bool commits = transaction.is_implicit() && call.last;
+  const bool commits = transaction.is_implicit() && sent.last;
   const bool alone = begins && commits;
   const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
-  Transaction& work = state_.OpenWork(*call.run, scope);
+  Transaction& work = state_.OpenWork(*sent.run, scope);
   work.set_search_path(state_.SearchPath());
+  const std::optional<sql::Statement> temporary = MadeTemporaryByPath(sent.statement, work);
+  const Call call{temporary ? *temporary : sent.statement, sent.parameters, sent.copy, sent.last, sent.run};
+  if (CreatesTemporaryTable(call.statement)) {
+    state_.NameTemporarySchema();
+    work.set_search_path(state_.SearchPath());
+  }
   if (!alone) transaction.StartClock();
   Verdict verdict = Admit(call, work, spool.get());
 
@@ -72,8 +81,10 @@ std::string WriteRunner::Write(const Call& call, const std::string* reported_tag
   for (int restarts = 0;; ++restarts) {
     const Instant began = Now();
     notices_.clear();
-    const uint64_t rows =
-        verdict == Verdict::kRun ? Stage({work, tools, change, spool.get(), cancel}, call.statement) : 0;
+    if (verdict == Verdict::kRun) RefuseIfColumnsChanged(call.statement, work);
+    const uint64_t rows = verdict == Verdict::kRun
+                              ? Stage({work, tools, change, spool.get(), cancel}, call.statement, state_.guard())
+                              : 0;
     std::string tag = WriteTag(call.statement, rows);
     if (verdict == Verdict::kRun && reported_tag && tag != *reported_tag) {
       throw Error(sqlstate::kWriteConflict,
@@ -107,6 +118,17 @@ void WriteRunner::Receive(const sql::CopyIn& copy, const Call& call, CopySpool& 
   };
   spool.Fill(receive, services_.copy_locations, *call.run->cancel(),
              EarlyLoad(services_, copy.table, state_.SearchPath(), *call.run->cancel()));
+}
+
+// The data was made for the columns of the time when it was asked for, so starting over would not help.
+void WriteRunner::RefuseIfColumnsChanged(const sql::Statement& statement, const Transaction& work) const {
+  const auto& fields = state_.transaction().writes().copy_fields;
+  if (!fields) return;
+  const auto& copy = std::get<sql::CopyIn>(statement.body);
+  if (const auto table = work.Find(copy.table); table && FieldsOf(copy, table->definition()) != *fields) {
+    throw Error(sqlstate::kWriteConflict, "the columns of \"{}\" changed while the data was sent; nothing was loaded",
+                copy.table.name);
+  }
 }
 
 Verdict WriteRunner::Admit(const Call& call, const Transaction& work, const CopySpool* spool) {
@@ -158,7 +180,7 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
 }
 
 // A write whose Sync came late is a single statement all the same, and catches up like one.
-void WriteRunner::CommitAtSync(const std::shared_ptr<QueryRun>& run) {
+void WriteRunner::CommitAtSync(const std::shared_ptr<QueryRun>& run, std::string* unsent_tag) {
   const auto lone = std::exchange(state_.transaction().writes().lone, std::nullopt);
   try {
     Commit(run);
@@ -166,7 +188,8 @@ void WriteRunner::CommitAtSync(const std::shared_ptr<QueryRun>& run) {
     if (!lone || !LostARace(error)) throw;
     state_.transaction().Close();
     state_.guard().StartOver();
-    Write({lone->statement, lone->parameters, nullptr, true, run}, &lone->tag);
+    std::string tag = Write({lone->statement, lone->parameters, nullptr, true, run}, unsent_tag ? nullptr : &lone->tag);
+    if (unsent_tag) *unsent_tag = std::move(tag);
   }
 }
 

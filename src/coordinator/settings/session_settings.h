@@ -25,7 +25,7 @@ class SessionSettings {
 
   void Set(const std::string& name, const std::optional<std::string>& value, bool local) {
     is_settled_ = is_reported_ = false;
-    current_.Set(name, value ? *value : initial_.Show(name));
+    current_.Set(name, value || !initial_.all().contains(name) ? value : initial_.Show(name));
     if (!local && name != "transaction_read_only") on_commit_.Set(name, current_.Show(name));
   }
   void ResetAll() { RollBackTo({initial_, initial_}); }

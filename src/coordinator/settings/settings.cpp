@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/text.h"
 #include "base/units.h"
 #include "catalog/access/users.h"
@@ -47,12 +49,20 @@ std::string DialectName(const std::string& name, const std::string& value) {
   throw Error(sqlstate::kInvalidParameter, "{} must be postgres or duckdb, not \"{}\"", name, value);
 }
 std::string Schemas(const std::string&, const std::string& value) {
-  return fmt::to_string(fmt::join(sql::ParseSearchPath(value), ", "));
+  std::vector<std::string> schemas = sql::ParseSearchPath(value);
+  if (schemas.empty()) schemas.emplace_back();  // Poolers know "" as PostgreSQL's spelling of none.
+  return fmt::to_string(fmt::join(schemas | std::views::transform(sql::AsItemOfSearchPath), ", "));
 }
 std::string Encoding(const std::string&, const std::string& value) { return pgwire::ClientEncoding::NameOf(value); }
 std::string Timeout(const std::string&, const std::string& value) { return FormatDuration(ParseDuration(value, 1ms)); }
 
 std::string Count(const std::string& name, const std::string& value) { return std::to_string(ParseCount(name, value)); }
+
+// Any of these gives a float's shortest exact text in PostgreSQL. Lower ones would round it.
+std::string FloatDigits(const std::string& name, const std::string& value) {
+  if (value == "1" || value == "2" || value == "3") return value;
+  throw Error(sqlstate::kNotSupported, "{} can only be 1, 2 or 3, not \"{}\"", name, value);
+}
 
 // Dates are read only if they start with their year, so the order changes nothing.
 std::string DateStyle(const std::string& name, const std::string& value) {
@@ -109,7 +119,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"transaction_read_only", {"off", Switch}},
       {"application_name", {"", AnyText}},
       {"client_min_messages", {"notice", Name}},
-      {"extra_float_digits", {"1", AnyText}},
+      {"extra_float_digits", {"1", FloatDigits}},
       {kClientEncodingSetting, {"UTF8", Encoding}},
       {"datestyle", {"ISO, MDY", DateStyle}},
       {"intervalstyle", SpelledAs("postgres", {"postgres"})},

@@ -12,7 +12,6 @@ namespace {
 using placement::pb::Member;
 
 constexpr const char* kActivityService = "activity";
-constexpr Duration kPatience = 1s;
 constexpr Duration kLongestWaitForAll = 8s;
 constexpr Duration kPauseBetweenCalls = 50ms;
 
@@ -24,6 +23,13 @@ std::optional<Reply> Await(std::future<std::string>& call) {
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+bool BecomesReady(const std::future<std::string>& call, const std::function<bool()>& may_wait) {
+  while (call.wait_for(kPauseBetweenCalls) != std::future_status::ready) {
+    if (!may_wait()) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -77,11 +83,12 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
 
 std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::string& service,
                                                                     const std::string& request,
-                                                                    const std::function<bool(const Member&)>& wanted) {
+                                                                    const std::function<bool(const Member&)>& wanted,
+                                                                    Duration patience) {
   std::vector<std::future<std::string>> calls;
   for (const auto known = roster(); const Member& member : known->members) {
     if (member.role() != Member::COORDINATOR || member.name() == name_ || (wanted && !wanted(member))) continue;
-    calls.push_back(caller_.Call(net::Address::Parse(member.address()), service, request, kPatience));
+    calls.push_back(caller_.Call(net::Address::Parse(member.address()), service, request, patience));
   }
   return calls;
 }
@@ -96,7 +103,10 @@ std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic)
   };
   // One that has stopped soon leaves the roster. Until then it may be running statements and holding pins.
   for (const Instant deadline = Now() + kLongestWaitForAll;; std::this_thread::sleep_for(kPauseBetweenCalls)) {
-    for (auto& call : CallCoordinators(kActivityService, topic, is_missing)) {
+    const auto asked = roster();
+    for (auto& call : CallCoordinators(kActivityService, topic, is_missing, kLongestWaitForAll)) {
+      // Asking again would only make a busy one start over, so a call is given up for nothing but a new roster.
+      if (!BecomesReady(call, [&] { return roster() == asked && Now() < deadline; })) continue;
       auto activity = Await<pb::Activity>(call);
       if (activity && !has_answered(activity->coordinator())) activities.push_back(std::move(*activity));
     }

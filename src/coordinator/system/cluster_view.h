@@ -17,6 +17,8 @@ namespace varve::coordinator {
 // What the other nodes are doing, for the system tables. Thread-safe.
 class ClusterView {
  public:
+  static constexpr Duration kPatience = 1s;
+
   struct WorkerInfo {
     placement::pb::Member member;
     std::optional<uint64_t> cache_bytes;
@@ -31,7 +33,7 @@ class ClusterView {
   // Calls a service of the other coordinators, or of those among them that are `wanted`.
   std::vector<std::future<std::string>> CallCoordinators(
       const std::string& service, const std::string& request,
-      const std::function<bool(const placement::pb::Member&)>& wanted = {});
+      const std::function<bool(const placement::pb::Member&)>& wanted = {}, Duration patience = kPatience);
 
   const std::string& name() const { return name_; }
   std::shared_ptr<const placement::Roster> roster() const;

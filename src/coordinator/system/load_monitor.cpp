@@ -10,6 +10,7 @@ using placement::pb::Member;
 constexpr const char* kLoadService = "load";
 constexpr const char* kAutoscalerUser = "autoscaler";
 constexpr Duration kReportLifetime = 2s;
+constexpr Duration kLongestWaitForLog = 2s;
 constexpr size_t kMostStepsInHand = 16;
 
 struct Staff {
@@ -83,12 +84,30 @@ void LoadMonitor::Tick(const std::set<std::string>& scanned) {
     if (staff.workers == 0 || warehouse.size() == 0) watched.last_unstaffed = now;
     supply[name] = {staff.threads, schedule::FairShare(std::move(demands)), staff.workers,
                     PhaseOf(warehouse, staff, now - watched.last_unstaffed)};
+    if (watched.resumption && watched.resumption->revision != warehouse.revision()) watched.resumption.reset();
     if (!warehouse.has_max_size() && warehouse.suspend_after_us() == 0) continue;
     sample.utilization = busy_threads / static_cast<double>(std::max<uint64_t>(staff.threads, 1));
-    if (const auto size = watched.policy.Observe(warehouse, sample, now)) AskForSize(warehouse, *size);
+    if (const auto size = watched.policy.Observe(warehouse, sample, now)) {
+      if (*size == 0) watched.resumption.reset();
+      if (warehouse.size() == 0 && !watched.resumption) watched.resumption = {warehouse.revision(), now};
+      AskForSize(warehouse, *size);
+    } else if (watched.resumption && now - watched.resumption->since > kLongestWaitForLog && steps_in_hand_ == 0) {
+      catalog::pb::Warehouse as_logged = warehouse;
+      as_logged.set_size(0);
+      AskForSize(as_logged, warehouse.size_when_resumed());
+    }
   }
   admission_.SetSupply(std::move(supply));
   watched_ = std::move(all_watched);
+}
+
+std::map<std::string, uint64_t> LoadMonitor::WokenWarehouses() const {
+  std::map<std::string, uint64_t> woken;
+  for (const auto& [name, watched] : watched_) {
+    if (watched.resumption && Now() - watched.resumption->since > kLongestWaitForLog)
+      woken[name] = watched.resumption->revision;
+  }
+  return woken;
 }
 
 pb::LoadReport LoadMonitor::OwnReport(const std::set<std::string>& scanned, Instant now) {
@@ -118,7 +137,8 @@ std::vector<std::optional<pb::LoadReport>> LoadMonitor::OthersReports(const plac
 }
 
 void LoadMonitor::AskForSize(const catalog::pb::Warehouse& warehouse, uint32_t size) {
-  if (steps_in_hand_ >= kMostStepsInHand) return;
+  // Each step takes room in the log, and only one that wakes the warehouse is needed to read.
+  if (steps_in_hand_ >= kMostStepsInHand || (meta_.IsStoreFull() && warehouse.size() > 0)) return;
   catalog::pb::Write write;
   write.set_user_name(kAutoscalerUser);
   catalog::pb::Operation& operation = *write.add_operations();

@@ -25,6 +25,8 @@ class LoadMonitor {
   void Serve(net::Server& server);
   // Call every schedule::kSamplePeriod, on one thread, with the warehouses that have had scans meanwhile.
   void Tick(const std::set<std::string>& scanned);
+  // For Member::woken_warehouses. On that same thread.
+  std::map<std::string, uint64_t> WokenWarehouses() const;
 
  private:
   struct Heard {
@@ -32,7 +34,14 @@ class LoadMonitor {
     Instant when;
   };
 
+  // A suspended warehouse that is in use again, until the log says so or it idles again.
+  struct Resumption {
+    uint64_t revision = 0;
+    Instant since;
+  };
+
   struct Watched {
+    std::optional<Resumption> resumption;
     schedule::ScalingPolicy policy;
     Instant last_unstaffed;
   };

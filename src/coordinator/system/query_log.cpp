@@ -228,12 +228,20 @@ bool QueryRun::ended() const {
   return ended_;
 }
 
+void QueryRun::Watch(std::shared_ptr<const catalog::PolicyUse> use) {
+  if (!use) return;
+  const std::lock_guard lock(mutex_);
+  policy_uses_.insert(std::move(use));
+}
+
 pb::QueryRecord QueryRun::Record() const {
   const std::lock_guard lock(mutex_);
   pb::QueryRecord record = record_;
   if (!ended_) record.set_elapsed_us((Now() - started_).count());
   if (!ended_ && ticket_.waiting()) record.set_state("queued");
   record.set_queued_us(ticket_.waited().count());
+  record.set_is_free_of_policies(
+      std::ranges::none_of(policy_uses_, [](const auto& use) { return use->has_given_rule.load(); }));
   record.set_worker_cpu_us(workers_cpu_us_);
   record.set_coordinator_cpu_us(own_cpu_us_);
   for (const NamedCounter& counter : kScanCounters) {

@@ -6,12 +6,14 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/cancel.h"
 #include "base/cpu_pacer.h"
 #include "base/crypto.h"
 #include "base/time.h"
+#include "catalog/access/policy_use.h"
 #include "catalog/ids.h"
 #include "coordinator/dispatch/admission.h"
 #include "coordinator/dispatch/seen_texts.h"
@@ -63,6 +65,8 @@ class QueryRun {
   // Waits for its turn to scan so much, or throws 53000.
   void Admit(schedule::ScanSize size);
   void SetVersion(catalog::Version version);
+  // For each snapshot that it reads, before it does. Its record tells whether policies hid rows there. May be null.
+  void Watch(std::shared_ptr<const catalog::PolicyUse> use);
   void SetServedBy(std::string names);
   void SetCounters(uint64_t scan, const sql::ScanCounters& counters);
   void CountReused(const sql::ScanCounters& counters);
@@ -108,6 +112,7 @@ class QueryRun {
   mutable std::mutex mutex_;
   pb::QueryRecord record_;
   std::map<uint64_t, sql::ScanCounters> scans_;
+  std::set<std::shared_ptr<const catalog::PolicyUse>> policy_uses_;
   uint64_t rows_admitted_ = 0;
   std::optional<bool> is_light_;
   uint64_t output_bytes_read_ = 0;

@@ -11,6 +11,7 @@
 #include "catalog/access/rights.h"
 #include "catalog/access/users.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
 #include "catalog/names.h"
 #include "catalog/tables/lineage.h"
 #include "catalog/tables/sort_order.h"
@@ -63,9 +64,8 @@ Rows Tables(const SystemScope& scope) {
   for (const catalog::TableDefinition& definition : scope.snapshot->ListTables(scope.version)) {
     const auto table = scope.snapshot->FindTable(definition.name, scope.version);
     const catalog::pb::TableOptions& options = definition.options;
-    const std::vector<std::string> keys = catalog::OrderItems(options, [&](catalog::ColumnId id) {
-      return std::ranges::find(definition.columns, id, &catalog::pb::Column::id)->name();
-    });
+    const std::vector<std::string> keys = catalog::OrderItems(
+        options, [&](catalog::ColumnId id) { return catalog::ColumnWithId(definition.columns, id).name(); });
     const auto count = [&](uint64_t number) { return HidesRows(*table) ? Cell() : ToCell(number); };
     rows.push_back(Row(catalog::DisplayName(definition.name), count(table->row_count()), count(table->file_count()),
                        NullIfEmpty(fmt::to_string(fmt::join(keys, ", "))),
@@ -154,8 +154,7 @@ std::string NamesOfSavings(uint32_t bits) {
 }
 
 Rows Queries(const SystemScope& scope) {
-  // What a condition prunes tells of the values in all rows.
-  const bool hides_work = IsBoundByPolicies(scope);
+  const bool is_bound = IsBoundByPolicies(scope);
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Queries()) {
     for (const pb::QueryRecord& query : activity.queries()) {
@@ -170,7 +169,8 @@ Rows Queries(const SystemScope& scope) {
       work.append_range(Row(static_cast<double>(query.worker_cpu_us()) / 1e3,
                             static_cast<double>(query.coordinator_cpu_us()) / 1e3, NullIfEmpty(query.served_by()),
                             NamesOfSavings(query.savings())));
-      if (hides_work) std::ranges::fill(work, Cell());
+      // Work tells of all rows. The record's own mark hides it even once the table or the grant is gone.
+      if (is_bound || (scope.only_user && !query.is_free_of_policies())) std::ranges::fill(work, Cell());
       rows.back().append_range(work);
       rows.back().append_range(Row(query.application_name()));
     }
@@ -211,40 +211,55 @@ std::shared_ptr<const catalog::TableDefinition> Dropped(catalog::Snapshot& snaps
   return std::make_shared<catalog::TableDefinition>(std::move(table));
 }
 
+// `table` is null for a grant on anything else.
+Rows RowsOfGrant(const std::string& user, const catalog::pb::Grant& grant, const catalog::TableDefinition* table,
+                 bool is_dropped) {
+  const bool is_of_column = grant.scope() == catalog::pb::Grant::COLUMN;
+  std::string kind = Lowercase(catalog::pb::Grant::Scope_Name(grant.scope()));
+  if (is_dropped) kind = is_of_column ? "column of dropped table" : "dropped table";
+  std::string name = table ? catalog::DisplayName(table->name) : grant.name();
+  if (table && is_of_column) {
+    const auto column = std::ranges::find(table->columns, std::stoul(grant.name()), &catalog::pb::Column::id);
+    if (column == table->columns.end()) return {};
+    name += "." + column->name();
+  }
+  std::vector<std::string> held = catalog::NamesOfActions(grant.actions());
+  if (grant.level() != catalog::pb::NONE) held.push_back(catalog::pb::Level_Name(grant.level()));
+  Rows rows;
+  for (const std::string& privilege : held) rows.push_back(Row(user, kind, name, Lowercase(privilege)));
+  return rows;
+}
+
 Rows Grants(const SystemScope& scope) {
   using catalog::pb::Grant;
   catalog::Snapshot& snapshot = *scope.snapshot;
   std::map<catalog::TableId, catalog::TableDefinition> live;
-  for (const catalog::TableDefinition& table : snapshot.ListObjects(snapshot.now())) live[table.id] = table;
+  const std::vector<catalog::TableDefinition> objects = snapshot.ListObjects(snapshot.now());
+  for (const catalog::TableDefinition& table : objects) live[table.id] = table;
   catalog::Lineages lineages(snapshot, snapshot.version());
   Rows rows;
+  std::set<sql::TextRow> listed;
+  const auto add = [&](const Rows& more) {
+    std::ranges::copy_if(more, std::back_inserter(rows), [&](const auto& row) { return listed.insert(row).second; });
+  };
   for (const auto users = snapshot.users(); const catalog::pb::User* user : users->All()) {
     if (user->id() != 0 && !MaySee(scope, user->name())) continue;
     for (const catalog::pb::Membership& role : user->roles())
       rows.push_back(Row(user->name(), "role", role.role(), "member"));
-    std::set<sql::TextRow> listed;
     for (const Grant& grant : user->grants()) {
-      std::string kind = Lowercase(Grant::Scope_Name(grant.scope()));
-      std::string name = grant.name();
-      if (const catalog::TableId id = grant.table_id(); id != 0) {
-        const catalog::Lineage* lineage = live.contains(id) ? nullptr : lineages.Of(id);
-        const auto dropped = lineage && lineage->last.id == id ? Dropped(snapshot, lineage) : nullptr;
-        if (!dropped && !live.contains(id)) continue;
-        const catalog::TableDefinition& table = dropped ? *dropped : live.at(id);
-        if (dropped) kind = grant.scope() == Grant::COLUMN ? "column of dropped table" : "dropped table";
-        name = catalog::DisplayName(table.name);
-        if (grant.scope() == Grant::COLUMN) {
-          const auto column = std::ranges::find(table.columns, std::stoul(grant.name()), &catalog::pb::Column::id);
-          if (column == table.columns.end()) continue;
-          name += "." + column->name();
-        }
+      const catalog::TableId id = grant.table_id();
+      if (id == 0 || live.contains(id)) {
+        add(RowsOfGrant(user->name(), grant, id == 0 ? nullptr : &live.at(id), /*is_dropped=*/false));
+      } else if (const catalog::Lineage* lineage = lineages.Of(id); lineage && lineage->last.id == id) {
+        if (const auto dropped = Dropped(snapshot, lineage))
+          add(RowsOfGrant(user->name(), grant, dropped.get(), /*is_dropped=*/true));
       }
-      std::vector<std::string> held = catalog::NamesOfActions(grant.actions());
-      if (grant.level() != catalog::pb::NONE) held.push_back(catalog::pb::Level_Name(grant.level()));
-      for (const std::string& privilege : held) {
-        sql::TextRow row = Row(user->name(), kind, name, Lowercase(privilege));
-        if (listed.insert(row).second) rows.push_back(std::move(row));
-      }
+    }
+  }
+  for (const catalog::TableDefinition& table : objects) {
+    for (const auto& [user, grant] : catalog::NewGrantsOn(table)) {
+      if (user == catalog::kEveryone || MaySee(scope, user))
+        add(RowsOfGrant(user, grant, &table, /*is_dropped=*/false));
     }
   }
   return rows;
@@ -305,6 +320,13 @@ sql::SystemTables SystemTables(SystemScope scope) {
     tables.reserve(definitions.size());
     for (const Definition& table : definitions) {
       tables.push_back({table.name, table.columns, [shared, rows = table.rows] { return rows(*shared); }});
+      // A policy means the same for every reader, so it sees all users, as it does in pg_roles.
+      if (table.rows != Users) continue;
+      tables.back().rows_in_policy = [shared] {
+        SystemScope whole = *shared;
+        whole.only_user.reset();
+        return Users(whole);
+      };
     }
     return tables;
   });

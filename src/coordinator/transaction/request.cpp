@@ -1,11 +1,14 @@
 #include "coordinator/transaction/request.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/crypto.h"
 #include "base/hash.h"
 #include "pgtypes/oids.h"
 #include "sql/engine/engine.h"
+#include "sql/search_path.h"
 
 namespace varve::coordinator {
 namespace {
@@ -13,8 +16,6 @@ namespace {
 // As many as a stored verifier takes, so that the digest is no shorter way to a password.
 constexpr int kPasswordRounds = 4096;
 constexpr size_t kHashBytes = 32;
-// Every replica keeps them for a week.
-constexpr size_t kMaxMilestones = 64;
 
 void Extend(std::string& hash, std::string_view bytes) { hash = Sha256(hash + Sha256(bytes)); }
 
@@ -26,6 +27,10 @@ const std::string* PasswordOf(const sql::Statement& statement) {
 }
 
 }  // namespace
+
+std::string Request::Write::SearchPath() const {
+  return fmt::to_string(fmt::join(sql::ParseSearchPath(settings.at(sql::kSearchPathSetting)), ", "));
+}
 
 Request::Request(std::string id, const catalog::Principal& user)
     : id_(std::move(id)), meaning_(fmt::format("{}:{}", user.id, user.name)) {}
@@ -46,25 +51,16 @@ void Request::Add(const Write& write) {
   Extend(content_, content + write.files);
   Extend(old_content_, content + write.files_by_content);
   Extend(meaning_, types);
-  for (const char* name : {"search_path", sql::kTimeZoneSetting}) Extend(meaning_, write.settings.at(name));
+  Extend(meaning_, write.SearchPath());
+  Extend(meaning_, write.settings.at(sql::kTimeZoneSetting));
   // DuckDB's adds nothing, so that the digests of releases without dialects stay as they are.
   if (statement.dialect != sql::Dialect::kDuckDb) Extend(meaning_, sql::NameOf(statement.dialect));
   if (const std::string* password = PasswordOf(statement)) {
     Extend(meaning_, StretchPassword(*password, Sha256(id_ + content_ + meaning_), kPasswordRounds));
   }
-  if (milestones_.size() < kMaxMilestones / 2) AddMilestone();
 }
 
-uint64_t Request::Milestone() const { return HashBytes(content_ + meaning_); }
-
-void Request::AddMilestone() {
-  if (writes_ == 0 || milestones_.size() == kMaxMilestones) return;
-  if (milestones_.empty() || milestones_.back() != Milestone()) milestones_.push_back(Milestone());
-}
-
-std::span<const uint64_t> Request::Milestones() const {
-  return {milestones_.begin(), std::ranges::find(milestones_, Milestone())};
-}
+TryRecord::Place Request::place() const { return {writes_, HashBytes(content_ + meaning_)}; }
 
 std::string Request::Digest(const std::string& only_schema) const {
   return content_ + meaning_ + (only_schema.empty() ? "" : Sha256(only_schema));
@@ -74,12 +70,21 @@ bool Request::Repeats(const catalog::KnownRequest& first, const std::string& tem
   return std::ranges::contains(std::array{content_, old_content_, Digest(""), Digest(temporary_schema)}, first.digest);
 }
 
+bool Request::IsOfAnotherSession(const catalog::KnownRequest& first, const std::string& temporary_schema) {
+  return first.digest.size() == 3 * kHashBytes && !first.digest.ends_with(Sha256(temporary_schema));
+}
+
 bool Request::BeginsToRepeat(const catalog::KnownRequest& first, const std::string& temporary_schema) const {
-  const bool is_another_sessions =
-      first.digest.size() == 3 * kHashBytes && !first.digest.ends_with(Sha256(temporary_schema));
-  if (writes_ == 0 || is_another_sessions) return false;
-  return first.digest.starts_with(Digest("")) || std::ranges::contains(first.trace->milestones(), Milestone()) ||
-         std::ranges::contains(first.trace->figures(), Milestone(), &catalog::pb::RequestTrace::Figure::statement);
+  if (writes_ == 0 || IsOfAnotherSession(first, temporary_schema)) return false;
+  if (first.later_milestones && TryRecord::IsAmong(*first.later_milestones, place())) return true;
+  const uint64_t milestone = place().milestone;
+  return first.digest.starts_with(Digest("")) || std::ranges::contains(first.trace->milestones(), milestone) ||
+         std::ranges::contains(first.trace->figures(), milestone, &catalog::pb::RequestTrace::Figure::statement);
+}
+
+bool Request::BeginsAsUndone(const catalog::KnownRequest& first, const std::string& temporary_schema) const {
+  return !IsOfAnotherSession(first, temporary_schema) &&
+         std::ranges::contains(first.trace->milestones(), TryRecord::Undone(place().milestone));
 }
 
 bool Request::HasContentOf(const catalog::KnownRequest& first) const {

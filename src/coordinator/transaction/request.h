@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/access/rights.h"
+#include "coordinator/transaction/try_record.h"
 #include "pgtypes/values.h"
 #include "sql/statement.h"
 
@@ -26,6 +27,9 @@ class Request {
     const std::map<std::string, std::string>& settings;
     std::string files;             // The digest of what a COPY reads.
     std::string files_by_content;  // 0.1.0 hashed a bulk load's content too. Only its requests need this.
+
+    // Without quotes, as every release has hashed it.
+    std::string SearchPath() const;
   };
 
   // Without an ID, nothing is hashed.
@@ -34,12 +38,8 @@ class Request {
   const std::string& id() const { return id_; }
   size_t writes() const { return writes_; }
 
-  // The first few writes get milestones by themselves.
   void Add(const Write& write);
-  // Call this where a repeat would be stopped. There is always room for the first such place.
-  void AddMilestone();
-  // Leaves out the last one if the digest says the same.
-  std::span<const uint64_t> Milestones() const;
+  TryRecord::Place place() const;
   // `only_schema` is the session's temporary schema if all changes are in it, and otherwise empty.
   std::string Digest(const std::string& only_schema) const;
 
@@ -47,19 +47,20 @@ class Request {
   bool Repeats(const catalog::KnownRequest& first, const std::string& temporary_schema) const;
   // Whether `first` is known to have begun with these writes, by the same user.
   bool BeginsToRepeat(const catalog::KnownRequest& first, const std::string& temporary_schema) const;
+  // Whether it had a query after these writes, and then took some of them back.
+  bool BeginsAsUndone(const catalog::KnownRequest& first, const std::string& temporary_schema) const;
   // Whether the same was sent, whatever it meant.
   bool HasContentOf(const catalog::KnownRequest& first) const;
   static bool IsOfEarlierRelease(const catalog::KnownRequest& first);
 
  private:
-  uint64_t Milestone() const;
+  static bool IsOfAnotherSession(const catalog::KnownRequest& first, const std::string& temporary_schema);
 
   std::string id_;
   std::string content_;
   std::string old_content_;  // This one has Write::files_by_content.
   std::string meaning_;
   size_t writes_ = 0;
-  std::vector<uint64_t> milestones_;
 };
 
 }  // namespace varve::coordinator

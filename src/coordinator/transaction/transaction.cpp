@@ -1,6 +1,7 @@
 #include "coordinator/transaction/transaction.h"
 
 #include "base/text.h"
+#include "catalog/access/policy_use.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
 #include "catalog/tables/definition.h"
@@ -33,8 +34,9 @@ Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> 
     : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
 
 std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
-  if (name.schema == catalog::kTemporarySchema && !search_path_.empty() && catalog::IsTemporary(search_path_.front())) {
-    return {{search_path_.front(), name.name}};
+  if (name.schema == catalog::kTemporarySchema) {
+    const auto own = std::ranges::find_if(search_path_, catalog::IsTemporary);
+    if (own != search_path_.end()) return {{*own, name.name}};
   }
   if (!name.schema.empty()) return {name};
   std::vector<catalog::TableName> names;
@@ -44,10 +46,18 @@ std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName
 }
 
 std::shared_ptr<const catalog::Table> Transaction::Find(const catalog::TableName& name) const {
+  std::shared_ptr<const catalog::Table> first;
   for (const catalog::TableName& candidate : Candidates(name)) {
-    if (auto table = view_->FindTable(candidate, view_->now())) return table;
+    auto table = view_->FindTable(candidate, view_->now());
+    if (table && table->definition().name.name == name.name) {
+      if (!first) return table;
+      // PostgreSQL would pass over the first, and DuckDB would not.
+      throw Error(sqlstate::kNotSupported, "the search path has both \"{}\" and \"{}\"; write the table's schema",
+                  first->definition().name.name, name.name);
+    }
+    if (!first) first = std::move(table);
   }
-  return nullptr;
+  return first;
 }
 
 catalog::TableDefinition Transaction::Require(const catalog::TableName& name, catalog::pb::ObjectKind kind) const {
@@ -61,7 +71,20 @@ catalog::TableDefinition Transaction::Require(const catalog::TableName& name, ca
   return object->definition();
 }
 
+bool Transaction::CreatesInTemporarySchema() const {
+  for (const std::string& schema : search_path_) {
+    if (schema == catalog::kTemporarySchema) return true;
+    if (!catalog::IsTemporary(schema) && HasSchema(schema)) return false;
+  }
+  return false;
+}
+
 catalog::TableName Transaction::NewName(const catalog::TableName& name) const {
+  if (name.schema.empty() && CreatesInTemporarySchema()) {
+    throw Error(sqlstate::kNotSupported,
+                "search_path would put \"{}\" in pg_temp, where this statement makes nothing; name its schema",
+                name.name);
+  }
   for (catalog::TableName& candidate : Candidates(name)) {
     if (name.schema.empty() && catalog::IsTemporary(candidate.schema)) continue;
     if (HasSchema(candidate.schema)) return std::move(candidate);
@@ -136,6 +159,7 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   staged_.reset();
   rows_read_.clear();
   queries_.clear();
+  objects_read_.clear();
 }
 
 void Transaction::NameWriter() {
@@ -219,7 +243,14 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
   write_.set_request_id(receipt.request_id);
   write_.set_request_digest(receipt.digest);
   if (receipt.trace.ByteSizeLong() > 0) *write_.mutable_request_trace() = receipt.trace;
+  write_.set_later_milestones(receipt.later_milestones);
+  if (receipt.batch) *write_.mutable_batch() = *receipt.batch;
+  if (const auto policies = base_->policy_use()) {
+    write_.set_rests_on_rights(policies->has_asked_rights);
+    for (const catalog::TableId table : policies->TablesRead()) NoteRead(table, {});
+  }
   for (const catalog::pb::Operation& operation : write_.operations()) {
+    if (objects_read_.erase(operation.table().id()) > 0) write_.add_objects_read(operation.table().id());
     while (const auto query = queries_.extract(operation.table().id()))
       NoteRead(query.key(), query.mapped()(query.key()));
     const auto read = rows_read_.extract(operation.table().id());

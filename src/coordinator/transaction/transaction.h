@@ -35,6 +35,8 @@ class Transaction {
     std::string request_id;
     std::string digest;
     catalog::pb::RequestTrace trace;
+    std::string later_milestones;
+    std::optional<catalog::pb::RequestBatch> batch;
   };
 
   Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user = {});
@@ -66,6 +68,8 @@ class Transaction {
                                    catalog::pb::ObjectKind kind = catalog::pb::TABLE) const;
   // For a table or view that is to be created. Throws 3F000 if there is no schema for it.
   catalog::TableName NewName(const catalog::TableName& name) const;
+  // Whether the search path has pg_temp before any schema that exists.
+  bool CreatesInTemporarySchema() const;
   bool HasSchema(const std::string& schema) const;
 
   void NoteReads(const std::vector<catalog::TableId>& tables);
@@ -73,6 +77,8 @@ class Transaction {
   void NoteReads(const std::vector<catalog::TableId>& tables, const RowsRead& rows);
   // Only the rows that may match were read, so changes to others are no conflict.
   void NoteRead(catalog::TableId table, const catalog::Predicate& rows);
+  // A load has passed over the objects in its record, even if it found no others.
+  void NoteObjectsRead(catalog::TableId table) { objects_read_.insert(table); }
   // All or none: throws if the catalog would refuse them, or 54000 if the transaction would be too large.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
@@ -112,6 +118,7 @@ class Transaction {
   std::vector<std::string> search_path_ = {catalog::kDefaultSchema};
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
   std::multimap<catalog::TableId, RowsRead> queries_;
+  std::set<catalog::TableId> objects_read_;
   std::unique_ptr<meta::Upload> upload_;
 };
 

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "catalog/stored_places.h"
-
 namespace varve::coordinator {
 
 Definitions DeclaredFor(const catalog::TableDefinition& table) {
@@ -11,11 +9,6 @@ Definitions DeclaredFor(const catalog::TableDefinition& table) {
   for (const auto& declared : table.options.derived()) {
     const auto& old = declared.definition();
     const auto columns = old.columns() | std::views::transform(&catalog::pb::Column::id) | std::ranges::to<std::set>();
-    // A reader's grants may hide columns.
-    const auto is_there = [&](catalog::ColumnId id) {
-      return std::ranges::contains(table.columns, catalog::ListedId(id), &catalog::pb::Column::id);
-    };
-    if (!std::ranges::all_of(columns, is_there)) continue;
     definitions.push_back(catalog::DefineDerived(old.kind(), table, columns, old.spec()));
   }
   return definitions;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/bounded_map.h"
+#include "base/fallback.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/stored_places.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -27,6 +28,8 @@ constexpr uint64_t kRowsOfFullPart = 16'000'000;
 // Each key that lies apart from its class costs a query a further piece of every part.
 constexpr double kMostKeysAstray = 0.05;
 constexpr double kLossPerKeyAstray = 4;
+// The largest one fits.
+constexpr size_t kBytesOfPresentMappings = 64 << 20;
 
 // Such attributes make one class together, as a department and a category do.
 bool LookUpOneKey(const Attribute& a, const Attribute& b) {
@@ -178,21 +181,20 @@ class CopyBuilder : public Builder {
       auto present = present_.Find(name);
       if (!present) {
         present = std::make_shared<const sql::KeyClasses>(FreezeMapping(attributes, set.definition->stored, tools));
-        present_.Insert(name, present, 1);
+        present_.Insert(name, present, present->bytes());
       }
       if (const auto frozen = sql::KeyClasses::Read(mapping, tools.services.upkeep))
         drift = present->DriftFrom(*frozen);
     } catch (const Error& error) {
-      // These classes say that the dimension no longer suits the definition.
-      if (!std::ranges::contains(std::array<std::string_view, 3>{"22", "42", "54"}, error.code().substr(0, 2))) throw;
+      if (!IsRefusal(error)) throw;  // A refusal says that the dimension no longer suits the definition.
     }
     drifts_.Insert(pair, std::make_shared<const sql::KeyClasses::Drift>(drift), 1);
     return drift;
   }
 
-  // By the versions of the dimensions. Each entry has the size 1.
-  BoundedMap<std::string, sql::KeyClasses> present_{2};
-  BoundedMap<std::string, sql::KeyClasses::Drift> drifts_{8192};
+  // By the versions of the dimensions.
+  BoundedMap<std::string, sql::KeyClasses> present_{kBytesOfPresentMappings};
+  BoundedMap<std::string, sql::KeyClasses::Drift> drifts_{8192};  // Each entry has the size 1.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "coordinator/upkeep/indexes.h"
 
+#include "catalog/find_column.h"
 #include "load/periods.h"
 #include "sql/summary/define_index.h"
 #include "sql/summary/definitions.h"
@@ -17,10 +18,6 @@ constexpr double kFewestCellsForEachRow = 0.1;
 constexpr double kBytesOfNumbersCell = 2;
 constexpr double kBytesOfTextsCell = 12;
 
-const Column& ColumnOf(const catalog::TableDefinition& table, catalog::ColumnId id) {
-  return *std::ranges::find(table.columns, id, &Column::id);
-}
-
 bool Locates(const Definition& definition, catalog::ColumnId sought) {
   if (definition.kind() != Definition::SUMMARY) return false;
   const sql::pb::Summary summary = sql::SummaryOf(definition);
@@ -33,7 +30,7 @@ std::vector<Situation::Index> PossibleIndexes(const catalog::Table& table, std::
                                               const Definitions& required) {
   const catalog::TableDefinition& definition = table.definition();
   if (definition.options.cluster_by().empty()) return {};
-  const Column& sort_key = ColumnOf(definition, definition.options.cluster_by(0));
+  const Column& sort_key = catalog::ColumnWithId(definition.columns, definition.options.cluster_by(0));
   if (!load::IsInteger(sort_key) && sort_key.type() != "DATE") return {};
   std::set<catalog::ColumnId> sought;
   for (const Sample& sample : samples) {
@@ -43,7 +40,7 @@ std::vector<Situation::Index> PossibleIndexes(const catalog::Table& table, std::
   sought.erase(sort_key.id());
   std::vector<Situation::Index> indexes;
   for (const catalog::ColumnId id : sought) {
-    const Column& column = ColumnOf(definition, id);
+    const Column& column = catalog::ColumnWithId(definition.columns, id);
     const bool is_number = load::IsInteger(column);
     const double values_for_each_row =
         static_cast<double>(table.Summarize(id).distinct_count()) / static_cast<double>(table.row_count() + 1);

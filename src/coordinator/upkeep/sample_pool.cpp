@@ -91,14 +91,20 @@ Timestamp SamplePool::LastRead(catalog::TableId table) const {
   return Timestamp(Duration(written != 0 ? written : Add(table, {}).written_at_us()));
 }
 
-void SamplePool::KeepOnly(const std::function<std::set<catalog::TableId>()>& live_tables) const {
+std::set<catalog::TableId> SamplePool::KeepOnly(const std::function<std::set<catalog::TableId>()>& live_tables) const {
   const std::vector<store::ObjectInfo> listed = store_.List(std::string(kPrefix), "", SIZE_MAX);
   const std::set<catalog::TableId> live = live_tables();
+  std::set<catalog::TableId> kept;
   std::vector<std::string> gone;
   for (const store::ObjectInfo& object : listed) {
-    if (!live.contains(meta::KeyNumber(kPrefix, object.key))) gone.push_back(object.key);
+    if (const catalog::TableId table = meta::KeyNumber(kPrefix, object.key); live.contains(table)) {
+      kept.insert(table);
+    } else {
+      gone.push_back(object.key);
+    }
   }
   if (!gone.empty()) store_.Delete(gone);
+  return kept;
 }
 
 bool HasNewsSince(const pb::PooledSamples& pooled, uint64_t total) {

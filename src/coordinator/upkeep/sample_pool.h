@@ -31,8 +31,8 @@ class SamplePool {
   pb::PooledSamples Add(catalog::TableId table, const Addition& addition) const;
   // When a sample was last added, or else when this was first asked.
   Timestamp LastRead(catalog::TableId table) const;
-  // It calls `live_tables` after listing, so a new table's samples are safe.
-  void KeepOnly(const std::function<std::set<catalog::TableId>()>& live_tables) const;
+  // It calls `live_tables` after listing, so a new table's samples are safe. Gives the tables that have samples.
+  std::set<catalog::TableId> KeepOnly(const std::function<std::set<catalog::TableId>()>& live_tables) const;
 
  private:
   pb::PooledSamples Read(catalog::TableId table) const;

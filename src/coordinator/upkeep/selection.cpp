@@ -1,9 +1,6 @@
 #include "coordinator/upkeep/selection.h"
 
-#include <spdlog/spdlog.h>
-
 #include "coordinator/upkeep/indexes.h"
-#include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
 namespace {
@@ -66,29 +63,6 @@ std::vector<sql::ScanNeed> TypicalScans(std::span<const Sample> samples) {
     scans.resize(static_cast<size_t>(passed / step), sample.scan);
   }
   return scans;
-}
-
-std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,
-                                                     const std::shared_ptr<catalog::Snapshot>& snapshot) {
-  std::map<catalog::TableId, Definitions> needed;
-  for (const catalog::TableDefinition& view : snapshot->ListObjects(snapshot->version())) {
-    if (!view.options.is_materialized()) continue;
-    const auto read =
-        sql::Parse(fmt::format("FROM {}.{}", sql::QuotedName(view.name.schema), sql::QuotedName(view.name.name)));
-    try {
-      const sql::QueryNeeds needs =
-          services.engine.NeedsOf(std::get<sql::Query>(read.at(0).body), {},
-                                  ContextOfUpkeep(services, snapshot, std::make_shared<Cancellation>()));
-      for (const auto& [table, definition] : needs.definitions) {
-        if (definition.kind() == Definition::SUMMARY) needed[table->definition().id].push_back(definition);
-      }
-    } catch (const Error& error) {
-      // Only a view that is broken needs nothing. After a passing fault its summaries must stay.
-      if (error.code().starts_with('5')) throw;
-      spdlog::debug("no summary for {}: {}", view.name.name, error.what());
-    }
-  }
-  return needed;
 }
 
 }  // namespace varve::coordinator

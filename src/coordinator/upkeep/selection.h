@@ -16,8 +16,4 @@ Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& regis
 // A thousand of the samples' scans, each as often as its weight says.
 std::vector<sql::ScanNeed> TypicalScans(std::span<const Sample> samples);
 
-// The summaries that the snapshot's materialized views need, by table.
-std::map<catalog::TableId, Definitions> NeedsOfViews(const Services& services,
-                                                     const std::shared_ptr<catalog::Snapshot>& snapshot);
-
 }  // namespace varve::coordinator

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fallback.h"
 #include "base/metrics.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
 #include "coordinator/upkeep/build_plan.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
@@ -42,7 +44,7 @@ std::optional<NewFiles> WriteCells(
   if (!job.set->parts.empty() && rows * DensityOf(*job.set).rows >= kFewestCellsForWorkers) {
     std::vector<std::string> keys;
     for (const catalog::ColumnId key : layout.options.cluster_by())
-      keys.push_back(std::ranges::find(layout.columns, key, &catalog::pb::Column::id)->name());
+      keys.push_back(catalog::ColumnWithId(layout.columns, key).name());
     writing = WritingExchange::Into(context, std::move(keys),
                                     ReadyWorkers(tools.services, catalog::kDefaultWarehouse).size());
     writing->plan = PlanOf(layout, tools.ticket);
@@ -106,6 +108,7 @@ class SummaryBuilder : public Builder {
       }
     } catch (const Error& error) {
       tools.cancel->ThrowIfCanceled();
+      NoteFallback("refreshing a summary", error, Expected::kFaultsAndRefusals);
       spdlog::warn("a summary is built without its earlier cells: {}", error.what());
     }
     const NewFiles files = WriteCells(job, tools, context, &sql::SummaryWork::Cells).value();

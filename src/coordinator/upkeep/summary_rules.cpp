@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/fallback.h"
 #include "coordinator/upkeep/spread.h"
 #include "sql/derived/copy_order.h"
 #include "sql/engine/summary_work.h"
@@ -68,7 +69,8 @@ struct Sounder {
           count({tools.services.engine, tools.ContextOver(FilesToSound(*tools.table, rows)), *tools.table, summary});
     } catch (const Error& error) {
       // What fails for its SQL or its data could not be built either.
-      if (error.code().starts_with('5')) throw;
+      if (IsFault(error)) throw;
+      NoteFallback("sounding a summary", error, Expected::kFaultsAndRefusals);
     }
     return soundings[key] = std::move(answer);
   }

@@ -5,11 +5,13 @@
 #include <cmath>
 
 #include "base/cancel_scope.h"
+#include "base/fallback.h"
 #include "catalog/access/rights.h"
 #include "catalog/names.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
 #include "coordinator/upkeep/builder.h"
+#include "coordinator/upkeep/planning_limit.h"
 
 namespace varve::coordinator {
 namespace {
@@ -27,6 +29,7 @@ constexpr int kPoolingsForEachLife = 8;
 constexpr Duration kShortestPoolingPause = 500ms;
 constexpr Duration kLongestPoolingPause = 1min;
 constexpr Duration kSweepPeriod = 5s;
+constexpr Duration kListingPeriod = 10min;
 constexpr Duration kAbandonedAfter = 7 * 24h;
 constexpr Duration kAbandonmentCheckPeriod = 1h;
 
@@ -52,6 +55,7 @@ void Attempt(std::string_view what, const auto& step) {
   try {
     step();
   } catch (...) {
+    NoteFallback(fmt::format("trying to {}", what), CurrentError(), Expected::kFaultsAndRefusals);
     spdlog::debug("cannot {} just now: {}", what, CurrentError().what());
   }
 }
@@ -109,8 +113,10 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
   // Its user's row policies add to what it needs.
   const pb::QueryRecord run = offered.spending.run->Record();
   const auto as_seen = catalog::SeenBy({run.user_name(), run.user_id()}, snapshot);
-  sql::QueryNeeds needs = services_.engine.NeedsOf(
-      offered.query, offered.parameters, ContextOfUpkeep(services_, as_seen, cancel, std::move(offered.settings)));
+  const PlanningLimit limit(*cancel);
+  sql::QueryNeeds needs =
+      services_.engine.NeedsOf(offered.query, offered.parameters,
+                               ContextOfUpkeep(services_, as_seen, limit.cancel(), std::move(offered.settings)));
   const std::lock_guard lock(mutex_);
   bool wants_more = false;
   for (const auto& [table, scan] : needs.scans) {
@@ -169,19 +175,21 @@ void Traffic::Pool(catalog::TableId table) {
 }
 
 void Traffic::Sweep(const Cancellation& cancel) {
-  if (tables_.empty()) return;
-  const auto is_settled = [catalog = services_.meta.CopyCatalog()](const auto& entry) {
-    const auto* history = catalog.state().tables.Find(entry.first);
-    return !entry.second.is_new && history && history->At(catalog.version());
+  const auto is_live = [catalog = services_.meta.CopyCatalog()](catalog::TableId table) {
+    const auto* history = catalog.state().tables.Find(table);
+    return history && history->At(catalog.version());
   };
-  if (std::ranges::all_of(tables_, is_settled)) return;
+  const auto is_settled = [&](const auto& entry) { return !entry.second.is_new && is_live(entry.first); };
+  if (Now() < next_listing_ && std::ranges::all_of(tables_, is_settled) && std::ranges::all_of(sampled_, is_live))
+    return;
   std::set<catalog::TableId> live;
-  pool_.KeepOnly([&] {
+  sampled_ = pool_.KeepOnly([&] {
     const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
     live = snapshot->ListTables(snapshot->version()) | std::views::transform(&catalog::TableDefinition::id) |
            std::ranges::to<std::set>();
     return live;
   });
+  next_listing_ = Now() + kListingPeriod;
   const std::lock_guard lock(mutex_);
   std::erase_if(tables_, [&](const auto& entry) { return !live.contains(entry.first); });
   for (OfTable& seen : tables_ | std::views::values) seen.is_new = false;

@@ -66,7 +66,7 @@ class Traffic {
   // The table whose samples are due first, and when. The caller holds the lock.
   std::pair<Instant, catalog::TableId> NextPooling() const;
   void Pool(catalog::TableId table);
-  // Deletes the samples of dropped tables, if one of its own tables is new or gone.
+  // Deletes the samples of dropped tables, at its start, now and then, and when a sampled table is new or gone.
   void Sweep(const Cancellation& cancel);
 
   const Services& services_;
@@ -80,6 +80,9 @@ class Traffic {
   Instant last_sample_ = Now();
   std::map<catalog::TableId, OfTable> tables_;  // Only its own thread adds or removes any.
   std::map<catalog::TableId, Instant> in_use_until_;
+  // Only for its own thread: the tables that any coordinator had sampled at the last listing.
+  std::set<catalog::TableId> sampled_;
+  Instant next_listing_;
   std::jthread thread_;
 };
 

@@ -5,8 +5,9 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
-#include "base/hash.h"
+#include "base/fallback.h"
 #include "base/in_parallel.h"
+#include "base/memory/budget.h"
 #include "base/metrics.h"
 #include "catalog/files/file_checksums.h"
 #include "catalog/files/masked_file.h"
@@ -42,15 +43,14 @@ constexpr double kGainToHurry = 0.75;
 constexpr double kBusyShareOfCores = 0.1;
 // With less to gain, a hurry soon ends, and new files are then not urgent.
 constexpr double kMajorGain = 0.2;
-constexpr double kUnsortedShare = 0.05;
 constexpr Duration kHurry = 5min;
 constexpr Duration kEndOfHurry = 45s;
 constexpr double kCoveredEnough = 0.95;
 constexpr Duration kLongestRetirement = 10min;
-constexpr Duration kFirstPause = 1s;
-constexpr Duration kLongestPause = 10min;
 // The first part of a set shows how large the others may be.
 constexpr int kPassesToComplete = 2;
+// In place of a job's first source.
+constexpr catalog::FileId kWholeSet = 0;
 
 size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) {
   size_t threads = 0;
@@ -60,18 +60,30 @@ size_t ThreadsOf(const placement::Roster& roster, const std::string& warehouse) 
   return std::max<size_t>(threads, 1);
 }
 
-uint64_t UnsortedRows(const catalog::Table& table) {
-  uint64_t rows = 0;
-  for (const auto unsorted = FilesAwaitingSort(table); const catalog::LiveFile& live : table.Prune({}))
-    rows += unsorted.contains(live.file.id()) ? live.file.row_count() : 0;
-  return rows;
+// Null if it has been dropped.
+std::shared_ptr<const catalog::Table> NewestOf(const catalog::Catalog& catalog, catalog::TableId table) {
+  const auto* history = catalog.state().tables.Find(table);
+  return history ? history->At(catalog.version()) : nullptr;
 }
 
-double ShareSorted(const catalog::Table& table) {
-  return 1 - static_cast<double>(UnsortedRows(table)) / static_cast<double>(table.row_count() + 1);
+catalog::PartId PartIdOf(const catalog::DerivedSet& set, const DataFile& source) {
+  const catalog::DerivedPart* part = set.PartOf(source);
+  return part ? part->stored.id() : 0;
 }
 
-bool IsBeingSorted(const catalog::Table& table) { return ShareSorted(table) < 1 - kUnsortedShare; }
+std::set<std::pair<catalog::FileId, catalog::PartId>> LiveSourcesWithParts(const catalog::Catalog& catalog,
+                                                                           catalog::DefinitionId set) {
+  const catalog::DerivedFiles& registry = *catalog.state().derived;
+  std::set<std::pair<catalog::FileId, catalog::PartId>> sources;
+  if (!registry.sets().contains(set)) return sources;
+  for (const catalog::TableId id : registry.ClaimantsOf(set)) {
+    const auto table = NewestOf(catalog, id);
+    if (!table) continue;
+    for (const catalog::LiveFile& live : table->Prune({}))
+      sources.emplace(live.file.id(), PartIdOf(*registry.sets().at(set), live.file));
+  }
+  return sources;
+}
 
 // Those of every version that is kept of these tables.
 absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,
@@ -101,8 +113,11 @@ struct Upkeep::Visit {
     const CancelScope scope(run->cancel());
     const auto upload = services.meta.BeginUpload();
     const FileNames::Ticket ticket(services.file_names, *upload);
-    use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, pace),
-         run->cancel(), *upload, ticket});
+    // As a statement does, a job gets 53200 before it takes the node past its limit.
+    memory::Account(run->cancel()).Charging([&] {
+      use({services, *upkeep.store_, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, pace),
+           run->cancel(), *upload, ticket});
+    });
     static metrics::Counter spent("upkeep_cpu_microseconds_total",
                                   "What choosing and building derived files took of the workers and upkeep's threads.");
     const Duration cpu = Duration(run->Record().worker_cpu_us()) + (ThreadCpuTime() - own_before);
@@ -119,7 +134,7 @@ struct Upkeep::Visit {
 };
 
 struct Upkeep::Task {
-  JobKey key() const { return {job.set->id, job.sources.front().id()}; }
+  BuildFailures::Job key() const { return {job.set->id, job.sources.front().id()}; }
   bool is_summary() const { return job.set->definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY; }
 
   BuildJob job;
@@ -150,6 +165,7 @@ void Upkeep::Work(const std::stop_token& stop) {
     try {
       step();
     } catch (...) {
+      NoteFallback("upkeep", CurrentError(), Expected::kFaultsAndRefusals);
       spdlog::debug("no upkeep for now: {}", CurrentError().what());
     }
   };
@@ -161,9 +177,13 @@ void Upkeep::Work(const std::stop_token& stop) {
     attempt([&] {
       DropReported(cancel);
       if (Now() < next_search) return;
+      ForgetPassedFailures();
       tables = FindTables(cancel);
       next_search = Now() + kSearchPeriod;
-      EndTransitions(cancel);
+      std::unique_lock lock(mutex_);
+      const auto transitions = transitions_;
+      lock.unlock();
+      for (const auto& [id, transition] : transitions) attempt([&] { EndTransition(id, transition, cancel); });
     });
     traffic_.ChooseFromNews(std::bind_back(std::bind_front(&Upkeep::Choose, this), std::cref(cancel)));
     const Duration before = ThreadCpuTime();
@@ -174,8 +194,8 @@ void Upkeep::Work(const std::stop_token& stop) {
 }
 
 std::vector<catalog::TableId> Upkeep::FindTables(const Cancellation& cancel) {
+  view_needs_.Follow(cancel);
   const catalog::Catalog catalog = services_.meta.CopyCatalog();
-  FollowViews(catalog, cancel);
   const OwnTables own(services_.cluster);
   std::vector<catalog::TableId> tables;
   for (const auto& [id, history] : catalog.state().tables.all()) {
@@ -186,31 +206,29 @@ std::vector<catalog::TableId> Upkeep::FindTables(const Cancellation& cancel) {
   return tables;
 }
 
-void Upkeep::FollowViews(const catalog::Catalog& catalog, const Cancellation& cancel) {
-  uint64_t schema = 0;
-  bool has_views = false;
-  for (const auto& [id, history] : catalog.state().tables.all()) {
-    const auto table = history.At(catalog.version());
-    if (!table || catalog::IsTemporary(table->definition().name.schema)) continue;
-    has_views |= table->definition().options.is_materialized();
-    // Sizes tell facts from dimensions.
-    schema = HashBytes(fmt::format("{} {} {} {} {}", schema, id, catalog::DisplayName(table->definition().name),
-                                   table->definition().columns_changed, std::bit_width(table->row_count())));
-  }
-  if (const std::lock_guard lock(mutex_); schema == schema_of_needs_) return;
-  std::map<catalog::TableId, Definitions> needs;
-  if (has_views) needs = NeedsOfViews(services_, services_.meta.Pin(kName, meta::PinScope::kAllTables, cancel));
-  const std::lock_guard lock(mutex_);
-  needs_of_views_ = std::move(needs);
-  schema_of_needs_ = schema;
-}
-
 Definitions Upkeep::RequiredFor(const catalog::TableDefinition& table) {
   Definitions required = DeclaredFor(table);
-  const std::lock_guard lock(mutex_);
-  if (needs_of_views_.contains(table.id)) required.append_range(needs_of_views_.at(table.id));
+  required.append_range(view_needs_.For(table.id));
   std::erase_if(required, [&](const auto& definition) { return !catalog::Fits(definition, table); });
   return required;
+}
+
+catalog::pb::DerivedChange Upkeep::Claim(const catalog::TableDefinition& table, const catalog::DerivedFiles& registry,
+                                         const Definitions& chosen, const Cancellation& cancel) {
+  const auto may_be_of_view = [](const catalog::pb::DerivedChange::Claim& claim) {
+    return !claim.is_chosen() && claim.definition().kind() == catalog::pb::DerivedDefinition::SUMMARY;
+  };
+  catalog::pb::DerivedChange change = ChangeOfClaims(registry, table.id, RequiredFor(table), chosen);
+  if (std::ranges::any_of(change.release(), may_be_of_view)) {
+    // Another coordinator's OPTIMIZE may have claimed it for a view that this one has not planned yet.
+    view_needs_.FollowReadersOf(table.name, cancel);
+    const bool are_known = view_needs_.AreKnown();
+    change = ChangeOfClaims(registry, table.id, RequiredFor(table), chosen);
+    auto& released = *change.mutable_release();
+    if (!are_known) released.erase(std::ranges::remove_if(released, may_be_of_view).begin(), released.end());
+  }
+  Commit(change, cancel);
+  return change;
 }
 
 Upkeep::Visit Upkeep::VisitOf(catalog::TableId id, const Cancellation& cancel) const {
@@ -282,8 +300,7 @@ void Upkeep::Adopt(const BuildTools& tools, const catalog::DerivedFiles& registr
     retiring.insert(catalog::IdOf(old));
     choice.definitions.push_back(old);
   }
-  const auto change = ChangeOfClaims(registry, table.id, RequiredFor(table), choice.definitions);
-  Commit(change, *tools.cancel);
+  const auto change = Claim(table, registry, choice.definitions, *tools.cancel);
   if (change.ByteSizeLong() != 0) {
     spdlog::info("chose {} and dropped {} derived files of {}", change.claim_size(), change.release_size(),
                  catalog::DisplayName(table.name));
@@ -301,34 +318,29 @@ void Upkeep::Adopt(const BuildTools& tools, const catalog::DerivedFiles& registr
   transition.retiring = std::move(retiring);
 }
 
-void Upkeep::EndTransitions(const Cancellation& cancel) {
-  std::unique_lock lock(mutex_);
-  const auto transitions = transitions_;
-  lock.unlock();
-  for (const auto& [id, transition] : transitions) {
-    if (transition.retiring.empty() && transition.minor.empty()) continue;
-    const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
-    const auto live = snapshot->ListTables(snapshot->version());
-    if (std::ranges::contains(live, id, &catalog::TableDefinition::id)) {
-      const auto table = snapshot->FindTableById(id, snapshot->version());
-      const auto registry = services_.meta.PinDerived();
-      Definitions staying = ChosenFor(table->definition(), *registry);
-      std::erase_if(staying, [&](const auto& each) { return transition.retiring.contains(catalog::IdOf(each)); });
-      auto covered = SharesCovered(*table, *registry);
-      const auto is_built = [&](const auto& each) { return covered[catalog::IdOf(each)] >= kCoveredEnough; };
-      if (Now() < transition.retire_by && !std::ranges::all_of(staying, is_built)) continue;
-      Commit(ChangeOfClaims(*registry, id, RequiredFor(table->definition()), staying), cancel);
-    }
-    const std::lock_guard again(mutex_);
-    transitions_[id].retiring.clear();
-    transitions_[id].minor.clear();
+void Upkeep::EndTransition(catalog::TableId id, const Transition& transition, const Cancellation& cancel) {
+  if (transition.retiring.empty() && transition.minor.empty()) return;
+  const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, cancel);
+  const auto live = snapshot->ListTables(snapshot->version());
+  if (std::ranges::contains(live, id, &catalog::TableDefinition::id)) {
+    const auto table = snapshot->FindTableById(id, snapshot->version());
+    const auto registry = services_.meta.PinDerived();
+    Definitions staying = ChosenFor(table->definition(), *registry);
+    std::erase_if(staying, [&](const auto& each) { return transition.retiring.contains(catalog::IdOf(each)); });
+    auto covered = SharesCovered(*table, *registry);
+    const auto is_built = [&](const auto& each) { return covered[catalog::IdOf(each)] >= kCoveredEnough; };
+    if (Now() < transition.retire_by && !std::ranges::all_of(staying, is_built)) return;
+    Claim(table->definition(), *registry, staying, cancel);
   }
+  const std::lock_guard lock(mutex_);
+  transitions_[id].retiring.clear();
+  transitions_[id].minor.clear();
 }
 
 void Upkeep::Complete(const catalog::TableName& name, const std::string& warehouse, const Cancellation& cancel) {
   DropReported(cancel);
   const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kAllTables, cancel);
-  FollowViews(services_.meta.CopyCatalog(), cancel);
+  view_needs_.FollowReadersOf(name, cancel);
   const auto table = snapshot->FindTable(name, snapshot->version());
   for (int pass = 0; table && pass < kPassesToComplete && Tend({snapshot, table, cancel, warehouse, true});) ++pass;
 }
@@ -347,9 +359,12 @@ bool Upkeep::Tend(Visit visit) {
   };
 
   visit.registry = services_.meta.PinDerived();
-  Definitions chosen = ChosenFor(table, *visit.registry);
-  if (!visit.is_complete && !chosen.empty() && traffic_.IsAbandoned(table.id)) chosen.clear();
-  Commit(ChangeOfClaims(*visit.registry, table.id, RequiredFor(table), chosen), visit.cancel);
+  // The registry has no versions, and may hold claims of a later definition than the visit's. Those must stay.
+  if (const auto newest = NewestOf(services_.meta.CopyCatalog(), table.id)) {
+    Definitions chosen = ChosenFor(newest->definition(), *visit.registry);
+    if (!visit.is_complete && !chosen.empty() && traffic_.IsAbandoned(table.id)) chosen.clear();
+    Claim(newest->definition(), *visit.registry, chosen, visit.cancel);
+  }
   visit.registry = services_.meta.PinDerived();
   const std::vector<Task> tasks = PlanTasks(visit);
   // An OPTIMIZE would replace the sources, or is building the same parts.
@@ -370,11 +385,7 @@ bool Upkeep::Tend(Visit visit) {
       Build(visit, task);
       has_built = true;
     } catch (...) {
-      visit.cancel.ThrowIfCanceled();
-      spdlog::warn("cannot build {} just now: {}", sql::NameOfDerived(table, task.job.set->definition->stored),
-                   CurrentError().what());
-      NoteFailure(task.key(), CurrentError());
-      if (visit.is_complete && task.is_declared) throw;
+      NoteFailure(visit, *task.job.set, &task.job.sources.front(), task.is_declared, CurrentError());
     }
   };
   // A copy's job takes ten times as long as a summary's, which mostly waits. So neither kind queues behind the other.
@@ -424,8 +435,7 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     std::vector<DataFile> live = files;
     std::set<catalog::FileId> of_elders;
     for (const catalog::TableId other : visit.registry->ClaimantsOf(set->id)) {
-      const auto* history = other == table ? nullptr : catalog.state().tables.Find(other);
-      const auto clone = history ? history->At(catalog.version()) : nullptr;
+      const auto clone = other == table ? nullptr : NewestOf(catalog, other);
       for (const catalog::LiveFile& entry : clone ? clone->Prune({}) : std::vector<catalog::LiveFile>()) {
         live.push_back(entry.file);
         if (other < table) of_elders.insert(catalog::DataId(entry.file));
@@ -436,6 +446,8 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
     for (const catalog::PartId part : PlanDrops(*set, live, rules)) drops.add_drop_parts(part);
 
     std::vector<PlannedBuild> builds = PlanBuilds(*set, own, rules);
+    // An error must not outlast its rows. A set that clones share may still have failing jobs of theirs.
+    if (builds.empty() && visit.registry->ClaimantsOf(set->id).size() == 1) failures_.ForgetSet(set->id);
     if (transition.retiring.contains(set->id))
       std::erase_if(builds, [&](const PlannedBuild& build) { return !set->PartOf(build.sources.front()); });
     // Beside a slow sort, a summary that the traffic needs repays building it twice.
@@ -466,15 +478,21 @@ std::vector<Upkeep::Task> Upkeep::PlanTasks(const Visit& visit) {
   };
   // Queries wait for the same probes.
   visit.WithTools(*this, Pace::kHurried, [&](const BuildTools& tools) {
-    for (const auto& claim : visit.registry->ClaimsOf(table)) plan_set(claim, tools);
+    for (const auto& claim : visit.registry->ClaimsOf(table)) {
+      const catalog::DerivedSet& set = *visit.registry->sets().at(claim.definition);
+      // Another coordinator may have claimed it for columns that the visit's snapshot lacks.
+      if (!catalog::Fits(set.definition->stored, visit.table->definition())) continue;
+      try {
+        plan_set(claim, tools);
+        failures_.Forget({set.id, kWholeSet});
+      } catch (...) {
+        NoteFailure(visit, set, nullptr, !claim.is_chosen, CurrentError());
+      }
+    }
   });
   Commit(std::move(drops), visit.cancel);
 
-  lock.lock();
-  std::erase_if(failures_, [](const auto& entry) { return Now() > entry.second.next_try + kLongestPause; });
-  std::erase_if(tasks, [&](const Task& task) {
-    return !visit.is_complete && failures_.contains(task.key()) && Now() < failures_.at(task.key()).next_try;
-  });
+  std::erase_if(tasks, [&](const Task& task) { return !visit.is_complete && failures_.IsPaused(task.key()); });
   // Refreshes never end, so they follow the rows that have no part at all.
   std::ranges::stable_sort(tasks, std::greater(), [](const Task& task) {
     return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
@@ -496,20 +514,35 @@ void Upkeep::Build(const Visit& visit, const Task& task) {
     Commit(std::move(change), visit.cancel);
   });
   const double cores = kShareOfCores * static_cast<double>(ThreadsOf(*services_.cluster.roster(), visit.warehouse));
-  const std::lock_guard lock(mutex_);
-  std::erase_if(failures_, [&](const auto& entry) {
-    return entry.first.first == task.job.set->id && (entry.first == task.key() || entry.second.pause == kFirstPause);
-  });
+  failures_.NoteSuccess(task.key());
   if (task.is_urgent) return;
+  const std::lock_guard lock(mutex_);
   paid_until_ = std::max(paid_until_, began - kMostCredit) + std::chrono::duration_cast<Duration>(work / cores);
 }
 
-void Upkeep::NoteFailure(const JobKey& job, const Error& error) {
-  const std::lock_guard lock(mutex_);
-  Failure& failure = failures_[job];
-  failure.message = error.what();
-  failure.pause = std::clamp(2 * failure.pause, kFirstPause, kLongestPause);
-  failure.next_try = Now() + failure.pause;
+void Upkeep::NoteFailure(const Visit& visit, const catalog::DerivedSet& set, const DataFile* source, bool is_declared,
+                         const Error& error) {
+  visit.cancel.ThrowIfCanceled();
+  const std::string name = sql::NameOfDerived(visit.table->definition(), set.definition->stored);
+  NoteFallback("building derived files", error, Expected::kFaultsAndRefusals);
+  const BuildFailures::Job job{set.id, source ? source->id() : kWholeSet};
+  if (failures_.Note(job, source ? PartIdOf(set, *source) : 0, error))
+    spdlog::warn("cannot build {} just now: {}", name, error.what());
+  // A build reads all rows with an administrator's rights, and any reader's view may cause it. So OPTIMIZE tells
+  // neither its error's text nor whether the data has failed it.
+  if (visit.is_complete && is_declared && !IsRefusal(error))
+    throw Error(error.code(), "cannot build {} just now; sys.derived tells an administrator why", name);
+}
+
+// A job that failed in this coordinator's OPTIMIZE may have been done by another since, or have lost its source.
+void Upkeep::ForgetPassedFailures() {
+  std::map<catalog::DefinitionId, std::set<std::pair<catalog::FileId, catalog::PartId>>> sources;
+  failures_.KeepOnly([&](const BuildFailures::Job& job, catalog::PartId part) {
+    if (job.second == kWholeSet) return true;
+    const auto [of_set, is_new] = sources.try_emplace(job.first);
+    if (is_new) of_set->second = LiveSourcesWithParts(services_.meta.CopyCatalog(), job.first);
+    return of_set->second.contains({job.second, part});
+  });
 }
 
 void Upkeep::Commit(catalog::pb::DerivedChange change, const Cancellation& cancel) {
@@ -519,31 +552,47 @@ void Upkeep::Commit(catalog::pb::DerivedChange change, const Cancellation& cance
   services_.meta.Commit(write, cancel);
 }
 
-std::string Upkeep::ReadAttachment(const DataFile& attachment) {
-  std::string bytes =
-      attachment.bytes() == 0 ? "" : store_->GetRange(catalog::DataKey(attachment.id()), {0, attachment.bytes()});
-  if (!catalog::Matches(bytes, attachment.footer_checksum()))
-    throw catalog::Damaged(attachment, "its checksum differs");
-  return bytes;
-}
+std::string Upkeep::ReadAttachment(const DataFile& attachment) { return attachments_.Read(attachment); }
 
+// Only an object that is missing or has other bytes is damaged. An outage or a refusal says nothing about it.
 void Upkeep::DropDamaged(const Error& error) {
   const std::string_view message = error.what();
-  const auto is_named = [&](const DataFile& file) { return message.contains(catalog::DataKey(file.id())); };
-  if (!message.contains(catalog::kDataPrefix)) return;
+  const bool is_damage = error.code() == sqlstate::kMissingFile || error.code().starts_with("XX");
+  if (!message.contains(catalog::kDataPrefix) || (!is_damage && error.code() != sqlstate::kIoError)) return;
+  const auto note_if_named = [&](catalog::PartId part, const DataFile& object) {
+    if (!message.contains(catalog::DataKey(object.id()))) return;
+    const std::lock_guard lock(mutex_);
+    if (!is_damage) {
+      suspected_[part] = object;
+    } else if (damaged_.insert(part).second) {
+      spdlog::warn("a derived file will be built again: {}", message);
+    }
+  };
   for (const auto registry = services_.meta.PinDerived(); const auto& set : registry->sets() | std::views::values) {
     for (const auto& [id, part] : set->parts) {
-      if (std::ranges::none_of(part->stored.files(), is_named, &catalog::pb::NewFile::file) &&
-          std::ranges::none_of(part->stored.attachments(), is_named)) {
-        continue;
-      }
-      const std::lock_guard lock(mutex_);
-      if (damaged_.insert(id).second) spdlog::warn("a derived file will be built again: {}", message);
+      for (const catalog::pb::NewFile& file : part->stored.files()) note_if_named(id, file.file());
+      for (const DataFile& attachment : part->stored.attachments()) note_if_named(id, attachment);
     }
   }
 }
 
+// A read of an object that was cut short fails with the same code as one that the store refuses.
+void Upkeep::CheckSuspected() {
+  std::unique_lock lock(mutex_);
+  const auto suspected = std::exchange(suspected_, {});
+  lock.unlock();
+  for (const auto& [part, object] : suspected) {
+    const std::string key = catalog::DataKey(object.id());
+    const std::vector<store::ObjectInfo> listed = store_->List(key, "", 1);
+    if (!listed.empty() && listed[0].key == key && listed[0].bytes == object.bytes()) continue;
+    spdlog::warn("a derived file will be built again: {} is not whole in the store", key);
+    const std::lock_guard again(mutex_);
+    damaged_.insert(part);
+  }
+}
+
 void Upkeep::DropReported(const Cancellation& cancel) {
+  CheckSuspected();
   catalog::pb::DerivedChange change;
   {
     const std::lock_guard lock(mutex_);
@@ -578,9 +627,8 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
       state.files += part->stored.files_size();
       for (const auto& file : part->stored.files()) state.rows += file.file().row_count();
     }
-    const std::lock_guard lock(mutex_);
-    const auto failure = failures_.lower_bound({id, 0});
-    if (failure != failures_.end() && failure->first.first == id) state.error = failure->second.message;
+    state.error =
+        state.rows_covered < table.row_count() ? failures_.AnyErrorOf(id, services_.cluster) : failures_.ErrorOf(id);
   }
   return states;
 }

@@ -6,11 +6,14 @@
 #include <set>
 #include <thread>
 
+#include "coordinator/upkeep/attachment_reader.h"
+#include "coordinator/upkeep/build_failures.h"
 #include "coordinator/upkeep/build_plan.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/upkeep/claims.h"
 #include "coordinator/upkeep/summary_rules.h"
 #include "coordinator/upkeep/traffic.h"
+#include "coordinator/upkeep/view_needs.h"
 #include "sql/derived/derived_use.h"
 
 namespace varve::coordinator {
@@ -25,6 +28,7 @@ class Upkeep : public sql::DerivedHost {
   void Start();
   void Stop();
 
+  void Serve(net::Server& server) const { failures_.Serve(server); }
   Traffic& traffic() { return traffic_; }
 
   // Whether its queries cost so much, for want of what was chosen, that sorting and building should not give way.
@@ -40,11 +44,6 @@ class Upkeep : public sql::DerivedHost {
  private:
   struct Visit;
   struct Task;
-  struct Failure {
-    std::string message;
-    Duration pause{};
-    Instant next_try;
-  };
   // How a table gets from what it has to what was last chosen.
   struct Transition {
     Instant hurry_until;
@@ -54,40 +53,46 @@ class Upkeep : public sql::DerivedHost {
     Instant retire_by;
     std::map<catalog::DefinitionId, double> gains;
   };
-  using JobKey = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
 
   void Work(const std::stop_token& stop);
   std::vector<catalog::TableId> FindTables(const Cancellation& cancel);
-  void FollowViews(const catalog::Catalog& catalog, const Cancellation& cancel);
   // By declarations and materialized views.
   Definitions RequiredFor(const catalog::TableDefinition& table);
+  // Makes the table's claims those that it requires, and these.
+  catalog::pb::DerivedChange Claim(const catalog::TableDefinition& table, const catalog::DerivedFiles& registry,
+                                   const Definitions& chosen, const Cancellation& cancel);
   Visit VisitOf(catalog::TableId table, const Cancellation& cancel) const;
   void Choose(catalog::TableId table, std::vector<Sample> samples, const Cancellation& cancel);
   void HurryIfBusy(const catalog::Table& table);
   void Adopt(const BuildTools& tools, const catalog::DerivedFiles& registry, Choice choice);
-  void EndTransitions(const Cancellation& cancel);
+  void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
+  void CheckSuspected();
+  void ForgetPassedFailures();
   void DropReported(const Cancellation& cancel);
   // Returns whether it built anything.
   bool Tend(Visit visit);
   std::vector<Task> PlanTasks(const Visit& visit);
   void Build(const Visit& visit, const Task& task);
-  void NoteFailure(const JobKey& job, const Error& error);
+  // Keeps the error with that set, so that the others go on. Throws only if the visit must fail.
+  void NoteFailure(const Visit& visit, const catalog::DerivedSet& set, const catalog::pb::DataFile* source,
+                   bool is_declared, const Error& error);
   void Commit(catalog::pb::DerivedChange change, const Cancellation& cancel);
 
   const Services& services_;
   const std::shared_ptr<store::ObjectStore> store_;
   const Builders builders_ = MakeBuilders();
+  AttachmentReader attachments_{*store_};
   Traffic traffic_{services_, *store_};
+  ViewNeeds view_needs_{services_};
+  BuildFailures failures_;
   Soundings soundings_;  // Only for its own thread.
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::set<catalog::TableId> tended_;  // By some thread, just now.
   std::set<catalog::PartId> damaged_;
-  std::map<catalog::TableId, Definitions> needs_of_views_;
-  uint64_t schema_of_needs_ = 0;  // A hash of what they rest on.
+  std::map<catalog::PartId, catalog::pb::DataFile> suspected_;  // With the object that could not be read.
   std::map<catalog::TableId, Transition> transitions_;
-  std::map<JobKey, Failure> failures_;
   Instant paid_until_;  // Work that is not urgent waits until then, and so keeps to its share of the cores.
   std::jthread thread_;
 };

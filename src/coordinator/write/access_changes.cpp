@@ -8,6 +8,7 @@
 #include "catalog/tables/lineage.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/column_changes.h"
+#include "coordinator/write/policy_changes.h"
 #include "pgwire/scram.h"
 
 namespace varve::coordinator {
@@ -36,29 +37,43 @@ bool Reaches(const sql::ChangeGrants& statement, const Grant& grant, catalog::Sn
   });
 }
 
-bool EndsDroppedAs(const catalog::Lineage& lineage, const std::vector<catalog::TableName>& names) {
-  const catalog::Fate& fate = lineage.last.fate;
-  return fate.dropped != catalog::kNever && std::ranges::contains(names, catalog::KeyOf(fate.name), catalog::KeyOf);
+// An empty one passes no name.
+using NameTest = std::function<bool(const catalog::TableName&)>;
+
+bool HasDropped(const Transaction& transaction, catalog::TableId table) {
+  return std::ranges::any_of(transaction.operations(), [&](const Operation& staged) {
+    return staged.has_drop_table() && staged.table().id() == table;
+  });
 }
 
-// Grants also lie on tables that were dropped under the name, which their administrators may take away, and on those
-// that an earlier release replaced by `live`. Gives whether there is such a table.
-bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& statement, const catalog::TableName& name,
+bool WasCalled(catalog::Snapshot& snapshot, catalog::TableId table, const catalog::Lineage& lineage,
+               const NameTest& is_named) {
+  const auto had_name = [&](const catalog::DatedDefinition& dated) { return is_named(dated.definition->name); };
+  const catalog::Fate& fate = lineage.last.fate;
+  return is_named &&
+         (is_named(fate.name) || std::ranges::any_of(snapshot.DefinitionsOf(table, 0, snapshot.version()), had_name));
+}
+
+// Grants also lie on dropped tables that had such a name, which their administrators may take away, and on those that
+// an earlier release replaced by `live`. Gives whether there is such a table.
+bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& statement, const NameTest& is_named,
                      const catalog::Table* live, std::vector<Operation>& operations) {
   catalog::Snapshot& committed = transaction.committed();
   catalog::Lineages lineages(committed, transaction.version());
-  const std::vector names = live ? std::vector{live->definition().name} : transaction.Candidates(name);
   const catalog::Rights rights = transaction.rights();
   const auto users = transaction.snapshot()->users();
   bool found = false;
   for (const std::string& user : statement.users) {
     for (Grant grant : users->Require(user).grants()) {
       const catalog::Lineage* lineage = grant.table_id() == 0 ? nullptr : lineages.Of(grant.table_id());
-      if (!lineage || lineage->dropped == catalog::kNever) continue;
-      const bool precedes = live && lineage->last.id == live->definition().id;
-      if (!precedes && (!EndsDroppedAs(*lineage, names) || rights.On(*lineage) < catalog::pb::ADMIN)) continue;
+      if (!lineage) continue;
+      const bool is_gone = lineage->last.fate.dropped != catalog::kNever || HasDropped(transaction, lineage->last.id);
+      const bool precedes = lineage->dropped != catalog::kNever && live && lineage->last.id == live->definition().id;
+      if (!precedes && (!is_gone || !WasCalled(committed, grant.table_id(), *lineage, is_named) ||
+                        rights.On(*lineage) < catalog::pb::ADMIN))
+        continue;
       found = true;
-      if (!Reaches(statement, grant, committed, lineage->dropped - 1)) continue;
+      if (!Reaches(statement, grant, committed, std::min(lineage->dropped - 1, transaction.version()))) continue;
       Operation& operation = operations.emplace_back();
       operation.set_label("REVOKE");
       if (precedes) *operation.mutable_table() = RefOf(live->definition());
@@ -72,21 +87,26 @@ bool RevokeOnDropped(const Transaction& transaction, const sql::ChangeGrants& st
   return found;
 }
 
+bool ChangesNothing(const sql::ChangeGrants& statement) {
+  return statement.level == catalog::pb::NONE && statement.actions == 0;
+}
+
+bool IsInSchemasOf(const sql::ChangeGrants& statement, const catalog::TableName& table) {
+  return std::ranges::contains(statement.objects, Lowercase(table.schema), &catalog::TableName::name);
+}
+
 std::vector<catalog::TableName> ObjectsOf(const Transaction& transaction, const sql::ChangeGrants& statement) {
-  const bool changes_nothing = statement.level == catalog::pb::NONE && statement.actions == 0;
-  if (!statement.all_tables && !changes_nothing) return statement.objects;
+  if (!statement.all_tables && !ChangesNothing(statement)) return statement.objects;
   for (const catalog::TableName& schema : statement.objects) transaction.NewName(catalog::NameOfSchema(schema.name));
   for (const std::string& user : statement.users) transaction.snapshot()->users()->Require(user);
-  if (changes_nothing) return {};
+  if (ChangesNothing(statement)) return {};
   std::vector<catalog::TableName> tables;
   // Whoever lacks this may not see them all, and would miss some without a word.
   for (const catalog::TableName& schema : statement.objects) {
     transaction.rights().Require(catalog::pb::READ, catalog::OnSchema(schema.name));
   }
   for (const auto& object : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
-    const bool is_inside =
-        std::ranges::contains(statement.objects, Lowercase(object.name.schema), &catalog::TableName::name);
-    if (is_inside && object.kind != catalog::pb::SCHEMA) tables.push_back(object.name);
+    if (IsInSchemasOf(statement, object.name) && object.kind != catalog::pb::SCHEMA) tables.push_back(object.name);
   }
   return tables;
 }
@@ -98,6 +118,7 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statemen
   const bool exists = transaction.snapshot()->users()->Find(change.name()) != nullptr ||
                       (change.has_setting() && change.name() == catalog::kAdminUser);
   if (statement.optional && exists == (change.verb() == UserChange::CREATE)) return;
+  if (exists && change.verb() == UserChange::DROP) RequireInNoCondition(transaction, change.name());
   Operation operation;
   operation.set_label(UserChange::Verb_Name(change.verb()) + (change.name().empty() ? " DATABASE" : " USER"));
   *operation.mutable_change_user() = change;
@@ -117,7 +138,14 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statem
     change.mutable_grant()->set_actions(statement.actions);
     if (statement.scope == Grant::TABLE) {
       const auto live = transaction.Find(object);
-      if (statement.revoke && RevokeOnDropped(transaction, statement, object, live.get(), operations) && !live)
+      const std::vector names = live ? std::vector{live->definition().name} : transaction.Candidates(object);
+      const auto is_named = [&](const catalog::TableName& name) {
+        return std::ranges::contains(names, catalog::KeyOf(name), catalog::KeyOf);
+      };
+      if (statement.revoke &&
+          RevokeOnDropped(transaction, statement, statement.all_tables ? NameTest() : is_named, live.get(),
+                          operations) &&
+          !live)
         continue;
       *operation.mutable_table() = RefOf(live ? live->definition() : transaction.Require(object));
     } else {
@@ -137,6 +165,8 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statem
       add_for_users();
     }
   }
+  if (statement.revoke && statement.all_tables && !ChangesNothing(statement))
+    RevokeOnDropped(transaction, statement, std::bind_front(IsInSchemasOf, std::cref(statement)), nullptr, operations);
   transaction.Stage(std::move(operations));
 }
 

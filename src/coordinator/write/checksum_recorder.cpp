@@ -7,6 +7,7 @@
 #include "base/cancel_scope.h"
 #include "catalog/files/late_checksums.h"
 #include "catalog/state/ranged_files.h"
+#include "meta/full_store.h"
 
 namespace varve::coordinator {
 namespace {
@@ -36,6 +37,7 @@ bool ChecksumRecorder::RecordAll() {
   bool is_complete = true;
   catalog::ForEachUncheckedFile(meta_.CopyCatalog(), [&](catalog::FileId file, uint64_t bytes) {
     cancel_->ThrowIfCanceled();
+    if (meta_.IsStoreFull()) throw meta::StoreIsFull();
     try {
       catalog::LateChecksums::Record(*store_, file, bytes);
     } catch (const Error& error) {

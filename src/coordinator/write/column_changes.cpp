@@ -14,9 +14,12 @@ using Verb = sql::ColumnChange::Verb;
 void Widen(Column& column, const Column& to) {
   const std::string& type = to.type();
   const auto limit = [](const Column& of) { return of.max_characters() == 0 ? UINT32_MAX : of.max_characters(); };
-  if (limit(to) < limit(column) || (to.is_padded() && !column.is_padded())) {
+  // An array's files hold the padding.
+  const bool repads =
+      column.is_padded() ? type.ends_with("[]") && (!to.is_padded() || limit(to) != limit(column)) : to.is_padded();
+  if (limit(to) < limit(column) || repads) {
     throw Error(sqlstate::kNotSupported,
-                "column \"{}\" cannot get a shorter length or become a char(n) in place; use CREATE OR REPLACE TABLE "
+                "column \"{}\" cannot get a shorter length or another padding in place; use CREATE OR REPLACE TABLE "
                 "... AS SELECT with a cast",
                 column.name());
   }
@@ -51,7 +54,7 @@ void Apply(const sql::ColumnChange& change, catalog::TableDefinition& table) {
   switch (change.verb) {
     case Verb::kAdd:
       table.columns.emplace_back(change.to).set_id(++table.last_column_id);
-      if (change.to.has_default_value()) table.columns.back().set_absent_value(change.to.default_value());
+      sql::SetAbsentToDefault(table.columns.back());
       if (!change.to.default_expression().empty()) table.columns.back().clear_default_value();
       return;
     case Verb::kSetDefault:
@@ -87,6 +90,18 @@ std::vector<Column> ChangedColumns(const catalog::TableDefinition& table,
   catalog::TableDefinition changed = table;
   for (const sql::ColumnChange& change : changes) Apply(change, changed);
   return std::move(changed.columns);
+}
+
+ColumnDrops DropsOfColumns(const catalog::TableDefinition& table, const std::vector<sql::ColumnChange>& changes) {
+  ColumnDrops drops;
+  catalog::TableDefinition changed = table;
+  for (const sql::ColumnChange& change : changes) {
+    const std::vector ids(std::from_range, changed.columns | std::views::transform(&Column::id));
+    Apply(change, changed);
+    const auto lost = std::ranges::mismatch(ids, changed.columns, {}, {}, &Column::id).in1;
+    if (lost != ids.end() && *lost <= table.last_column_id) drops.emplace_back(*lost, change);
+  }
+  return drops;
 }
 
 }  // namespace varve::coordinator

@@ -8,6 +8,7 @@
 #include "base/in_parallel.h"
 #include "base/metrics.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/write/catch_up.h"
 #include "coordinator/write/period_plan.h"
@@ -23,6 +24,7 @@ constexpr size_t kFilesSeenUnasked = 20'000;
 constexpr size_t kFilesSeenByOptimize = 1'000'000;
 // A round keeps its version pinned, and one table should not keep the others waiting.
 constexpr size_t kMostGroupsUnasked = 8;
+constexpr double kUnsortedShare = 0.05;
 constexpr int kMostRounds = 32;
 constexpr int kMostFreshStarts = 3;
 // Less is the small loads that the background merges, or a repair.
@@ -86,8 +88,7 @@ std::vector<catalog::RangedFile> FilesToPlan(const catalog::Table& table, size_t
 PeriodPlan PlanPeriodsOf(const catalog::TableDefinition& table, std::vector<catalog::RangedFile> files, Effort effort,
                          size_t workers) {
   const auto cuts_across = [&](const std::pair<std::string, std::string>& range) {
-    return load::CutsAcross(*std::ranges::find(table.columns, table.options.cluster_by(0), &catalog::pb::Column::id),
-                            range);
+    return load::CutsAcross(catalog::ColumnWithId(table.columns, table.options.cluster_by(0)), range);
   };
   return PlanPeriods(Dated(std::move(files), table.options), table.options, effort,
                      kSortsPerWorker * std::max<size_t>(workers, 1), cuts_across);
@@ -104,6 +105,19 @@ std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table) {
   if (definition.options.manual_compaction() || load::PeriodColumn(definition) == nullptr) return {};
   return PlanPeriodsOf(definition, FilesToPlan(table, kFilesSeenUnasked), Effort::kWorthwhile, 1).awaiting_sort;
 }
+
+uint64_t UnsortedRows(const catalog::Table& table) {
+  uint64_t rows = 0;
+  for (const auto unsorted = FilesAwaitingSort(table); const catalog::LiveFile& live : table.Prune({}))
+    rows += unsorted.contains(live.file.id()) ? live.file.row_count() : 0;
+  return rows;
+}
+
+double ShareSorted(const catalog::Table& table) {
+  return 1 - static_cast<double>(UnsortedRows(table)) / static_cast<double>(table.row_count() + 1);
+}
+
+bool IsBeingSorted(const catalog::Table& table) { return ShareSorted(table) < 1 - kUnsortedShare; }
 
 // Files that another compaction has made of the old ones look like new loads, so then all count.
 void Compaction::DropNewerFiles(std::vector<catalog::RangedFile>& files) {

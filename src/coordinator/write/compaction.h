@@ -16,6 +16,10 @@ class Transaction;
 
 // Those that the background is about to replace, so that nothing is worth deriving from them.
 std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table);
+uint64_t UnsortedRows(const catalog::Table& table);
+double ShareSorted(const catalog::Table& table);
+// Whether more awaits the sort than the loads that keep arriving.
+bool IsBeingSorted(const catalog::Table& table);
 
 // Files that become one sorted run. The plan still lacks its inputs and its namer.
 struct MergeTask {

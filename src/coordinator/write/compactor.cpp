@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "catalog/derived/derived_files.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/compaction.h"
 #include "placement/rendezvous.h"
@@ -35,6 +36,13 @@ class BackgroundExchange : public sql::Exchange {
   Dispatcher& dispatcher_;
   const std::shared_ptr<const Cancellation> cancel_;
 };
+
+// Chosen files are built after the sort, and a sort that has begun behind the queries stays there, where a busy host
+// never runs it. The catalog says this, so it also holds for a coordinator that has just started.
+bool IsSortAwaited(const catalog::Table& table, const catalog::DerivedFiles& derived) {
+  return std::ranges::any_of(derived.ClaimsOf(table.definition().id), &catalog::DerivedFiles::Claim::is_chosen) &&
+         IsBeingSorted(table);
+}
 
 }  // namespace
 
@@ -106,7 +114,9 @@ bool Compactor::Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const 
     Compaction compaction{services_, exchange, *cancel_, Effort::kWorthwhile, kRewritesPerWorker * workers,
                           kName,     workers};
     const catalog::TableId id = table->definition().id;
-    compaction.is_hurried = is_hurried_(id);
+    const bool is_awaited = IsSortAwaited(*table, *services_.meta.PinDerived());
+    if (is_awaited) spdlog::info("the sort of {} hurries, since derived files wait for it", catalog::DisplayName(name));
+    compaction.is_hurried = is_awaited || is_hurried_(id);
     if (compaction.RunRound(snapshot, *table)) return true;
     // After a failure, as of a damaged file, the table waits for the next search.
     if (unchecked_.erase(id) != 0 && compaction.AddChecksums(snapshot, *table)) {

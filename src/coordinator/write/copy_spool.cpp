@@ -81,12 +81,12 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
   digest_ = TakeFingerprints();
 }
 
-void CopySpool::FillFor(const catalog::ObjectRecord* record, const CopyLocations& locations, const Cancellation& cancel,
+void CopySpool::FillFor(const LoadHistory& history, const CopyLocations& locations, const Cancellation& cancel,
                         const load::Notify& notify) {
   Clear();
   Listing listing =
       options_.format.objects.mark_loaded ? locations.List(*location_, cancel) : locations.ListAny(*location_, cancel);
-  objects_ = ChooseObjects(listing, record, options_.format.objects, notify);
+  objects_ = ChooseObjects(listing, history, options_.format.objects, cancel, notify);
   options_.is_share = true;
   Take(std::move(listing), cancel);
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/scratch_pool.h"
+#include "coordinator/copy/load_history.h"
 #include "coordinator/services/copy_locations.h"
 #include "load/loader.h"
 #include "pgwire/backend.h"
@@ -33,7 +34,7 @@ class CopySpool {
   // Whether the objects to read depend on those that the table has had. Fill then does nothing, the digest stays empty,
   // and FillFor is due for each snapshot.
   bool depends_on_table() const { return options_.format.objects != pgtypes::CopyFormat::Objects(); }
-  void FillFor(const catalog::ObjectRecord* record, const CopyLocations& locations, const Cancellation& cancel,
+  void FillFor(const LoadHistory& history, const CopyLocations& locations, const Cancellation& cancel,
                const load::Notify& notify);
   // For the table's record.
   const catalog::pb::ObjectChange& objects() const { return objects_; }

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "catalog/access/policies.h"
 #include "catalog/names.h"
+#include "catalog/tables/sort_order.h"
 #include "coordinator/settings/setting_defaults.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
@@ -13,6 +14,7 @@
 #include "coordinator/write/key_changes.h"
 #include "coordinator/write/policy_changes.h"
 #include "coordinator/write/removals.h"
+#include "coordinator/write/table_options.h"
 #include "coordinator/write/writes.h"
 #include "sql/engine/clock_defaults.h"
 #include "sql/engine/constant_defaults.h"
@@ -52,23 +54,35 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
     const TableDefinition table = transaction_.Require(statement.table);
     std::vector<catalog::pb::Column> columns = ChangedColumns(table, changes);
     std::ranges::for_each(columns, settle);
-    const auto cascading = std::ranges::find(changes, true, &sql::ColumnChange::cascade);
-    const bool cascade = cascading != changes.end();
-    for (const catalog::pb::Column& old : table.columns) {
-      if (!std::ranges::contains(columns, old.id(), &catalog::pb::Column::id))
-        DropPoliciesOn(transaction_, table.name, old.id(), cascade);
+    // Each DROP has its own CASCADE or RESTRICT, so the columns go in steps where those differ.
+    std::vector<catalog::pb::Column> left = table.columns;
+    const sql::ColumnChange* last = nullptr;
+    const auto drops = DropsOfColumns(table, changes);
+    for (const auto& [id, drop] : drops) {
+      if (last && (last->cascade != drop.cascade || last->restricts != drop.restricts)) StageColumns(table, left, last);
+      DropPoliciesOn(transaction_, table.name, id, drop.cascade);
+      std::erase_if(left, [&](const catalog::pb::Column& column) { return column.id() == id; });
+      last = &drop;
     }
-    const bool reaches_views = cascade && cascading->dialect == sql::Dialect::kPostgres;
-    const auto broken_before = reaches_views ? BrokenViewsOf(table.name) : std::set<catalog::NameKey>();
-    Operation operation = NewOperation(table, "ALTER TABLE");
-    operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
-    transaction_.Stage({operation});
-    for (const catalog::NameKey& name : reaches_views ? BrokenViewsOf(table.name) : broken_before) {
-      const auto view = broken_before.contains(name) ? nullptr : transaction_.Find({name.first, name.second});
-      if (view) StageDrop(transaction_, view->definition(), /*cascade=*/true);
-    }
+    StageColumns(table, columns, last);
   }
   for (const sql::DeclaredKey& key : statement.new_keys) StageNewKey(transaction_, statement.table, key);
+}
+
+void DefinitionWriter::StageColumns(const TableDefinition& table, const std::vector<catalog::pb::Column>& columns,
+                                    const sql::ColumnChange* drop) {
+  const bool reaches_views = drop && (drop->cascade || drop->restricts) && drop->dialect == sql::Dialect::kPostgres;
+  const auto broken_before = reaches_views ? BrokenViewsOf(table.name) : std::set<catalog::NameKey>();
+  Operation operation = NewOperation(table, "ALTER TABLE");
+  operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
+  transaction_.Stage({operation});
+  if (!reaches_views) return;
+  for (const catalog::NameKey& name : BrokenViewsOf(table.name)) {
+    const auto view = broken_before.contains(name) ? nullptr : transaction_.Find({name.first, name.second});
+    if (view && drop->restricts)
+      throw Error(sqlstate::kDependentObjects, "cannot drop a column that view \"{}\" needs", name.second);
+    if (view) StageDrop(transaction_, view->definition(), /*cascade=*/true);
+  }
 }
 
 std::set<catalog::NameKey> DefinitionWriter::BrokenViewsOf(const TableName& table) {
@@ -125,6 +139,7 @@ void DefinitionWriter::Stage(const sql::Rename& statement) {
   if (moves && catalog::IsTemporary(object.name.schema)) {
     throw Error(sqlstate::kNotSupported, "a temporary table cannot move to another schema");
   }
+  if (moves) StageFreeKeyNames(transaction_, object, statement.to.schema);
   operation.mutable_rename()->set_schema(moves ? statement.to.schema : object.name.schema);
   operation.mutable_rename()->set_name(moves ? object.name.name : statement.to.name);
   transaction_.Stage({operation});
@@ -144,7 +159,8 @@ void DefinitionWriter::Stage(const sql::RestoreTable& statement) {
   transaction_.Stage({operation});
   const bool is_own = source->definition().id == table.id;
   KeepPolicies(transaction_, table.name, &table,
-               is_own ? table.options.row_security() : TodaysSecurity(transaction_, source->definition()));
+               is_own ? table.options.row_security() : TodaysSecurity(transaction_, source->definition()),
+               &source->definition());
 }
 
 void DefinitionWriter::Stage(const sql::CloneTable& statement) {
@@ -170,14 +186,23 @@ void DefinitionWriter::Stage(const sql::CloneTable& statement) {
   if (catalog::IsTemporary(name.schema) != catalog::IsTemporary(clone.source().schema())) {
     Operation::SetOptions& set = *operations.emplace_back(NewOperation({.name = name}, "CLONE")).mutable_set_options();
     set.set_retention(true);
-    if (catalog::IsTemporary(name.schema)) {
-      set.mutable_options()->set_retention_us(0);
-    } else if (existing && existing->definition().options.has_retention_us()) {
-      set.mutable_options()->set_retention_us(existing->definition().options.retention_us());
-    }
+    if (catalog::IsTemporary(name.schema)) set.mutable_options()->set_retention_us(0);
   }
   transaction_.Stage(std::move(operations));
+  if (existing) KeepOptions(existing->definition(), transaction_.Require(name));
   KeepPolicies(transaction_, name, existing ? &existing->definition() : nullptr, of_source);
+}
+
+// What the replaced table had set outlasts what the clone's source had, but for an order in which its files come.
+void DefinitionWriter::KeepOptions(const TableDefinition& replaced, const TableDefinition& clone) {
+  sql::OptionList kept = OptionsToKeep(replaced, clone.columns);
+  std::erase_if(kept, [&](const auto& option) {
+    return option.first == "cluster_by" && (option.second == "" || catalog::HasDeclaredOrder(clone.options));
+  });
+  if (kept.empty()) return;
+  Operation operation = NewOperation(clone, "CLONE");
+  *operation.mutable_set_options() = ParseTableOptions(kept, clone.columns);
+  transaction_.Stage({operation});
 }
 
 Operation::Clone DefinitionWriter::CloneSource(const sql::CloneTable& statement) {
@@ -230,7 +255,9 @@ void DefinitionWriter::Stage(const sql::UndropTable& statement) {
     *operation.mutable_clone()->mutable_source() = RefOf(dropped->definition());
     operation.mutable_clone()->set_version(dropped->last_change().value_or(0));
     operation.mutable_clone()->set_undrop(true);
-    return transaction_.Stage({operation});
+    transaction_.Stage({operation});
+    StageFreeKeyNames(transaction_, transaction_.Require(name), name.schema);
+    return KeepPolicies(transaction_, name, nullptr, TodaysSecurity(transaction_, dropped->definition()));
   }
   if (expired) std::rethrow_exception(expired);
   throw Error(sqlstate::kUndefinedTable, "there is no dropped table \"{}\"", statement.table.name);
@@ -267,7 +294,9 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
 
 void DefinitionWriter::Stage(const sql::DropView& statement) {
   if (statement.if_exists && !ExistsAsWritten(transaction_, statement.name, statement.dialect)) return;
-  StageDrop(transaction_, transaction_.Require(statement.name, catalog::pb::VIEW), statement.cascade);
+  const TableDefinition view = transaction_.Require(statement.name, catalog::pb::VIEW);
+  if (statement.restricts) RequireUnread(transaction_, view);
+  StageDrop(transaction_, view, statement.cascade);
 }
 
 void DefinitionWriter::Stage(const sql::CreateSchema& statement) {

@@ -37,10 +37,14 @@ class DefinitionWriter {
   void Stage(const sql::DeclareDerived& statement);
   void Stage(const sql::ChangePolicy& statement);
 
+  // `drop` is the change that drops those columns that the table loses, or null.
+  void StageColumns(const catalog::TableDefinition& table, const std::vector<catalog::pb::Column>& columns,
+                    const sql::ColumnChange* drop);
   // The views of a table that the user can see, and that need a column which it lacks.
   std::set<catalog::NameKey> BrokenViewsOf(const catalog::TableName& table);
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);
+  void KeepOptions(const catalog::TableDefinition& replaced, const catalog::TableDefinition& clone);
 
   Transaction& transaction_;
   sql::Engine& engine_;

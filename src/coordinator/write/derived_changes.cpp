@@ -49,6 +49,9 @@ void StageDeclaration(Transaction& transaction, const sql::DeclareDerived& state
   if (table.id != read->definition().id || catalog::IsTemporary(table.name.schema)) {
     throw Error(sqlstate::kNotSupported, "a temporary or replaced table cannot have a {}", KindOf(statement));
   }
+  const auto is_temporary = [](const auto& scan) { return catalog::IsTemporary(scan.table->definition().name.schema); };
+  if (std::ranges::any_of(needs.scans, is_temporary))
+    throw Error("42P16", "a {} cannot read a temporary table", KindOf(statement));
   if (!statement.name.schema.empty() && Lowercase(statement.name.schema) != Lowercase(table.name.schema)) {
     throw Error(sqlstate::kNotSupported, "a {} must be in the schema of its table", KindOf(statement));
   }

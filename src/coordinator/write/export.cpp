@@ -1,10 +1,13 @@
 #include "coordinator/write/export.h"
 
+#include <set>
+
 #include "coordinator/lake/partitioned_messages.h"
 #include "coordinator/write/export_target.h"
 #include "load/iceberg/export.h"
 #include "load/write/parquet_export.h"
 #include "load/write/partitioned_rows.h"
+#include "meta/full_store.h"
 #include "pgtypes/bytes.h"
 #include "pgwire/copy_out.h"
 #include "pgwire/portal.h"
@@ -95,15 +98,22 @@ bool NarrowHugeIntegers(std::vector<catalog::pb::Column>& columns) {
 }
 
 // `write` exports the current partition. An export without rows still has one file, which tells its columns.
-uint64_t ExportPartitions(auto& partitions, load::ExportFiles files, ExportTarget& target,
+uint64_t ExportPartitions(auto& partitions, load::ExportFiles files, ExportTarget& target, const load::Notify& notify,
                           const std::function<uint64_t(const load::ExportFiles&)>& write) {
   auto values = partitions.NextPartition();
   if (!values) return write(files);
   files.take = [&](const load::ExportedFile& file) { target.Add(file.path, load::PartitionFolders(*values)); };
   uint64_t count = 0;
+  std::set<std::string> with_empty_text;
   for (size_t number = 0; values; values = partitions.NextPartition()) {
     if (++number > kMostPartitions) {
       throw Error(sqlstate::kLimitExceeded, "an export has at most {} partitions", kMostPartitions);
+    }
+    // Hive's only other spelling is that of NULL, which would change the value.
+    for (const auto& [column, value] : *values) {
+      if (value != "" || !with_empty_text.insert(column).second) continue;
+      notify(fmt::format(
+          "column \"{0}\" has empty text, whose folder Spark cannot read; for Spark, export nullif({0}, '')", column));
     }
     files.prefix = std::to_string(number);
     count += write(files);
@@ -114,12 +124,13 @@ uint64_t ExportPartitions(auto& partitions, load::ExportFiles files, ExportTarge
 // `columns` are those of Parquet files, and empty for CSV.
 uint64_t ExportRows(std::unique_ptr<sql::Cursor> rows, const std::vector<catalog::pb::Column>& columns,
                     const pgtypes::CopyFormat& format, const load::ExportFiles& files,
-                    std::optional<ExportTarget>& target) {
+                    std::optional<ExportTarget>& target, bool times_as_text, const load::Notify& notify) {
   const load::RowSource chunks = std::bind_front(&sql::Cursor::NextChunk, rows.get());
   if (format.kind == Kind::kIceberg) {
     return load::iceberg::ExportTable(chunks, columns, files,
                                       {target->url(), std::bind_front(&ExportTarget::AddAs, &*target),
-                                       std::bind_front(&ExportTarget::AwaitUploads, &*target)});
+                                       std::bind_front(&ExportTarget::AwaitUploads, &*target), notify},
+                                      times_as_text);
   }
   const bool is_csv = format.kind == Kind::kCsv;
   if (format.partition_by.empty()) {
@@ -128,11 +139,11 @@ uint64_t ExportRows(std::unique_ptr<sql::Cursor> rows, const std::vector<catalog
   const std::vector<size_t> keys = load::PartitionKeys(rows->TableColumns(), format.partition_by);
   if (is_csv) {
     PartitionedMessages partitions(std::move(rows), keys);
-    return ExportPartitions(partitions, files, *target,
+    return ExportPartitions(partitions, files, *target, notify,
                             [&](const auto& own) { return ExportCsv(partitions.RowsOfPartition(), format, own); });
   }
   load::PartitionedRows partitions(chunks, columns, keys);
-  return ExportPartitions(partitions, files, *target, [&](const auto& own) {
+  return ExportPartitions(partitions, files, *target, notify, [&](const auto& own) {
     return load::ExportParquet([&] { return partitions.NextChunk(); }, partitions.columns(), own);
   });
 }
@@ -146,8 +157,10 @@ pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
   const bool is_parquet = format.kind == Kind::kParquet || format.kind == Kind::kIceberg;
   if (!destination && !is_parquet) return {"COPY", start()};
 
+  bool narrow = true;
   bool narrowed = false;
-  const auto attempt = [&](bool narrow) {
+  bool times_as_text = false;
+  const auto attempt = [&] {
     pgwire::Outcome outcome;
     const ScratchPool::Loan dir(services.spool_folders);
     std::optional<ExportTarget> target;
@@ -156,6 +169,8 @@ pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
           outcome.rows = std::make_unique<FileAsCopyData>(file.path);
         }};
     if (destination) {
+      // Its folder may be under the database's quota.
+      if (services.meta.IsStoreFull()) throw meta::StoreIsFull();
       target.emplace(services.copy_locations, services.export_sweeper, *destination, is_parquet ? ".parquet" : ".csv");
       files.take = [&](const load::ExportedFile& file) { target->Add(file.path); };
       if (target->is_folder()) files.bytes_each = load::kFileBytes;
@@ -164,21 +179,32 @@ pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
     std::vector<catalog::pb::Column> columns;
     if (is_parquet) columns = rows->TableColumns();
     narrowed = narrow && NarrowHugeIntegers(columns);
-    const uint64_t count = ExportRows(std::move(rows), columns, format, files, target);
+    std::vector<std::string> of_attempt;
+    const uint64_t count = ExportRows(std::move(rows), columns, format, files, target, times_as_text,
+                                      [&](std::string notice) { of_attempt.push_back(std::move(notice)); });
     if (target) target->Finish(dir.path());
+    notices.append_range(of_attempt);
     if (format.kind == Kind::kIceberg) {
       notices.push_back(fmt::format("the table's metadata file is {}{}", target->url(), load::iceberg::kMetadataName));
     }
     outcome.tag = fmt::format("COPY {}", count);
     return outcome;
   };
-  try {
-    return attempt(true);
-  } catch (const Error& error) {
-    if (!narrowed || error.code() != sqlstate::kOutOfRange) throw;
+  while (true) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      if (format.kind == Kind::kIceberg && !times_as_text && error.code() == load::iceberg::kTimeBeyondDay) {
+        times_as_text = true;
+        notices.emplace_back("Iceberg lacks the time 24:00, so the columns of type TIME were written as text");
+      } else if (narrowed && error.code() == sqlstate::kOutOfRange) {
+        narrow = narrowed = false;
+        notices.emplace_back("a HUGEINT has more than 38 digits, so the columns of that type were written as text");
+      } else {
+        throw;
+      }
+    }
   }
-  notices.emplace_back("a HUGEINT has more than 38 digits, so the columns of that type were written as text");
-  return attempt(false);
 }
 
 }  // namespace varve::coordinator

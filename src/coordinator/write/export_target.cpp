@@ -7,10 +7,14 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "load/sources/export_markers.h"
 #include "store/retry.h"
 
 namespace varve::coordinator {
 namespace {
+
+using load::kStarted;
+using load::kSuccess;
 
 constexpr Duration kClaimLimit = 30s;
 
@@ -25,12 +29,15 @@ ExportTarget::ExportTarget(const CopyLocations& locations, ExportSweeper& sweepe
     : location_(Location::Parse(location)),
       ending_(std::move(ending)),
       bucket_(locations.OpenForExport(location_)),
-      sweeper_(sweeper) {
+      sweeper_(sweeper),
+      remains_{bucket_, {locations, location_}} {
   // A console makes an empty folder as an object of the folder's own name.
   for (const store::ObjectInfo& object : bucket_->List(location_.key, "", 2)) {
     if (is_folder() != (object.key == location_.key)) throw Taken(location_);
   }
-  if (is_folder()) Claim();
+  if (!is_folder()) return;
+  remains_.rest.RequireOver();
+  Claim();
 }
 
 // Of two exports that both found the folder empty, one gets it.

@@ -37,7 +37,7 @@ class ExportTarget {
   const std::string ending_;
   const std::shared_ptr<store::ObjectStore> bucket_;
   ExportSweeper& sweeper_;
-  ExportRemains remains_{bucket_};
+  ExportRemains remains_;
   bool is_finished_ = false;
   ThreadPool threads_ = ThreadPool::ForTransfers(kUploadsAtOnce);
   std::optional<load::OrderedTasks<void>> uploads_{std::in_place, threads_, kUploadsAtOnce, UINT64_MAX};

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/find_column.h"
 #include "catalog/names.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/column_changes.h"
@@ -15,13 +16,19 @@ using catalog::pb::Key;
 using catalog::pb::Operation;
 
 // The table of each key in the schema, by the key's name in lowercase.
-std::map<std::string, catalog::TableName> KeysIn(const Transaction& transaction, const std::string& schema) {
-  std::map<std::string, catalog::TableName> tables;
+std::multimap<std::string, catalog::TableName> KeysIn(const Transaction& transaction, const std::string& schema) {
+  std::multimap<std::string, catalog::TableName> tables;
   for (const TableDefinition& table : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
     if (Lowercase(table.name.schema) != Lowercase(schema)) continue;
     for (const Key& key : table.options.keys()) tables.emplace(Lowercase(key.name()), table.name);
   }
   return tables;
+}
+
+std::string Numbered(const std::string& stem, const auto& taken) {
+  std::string name = stem;
+  for (int number = 1; taken.contains(Lowercase(name)); ++number) name = stem + std::to_string(number);
+  return name;
 }
 
 // As PostgreSQL makes it up.
@@ -32,10 +39,7 @@ std::string FreeName(const std::string& table, const sql::DeclaredKey& key, cons
                                                            {Key::INDEX, "idx"},
                                                            {Key::UNIQUE_INDEX, "idx"}};
   const std::string start = key.kind == Key::PRIMARY ? table : fmt::format("{}_{}", table, fmt::join(key.columns, "_"));
-  const std::string stem = fmt::format("{:.58}_{}", start, endings.at(key.kind));
-  std::string name = stem;
-  for (int number = 1; taken.contains(Lowercase(name)); ++number) name = stem + std::to_string(number);
-  return name;
+  return Numbered(fmt::format("{:.58}_{}", start, endings.at(key.kind)), taken);
 }
 
 void SetReference(Key& key, const TableDefinition& referenced, const std::vector<std::string>& columns) {
@@ -51,7 +55,7 @@ void SetReference(Key& key, const TableDefinition& referenced, const std::vector
                 referenced.name.name);
   }
   for (const catalog::ColumnId id : ids) {
-    key.add_referenced_columns(std::ranges::find(referenced.columns, id, &Column::id)->name());
+    key.add_referenced_columns(catalog::ColumnWithId(referenced.columns, id).name());
   }
 }
 
@@ -86,8 +90,12 @@ void StageNewKey(Transaction& transaction, const catalog::TableName& table, cons
   key.set_name(declared.name.empty() ? FreeName(owner.name.name, declared, taken) : declared.name);
   key.set_kind(declared.kind);
   for (const std::string& column : declared.columns) key.add_column_ids(IdOfColumn(owner, column));
-  if (key.kind() == Key::FOREIGN)
-    SetReference(key, transaction.Require(declared.referenced), declared.referenced_columns);
+  if (key.kind() == Key::FOREIGN) {
+    const TableDefinition referenced = transaction.Require(declared.referenced);
+    if (catalog::IsTemporary(referenced.name.schema) && !catalog::IsTemporary(owner.name.schema))
+      throw Error("42P16", "a lasting table cannot refer to a temporary one");
+    SetReference(key, referenced, declared.referenced_columns);
+  }
   if (key.kind() == Key::PRIMARY) transaction.Stage({ForbidNulls(owner, key)});
   transaction.Stage({SetKey(owner, key)});
 }
@@ -100,6 +108,20 @@ bool StageKeyRemoval(Transaction& transaction, const TableDefinition& table, con
   removed.set_name(found->name());
   transaction.Stage({SetKey(table, removed)});
   return true;
+}
+
+void StageFreeKeyNames(Transaction& transaction, const TableDefinition& table, const std::string& schema) {
+  if (table.options.keys().empty()) return;
+  auto taken = KeysIn(transaction, schema);
+  std::erase_if(taken, [&](const auto& entry) { return KeyOf(entry.second) == KeyOf(table.name); });
+  for (const Key& key : table.options.keys()) taken.emplace(Lowercase(key.name()), table.name);
+  for (Key key : table.options.keys()) {
+    if (key.kind() == Key::FOREIGN || taken.count(Lowercase(key.name())) == 1) continue;
+    StageKeyRemoval(transaction, table, key.name());
+    key.set_name(Numbered(key.name(), taken));
+    taken.emplace(Lowercase(key.name()), table.name);
+    transaction.Stage({SetKey(table, key)});
+  }
 }
 
 void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement) {

@@ -13,5 +13,7 @@ void StageNewKey(Transaction& transaction, const catalog::TableName& table, cons
 // Gives whether the table has one of that name.
 bool StageKeyRemoval(Transaction& transaction, const catalog::TableDefinition& table, const std::string& name);
 void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement);
+// For a table that comes into the schema: each key whose name another table has there gets a number.
+void StageFreeKeyNames(Transaction& transaction, const catalog::TableDefinition& table, const std::string& schema);
 
 }  // namespace varve::coordinator

@@ -13,14 +13,20 @@ std::string CreationNotice(const catalog::TableDefinition& table) {
                      fmt::join(table.columns | std::views::transform(spell), ", "));
 }
 
-void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints, catalog::TableId table,
-                   catalog::Snapshot& snapshot, const load::Notify& notify) {
+std::string KeptObjectsNotice(const catalog::TableDefinition& table) {
+  return fmt::format(
+      "table \"{}\" keeps its record of loaded objects, as after TRUNCATE; WITH NO DATA would start a new one",
+      catalog::DisplayName(table.name));
+}
+
+void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints,
+                   const LoadHistory& history, const load::Notify& notify) {
   constexpr size_t kMostNamed = 10;
   size_t repeats = 0;
   std::map<uint64_t, std::string_view> first_names;
   for (const auto& [name, fingerprint] : std::views::zip(names, fingerprints)) {
     const auto [first, is_first] = first_names.emplace(fingerprint, name);
-    const auto version = table == 0 ? std::nullopt : snapshot.FindLoad(table, fingerprint);
+    const auto version = history.FindContent(fingerprint);
     if ((is_first && !version) || ++repeats > kMostNamed) continue;
     notify(version ? fmt::format("{}: the same content was loaded before, in version {}; its rows are added again",
                                  name, *version)

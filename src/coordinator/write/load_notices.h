@@ -4,6 +4,7 @@
 #include <string>
 
 #include "catalog/snapshot.h"
+#include "coordinator/copy/load_history.h"
 #include "load/loader.h"
 
 namespace varve::coordinator {
@@ -11,8 +12,11 @@ namespace varve::coordinator {
 // Says that a load made the table, and with which columns.
 std::string CreationNotice(const catalog::TableDefinition& table);
 
+// For a replacement whose query gave no rows, which may have been meant as a new start.
+std::string KeptObjectsNotice(const catalog::TableDefinition& table);
+
 // Names the files whose content the table has been given before, or that the load has twice.
-void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints, catalog::TableId table,
-                   catalog::Snapshot& snapshot, const load::Notify& notify);
+void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints,
+                   const LoadHistory& history, const load::Notify& notify);
 
 }  // namespace varve::coordinator

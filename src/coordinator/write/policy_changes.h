@@ -16,8 +16,16 @@ catalog::pb::RowSecurity TodaysSecurity(const Transaction& transaction, const ca
 
 // For a table that has just been created or restored. It keeps the policies that it had `before`. If it had none, or
 // only those of its rows' source are enabled, it gets these. Throws 2BP01 if one needs a column that it lacks.
+// After a RESTORE, `restored` is its source.
 void KeepPolicies(Transaction& transaction, const catalog::TableName& name, const catalog::TableDefinition* before,
-                  catalog::pb::RowSecurity of_source = {});
+                  catalog::pb::RowSecurity of_source = {}, const catalog::TableDefinition* restored = nullptr);
+
+// For a table as its writer sees it. False only if every subquery reads plain tables of which no rows are held.
+bool PoliciesMayReadHeldRows(const Transaction& transaction, const catalog::TableDefinition& table);
+
+// Before a role is dropped. Throws 2BP01 if a condition names it, which the catalog cannot see. A condition that slips
+// past this fails when it is evaluated.
+void RequireInNoCondition(const Transaction& transaction, const std::string& role);
 
 // Before a column is dropped. Without `cascade`, throws 2BP01 if a policy needs it.
 void DropPoliciesOn(Transaction& transaction, const catalog::TableName& name, catalog::ColumnId column, bool cascade);

@@ -1,6 +1,7 @@
 #include "coordinator/write/removals.h"
 
 #include "catalog/names.h"
+#include "catalog/tables/view_ties.h"
 #include "coordinator/transaction/operations.h"
 
 namespace varve::coordinator {
@@ -50,6 +51,17 @@ void StageDrop(Transaction& transaction, const TableDefinition& object, bool cas
   }
   if (object.kind == catalog::pb::SCHEMA) drops.push_back(Drop(object));
   transaction.Stage(std::move(drops));
+}
+
+void RequireUnread(const Transaction& transaction, const TableDefinition& object) {
+  for (const TableDefinition& other : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
+    std::vector<const catalog::pb::TableRef*> sources = catalog::TiesOf(other);
+    for (const catalog::pb::TableRef& source : other.options.sources()) sources.push_back(&source);
+    const auto is_object = [&](const catalog::pb::TableRef* source) { return KeyOf(*source) == KeyOf(object.name); };
+    if (KeyOf(other.name) == KeyOf(object.name) || std::ranges::none_of(sources, is_object)) continue;
+    throw Error(sqlstate::kDependentObjects, "cannot drop \"{}\", because \"{}\" needs it", object.name.name,
+                catalog::DisplayName(other.name));
+  }
 }
 
 void RefuseCascadeToRows(const Transaction& transaction, const TableDefinition& table) {

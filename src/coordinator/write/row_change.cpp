@@ -6,6 +6,7 @@
 
 #include "base/crypto.h"
 #include "catalog/access/policies.h"
+#include "catalog/access/policy_use.h"
 #include "catalog/stored_places.h"
 #include "coordinator/write/masking.h"
 
@@ -104,6 +105,11 @@ void RowChange::StartOver(Pass& pass) {
 
 bool RowChange::CatchUp(Pass& pass) {
   if (!table_ || reach_ == Reach::kWholeResult || !SameLayout(table_->definition(), pass.table->definition())) {
+    return false;
+  }
+  // Catching up keeps what the policies said at the first snapshot, which the other commit may have changed.
+  if (const auto policies = context_.snapshot->policy_use();
+      policies && (policies->has_asked_rights || policies->TablesRead().contains(table_->definition().id))) {
     return false;
   }
   const catalog::FileDiff diff = catalog::DiffFiles(table_.get(), pass.table.get());

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "base/units.h"
+#include "catalog/find_column.h"
 #include "catalog/tables/sort_order.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/write/period_length.h"
@@ -109,7 +110,7 @@ std::vector<std::string> ClusterKeys(const catalog::TableDefinition& table) {
   std::vector<std::string> names;
   if (!load::LoadsAreSorted(table.options)) return names;
   for (const catalog::ColumnId id : table.options.cluster_by()) {
-    names.push_back(Lowercase(std::ranges::find(table.columns, id, &catalog::pb::Column::id)->name()));
+    names.push_back(Lowercase(catalog::ColumnWithId(table.columns, id).name()));
   }
   return names;
 }
@@ -129,7 +130,7 @@ sql::OptionList OptionsToKeep(const catalog::TableDefinition& replaced,
   const catalog::pb::TableOptions& options = replaced.options;
   const auto name_of = [](const catalog::pb::Column& column) { return Lowercase(column.name()); };
   const std::vector<std::string> items = catalog::OrderItems(options, [&](catalog::ColumnId id) {
-    const catalog::pb::Column& old = *std::ranges::find(replaced.columns, id, &catalog::pb::Column::id);
+    const catalog::pb::Column& old = catalog::ColumnWithId(replaced.columns, id);
     const auto now = std::ranges::find(columns, name_of(old), name_of);
     if (now == columns.end() || (id == options.period().column_id() && !load::ValuesPerDay(*now))) return std::string();
     return fmt::format("\"{}\"", absl::StrReplaceAll(name_of(old), {{"\"", "\"\""}}));

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "catalog/names.h"
 #include "catalog/stored_places.h"
+#include "coordinator/copy/new_objects.h"
 #include "coordinator/copy/rejects_table.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
@@ -111,9 +112,14 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   table.options.set_on_commit(statement.on_commit);
   operations.emplace_back(Create(table)).set_keeps_grants(existing.has_value());
   const auto files = rows ? rows->Write(table) : std::vector<NewFile>();
-  if (!files.empty()) operations.push_back(Append(table, "INSERT", files));
-  // These are mostly the old rows again, so the table keeps its record of loaded objects.
-  if (!files.empty() && existing) operations.back().mutable_append()->mutable_objects();
+  const bool may_have_rows = statement.as && !sql::AsksForNoRows(*statement.as);
+  // These are mostly the old rows again, so the table keeps its record of loaded objects, however few they are.
+  const bool keeps_objects = existing && may_have_rows;
+  if (may_have_rows || !files.empty())
+    operations.push_back(Append(table, files.empty() ? "CREATE TABLE" : "INSERT", files));
+  if (keeps_objects) operations.back().mutable_append()->mutable_objects();
+  const auto kept = keeps_objects && files.empty() ? transaction_.snapshot()->ObjectsOf(*existing) : nullptr;
+  if (kept && kept->has_objects()) tools_.notices.push_back(KeptObjectsNotice(table));
   transaction_.Stage(std::move(operations));
   if (existing) KeepPolicies(transaction_, name, &*existing);
   for (const sql::DeclaredKey& key : statement.keys) StageNewKey(transaction_, name, key);
@@ -121,8 +127,9 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
 }
 
 uint64_t StatementWriter::Stage(const sql::DropTable& statement) {
-  if (!statement.if_exists || ExistsAsWritten(transaction_, statement.table, statement.dialect))
-    StageDrop(transaction_, Require(statement.table), statement.cascade);
+  if (statement.if_exists && !ExistsAsWritten(transaction_, statement.table, statement.dialect)) return 0;
+  if (statement.restricts) RequireUnread(transaction_, Require(statement.table));
+  StageDrop(transaction_, Require(statement.table), statement.cascade);
   return 0;
 }
 
@@ -135,7 +142,10 @@ uint64_t StatementWriter::Stage(const sql::Truncate& statement) {
 
 uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const TableDefinition table = Require(statement.table, "INSERT");
-  if (sql::InsertsOnlyValues(statement)) return Hold(table, statement.rows);
+  if (sql::InsertsOnlyValues(statement)) {
+    if (PoliciesMayReadHeldRows(transaction_, table)) StageHeldRows(transaction_, loader_, cancel_);
+    return Hold(table, statement.rows);
+  }
   const auto room = loader_.AwaitRoomForArrays(table.columns, cancel_);
   const auto files =
       Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name), ClusterKeys(table)).Write(table);
@@ -171,9 +181,9 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   const auto rejects_table =
       statement.rejects_table.transform([&](const auto& name) { return RequireRejectsTable(name); });
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
-  if (spool_->depends_on_table()) {
-    spool_->FillFor(transaction_.snapshot()->ObjectsOf(*table).get(), tools_.services.copy_locations, cancel_, notify);
-  }
+  const LoadHistory history(table, *transaction_.snapshot(), transaction_.committed());
+  if (spool_->depends_on_table()) spool_->FillFor(history, tools_.services.copy_locations, cancel_, notify);
+  if (spool_->options().format.objects.only_new) transaction_.NoteObjectsRead(table->id);
   if (spool_->notice()) notify(*spool_->notice());
   const bool changes_record = spool_->objects().ByteSizeLong() > 0;
   if (spool_->depends_on_table() && !changes_record) return 0;
@@ -183,8 +193,11 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   load::Rejects rejects(options.format.reject_limit);
   if (rejects_table) options.rejects = &rejects;
   if (!table) {
+    const bool is_temporary = catalog::IsTemporary(statement.table.schema);
+    if (is_temporary) StageTemporarySchema(transaction_, statement.table);
     table = {.name = transaction_.NewName(statement.table),
              .columns = loader_.InferColumns(spool_->files(), cancel_, options, notify)};
+    if (is_temporary) table->options.set_retention_us(0);
     rejects.Take();  // The load finds them again.
     notify(CreationNotice(*table));
     operations.push_back(Create(*table));
@@ -200,12 +213,17 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
     loaded.fingerprints = spool_->fingerprints();
   }
   operations.push_back(Append(*table, "LOAD", loaded.files));
-  if (changes_record) *operations.back().mutable_append()->mutable_objects() = spool_->objects();
-  if (!loaded.files.empty()) {
-    operations.back().mutable_append()->mutable_fingerprints()->Assign(loaded.fingerprints.begin(),
-                                                                       loaded.fingerprints.end());
-    NoticeRepeats(loaded.input_names, loaded.fingerprints, table->id, transaction_.committed(), notify);
+  if (changes_record) {
+    *operations.back().mutable_append()->mutable_objects() =
+        WithDigests(spool_->objects(), loaded.input_names, loaded.fingerprints);
   }
+  if (options.format.objects.only_new && !loaded.files.empty())
+    history.RefuseUnrecorded(loaded.input_names, loaded.fingerprints);
+  if (changes_record || !loaded.files.empty()) {
+    for (const uint64_t file : loaded.fingerprints)
+      operations.back().mutable_append()->add_fingerprints(LoadHistory::AsLogged(file));
+  }
+  if (!loaded.files.empty()) NoticeRepeats(loaded.input_names, loaded.fingerprints, history, notify);
   if (const auto bad = rejects.Take(); !bad.empty()) operations.push_back(AppendRejects(*rejects_table, bad));
   transaction_.Stage(std::move(operations));
   return CountRows(loaded.files);
@@ -305,6 +323,8 @@ uint64_t StatementWriter::Hold(const TableDefinition& table, const sql::Query& v
 
 void StageTemporarySchema(Transaction& transaction, const catalog::TableName& table) {
   const std::string name = transaction.Candidates(table).front().schema;
+  // Under that very name, all sessions would share it.
+  if (name == catalog::kTemporarySchema) throw Error(sqlstate::kInternal, "the session has no temporary schema");
   if (transaction.HasSchema(name)) return;
   TableDefinition schema{.name = catalog::NameOfSchema(name), .kind = catalog::pb::SCHEMA};
   // Or it would count as a table for a week after its session.

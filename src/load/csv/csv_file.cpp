@@ -81,6 +81,21 @@ std::optional<std::span<char>> RecordReader::Next() {
   return std::span(start, record.size());
 }
 
+CsvDialect::Endings FindEndings(const std::filesystem::path& file, CsvDialect dialect) {
+  using enum CsvDialect::Endings;
+  dialect.endings = kAny;
+  CsvDialect::Endings endings = kLf;
+  try {
+    for (RecordReader records(file, StartOfText(file), dialect); records.count() < kSampledRecords && records.Next();) {
+      if (records.ending().ends_with('\n')) return kLf;
+      if (records.ending() == "\r") endings = kBareCr;
+    }
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kLimitExceeded) throw;  // The load itself says that.
+  }
+  return endings;
+}
+
 void BufferedFile::Write(std::string_view bytes) {
   buffer_ += bytes;
   if (buffer_.size() >= kBufferBytes) Flush();

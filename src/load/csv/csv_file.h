@@ -15,6 +15,8 @@ namespace varve::load {
 
 inline constexpr size_t kMaxRecordBytes = 2'000'000;
 inline constexpr size_t kPieceBytes = 1 << 20;
+// So many records decide what a file's rows are like, so that no bad one does.
+inline constexpr size_t kSampledRecords = 1000;
 
 // Where a record starts.
 struct TextPosition {
@@ -81,6 +83,9 @@ class RecordReader {
   uint64_t count_ = 0;
   std::string_view ending_;
 };
+
+// A file has one kind of line ending: a bare CR only if none of its first lines has another.
+CsvDialect::Endings FindEndings(const std::filesystem::path& file, CsvDialect dialect);
 
 // Collects small writes to a new file.
 class BufferedFile {

@@ -15,6 +15,13 @@ constexpr size_t kLookBytes = 4096;
 
 bool IsLineBreak(char c) { return c == '\n' || c == '\r'; }
 
+// `rest` starts with a line break. The last one of a file ends its record in any case.
+bool EndsRecord(std::string_view rest, const CsvDialect& dialect) {
+  using enum CsvDialect::Endings;
+  const std::string_view ending = LineEnding(rest);
+  return dialect.endings == kAny || (ending == "\r") == (dialect.endings == kBareCr) || ending.size() == rest.size();
+}
+
 bool StartsField(std::string_view text, size_t at, const CsvDialect& dialect) {
   for (; at > 0; --at) {
     const char c = text[at - 1];
@@ -182,10 +189,19 @@ std::string_view FirstRecord(std::string_view text, const CsvDialect& dialect) {
       if (opening == kNowhere) break;
       at = std::min(ClosingQuote(text, opening, dialect), text.size()) + 1;
     }
-    if (at <= end && end < text.size() && IsLineBreak(text[end])) return text.substr(0, end);
-    at = std::max(at, end);
+    const bool is_at_break = at <= end && end < text.size() && IsLineBreak(text[end]);
+    if (is_at_break && EndsRecord(text.substr(end), dialect)) return text.substr(0, end);
+    at = std::max(at, is_at_break ? end + 1 : end);
   }
   return text;
+}
+
+bool HasStrayLineBreak(std::string_view record, const CsvDialect& dialect) {
+  using enum CsvDialect::Endings;
+  if (dialect.endings == kAny || !record.contains(dialect.endings == kLf ? '\r' : '\n')) return false;
+  CsvDialect any = dialect;
+  any.endings = kAny;
+  return FirstRecord(record, any).size() < record.size();
 }
 
 std::string_view LineEnding(std::string_view text) {
@@ -202,7 +218,7 @@ size_t WholeRecordsBytes(std::string_view text, const CsvDialect& dialect) {
   for (size_t at = 0; at < sure.size();) {
     const size_t opening = std::min(OpeningQuote(sure, at, dialect), sure.size());
     for (size_t end = opening; end > at; --end) {
-      if (!IsLineBreak(sure[end - 1])) continue;
+      if (!IsLineBreak(sure[end - 1]) || !EndsRecord(text.substr(end - 1), dialect)) continue;
       last_break = end - 1;
       break;
     }

@@ -16,6 +16,8 @@ inline constexpr std::string_view kSingleLineAdvice =
 
 struct CsvDialect {
   static constexpr char kNone = '\0';
+  // Which line breaks end a record. LF stands for CRLF too, since files that several programs appended to have both.
+  enum class Endings { kAny, kLf, kBareCr };
 
   char delimiter = ',';  // If none, any of the usual ones; that is enough to find records.
   char quote = '"';
@@ -28,12 +30,17 @@ struct CsvDialect {
   bool is_single_line = false;
   // The user has not said whether values span lines, so whoever takes a record must call RefuseTwoReadings.
   bool refuses_two_readings = false;
+  bool is_from_client = false;  // As in CopyFormat.
+  Endings endings = Endings::kAny;
 
   bool operator==(const CsvDialect&) const = default;
 };
 
 // Up to the first line ending outside quotes, or all of it.
 std::string_view FirstRecord(std::string_view text, const CsvDialect& dialect);
+
+// Whether it has a line break outside quotes, which is then not of the file's kind.
+bool HasStrayLineBreak(std::string_view record, const CsvDialect& dialect);
 
 // The one that `text` starts with, if any: LF, CRLF, CR, or the CR CR LF that Windows makes of a CRLF.
 std::string_view LineEnding(std::string_view text);

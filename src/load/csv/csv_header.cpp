@@ -40,13 +40,18 @@ void RefuseTwoReadings(Line line, const CsvHeader& header) {
 class HeaderParser {
  public:
   HeaderParser(const std::filesystem::path& file, const pgtypes::CopyFormat& format, const HeaderHints& hints)
-      : file_(file), format_(format), hints_(hints) {}
+      : file_(file), format_(format), hints_(hints), dialect_(DialectOf(format, file)) {}
+
+  const CsvDialect& dialect() const { return dialect_; }
 
   CsvHeader Parse(const Line& line) const {
     if (line.text.contains('\0') || !utf8_range::IsStructurallyValid(line.text)) {
       throw Error(sqlstate::kBadFile, "its header is not text; {}", kEncodingAdvice);
     }
     CsvHeader header = Split(line, format_.delimiter ? *format_.delimiter : FindDelimiter(line));
+    if (HasStrayLineBreak(line.text, header.dialect)) {
+      throw Error(sqlstate::kBadFile, "some lines end in a bare CR and some do not; give them all one ending");
+    }
     RefuseTwoReadings(line, header);
     std::set<std::string> seen;
     for (size_t i = 0; i < header.names.size() && !format_.ignore_extra_columns; ++i) {
@@ -59,9 +64,33 @@ class HeaderParser {
     return header;
   }
 
+  bool NamesColumns(const CsvHeader& header) const {
+    return format_.ignore_extra_columns ? std::ranges::any_of(header.names, hints_.is_column)
+                                        : std::ranges::all_of(header.names, hints_.is_column);
+  }
+
+  // Whether the first line is a title, given that a later one, read as `below`, names columns.
+  bool IsTitle(const Line& first, const Line& later, const CsvHeader& below) const {
+    const std::optional<CsvHeader> header = TryParse(first);
+    if (!header || !NamesColumns(*header)) return true;
+    if (MatchOf(*header).second >= MatchOf(below).second || FittingRows(below) == 0) return false;
+    if (CountFields(later.text, header->dialect) != header->names.size()) return true;
+    throw Error(
+        sqlstate::kBadFile,
+        "line {} and line {} both name columns of the table; remove the first if it is a title, or else give COPY "
+        "a DELIMITER",
+        first.number, later.number);
+  }
+
+  // Nothing if it can be no header.
+  std::optional<CsvHeader> TryParse(const Line& line) const try { return Parse(line); } catch (const Error& error) {
+    if (error.code() != sqlstate::kBadFile) throw;
+    return std::nullopt;
+  }
+
  private:
   CsvDialect With(char delimiter) const {
-    CsvDialect dialect = DialectOf(format_);
+    CsvDialect dialect = dialect_;
     dialect.delimiter = delimiter;
     return dialect;
   }
@@ -157,30 +186,29 @@ class HeaderParser {
   const std::filesystem::path& file_;
   const pgtypes::CopyFormat& format_;
   const HeaderHints& hints_;
+  const CsvDialect dialect_;
 };
 
 }  // namespace
 
-CsvDialect DialectOf(const pgtypes::CopyFormat& format) {
-  return {.delimiter = format.delimiter.value_or(','),
-          .quote = format.quote,
-          .escape = format.escape,
-          .null = format.null,
-          .is_postgres = format.kind == pgtypes::CopyFormat::Kind::kCsv,
-          .is_single_line = format.multiline == false,
-          .refuses_two_readings = !format.multiline.has_value()};
+CsvDialect DialectOf(const pgtypes::CopyFormat& format, const std::filesystem::path& file) {
+  CsvDialect dialect{.delimiter = format.delimiter.value_or(format.header ? CsvDialect::kNone : ','),
+                     .quote = format.quote,
+                     .escape = format.escape,
+                     .null = format.null,
+                     .is_postgres = format.kind == pgtypes::CopyFormat::Kind::kCsv,
+                     .is_single_line = format.multiline == false,
+                     .refuses_two_readings = !format.multiline.has_value(),
+                     .is_from_client = format.is_from_client};
+  dialect.endings = FindEndings(file, dialect);
+  return dialect;
 }
 
 CsvHeader ReadCsvHeader(const std::filesystem::path& file, const pgtypes::CopyFormat& format,
                         const HeaderHints& hints) {
-  CsvDialect dialect = DialectOf(format);
-  if (!format.delimiter) dialect.delimiter = CsvDialect::kNone;
-  const std::string_view delimiters = format.delimiter ? std::string_view(&dialect.delimiter, 1) : kUsualDelimiters;
   const HeaderParser parser(file, format, hints);
-  const auto names_columns = [&](const CsvHeader& header) {
-    return format.ignore_extra_columns ? std::ranges::any_of(header.names, hints.is_column)
-                                       : std::ranges::all_of(header.names, hints.is_column);
-  };
+  const CsvDialect& dialect = parser.dialect();
+  const std::string_view delimiters = format.delimiter ? std::string_view(&dialect.delimiter, 1) : kUsualDelimiters;
   RecordReader records(file, StartOfText(file), dialect);
   std::optional<Line> first;
   std::vector<Line> titles;
@@ -196,18 +224,14 @@ CsvHeader ReadCsvHeader(const std::filesystem::path& file, const pgtypes::CopyFo
       continue;
     }
     if (titles.empty()) break;
-    std::optional<CsvHeader> below_titles;
-    try {
-      below_titles = parser.Parse(line);
-    } catch (const Error& error) {
-      if (error.code() != sqlstate::kBadFile) throw;  // Else it is a row.
-    }
-    if (below_titles && names_columns(*below_titles)) {
+    std::optional<CsvHeader> below_titles = parser.TryParse(line);
+    if (below_titles && parser.NamesColumns(*below_titles) && parser.IsTitle(*first, line, *below_titles)) {
       for (const Line& title : titles) RefuseTwoReadings(title, *below_titles);
+      below_titles->title_lines = titles.size();
       return *below_titles;
     }
     const CsvHeader header = parser.Parse(*first);
-    if (names_columns(header) || (format.ignore_extra_columns && header.names.front().empty())) break;
+    if (parser.NamesColumns(header) || (format.ignore_extra_columns && header.names.front().empty())) break;
     throw Error(
         sqlstate::kBadFile,
         "line {} has one field, and line {} has several that are not all columns of an existing table; a "
@@ -217,7 +241,7 @@ CsvHeader ReadCsvHeader(const std::filesystem::path& file, const pgtypes::CopyFo
   if (!first) FailEmptyFirstLine();
   CsvHeader header = parser.Parse(*first);
   // A list of columns overrides the names, so nothing else would notice a row that was taken for the header.
-  if (first->records > 1 && hints.listed_columns > 0 && !names_columns(header)) FailEmptyFirstLine();
+  if (first->records > 1 && hints.listed_columns > 0 && !parser.NamesColumns(header)) FailEmptyFirstLine();
   return header;
 }
 

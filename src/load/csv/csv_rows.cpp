@@ -34,6 +34,12 @@ bool IsPassedOver(std::string_view record, uint64_t line, const CsvShape& shape)
               line);
 }
 
+// A bare CR that ends a blank line splits no row.
+std::span<char> PastBlankLines(std::span<char> record) {
+  const std::string_view text(record.data(), record.size());
+  return record.subspan(text.substr(0, text.find_first_not_of(" \r")).rfind('\r') + 1);
+}
+
 void CheckText(std::string_view record, const CsvDialect& dialect) {
   const std::string_view code = dialect.is_postgres ? sqlstate::kInvalidEncoding : sqlstate::kBadFile;
   if (!utf8_range::IsStructurallyValid(record)) throw Error(code, "it is not valid text; {}", kEncodingAdvice);
@@ -67,22 +73,31 @@ void CheckCount(std::vector<CsvField>& fields, const CsvShape& shape) {
   fields.pop_back();
 }
 
+// Whether of the last record and the one before it, one ends in LF and the other in CRLF.
+bool ChangesEnding(const File& file, const RecordReader& records) {
+  std::string before(2, '\0');
+  if (records.offset() < before.size() || !records.ending().ends_with('\n')) return false;
+  file.ReadAt(records.offset() - before.size(), before);
+  return before.ends_with('\n') && before.starts_with('\r') != records.ending().starts_with('\r');
+}
+
 std::string PlaceOfError(uint64_t line) { return fmt::format("CSV error on Line: {}; ", line); }
 
 }  // namespace
 
 bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvField>& fields) {
-  while (const auto record = records.Next()) {
+  while (auto record = records.Next()) {
     if (std::ranges::binary_search(shape.set_aside, records.offset())) continue;
+    if (shape.columns > 1) record = PastBlankLines(*record);
     const std::string_view text(record->data(), record->size());
-    if (shape.dialect.is_postgres && text == pgtypes::kCopyEndMarker) {
+    if (shape.dialect.is_postgres && text == pgtypes::kCopyEndMarker &&
+        (shape.dialect.is_from_client || shape.columns > 1)) {
       if (records.ends_file()) return false;
       throw Error(sqlstate::kBadFile, "line {}: data follows the end marker \\.", records.line() + 1);
     }
     if (IsPassedOver(text, records.line(), shape)) continue;
     try {
-      // With more columns, the count of fields shows a CR that is no line ending.
-      if (shape.columns == 1 && !records.ending().empty() && (records.ending() == "\r") != shape.ends_in_bare_cr) {
+      if (HasStrayLineBreak(text, shape.dialect)) {
         throw Error(sqlstate::kBadFile, "some lines end in a bare CR and some do not; quote a value that has one");
       }
       CheckText(text, shape.dialect);
@@ -99,15 +114,15 @@ bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvFie
   return false;
 }
 
-void LookAtFirstRow(const std::filesystem::path& file, TextPosition start, bool header_has_spare_delimiter,
-                    CsvShape& shape) {
-  if (shape.columns > 1 && !header_has_spare_delimiter) return;
+bool RowsHaveSpareDelimiter(const std::filesystem::path& file, TextPosition start, const CsvShape& shape) {
+  int64_t lead = 0;
   RecordReader records(file, start, shape.dialect);
-  auto record = records.Next();
-  shape.ends_in_bare_cr = shape.columns == 1 && records.ending() == "\r";
-  if (!header_has_spare_delimiter) return;
-  while (record && IsEmpty({record->data(), record->size()}, shape.dialect)) record = records.Next();
-  shape.has_spare_delimiter = !record || CountFields({record->data(), record->size()}, shape.dialect) > shape.columns;
+  for (std::optional<std::span<char>> record; records.count() < kSampledRecords && (record = records.Next());) {
+    const std::string_view text(record->data(), record->size());
+    const size_t fields = IsEmpty(text, shape.dialect) ? 0 : CountFields(text, shape.dialect);
+    lead += fields == shape.columns + 1 ? 1 : fields == shape.columns ? -1 : 0;
+  }
+  return lead >= 0;
 }
 
 void VisitCsvRows(const std::filesystem::path& file, TextPosition start, const CsvShape& shape,
@@ -142,7 +157,13 @@ void SetAsideBadRecords(const std::filesystem::path& file, TextPosition start, C
       if (!IsOfOneRow(error)) throw;
       const std::string record = OriginalRecord(original, records);
       // A stray quote may have joined good rows, and then nobody knows where the next one starts.
-      if (record.find_first_of("\r\n") != std::string::npos || record == pgtypes::kCopyEndMarker) throw;
+      const bool has_bare_crs = shape.dialect.endings == CsvDialect::Endings::kBareCr;
+      if (record.contains(has_bare_crs ? '\r' : '\n') || record == pgtypes::kCopyEndMarker) throw;
+      // Nor may the rows of a part with other line endings pass for one bad row.
+      if (HasStrayLineBreak(record, shape.dialect) && std::ranges::count(record, has_bare_crs ? '\n' : '\r') > 1) throw;
+      if (!has_bare_crs && ChangesEnding(original, records)) {
+        throw Error(error.code(), "{}; it may be a part of a row, since LF and CRLF are mixed there", error.what());
+      }
       const std::string place = PlaceOfError(records.line());
       on_bad(records.line(), absl::StripPrefix(error.what(), place), record);
       shape.set_aside.push_back(records.offset());

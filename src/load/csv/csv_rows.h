@@ -16,7 +16,6 @@ struct CsvShape {
   size_t columns = 0;
   pgtypes::CopyFormat::EmptyRows empty_rows = pgtypes::CopyFormat::EmptyRows::kNull;
   bool has_spare_delimiter = false;  // After the last field.
-  bool ends_in_bare_cr = false;      // As the first line does.
   size_t max_record_bytes = kMaxRecordBytes;
   std::vector<uint64_t> set_aside;  // The offsets of records that are passed over, in order.
 
@@ -28,10 +27,9 @@ struct CsvShape {
 // a record that is neither a row nor empty.
 bool NextCsvRow(RecordReader& records, const CsvShape& shape, std::vector<CsvField>& fields);
 
-// Completes `shape` from the first row. Only a file whose header has a spare delimiter may have them in its rows:
-// elsewhere they look just like a field too many.
-void LookAtFirstRow(const std::filesystem::path& file, TextPosition start, bool header_has_spare_delimiter,
-                    CsvShape& shape);
+// Whether most of the first rows end in a delimiter. Only a file whose header does may have such rows: elsewhere they
+// look just like a field too many.
+bool RowsHaveSpareDelimiter(const std::filesystem::path& file, TextPosition start, const CsvShape& shape);
 
 // Shows the reader just after each of these rows, which count from 1 and are in order.
 void VisitCsvRows(const std::filesystem::path& file, TextPosition start, const CsvShape& shape,

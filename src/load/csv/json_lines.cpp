@@ -27,6 +27,7 @@ struct Field {
   bool has_default = false;
   bool not_null = false;
   bool is_defaulted = false;
+  std::optional<std::string> of_folder;
   JsonKinds kinds;
   std::string_view value;  // On this line, as it is spelled.
 };
@@ -40,6 +41,7 @@ void AppendQuoted(std::string_view text, std::string& record) {
 }
 
 void AppendValue(Field& field, std::string& record) {
+  if (field.value.empty() && field.of_folder) AppendQuoted(*field.of_folder, record);
   if (field.value.empty()) return;
   const json::Kind kind = json::KindOf(field.value);
   if (kind == json::Kind::kNull) {
@@ -47,7 +49,7 @@ void AppendValue(Field& field, std::string& record) {
     throw Error(sqlstate::kNotNullViolation, "column \"{}\" is NOT NULL, but has no value", field.name);
   }
   field.kinds.Merge({kind == json::Kind::kString, kind == json::Kind::kNumber, kind == json::Kind::kBoolean,
-                     kind >= json::Kind::kArray});
+                     kind >= json::Kind::kArray, field.value == R"("")"});
   if (kind != json::Kind::kString || field.takes_json) return AppendQuoted(field.value, record);
   if (field.value.contains('\\')) return AppendQuoted(json::Unquote(field.value), record);
   record += field.value;
@@ -72,7 +74,7 @@ class Rewriter {
     BufferedFile output(to);
     rows_ = 0;
     has_widened_ = false;
-    for (RecordReader lines(from, StartOfText(from), kJsonLines); const auto bytes = lines.Next();) {
+    for (RecordReader lines(from, StartOfText(from), DialectOfJson(from)); const auto bytes = lines.Next();) {
       cancel.ThrowIfCanceled();
       const std::string_view line(bytes->data(), bytes->size());
       record_.clear();
@@ -135,17 +137,27 @@ class Rewriter {
 
   size_t PlaceOf(const std::string& name) {
     Field field{name};
+    bool holds_text = true;
     const catalog::pb::Column* column = target_.column_for ? target_.column_for(name) : nullptr;
     if (column) {
       const duckdb::LogicalType type = embedded::ParseType(column->type());
       field = {column->name(), type.IsJSONType() || embedded::IsJsonb(type), column->has_default_value(),
                column->not_null()};
-      field.is_defaulted = field.has_default && rows_ > 0;
+      holds_text = type == duckdb::LogicalType::VARCHAR;
     } else if (target_.column_for || name.empty() || name.contains('\0')) {
       if (target_.ignores_extra_keys) return kLeftOut;
       throw Error(sqlstate::kUndefinedColumn, "the table has no column {:.100}; {}", json::Quote(name),
                   kExtraColumnsAdvice);
     }
+    if (Lowercase(field.name) == Lowercase(target_.filename_column)) {
+      throw Error(sqlstate::kDuplicateColumn, "it has a value for column \"{}\", which is to get the file's name",
+                  field.name);
+    }
+    if (const auto folder = target_.folder_values.find(Lowercase(field.name)); folder != target_.folder_values.end()) {
+      field.has_default = false;
+      if (holds_text || folder->second != "") field.of_folder = folder->second;
+    }
+    field.is_defaulted = field.has_default && rows_ > 0;
     const auto [named, is_new] = by_name_.emplace(Lowercase(field.name), fields_.size());
     if (!is_new) return named->second;
     if (fields_.size() == catalog::kMaxColumns) {
@@ -167,6 +179,12 @@ class Rewriter {
 };
 
 }  // namespace
+
+CsvDialect DialectOfJson(const std::filesystem::path& file) {
+  CsvDialect dialect{.quote = CsvDialect::kNone};
+  dialect.endings = FindEndings(file, dialect);
+  return dialect;
+}
 
 JsonFields JsonLinesToCsv(const std::filesystem::path& from, const JsonTarget& target, const std::filesystem::path& to,
                           const Cancellation& cancel) {

@@ -150,7 +150,7 @@ std::vector<std::string> ReadTextHeader(const std::filesystem::path& file, const
   Row row;
   SplitLine(lines.Next().value_or(std::span<char>()), format, row);
   std::vector<std::string> names;
-  for (const auto& field : row) pgtypes::CheckText(names.emplace_back(field.value_or("")));
+  for (const auto& field : row) pgtypes::CheckText(names.emplace_back(field.value_or(format.null)));
   return names;
 }
 

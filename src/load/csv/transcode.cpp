@@ -25,6 +25,16 @@ icu::LocalUConverterPointer Open(const std::string& name) {
   return converter;
 }
 
+// ICU has IBM's tables for some encodings, such as SJIS, and those alone make the bytes 1A, 1C and 7F change places.
+bool RotatesControls(const std::string& encoding) {
+  std::array<UChar, 4> text{};
+  UErrorCode status = U_ZERO_ERROR;
+  ucnv_toUChars(Open(encoding).getAlias(), text.data(), text.size(), "\x1a\x1c\x7f", 3, &status);
+  return text == std::array<UChar, 4>{0x1c, 0x7f, 0x1a};
+}
+
+char RotatedBack(char c) { return c == '\x1c' ? '\x1a' : c == '\x7f' ? '\x1c' : c == '\x1a' ? '\x7f' : c; }
+
 }  // namespace
 
 void CheckEncoding(const std::string& name) { Open(name); }
@@ -33,6 +43,7 @@ void Transcode(const std::filesystem::path& from, const std::string& encoding, c
                const Cancellation& cancel) {
   const auto decoder = Open(encoding);
   const auto encoder = Open("utf-8");
+  const bool is_rotated = RotatesControls(encoding);
   const File input(from, O_RDONLY);
   File output = File::Scratch(to);
   std::string bytes;
@@ -57,6 +68,7 @@ void Transcode(const std::filesystem::path& from, const std::string& encoding, c
         line += std::count(pivot_from, pivot_to, u'\n');
         throw Error(sqlstate::kBadFile, "line {} is not text in the encoding {}", line, encoding);
       }
+      if (is_rotated) std::transform(text.data(), end, text.data(), RotatedBack);
       output.Write({text.data(), end});
     }
   }

@@ -1,6 +1,7 @@
 #include "load/iceberg/avro.h"
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "base/crypto.h"
@@ -35,7 +36,7 @@ using enum Type::Kind;
 
 class Schema {
  public:
-  explicit Schema(const Json& text) : root_(Add(text, 0)) {}
+  explicit Schema(const Json& text, const NamesById* names = nullptr) : names_(names), root_(Add(text, 0)) {}
   const Type& root() const { return *root_; }
 
  private:
@@ -64,8 +65,10 @@ class Schema {
     if (type.kind == kArray) type.parts = {Add(text.at("items"), depth + 1)};
     if (type.kind == kMap) type.parts = {Add(text.at("values"), depth + 1)};
     if (type.kind == kRecord) {
+      std::set<std::string> seen;
       for (const Json& field : text.at("fields")) {
-        type.names.push_back(field.at("name").get<std::string>());
+        type.names.push_back(NameOf(field));
+        if (!seen.insert(type.names.back()).second) Fail("a record has a field twice");
         type.parts.push_back(Add(field.at("type"), depth + 1));
       }
     }
@@ -74,11 +77,18 @@ class Schema {
     return added;
   }
 
+  std::string NameOf(const Json& field) const {
+    if (names_ == nullptr || !field.contains("field-id")) return field.at("name").get<std::string>();
+    const auto id = field.at("field-id").get<int64_t>();
+    return names_->contains(id) ? names_->at(id) : NameOfOtherId(id);
+  }
+
   static std::string ShortName(const Json& name) {
     const auto full = name.get<std::string>();
     return full.substr(full.rfind('.') + 1);
   }
 
+  const NamesById* names_;
   std::deque<Type> types_;
   std::map<std::string, const Type*> named_;
   const Type* root_;
@@ -232,7 +242,7 @@ Json ParseJson(std::string_view text) {
   return value;
 }
 
-void ReadAvro(std::string_view file, const std::function<void(const Json&)>& take) {
+void ReadAvro(std::string_view file, const NamesById& names, const std::function<void(const Json&)>& take) {
   if (!file.starts_with(kMagic)) Fail("it does not begin as such a file does");
   Decoder outer(file.substr(kMagic.size()));
   std::string_view codec = "null";
@@ -243,7 +253,7 @@ void ReadAvro(std::string_view file, const std::function<void(const Json&)>& tak
     if (key == "avro.codec") codec = value;
     if (key == "avro.schema") schema_text = value;
   });
-  const Schema schema(ParseJson(schema_text));
+  const Schema schema(ParseJson(schema_text), &names);
   for (const std::string_view sync = outer.Take(kSyncBytes); !outer.at_end();) {
     const int64_t count = outer.Long();
     const std::string block = Unpack(codec, outer.Bytes());

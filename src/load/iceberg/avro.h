@@ -17,8 +17,14 @@ using Json = nlohmann::ordered_json;
 // Of text that a user wrote. Throws 22P04 if it is so deep that copying it could overflow the stack.
 Json ParseJson(std::string_view text);
 
-// Reads by the schema in the file, which may not be recursive. Throws 22P04 or a Json::exception for a damaged one.
-void ReadAvro(std::string_view file, const std::function<void(const Json& record)>& take);
+// Iceberg finds a record's fields by their IDs, and writers have differed in their names.
+using NamesById = std::map<int64_t, std::string>;
+// For a field whose ID is not among those.
+inline std::string NameOfOtherId(int64_t id) { return "#" + std::to_string(id); }
+
+// Reads by the schema in the file, which may not be recursive. Only a field without an ID keeps its own name. Throws
+// 22P04 or a Json::exception for a damaged file.
+void ReadAvro(std::string_view file, const NamesById& names, const std::function<void(const Json& record)>& take);
 
 // `schema` has only records, arrays, ints, longs, strings, bytes, and unions of null and then one of those.
 std::string WriteAvro(const Json& schema, std::map<std::string, std::string> metadata, std::span<const Json> records);

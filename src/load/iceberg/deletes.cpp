@@ -40,7 +40,8 @@ class KeyScans {
     std::vector<std::string> keys;
     for (const int32_t id : ids_)
       keys.push_back(fmt::format("{} AS k{}", stored.Key(table_.keys().at(id)), keys.size()));
-    Scan& scan = scans_[{fmt::to_string(fmt::join(keys, ", ")), stored.columns()}];
+    Scan& scan = scans_[{fmt::to_string(fmt::join(keys, ", ")), stored.type().ToString()}];
+    scan.stored_as = stored.type();
     scan.files.push_back({source.name, source.path});
     scan.numbers.push_back(duckdb::Value::UBIGINT(number));
     scan.sequences.push_back(duckdb::Value::BIGINT(entry.sequence()));
@@ -54,7 +55,7 @@ class KeyScans {
       queries.push_back(fmt::format(
           "SELECT {}, {}::BIGINT AS file, file_row_number AS pos, {}::BIGINT AS seq, {}::BIGINT AS part FROM {}",
           layout.first, OfFileSql(scan.numbers), OfFileSql(scan.sequences), OfFileSql(scan.partitions),
-          ParquetScanSql(scan.files, 's', layout.second)));
+          StoredScanSql(scan.files, scan.stored_as)));
     }
     return queries;
   }
@@ -64,7 +65,7 @@ class KeyScans {
     for (const auto& [layout, scan] : scans_) {
       for (const SourceFile& file : scan.files) {
         const std::string query =
-            fmt::format("SELECT {} FROM {}", layout.first, ParquetScanSql({&file, 1}, 's', layout.second));
+            fmt::format("SELECT {} FROM {}", layout.first, StoredScanSql({&file, 1}, scan.stored_as));
         ReadingFile(file, [&] { session.Stream(query, [](auto) {}); });
       }
     }
@@ -72,6 +73,7 @@ class KeyScans {
 
  private:
   struct Scan {
+    duckdb::LogicalType stored_as;
     std::vector<SourceFile> files;
     std::vector<duckdb::Value> numbers;
     std::vector<duckdb::Value> sequences;
@@ -80,7 +82,7 @@ class KeyScans {
 
   const pb::Snapshot& table_;
   const KeyIds& ids_;
-  std::map<std::pair<std::string, size_t>, Scan> scans_;
+  std::map<std::pair<std::string, std::string>, Scan> scans_;  // By the keys' SQL and the stored columns.
 };
 
 class Marker {
@@ -108,7 +110,7 @@ class Marker {
       session_.Stream(
           fmt::format("SELECT {}, {} FROM {}", stored.Key(RequiredLeaf(kDeletedPathId, "file_path", "VARCHAR")),
                       stored.Key(RequiredLeaf(kDeletedPositionId, "pos", "BIGINT")),
-                      ParquetScanSql({&source, 1}, 's', stored.columns())),
+                      StoredScanSql({&source, 1}, stored.type())),
           mark);
     });
   }

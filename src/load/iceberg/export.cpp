@@ -1,16 +1,20 @@
 #include "load/iceberg/export.h"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/common/types/uuid.hpp>
 
 #include <chrono>
 #include <cmath>
 #include <cstring>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/files.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "load/iceberg/schema.h"
+#include "load/sources/export_markers.h"
+#include "load/support/vector_leaves.h"
 #include "load/write/column_summary.h"
 #include "load/write/parquet_format.h"
 
@@ -132,6 +136,45 @@ std::optional<std::string> BoundOf(const duckdb::Value& value, const LogicalType
   }
 }
 
+// Iceberg joins the names along a path by dots, and each such name must be of one field.
+void CheckFullNames(const std::string& name, const LogicalType& stored, std::set<std::string>& seen) {
+  if (!seen.insert(name).second) {
+    throw Error(sqlstate::kNotSupported, "Iceberg would call two fields \"{}\"; give one of them a name without a dot",
+                name);
+  }
+  if (stored.id() == LogicalTypeId::STRUCT) {
+    for (const auto& [part, type] : duckdb::StructType::GetChildTypes(stored))
+      CheckFullNames(name + "." + part, type, seen);
+  } else if (stored.id() == LogicalTypeId::MAP) {
+    CheckFullNames(name + ".key", duckdb::MapType::KeyType(stored), seen);
+    CheckFullNames(name + ".value", duckdb::MapType::ValueType(stored), seen);
+  } else if (stored.id() == LogicalTypeId::LIST) {
+    CheckFullNames(name + ".element", duckdb::ListType::GetChildType(stored), seen);
+  }
+}
+
+// Throws for the time 24:00. Returns whether a date or timestamp is infinite, which Iceberg takes for a far year.
+bool CheckTimes(duckdb::Vector& values, duckdb::idx_t count, bool times_as_text) {
+  if (!duckdb::TypeVisitor::Contains(values.GetType(), [](const LogicalType& part) { return part.IsTemporal(); }))
+    return false;
+  // A list's own vector may also have the elements of rows that were filtered out.
+  duckdb::Vector own(values.GetType(), count);
+  duckdb::VectorOperations::Copy(values, own, count, 0, 0);
+  bool has_infinity = false;
+  ForEachLeaf(own, count, [&](duckdb::Vector& leaf, duckdb::idx_t size) {
+    const auto look = [&](auto value) { has_infinity |= !duckdb::Value::IsFinite(value); };
+    const LogicalType stored = StoredType(leaf.GetType(), Readers::kIceberg);
+    if (stored == LogicalType::DATE) ForEachValue<duckdb::date_t>(leaf, size, look);
+    if (stored == LogicalType::TIMESTAMP || stored == LogicalType::TIMESTAMP_TZ)
+      ForEachValue<duckdb::timestamp_t>(leaf, size, look);
+    if (stored != LogicalType::TIME || times_as_text) return;
+    ForEachValue<duckdb::dtime_t>(leaf, size, [](duckdb::dtime_t time) {
+      if (time.micros >= duckdb::Interval::MICROS_PER_DAY) throw Error(kTimeBeyondDay, "Iceberg lacks the time 24:00");
+    });
+  });
+  return has_infinity;
+}
+
 class TableMaker {
  public:
   TableMaker(const std::vector<catalog::pb::Column>& columns, std::filesystem::path dir, const Destination& destination)
@@ -139,10 +182,19 @@ class TableMaker {
     for (const catalog::pb::Column& column : columns) {
       stored_.emplace_back(column.name(), StoredType(embedded::ParseType(column.type()), Readers::kIceberg));
     }
+    for (std::set<std::string> seen; const auto& [name, type] : stored_) CheckFullNames(name, type, seen);
+  }
+
+  void Check(duckdb::DataChunk& rows, bool times_as_text) {
+    for (size_t i = 0; i < columns_.size() && rows.size() > 0; ++i) {
+      if (!CheckTimes(rows.data[i], rows.size(), times_as_text) || !with_infinity_.insert(i).second) continue;
+      destination_.notify(fmt::format("column \"{}\" has infinity, which other programs show as a far year or refuse",
+                                      columns_[i].name()));
+    }
   }
 
   void AddDataFile(const ExportedFile& file) {
-    const std::string name = fmt::format("data/part-{:06}.parquet", entries_.size());
+    const std::string name = fmt::format("{}part-{:06}.parquet", kIcebergData, entries_.size());
     Json described = {{"content", 0},
                       {"file_path", destination_.url + name},
                       {"file_format", "PARQUET"},
@@ -266,18 +318,31 @@ class TableMaker {
   const uint64_t snapshot_id_ = RandomId() / 2;
   duckdb::child_list_t<LogicalType> stored_;
   std::vector<Json> entries_;
+  std::set<size_t> with_infinity_;
 };
 
 }  // namespace
 
-uint64_t ExportTable(const RowSource& rows, const std::vector<catalog::pb::Column>& columns, ExportFiles files,
-                     const Destination& destination) {
+uint64_t ExportTable(const RowSource& rows, std::vector<catalog::pb::Column> columns, ExportFiles files,
+                     const Destination& destination, bool times_as_text) {
   return embedded::IntoDuckDb([&] {
+    for (catalog::pb::Column& column : columns) {
+      if (!times_as_text) break;
+      column.set_type(
+          duckdb::TypeVisitor::VisitReplace(embedded::ParseType(column.type()), [](const LogicalType& part) {
+            return part == LogicalType::TIME ? LogicalType::VARCHAR : part;
+          }).ToString());
+    }
     TableMaker table(columns, files.dir, destination);
     files.take = [&](const ExportedFile& file) {
       if (file.rows > 0) table.AddDataFile(file);
     };
-    const uint64_t count = ExportParquet(rows, columns, files, Readers::kIceberg);
+    const RowSource checked = [&] {
+      duckdb::DataChunk* chunk = rows();
+      if (chunk != nullptr) table.Check(*chunk, times_as_text);
+      return chunk;
+    };
+    const uint64_t count = ExportParquet(checked, columns, files, Readers::kIceberg);
     table.Finish(count);
     return count;
   });

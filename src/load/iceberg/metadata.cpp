@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -21,6 +22,31 @@ constexpr size_t kManifestsAtOnce = 8;
 constexpr std::string_view kGzipMagic = "\x1f\x8b";
 enum Status { kExisting, kAdded, kDeleted };
 
+// The fields that are read, by the format's IDs.
+const NamesById kListFields = {{500, "manifest_path"},        {502, "partition_spec_id"}, {504, "added_files_count"},
+                               {505, "existing_files_count"}, {515, "sequence_number"},   {517, "content"},
+                               {519, "key_metadata"}};
+const NamesById kManifestFields = {{0, "status"},
+                                   {2, "data_file"},
+                                   {3, "sequence_number"},
+                                   {100, "file_path"},
+                                   {101, "file_format"},
+                                   {102, "partition"},
+                                   {103, "record_count"},
+                                   {104, "file_size_in_bytes"},
+                                   {125, "lower_bounds"},
+                                   {126, "key"},
+                                   {127, "value"},
+                                   {128, "upper_bounds"},
+                                   {129, "key"},
+                                   {130, "value"},
+                                   {131, "key_metadata"},
+                                   {134, "content"},
+                                   {135, "equality_ids"},
+                                   {143, "referenced_data_file"},
+                                   {144, "content_offset"},
+                                   {145, "content_size_in_bytes"}};
+
 // Makes any error of `parse` name the file.
 template <typename Parse>
 auto Parsing(const std::string& path, const Parse& parse) {
@@ -38,10 +64,13 @@ auto Parsing(const std::string& path, const Parse& parse) {
 }
 
 const Json& WithId(const Json& list, const char* name, int64_t id) {
+  const Json* found = nullptr;
   for (const Json& item : list) {
-    if (item.at(name).get<int64_t>() == id) return item;
+    if (item.at(name).get<int64_t>() != id || std::exchange(found, &item) == nullptr) continue;
+    throw Error(sqlstate::kBadFile, "the table has {} {} twice", name, id);
   }
-  throw Error(sqlstate::kBadFile, "the table has nothing with {} {}", name, id);
+  if (found == nullptr) throw Error(sqlstate::kBadFile, "the table has nothing with {} {}", name, id);
+  return *found;
 }
 
 void RefuseEncrypted(const Json& key) {
@@ -52,14 +81,21 @@ struct Manifest {
   std::string path;
   int64_t spec_id = 0;
   int64_t sequence = 0;
+  bool has_deletes = false;
   std::optional<uint64_t> live_entries;
   std::vector<pb::Entry> entries;
 };
 
+// The first format lacks some fields, which a writer may also leave null.
+int64_t NumberOrZero(const Json& record, const char* name) {
+  const Json& number = Member(record, name);
+  return number.is_null() ? 0 : number.get<int64_t>();
+}
+
 Manifest ManifestOf(const Json& record) {
   RefuseEncrypted(Member(record, "key_metadata"));
   Manifest manifest{record.at("manifest_path").get<std::string>(), record.at("partition_spec_id").get<int64_t>(),
-                    record.value("sequence_number", int64_t{0})};
+                    NumberOrZero(record, "sequence_number"), NumberOrZero(record, "content") != 0};
   const Json& added = Member(record, "added_files_count");
   const Json& existing = Member(record, "existing_files_count");
   if (!added.is_null() && !existing.is_null()) manifest.live_entries = added.get<uint64_t>() + existing.get<uint64_t>();
@@ -67,7 +103,7 @@ Manifest ManifestOf(const Json& record) {
 }
 
 pb::Entry::Content ContentOf(const Json& file) {
-  const int content = file.value("content", 0);
+  const int64_t content = NumberOrZero(file, "content");
   const std::string format = Lowercase(file.at("file_format").get<std::string>());
   if (content == pb::Entry::POSITION_DELETES && format == "puffin") return pb::Entry::DELETION_VECTOR;
   if (content < 0 || content > pb::Entry::EQUALITY_DELETES)
@@ -113,6 +149,9 @@ class Table {
   // Nothing for a table that has never had a commit.
   std::optional<std::string> ManifestList() const {
     const Json& id = Member(json_, "current-snapshot-id");
+    if (const Json& main = Member(Member(json_, "refs"), "main"); !main.is_null() && main.at("snapshot-id") != id) {
+      throw Error(sqlstate::kBadFile, "its current-snapshot-id is not the snapshot of its branch main");
+    }
     if (id.is_null() || id == -1) return std::nullopt;
     const Json& snapshot = CurrentSnapshot();
     RefuseEncrypted(Member(snapshot, "key-id"));
@@ -130,19 +169,21 @@ class Table {
   }
 
   // As the newest schema that has it says.
-  pb::Field Leaf(int32_t id) const {
-    if (auto leaf = FindLeaf(schema(), id)) return *leaf;
+  pb::Field PathTo(int32_t id) const {
+    if (auto path = FindPath(schema(), id)) return *path;
     const Json& schemas = Member(json_, "schemas");
     for (auto earlier = schemas.rbegin(); earlier != schemas.rend(); ++earlier) {
-      if (auto leaf = FindLeaf(*earlier, id)) return *leaf;
+      if (auto path = FindPath(*earlier, id)) return *path;
     }
     throw Error(sqlstate::kBadFile, "no schema has a plain column with the ID {}", id);
   }
 
   void ReadManifest(std::string_view file, Manifest& manifest) {
     const Spec spec = SpecOf(manifest.spec_id);
-    ReadAvro(file, [&](const Json& record) {
-      if (record.at("status") != kDeleted) manifest.entries.push_back(EntryOf(record, manifest, spec));
+    ReadAvro(file, kManifestFields, [&](const Json& record) {
+      const auto status = record.at("status").get<int64_t>();
+      if (status < kExisting || status > kDeleted) throw Error(sqlstate::kBadFile, "a file has no known status");
+      if (status != kDeleted) manifest.entries.push_back(EntryOf(record, manifest, spec));
     });
     if (manifest.live_entries.value_or(manifest.entries.size()) == manifest.entries.size()) return;
     throw Error(sqlstate::kBadFile, "it does not have as many files as the manifest list says");
@@ -152,6 +193,7 @@ class Table {
   struct Spec {
     bool divides = false;
     std::vector<std::optional<pb::Field>> identities;  // For each field, the column whose values it has.
+    std::vector<std::string> names;                    // And its name in a manifest.
   };
 
   const Json& CurrentSnapshot() const {
@@ -170,8 +212,10 @@ class Table {
     for (const Json& field : specs.is_null() ? json_.at("partition-spec") : WithId(specs, "spec-id", id).at("fields")) {
       const Json& transform = field.at("transform");
       spec.divides |= transform != "void";
-      spec.identities.push_back(transform == "identity" ? FindLeaf(schema(), field.at("source-id").get<int32_t>())
-                                                        : std::nullopt);
+      const auto path =
+          transform == "identity" ? FindPath(schema(), field.at("source-id").get<int32_t>()) : std::nullopt;
+      spec.identities.push_back(path ? std::optional(LeafOf(*path)) : std::nullopt);
+      spec.names.push_back(NameOfOtherId(field.value("field-id", int64_t{-1})));
     }
     return spec;
   }
@@ -181,6 +225,9 @@ class Table {
     RefuseEncrypted(Member(file, "key_metadata"));
     pb::Entry entry;
     entry.set_content(ContentOf(file));
+    if ((entry.content() != pb::Entry::ROWS) != manifest.has_deletes) {
+      throw Error(sqlstate::kBadFile, "it mixes up data files and delete files");
+    }
     entry.set_path(file.at("file_path").get<std::string>());
     entry.set_bytes(file.at("file_size_in_bytes").get<uint64_t>());
     entry.set_rows(file.at("record_count").get<uint64_t>());
@@ -206,7 +253,11 @@ class Table {
   void ReadPartition(const Json& values, int64_t spec_id, const Spec& spec, pb::Entry& entry) {
     if (values.size() != spec.identities.size()) throw Error(sqlstate::kBadFile, "a partition does not fit its spec");
     std::string encoded;
-    for (size_t i = 0; const Json& value : values) {
+    // In the first format, a spec's fields need no IDs.
+    const bool has_ids =
+        std::ranges::all_of(spec.names, [&](const std::string& name) { return values.contains(name); });
+    for (size_t i = 0; const Json& in_order : values) {
+      const Json& value = has_ids ? values.at(spec.names[i]) : in_order;
       Json::to_cbor(value, encoded);
       const std::optional<pb::Field>& column = spec.identities[i++];
       if (column) (*entry.mutable_constants())[column->id()] = PartitionValueSql(*column, value);
@@ -232,7 +283,7 @@ pb::Snapshot ReadSnapshot(const std::string& metadata_path, const ReadObject& re
   const auto list = Parsing(metadata_path, [&] { return table.ManifestList(); });
   if (!list) return snapshot;
   parse_object(*list, [&](std::string_view file) {
-    ReadAvro(file, [&](const Json& record) { manifests.push_back(ManifestOf(record)); });
+    ReadAvro(file, kListFields, [&](const Json& record) { manifests.push_back(ManifestOf(record)); });
   });
   InParallel(manifests.size(), kManifestsAtOnce, [&](size_t i, size_t) {
     parse_object(manifests[i].path, [&](std::string_view file) { table.ReadManifest(file, manifests[i]); });
@@ -241,7 +292,7 @@ pb::Snapshot ReadSnapshot(const std::string& metadata_path, const ReadObject& re
     for (pb::Entry& entry : manifest.entries) {
       for (const int32_t id : entry.key_ids()) {
         if (snapshot.keys().contains(id)) continue;
-        (*snapshot.mutable_keys())[id] = Parsing(manifest.path, [&] { return table.Leaf(id); });
+        (*snapshot.mutable_keys())[id] = Parsing(manifest.path, [&] { return table.PathTo(id); });
       }
       pb::Entry& added = entry.content() == pb::Entry::ROWS ? *snapshot.add_data() : *snapshot.add_deletes();
       added = std::move(entry);

@@ -3,6 +3,7 @@
 #include <duckdb.hpp>
 
 #include <array>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/error.h"
@@ -70,16 +71,21 @@ std::string SingleValueSql(const pb::Field& leaf, const Json& value) {
 
 void ParseType(const Json& type, size_t depth, pb::Field& field);
 
-pb::Field ParseField(const Json& text, size_t depth) {
+// Without its type.
+pb::Field ParseHead(const Json& text) {
   pb::Field field;
   field.set_id(text.at("id").get<int32_t>());
   field.set_name(text.at("name").get<std::string>());
   if (field.name().contains('\0')) throw Error(sqlstate::kNotSupported, "a column's name has a zero byte");
+  if (!text.value("required", false)) field.set_absent("NULL");
+  return field;
+}
+
+pb::Field ParseField(const Json& text, size_t depth) {
+  pb::Field field = ParseHead(text);
   ParseType(text.at("type"), depth, field);
   if (const Json& initial = Member(text, "initial-default"); !initial.is_null()) {
     field.set_absent(SingleValueSql(field, initial));
-  } else if (!text.value("required", false)) {
-    field.set_absent("NULL");
   }
   return field;
 }
@@ -110,13 +116,25 @@ void ParseType(const Json& type, size_t depth, pb::Field& field) {
   }
 }
 
-std::optional<pb::Field> FindLeafBelow(const Json& type, int32_t id, size_t depth) {
+std::optional<pb::Field> FindPathBelow(const Json& type, int32_t id, size_t depth) {
   CheckDepth(depth);
   for (const Json& field : Member(type, "fields")) {
     if (field.at("id") == id && field.at("type").is_string()) return ParseField(field, depth);
-    if (auto found = FindLeafBelow(field.at("type"), id, depth + 1)) return found;
+    auto found = FindPathBelow(field.at("type"), id, depth + 1);
+    if (!found) continue;
+    pb::Field parent = ParseHead(field);
+    parent.set_kind(pb::Field::STRUCT);
+    *parent.add_children() = *std::move(found);
+    return parent;
   }
   return std::nullopt;
+}
+
+void CheckIds(const pb::Field& parent, std::set<int32_t>& seen) {
+  for (const pb::Field& field : parent.children()) {
+    if (!seen.insert(field.id()).second) throw Error(sqlstate::kBadFile, "its schema has the ID {} twice", field.id());
+    CheckIds(field, seen);
+  }
 }
 
 void AddMappedNames(const Json& fields, size_t depth, pb::MappedName& parent) {
@@ -159,10 +177,14 @@ pb::Field ParseSchema(const Json& schema) {
   pb::Field root;
   ParseType(schema, 0, root);
   if (root.kind() != pb::Field::STRUCT) throw Error(sqlstate::kBadFile, "its schema is not a struct");
+  std::set<int32_t> ids;
+  CheckIds(root, ids);
   return root;
 }
 
-std::optional<pb::Field> FindLeaf(const Json& schema, int32_t id) { return FindLeafBelow(schema, id, 0); }
+std::optional<pb::Field> FindPath(const Json& schema, int32_t leaf_id) { return FindPathBelow(schema, leaf_id, 0); }
+
+pb::Field LeafOf(const pb::Field& path) { return path.children().empty() ? path : LeafOf(path.children(0)); }
 
 pb::MappedName ParseNameMapping(const Json& mapping) {
   pb::MappedName root;

@@ -7,8 +7,10 @@
 namespace varve::load::iceberg {
 namespace {
 
-void Project(const StoredFile& stored, const pb::Field& schema, SourceLayout& layout) {
-  layout.stored_columns = stored.columns();
+void Project(const StoredFile& stored, const pb::Field& schema, SourceFile& source) {
+  SourceLayout& layout = source.layout;
+  const std::vector<std::string> stored_places = std::exchange(source.places, {});
+  layout.stored_as = stored.type();
   layout.names.clear();
   layout.types.clear();
   layout.forms.clear();
@@ -18,6 +20,8 @@ void Project(const StoredFile& stored, const pb::Field& schema, SourceLayout& la
     layout.types.push_back(std::move(column.type));
     layout.forms.push_back(std::move(column.form));
     layout.expressions.push_back(std::move(column.sql));
+    source.places.push_back(
+        stored.PositionOf(field).transform([&](size_t i) { return stored_places.at(i); }).value_or(""));
   }
 }
 
@@ -31,7 +35,7 @@ void Adapt(LoadSession& session, const Share& share, std::span<SourceFile> sourc
   for (const auto& [source, entry] : std::views::zip(sources, table.data())) {
     ReadingFile(source, [&] {
       files.push_back({entry, source, StoredFile(session.context(), source.path, entry, table)});
-      Project(files.back().stored, table.schema(), source.layout);
+      Project(files.back().stored, table.schema(), source);
     });
   }
   MarkDeadRows(session, share, files);

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "embedded/column_type.h"
+#include "load/iceberg/schema.h"
 #include "load/sources/parquet_footer.h"
 
 namespace varve::load::iceberg {
@@ -17,7 +18,9 @@ namespace {
 
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
-using ParquetColumn = duckdb::MultiFileColumnDefinition;
+using ParquetColumn = duckdb::ParquetColumnSchema;
+
+constexpr std::string_view kRewriteAdvice = "mend the table's schema.name-mapping.default, or rewrite the file";
 
 const pb::MappedName& Mapped(const pb::MappedName& parent, const std::string& name) {
   for (const pb::MappedName& child : parent.children()) {
@@ -28,17 +31,26 @@ const pb::MappedName& Mapped(const pb::MappedName& parent, const std::string& na
 
 class FieldReader {
  public:
-  FieldReader(std::span<const LeafForm> leaves, bool has_mapping) : leaves_(leaves), has_mapping_(has_mapping) {}
+  FieldReader(const duckdb_parquet::FileMetaData& footer, std::span<const LeafForm> leaves, bool has_mapping)
+      : footer_(footer), leaves_(leaves), has_mapping_(has_mapping) {}
 
   StoredField Named(const ParquetColumn& column, const pb::MappedName& parent) {
-    const pb::MappedName& mapped = Mapped(parent, column.name);
+    const duckdb_parquet::SchemaElement& element = footer_.schema.at(ElementOf(column));
+    const pb::MappedName& mapped = Mapped(parent, element.name);
     StoredField field = Any(column, mapped);
-    if (!column.identifier.IsNull()) {
-      field.id = column.GetIdentifierFieldId();
+    if (element.__isset.field_id) {
+      field.id = element.field_id;
     } else if (!has_mapping_) {
       throw Error(sqlstate::kNotSupported, "its column \"{}\" has no field ID, and the table has no name mapping",
-                  column.name);
+                  element.name);
     } else if (mapped.has_id()) {
+      // After a rename, some writers leave a name with both the field that had it and the one that has it.
+      const auto has_name = [&](const pb::MappedName& one) { return std::ranges::contains(one.names(), element.name); };
+      if (std::ranges::count_if(parent.children(), has_name) > 1) {
+        throw Error(sqlstate::kBadFile,
+                    "its column \"{}\" has no field ID, and the table's name mapping gives several; {}", element.name,
+                    kRewriteAdvice);
+      }
       field.id = mapped.id();
       field.is_mapped = true;
     }
@@ -63,6 +75,7 @@ class FieldReader {
     return field;
   }
 
+  const duckdb_parquet::FileMetaData& footer_;
   std::span<const LeafForm> leaves_;
   const bool has_mapping_;
 };
@@ -134,9 +147,10 @@ StoredFile::StoredFile(duckdb::ClientContext& context, const std::filesystem::pa
     throw Error(sqlstate::kBadFile, "it has {} rows, but its manifest says {}", reader.NumRows(), entry.rows());
   }
   const std::vector<ValueForm> forms = FormsOfColumns(reader, "UTC");
-  for (size_t i = 0; i < reader.columns.size(); ++i) {
-    FieldReader fields(forms.at(i).leaves, table.has_name_mapping());
-    root_.children.push_back(fields.Named(reader.columns[i], table.name_mapping()));
+  root_.type = reader.root_schema->type;
+  for (size_t i = 0; i < forms.size(); ++i) {
+    FieldReader fields(*reader.GetFileMetadata(), forms[i].leaves, table.has_name_mapping());
+    root_.children.push_back(fields.Named(reader.root_schema->children.at(i), table.name_mapping()));
   }
 }
 
@@ -146,6 +160,8 @@ StoredFile::Place StoredFile::Child(const Place& parent, int32_t id, bool at_any
     return Place{&child, parent.sql.empty() ? fmt::format("s{}", i)
                                             : fmt::format("struct_extract_at({}, {})", parent.sql, i + 1)};
   };
+  if (std::ranges::count(parent.field->children, id, &StoredField::id) > 1)
+    throw Error(sqlstate::kBadFile, "several of its columns have the field ID {}; {}", id, kRewriteAdvice);
   for (const StoredField& child : parent.field->children) {
     if (child.id == id) return place_of(child);
     if (!at_any_depth || KindOf(child.type) != pb::Field::STRUCT) continue;
@@ -156,14 +172,26 @@ StoredFile::Place StoredFile::Child(const Place& parent, int32_t id, bool at_any
 
 bool StoredFile::Has(int32_t leaf_id) const { return Child({&root_}, leaf_id, true).field != nullptr; }
 
+std::optional<size_t> StoredFile::PositionOf(const pb::Field& field) const {
+  const StoredField* column = Child({&root_}, field.id(), false).field;
+  return column == nullptr ? std::nullopt : std::optional<size_t>(column - root_.children.data());
+}
+
 Projection StoredFile::Column(const pb::Field& field) const {
   Projection column = Project(field, Child({&root_}, field.id(), false));
   if (std::ranges::count(column.form.leaves, LeafForm()) == std::ssize(column.form.leaves)) column.form.leaves.clear();
   return column;
 }
 
-std::string StoredFile::Key(const pb::Field& leaf) const {
-  const Projection key = Project(leaf, Child({&root_}, leaf.id(), true));
+// A key is what the file's column gives, so it is NULL wherever one of its structs is. A delete file may have it bare.
+std::string StoredFile::Key(const pb::Field& path) const {
+  const pb::Field leaf = LeafOf(path);
+  const Place own = Child({&root_}, leaf.id(), true);
+  const bool is_stored = own.field != nullptr && !own.field->is_mapped;
+  Projection key = is_stored ? Project(leaf, own) : Project(path, Child({&root_}, path.id(), false));
+  while (key.type.id() == LogicalTypeId::STRUCT) {
+    key = {fmt::format("struct_extract_at({}, 1)", key.sql), duckdb::StructType::GetChildType(key.type, 0)};
+  }
   if (key.type == embedded::ParseType(leaf.type())) return key.sql;
   throw Error(sqlstate::kNotSupported, "deletes cannot compare its column \"{}\", which is not stored as {}",
               leaf.name(), leaf.type());

@@ -35,12 +35,15 @@ class StoredFile {
   StoredFile(duckdb::ClientContext& context, const std::filesystem::path& path, const pb::Entry& entry,
              const pb::Snapshot& table);
 
-  size_t columns() const { return root_.children.size(); }
+  // A struct of its columns, with their own names and types.
+  const duckdb::LogicalType& type() const { return root_.type; }
   bool Has(int32_t leaf_id) const;
+  // Among the file's columns, of one of the table's.
+  std::optional<size_t> PositionOf(const pb::Field& field) const;
   // One of the table's columns.
   Projection Column(const pb::Field& field) const;
-  // SQL for a leaf within any structs, in exactly its type.
-  std::string Key(const pb::Field& leaf) const;
+  // SQL for the leaf of a path as FindPath gives it, in exactly its type.
+  std::string Key(const pb::Field& path) const;
 
  private:
   struct Place {

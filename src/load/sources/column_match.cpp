@@ -13,9 +13,12 @@
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/json_text.h"
+#include "embedded/numeric_type.h"
 #include "load/csv/csv_header.h"
+#include "load/sources/doubtful_points.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/exact_cast.h"
+#include "load/values/exported_places.h"
 #include "load/values/parquet_values.h"
 #include "pgtypes/nested_text.h"
 
@@ -33,7 +36,8 @@ struct Input {
   std::string sql = "NULL";
   LogicalType type = LogicalType::SQLNULL;
   ValueForm form;
-  std::string is_missing;  // If not empty, the rows for which this holds get the default.
+  std::string is_missing;                   // If not empty, the rows for which this holds get the default.
+  std::vector<std::string> runs_of_places;  // For each file, if they are exports of ours.
 
   bool is_given() const { return sql != Input().sql; }
   std::string OrIfMissing(const std::string& value, const std::string& by_default) const {
@@ -68,12 +72,14 @@ Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& ty
   return input;
 }
 
-// A text with as many places as the file gives the number whose cast is `value`.
+// A text with as many places as the file gives the number whose cast is `value`. The scale of a bare numeric's own type
+// is no count of places.
 std::string WrittenSql(const Input& input, const std::string& value) {
   if (input.type.id() == duckdb::LogicalTypeId::VARCHAR) {
     return input.form.decimal_comma ? fmt::format("translate({}, ',.', '.')", input.sql) : input.sql;
   }
-  const bool has_scale = input.type.id() == duckdb::LogicalTypeId::DECIMAL;
+  const bool has_scale = input.type.id() == duckdb::LogicalTypeId::DECIMAL && !embedded::IsNumericType(input.type) &&
+                         input.runs_of_places.empty();
   return has_scale ? fmt::format("{}::VARCHAR", input.sql) : fmt::format("rtrim({}::VARCHAR, '0')", value);
 }
 
@@ -104,6 +110,8 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
       throw Error(sqlstate::kDuplicateColumn, "column \"{}\" is given more than once", layout.names[i]);
     } else {
       match.inputs[found->second] = FieldInput(layout, i, embedded::ParseType(columns[found->second].type()));
+      if (!layout.is_parquet() || files.front().places[i].empty()) continue;
+      for (const SourceFile& file : files) match.inputs[found->second].runs_of_places.push_back(file.places[i]);
     }
   }
   // A folder above the table's own may look like a partition too, so one that the table lacks is no error.
@@ -184,11 +192,12 @@ std::optional<Error> FindProblem(duckdb::ClientContext& context, duckdb::Vector&
                  Shown(TextOf(context, first, input.form)), *problem);
   }
   const auto length = embedded::TextLength::Of(column);
-  if (!length.is_limited() || type != LogicalType::VARCHAR) return std::nullopt;
+  if (!length.is_limited()) return std::nullopt;
   try {
-    cast.Flatten(count);
-    ForEachValue<duckdb::string_t>(cast, count,
-                                   [&](const duckdb::string_t& text) { length.Fit({text.GetData(), text.GetSize()}); });
+    ForEachLeaf(cast, count, [&](duckdb::Vector& texts, duckdb::idx_t size) {
+      ForEachValue<duckdb::string_t>(
+          texts, size, [&](const duckdb::string_t& text) { length.Fit({text.GetData(), text.GetSize()}); });
+    });
   } catch (const Error& error) {
     return Error(error.code(), "column \"{}\": {}", column.name(), error.what());
   }
@@ -262,8 +271,9 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
   }
   for (size_t i = 0; i < inputs.size(); ++i) {
     if (!columns[i].keeps_places()) continue;
-    list.push_back(
-        PlacesSql(inputs[i].OrIfMissing(WrittenSql(inputs[i], list[i]), Literal(columns[i].default_value()))));
+    const std::string written =
+        inputs[i].OrIfMissing(WrittenSql(inputs[i], list[i]), Literal(columns[i].default_value()));
+    list.push_back(ExportedPlacesSql(PlacesSql(written), inputs[i].runs_of_places));
   }
   return list;
 }
@@ -324,6 +334,7 @@ void SetAsideBadRows(LoadSession& session, SourceFile& file, const std::vector<C
       if (!rejects.Allows(rows.size(), bytes)) SetAside(file, rows, rejects);
     });
     if (!rows.empty()) SetAside(file, std::move(rows), rejects);
+    RefuseDoubtfulPoints(session, file);
   });
 }
 

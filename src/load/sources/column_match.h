@@ -23,7 +23,7 @@ void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<cat
 // Whether every value that the files have for the column can be loaded into it.
 bool AllValuesFit(LoadSession& session, const std::vector<SourceFile>& files, const catalog::pb::Column& column);
 
-// Reads the file, and makes later scans pass over the rows that cannot be loaded.
+// Reads the file, and makes later scans pass over the rows that cannot be loaded. Then checks the others' points.
 void SetAsideBadRows(LoadSession& session, SourceFile& file, const std::vector<catalog::pb::Column>& columns,
                      Rejects& rejects);
 

@@ -18,9 +18,9 @@ struct ScannedFile {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvDialect, delimiter, quote, escape, null, is_postgres, is_spaced, is_single_line,
-                                   refuses_two_readings)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvShape, dialect, columns, empty_rows, has_spare_delimiter, ends_in_bare_cr,
-                                   max_record_bytes, set_aside)
+                                   refuses_two_readings, is_from_client, endings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvShape, dialect, columns, empty_rows, has_spare_delimiter, max_record_bytes,
+                                   set_aside)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TextPosition, offset, line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScannedFile, path, start)
 

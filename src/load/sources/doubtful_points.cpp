@@ -43,9 +43,11 @@ struct FieldMarks {
 
 }  // namespace
 
-void RefuseDoubtfulPoints(LoadSession& session, const SourceFile& file, std::span<const NumberField> fields) {
+void RefuseDoubtfulPoints(LoadSession& session, const SourceFile& file) {
+  const std::vector<NumberField>& fields = file.number_fields;
   if (fields.empty() || !MayHaveGroupedNumber(file.path, session.cancel())) return;
   std::vector<std::string> list;
+  list.reserve(fields.size());
   for (const NumberField& field : fields) list.push_back(fmt::format("c{}", field.position));
   std::vector<FieldMarks> marks(fields.size());
   uint64_t rows_before = 0;

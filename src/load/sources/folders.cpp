@@ -39,13 +39,24 @@ std::string Unescaped(std::string_view text) {
 }
 
 // Hive takes an escape for a whole character, so those beyond ASCII stay as they are.
-std::string Escaped(std::string_view text, bool escapes_first) {
+std::string Escaped(std::string_view text, std::string_view also_safe, bool escapes_first) {
   std::string escaped;
   for (const char c : text) {
-    const bool is_safe = !absl::ascii_isascii(c) || absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
+    const bool is_safe = !absl::ascii_isascii(c) || absl::ascii_isalnum(c) || also_safe.contains(c);
     escaped += is_safe && !(escapes_first && escaped.empty()) ? std::string(1, c) : fmt::format("%{:02X}", c);
   }
   return escaped;
+}
+
+// Readers would pass over a hidden folder. DuckDB does not unescape a column's name, so its spaces stay.
+std::string FolderKey(const std::string& column) {
+  return Escaped(column, "-_. ", column.starts_with('.') || column.starts_with('_'));
+}
+
+// Readers take some texts for NULL in any case, and Spark passes over a name that ends as a copy under way does.
+std::string FolderValue(const std::string& value) {
+  return Escaped(value, value.ends_with("_COPYING_") ? "-." : "-_.",
+                 std::ranges::contains(kNullNames, Lowercase(value), Lowercase));
 }
 
 }  // namespace
@@ -53,10 +64,7 @@ std::string Escaped(std::string_view text, bool escapes_first) {
 std::string PartitionFolders(const std::vector<PartitionValue>& values) {
   std::string path;
   for (const auto& [column, value] : values) {
-    // Readers would pass over a hidden folder, and take such a text for NULL.
-    path +=
-        fmt::format("{}={}/", Escaped(column, column.starts_with('.') || column.starts_with('_')),
-                    value ? Escaped(*value, std::ranges::contains(kNullNames, *value)) : std::string(kNullNames[0]));
+    path += fmt::format("{}={}/", FolderKey(column), value ? FolderValue(*value) : std::string(kNullNames[0]));
   }
   return path;
 }
@@ -99,7 +107,7 @@ bool IsBookkeeping(std::string_view path) {
 
 bool IsLeftByJob(std::string_view path) {
   static const std::regex kKnown(
-      R"((^|/)_(temporary/|(SUCCESS|STARTED|(common_)?metadata|(started|committed)_\w+)$)|(\.crc|_\$folder\$)$)");
+      R"((^|/)_(temporary/|(SUCCESS|STARTED|(common_)?metadata|manifest\.json|(started|committed)_\w+)$)|(\.crc|_\$folder\$)$)");
   return std::regex_search(path.begin(), path.end(), kKnown);
 }
 

@@ -163,6 +163,7 @@ LogicalType FittingType(LoadSession& session, const std::vector<SourceFile>& fil
 std::optional<LogicalType> TypeOfJson(const Finding& column) {
   const LogicalType of_texts = column.texts.Type();
   if (column.json.nested) return LogicalType::JSON();
+  if (column.json.empty_strings) return LogicalType::VARCHAR;  // In JSON that is a value, and no NULL.
   if (column.json.strings)
     return of_texts.IsNumeric() || of_texts == LogicalType::BOOLEAN ? LogicalType::VARCHAR : of_texts;
   if (!column.json.numbers || column.json.truths) return std::nullopt;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "load/sources/arrow_schema.h"
+#include "load/values/exported_places.h"
 
 namespace varve::load {
 namespace {
@@ -106,6 +107,24 @@ std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const
     if (std::ranges::any_of(form.leaves, &LeafForm::is_julian)) form.writer_zone = writer.zone;
   }
   return forms;
+}
+
+std::vector<std::string> PlacesOfColumns(const duckdb::ParquetReader& reader) {
+  const duckdb_parquet::FileMetaData& footer = *reader.GetFileMetadata();
+  std::vector<std::string> places(reader.columns.size());
+  // pyarrow keeps a footer's keys when it writes the rows anew, perhaps in another order.
+  if (!footer.created_by.starts_with("DuckDB")) return places;
+  std::map<std::string_view, std::string_view> keys;
+  for (const auto& entry : footer.key_value_metadata) keys[entry.key] = entry.value;
+  for (size_t i = 0; i < places.size() && !keys.empty(); ++i) {
+    const auto runs = keys.find(PlacesKey(i));
+    if (runs != keys.end() && AreRunsOf(runs->second, reader.NumRows())) places[i] = runs->second;
+  }
+  return places;
+}
+
+size_t ElementOf(const duckdb::ParquetColumnSchema& column) {
+  return column.parent_schema_index.IsValid() ? column.parent_schema_index.GetIndex() : column.schema_index;
 }
 
 }  // namespace varve::load

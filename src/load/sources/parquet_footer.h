@@ -13,4 +13,10 @@ namespace varve::load {
 // if it names no zone, as Spark does.
 std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const std::string& session_zone);
 
+// For each column, the runs that an export of ours has noted, or nothing.
+std::vector<std::string> PlacesOfColumns(const duckdb::ParquetReader& reader);
+
+// DuckDB renames a column that differs from another only in case, so names must come from the footer's own element.
+size_t ElementOf(const duckdb::ParquetColumnSchema& column);
+
 }  // namespace varve::load

@@ -115,15 +115,22 @@ class SourceOpener {
     source.layout.types.assign(source.layout.names.size(), duckdb::LogicalType::VARCHAR);
   }
 
-  // A column that the file has itself keeps the file's values.
-  void ReadFolders(SourceFile& source) const {
-    for (const auto& [folder, value] : PartitionValues(source.name)) {
-      const std::string column = ColumnFor(folder);
-      if (std::ranges::contains(source.layout.names, Lowercase(column), Lowercase)) continue;
+  std::vector<PartitionValue> FolderValues(const SourceFile& source) const {
+    std::vector<PartitionValue> values = PartitionValues(source.name);
+    for (auto& [column, value] : values) {
+      column = ColumnFor(column);
       if (const std::string text = column + value.value_or("");
           text.contains('\0') || !duckdb::Value::StringIsValid(text)) {
         throw Error(sqlstate::kBadFile, "the name of a folder is not UTF-8 text");
       }
+    }
+    return values;
+  }
+
+  // A column that the file has itself keeps the file's values.
+  void ReadFolders(SourceFile& source) const {
+    for (const auto& [column, value] : FolderValues(source)) {
+      if (std::ranges::contains(source.layout.names, Lowercase(column), Lowercase)) continue;
       source.layout.folder_names.push_back(column);
       source.folder_values.push_back(value ? duckdb::Value(*value) : duckdb::Value(duckdb::LogicalType::VARCHAR));
     }
@@ -155,7 +162,11 @@ class SourceOpener {
     if (!options_.columns.empty()) {
       throw Error(sqlstate::kNotSupported, "JSON's keys match columns by name, so COPY takes no list of them");
     }
-    JsonTarget target{.ignores_extra_keys = format().ignore_extra_columns, .on_bad_line = SinkFor(source)};
+    JsonTarget target{.filename_column = format().filename_column,
+                      .ignores_extra_keys = format().ignore_extra_columns,
+                      .on_bad_line = SinkFor(source)};
+    for (auto& [column, value] : FolderValues(source))
+      target.folder_values.emplace(Lowercase(column), std::move(value));
     if (!by_name_.empty()) {
       target.column_for = [this](const std::string& key) {
         const auto found = by_name_.find(Lowercase(ColumnFor(key)));
@@ -180,7 +191,7 @@ class SourceOpener {
   }
 
   // As PostgreSQL's COPY does, one that states its format takes a point before a fraction for what it is.
-  void CheckPoints(const SourceFile& source) const {
+  std::vector<NumberField> NumberFieldsOf(const SourceFile& source) const {
     std::vector<NumberField> fields;
     for (size_t i = 0; i < source.layout.names.size(); ++i) {
       const auto column = by_name_.find(Lowercase(ColumnFor(source.layout.names[i])));
@@ -190,7 +201,7 @@ class SourceOpener {
                             (type.id() == duckdb::LogicalTypeId::DECIMAL && duckdb::DecimalType::GetScale(type) == 0);
       if (is_whole || (type.IsNumeric() && format().kind != Kind::kCsv)) fields.push_back({i, is_whole});
     }
-    RefuseDoubtfulPoints(session_, source, fields);
+    return fields;
   }
 
   const pgtypes::CopyFormat& format() const { return options_.format; }
@@ -210,8 +221,9 @@ class SourceOpener {
     const duckdb::ParquetReader reader(session_.context(), duckdb::OpenFileInfo(source.path), duckdb::ParquetOptions());
     source.values = reader.NumRows() * reader.columns.size();
     source.layout.forms = FormsOfColumns(reader, options_.time_zone);
-    for (const auto& column : reader.columns) {
-      source.layout.names.push_back(column.name);
+    source.places = PlacesOfColumns(reader);
+    for (const auto& [column, stored] : std::views::zip(reader.columns, reader.root_schema->children)) {
+      source.layout.names.push_back(reader.GetFileMetadata()->schema.at(ElementOf(stored)).name);
       source.layout.types.push_back(column.type);
     }
   }
@@ -219,15 +231,19 @@ class SourceOpener {
   void OpenCsv(SourceFile& source, bool is_named_tsv) {
     const HeaderHints hints{[&](const std::string& name) { return IsColumn(ColumnFor(name)); }, options_.columns.size(),
                             is_named_tsv};
-    const CsvHeader header = format().header ? ReadCsvHeader(source.path, format(), hints)
-                                             : CsvHeader{.dialect = DialectOf(format()), .first_row = FirstRow(source)};
+    const CsvHeader header =
+        format().header ? ReadCsvHeader(source.path, format(), hints)
+                        : CsvHeader{.dialect = DialectOf(format(), source.path), .first_row = FirstRow(source)};
     source.first_row = header.first_row;
+    source.title_lines = header.title_lines;
     source.layout.names = NamesOfFields(header.names);
     source.layout.csv = {header.dialect, source.layout.names.size(), format().empty_rows};
-    LookAtFirstRow(source.path, source.first_row, header.has_spare_delimiter, source.layout.csv);
+    source.layout.csv.has_spare_delimiter =
+        header.has_spare_delimiter && RowsHaveSpareDelimiter(source.path, source.first_row, source.layout.csv);
     if (options_.rejects)
       SetAsideBadRecords(source.path, source.first_row, source.layout.csv, SinkFor(source), session_.cancel());
-    if (!format().decimal_comma) CheckPoints(source);
+    if (!format().decimal_comma) source.number_fields = NumberFieldsOf(source);
+    if (!options_.rejects) RefuseDoubtfulPoints(session_, source);
   }
 
   // For PostgreSQL, U+FEFF is a character like any other. It is a byte order mark where it can be no value's start.
@@ -322,16 +338,24 @@ std::string SourceLayout::DateFormatFor(const duckdb::LogicalType& type) const {
 std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& files) {
   std::vector<std::vector<SourceFile>> groups;
   for (const SourceFile& file : files) {
-    auto same = std::ranges::find_if(groups, [&](const auto& group) { return group.front().layout == file.layout; });
+    auto same = std::ranges::find_if(groups, [&](const auto& group) {
+      const auto lacks = &std::string::empty;
+      return group.front().layout == file.layout &&
+             std::ranges::equal(group.front().places, file.places, {}, lacks, lacks);
+    });
     (same == groups.end() ? groups.emplace_back() : *same).push_back(file);
   }
   return groups;
 }
 
-std::string ParquetScanSql(std::span<const SourceFile> files, char letter, size_t columns) {
+static std::string ParquetScanSql(std::span<const SourceFile> files, char letter, size_t columns) {
   const auto paths = files | std::views::transform([](const SourceFile& file) { return Literal(file.path); });
   return fmt::format("read_parquet([{}], hive_partitioning = false) AS source({}{})", fmt::join(paths, ", "), letter,
                      fmt::join(std::views::iota(size_t{0}, columns), fmt::format(", {}", letter)));
+}
+
+std::string StoredScanSql(std::span<const SourceFile> files, const duckdb::LogicalType& stored_as) {
+  return ParquetScanSql(files, 's', duckdb::StructType::GetChildCount(stored_as));
 }
 
 std::string ScanSql(std::span<const SourceFile> files) {
@@ -340,13 +364,14 @@ std::string ScanSql(std::span<const SourceFile> files) {
   if (layout.expressions.empty()) {
     std::string scan = ParquetScanSql(files, 'c', layout.names.size());
     if (layout.set_aside.empty()) return scan;
-    return fmt::format("(SELECT *, file_index FROM {} WHERE NOT {})", scan,
+    return fmt::format("(SELECT *, file_index, file_row_number FROM {} WHERE NOT {})", scan,
                        IsAmongSql("file_row_number + 1", layout.set_aside));
   }
   std::string list;
   for (const auto& [i, sql] : std::views::enumerate(layout.expressions)) list += fmt::format("{} AS c{}, ", sql, i);
   const auto dead = files | std::views::transform(&SourceFile::dead_rows) | std::ranges::to<std::vector>();
-  return fmt::format("(SELECT {}file_index FROM {} WHERE {})", list, ParquetScanSql(files, 's', layout.stored_columns),
+  return fmt::format("(SELECT {}file_index, file_row_number FROM {} WHERE {})", list,
+                     StoredScanSql(files, layout.stored_as),
                      std::ranges::all_of(dead, &std::filesystem::path::empty) ? "true" : IsLiveSql(dead));
 }
 
@@ -371,7 +396,8 @@ void SetAside(SourceFile& file, std::vector<Reject> rows, Rejects& rejects) {
   }
   const File csv(file.path, O_RDONLY);
   std::optional<RecordReader> lines;
-  if (file.layout.kind == Kind::kJson) lines.emplace(file.json_path, StartOfText(file.json_path), kJsonLines);
+  if (file.layout.kind == Kind::kJson)
+    lines.emplace(file.json_path, StartOfText(file.json_path), DialectOfJson(file.json_path));
   std::vector<uint64_t> offsets = file.layout.csv.set_aside;
   auto row = rows.begin();
   VisitCsvRows(file.path, file.first_row, file.layout.csv, numbers, [&](const RecordReader& records) {

@@ -32,7 +32,8 @@ struct SourceLayout {
   std::vector<uint64_t> set_aside;  // The rows of Parquet that are passed over, from 1 and in order.
   // If any, SQL for each of `names` over the file's own columns s0, s1 and so on.
   std::vector<std::string> expressions;
-  size_t stored_columns = 0;
+  // Those columns as a struct. DuckDB matches each file of a scan to the first by name, so they must all be alike.
+  duckdb::LogicalType stored_as;
   std::string date_format;
   std::string timestamp_format;
   bool decimal_comma = false;
@@ -44,6 +45,12 @@ struct SourceLayout {
   bool operator==(const SourceLayout&) const = default;
 };
 
+// A field of a CSV file that goes into a numeric column.
+struct NumberField {
+  size_t position = 0;
+  bool is_whole = false;
+};
+
 // A user's file, ready to be read.
 struct SourceFile {
   std::string name;
@@ -52,6 +59,9 @@ struct SourceFile {
   TextPosition first_row;
   uint64_t dropped_lines = 0;  // Those at its start that the copy lacks.
   uint64_t values = 0;         // Of a Parquet file, whose size may be tiny beside them.
+  uint64_t title_lines = 0;
+  std::vector<NumberField> number_fields;  // Those in which a point may mark thousands.
+  std::vector<std::string> places;         // For each of a Parquet file's `names`, as in exported_places.h, or empty.
   std::vector<duckdb::Value> folder_values;
   std::filesystem::path json_path;  // Of JSON lines, before they became CSV.
   std::vector<JsonKinds> json_kinds;
@@ -68,9 +78,10 @@ std::vector<SourceFile> OpenSources(LoadSession& session, const std::vector<Inpu
 std::vector<std::vector<SourceFile>> ByLayout(const std::vector<SourceFile>& files);
 
 // For a FROM clause: the rows of files that share a layout, in order, as the columns c0, c1 and so on, and file_index.
+// Parquet has file_row_number too.
 std::string ScanSql(std::span<const SourceFile> files);
-// The same for all that Parquet files store, with `letter` in place of c.
-std::string ParquetScanSql(std::span<const SourceFile> files, char letter, size_t columns);
+// The same for all that Parquet files store, as s0, s1 and so on. Each must have just the columns of this struct.
+std::string StoredScanSql(std::span<const SourceFile> files, const duckdb::LogicalType& stored_as);
 
 // Where the user finds a row, which is counted from 1: "line 7" or "row 6".
 std::string PlaceOfRow(const SourceFile& file, uint64_t row);

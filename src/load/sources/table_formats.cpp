@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "base/error.h"
+#include "load/sources/folders.h"
 
 namespace varve::load {
 namespace {
@@ -16,6 +19,22 @@ constexpr std::string_view kIcebergFiles = "data/";
 std::optional<std::string_view> Above(std::string_view folder, std::string_view path) {
   const size_t at = fmt::format("/{}", path).rfind(fmt::format("/{}", folder));
   return at == std::string::npos ? std::nullopt : std::optional(path.substr(0, at));
+}
+
+// Every writer of these formats puts a UUID in its files' names. Other jobs do too, so the name counts only if it has a
+// form of that format's own, or if nothing but partitions lie between the file and the table's folder.
+bool LooksLikeFileOf(std::string_view log, std::string_view below) {
+  static const std::string kUuid = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+  static const std::regex kAnyName(kUuid);
+  static const std::regex kHudiName("^" + kUuid + R"(-\d+_\d+-\d+-\d+_\d+\.)");
+  static const std::regex kIcebergName(R"(^(\d{5}-\d+|\d{8}_\d{6}_\d+_\w+)-)" + kUuid);
+  const bool is_iceberg = log.starts_with(kIcebergLog);
+  if (!HasParquetEnding(below) || (is_iceberg && !below.starts_with(kIcebergFiles))) return false;
+  if (is_iceberg) below.remove_prefix(kIcebergFiles.size());
+  const std::string_view name = below.substr(below.rfind('/') + 1);
+  const auto is_like = [&](const std::regex& form) { return std::regex_search(name.begin(), name.end(), form); };
+  if (AbovePartitions(below.substr(0, below.size() - name.size())).empty()) return is_like(kAnyName);
+  return is_iceberg ? is_like(kIcebergName) : log == kHudiLog && is_like(kHudiName);
 }
 
 }  // namespace
@@ -43,6 +62,14 @@ void RefuseTableFormat(std::string_view path, const std::set<std::string>& table
                 "first, or COPY from an Iceberg table's metadata file",
                 path);
   }
+}
+
+void RefuseLikelyTable(std::string_view path, std::string_view folder, std::string_view log) {
+  if (!LooksLikeFileOf(log, path.substr(folder.size()))) return;
+  throw Error(sqlstate::kNotSupported,
+              "{} may be part of a Delta, Hudi or Iceberg table, whose folder also keeps deleted rows; to tell, the "
+              "cluster's keys must be able to list the folder /{}",
+              path, folder);
 }
 
 }  // namespace varve::load

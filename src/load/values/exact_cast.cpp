@@ -5,6 +5,7 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
@@ -122,6 +123,39 @@ bool HasRepeatedKey(Vector& values, duckdb::idx_t count) {
   return (type.id() == LogicalTypeId::MAP &&
           duckdb::MapVector::CheckMapValidity(values, count) == duckdb::MapInvalidReason::DUPLICATE_KEY) ||
          HasRepeatedKey(duckdb::ListVector::GetEntry(values), duckdb::ListVector::GetListSize(values));
+}
+
+// The cast takes every number but 0 for true.
+bool HasNumberBeyondBoolean(Vector& jsons, duckdb::idx_t count) {
+  bool has_one = false;
+  jsons.Flatten(count);
+  ForEachValue<duckdb::string_t>(jsons, count, [&](const duckdb::string_t& json) {
+    const std::string_view text = absl::StripAsciiWhitespace({json.GetData(), json.GetSize()});
+    has_one |= text.find_first_of("-0123456789") == 0 && text != "0" && text != "1";
+  });
+  return has_one;
+}
+
+// Null unless it is a list, an array or a map.
+const LogicalType* ElementTypeOf(const LogicalType& type) {
+  if (type.id() == LogicalTypeId::ARRAY) return &duckdb::ArrayType::GetChildType(type);
+  return type.InternalType() == duckdb::PhysicalType::LIST ? &duckdb::ListType::GetChildType(type) : nullptr;
+}
+
+// A cast would make texts of the inner lists, and those would even cast back.
+bool HasMoreDimensions(const LogicalType& from, const LogicalType& to) {
+  if (from.id() == LogicalTypeId::STRUCT && to.id() == LogicalTypeId::STRUCT) {
+    return std::ranges::any_of(duckdb::StructType::GetChildTypes(from), [&](const auto& given) {
+      return std::ranges::any_of(duckdb::StructType::GetChildTypes(to), [&](const auto& wanted) {
+        return duckdb::StringUtil::CIEquals(given.first, wanted.first) &&
+               HasMoreDimensions(given.second, wanted.second);
+      });
+    });
+  }
+  const LogicalType* given = ElementTypeOf(from);
+  const LogicalType* wanted = ElementTypeOf(to);
+  if (!given || !wanted) return false;
+  return (given->id() == LogicalTypeId::LIST && *wanted == LogicalType::VARCHAR) || HasMoreDimensions(*given, *wanted);
 }
 
 // Some writers do not mark their strings as such. A cast would turn their bytes into escapes.
@@ -257,6 +291,10 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   if (IsText(from.GetType()) && type.IsNested()) return CastNestedText(context, from, to, count);
   if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, form);
   if (!TryCast(context, from, to, count)) return NotValid(type, {});
+  if (HasMoreDimensions(from.GetType(), type) && duckdb::VectorOperations::HasNotNull(from, count))
+    return Unfit(type, "it has more dimensions");
+  if (from.GetType().IsJSONType() && type == LogicalType::BOOLEAN && HasNumberBeyondBoolean(from, count))
+    return NotValid(type, {});
   if (from.GetType().IsJSONType()) return Unfit(type, FindTextLoss(from, count, type));
   const bool same = from.GetType() == LogicalType::SQLNULL || CastsBack(context, from, to, count);
   return Unfit(type, same ? "" : "it would change");

@@ -1,6 +1,9 @@
 #include "load/write/parquet_export.h"
 
+#include <map>
+
 #include "embedded/instance.h"
+#include "load/values/exported_places.h"
 #include "load/write/row_group_line.h"
 
 namespace varve::load {
@@ -32,9 +35,20 @@ class Exporter {
         encoder_(*connection_.context, columns, files.dir, readers),
         groups_(encoder_, SharedTools::Get().threads,
                 {kEncoderThreads, std::min(files.encoding_bytes, kMostEncodingBytes)},
-                [this](EncodedRowGroup& group, bool) { Write(group); }) {}
+                [this](EncodedRowGroup& group, bool) { Write(group); }) {
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (columns[i].keeps_places()) places_.try_emplace(i);
+    }
+  }
 
-  void Append(duckdb::DataChunk& rows) { groups_.AppendCopy(rows); }
+  void Append(duckdb::DataChunk& rows) {
+    for (size_t next = columns_.size(); auto& [column, recorder] : places_)
+      recorder.Add(rows.data[column], rows.data.at(next++), rows.size());
+    duckdb::DataChunk listed;
+    for (size_t i = 0; i < columns_.size(); ++i) listed.data.emplace_back(rows.data[i]);
+    listed.SetCardinality(rows.size());
+    groups_.AppendCopy(listed);
+  }
 
   void Finish() {
     groups_.Finish();
@@ -58,6 +72,7 @@ class Exporter {
   }
 
   void EndFile() {
+    for (auto& [column, recorder] : places_) writer_->AddKeyValue(PlacesKey(column), recorder.Take(file_.rows));
     std::exchange(writer_, nullptr)->Finalize();
     files_.take(file_);
   }
@@ -70,6 +85,7 @@ class Exporter {
   size_t files_begun_ = 0;
   ExportedFile file_;
   std::vector<ColumnSummary> summaries_;
+  std::map<size_t, PlacesRecorder> places_;  // By column.
   std::unique_ptr<duckdb::ParquetWriter> writer_;
   RowGroupLine groups_;
 };

@@ -30,8 +30,8 @@ struct ExportFiles {
 };
 
 // Writes rows as Parquet for other programs, and returns their number. Throws nothing but varve::Error: 22003 if a
-// value does not fit its column.
+// value does not fit its column. After those columns, the rows have the places of each that `keeps_places`.
 uint64_t ExportParquet(const RowSource& rows, const std::vector<catalog::pb::Column>& columns, const ExportFiles& files,
-                       Readers readers = Readers::kVarve);
+                       Readers readers = Readers::kOthers);
 
 }  // namespace varve::load

@@ -104,7 +104,7 @@ std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& c
   if (dictionaries == Dictionaries::kNever) max_dictionary_entries = 0;
   return std::make_unique<duckdb::ParquetWriter>(
       context, embedded::ScratchFileSystem(), path, std::move(types), std::move(names),
-      is_ours ? Codec::LZ4_RAW : Codec::SNAPPY, FieldIdsOf(columns, readers),
+      readers == Readers::kIceberg ? Codec::SNAPPY : Codec::LZ4_RAW, FieldIdsOf(columns, readers),
       duckdb::vector<std::pair<std::string, std::string>>(), /*encryption_config=*/nullptr, max_dictionary_entries,
       kMaxDictionaryBytes, /*enable_bloom_filters=*/false, /*bloom_filter_false_positive_ratio=*/0,
       /*compression_level=*/0, /*debug_use_openssl=*/false,

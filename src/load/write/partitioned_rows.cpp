@@ -3,6 +3,7 @@
 #include <duckdb.hpp>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -44,6 +45,9 @@ PartitionedRows::PartitionedRows(RowSource rows, const std::vector<Column>& colu
     kept_.push_back(i);
     kept_columns_.push_back(columns[i]);
   }
+  // The places follow the listed columns. No key has any, since such a number arrives as text.
+  const auto with_places = std::ranges::count_if(columns, &Column::keeps_places);
+  kept_.append_range(std::views::iota(columns.size(), columns.size() + with_places));
 }
 
 PartitionedRows::~PartitionedRows() = default;

@@ -2,7 +2,8 @@
 
 namespace varve::load {
 
-// Whom a Parquet file is for. Iceberg has fewer types, and some of its engines lack the newer encodings and LZ4_RAW.
-enum class Readers { kVarve, kIceberg };
+// Whom a Parquet file is for. Spark lacks some of the newer encodings. Iceberg also has fewer types, and some of its
+// engines lack LZ4_RAW.
+enum class Readers { kVarve, kOthers, kIceberg };
 
 }  // namespace varve::load

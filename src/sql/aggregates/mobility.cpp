@@ -15,6 +15,7 @@
 #include "sql/aggregates/round_trip.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/syntax.h"
+#include "sql/kernels/pipeline.h"
 
 namespace varve::sql {
 namespace {
@@ -141,12 +142,6 @@ bool SurvivesSerialization(ClientContext& context, const Expression& expression)
   }
 }
 
-// Values that are equal without being alike, such as 0.0 and -0.0: which of them stands for the others depends on
-// order.
-bool HasLookalikes(const LogicalType& type) {
-  return type.IsFloating() || type.id() == duckdb::LogicalTypeId::INTERVAL || type.IsNested();
-}
-
 bool IgnoresOrder(const ExpressionPtr& expression) {
   const auto* half = dynamic_cast<const AggregateHalf*>(expression.get());
   const auto& aggregate = (half ? half->plain : expression)->Cast<BoundAggregateExpression>();
@@ -159,6 +154,8 @@ bool IgnoresOrder(const ExpressionPtr& expression) {
 }  // namespace
 
 bool IsRepeatableStep(LogicalOperator& op) {
+  // Which of several lookalikes stands for the others depends on their order.
+  using kernels::HasLookalikes;
   switch (op.type) {
     case LogicalOperatorType::LOGICAL_GET:
       return AsTableScan(op) != nullptr;

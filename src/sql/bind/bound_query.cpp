@@ -8,6 +8,7 @@
 #include <duckdb/planner/operator/logical_insert.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
 #include <duckdb/planner/planner.hpp>
+#include <duckdb/planner/subquery/branch_subquery_hook.hpp>
 
 #include "base/error.h"
 #include "sql/bind/changed_rows.h"
@@ -20,6 +21,7 @@
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/row_places.h"
+#include "sql/dialect/results.h"
 #include "sql/dialect/syntax.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -132,12 +134,22 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   planner.binder->SetCanContainNulls(true);
   Stability& stability = StatementState::Find(connection)->stability;
   planner.binder->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
-  planner.CreatePlan(std::move(copy));
+  bool has_branch_subquery = false;
+  {
+    const duckdb::BranchSubqueryHook hook([&](uint64_t subquery) {
+      const auto& error_for = StatementState::Find(connection)->error_for_subquery;
+      std::string error = error_for ? error_for(subquery) : "";
+      has_branch_subquery |= error.empty();
+      return error;
+    });
+    planner.CreatePlan(std::move(copy));
+  }
   planner.binder->parameters = nullptr;  // They lived on CreatePlan's stack.
   if (!planner.plan || !planner.properties.bound_all_parameters) {
     throw Error(sqlstate::kIndeterminateType, "the type of a parameter is unclear; give it a cast");
   }
   BoundQuery query{planner.binder, std::move(planner.plan), std::move(planner.names), std::move(planner.types)};
+  query.has_branch_subquery = has_branch_subquery;
   FinishBinding(query, statement);
   const std::shared_ptr<ChangeScan>& scan = StatementState::Find(connection)->context.change;
   if (scan) WatchChangedTable(query, scan);
@@ -157,9 +169,13 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
   if (stability.shows_bounds && !RuledTables(query.binder->context).empty())
     throw Error(sqlstate::kNotAllowed, "permission denied: stats and bitstring_agg would show what row policies hide");
   RequireViewsColumns(query);
+  dialect::TreatRowsAsRecords(query.binder->context, *query.plan);
+  // Even an idle cast declares the scale of a new table's column.
+  if (!StatementState::Find(query.binder->context)->makes_table) dialect::DropIdleCasts(*query.plan);
+  // It must see set operations, of which following places may make joins.
+  FollowTextLengths(query, statement);
   dialect::FollowRowPlaces(*query.binder, query.plan);
   dialect::RefuseTextOfLostPlaces(*query.plan);
-  FollowTextLengths(query, statement);
 }
 
 void AppendPlacesOfNewTable(BoundQuery& query) {

@@ -21,6 +21,7 @@ struct BoundQuery {
   duckdb::vector<duckdb::LogicalType> types;                  // A bare NULL still has the type "NULL".
   std::function<void(BoundQuery& optimised)> before_pruning;  // May be empty.
   bool is_optimized = false;
+  bool has_branch_subquery = false;  // One that rows may pass by, and that was not left out.
   // What the plan rests on beside settings and its tables' definitions and rounded bounds. Any thread may ask them for
   // a later statement, whose BoundTables are in the same slots. They must hold no table or snapshot.
   std::vector<std::function<bool(Workspace&)>> premises;

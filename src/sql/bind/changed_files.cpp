@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/access/policies.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
@@ -56,6 +57,17 @@ class Readings {
   catalog::ColumnTrail trail_;
   Reading now_;
 };
+
+// Changes pass to another table's columns by name, and policies by origin. The last version's rule tests every row, so
+// both ways must lead to the same column.
+void RequireColumnsOfRule(const TableDefinition& last, const TableDefinition& earlier, const Reading& reading) {
+  for (const auto& [now, then] :
+       std::views::zip(last.options.row_rule().columns(), earlier.options.row_rule().columns())) {
+    const size_t place = std::ranges::find(last.columns, now.id(), &Column::id) - last.columns.begin();
+    if (place < last.columns.size() && reading.columns[place].id() != then.id())
+      catalog::RefuseUnderPolicies("list changes across a renaming in", earlier);
+  }
+}
 
 // Whether a file that both versions have gives both the same rows.
 bool AreAlike(const Reading& before, const Reading& after) {
@@ -127,7 +139,10 @@ std::vector<ChangedFiles> GroupChangedFiles(const TableDefinition& last,
   Groups groups(last);
   const auto read = [&](const std::shared_ptr<const catalog::Table>& table) {
     const bool has_rows = table && table->definition().kind == catalog::pb::TABLE;
-    return has_rows ? readings.StepBackTo(table->definition()) : Reading();
+    if (!has_rows) return Reading();
+    const Reading& reading = readings.StepBackTo(table->definition());
+    RequireColumnsOfRule(last, table->definition(), reading);
+    return reading;
   };
   for (const catalog::VersionChange& change : changes | std::views::reverse) {
     const Reading after = read(change.after);

@@ -15,6 +15,7 @@
 #include "sql/bind/sized_text.h"
 #include "sql/bind/table_entries.h"
 #include "sql/dialect/numbers/row_places.h"
+#include "sql/hidden_columns.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/row_rules/ruled_scans.h"
 
@@ -263,8 +264,11 @@ void HeedRule(LogicalOperator& input, Change& change, LogicalOperatorType statem
   VARVE_CHECK(found != nullptr);
   pb::TableScan& scan = AsTableScan(*found)->scan;
   if (!scan.has_row_rule()) return;
+  const auto reads_column = [](const duckdb::ColumnIndex& column) {
+    return !column.IsVirtualColumn() || column.GetPrimaryIndex() == HiddenIndex(catalog::kLoadedVersionColumn);
+  };
+  if (std::ranges::none_of(found->GetColumnIds(), reads_column)) scan.clear_ruled_commands();
   if (statement != LogicalOperatorType::LOGICAL_MERGE_INTO) {
-    if (std::ranges::all_of(found->GetColumnIds(), &duckdb::ColumnIndex::IsVirtualColumn)) scan.clear_ruled_commands();
     scan.add_ruled_commands(statement == LogicalOperatorType::LOGICAL_DELETE ? Policy::DELETE : Policy::UPDATE);
   }
   if (statement == LogicalOperatorType::LOGICAL_DELETE) return;

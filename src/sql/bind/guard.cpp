@@ -70,6 +70,9 @@ constexpr auto kDeniedScalarFunctions = std::to_array<std::string_view>({
     // They take bytes for an aggregate's memory.
     "combine",
     "finalize",
+    // They trust their arguments to be what DuckDB's own code made.
+    "json_deserialize_sql",
+    "remap_struct",
 });
 
 [[noreturn]] void Refuse(const std::string& name) {

@@ -39,14 +39,13 @@ Bound CurrentSchema(Input& input) {
   StatementState& state = *StatementState::Find(input.context);
   const std::vector<std::string> path = SearchPathOf(state.context.settings, state.context.client);
   const auto first = std::ranges::find_if(path, [&](const std::string& name) {
-    if (IsReservedSchema(name)) return name == kSystemSchema;
-    // Most users have no schema of their own for "$user" to name.
-    return name != Lowercase(state.context.client.user()) || name == catalog::kDefaultSchema ||
-           embedded::FromDuckDb([&] {
+    if (IsReservedSchema(name)) return name == kSystemSchema || name == catalog::kTemporarySchema;
+    return name == catalog::kDefaultSchema || embedded::FromDuckDb([&] {
              return state.context.snapshot->FindTable(catalog::NameOfSchema(name), state.default_version()) != nullptr;
            });
   });
-  return Constant(first == path.end() ? catalog::kDefaultSchema : *first);
+  if (first != path.end()) return Constant(*first);
+  return duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(duckdb::LogicalType::VARCHAR));
 }
 
 Bound Setting(Input& input) {

@@ -1,6 +1,7 @@
 #include "sql/bind/sized_text.h"
 
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/function/scalar/struct_utils.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
@@ -8,9 +9,16 @@
 #include <duckdb/planner/operator/list.hpp>
 
 #include <ranges>
+#include <set>
 
+#include "sql/bind/text_routes.h"
+#include "sql/bind/text_shape.h"
+#include "sql/bind/written_values.h"
 #include "sql/dialect/binding.h"
+#include "sql/dialect/lambdas.h"
+#include "sql/dialect/numbers/place_finder.h"
 #include "sql/dialect/text_lengths.h"
+#include "sql/dialect/typed_text.h"
 #include "sql/logical/statement_state.h"
 
 namespace varve::sql {
@@ -18,6 +26,8 @@ namespace {
 
 using dialect::BindCall;
 using dialect::BindConstant;
+using dialect::BindFit;
+using dialect::IsText;
 using duckdb::Expression;
 using duckdb::ExpressionClass;
 using duckdb::ExpressionType;
@@ -26,99 +36,58 @@ using duckdb::LogicalOperatorType;
 using duckdb::Value;
 using embedded::TextLength;
 using Lengths = std::vector<TextLength>;
-using Operands = std::vector<ExpressionPtr*>;
-
-constexpr TextLength kBpchar{TextLength::kAny, true};
-
-bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
-  return std::ranges::contains(names, name);
-}
-
-duckdb::BoundFunctionExpression* AsCall(Expression& expression, std::initializer_list<std::string_view> names) {
-  auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
-  return call && IsOneOf(call->function.name, names) ? call : nullptr;
-}
-
-// Whether it is an aggregate or window function that gives its first operand's value in one of the rows.
-bool PicksRow(const Expression& expression) {
-  const auto picks = [](const duckdb::AggregateFunction& function) {
-    return IsOneOf(function.name, {"min", "max", "first", "last", "any_value", "mode", "quantile_disc"});
-  };
-  if (const auto* call = dynamic_cast<const duckdb::BoundAggregateExpression*>(&expression))
-    return picks(call->function);
-  const auto* window = dynamic_cast<const duckdb::BoundWindowExpression*>(&expression);
-  return window && (!window->aggregate || picks(*window->aggregate));
-}
-
-// The operands of which it gives one's value, in the order in which PostgreSQL asks them for its type.
-Operands ChoicesOf(Expression& text) {
-  Operands choices;
-  if (text.GetExpressionClass() == ExpressionClass::BOUND_CONSTANT || !dialect::IsText(text.return_type))
-    return choices;
-  if (auto* cases = dynamic_cast<duckdb::BoundCaseExpression*>(&text)) {
-    choices.push_back(&cases->else_expr);
-    for (duckdb::BoundCaseCheck& check : cases->case_checks) choices.push_back(&check.then_expr);
-  } else if (text.GetExpressionType() == ExpressionType::OPERATOR_COALESCE || AsCall(text, {"least", "greatest"})) {
-    duckdb::ExpressionIterator::EnumerateChildren(text, [&](ExpressionPtr& operand) { choices.push_back(&operand); });
-  } else if (PicksRow(text)) {
-    auto* window = dynamic_cast<duckdb::BoundWindowExpression*>(&text);
-    choices.push_back(&(window ? window->children : text.Cast<duckdb::BoundAggregateExpression>().children).at(0));
-    if (window && window->default_expr) choices.push_back(&window->default_expr);
-  }
-  return choices;
-}
-
-// The second operand of nullif(). Null for anything else.
-Expression* ComparedByNullif(Expression& expression) {
-  auto* cases = dynamic_cast<duckdb::BoundCaseExpression*>(&expression);
-  if (!cases || cases->else_expr->GetAlias() != dialect::kTextOfNullif) return nullptr;
-  auto* test = dynamic_cast<duckdb::BoundComparisonExpression*>(cases->case_checks[0].when_expr.get());
-  return test ? test->right.get() : nullptr;
-}
-
-// Whether it has no type of its own. A cast that the binder added has the place of its operand.
-bool IsLiteral(const Expression& value) {
-  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value);
-  const bool is_implied = cast != nullptr && cast->GetQueryLocation() == cast->child->GetQueryLocation();
-  const ExpressionClass kind = (is_implied ? *cast->child : value).GetExpressionClass();
-  return kind == ExpressionClass::BOUND_CONSTANT || kind == ExpressionClass::BOUND_PARAMETER;
-}
-
-// DuckDB calls error() volatile too, and guards every scalar subquery with it.
-bool IsRandom(const Expression& value) {
-  bool is_random = false;
-  duckdb::ExpressionIterator::VisitExpression<duckdb::BoundFunctionExpression>(value, [&](const auto& call) {
-    is_random |= call.function.name != "error" && call.function.stability == duckdb::FunctionStability::VOLATILE;
-  });
-  return is_random;
-}
-
-// One operand of a choice, side of a set operation or row of VALUES.
-struct Alternative {
-  TextLength length;
-  bool is_literal = false;
-  bool has_value = true;
-};
-
-// The first that is no literal says whether all are char, varchar or text.
-TextLength CommonLength(const std::vector<Alternative>& alternatives) {
-  const auto first = std::ranges::find(alternatives, false, &Alternative::is_literal);
-  if (first == alternatives.end() || !first->length) return {};
-  const auto agrees = [&](const Alternative& other) { return !other.has_value || other.length == first->length; };
-  return std::ranges::all_of(alternatives, agrees) ? first->length
-                                                   : TextLength(TextLength::kAny, first->length.is_padded);
-}
-
-bool Compares(const Expression& expression) {
-  return expression.GetExpressionClass() == ExpressionClass::BOUND_COMPARISON ||
-         expression.GetExpressionClass() == ExpressionClass::BOUND_BETWEEN ||
-         expression.GetExpressionType() == ExpressionType::COMPARE_IN ||
-         expression.GetExpressionType() == ExpressionType::COMPARE_NOT_IN;
-}
+using Shapes = std::vector<TextShape>;
 
 [[noreturn]] void RefusePadding() {
   throw Error(sqlstate::kNotSupported,
               "the padding of char values of several lengths is not kept here; cast them to text or to one char(n)");
+}
+
+[[noreturn]] void RefuseNested() {
+  throw Error(sqlstate::kNotSupported,
+              "the padding of char values in an array or a row is not followed here; cast them to text first");
+}
+
+// Such as the mark of a cast to text[].
+bool KeepsItsType(const duckdb::BoundCastExpression& cast) {
+  const duckdb::LogicalType& type = cast.return_type;
+  if (type.id() != duckdb::LogicalTypeId::LIST) return IsText(type) && IsText(cast.child->return_type);
+  return IsText(duckdb::ListType::GetChildType(type)) && cast.child->return_type == type;
+}
+
+// Whether a cast between them leaves each text at its place.
+bool HaveSameParts(const duckdb::LogicalType& from, const duckdb::LogicalType& to) {
+  using duckdb::StructType;
+  if (!from.IsNested() || from.id() != to.id()) return !to.IsNested() || from.id() == duckdb::LogicalTypeId::SQLNULL;
+  if (from.id() == duckdb::LogicalTypeId::LIST)
+    return HaveSameParts(duckdb::ListType::GetChildType(from), duckdb::ListType::GetChildType(to));
+  if (from.id() != duckdb::LogicalTypeId::STRUCT) return from == to;
+  const bool is_by_place = StructType::IsUnnamed(from) || StructType::IsUnnamed(to);
+  return std::ranges::equal(
+      StructType::GetChildTypes(from), StructType::GetChildTypes(to), [&](const auto& one, const auto& other) {
+        return (is_by_place || one.first == other.first) && HaveSameParts(one.second, other.second);
+      });
+}
+
+// To a column, or to what a lambda is given.
+bool IsReference(const Expression& value) {
+  return value.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF ||
+         value.GetExpressionClass() == ExpressionClass::BOUND_REF;
+}
+
+// Of what `call` takes from an array or a row of that shape.
+TextShape PartOf(const Expression& call, const TextShape& whole) {
+  const auto* function = dynamic_cast<const duckdb::BoundFunctionExpression*>(&call);
+  const auto* field = function ? dynamic_cast<duckdb::StructExtractBindData*>(function->bind_info.get()) : nullptr;
+  return field ? whole.Field(field->index) : whole;
+}
+
+TextShape TakenOut(const TextShape& inside, const duckdb::LogicalType& type) {
+  if (!IsText(type) && !type.IsNested()) return {};
+  TextShape shape = inside.Settled();
+  shape.has_spaces = IsText(type) && shape.length.is_padded;
+  if (shape.length && !shape.length.is_padded) shape.length.characters = TextLength::kAny;
+  return shape;
 }
 
 ExpressionPtr TextColumn(duckdb::ColumnBinding column) {
@@ -150,8 +119,9 @@ void AddTextToReaders(LogicalOperator& op, duckdb::idx_t with_query) {
   }
 }
 
-// Every char value is held without its trailing spaces. Where they show, a char(n) is padded to its length, and a
-// bpchar is computed once more from padded operands, in a further column of each operator that it comes through.
+// A char value is held without its trailing spaces. Where they show, a char(n) is padded to its length, and a bpchar is
+// computed once more from padded operands, in a further column of each operator that it comes through. A char is also
+// padded as it enters an array or a row, and trimmed again where it leaves one or is compared.
 class Follower {
  public:
   // The rows of `inserted` need no common type: each value becomes its column's.
@@ -159,40 +129,49 @@ class Follower {
       : binder_(binder), connection_(binder.context), inserted_(inserted) {}
 
   void Visit(LogicalOperator& op) {
-    const Lengths of_outer_query = correlated_;
+    const Shapes of_outer_query = correlated_;
+    const auto written = WrittenValuesOf(op);
+    if (written) NoteCharArrays(*op.children.at(0), *written);
+    auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op);
+    const Operands passed_inwards = join ? EachOf(join->duplicate_eliminated_columns) : Operands();
     for (const OperatorPtr& child : op.children) {
       Visit(*child);
       correlated_ = of_outer_query;
-      if (op.type == LogicalOperatorType::LOGICAL_DELIM_JOIN && child == op.children.front()) {
-        correlated_.clear();
-        for (const ExpressionPtr& column : op.Cast<duckdb::LogicalComparisonJoin>().duplicate_eliminated_columns) {
-          correlated_.push_back(LengthOf(*column));
-        }
-      }
+      if (op.type == LogicalOperatorType::LOGICAL_DELIM_JOIN && child == op.children.front())
+        correlated_ = ShapesOf(passed_inwards);
       if (auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op)) with_queries_[with->table_index] = with;
     }
-    if (auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op)) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) {
+      if (!std::ranges::contains(passed_inwards, root)) MindSpaces(op, *root);
+    });
+    if (join) {
       for (duckdb::JoinCondition& condition : join->conditions) CompareAlike({&condition.left, &condition.right});
     }
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { MindSpaces(op, **root); });
+    if (auto* distinct = dynamic_cast<duckdb::LogicalDistinct*>(&op); TrimKeys(KeysOf(op)) && distinct)
+      distinct->distinct_type = duckdb::DistinctType::DISTINCT_ON;
+    if (written) StoreAsText(op.children[0]);
     if (op.type == LogicalOperatorType::LOGICAL_PROJECTION) NoteLiterals(op);
-    if (const Lengths lengths = NewLengthsOf(op); std::ranges::any_of(lengths, &TextLength::characters)) {
-      for (const auto& [column, length] : std::views::zip(op.GetColumnBindings(), lengths)) columns_[column] = length;
+    const Shapes shapes = NewShapesOf(op);
+    if (std::ranges::any_of(shapes, [](const TextShape& shape) { return shape.length || shape.HasChar(); })) {
+      for (const auto& [column, shape] : std::views::zip(op.GetColumnBindings(), shapes))
+        columns_[column] = shape.Settled();
     }
+    if (auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op)) TrimGroups(*grouping);
+    nested_.clear();
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) { RemoveMarks(*root); });
   }
 
-  // Empty if none has one.
-  Lengths LengthsOf(LogicalOperator& op) {
-    Lengths lengths;
-    if (columns_.empty()) return lengths;
-    for (const duckdb::ColumnBinding& column : op.GetColumnBindings()) lengths.push_back(columns_[column]);
-    return lengths;
+  // Empty if no column has a length.
+  Shapes ShapesOf(LogicalOperator& op) {
+    Shapes shapes;
+    if (columns_.empty()) return shapes;
+    for (const duckdb::ColumnBinding& column : op.GetColumnBindings()) shapes.push_back(columns_[column]);
+    return shapes;
   }
 
   // One of the operator's char columns with its padding.
   ExpressionPtr Shown(LogicalOperator& op, duckdb::ColumnBinding column) {
-    if (columns_[column] != kBpchar) return Padded(op, TextColumn(column));
+    if (columns_[column].length != kBpchar) return Padded(op, TextColumn(column));
     if (!shown_.contains(column)) shown_.emplace(column, CarryPadding(op, column));
     return shown_.at(column)->Copy();
   }
@@ -262,106 +241,152 @@ class Follower {
 
   void NoteLiterals(LogicalOperator& projection) {
     for (const auto& [column, value] : std::views::zip(projection.GetColumnBindings(), projection.expressions)) {
-      if (IsLiteral(*value)) literals_[column] = AsAlternative(*value);
+      if (IsLiteral(*value)) literals_[column] = ShapeOf(*value);
     }
   }
 
-  Alternative AsAlternative(Expression& value) const { return {LengthOf(value), IsLiteral(value), !HasNoValue(value)}; }
-
-  TextLength CommonLengthOf(const Operands& choices) const {
-    std::vector<Alternative> alternatives;
-    for (const ExpressionPtr* choice : choices) alternatives.push_back(AsAlternative(**choice));
-    return CommonLength(alternatives);
+  void NoteCharArrays(LogicalOperator& rows, const WrittenValues& written) {
+    const Lengths lengths = TextLengthsOf(connection_, *written.table);
+    const Types types = written.table->GetTypes();
+    const auto values = rows.GetColumnBindings();
+    for (const auto& [value, column] : written.columns) {
+      if (lengths.at(column).is_padded && types[column].IsNested())
+        stored_with_padding_.insert(std::ranges::find(values, value) - values.begin());
+    }
   }
 
-  // Has other text held as char where the choices' common type is char.
-  TextLength Unite(const Operands& choices) const {
-    const TextLength common = CommonLengthOf(choices);
-    for (ExpressionPtr* choice : choices) {
-      if (common == kBpchar && !IsPadded(**choice)) *choice = Fitted(connection_, std::move(*choice), kBpchar);
+  // A table's arrays and rows hold only text, unless the column is an array of char.
+  void StoreAsText(OperatorPtr& rows) {
+    const Shapes shapes = ShapesOf(*rows);
+    if (std::ranges::none_of(shapes, &TextShape::HasChar)) return;
+    rows->ResolveOperatorTypes();
+    for (const auto [place, type] : Types(rows->types) | std::views::enumerate) {
+      if (!type.IsNested() || !shapes[place].HasChar() || stored_with_padding_.contains(place)) continue;
+      if (rows->type != LogicalOperatorType::LOGICAL_PROJECTION) AddProjection(rows);
+      rows->expressions[place] = Converted(connection_, std::move(rows->expressions[place]), shapes[place], {});
     }
+  }
+
+  // An array or a row must have been through MindSpaces.
+  TextShape ShapeOf(Expression& value) const {
+    if (const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(&value)) {
+      const auto known = columns_.find(column->binding);
+      return known != columns_.end() ? known->second : TextShape();
+    }
+    if (const auto* given = dynamic_cast<duckdb::BoundReferenceExpression*>(&value))
+      return given->index < given_to_lambda_.size() ? given_to_lambda_[given->index] : TextShape();
+    if (value.return_type.IsNested() || value.GetExpressionClass() == ExpressionClass::BOUND_UNNEST) {
+      if (const auto known = nested_.find(&value); known != nested_.end()) return known->second;
+    }
+    return {.length = LengthOf(value), .is_literal = IsLiteral(value), .has_value = !HasNoValue(value)};
+  }
+
+  Shapes ShapesOf(const Operands& operands) const {
+    Shapes shapes;
+    for (const ExpressionPtr* operand : operands) shapes.push_back(ShapeOf(**operand));
+    return shapes;
+  }
+
+  // Has each held as their common type is.
+  TextShape Unite(const Operands& choices) const {
+    const Shapes shapes = ShapesOf(choices);
+    const TextShape common = CommonShape(shapes);
+    for (const auto [choice, shape] : std::views::zip(choices, shapes))
+      *choice = HeldAs(std::move(*choice), shape, common);
     return common;
+  }
+
+  ExpressionPtr HeldAs(ExpressionPtr value, const TextShape& shape, const TextShape& common) const {
+    if (value->return_type.IsNested()) return Converted(connection_, std::move(value), shape, common);
+    return common.length == kBpchar && !shape.length.is_padded ? Fitted(connection_, std::move(value), kBpchar)
+                                                               : std::move(value);
   }
 
   // Likewise for a set operation's column.
-  TextLength Unite(LogicalOperator& op, size_t place) {
-    std::vector<Alternative> alternatives;
+  TextShape Unite(LogicalOperator& op, size_t place) {
+    Shapes shapes;
     for (const OperatorPtr& side : op.children) {
       const duckdb::ColumnBinding column = side->GetColumnBindings()[place];
-      alternatives.push_back(literals_.contains(column) ? literals_[column] : Alternative(columns_[column]));
+      shapes.push_back(literals_.contains(column) ? literals_[column] : columns_[column]);
     }
-    const TextLength common = CommonLength(alternatives);
-    if (common == kBpchar) {
-      for (OperatorPtr& side : op.children) HoldAsChar(side, place);
+    const TextShape common = CommonShape(shapes);
+    if (std::ranges::none_of(shapes, &TextShape::HasChar)) return common;
+    op.ResolveOperatorTypes();
+    const bool is_nested = op.types[place].IsNested();
+    const auto* sides = dynamic_cast<duckdb::LogicalSetOperation*>(&op);
+    const bool compares = !sides || op.type != LogicalOperatorType::LOGICAL_UNION || !sides->setop_all;
+    // A recursion has already read its rows as those of its start.
+    if (is_nested && (sides ? compares && common.HasBpchar() : !common.IsHeldLike(shapes[0]))) RefuseNested();
+    for (auto [side, shape] : std::views::zip(op.children, shapes)) {
+      if (is_nested ? !shape.HasChar() : common.length != kBpchar || shape.length.is_padded) continue;
+      AddProjection(side);
+      side->expressions[place] = HeldAs(std::move(side->expressions[place]), shape, common);
+      columns_[side->GetColumnBindings()[place]] = common.Settled();
     }
     return common;
   }
 
-  void HoldAsChar(OperatorPtr& op, size_t place) {
-    if (LengthsOf(*op)[place].is_padded) return;
-    AddProjection(op);
-    op->expressions[place] = Fitted(connection_, std::move(op->expressions[place]), kBpchar);
-    columns_[op->GetColumnBindings()[place]] = kBpchar;
+  TextLength LengthGivenBy(const duckdb::BoundFunctionExpression& fit) const {
+    const auto characters = dialect::ValueOf(connection_, *fit.children[1]).value_or(Value());
+    const auto is_padded = dialect::ValueOf(connection_, *fit.children[2]).value_or(Value());
+    if (characters.IsNull() || is_padded.IsNull()) return {};
+    return {characters.GetValue<uint32_t>(), is_padded.GetValue<bool>()};
   }
 
   TextLength LengthOf(Expression& value) const {
-    if (!dialect::IsText(value.return_type)) return {};
-    if (const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(&value)) {
-      const auto known = columns_.find(column->binding);
-      return known != columns_.end() ? known->second : TextLength();
-    }
-    if (const auto* fit = AsCall(value, {embedded::kFitTextFunction})) {
-      const auto characters = dialect::ValueOf(connection_, *fit->children[1]).value_or(Value());
-      const auto is_padded = dialect::ValueOf(connection_, *fit->children[2]).value_or(Value());
-      if (!characters.IsNull() && !is_padded.IsNull())
-        return {characters.GetValue<uint32_t>(), is_padded.GetValue<bool>()};
-    }
-    return ComparedByNullif(value) ? TextLength() : CommonLengthOf(ChoicesOf(value));
-  }
-
-  static bool HasNoValue(Expression& expression) {
-    if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression)) return HasNoValue(*cast->child);
-    const auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(&expression);
-    return constant ? constant->value.IsNull() : AsCall(expression, {"error"}) != nullptr;
+    if (!IsText(value.return_type)) return {};
+    if (IsReference(value)) return ShapeOf(value).length;
+    if (const auto* constant = dynamic_cast<const dialect::TypedText*>(&AsWritten(value))) return constant->length;
+    if (const auto* fit = AsCall(value, {embedded::kFitTextFunction})) return LengthGivenBy(*fit);
+    if (TestOfNullif(value)) return {};
+    const TextLength common = CommonShape(ShapesOf(ChoicesOf(value))).length;
+    if (!common.is_padded && dialect::Calls(value, {"min", "max"})) return {};  // These take a varchar as text.
+    // In PostgreSQL no function's result has a length, so a column that is made from it cuts nothing.
+    const bool is_call = value.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE || value.IsWindow();
+    return is_call && common && !common.is_padded ? TextLength(TextLength::kAny) : common;
   }
 
   // Of its columns from the first on. Empty for an operator that only passes on those of its inputs.
-  Lengths NewLengthsOf(LogicalOperator& op) {
-    Lengths lengths;
-    const auto add = [&](const duckdb::vector<ExpressionPtr>& columns) {
-      for (const ExpressionPtr& column : columns) lengths.push_back(LengthOf(*column));
-    };
+  Shapes NewShapesOf(LogicalOperator& op) {
+    using enum LogicalOperatorType;
+    Shapes shapes;
     if (const TableScanData* table = AsTableScan(op)) {
       for (const duckdb::ColumnIndex& column : op.Cast<duckdb::LogicalGet>().GetColumnIds()) {
         const auto place = column.GetPrimaryIndex();
         const bool is_stored = std::cmp_less(place, table->scan.columns_size());
-        lengths.push_back(is_stored ? TextLength::Of(table->scan.columns(static_cast<int>(place))) : TextLength());
+        shapes.emplace_back(is_stored ? TextLength::Of(table->scan.columns(static_cast<int>(place))) : TextLength());
       }
-    } else if (op.type == LogicalOperatorType::LOGICAL_PROJECTION) {
-      add(op.expressions);
-    } else if (op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
-      add(op.Cast<duckdb::LogicalAggregate>().groups);
-      add(op.expressions);
-    } else if (op.type == LogicalOperatorType::LOGICAL_WINDOW) {
-      lengths = LengthsOf(*op.children[0]);
-      lengths.resize(op.children[0]->GetColumnBindings().size());
-      add(op.expressions);
-    } else if (op.type == LogicalOperatorType::LOGICAL_DELIM_GET) {
-      lengths = correlated_;
-    } else if (op.type == LogicalOperatorType::LOGICAL_CTE_REF) {
+    } else if (auto* function = dynamic_cast<duckdb::LogicalGet*>(&op); function && !op.children.empty()) {
+      const Shapes given = ShapesOf(*op.children[0]);
+      if (given.empty() || function->function.name != "unnest") return shapes;
+      for (const duckdb::ColumnIndex& column : function->GetColumnIds())
+        shapes.push_back(column.GetPrimaryIndex() == 0 ? TakenOut(given[0], function->returned_types[0]) : TextShape());
+    } else if (op.type == LOGICAL_PROJECTION) {
+      shapes = ShapesOf(EachOf(op.expressions));
+    } else if (op.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
+      shapes = ShapesOf(EachOf(op.Cast<duckdb::LogicalAggregate>().groups));
+      shapes.append_range(ShapesOf(EachOf(op.expressions)));
+    } else if (op.type == LOGICAL_WINDOW || op.type == LOGICAL_UNNEST) {
+      shapes = ShapesOf(*op.children[0]);
+      shapes.resize(op.children[0]->GetColumnBindings().size());
+      shapes.append_range(ShapesOf(EachOf(op.expressions)));
+    } else if (op.type == LOGICAL_DELIM_GET) {
+      shapes = correlated_;
+    } else if (op.type == LOGICAL_CTE_REF) {
       const auto with = with_queries_.find(op.Cast<duckdb::LogicalCTERef>().cte_index);
-      if (with != with_queries_.end()) lengths = LengthsOf(*with->second->children[0]);
-    } else if (auto* values = dynamic_cast<duckdb::LogicalExpressionGet*>(&op); values && values != inserted_) {
+      if (with != with_queries_.end()) shapes = ShapesOf(*with->second->children[0]);
+    } else if (auto* values = dynamic_cast<duckdb::LogicalExpressionGet*>(&op)) {
       for (size_t place = 0; place < values->expr_types.size(); ++place) {
-        const auto in_row = [&](auto& row) { return &row[place]; };
-        lengths.push_back(Unite({std::from_range, values->expressions | std::views::transform(in_row)}));
+        const Operands column(std::from_range,
+                              values->expressions | std::views::transform([&](auto& row) { return &row[place]; }));
+        if (values == inserted_ && !stored_with_padding_.contains(place)) TakeAsText(column);
+        shapes.push_back(values == inserted_ ? TextShape() : Unite(column));
       }
-    } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) ||
-               op.type == LogicalOperatorType::LOGICAL_RECURSIVE_CTE) {
-      const size_t count = LengthsOf(*op.children[0]).size();
-      for (size_t place = 0; place < count; ++place) lengths.push_back(Unite(op, place));
+    } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) || op.type == LOGICAL_RECURSIVE_CTE) {
+      const size_t count = ShapesOf(*op.children[0]).size();
+      for (size_t place = 0; place < count; ++place) shapes.push_back(Unite(op, place));
     }
-    return lengths;
+    return shapes;
   }
 
   // An expression of `op`, with its padding if it is a char.
@@ -372,12 +397,16 @@ class Follower {
       return BindCall(connection_, "rpad", std::move(text), BindConstant(static_cast<int32_t>(length.characters)),
                       BindConstant(" "));
     }
-    if (auto* fit = AsCall(*text, {embedded::kFitTextFunction})) return std::move(fit->children[0]);
+    if (auto* fit = AsCall(*text, {embedded::kFitTextFunction})) {
+      ExpressionPtr& fitted = fit->children[0];
+      return AsCall(*fitted, {embedded::kFitTextFunction}) ? Padded(op, std::move(fitted)) : std::move(fitted);
+    }
     if (const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(text.get())) {
       LogicalOperator* input = InputWith(op, column->binding);
       if (!input) RefusePadding();
       return Shown(*input, column->binding);
     }
+    if (IsReference(*text)) RefusePadding();
     if (AsCall(*text, {"least", "greatest"})) {
       Expressions padded;
       for (const ExpressionPtr* choice : ChoicesOf(*text)) padded.push_back(PaddedCopy(op, **choice));
@@ -391,9 +420,9 @@ class Follower {
   }
 
   ExpressionPtr PaddedExtreme(LogicalOperator& op, duckdb::BoundAggregateExpression& call) {
-    if (!IsOneOf(call.function.name, {"min", "max", "first", "any_value"}) || call.order_bys) RefusePadding();
+    if (!dialect::Calls(call, {"min", "max", "first", "any_value"}) || call.order_bys) RefusePadding();
     Expressions operands = ListOf(PaddedCopy(op, *call.children[0]));
-    const bool compares = IsOneOf(call.function.name, {"min", "max"});
+    const bool compares = dialect::Calls(call, {"min", "max"});
     if (compares) operands.push_back(std::move(call.children[0]));
     return dialect::BindAggregate(connection_, (compares ? "arg_" : "") + call.function.name, std::move(operands),
                                   std::move(call.filter));
@@ -401,53 +430,276 @@ class Follower {
 
   // Computed twice, a volatile value would not agree with itself.
   ExpressionPtr PaddedCopy(LogicalOperator& op, const Expression& text) {
-    if (IsRandom(text)) RefusePadding();
+    if (dialect::IsRandom(text)) RefusePadding();
     return Padded(op, text.Copy());
   }
 
   void Pad(LogicalOperator& op, ExpressionPtr& text) { text = Padded(op, std::move(text)); }
 
-  bool IsPadded(Expression& text) const { return LengthOf(text).is_padded; }
-
-  // Whether it is taken for a char(n) beside one, as text is not.
-  bool YieldsToPadded(Expression& operand) const {
-    const TextLength length = LengthOf(operand);
-    return operand.IsFoldable() || (length && !length.is_padded);
-  }
-
   void CompareAlike(const Operands& operands) const {
-    if (std::ranges::none_of(operands, [&](ExpressionPtr* operand) { return IsPadded(**operand); })) return;
-    for (ExpressionPtr* operand : operands) {
-      if (YieldsToPadded(**operand)) *operand = BindCall(connection_, "rtrim", std::move(*operand), BindConstant(" "));
+    const Shapes shapes = ShapesOf(operands);
+    if (std::ranges::none_of(shapes, &TextShape::HasChar)) return;
+    for (const auto [operand, shape] : std::views::zip(operands, shapes)) {
+      // A literal or a varchar is taken for a char beside one, as text is not.
+      const bool yields = shape.is_literal || (shape.length && !shape.length.is_padded);
+      if ((*operand)->return_type.IsNested()) {
+        *operand = AsCompared(connection_, std::move(*operand), shape, shapes);
+      } else if (yields && IsText((*operand)->return_type)) {
+        *operand = BindCall(connection_, "rtrim", std::move(*operand), BindConstant(" "));
+      }
     }
   }
 
-  void MindSpaces(LogicalOperator& op, Expression& expression) {
-    // Only a comparison with text makes nullif() give text. Any other is an ordinary choice.
-    if (Expression* other = ComparedByNullif(expression); other && LengthOf(*other)) {
-      expression.Cast<duckdb::BoundCaseExpression>().else_expr->ClearAlias();
+  // PostgreSQL gives x and the constants of x IN (...) a common type, if there are several of those.
+  void UniteListedConstants(const Operands& operands) const {
+    if (!LengthOf(**operands[0]).is_padded) return;
+    const auto is_constant = [](const ExpressionPtr* item) { return (*item)->IsScalar(); };
+    const Operands constants(std::from_range, operands | std::views::drop(1) | std::views::filter(is_constant));
+    for (ExpressionPtr* item : constants) {
+      if (constants.size() > 1 && !IsLiteral(**item)) *item = Fitted(connection_, std::move(*item), kBpchar);
     }
-    Operands compared;
-    duckdb::ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& operand) {
-      MindSpaces(op, *operand);
-      if (Compares(expression) && dialect::IsText(operand->return_type)) compared.push_back(&operand);
-    });
-    Unite(ChoicesOf(expression));
-    auto* aggregate = dynamic_cast<duckdb::BoundAggregateExpression*>(&expression);
-    if (!compared.empty()) {
-      CompareAlike(compared);
-    } else if (auto* fit = AsCall(expression, {embedded::kFitTextFunction}); fit && LengthOf(*fit) == kBpchar) {
+  }
+
+  // Beside a char, the operand of IN or BETWEEN may count as one, but it does not beside the other values.
+  bool NeedsEachComparison(Expression& test) const {
+    using enum ExpressionType;
+    if (!std::ranges::contains(std::array{COMPARE_IN, COMPARE_NOT_IN, COMPARE_BETWEEN}, test.GetExpressionType()))
+      return false;
+    const Operands operands = InputsOf(test);
+    const Shapes shapes = ShapesOf(operands);
+    if (shapes[0].HasChar() || shapes[0].IsPlainText() || std::ranges::none_of(shapes, &TextShape::HasChar))
+      return false;
+    if (dialect::IsRandom(**operands[0])) RefusePadding();
+    return IsText((*operands[0])->return_type);
+  }
+
+  ExpressionPtr CompareWithEach(Expression& test) const {
+    using enum ExpressionType;
+    const ExpressionType type = test.GetExpressionType();
+    const Operands operands = InputsOf(test);
+    auto all =
+        duckdb::make_uniq<duckdb::BoundConjunctionExpression>(type == COMPARE_IN ? CONJUNCTION_OR : CONJUNCTION_AND);
+    for (size_t i = 1; i < operands.size(); ++i) {
+      const ExpressionType bound = i == 1 ? COMPARE_GREATERTHANOREQUALTO : COMPARE_LESSTHANOREQUALTO;
+      auto one = duckdb::make_uniq<duckdb::BoundComparisonExpression>(type == COMPARE_BETWEEN ? bound
+                                                                      : type == COMPARE_IN    ? COMPARE_EQUAL
+                                                                                              : COMPARE_NOTEQUAL,
+                                                                      (*operands[0])->Copy(), std::move(*operands[i]));
+      CompareAlike({&one->left, &one->right});
+      all->children.push_back(std::move(one));
+    }
+    return all->children.size() == 1 ? std::move(all->children[0]) : ExpressionPtr(std::move(all));
+  }
+
+  void TakeAsText(const Operands& operands) const {
+    for (ExpressionPtr* operand : operands) {
+      if (!(*operand)->return_type.IsNested()) continue;
+      const TextShape shape = ShapeOf(**operand);
+      *operand = Converted(connection_, std::move(*operand), shape, {});
+    }
+  }
+
+  // Arrays and rows may be told apart and ordered with their padding only where it is the same for all.
+  bool HasUnevenPadding(const ExpressionPtr* key) const {
+    return (*key)->return_type.IsNested() && ShapeOf(**key).HasBpchar();
+  }
+
+  // Returns whether any key has changed.
+  bool TrimKeys(const Operands& keys) const {
+    const Operands uneven(std::from_range, keys | std::views::filter([&](auto* key) { return HasUnevenPadding(key); }));
+    TakeAsText(uneven);
+    return !uneven.empty();
+  }
+
+  // Whoever reads such a key gets any of its rows' paddings, as in PostgreSQL. A grouping set without it has NULL.
+  void TrimGroups(duckdb::LogicalAggregate& grouping) {
+    for (auto [place, key] : grouping.groups | std::views::enumerate) {
+      if (!HasUnevenPadding(&key)) continue;
+      if (dialect::IsRandom(*key)) RefuseNested();
+      const duckdb::LogicalType type = key->return_type;
+      const auto column = [&](duckdb::ColumnBinding binding) {
+        return duckdb::make_uniq<duckdb::BoundColumnRefExpression>(type, binding);
+      };
+      const duckdb::ColumnBinding trimmed(grouping.group_index, place);
+      const duckdb::ColumnBinding padded(grouping.aggregate_index, grouping.expressions.size());
+      grouping.expressions.push_back(dialect::BindAggregate(connection_, "min", ListOf(key->Copy())));
+      padded_keys_[trimmed] = duckdb::make_uniq<duckdb::BoundCaseExpression>(
+          dialect::BindTest(duckdb::ExpressionType::OPERATOR_IS_NOT_NULL, column(trimmed)), column(padded),
+          BindConstant(Value(type)));
+      TakeAsText({&key});
+    }
+  }
+
+  // Has min or max of unevenly padded arrays compare them without their padding. Returns whether it is one of those.
+  bool PickByTrimmed(ExpressionPtr& extreme) {
+    auto* call = dynamic_cast<duckdb::BoundAggregateExpression*>(extreme.get());
+    if (!call || !dialect::Calls(*call, {"min", "max"}) || call->children.size() != 1 ||
+        !HasUnevenPadding(call->children.data()) || dialect::IsRandom(*call)) {
+      return false;
+    }
+    const TextShape shape = ShapeOf(*call->children[0]);
+    ExpressionPtr trimmed = Converted(connection_, call->children[0]->Copy(), shape, {});
+    extreme = dialect::BindAggregate(connection_, "arg_" + call->function.name,
+                                     dialect::ArgumentsOf(std::move(call->children[0]), std::move(trimmed)),
+                                     std::move(call->filter));
+    nested_[extreme.get()] = shape;
+    return true;
+  }
+
+  void RequireNoNestedChar(const Operands& operands) const {
+    for (const ExpressionPtr* operand : operands) {
+      if ((*operand)->return_type.IsNested() && ShapeOf(**operand).HasChar()) RefuseNested();
+    }
+  }
+
+  // It gives its first operand as that is compared: as a char if either is one and neither is text, and else as text.
+  void FollowNullif(LogicalOperator& op, duckdb::BoundComparisonExpression& test, ExpressionPtr& result) {
+    const Operands compared{&test.left, &test.right};
+    for (ExpressionPtr* part : {&test.left, &test.right, &result}) MindSpaces(op, *part);
+    const Shapes shapes = ShapesOf(compared);
+    CompareAlike(compared);
+    const bool is_char =
+        std::ranges::any_of(shapes, &TextShape::HasChar) && std::ranges::none_of(shapes, &TextShape::IsPlainText);
+    if (is_char) result = HeldAs(std::move(result), shapes[0], {kBpchar});
+    result->SetAlias(is_char ? "" : dialect::kTextOfNullif);
+  }
+
+  void MindSpaces(LogicalOperator& op, ExpressionPtr& expression) {
+    if (auto* test = TestOfNullif(*expression))
+      return FollowNullif(op, *test, expression->Cast<duckdb::BoundCaseExpression>().else_expr);
+    duckdb::ExpressionIterator::EnumerateChildren(*expression,
+                                                  [&](ExpressionPtr& operand) { MindSpaces(op, operand); });
+    if (NeedsEachComparison(*expression)) {
+      expression = CompareWithEach(*expression);
+      return;
+    }
+    if (PickByTrimmed(expression)) return;
+    TextShape shape = IsReference(*expression) ? ShapeOf(*expression) : FollowRoute(op, *expression);
+    shape.is_declared &= KeepsDeclaredLength(*expression);
+    if (const auto* column = dynamic_cast<duckdb::BoundColumnRefExpression*>(expression.get());
+        column && padded_keys_.contains(column->binding)) {
+      expression = padded_keys_.at(column->binding)->Copy();
+    }
+    // An unnest must stay at its root, so its column is trimmed where it is read.
+    if (expression->return_type.IsNested() || expression->GetExpressionClass() == ExpressionClass::BOUND_UNNEST) {
+      nested_[expression.get()] = std::move(shape);
+    } else if (shape.has_spaces || (shape.length && RouteOf(*expression) == TextRoute::kTakesPart)) {
+      expression = BindFit(connection_, std::move(expression), shape.length);
+    } else if (const auto* type_of = AsCall(*expression, {dialect::kTypeOfText})) {
+      Expression& value = *type_of->children[0];
+      expression = BindConstant(Value::BIGINT(dialect::OidOfText(ShapeOf(value).length, value.return_type)));
+    }
+  }
+
+  // Prepares its operands. The result counts only for an array or a row, and for what is taken out of one.
+  TextShape FollowRoute(LogicalOperator& op, Expression& expression) {
+    if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression)) return FollowCast(*cast);
+    if (dialect::LambdaOf(expression)) return FollowLambda(op, expression);
+    auto* fit = AsCall(expression, {embedded::kFitTextFunction});
+    if (fit && fit->return_type.IsNested()) return FollowTypedArray(fit->children[0], LengthGivenBy(*fit));
+    if (fit && LengthOf(*fit) == kBpchar) {
       if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(fit->children[0].get())) Pad(op, cast->child);
-    } else if (auto* match = AsCall(expression, {"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape",
-                                                 "ilike_escape", "not_ilike_escape", "prefix", "suffix", "contains",
-                                                 "regexp_matches", "pg_check_regex_text", "strlen"})) {
-      Pad(op, match->children[0]);
-    } else if (AsCall(expression, {"concat", "concat_ws", "pg_format", "list_value", "row", "struct_pack", "to_json",
-                                   "pg_to_json"}) ||
-               (aggregate && aggregate->function.name == "array_agg")) {
-      auto& operands = aggregate ? aggregate->children : expression.Cast<duckdb::BoundFunctionExpression>().children;
-      for (ExpressionPtr& operand : operands) Pad(op, operand);
     }
+    const Operands inputs = InputsOf(expression);
+    const Operands keys = KeysOf(expression);
+    if (inputs.empty() && keys.empty() && !AsCall(expression, {"list_value"})) return ShapeOf(expression);
+    const auto pad_all = [&] {
+      for (ExpressionPtr* input : inputs) Pad(op, *input);
+    };
+    const TextRoute route = RouteOf(expression);
+    if (route == TextRoute::kTakesText) TakeAsText(inputs);
+    // An operand that is also a key would lose its padding.
+    for (ExpressionPtr* key : keys) {
+      if (HasUnevenPadding(key) && std::ranges::contains(inputs, key)) RefuseNested();
+    }
+    TrimKeys(keys);
+    TextShape shape;
+    switch (route) {
+      using enum TextRoute;
+      case kChooses:
+        shape = Unite(ChoicesOf(expression));
+        // Operands that are each padded evenly need not be so among each other.
+        if (expression.return_type.IsNested() && shape.HasBpchar() && std::ranges::contains(keys, inputs.at(0)))
+          RefuseNested();
+        return shape;
+      case kGathers:
+        shape = Unite(inputs);
+        if (shape.length.is_padded) pad_all();
+        if (shape.length && !shape.length.is_padded) shape.length.characters = TextLength::kAny;
+        return shape.has_value ? shape.Settled() : shape;  // ARRAY['a'] is a text[].
+      case kJoins:
+        return Unite({std::from_range,
+                      inputs | std::views::filter([](auto* input) { return (*input)->return_type.IsNested(); })});
+      case kMakesRow:
+        shape.fields = ShapesOf(inputs);
+        pad_all();
+        return shape;
+      case kTakesPart:
+        return (*inputs[0])->return_type.IsNested()
+                   ? TakenOut(PartOf(expression, ShapeOf(**inputs[0])), expression.return_type)
+                   : shape;
+      case kCompares:
+        // Beside text, each of the others is taken as text.
+        if (IsText((*inputs[0])->return_type) && ShapeOf(**inputs[0]).IsPlainText()) return shape;
+        if (expression.GetExpressionClass() == ExpressionClass::BOUND_OPERATOR) UniteListedConstants(inputs);
+        CompareAlike(inputs);
+        return shape;
+      case kShows:
+        pad_all();
+        return shape;
+      case kFormats:
+        for (ExpressionPtr* input : inputs | std::views::drop(1)) Pad(op, *input);
+        return shape;
+      case kMeasures:
+      case kTakesText:
+        return shape;
+      case kMatches:
+        Pad(op, *inputs[0]);
+        [[fallthrough]];
+      case kUnlisted:
+        RequireNoNestedChar(inputs);
+    }
+    return shape;
+  }
+
+  // Of an array that was cast to varchar[] or char[], or declared so. A char(n) has been padded before.
+  TextShape FollowTypedArray(ExpressionPtr& array, TextLength length) const {
+    const TextLength held = ShapeOf(*array).length;
+    if (!length.is_padded) TakeAsText({&array});
+    return {.length = length == kBpchar && held.is_padded ? held : length, .is_declared = length.is_limited()};
+  }
+
+  TextShape FollowCast(duckdb::BoundCastExpression& cast) const {
+    if (!cast.return_type.IsNested() || !cast.child->return_type.IsNested())
+      return {.is_literal = IsLiteral(cast), .has_value = !HasNoValue(cast)};
+    TextShape shape = ShapeOf(*cast.child);
+    if (!KeepsItsType(cast) && HaveSameParts(cast.child->return_type, cast.return_type)) return shape;
+    TakeAsText({&cast.child});
+    return {};
+  }
+
+  // The body knows its parameters, last first, and then the call's further operands, by their numbers.
+  TextShape FollowLambda(LogicalOperator& op, Expression& call) {
+    duckdb::ListLambdaBindData& lambda = *dialect::LambdaOf(call);
+    const Operands inputs = InputsOf(call);
+    const bool filters = dialect::Calls(call, {"list_filter"});
+    if (!filters && !dialect::Calls(call, {"list_transform"})) {
+      RequireNoNestedChar(inputs);
+      return {};
+    }
+    Shapes given = ShapesOf(inputs);
+    TextShape of_list = given[0];
+    if ((*inputs[0])->return_type.id() == duckdb::LogicalTypeId::LIST)
+      given[0] = TakenOut(of_list, duckdb::ListType::GetChildType((*inputs[0])->return_type));
+    if (lambda.has_index) given.emplace(given.begin());
+    std::swap(given, given_to_lambda_);
+    MindSpaces(op, lambda.lambda_expr);
+    if (!filters) {
+      of_list = ShapeOf(*lambda.lambda_expr).Settled();
+      Pad(op, lambda.lambda_expr);
+    }
+    std::swap(given, given_to_lambda_);
+    return of_list;
   }
 
   // Kernels would not see through them.
@@ -457,8 +709,7 @@ class Follower {
       expression = std::move(fit->children[0]);
     }
     auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(expression.get());
-    if (cast && dialect::IsText(cast->return_type) && dialect::IsText(cast->child->return_type) &&
-        cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
+    if (cast && KeepsItsType(*cast) && cast->child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
       expression = std::move(cast->child);
     }
   }
@@ -466,11 +717,15 @@ class Follower {
   duckdb::Binder& binder_;
   duckdb::ClientContext& connection_;
   const LogicalOperator* inserted_;
-  duckdb::column_binding_map_t<TextLength> columns_;
+  std::set<size_t> stored_with_padding_;  // The places of the written values that go to an array of char.
+  duckdb::column_binding_map_t<TextShape> columns_;
   duckdb::column_binding_map_t<ExpressionPtr> shown_;
-  duckdb::column_binding_map_t<Alternative> literals_;
+  duckdb::column_binding_map_t<ExpressionPtr> padded_keys_;
+  duckdb::column_binding_map_t<TextShape> literals_;
   std::map<duckdb::idx_t, duckdb::LogicalCTE*> with_queries_;
-  Lengths correlated_;  // Of the outer query's columns that the subquery being visited reads.
+  std::map<const Expression*, TextShape> nested_;  // Of the arrays, rows and unnests in the operator being visited.
+  Shapes given_to_lambda_;
+  Shapes correlated_;  // Of the outer query's columns that the subquery being visited reads.
 };
 
 // Null unless it is an INSERT ... VALUES.
@@ -492,14 +747,20 @@ void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement)
   Follower follower(*query.binder, InsertedValues(query.plan.get(), statement));
   follower.Visit(*query.plan);
   Lengths& lengths = state.result_lengths = {};
-  if (is_select) lengths = follower.LengthsOf(*query.plan);
+  const Shapes shapes = is_select ? follower.ShapesOf(*query.plan) : Shapes();
+  for (const auto& [shape, type] : std::views::zip(shapes, query.types)) lengths.push_back(shape.LengthAsColumn(type));
   // A kept plan would come without them.
   if (state.makes_table && !lengths.empty()) state.stability.stable = false;
-  if (!is_sent || std::ranges::none_of(lengths, &TextLength::is_padded)) return;
+  const auto is_changed = [&](size_t i) {
+    if (query.types[i].IsNested()) return !is_sent && shapes[i].HasChar() && !lengths[i].is_padded;
+    return is_sent && lengths[i].is_padded;
+  };
+  if (std::ranges::none_of(std::views::iota(size_t{0}, lengths.size()), is_changed)) return;
   LogicalOperator& rows = *query.plan;
   ChangeResult(query, [&](ExpressionPtr column, size_t i) {
-    return lengths[i].is_padded ? follower.Shown(rows, column->Cast<duckdb::BoundColumnRefExpression>().binding)
-                                : std::move(column);
+    if (!is_changed(i)) return column;
+    return is_sent ? follower.Shown(rows, column->Cast<duckdb::BoundColumnRefExpression>().binding)
+                   : Converted(connection, std::move(column), shapes[i], {});
   });
 }
 
@@ -512,8 +773,7 @@ Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCata
 
 ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, TextLength length) {
   if (!length.is_limited() && !length.is_padded) return value;
-  return BindCall(connection, embedded::kFitTextFunction, std::move(value),
-                  BindConstant(Value::UINTEGER(length.characters)), BindConstant(Value::BOOLEAN(length.is_padded)));
+  return BindFit(connection, std::move(value), length);
 }
 
 }  // namespace varve::sql

@@ -50,8 +50,16 @@ std::optional<catalog::TableDefinition> FindSchema(StatementState& state, const 
 std::vector<catalog::TableDefinition> ListSchemas(StatementState& state) {
   std::vector<catalog::TableDefinition> schemas;
   try {
-    std::ranges::copy_if(ListObjects(state), std::back_inserter(schemas),
-                         [](const auto& object) { return object.kind == catalog::pb::SCHEMA; });
+    // A schema precedes its tables, which may keep a version at which it has expired.
+    for (const catalog::TableDefinition& object : ListObjects(state)) {
+      const std::string schema = Lowercase(object.name.schema);
+      if (object.kind == catalog::pb::SCHEMA) {
+        schemas.push_back(object);
+      } else if (schema != catalog::kDefaultSchema &&
+                 (schemas.empty() || Lowercase(schemas.back().name.schema) != schema)) {
+        schemas.push_back({.name = catalog::NameOfSchema(object.name.schema)});
+      }
+    }
   } catch (const Error& error) {
     if (error.code() != sqlstate::kVersionExpired) throw;
   }

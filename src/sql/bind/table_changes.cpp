@@ -1,6 +1,5 @@
 #include "sql/bind/table_changes.h"
 
-#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/qualified_name.hpp>
@@ -20,6 +19,7 @@
 #include "sql/bind/changed_files.h"
 #include "sql/bind/view_sources.h"
 #include "sql/hidden_columns.h"
+#include "sql/kernels/pipeline.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parse/grammar.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -137,13 +137,6 @@ pb::TableScan ScanOf(const Range& range, const ChangedFiles& changed) {
   return scan;
 }
 
-// As 0.0 and -0.0 do, and '30 days' and '1 month'.
-bool HasEqualValuesThatDiffer(const LogicalType& type) {
-  using Id = duckdb::LogicalTypeId;
-  return std::ranges::any_of(std::array{Id::FLOAT, Id::DOUBLE, Id::INTERVAL, Id::TIME_TZ},
-                             [&](Id id) { return duckdb::TypeVisitor::Contains(type, id); });
-}
-
 std::string ColumnAlias(size_t position) { return fmt::format("c{}", position); }
 
 // The rows of one of the statement's changed_files.
@@ -185,7 +178,7 @@ duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& con
     const std::string& alias = columns.emplace_back(ColumnAlias(columns.size()));
     named.push_back(alias + " AS " + duckdb::KeywordHelper::WriteQuoted(column.name(), '"'));
     compared.push_back(alias);
-    if (HasEqualValuesThatDiffer(embedded::ParseType(column.type()))) compared.push_back(alias + "::VARCHAR");
+    if (kernels::HasLookalikes(embedded::ParseType(column.type()))) compared.push_back(alias + "::VARCHAR");
   }
   // These tell 1.5 from 1.50.
   for (size_t i = columns.size(), count = catalog::AsStored(range.table).columns.size(); i < count; ++i)

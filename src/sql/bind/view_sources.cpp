@@ -13,6 +13,7 @@
 #include <duckdb/parser/parsed_data/create_table_info.hpp>
 #include <duckdb/parser/parsed_data/create_view_info.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
+#include <duckdb/parser/qualified_name.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/parser/written_values.hpp>
@@ -22,22 +23,30 @@
 #include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 #include <duckdb/planner/operator/logical_materialized_cte.hpp>
+#include <duckdb/planner/postgres_names.hpp>
 #include <duckdb/storage/table_storage_info.hpp>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include "base/text.h"
+#include "catalog/access/users.h"
 #include "catalog/tables/old_view_sources.h"
 #include "catalog/tables/view_ties.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "embedded/zoned_call.h"
+#include "sql/bind/fixed_literals.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/stars.h"
+#include "sql/bind/untied_sources.h"
 #include "sql/dialect/old_views.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/statement_state.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
+#include "sql/syntax/quoted_name.h"
 #include "sql/table_scan.h"
 
 namespace varve::sql {
@@ -286,7 +295,28 @@ bool MaySpreadStructs(duckdb::Parser& parser) {
   });
 }
 
-class SourcesShown : public duckdb::ViewScope, public duckdb::EarlierView {
+// The table that a literal names as a regclass. Empty for any other operand, and for an OID. Outside policies, a cast
+// that only tries is to_regclass, which looks its name up at each read, as in PostgreSQL.
+std::optional<catalog::TableName> TableNamedBy(ClientContext& connection, const duckdb::Expression& operand,
+                                               const LogicalType& target, bool tries) {
+  if (!target.HasAlias() || target.GetAlias() != "regclass") return std::nullopt;
+  const auto* literal = dynamic_cast<const duckdb::BoundConstantExpression*>(&operand);
+  if (!literal || !IsWrittenText(operand) || (tries && !StatementState::Find(connection)->evaluates_policies))
+    return std::nullopt;
+  const duckdb::Value& text = literal->value;
+  if (text.IsNull() || std::ranges::all_of(text.ToString(), absl::ascii_isdigit)) return std::nullopt;
+  const auto name = duckdb::QualifiedName::Parse(text.ToString());
+  return catalog::TableName{name.schema, name.name};
+}
+
+void Qualify(duckdb::Expression& literal, const catalog::TableName& table) {
+  literal.Cast<duckdb::BoundConstantExpression>().value = QuotedName(table.schema) + "." + QuotedName(table.name);
+}
+
+class SourcesShown : public duckdb::ViewScope,
+                     public duckdb::EarlierView,
+                     public duckdb::EarlierScopes,
+                     public duckdb::LiteralScope {
  public:
   SourcesShown(ClientContext& connection, Dialect dialect, bool has_standard_names)
       : EarlierView{!has_standard_names}, connection_(connection), dialect_(dialect == Dialect::kPostgres) {}
@@ -299,8 +329,28 @@ class SourcesShown : public duckdb::ViewScope, public duckdb::EarlierView {
     return embedded::FromDuckDb([&] { return SchemaAt(name, version); });
   }
 
+  void BeforeCast(unique_ptr<duckdb::Expression>& literal, const LogicalType& target, bool tries) final {
+    const StatementState& state = *StatementState::Find(connection_);
+    ShowEachName(connection_, *this, literal, target, tries);
+    // As in PostgreSQL, all but a view's quoted times follow its reader's zone. A policy that reads it has its own.
+    if (DependsOnZone(target) && IsWrittenText(*literal)) {
+      if (time_zone_ && literal->return_type != target) ReadInZone(connection_, *time_zone_, literal, target);
+    } else if (auto name = TableNamedBy(connection_, *literal, target, tries)) {
+      if (name->schema.empty()) name->schema = SchemaOf(name->name, nullptr);
+      if (!name->schema.empty()) Qualify(*literal, embedded::FromDuckDb([&] { return NameInCatalog(*name, nullptr); }));
+    } else if (const auto role = RoleNamedBy(connection_, *literal, target);
+               role && state.evaluates_policies && roles_.contains(*role)) {
+      embedded::FromDuckDb([&] {
+        if (!state.context.snapshot->users()->WasDropped(roles_.at(*role))) return;
+        throw Error(sqlstate::kUndefinedObject, "a row policy names the role \"{}\", which was dropped", *role);
+      });
+    }
+  }
+
  protected:
   ClientContext& connection_;
+  std::optional<std::string> time_zone_;
+  std::map<std::string, uint64_t> roles_;
 
  private:
   duckdb::PostgresDialect dialect_;
@@ -309,8 +359,11 @@ class SourcesShown : public duckdb::ViewScope, public duckdb::EarlierView {
 class RecordedSources : public SourcesShown {
  public:
   RecordedSources(ClientContext& connection, const pb::ViewSources& sources, const catalog::pb::TableOptions& options,
-                  Dialect dialect)
-      : SourcesShown(connection, dialect, sources.has_standard_names()), all_(sources) {
+                  Dialect dialect, catalog::TableId view)
+      : SourcesShown(connection, dialect, sources.has_standard_names()), view_(view), all_(sources) {
+    keeps_earlier_scopes = !sources.has_time_zone();
+    if (sources.has_time_zone()) time_zone_ = sources.time_zone();
+    for (const pb::ViewSources::Role& role : sources.roles()) roles_[role.written()] = role.id();
     for (const auto& [source, tie] : std::views::zip(sources.sources(), options.sources())) {
       if (source.is_tied()) ties_[&source] = &tie;
     }
@@ -343,8 +396,9 @@ class RecordedSources : public SourcesShown {
       const auto [schema, name] = NameOf(one);
       return !one.columns().empty() && IsCalled(found, schema, name);
     });
-    if (source == nullptr) return found;
     const auto tie = ties_.find(source);
+    if (tie == ties_.end() && !at) RequireSourceKeptName(connection_, found, view_);
+    if (source == nullptr) return found;
     return WithColumnsOf(*source, tie != ties_.end() ? *tie->second : catalog::pb::TableRef::default_instance(), found,
                          connection_);
   }
@@ -368,6 +422,7 @@ class RecordedSources : public SourcesShown {
     return best;
   }
 
+  const catalog::TableId view_;
   const pb::ViewSources& all_;
   std::map<const pb::ViewSource*, const catalog::pb::TableRef*> ties_;
 };
@@ -392,6 +447,7 @@ class InferredSources : public SourcesShown {
 
   CatalogEntry& Present(CatalogEntry& found, bool, At at) override {
     source_holds_fields_ = false;
+    if (!at) RequireSourceKeptName(connection_, found, view_.id);
     // A version before the view's own is one that its query names, and is as it was.
     const catalog::Version version = VersionRead(connection_, at);
     if (!created_ || found.internal || version < *created_) return found;
@@ -506,7 +562,50 @@ void SourceRecorder::Parse(duckdb::Parser& parser, const std::string& text) {
   spreads_structs_ |= MaySpreadStructs(parser);
 }
 
-void SourceRecorder::Finish() {
+// A table that is named as a regclass is a source like one that is read, and so is kept in the same way.
+void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const LogicalType& target, bool tries) {
+  const StatementState& state = *StatementState::Find(connection_);
+  ShowEachName(connection_, *this, literal, target, tries);
+  if (const auto role = RoleNamedBy(connection_, *literal, target)) {
+    const auto users = state.context.snapshot->users();
+    const catalog::pb::User* known = users->Find(*role);
+    if (known == nullptr) known = users->Find(Lowercase(duckdb::QualifiedName::Parse(*role).name));
+    if (known == nullptr) return;
+    pb::ViewSources::Role& noted = *found_.add_roles();
+    noted.set_written(*role);
+    noted.set_id(known->id());
+  }
+  const auto written = TableNamedBy(connection_, *literal, target, tries);
+  if (!written) return;
+  const bool is_qualified = !written->schema.empty();
+  std::vector<std::string> schemas = SearchPathOf(state.context.settings, state.context.client);
+  if (is_qualified) schemas.assign(1, written->schema);
+  for (const std::string& schema : schemas) {
+    const auto table = embedded::FromDuckDb(
+        [&] { return state.context.snapshot->FindTable({schema, written->name}, state.default_version()); });
+    if (!table || written->name.empty()) continue;
+    pb::ViewSource source;
+    source.set_schema(table->definition().name.schema);
+    source.set_name(table->definition().name.name);
+    source.set_unqualified(!is_qualified);
+    source.set_version(VersionRead(connection_, nullptr));
+    for (const catalog::pb::Column& column : table->definition().columns)
+      NoteColumn(source, {column.name(), embedded::ParseType(column.type())}, /*spreads_structs=*/true);
+    Qualify(*literal, table->definition().name);
+    return Note(source);
+  }
+}
+
+void SourceRecorder::Finish(const std::string& text) {
+  // current_user is bound to a constant, which looks like a written name.
+  const std::string maker = StatementState::Find(connection_)->context.client.user();
+  const auto is_unwritten = [&](const pb::ViewSources::Role& role) {
+    return !text.contains(role.written() == maker ? duckdb::Value(maker).ToSQLString()
+                                                  : absl::StrReplaceAll(role.written(), {{"'", "''"}}));
+  };
+  auto& roles = *found_.mutable_roles();
+  roles.erase(std::ranges::remove_if(roles, is_unwritten).begin(), roles.end());
+  found_.set_time_zone(embedded::TimeZoneOf(connection_));
   if (spreads_structs_) return;
   for (pb::ViewSource& source : *found_.mutable_sources()) {
     for (pb::ViewSource::Column& column : *source.mutable_columns()) column.clear_fields();
@@ -519,8 +618,9 @@ void SourceRecorder::Note(const pb::ViewSource& source) {
 }
 
 unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources,
-                                          const catalog::pb::TableOptions& options, Dialect dialect) {
-  return make_uniq<RecordedSources>(connection, sources, options, dialect);
+                                          const catalog::pb::TableOptions& options, Dialect dialect,
+                                          catalog::TableId view) {
+  return make_uniq<RecordedSources>(connection, sources, options, dialect, view);
 }
 
 unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, OldView view) {

@@ -2,6 +2,7 @@
 
 #include <duckdb/catalog/catalog_entry.hpp>
 #include <duckdb/function/scalar_function.hpp>
+#include <duckdb/planner/literal_scope.hpp>
 #include <duckdb/planner/view_scope.hpp>
 
 #include <memory>
@@ -19,7 +20,7 @@
 namespace varve::sql {
 
 // Notes what queries find while it lives.
-class SourceRecorder : public duckdb::ViewScope {
+class SourceRecorder : public duckdb::ViewScope, public duckdb::LiteralScope {
  public:
   SourceRecorder(duckdb::ClientContext& connection, bool spreads_structs, pb::ViewSources& found)
       : connection_(connection), spreads_structs_(spreads_structs), found_(found) {}
@@ -28,9 +29,11 @@ class SourceRecorder : public duckdb::ViewScope {
                                 duckdb::optional_ptr<duckdb::BoundAtClause> at) override;
   void ViewIsBound(const duckdb::vector<duckdb::LogicalType>& types) override;
   void Parse(duckdb::Parser& parser, const std::string& text) override;
+  void BeforeCast(duckdb::unique_ptr<duckdb::Expression>& literal, const duckdb::LogicalType& target,
+                  bool tries) override;
   void Note(const pb::ViewSource& source);
   // Only once all is bound is it known whether the fields of structs matter, since query() may spread them.
-  void Finish();
+  void Finish(const std::string& text);
 
  private:
   duckdb::ClientContext& connection_;
@@ -41,7 +44,8 @@ class SourceRecorder : public duckdb::ViewScope {
 
 // Shows queries those sources, and has them bound in that dialect, while it lives. `options` are the view's.
 duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection, const pb::ViewSources& sources,
-                                                  const catalog::pb::TableOptions& options, Dialect dialect);
+                                                  const catalog::pb::TableOptions& options, Dialect dialect,
+                                                  catalog::TableId view);
 
 // A view of a release before 0.2.0, which recorded no sources.
 struct OldView {

@@ -90,7 +90,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   std::string ToSQL() const override { return fmt::format("CREATE VIEW {} AS {}", Quoted(name), sql); }
 
   duckdb::unique_ptr<duckdb::ViewScope> Enter(duckdb::ClientContext& connection) override {
-    if (stored_.has_sources) return ShowSources(connection, stored_.sources, options_, stored_.dialect);
+    if (stored_.has_sources) return ShowSources(connection, stored_.sources, options_, stored_.dialect, id_);
     GetQuery();
     return ShowSources(connection,
                        OldView{id_, {schema.name, name}, Stars(*query).may_spread_structs, !stored_.has_dialect_mark});
@@ -105,7 +105,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
     const bool only_catalogs =
         dialect::CatalogUseOf(*parsed, stored_.query).is_exclusive &&
         std::ranges::all_of(stored_.sources.sources(), dialect::IsCatalogSchema, &pb::ViewSource::schema);
-    dialect::GiveMeaning(*parsed, stored_.query, stored_.dialect, only_catalogs);
+    dialect::GiveMeaning(*parsed, stored_.query, stored_.dialect, only_catalogs, stored_.sources.has_time_zone());
     if (!stored_.has_sources) KeepOldReading(*parsed, !stored_.has_dialect_mark);
     // These positions are not in the statement's text.
     SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*parsed);
@@ -226,7 +226,7 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   BoundQuery bound = [&] {
     SourceRecorder recorder(connection, stars.may_spread_structs, sources);
     BoundQuery result = BindQuery(connection, *query.statement, {});
-    recorder.Finish();
+    recorder.Finish(query.text);
     return result;
   }();
   if (view.is_materialized && !RuledTables(connection).empty())

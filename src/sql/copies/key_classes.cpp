@@ -7,6 +7,7 @@
 
 #include "base/bounded_map.h"
 #include "base/error.h"
+#include "base/fallback.h"
 #include "embedded/integers.h"
 #include "sql/derived/derived_use.h"
 
@@ -44,14 +45,14 @@ KeyClasses::KeyClasses(const pb::KeyClasses& stored) : classes_(stored.classes()
 std::shared_ptr<const KeyClasses> KeyClasses::Read(const catalog::pb::DataFile& attachment, DerivedHost& host) try {
   static auto& kept = *new BoundedMap<uint64_t, KeyClasses>(kMostKeptBytes);
   if (auto found = kept.Find(attachment.footer_checksum())) return found;
-  const memory::WorkingFor shared(memory::kNobody);
+  // It may take 100 MB, so it is made on the reader's account, which can be refused.
   pb::KeyClasses stored;
   VARVE_CHECK(stored.ParseFromString(host.ReadAttachment(attachment)));
   auto mapping = std::make_shared<const KeyClasses>(stored);
-  kept.Insert(attachment.footer_checksum(), mapping,
-              sizeof *mapping + mapping->keys_.size() * (sizeof(int64_t) + sizeof(int32_t)));
+  kept.Insert(attachment.footer_checksum(), mapping, mapping->bytes());
   return mapping;
 } catch (const Error& error) {
+  NoteFallback("reading a sorted copy's order", error, Expected::kFaults);
   host.DropDamaged(error);
   return nullptr;
 }
@@ -112,18 +113,21 @@ std::optional<KeyClasses::Touched> KeyClasses::TouchedBy(std::span<const std::pa
 }
 
 KeyClasses::Drift KeyClasses::DriftFrom(const KeyClasses& frozen) const {
-  absl::flat_hash_map<std::pair<int32_t, int32_t>, size_t> keys_by_classes;
-  size_t known = 0;
+  std::vector<std::pair<int32_t, int32_t>> classes_of_keys;  // Then and now.
+  classes_of_keys.reserve(keys_.size());
   for (const auto [key, now] : std::views::zip(keys_, classes_)) {
     const size_t place = frozen.FirstFrom(key);
     if (place == frozen.keys_.size() || frozen.keys_[place] != key) continue;
-    ++known;
-    ++keys_by_classes[{frozen.classes_[place], now}];
+    classes_of_keys.emplace_back(frozen.classes_[place], now);
   }
+  std::ranges::sort(classes_of_keys);
+  const size_t known = classes_of_keys.size();
   // Classes may have been renumbered, so each is matched with the one that has most of its keys.
-  std::vector<size_t> largest_then(frozen.class_count_);
-  std::vector<size_t> largest_now(class_count_);
-  for (const auto& [classes, keys] : keys_by_classes) {
+  std::vector<uint32_t> largest_then(frozen.class_count_);
+  std::vector<uint32_t> largest_now(class_count_);
+  for (const auto alike : std::views::chunk_by(classes_of_keys, std::equal_to())) {
+    const auto classes = alike.front();
+    const auto keys = static_cast<uint32_t>(alike.size());
     largest_then[classes.first] = std::max(largest_then[classes.first], keys);
     largest_now[classes.second] = std::max(largest_now[classes.second], keys);
   }

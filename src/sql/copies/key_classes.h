@@ -47,6 +47,7 @@ class KeyClasses {
   // By the keys in these inclusive ranges. Empty if that is most of the classes.
   std::optional<Touched> TouchedBy(std::span<const std::pair<int64_t, int64_t>> ranges) const;
   Drift DriftFrom(const KeyClasses& frozen) const;
+  size_t bytes() const { return sizeof *this + keys_.size() * (sizeof(int64_t) + sizeof(int32_t)); }
 
  private:
   size_t FirstFrom(int64_t key) const;

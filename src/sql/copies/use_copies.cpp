@@ -8,6 +8,7 @@
 
 #include "base/bounded_map.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/files/scan_entry.h"
 #include "embedded/integer_set.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
@@ -188,7 +189,7 @@ class Chooser {
     Offer* last = nullptr;  // Neighbours are mostly of one part.
     for (int place = 0; place < data_.scan.files_size(); ++place) {
       const DataFile& file = data_.scan.files(place);
-      const catalog::DerivedPart* part = file.region().empty() ? set.PartOf(file) : nullptr;
+      const catalog::DerivedPart* part = catalog::IsWhole(file) ? set.PartOf(file) : nullptr;
       if (part == nullptr) continue;
       if (!last || last->part != part) last = &offers.try_emplace(part->stored.id(), &set, part).first->second;
       last->files.push_back(place);

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/expression/list.hpp>
 
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 
@@ -13,7 +14,7 @@ Bound ResolveContainment(size_t part, duckdb::ClientContext& connection, Argumen
   if (arrays.size() != 2) return nullptr;
   const duckdb::LogicalType whole = arrays[1 - part]->return_type;
   if (whole.id() == duckdb::LogicalTypeId::LIST && IsText(arrays[part]->return_type)) {
-    arrays[part] = BindCast(connection, std::move(arrays[part]), whole);
+    arrays[part] = BindBeside(connection, std::move(arrays[part]), whole);
   }
   if (arrays[part]->return_type.id() != duckdb::LogicalTypeId::LIST) return nullptr;
   auto has_null = duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_IS_NOT_NULL,
@@ -24,6 +25,30 @@ Bound ResolveContainment(size_t part, duckdb::ClientContext& connection, Argumen
   return duckdb::make_uniq<duckdb::BoundComparisonExpression>(
       duckdb::ExpressionType::COMPARE_GREATERTHAN,
       BindCall(connection, "@>", std::move(arrays[1 - part]), std::move(arrays[part])), std::move(has_null));
+}
+
+constexpr const char* kAppendQuoted = "pg_append_quoted";
+constexpr const char* kPrependQuoted = "pg_prepend_quoted";
+
+// DuckDB's macros first make a list of the new element alone, which would be text.
+void TypeNewElement(Syntax& expression) {
+  duckdb::FunctionExpression* call = AsCall(expression, {"array_append", "array_prepend"});
+  if (call == nullptr || call->children.size() != 2) return;
+  const bool appends = call->function_name == "array_append";
+  if (TextOf(*call->children[appends ? 1 : 0])) call->function_name = appends ? kAppendQuoted : kPrependQuoted;
+}
+
+Bound ResolveNewElement(size_t place, duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 2) return nullptr;
+  const duckdb::LogicalType array = arguments[1 - place]->return_type;
+  if (array.id() == duckdb::LogicalTypeId::LIST &&
+      duckdb::ListType::GetChildType(array) != duckdb::LogicalType::SQLNULL)
+    arguments[place] = BindBeside(connection, std::move(arguments[place]), duckdb::ListType::GetChildType(array));
+  arguments[place] = BindCall(connection, "list_value", std::move(arguments[place]));
+  // As a constant, it is still a literal, and so takes the type of an array of char.
+  if (auto value = ValueOf(connection, *arguments[place]); value && IsText(pgtypes::InnermostElement(value->type())))
+    arguments[place] = BindConstant(*std::move(value));
+  return BindCall(connection, "list_concat", std::move(arguments));
 }
 
 // An argument could name a column that a lambda's parameter hides, so those have unlikely names.
@@ -50,6 +75,9 @@ CREATE MACRO trim_array(a, n) AS CASE
 
 void AddArrayFunctions(Rules& rules) {
   rules.AddMacros(kMacros);
+  rules.OnExpression(TypeNewElement);
+  rules.Add(kAppendQuoted, std::bind_front(ResolveNewElement, 1));
+  rules.Add(kPrependQuoted, std::bind_front(ResolveNewElement, 0));
   rules.Add(Replacing("@>"), std::bind_front(ResolveContainment, 1));
   rules.Add(Replacing("<@"), std::bind_front(ResolveContainment, 0));
 }

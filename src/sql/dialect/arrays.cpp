@@ -64,6 +64,21 @@ void CompareWithLiteral(Syntax& expression) {
   expression = Combine(ExpressionType::CONJUNCTION_OR, *std::move(elements));
 }
 
+// In '2026-01-01 12:00' IN (day, sold_at), PostgreSQL reads the quoted value anew beside each column.
+void CompareQuotedWithEach(Syntax& expression) {
+  const bool is_in = expression->GetExpressionType() == ExpressionType::COMPARE_IN;
+  if (!is_in && expression->GetExpressionType() != ExpressionType::COMPARE_NOT_IN) return;
+  auto& operands = expression->Cast<duckdb::OperatorExpression>().children;
+  if (!TextOf(*operands[0]) || expression->IsScalar()) return;
+  duckdb::vector<Syntax> tests;
+  for (Syntax& item : operands | std::views::drop(1)) {
+    tests.push_back(make_uniq<duckdb::ComparisonExpression>(
+        is_in ? ExpressionType::COMPARE_EQUAL : ExpressionType::COMPARE_NOTEQUAL, operands[0]->Copy(),
+        std::move(item)));
+  }
+  expression = Combine(is_in ? ExpressionType::CONJUNCTION_OR : ExpressionType::CONJUNCTION_AND, std::move(tests));
+}
+
 void PutElement(Syntax& test, const duckdb::ParsedExpression& element) {
   const auto* name = dynamic_cast<duckdb::ColumnRefExpression*>(test.get());
   if (name && name->GetColumnName() == duckdb::PostgresDialect::ELEMENT) {
@@ -186,9 +201,11 @@ Bound ResolveJoin(ClientContext& connection, Arguments& arguments) {
     const auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(side.get());
     if (side->return_type.id() == SQLNULL ||
         (constant && IsText(side->return_type) && constant->value.ToString().starts_with('{'))) {
-      side = BindCast(connection, std::move(side), duckdb::ArrayType::ConvertToList(type));
+      side = BindBeside(connection, std::move(side), duckdb::ArrayType::ConvertToList(type));
     } else if (DimensionsOf(side->return_type) < dimensions) {
+      const bool is_array = IsArray(side->return_type);
       side = BindCall(connection, "list_value", std::move(side));
+      if (is_array) side = BindCall(connection, "pg_unless_empty", std::move(side));
     }
   }
   Bound both = BindCall(connection, "list_value", std::move(arguments));
@@ -204,6 +221,21 @@ void UnlessAllNull(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::V
     const auto [offset, length] = duckdb::FlatVector::GetData<duckdb::list_entry_t>(result)[row];
     const auto is_known = [&](size_t element) { return elements.RowIsValid(element); };
     duckdb::FlatVector::SetNull(result, row, std::ranges::none_of(std::views::iota(offset, offset + length), is_known));
+  }
+  if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+}
+
+// Of lists of one array each. An empty array has no dimensions, and so adds no row to an array of two.
+void UnlessEmpty(duckdb::DataChunk& input, duckdb::ExpressionState& state, duckdb::Vector& result) {
+  UnlessAllNull(input, state, result);
+  result.Flatten(input.size());
+  const duckdb::Vector& arrays = duckdb::ListVector::GetEntry(result);
+  if (arrays.GetType().id() != duckdb::LogicalTypeId::LIST) return;
+  auto* lists = duckdb::ListVector::GetData(result);
+  for (size_t row = 0; row < input.size(); ++row) {
+    if (!duckdb::FlatVector::IsNull(result, row) && lists[row].length == 1)
+      lists[row].length =
+          duckdb::FlatVector::GetData<duckdb::list_entry_t>(arrays)[lists[row].offset].length > 0 ? 1 : 0;
   }
   if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
@@ -275,6 +307,7 @@ void AddArrays(Rules& rules) {
   const LogicalType number = LogicalType::BIGINT;
   rules.AddMacros(kMacros);
   rules.OnExpression(CompareWithLiteral);
+  rules.OnExpression(CompareQuotedWithEach);
   rules.OnExpression(TestElements);
 
   rules.OnExpression(UnnestAllDimensions);
@@ -295,6 +328,7 @@ void AddArrays(Rules& rules) {
   rules.Add(Replacing("||"), ResolveJoin);
   const LogicalType list = LogicalType::LIST(LogicalType::TEMPLATE("T"));
   rules.Add(duckdb::ScalarFunction("pg_unless_all_null", {list}, list, UnlessAllNull));
+  rules.Add(duckdb::ScalarFunction("pg_unless_empty", {list}, list, UnlessEmpty));
   rules.Add(Replacing("cardinality"), ResolveCardinality);
   rules.Add(duckdb::ScalarFunction("pg_dimension", {list, number}, LogicalType::INTEGER, MeasureDimension));
   rules.AddSetReturning("generate_subscripts", "pg_subscripts");

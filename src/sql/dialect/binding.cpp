@@ -20,7 +20,7 @@ namespace varve::sql::dialect {
 Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Arguments arguments) {
   // The binder does so for a call that is written.
   if (std::ranges::contains(std::array{"+", "-", "%", "least", "greatest", "list_value"}, function)) {
-    duckdb::KeepQuotedDigits({arguments.begin(), arguments.end()});
+    duckdb::KeepQuotedDigits(connection, {arguments.begin(), arguments.end()});
   }
   const bool is_operator = std::ranges::none_of(function, absl::ascii_isalpha);
   duckdb::ErrorData error;
@@ -50,6 +50,12 @@ Bound BindUnlessCollated(const std::string& function, duckdb::ClientContext& con
 
 Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type) {
   return duckdb::BoundCastExpression::AddCastToType(connection, std::move(value), type);
+}
+
+Bound BindBeside(duckdb::ClientContext& connection, Bound literal, const duckdb::LogicalType& type) {
+  duckdb::KeepQuotedDigits(connection, literal, type);
+  const bool has_no_type = IsText(literal->return_type) || literal->return_type == duckdb::LogicalType::SQLNULL;
+  return has_no_type ? BindCast(connection, std::move(literal), type) : std::move(literal);
 }
 
 Bound BindConstant(duckdb::Value value) { return duckdb::make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }

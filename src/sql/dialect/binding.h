@@ -33,6 +33,8 @@ Bound BindAggregate(duckdb::ClientContext& connection, const std::string& name, 
 Bound BindUnlessCollated(const std::string& function, duckdb::ClientContext& connection, Arguments& arguments);
 
 Bound BindCast(duckdb::ClientContext& connection, Bound value, const duckdb::LogicalType& type);
+// Gives a literal in quotes the type that it has beside a value of `type`, which is never one that would round it.
+Bound BindBeside(duckdb::ClientContext& connection, Bound literal, const duckdb::LogicalType& type);
 Bound BindConstant(duckdb::Value value);
 // IS NULL or IS NOT NULL.
 Bound BindTest(duckdb::ExpressionType test, Bound operand);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <duckdb/common/stop_point.hpp>
 #include <duckdb/execution/expression_executor_state.hpp>
 #include <duckdb/function/scalar_function.hpp>
 
@@ -69,6 +70,7 @@ duckdb::ScalarFunction ByRow(const std::string& name, duckdb::vector<duckdb::Log
     const size_t count = input.AllConstant() ? 1 : input.size();
     embedded::FromDuckDb([&] {
       for (size_t i = 0; i < count; ++i) {
+        duckdb::StopPoint();
         const Row row({columns.get(), input.ColumnCount()}, i);
         if (skips_nulls && std::ranges::any_of(std::views::iota(0UZ, row.size()), std::bind_front(&Row::IsNull, row))) {
           duckdb::FlatVector::SetNull(result, i, true);

@@ -109,7 +109,7 @@ class Rewriter {
     if (auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get())) return RewriteCast(*cast);
     if (auto* collate = dynamic_cast<duckdb::CollateExpression*>(expression.get())) {
       if (collate->collation.starts_with(kCatalogPrefix)) collate->collation.erase(0, kCatalogPrefix.size());
-      if (collate->collation == "default") collate->collation = "C";
+      if (collate->collation == "default") collate->collation = "binary";
     }
     auto* call = dynamic_cast<FunctionExpression*>(expression.get());
     if (!call) return;
@@ -162,10 +162,12 @@ class Rewriter {
     if (tokens.size() != kTokens || call.children.size() != 2) Unsupported("this form of OPERATOR()");
     const std::string name(tokens.back().text);
     const std::string alias = call.GetAlias();
+    const auto location = call.GetQueryLocation();
     call.function_name = name;
     if (const auto type = duckdb::OperatorToExpressionType(name); type != duckdb::ExpressionType::INVALID) {
       expression =
           make_uniq<duckdb::ComparisonExpression>(type, std::move(call.children[0]), std::move(call.children[1]));
+      expression->SetQueryLocation(location);  // One without it passes for the test of a CASE x WHEN y.
     } else if (name == "~" || name == "!~") {
       expression = make_uniq<FunctionExpression>("pg_matches", std::move(call.children));
       if (name == "!~") {

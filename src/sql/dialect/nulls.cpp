@@ -1,10 +1,11 @@
-// NULL sorts as the greatest value, and a table's row is NULL if all its columns are.
+// NULL sorts as the greatest value, and a row is NULL if all its fields are.
 
 #include "sql/dialect/nulls.h"
 
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/list.hpp>
 
+#include "sql/dialect/results.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/text_output.h"
@@ -23,32 +24,69 @@ void SortNullsAsGreatest(duckdb::vector<duckdb::OrderByNode>& orders) {
   }
 }
 
+void HideRow(Syntax& value) {
+  if (!AsCall(value, {"row"})) return;
+  std::string alias = std::exchange(value->alias, {});
+  value = duckdb::make_uniq<duckdb::OperatorExpression>(ExpressionType::OPERATOR_COALESCE, std::move(value));
+  value->alias = std::move(alias);
+}
+
 const char* FunctionFor(ExpressionType test) {
   return test == ExpressionType::OPERATOR_IS_NULL ? "pg_is_null" : "pg_is_not_null";
 }
 
-// Only binding tells whether a name is a column's or a table's.
-void TestNameLater(Syntax& expression) {
+// Only binding tells whether a value is a row. The binder itself tests the fields of ROW(...).
+void TestLater(Syntax& expression) {
   const ExpressionType test = expression->GetExpressionType();
   if (test != ExpressionType::OPERATOR_IS_NULL && test != ExpressionType::OPERATOR_IS_NOT_NULL) return;
   Syntax& operand = expression->Cast<duckdb::OperatorExpression>().children.at(0);
-  if (operand->GetExpressionClass() == ExpressionClass::COLUMN_REF)
-    expression = MakeCall(FunctionFor(test), std::move(operand));
+  using enum ExpressionClass;
+  const bool may_be_row = std::ranges::contains(std::array{COLUMN_REF, FUNCTION, OPERATOR, CASE, WINDOW, SUBQUERY},
+                                                operand->GetExpressionClass());
+  if (may_be_row && !AsCall(operand, {"row"})) expression = MakeCall(FunctionFor(test), std::move(operand));
 }
 
-Bound ResolveTest(ExpressionType test, duckdb::ClientContext&, Arguments& arguments) {
-  if (arguments.size() != 1) return nullptr;
-  const Arguments* columns = ColumnsOfWholeRow(*arguments[0]);
-  if (columns == nullptr) return BindTest(test, std::move(arguments[0]));
+// The binder compares bare row constructors field by field, which PostgreSQL does only for the outermost, and only
+// under an operator that was written.
+void KeepRowsWhole(Syntax& expression) {
+  if (duckdb::FunctionExpression* call = AsCall(expression, {"row", "nullif", "num_nulls", "num_nonnulls"})) {
+    std::ranges::for_each(call->children, HideRow);
+  } else if (auto* cases = dynamic_cast<duckdb::CaseExpression*>(expression.get())) {
+    for (const duckdb::CaseCheck& check : cases->case_checks) {
+      auto* test = dynamic_cast<duckdb::ComparisonExpression*>(check.when_expr.get());
+      if (test && !test->GetQueryLocation().IsValid()) HideRow(test->left);
+    }
+  }
+}
+
+Bound TestAll(ExpressionType test, const Arguments& values) {
   Bound all = BindConstant(duckdb::Value::BOOLEAN(true));
-  for (const Bound& column : *columns) {
+  for (const Bound& value : values) {
     all = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND, std::move(all),
-                                                                BindTest(test, column->Copy()));
+                                                                BindTest(test, value->Copy()));
   }
   return all;
 }
 
+Bound ResolveTest(ExpressionType test, duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  const Arguments* columns = ColumnsOfWholeRow(*arguments[0]);
+  if (IsRecord(arguments[0]->return_type)) return BindTestOfFields(connection, test, *arguments[0]);
+  if (columns == nullptr) MarkPossibleRows(*arguments[0]);
+  if (columns == nullptr) return BindTest(test, std::move(arguments[0]));
+  return TestAll(test, *columns);
+}
+
 }  // namespace
+
+Bound BindTestOfFields(duckdb::ClientContext& connection, ExpressionType test, const duckdb::Expression& row) {
+  Arguments fields;
+  while (fields.size() < duckdb::StructType::GetChildCount(row.return_type)) {
+    fields.push_back(BindCall(connection, "struct_extract_at", row.Copy(),
+                              BindConstant(duckdb::Value::BIGINT(std::ssize(fields) + 1))));
+  }
+  return TestAll(test, fields);
+}
 
 void OrderNullsInCall(Syntax& expression) {
   if (expression->GetExpressionClass() == ExpressionClass::FUNCTION) {
@@ -68,7 +106,8 @@ void OrderNullsInResult(duckdb::QueryNode& query) {
 void AddNulls(Rules& rules) {
   rules.OnExpression(OrderNullsInCall);
   rules.OnQuery(OrderNullsInResult);
-  rules.OnExpression(TestNameLater);
+  rules.OnExpression(TestLater);
+  rules.OnExpression(KeepRowsWhole);
   for (const auto test : {ExpressionType::OPERATOR_IS_NULL, ExpressionType::OPERATOR_IS_NOT_NULL}) {
     rules.Add(FunctionFor(test), std::bind_front(ResolveTest, test));
   }

@@ -29,6 +29,10 @@ std::string CastOf(const std::string& operand, const LogicalType& type) {
     name = "numeric";
   } else if (type.id() == Id::FLOAT) {
     name = "real";
+  } else if (type.id() == Id::BLOB) {
+    name = "bytea";
+  } else if (type.id() == Id::BIT) {
+    name = "varbit";
   }
   return fmt::format("CAST({} AS {})", operand, name);
 }
@@ -46,7 +50,7 @@ std::string SqlOf(const duckdb::ParsedExpression& constant) {
 
 bool SetPendingDefault(catalog::pb::Column& column, const duckdb::ParsedExpression& constant) {
   const auto* bare = dynamic_cast<const duckdb::ConstantExpression*>(&constant);
-  if (bare && (bare->value.type().IsIntegral() || bare->value.type().id() == Id::VARCHAR)) return false;
+  if (bare && bare->value.type().IsIntegral()) return false;
   column.set_default_expression(std::string(kPendingMark) + SqlOf(constant));
   return true;
 }
@@ -56,8 +60,14 @@ bool HasPendingDefault(const catalog::pb::Column& column) {
 }
 
 std::string QueryOfPendingDefault(const catalog::pb::Column& column) {
-  if (column.keeps_places()) return fmt::format("SELECT CAST({} AS numeric)", column.default_expression());
-  return "SELECT " + CastOf(column.default_expression(), embedded::ParseType(column.type()));
+  const LogicalType type = embedded::ParseType(column.type());
+  if (column.keeps_places()) {
+    // It keeps the places that it was written with, but must fit the column as any value must.
+    return fmt::format("SELECT CASE WHEN {} IS NOT NULL THEN CAST({} AS numeric) END",
+                       CastOf(column.default_expression(), type), column.default_expression());
+  }
+  // A real may be widened, and then gets the digits that were written.
+  return "SELECT " + CastOf(column.default_expression(), type == LogicalType::FLOAT ? LogicalType::DOUBLE : type);
 }
 
 }  // namespace varve::sql::dialect

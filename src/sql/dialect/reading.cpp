@@ -14,8 +14,10 @@
 #include "base/text.h"
 #include "embedded/instance.h"
 #include "sql/dialect/catalog_spellings.h"
+#include "sql/dialect/interval_units.h"
 #include "sql/dialect/rewrite.h"
 #include "sql/dialect/rules_for_drivers.h"
+#include "sql/dialect/value_keywords.h"
 #include "sql/dialect/walk.h"
 #include "sql/pg_catalog/definitions/definitions.h"
 #include "sql/syntax/syntax_tree.h"
@@ -79,6 +81,21 @@ std::string WithDecimalIntegers(std::string text) {
   return text;
 }
 
+// DuckDB's lexer would read E'\v' as the letter. It keeps any other character behind a backslash as it is.
+std::string WithVerticalTabs(std::string text) {
+  if (!text.contains("\\v")) return text;
+  for (const Token& token : Tokenize(text)) {
+    if (token.kind != Token::Kind::kString || absl::ascii_tolower(token.text.front()) != 'e') continue;
+    const auto start = static_cast<size_t>(token.text.data() - text.data());
+    for (size_t at = start; at + 1 < start + token.text.size(); ++at) {
+      if (text[at] != '\\') continue;
+      ++at;
+      if (text[at] == 'v') text[at] = '\v';
+    }
+  }
+  return text;
+}
+
 std::atomic<duckdb::table_function_bind_replace_t> read_query_in_duckdb;
 
 Table ReadQuery(duckdb::ClientContext& connection, duckdb::TableFunctionBindInput& input) {
@@ -102,7 +119,7 @@ duckdb::unique_ptr<duckdb::SQLStatement> ParseOne(std::string_view text, Dialect
   duckdb::ParserOptions options;
   options.preserve_identifier_case = dialect != Dialect::kPostgres;
   duckdb::Parser parser(options);
-  parser.ParseQuery(dialect == Dialect::kPostgres ? WithDecimalIntegers(RespellForParser(text))
+  parser.ParseQuery(dialect == Dialect::kPostgres ? WithVerticalTabs(WithDecimalIntegers(RespellForParser(text)))
                                                   : RespellForParser(text));
   if (parser.statements.size() != 1) throw Error(sqlstate::kSyntaxError, "syntax error at end of input");
   return std::move(parser.statements.front());
@@ -130,13 +147,17 @@ CatalogUse CatalogUseOf(duckdb::SQLStatement& statement, std::string_view text) 
   return others ? CatalogUse() : use;
 }
 
-void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect dialect, bool only_catalogs) {
+void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect dialect, bool only_catalogs,
+                 bool is_of_this_release) {
   if (MayHaveCatalogSpellings(text)) {
     ResolveCatalogSpellings(statement, text, only_catalogs);
     if (dialect == Dialect::kPostgres) PutCatalogFirst(statement, text);
   }
   if (dialect == Dialect::kPostgres) {
     ApplyRules(statement);
+    if (!is_of_this_release) return;
+    ReadValueKeywords(statement, text);
+    RefuseUnitsThatNameColumns(text);
   } else if (only_catalogs) {
     KeepColumnNames(*QueryOf(statement), IsNamedByItsText);
     ApplyRulesForDrivers(statement);

@@ -25,8 +25,10 @@ struct CatalogUse {
 CatalogUse CatalogUseOf(duckdb::SQLStatement& statement, std::string_view text);
 
 // The second step. Drivers write their queries of the catalogs for PostgreSQL, and no user can change those, so a
-// statement that reads `only_catalogs` has what they need in both dialects.
-void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect dialect, bool only_catalogs);
+// statement that reads `only_catalogs` has what they need in both dialects. A text that 0.3.0 stored keeps its names
+// and its units of intervals.
+void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect dialect, bool only_catalogs,
+                 bool is_of_this_release = true);
 
 // Has query('...') read its text in the dialect of the statement or view around it.
 void ExtendToQueryFunction(duckdb::ClientContext& connection);

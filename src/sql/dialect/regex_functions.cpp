@@ -36,6 +36,7 @@ class Matcher {
   }
 
   bool Next() {
+    duckdb::StopPoint();
     if (next_ > text_.size() || !compiled_->Match({text_.data(), text_.size()}, next_, text_.size(), RE2::UNANCHORED,
                                                   groups_.data(), static_cast<int>(groups_.size()))) {
       return false;
@@ -189,7 +190,6 @@ std::string Replace(Matcher& matcher, Row row, int64_t nth) {
     out += text.substr(done, matcher.StartOf(0) - done);
     AppendReplacement(out, row.Text(2), matcher);
     done = matcher.EndOf(0);
-    duckdb::StopPoint();
   }
   return out.append(text.substr(done));
 }
@@ -237,7 +237,7 @@ Bound ResolveSubstring(duckdb::ClientContext& connection, Arguments& arguments) 
     arguments[1] = BindCall(connection, "similar_to_escape", std::move(arguments[1]), std::move(arguments[2]));
     arguments.pop_back();
   }
-  return BindCall(connection, "pg_regexp_group", std::move(arguments));
+  return BindCall(connection, "pg_regexp_part", std::move(arguments));
 }
 
 }  // namespace
@@ -249,9 +249,10 @@ void AddRegexFunctions(Rules& rules) {
   rules.Add(Overloads("regexp_count", "tt|nt", LogicalType::INTEGER, Count));
   rules.Add(Overloads("regexp_substr", "tt|nntn", text, Substring));
   rules.Add(Overloads("regexp_instr", "tt|nnntn", LogicalType::INTEGER, Position));
+  // Unlike ~, it does not see the padding of a char.
   rules.AddMacros(R"(CREATE MACRO regexp_like(x, pattern) AS
-    regexp_matches(pg_regex_text(x, pattern, ''), pg_regex(pattern, ''), 's'),
-    (x, pattern, flags) AS regexp_matches(pg_regex_text(x, pattern, flags), pg_regex(pattern, flags), 's'))");
+    regexp_matches(pg_regex_text(x::VARCHAR, pattern, ''), pg_regex(pattern, ''), 's'),
+    (x, pattern, flags) AS regexp_matches(pg_regex_text(x::VARCHAR, pattern, flags), pg_regex(pattern, flags), 's'))");
 
   duckdb::ScalarFunctionSet replace = Overloads("pg_regexp_replace", "ttt|t", text, ReplaceByFlags);
   std::ranges::copy(Overloads(replace.name, "tttn|nt", text, ReplaceFrom).functions,
@@ -264,7 +265,13 @@ void AddRegexFunctions(Rules& rules) {
     rules.Add(Replacing(name), std::bind_front(BindUnlessCollated, "pg_" + name));
   }
   rules.Add(Overloads("pg_regexp_matches", "tt|t", LogicalType::LIST(texts), Matches));
-  rules.AddSetReturning("regexp_matches", "pg_regexp_matches");
+  // These pass through a resolver, so that other subjects can add theirs.
+  const auto call = [](const char* function, duckdb::ClientContext& connection, Arguments& arguments) {
+    return BindCall(connection, function, std::move(arguments));
+  };
+  rules.Add("pg_regexp_rows", std::bind_front(call, "pg_regexp_matches"));
+  rules.Add("pg_regexp_part", std::bind_front(call, "pg_regexp_group"));
+  rules.AddSetReturning("regexp_matches", "pg_regexp_rows");
 
   rules.Add(Overloads("pg_regexp_group", "tt|", text, FirstGroup));
   rules.Add(Replacing("substr"), ResolveSubstr);

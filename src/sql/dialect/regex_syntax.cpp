@@ -1,5 +1,7 @@
 #include "sql/dialect/regex_syntax.h"
 
+#include <duckdb/common/stop_point.hpp>
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <unicode/uchar.h>
@@ -36,6 +38,7 @@ std::string_view TakeBracketed(std::string_view& rest) {
   size_t end = rest.starts_with('^') ? 1 : 0;
   if (rest.substr(end).starts_with(']')) ++end;
   while (end < rest.size() && rest[end] != ']') {
+    duckdb::StopPoint();
     const size_t class_end = rest.substr(end).starts_with("[:") ? rest.find(":]", end) : std::string_view::npos;
     end = class_end != std::string_view::npos ? class_end + 2 : end + (rest[end] == '\\' ? 2 : 1);
   }
@@ -124,7 +127,7 @@ class Translator {
     if (absl::ConsumePrefix(&rest_, "\\s")) return AddBracketed("\\s]");
     if (absl::ConsumePrefix(&rest_, "\\S")) return AddBracketed("^\\s]");
     if (absl::ConsumePrefix(&rest_, "\\")) return AddEscape(rest_);
-    if (absl::ConsumePrefix(&rest_, "[")) return AddBracketed(TakeBracketed(rest_));
+    if (absl::ConsumePrefix(&rest_, "[")) return AddBracketed(TakeBracketed(rest_), stops_at_lines_);
     const bool is_bound = rest_.size() > 1 && rest_[0] == '{' && absl::ascii_isdigit(rest_[1]) && rest_.contains('}');
     if (is_bound || std::string_view("*+?").contains(rest_.front())) {
       return AddQuantifier(TakeBytes(rest_, is_bound ? rest_.find('}') + 1 : 1));
@@ -170,12 +173,13 @@ class Translator {
     (out_ += '\\') += other == std::end(kRespelled) ? letter : other->second;
   }
 
-  void AddBracketed(std::string_view inside) {
+  // Even where a written [^...] stops at lines, \W does not.
+  void AddBracketed(std::string_view inside, bool stops_at_lines = false) {
     if (inside.contains("[.") || inside.contains("[=")) {
       if (inside.contains(".]") || inside.contains("=]")) Refuse("a collating element");
     }
     out_ += '[';
-    if (stops_at_lines_ && absl::ConsumePrefix(&inside, "^")) {
+    if (stops_at_lines && absl::ConsumePrefix(&inside, "^")) {
       out_ += inside.starts_with(']') || inside.starts_with('-') ? "^\\n\\" : "^\\n";
     }
     while (!inside.empty()) {

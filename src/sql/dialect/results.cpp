@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "pgtypes/dimensions.h"
+#include "sql/dialect/nulls.h"
 #include "sql/dialect/text_output.h"
 
 namespace varve::sql::dialect {
@@ -19,10 +20,6 @@ using duckdb::LogicalType;
 using pgtypes::InnermostElement;
 
 constexpr size_t kLongestName = 63;
-
-bool IsRecord(const LogicalType& type) {
-  return type.id() == duckdb::LogicalTypeId::STRUCT && duckdb::StructType::IsUnnamed(type);
-}
 
 // Finds the columns that hold whole rows, or arrays of them.
 class RowFinder {
@@ -55,12 +52,6 @@ class RowFinder {
     return found;
   }
 
- private:
-  static bool AddsColumns(const duckdb::LogicalOperator& op) {
-    return op.type == duckdb::LogicalOperatorType::LOGICAL_WINDOW ||
-           op.type == duckdb::LogicalOperatorType::LOGICAL_UNNEST;
-  }
-
   // What gives structs like the rows that it is given is taken to give those.
   bool HoldsRows(const duckdb::Expression& value) const {
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
@@ -71,6 +62,12 @@ class RowFinder {
           holds || (InnermostElement(operand.return_type) == InnermostElement(value.return_type) && HoldsRows(operand));
     });
     return holds;
+  }
+
+ private:
+  static bool AddsColumns(const duckdb::LogicalOperator& op) {
+    return op.type == duckdb::LogicalOperatorType::LOGICAL_WINDOW ||
+           op.type == duckdb::LogicalOperatorType::LOGICAL_UNNEST;
   }
 
   duckdb::column_binding_set_t rows_;
@@ -89,7 +86,69 @@ LogicalType WithoutFieldNames(const LogicalType& type) {
   return LogicalType::STRUCT(std::move(fields));
 }
 
+constexpr const char* kPossibleRows = "structs that may be rows";
+
+// Of a cast or a test for NULL. Null for anything else.
+duckdb::Expression* OperandOf(duckdb::Expression& use) {
+  if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&use)) return cast->child.get();
+  using enum duckdb::ExpressionType;
+  const bool is_test = use.GetExpressionType() == OPERATOR_IS_NULL || use.GetExpressionType() == OPERATOR_IS_NOT_NULL;
+  return is_test ? use.Cast<duckdb::BoundOperatorExpression>().children[0].get() : nullptr;
+}
+
+// The inner ones come first.
+void FindMarkedUses(Bound& expression, std::vector<Bound*>& uses) {
+  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](Bound& part) { FindMarkedUses(part, uses); });
+  const duckdb::Expression* operand = OperandOf(*expression);
+  if (operand && operand->GetAlias() == kPossibleRows) uses.push_back(&expression);
+}
+
+void FindMarkedUses(duckdb::LogicalOperator& op, std::vector<Bound*>& uses) {
+  for (const auto& child : op.children) FindMarkedUses(*child, uses);
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](Bound* root) { FindMarkedUses(*root, uses); });
+}
+
+void WriteAsRecords(duckdb::ClientContext& connection, duckdb::BoundCastExpression& cast) {
+  const LogicalType records = WithoutFieldNames(cast.child->return_type);
+  if (!HasOwnOutput(*BindConstant(duckdb::Value(records)))) return;
+  cast.child = BindOutput(connection, BindCast(connection, std::move(cast.child), records));
+  cast.bound_cast = duckdb::BoundCastInfo(duckdb::DefaultCasts::NopCast);
+}
+
 }  // namespace
+
+bool IsRecord(const LogicalType& type) {
+  return type.id() == duckdb::LogicalTypeId::STRUCT && duckdb::StructType::IsUnnamed(type);
+}
+
+std::string_view CutToName(std::string_view text) {
+  if (text.size() <= kLongestName) return text;
+  size_t end = kLongestName;
+  while (end > 0 && (text[end] & 0xC0) == 0x80) --end;
+  return text.substr(0, end);
+}
+
+void MarkPossibleRows(duckdb::Expression& operand) {
+  if (HasNamedFields(operand.return_type)) operand.SetAlias(kPossibleRows);
+}
+
+void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
+  std::vector<Bound*> uses;
+  FindMarkedUses(plan, uses);
+  if (uses.empty()) return;
+  RowFinder finder;
+  finder.Visit(plan);
+  for (Bound* use : uses) {
+    duckdb::Expression& operand = *OperandOf(**use);
+    operand.ClearAlias();
+    if (!finder.HoldsRows(operand)) continue;
+    if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(use->get())) {
+      WriteAsRecords(connection, *cast);
+    } else if (operand.return_type.id() == duckdb::LogicalTypeId::STRUCT) {
+      *use = BindTestOfFields(connection, (*use)->GetExpressionType(), operand);
+    }
+  }
+}
 
 duckdb::vector<LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& plan, duckdb::vector<LogicalType> types) {
   if (std::ranges::none_of(types, HasNamedFields)) return types;
@@ -104,10 +163,7 @@ duckdb::vector<LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& plan, duc
 void FitResult(std::string_view text, std::span<std::string> names, std::span<LogicalType> types) {
   for (std::string& name : names) {
     // A loaded column may have a longer name, and keeps it under a star.
-    if (name.size() <= kLongestName || !absl::StrContainsIgnoreCase(text, name)) continue;
-    size_t end = kLongestName;
-    while (end > 0 && (name[end] & 0xC0) == 0x80) --end;
-    name.resize(end);
+    if (name.size() > kLongestName && absl::StrContainsIgnoreCase(text, name)) name.resize(CutToName(name).size());
   }
   for (LogicalType& type : types) {
     if (IsRecord(type)) type = LogicalType::VARCHAR;

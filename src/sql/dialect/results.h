@@ -9,10 +9,22 @@
 
 namespace varve::sql::dialect {
 
+// Of ROW(...), whose fields have no names.
+bool IsRecord(const duckdb::LogicalType& type);
+
+// Its first 63 bytes, as far as they are whole characters.
+std::string_view CutToName(std::string_view text);
+
 // The types of the plan's columns, with that of ROW(...) for each whole row of a table. To DuckDB that is a struct like
 // any other.
 duckdb::vector<duckdb::LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& plan,
                                                       duckdb::vector<duckdb::LogicalType> types);
+
+// Only the finished plan tells whether the structs in a column are whole rows, which have a text of their own and are
+// NULL if their fields are. So the operand of a cast to text or of a test for NULL is marked when it is bound, and the
+// cast or test is changed later.
+void MarkPossibleRows(duckdb::Expression& operand);
+void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan);
 
 // For a result that goes to a client: names that `text` gives end after 63 bytes, and a ROW(...) becomes text, as do
 // arrays of them. Arrays of arrays become arrays of several dimensions.

@@ -12,6 +12,7 @@
 #include "base/memory/budget.h"
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
+#include "sql/dialect/repeated_operands.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/walk.h"
@@ -26,9 +27,11 @@ struct AllRules : Rules {
     for (const auto& function : functions) {
       if (WrittenName(function->name) != function->name) replaced.emplace(WrittenName(function->name));
     }
+    repeated_operands = RepeatedOperands(*this);
   }
 
   absl::flat_hash_set<std::string> replaced;
+  RepeatedOperands repeated_operands;
 };
 
 const AllRules& TheRules() {
@@ -76,6 +79,7 @@ void ApplyRules(duckdb::SQLStatement& statement) {
       for (const auto& rule : rules) rule(part);
     };
   };
+  TheRules().repeated_operands.ComputeOnce(statement);
   Walk{.expression = Rewrite, .table = each_of(TheRules().for_tables), .query = each_of(TheRules().for_queries)}.Over(
       statement);
 }

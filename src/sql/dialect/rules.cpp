@@ -7,6 +7,7 @@
 #include <duckdb/parser/statement/create_statement.hpp>
 
 #include "embedded/instance.h"
+#include "sql/dialect/repeated_operands.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -36,7 +37,7 @@ Bound Resolve(duckdb::FunctionBindExpressionInput& input) {
   const Resolving& function = input.bind_data->Cast<ResolvingCall>().function;
   try {
     for (const Resolver& resolve : function.resolvers) {
-      if (Bound resolved = resolve(input.context, input.children)) return resolved;
+      if (Bound resolved = ResolveUsingOnce(input.context, resolve, input.children)) return resolved;
     }
   } catch (const Error& error) {
     embedded::ThrowThroughDuckDb(error);

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
+#include "sql/dialect/typed_text.h"
 #include "sql/dialect/walk.h"
 
 namespace varve::sql::dialect {
@@ -115,7 +116,7 @@ Bound ResolveSeriesValue(duckdb::ClientContext& connection, Arguments& arguments
   return BindCast(connection, std::move(arguments[0]), LogicalType::INTEGER);
 }
 
-constexpr const char* kValue = "__value";
+constexpr const char* kValue = kValueOfSet;
 
 // Puts a subquery with the function's names in its place. `columns` know the function's value as kValue.
 void SelectFrom(Table& function, duckdb::vector<Syntax> columns) {
@@ -189,7 +190,7 @@ void UnnestInFrom(const Rules& rules, Table& table) {
   } else if (name != "unnest") {
     call->function_name = rules.set_returning.at(name);
     function->function = MakeCall("unnest", std::move(function->function));
-  } else if (call->children.size() == 1 && call->children[0]->IsScalar()) {
+  } else if (call->children.size() == 1 && (call->children[0]->IsScalar() || HasTextType(call->children[0]))) {
     call->children[0] = MakeCall("pg_pair_with_places", MakeCall("pg_elements", std::move(call->children[0])));
     ReplaceValue(table, MakeCall("pg_number_of_pair", duckdb::make_uniq<duckdb::ColumnRefExpression>(kValue)));
   }

@@ -7,11 +7,14 @@ namespace varve::sql::dialect {
 struct Rules;
 
 // Each is in the file of its name.
+void AddAggregates(Rules& rules);
 void AddArrayFunctions(Rules& rules);
 void AddArrays(Rules& rules);
 void AddByteFunctions(Rules& rules);
+void AddCollations(Rules& rules);
 void AddFormat(Rules& rules);
 void AddJson(Rules& rules);
+void AddNames(Rules& rules);
 void AddNulls(Rules& rules);
 void AddNumbers(Rules& rules);
 void AddPatterns(Rules& rules);
@@ -21,14 +24,18 @@ void AddTextCasts(Rules& rules);
 void AddTextFunctions(Rules& rules);
 void AddTimes(Rules& rules);
 void AddTypeNames(Rules& rules);
+void AddTypedText(Rules& rules);
 
 // clang-format off
 inline constexpr std::array kSubjects = {
+    AddAggregates,
     AddArrayFunctions,
     AddArrays,
     AddByteFunctions,
+    AddCollations,
     AddFormat,
     AddJson,
+    AddNames,
     AddNulls,
     AddNumbers,
     AddPatterns,
@@ -38,6 +45,7 @@ inline constexpr std::array kSubjects = {
     AddTextFunctions,
     AddTimes,
     AddTypeNames,
+    AddTypedText,
 };
 // clang-format on
 

@@ -24,6 +24,13 @@ duckdb::FunctionExpression* AsCall(const Syntax& expression, std::initializer_li
   return std::ranges::contains(names, WrittenName(call.function_name)) ? &call : nullptr;
 }
 
+std::optional<AggregateCall> AsAggregateCall(const Syntax& expression, std::string_view name) {
+  if (duckdb::FunctionExpression* call = AsCall(expression, {name})) return {{call->function_name, call->children}};
+  auto* window = dynamic_cast<duckdb::WindowExpression*>(expression.get());
+  if (window && WrittenName(window->function_name) == name) return {{window->function_name, window->children}};
+  return std::nullopt;
+}
+
 const std::string* TextOf(const duckdb::ParsedExpression& expression) {
   const auto* constant = dynamic_cast<const duckdb::ConstantExpression*>(&expression);
   const bool is_text = constant && !constant->value.IsNull() && constant->value.type() == duckdb::LogicalType::VARCHAR;

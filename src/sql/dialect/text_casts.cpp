@@ -1,9 +1,11 @@
 // Values become the text that PostgreSQL would send, and its text of arrays and bytes is read back.
 
 #include <duckdb/parser/expression/list.hpp>
-#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/postgres_names.hpp>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <charconv>
 
@@ -12,10 +14,13 @@
 #include "pgtypes/nested_text.h"
 #include "pgtypes/parameter.h"
 #include "sql/dialect/by_row.h"
+#include "sql/dialect/nested_spaces.h"
+#include "sql/dialect/results.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/dialect/text_output.h"
+#include "sql/dialect/typed_text.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -43,6 +48,41 @@ void CastToText(ClientContext& connection, Bound& operand, const LogicalType& ta
   if ((element ? value.return_type.id() != Id::LIST : IsText(target)) && value.return_type != LogicalType::BOOLEAN &&
       HasOwnOutput(value)) {
     operand = BindOutput(connection, std::move(operand));
+  } else if (IsText(target)) {
+    MarkPossibleRows(*operand);
+  }
+}
+
+// DuckDB would make a text of each inner array. A cast that is written has been given its operand's dimensions.
+void RefuseFewerDimensions(ClientContext&, Bound& operand, const LogicalType& target, bool) {
+  const duckdb::PostgresDialect resumed;  // It is set aside while the rules for casts run.
+  if (target.id() == Id::LIST && target.IsComplete() && IsText(pgtypes::InnermostElement(target)) &&
+      pgtypes::DimensionsOf(operand->return_type) > pgtypes::DimensionsOf(target) && duckdb::HasPostgresScopes()) {
+    throw Error(sqlstate::kNotSupported,
+                "an array of {} dimensions does not fit the type {}; declare each, as in text[][]",
+                pgtypes::DimensionsOf(operand->return_type), target.ToString());
+  }
+}
+
+constexpr const char* kRespellTruth = "pg_respell_truth";
+
+// PostgreSQL also reads on, off and the start of each word, between any spaces.
+std::string_view RespellTruth(std::string_view text) {
+  const std::string_view written = absl::StripAsciiWhitespace(text);
+  const auto starts = [&](std::string_view word, size_t least = 1) {
+    return written.size() >= least && absl::StartsWithIgnoreCase(word, written);
+  };
+  if (starts("true") || starts("yes") || starts("on", 2) || starts("1")) return "true";
+  return starts("false") || starts("no") || starts("off", 2) || starts("0") ? "false" : text;
+}
+
+void CastToBoolean(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
+  if (target != LogicalType::BOOLEAN || tries || !IsText(operand->return_type)) return;
+  auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(operand.get());
+  if (constant == nullptr) {
+    operand = BindCall(connection, kRespellTruth, std::move(operand));
+  } else if (!constant->value.IsNull()) {
+    constant->value = std::string(RespellTruth(duckdb::StringValue::Get(constant->value)));
   }
 }
 
@@ -143,19 +183,29 @@ Syntax Cut(Syntax text, embedded::TextLength length) {
                   MakeConstant(Value::BOOLEAN(length.is_padded)));
 }
 
+constexpr const char* kKeepPadding = "pg_keep_padding";
+
+// The binder takes a cast to bpchar[] for one to text[], which it marks as the end of the elements' padding.
+Bound ResolveKeptPadding(ClientContext&, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(arguments[0].get());
+  return std::move(cast && cast->return_type == cast->child->return_type ? cast->child : arguments[0]);
+}
+
 void CutToLength(Syntax& expression) {
   if (expression->GetExpressionClass() != duckdb::ExpressionClass::CAST) return;
   LogicalType& type = expression->Cast<duckdb::CastExpression>().cast_type;
   const bool is_list = type.id() == Id::LIST;
   const embedded::TextLength length = LengthOf(is_list ? duckdb::ListType::GetChildType(type) : type);
   type = WithoutLengths(type);
-  // Drivers cast most parameters to varchar, and their types are found by those casts.
-  const bool is_plain = is_list || (!length.is_padded && expression->HasParameter());
-  if (!length || (!length.is_limited() && is_plain)) return;
+  if (!length) return;
   constexpr const char* kElement = "__element";
-  expression = is_list ? MakeTransform(std::move(expression), kElement,
-                                       Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), length))
-                       : Cut(std::move(expression), length);
+  if (is_list && length.is_padded && !length.is_limited()) expression = MakeCall(kKeepPadding, std::move(expression));
+  if (is_list && length.is_limited()) {
+    expression = MakeTransform(std::move(expression), kElement,
+                               Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), length));
+  }
+  expression = is_list ? WithTextType(std::move(expression), length) : Cut(std::move(expression), length);
 }
 
 }  // namespace
@@ -163,14 +213,20 @@ void CutToLength(Syntax& expression) {
 void AddTextCasts(Rules& rules) {
   rules.Add(OutputFunction());
   rules.Add(InputFunction());
+  rules.OnCast(RefuseFewerDimensions);
+  rules.OnCast(CastToBoolean);
+  rules.Add(ByRow(kRespellTruth, {LogicalType::VARCHAR}, LogicalType::VARCHAR,
+                  [](Row row) { return RespellTruth(row.Text(0)); }));
   rules.OnCast(CastToText);
   rules.OnCast(CastFromText);
   rules.OnExpression(ReadBytesLater);
   rules.Add("pg_bytes", ResolveBytes);
   rules.Add(ByRow("pg_respell_bytes", {LogicalType::VARCHAR}, LogicalType::VARCHAR, RespellBytes));
   rules.Add(embedded::FitTextFunction());
+  rules.Add(NestedSpacesFunction());
   rules.Add(embedded::RowCheckFunction());
   rules.OnExpression(CutToLength);
+  rules.Add(kKeepPadding, ResolveKeptPadding);
   rules.Add(Replacing("||"), ResolveJoinOfBytes);
   for (const char* name : {"concat", "concat_ws"}) rules.Add(Replacing(name), ResolveConcat);
 }

@@ -1,6 +1,7 @@
 // The functions of text that DuckDB lacks, or where it gives another answer.
 
 #include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/tableref/table_function_ref.hpp>
 
 #include <absl/strings/str_replace.h>
 #include <unicode/uchar.h>
@@ -105,26 +106,22 @@ void CountNulls(Syntax& expression) {
   expression = MakeCall("pg_count_true", std::move(expression));
 }
 
-// A NULL separator is an empty one.
-void PrepareJoining(Syntax& expression) {
-  duckdb::FunctionExpression* call = AsCall(expression, {"string_agg"});
+// DuckDB also has a table function of this name, which gives a value several times. Only its text is PostgreSQL's.
+void RepeatTextInFrom(Table& table) {
+  auto* function = dynamic_cast<duckdb::TableFunctionRef*>(table.get());
+  duckdb::FunctionExpression* call = function ? AsCall(function->function, {"repeat"}) : nullptr;
   if (call == nullptr || call->children.size() != 2) return;
-  call->children[0] = MakeCall("pg_joined", std::move(call->children[0]));
-  if (!TextOf(*call->children[1])) call->children[1] = MakeCall("concat", std::move(call->children[1]));
+  if (call->children[0]->GetExpressionClass() == duckdb::ExpressionClass::CONSTANT && !TextOf(*call->children[0]))
+    return;
+  if (table->alias.empty()) table->alias = call->function_name;
+  call->function_name = "pg_repeat";
 }
 
-// DuckDB would join the texts that show the bytes.
-Bound ResolveJoined(ClientContext&, Arguments& arguments) {
+// The parser calls it for a cast to "char".
+Bound ResolveCharacterOfCode(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 1) return nullptr;
-  if (arguments[0]->return_type != LogicalType::BLOB) return std::move(arguments[0]);
-  throw Error(sqlstate::kNotSupported, "string_agg of bytea is not supported; encode it first");
-}
-
-void RenameEvery(Syntax& expression) {
-  if (duckdb::FunctionExpression* call = AsCall(expression, {"every"})) call->function_name = "bool_and";
-  if (expression->GetExpressionType() != duckdb::ExpressionType::WINDOW_AGGREGATE) return;
-  if (std::string& name = expression->Cast<duckdb::WindowExpression>().function_name; name == "every")
-    name = "bool_and";
+  return arguments[0]->return_type.IsIntegral() ? BindCall(connection, "chr", std::move(arguments))
+                                                : std::move(arguments[0]);
 }
 
 constexpr const char* kMacros = R"sql(
@@ -142,6 +139,7 @@ CREATE MACRO pg_split_part(x, delimiter, n) AS
   CASE WHEN delimiter = '' THEN repeat(x, (n IN (1, -1))::INTEGER) ELSE split_part(x, delimiter, n) END;
 CREATE MACRO "pg:uuid_extract_version"(x) AS
   CASE WHEN substr(x::UUID::VARCHAR, 20, 1) IN ('8', '9', 'a', 'b') THEN uuid_extract_version(x)::SMALLINT END;
+CREATE MACRO pg_repeat(x, n) AS repeat(x, n);
 CREATE MACRO pg_count_true(tests) AS list_sum(tests::INTEGER[])::INTEGER;
 )sql";
 
@@ -164,10 +162,9 @@ void AddTextFunctions(Rules& rules) {
   AddBase(rules, "pg_hex", "{:x}");
   rules.Add(Replacing("to_hex"), ResolveToHex);
   rules.OnExpression(CountNulls);
-  rules.OnExpression(PrepareJoining);
-  rules.Add("pg_joined", ResolveJoined);
+  rules.OnTable(RepeatTextInFrom);
+  rules.Add("pg_character_of_code", ResolveCharacterOfCode);
   rules.OnExpression(KeepWholeWithoutDelimiter);
-  rules.OnExpression(RenameEvery);
 }
 
 }  // namespace varve::sql::dialect

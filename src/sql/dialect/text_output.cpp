@@ -86,20 +86,25 @@ Vector TextsOf(duckdb::ClientContext& connection, Vector& values, size_t count) 
   return pgtypes::EncodeAsTexts(connection, values, count);
 }
 
+// The binder makes a whole row of columns that have no place in the text. Nor has the call that pads a char(n) there.
+bool IsImpliedColumn(const Bound& part) {
+  if (part->GetQueryLocation().IsValid()) return false;
+  const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(part.get());
+  return call ? !call->children.empty() && IsImpliedColumn(call->children[0])
+              : part->GetExpressionClass() == duckdb::ExpressionClass::BOUND_COLUMN_REF;
+}
+
 }  // namespace
 
 const Arguments* ColumnsOfWholeRow(const duckdb::Expression& value) {
-  // The binder makes it of columns that have no place in the text. One more tells an outer join's padding.
-  const auto is_implied = [](const Bound& part) {
-    return part->GetExpressionClass() == duckdb::ExpressionClass::BOUND_COLUMN_REF &&
-           !part->GetQueryLocation().IsValid();
-  };
+  // One more column tells an outer join's padding.
   if (const auto* choice = dynamic_cast<const duckdb::BoundCaseExpression*>(&value)) {
     const duckdb::BoundCaseCheck& first = choice->case_checks[0];
-    return is_implied(first.when_expr) ? ColumnsOfWholeRow(*first.then_expr) : nullptr;
+    return IsImpliedColumn(first.when_expr) ? ColumnsOfWholeRow(*first.then_expr) : nullptr;
   }
   const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&value);
-  const bool is_row = call && call->function.name == "struct_pack" && std::ranges::all_of(call->children, is_implied);
+  const bool is_row =
+      call && call->function.name == "struct_pack" && std::ranges::all_of(call->children, IsImpliedColumn);
   return is_row ? &call->children : nullptr;
 }
 

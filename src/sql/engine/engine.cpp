@@ -7,19 +7,24 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <set>
 
 #include "base/text.h"
 #include "embedded/instance.h"
+#include "embedded/numeric_type.h"
+#include "pgtypes/dimensions.h"
 #include "pgtypes/object_reference.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 #include "sql/bind/bound_query.h"
 #include "sql/bind/dialect_scope.h"
+#include "sql/bind/exported_numbers.h"
 #include "sql/bind/signal_calls.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
+#include "sql/dialect/binding.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/results.h"
 #include "sql/engine/parameter_values.h"
@@ -116,6 +121,27 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
   return duckdb::ExpressionBinder::ExchangeNullType(actual);
 }
 
+// A parameter that takes a fraction is an integer if its value is whole, and round() of an integer is a float.
+void ConvertResultsOfWholeValues(BoundQuery& query, const Signature& signature) {
+  if (std::ranges::none_of(signature.parameters, &Signature::Parameter::takes_fraction)) return;
+  const auto differs = [&](size_t i) {
+    const LogicalType& actual = pgtypes::InnermostElement(query.types[i]);
+    const LogicalType& described = pgtypes::InnermostElement(signature.types[i]);
+    return actual.IsNumeric() && described.IsNumeric() && actual.IsFloating() != described.IsFloating();
+  };
+  if (std::ranges::none_of(std::views::iota(size_t{0}, query.types.size()), differs)) return;
+  const auto cast = [&](ExpressionPtr column, LogicalType type) {
+    for (size_t i = pgtypes::DimensionsOf(column->return_type); i > 0; --i) type = LogicalType::LIST(type);
+    return dialect::BindCast(query.binder->context, std::move(column), type);
+  };
+  ChangeResult(query, [&](ExpressionPtr column, size_t i) {
+    if (!differs(i)) return column;
+    if (pgtypes::InnermostElement(signature.types[i]).IsFloating()) return cast(std::move(column), LogicalType::DOUBLE);
+    // By way of text, a float gets just the digits that tell it from its neighbours.
+    return cast(cast(std::move(column), LogicalType::VARCHAR), embedded::NumericType());
+  });
+}
+
 bool IsSentInPostgres(const ParsedQuery& query) {
   return query.dialect == Dialect::kPostgres && !query.makes_table && query.is_select();
 }
@@ -128,6 +154,8 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   const bool described = signature && query.is_select() && signature->names == bound.names;
   NameColumns(query, bound.names);
   if (IsSentInPostgres(query)) CastResult(bound, dialect::WithRowsAsRecords(*bound.plan, bound.types));
+
+  if (described) ConvertResultsOfWholeValues(bound, *signature);
 
   duckdb::vector<LogicalType> types;
   for (size_t i = 0; i < bound.types.size(); ++i) {
@@ -146,6 +174,7 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
   const auto scope = DialectScope(connection);
   CastResult(bound, types);
   if (query.makes_table && query.dialect == Dialect::kPostgres) AppendPlacesOfNewTable(bound);
+  if (query.exported) KeepPlacesInExport(bound, *query.exported);
   return bound;
 }
 
@@ -184,17 +213,24 @@ std::unique_ptr<Execution> Plan(Planning& kept, Workspace& workspace, const Quer
   if (const auto& after_waits = workspace.state().context.after_waits) after_waits();
 
   const auto read_by_pivots = workspace.state().tables_read;
-  auto [signature, values] = ReadParameters(kept.signatures, workspace, query, parameters);
+  auto [signature, values, texts] = ReadParameters(kept.signatures, workspace, query, parameters);
   workspace.state().tables_read = read_by_pivots;  // Inference may look at other versions than the query will.
   const auto bound_user = kept.row_tests.FindUser(workspace.state().context.client);
+  const auto bind = [&connection, &query, signature, values, texts](const duckdb::SQLStatement& tree) {
+    if (texts.empty()) return BindAsDescribed(connection, query, tree, values, signature);
+    const auto typed = tree.Copy();
+    dialect::TypeTextParameters(*typed, texts);
+    return BindAsDescribed(connection, query, *typed, values, signature);
+  };
   const PlanCache::Request request{.query = meant,
                                    .parameters = values,
                                    .wishes = WishesOf(signature) + (bound_user ? bound_user->roles : ""),
-                                   .bind = [&connection, &query, signature, values](const duckdb::SQLStatement& tree) {
-                                     return BindAsDescribed(connection, query, tree, values, signature);
-                                   }};
-  auto execution = std::make_unique<Execution>(
-      workspace, [&kept, &workspace, request] { return kept.plans.Plan(workspace, request); });
+                                   .bind = bind};
+  // A kept plan knows its parameters only by their values.
+  auto execution = std::make_unique<Execution>(workspace, [&kept, &workspace, request, is_kept = texts.empty()] {
+    const bool has_gaps = workspace.state().error_for_subquery != nullptr;
+    return is_kept && !has_gaps ? kept.plans.Plan(workspace, request) : request.bind(*TreeOf(*request.query));
+  });
   if (!workspace.state().stability.shows_bounds) return execution;
   return std::make_unique<Execution>(
       workspace, WithLiveBounds(workspace, [request] { return request.bind(*TreeOf(*request.query)); }));
@@ -294,6 +330,18 @@ std::unique_ptr<Cursor> Engine::Execute(const Query& query, std::span<const pgty
                      [&](Workspace& workspace) { return Plan(state_->planning, workspace, query, parameters); });
 }
 
+std::unique_ptr<Cursor> Engine::ExecuteOnDemand(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                                                StatementContext context) {
+  auto workspace = state_->OpenToRun(std::move(context), *query.parsed);
+  auto execution = workspace->Run([&] { return Plan(state_->planning, *workspace, query, parameters); });
+  const Execution& described = *execution;
+  return MakeCursor(std::move(workspace), described.names(), described.types(),
+                    [execution = std::move(execution), has_started = false] mutable {
+                      if (!std::exchange(has_started, true)) execution->Start();
+                      return execution->Next();
+                    });
+}
+
 std::unique_ptr<Cursor> Engine::Execute(const Probe& query, StatementContext context) {
   return StartCursor(state_->Open(std::move(context)),
                      [&](Workspace& workspace) { return PlanProbe(workspace, query); });
@@ -339,7 +387,7 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
   const auto workspace = state_->Open(std::move(context), parsed);
   return workspace->Run([&] {
     RequireParameters(parsed, parameters);
-    auto [signature, values] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
+    auto [signature, values, texts] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
     workspace->state().makes_table = true;  // Or a char(n) would be padded, and no longer a bare column.
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     InlineConstantSubqueries(*bound.plan);

@@ -35,6 +35,9 @@ class Engine {
                                 StatementContext context);
   std::unique_ptr<Cursor> Execute(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                   StatementContext context);
+  // Like Execute, but the query is only planned until its first rows are asked for.
+  std::unique_ptr<Cursor> ExecuteOnDemand(const Query& query, std::span<const pgtypes::Parameter> parameters,
+                                          StatementContext context);
   // Like Execute, for a SELECT whose rows go to the client. With reuse on they may be those of another execution.
   std::unique_ptr<Cursor> Answer(const Query& query, std::span<const pgtypes::Parameter> parameters,
                                  StatementContext context);

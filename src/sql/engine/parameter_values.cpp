@@ -1,7 +1,5 @@
 #include "sql/engine/parameter_values.h"
 
-#include <absl/strings/ascii.h>
-
 #include <ranges>
 
 #include "embedded/jsonb.h"
@@ -18,10 +16,21 @@ namespace {
 using duckdb::LogicalType;
 using duckdb::Value;
 
-// Whether the type would drop a part of the text that another use may want: a time of day, or a code's zeros.
-bool SaysMore(std::string_view text, const LogicalType& type, size_t uses) {
-  if (type.IsNumeric()) return uses > 1 && text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
-  return type == LogicalType::DATE && text.contains(':');
+// A function that takes a date, such as generate_series, may take a time as well.
+bool HasTimeOfDay(const pgtypes::Parameter& parameter) { return parameter.bytes && parameter.bytes->contains(':'); }
+
+bool EndsWithSpace(const Value& value) {
+  if (value.IsNull()) return false;
+  if (value.type().id() == duckdb::LogicalTypeId::LIST)
+    return std::ranges::any_of(duckdb::ListValue::GetChildren(value), EndsWithSpace);
+  return value.type() == LogicalType::VARCHAR && duckdb::StringValue::Get(value).ends_with(' ');
+}
+
+// Empty for what is read like a literal.
+std::optional<embedded::TextLength> TextTypeOf(pgtypes::TypeOid declared) {
+  const pgtypes::TypeOid type = pgtypes::ElementOid(declared).value_or(declared);
+  if (type != pgtypes::oid::kBpchar && type != pgtypes::oid::kVarchar) return std::nullopt;
+  return embedded::TextLength{embedded::TextLength::kAny, type == pgtypes::oid::kBpchar};
 }
 
 class Reader {
@@ -44,17 +53,27 @@ class Reader {
       RequireDescribedTypes(*signature);
     }
     ParameterValues values = versions_;
+    dialect::TextParameters texts;
+    bool types_matter = false;
     for (size_t i = 0; i < query_.parameter_count; ++i) {
-      if (!query_.version_parameters.contains(i)) values.emplace(std::to_string(i + 1), ValueOf(i, signature));
-      if (auto places = UnevenPlaces(parameters_[i], values.at(std::to_string(i + 1)).GetValue()))
-        values.emplace(dialect::NameOfPlaces(std::to_string(i + 1)), *std::move(places));
+      const std::string number = std::to_string(i + 1);
+      if (!query_.version_parameters.contains(i)) values.emplace(number, ValueOf(i, signature));
+      const Value value = values.at(number).GetValue();
+      if (auto places = UnevenPlaces(parameters_[i], value))
+        values.emplace(dialect::NameOfPlaces(number), *std::move(places));
+      if (const auto type = TextTypeOf(declared_[i])) {
+        texts.emplace(number, *type);
+        types_matter |= type->is_padded || EndsWithSpace(value);
+      }
     }
+    // Without a trailing space, a varchar is like a literal.
+    if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
     // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
     if (signature && std::ranges::none_of(parameters_, &pgtypes::Parameter::described) &&
         std::ranges::any_of(signature->parameters, &Signature::Parameter::takes_fraction)) {
       signature.reset();
     }
-    return {std::move(signature), std::move(values)};
+    return {std::move(signature), std::move(values), std::move(texts)};
   }
 
  private:
@@ -93,14 +112,14 @@ class Reader {
 
   Value ValueOf(size_t index, const std::optional<Signature>& signature) {
     const pgtypes::Parameter& parameter = parameters_[index];
-    auto [type, takes_fraction, uses, is_also_stored_as_text] =
+    auto [type, takes_fraction, uses, is_stored_in_two_types] =
         signature ? signature->parameters[index] : Signature::Parameter();
     if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);
     // Even if the statement does not bind with it: as a literal it might, and drop its offset.
     if (const auto cast = query_.cast_parameters.find(index); cast != query_.cast_parameters.end()) {
       type = cast->second;
-    } else if (is_also_stored_as_text || (type && parameter.bytes && SaysMore(*parameter.bytes, *type, uses))) {
+    } else if (is_stored_in_two_types || (uses == 1 && type == LogicalType::DATE && HasTimeOfDay(parameter))) {
       type.reset();
     }
     if (!type) return pgtypes::ParameterValue(parameter, workspace_.connection());
@@ -149,7 +168,9 @@ class Reader {
       return pgtypes::ParameterValue(parameter, UseOf(index), connection);
     }
     try {
-      return pgtypes::ParameterValue(parameter, connection);
+      Value value = pgtypes::ParameterValue(parameter, connection);
+      const LogicalType meant = DeclaredType(parameter.type, query_.dialect).value();
+      return meant == pgtypes::TypeOfOid(parameter.type) ? value : value.CastAs(connection, meant);
     } catch (const Error& error) {
       // A float needs no more digits than it has.
       const bool is_long_number = parameter.type == pgtypes::oid::kNumeric && error.code() == sqlstate::kOutOfRange;

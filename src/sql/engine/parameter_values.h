@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "sql/dialect/typed_text.h"
 #include "sql/parameters/signature.h"
 #include "sql/reuse/signature_cache.h"
 
@@ -12,6 +13,7 @@ struct ReadValues {
   // If there is none, no client was promised one, and binding with the values will tell whether the query is wrong.
   std::optional<Signature> signature;
   ParameterValues values;
+  dialect::TextParameters texts;
 };
 
 // Settles each parameter's type: the declared one, or that of its use. Never rounds a value.

@@ -1,6 +1,7 @@
 #include "sql/engine/row_buffer.h"
 
 #include <duckdb/common/vector_operations/vector_operations.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 
 #include "catalog/stored_places.h"
@@ -46,6 +47,15 @@ class Reader {
 bool InsertsOnlyValues(const Statement& statement) {
   const auto* insert = std::get_if<Insert>(&statement.body);
   return insert && InsertsOnlyValues(*insert);
+}
+
+bool AsksForNoRows(const Query& query) {
+  const auto* select = dynamic_cast<const duckdb::SelectStatement*>(query.parsed->statement.get());
+  return select != nullptr && std::ranges::any_of(select->node->modifiers, [](const auto& modifier) {
+           const auto* limit = dynamic_cast<const duckdb::LimitModifier*>(modifier.get());
+           const auto* count = limit ? dynamic_cast<const duckdb::ConstantExpression*>(limit->limit.get()) : nullptr;
+           return count != nullptr && count->value.ToString() == "0";
+         });
 }
 
 bool InsertsOnlyValues(const Insert& insert) {

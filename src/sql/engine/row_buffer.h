@@ -11,6 +11,8 @@ namespace varve::sql {
 // Whether the statement is INSERT ... VALUES without a subquery, so that it reads no table.
 bool InsertsOnlyValues(const Statement& statement);
 bool InsertsOnlyValues(const Insert& insert);
+// Whether it ends in LIMIT 0, which is also what WITH NO DATA is parsed as.
+bool AsksForNoRows(const Query& query);
 
 // Rows for one table, packed in memory.
 class RowBuffer {

@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/find_column.h"
 #include "embedded/column_type.h"
 #include "sql/split/options.h"
 #include "sql/summary/expression_text.h"
@@ -88,8 +89,8 @@ std::unique_ptr<Cursor> SummaryWork::CellsSince(const catalog::DerivedPart& same
       const std::string& seen = FactsOf(same_rows).digests(position);
       const std::string& digest = facts.digests(position++);
       if (seen == digest) continue;
-      const auto column = std::ranges::find(table_.definition().columns, key.column_id(), &catalog::pb::Column::id);
-      const auto moved = CompareDigests(seen, digest, embedded::ParseType(column->type()));
+      const catalog::pb::Column& column = catalog::ColumnWithId(table_.definition().columns, key.column_id());
+      const auto moved = CompareDigests(seen, digest, embedded::ParseType(column.type()));
       if (!moved || !moved->are_in_both || std::exchange(changed, key.column_id()) != 0) return nullptr;
       engine_.WithProbes(context_, [&](Probes& probes) {
         members = probes.Members(look_up, std::bind_front(&SummaryWork::FindTable, this), moved->classes);

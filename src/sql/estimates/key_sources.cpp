@@ -21,7 +21,11 @@ void Follow(OperatorPtr& op, const duckdb::Expression& key, std::vector<KeySourc
   if (!std::ranges::contains(op->GetColumnBindings(), column)) return;
   LogicalOperator* scan = op.get();
   while (dynamic_cast<LogicalKeyFilter*>(scan)) scan = scan->children[0].get();
-  if (AsTableScan(*scan)) return sources.push_back({&op, &scan->Cast<duckdb::LogicalGet>(), column});
+  if (const TableScanData* data = AsTableScan(*scan)) {
+    // What keys could skip there would tell which keys the hidden rows have.
+    if (!data->scan.has_hidden_rows()) sources.push_back({&op, &scan->Cast<duckdb::LogicalGet>(), column});
+    return;
+  }
 
   switch (op->type) {
     using enum LogicalOperatorType;

@@ -1,5 +1,6 @@
 #include "sql/kernels/pipeline.h"
 
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
@@ -9,6 +10,7 @@
 #include "sql/estimates/estimates.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/plain_types.h"
 
 namespace varve::sql::kernels {
 namespace {
@@ -521,8 +523,15 @@ std::vector<const Expression*> DistinctParts(const duckdb::BoundAggregateExpress
 }
 
 bool EqualsByBytes(const LogicalType& type) {
-  return !type.IsNested() && !type.IsFloating() && type.id() != duckdb::LogicalTypeId::INTERVAL &&
-         type.id() != duckdb::LogicalTypeId::TIME_TZ;
+  using enum duckdb::LogicalTypeId;
+  if (type.HasAlias()) return type.IsJSONType();
+  return (ComparesPlainly(type) && !type.IsFloating()) ||
+         std::ranges::contains(std::array{SQLNULL, BLOB, BIT, BIGNUM, ENUM, TIME_NS}, type.id());
+}
+
+bool HasLookalikes(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(
+      type, [](const LogicalType& part) { return !part.IsNested() && !EqualsByBytes(part); });
 }
 
 bool IsNarrowInteger(const LogicalType& type) {

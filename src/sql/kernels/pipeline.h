@@ -125,8 +125,10 @@ bool GroupsRows(const duckdb::LogicalOperator& op);
 bool MakesRow(const duckdb::Expression& expression);
 // What tells the arguments of a DISTINCT aggregate apart.
 std::vector<const duckdb::Expression*> DistinctParts(const duckdb::BoundAggregateExpression& call);
-// Whether two values are equal exactly if their bytes are.
+// Whether two values are equal exactly if their bytes are. It is false for any type that it does not list.
 bool EqualsByBytes(const duckdb::LogicalType& type);
+// Whether values may be equal without being alike: 0.0 and -0.0, '30 days' and '1 month', or 1.1 and 1.10 in a jsonb.
+bool HasLookalikes(const duckdb::LogicalType& type);
 // Held as an integer that always fits an int64_t.
 bool IsNarrowInteger(const duckdb::LogicalType& type);
 

@@ -6,7 +6,9 @@
 #include <numeric>
 
 #include "base/crypto.h"
+#include "base/fallback.h"
 #include "base/metrics.h"
+#include "embedded/instance.h"
 #include "embedded/integers.h"
 #include "embedded/key_set_filter.h"
 #include "pgtypes/object_reference.h"
@@ -224,6 +226,7 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
       StatementState::Find(connection)->context.cancel->ThrowIfCanceled();
     }
   } catch (const duckdb::Exception&) {
+    NoteFallback("finding the keys that pass", embedded::CurrentDuckDbError(), Expected::kFaultsAndRefusals);
     return nullptr;  // The join stays, and fails if it comes to that row.
   }
   const memory::WorkingFor shared(memory::kNobody);

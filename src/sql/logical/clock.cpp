@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "embedded/zoned_call.h"
 #include "sql/logical/expression_parts.h"
 
 namespace varve::sql {
@@ -26,8 +27,10 @@ bool TakesTodaysOffset(const duckdb::Expression& expression) {
 }
 
 bool ReadsClock(const duckdb::Expression& expression) {
-  return TakesTodaysOffset(expression) ||
-         HasPart(expression, [](const duckdb::Expression& part) { return IsCallOf(part, kClockFunctions); });
+  return TakesTodaysOffset(expression) || HasPart(expression, [](const duckdb::Expression& part) {
+           const duckdb::Expression* zoned = embedded::CallInZone(part);
+           return zoned ? ReadsClock(*zoned) : IsCallOf(part, kClockFunctions);
+         });
 }
 
 }  // namespace varve::sql

@@ -114,6 +114,10 @@ void PushJoinFiltersDown(duckdb::Binder& binder, duckdb::LogicalOperator& plan) 
   if (!has_join) return;
   duckdb::Optimizer optimizer(binder, binder.context);
   duckdb::JoinFilterPushdownOptimizer(optimizer).VisitOperator(plan);
+  ForEachOperator(plan, [](duckdb::LogicalOperator& op) {
+    const TableScanData* data = AsTableScan(op);
+    if (data && data->scan.has_hidden_rows()) op.Cast<duckdb::LogicalGet>().dynamic_filters = nullptr;
+  });
 }
 
 }  // namespace varve::sql

@@ -39,6 +39,7 @@ struct StatementState : duckdb::ClientContextState {
   StatementContext context;
   std::string text;
   bool makes_table = false;
+  bool evaluates_policies = false;
   std::vector<embedded::TextLength> result_lengths;  // Of what was last bound. Empty if no column has one.
   Stability stability;
   std::set<catalog::TableId> tables_read;                        // At the snapshot's now().
@@ -53,6 +54,8 @@ struct StatementState : duckdb::ClientContextState {
   duckdb::case_insensitive_map_t<std::unique_ptr<duckdb::CatalogEntry>> types;
   std::shared_ptr<const pg::Objects> pg_objects;
   std::vector<pb::TableScan> changed_files;  // What the queries that stand for table_changes read.
+  // If set, gives the error that stands for a subquery in a branch, or nothing to plan it. See LazyBranches.
+  std::function<std::string(uint64_t subquery)> error_for_subquery;
   // What policies come to for this statement. It may run their subqueries.
   std::function<std::shared_ptr<const RowTest>(const RowQuestion&)> find_row_test;
   std::map<std::string, std::shared_ptr<const RowTest>> row_tests;  // Its answers so far.

@@ -6,6 +6,7 @@
 #include <duckdb/planner/bound_parameter_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_binder.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -35,7 +36,11 @@ class Untyped : public BoundConstantExpression {
  public:
   Untyped(size_t index, bool is_element)
       : BoundConstantExpression(Value(FirstUseTyping::Placeholder(index))), index(index), is_element(is_element) {}
-  Bound Copy() const override { return make_uniq<Untyped>(index, is_element); }
+  Bound Copy() const override {
+    auto copy = make_uniq<Untyped>(index, is_element);
+    copy->SetQueryLocation(GetQueryLocation());
+    return copy;
+  }
 
   const size_t index;
   const bool is_element;
@@ -68,13 +73,23 @@ std::optional<size_t> PlaceOf(const duckdb::Expression& use) {
   return place.IsValid() ? std::optional(place.GetIndex()) : std::nullopt;
 }
 
-bool IsFiner(const LogicalType& type, const LogicalType& other) {
-  if (other.IsIntegral()) return type.IsNumeric() && !type.IsIntegral();
-  if (other == LogicalType::DATE && pgtypes::OidOf(type) == pgtypes::oid::kTimestamp) return true;
-  return (other == LogicalType::DATE || other == LogicalType::TIMESTAMP) && type == LogicalType::TIMESTAMP_TZ;
+// Whether `target` keeps what `type` drops of a text: a code's zeros, or a time of day.
+bool KeepsMore(const LogicalType& target, const LogicalType& type) {
+  return dialect::IsText(target) || (type == LogicalType::DATE && target != type);
 }
 
 const Untyped* AsUntyped(const Bound& expression) { return dynamic_cast<const Untyped*>(expression.get()); }
+
+// Whether it is a constant text that follows from a sample, and so is not what the client will send.
+bool IsTextOfSample(const duckdb::Expression& value) {
+  bool has_sample = false;
+  const auto look = [&](this const auto& self, const duckdb::Expression& part) -> void {
+    has_sample |= dynamic_cast<const Typed*>(&part) != nullptr;
+    duckdb::ExpressionIterator::EnumerateChildren(part, [&](const duckdb::Expression& operand) { self(operand); });
+  };
+  if (dialect::IsText(value.return_type) && value.IsFoldable()) look(value);
+  return has_sample;
+}
 
 // The binder makes these kinds of value meet by converting one of them. It refuses others that differ.
 enum class Kind : uint8_t { kText, kBoolean, kOther };
@@ -173,6 +188,24 @@ class FirstUseTyping::Call {
     return samples;
   }
 
+  // A function may read a constant text when it is bound, as a unit, a pattern or flags. Gives other samples in the
+  // places of those that it refuses, or nothing if it needs none or takes none.
+  std::map<size_t, Value> TextsThatFit() const {
+    std::vector<size_t> places;
+    for (size_t i = 0; i < arguments_.size(); ++i) {
+      if (IsTextOfSample(*arguments_[i])) places.push_back(i);
+    }
+    if (places.empty() || ResultWith()) return {};
+    for (const Value& text : {Value("day"), Value("UTC"), Value("i"), Value(LogicalType::VARCHAR)}) {
+      std::map<size_t, Value> texts;
+      duckdb::vector<Bound> copies;
+      for (const Bound& argument : arguments_) copies.push_back(argument->Copy());
+      for (const size_t place : places) copies[place] = make_uniq<Typed>(texts[place] = text);
+      if (Call(binder_, function_, copies).ResultWith()) return texts;
+    }
+    return {};
+  }
+
   // A sample of a finer type, if the result is of the same type with that. Clients cut a value to the type they are
   // told.
   Value Uncut(size_t position, const Value& sample) const {
@@ -194,12 +227,11 @@ class FirstUseTyping::Call {
   const duckdb::vector<Bound>& arguments_;
 };
 
-// It spells a number, since a cast of other text to numeric would be described as a float.
-std::string FirstUseTyping::Placeholder(size_t index) { return fmt::format("+0_0_{}", index + 1); }
+// It spells a number, since a cast of other text to numeric would be described as a float. It is a pattern too.
+std::string FirstUseTyping::Placeholder(size_t index) { return fmt::format("0_0_0_{}", index + 1); }
 
 duckdb::BoundStatement FirstUseTyping::BindStatement(const duckdb::SQLStatement& statement, bool as_whole) {
   as_whole_ = as_whole;
-  is_query_ = statement.type == duckdb::StatementType::SELECT_STATEMENT;
   ParameterValues none;
   duckdb::BoundParameterMap parameters(none);
   const auto binder = duckdb::Binder::CreateBinder(connection_);
@@ -231,31 +263,26 @@ void FirstUseTyping::Settle(Bound& placeholder, const Value& sample, bool takes_
   const Untyped& use = *AsUntyped(placeholder);
   Slot& slot = slots_[use.index];
   const LogicalType& type = sample.type();
-  if (!slot.type && !slot.is_text && (use.is_element || !dialect::IsText(type))) {
-    slot.type = use.is_element ? LogicalType::LIST(type) : type;
+  Slot::Use own{PlaceOf(use).value_or(SIZE_MAX)};
+  if (use.is_element || !dialect::IsText(type)) {
+    own.type = use.is_element ? LogicalType::LIST(type) : type;
     // To clients, an integer of over 64 bits is a numeric in any case.
-    const bool is_wide = type.id() != LogicalTypeId::DECIMAL && pgtypes::OidOf(*slot.type) == pgtypes::oid::kNumeric;
-    slot.takes_fraction = is_wide || (slot.type->IsIntegral() && !type.HasAlias() && takes_fraction);
+    const bool is_wide = type.id() != LogicalTypeId::DECIMAL && pgtypes::OidOf(*own.type) == pgtypes::oid::kNumeric;
+    own.takes_fraction = is_wide || (own.type->IsIntegral() && !type.HasAlias() && takes_fraction);
+  }
+  if (slot.is_typed_apart) {
+    slot.typed_uses.push_back(own);
+  } else if (!slot.type && !slot.is_text && own.type) {
+    slot.type = own.type;
+    slot.takes_fraction = own.takes_fraction;
     has_fractions_ |= slot.takes_fraction;
     slot.was_typed_late = slot.uses > 1;
-    slot.typed_at = PlaceOf(use).value_or(0);
+    slot.typed_at = own.place;
   }
   slot.is_text |= !slot.type && !slot.meets_only_parameters;
   Bound typed = slot.type ? SampleFor(use.index, use.is_element) : make_uniq<Typed>(sample);
   typed->SetAlias(use.GetAlias());
   placeholder = std::move(typed);
-}
-
-// DuckDB binds WHERE before the columns. In SELECT ts < $1 ... WHERE day <= $1, the first use is still the timestamp's.
-void FirstUseTyping::WidenForEarlierUse(const Bound& operand, const LogicalType& target) {
-  const auto* use = dynamic_cast<const Typed*>(operand.get());
-  if (!is_query_ || use == nullptr || !use->index) return;
-  Slot& slot = slots_[*use->index];
-  if (PlaceOf(*use).value_or(SIZE_MAX) >= slot.typed_at || slot.takes_fraction || !IsFiner(target, slot.type.value()))
-    return;
-  slot.type = target;
-  slot.typed_at = PlaceOf(*use).value();
-  slot.was_typed_late = true;
 }
 
 // In id = $1 OR code = $1, the binder would read every code as a number.
@@ -290,10 +317,12 @@ void FirstUseTyping::BeforeCast(Bound& operand, const LogicalType& target) {
   const LogicalType type = LogicalType::NormalizeType(target);
   if (dynamic_cast<const Probe*>(operand.get()) && !probe_read_as_) probe_read_as_ = type;
   const Untyped* parameter = AsUntyped(operand);
-  if (const auto* use = dynamic_cast<const Typed*>(operand.get()); use && use->index && dialect::IsText(type)) {
-    slots_[*use->index].is_also_stored_as_text |= slots_[*use->index].uses_as_cells > 1;
+  if (const auto* use = dynamic_cast<const Typed*>(operand.get()); use && use->index) {
+    Slot& typed = slots_[*use->index];
+    const bool is_stored_first = !typed.stored_uses.empty() && *typed.stored_uses.begin() <= typed.typed_at;
+    typed.is_stored_in_two_types |= is_stored_first && KeepsMore(type, use->return_type);
   }
-  if (parameter == nullptr) return WidenForEarlierUse(operand, type);
+  if (parameter == nullptr) return;
   Slot& slot = slots_[parameter->index];
   Settle(operand, type == LogicalType::VARCHAR ? Value(parameter->value) : SampleOf(type), slot.is_in_arithmetic);
   slot.was_typed_late |= slot.takes_fraction;
@@ -302,12 +331,8 @@ void FirstUseTyping::BeforeCast(Bound& operand, const LogicalType& target) {
 void FirstUseTyping::BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCatalogEntry& function,
                                 duckdb::vector<Bound>& arguments) {
   const Call call(binder, function, arguments);
-  const auto is_date = [](const Bound& argument) { return argument->return_type == LogicalType::DATE; };
-  const bool has_two_dates = std::ranges::count_if(arguments, is_date) == 2;
+  for (const auto& [place, text] : call.TextsThatFit()) arguments[place] = make_uniq<Typed>(text);
   for (size_t i = 0; i < arguments.size(); ++i) {
-    if (has_two_dates && is_date(arguments[i]) && call.ResultWith(i, SampleOf(LogicalType::DATE))) {
-      WidenForEarlierUse(arguments[i], call.Uncut(i, SampleOf(LogicalType::DATE)).type());
-    }
     if (!AsUntyped(arguments[i])) continue;
     const std::vector<Value> samples = call.Samples();
     const auto fit =

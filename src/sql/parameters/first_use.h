@@ -4,6 +4,7 @@
 #include <duckdb/planner/parameter_peers.hpp>
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,11 +14,20 @@ namespace varve::sql {
 
 // What is known of one parameter while its statement is bound.
 struct Slot : Signature::Parameter {
+  struct Use {
+    size_t place = 0;
+    std::optional<duckdb::LogicalType> type;  // Empty for text.
+    bool takes_fraction = false;
+  };
+
+  // No use then gives the parameter its type. Each is noted, in the order of binding.
+  bool is_typed_apart = false;
+  std::vector<Use> typed_uses;
   std::optional<duckdb::Value> value;
   bool is_text = false;  // Each use reads it like a string literal.
   bool is_declared = false;
-  size_t written_uses = 0;
-  size_t uses_as_cells = 0;  // In VALUES, with nothing around it.
+  size_t uses = 0;               // That have been bound.
+  std::set<size_t> stored_uses;  // Those in a write with nothing around them, counted like typed_at.
   bool is_in_arithmetic = false;
   // Some use has nothing but parameters, and so no reason to make it text.
   bool meets_only_parameters = false;
@@ -51,14 +61,12 @@ class FirstUseTyping : public duckdb::ParameterPeers {
                   duckdb::vector<Bound>& arguments) override;
   void BeforeMeeting(const Peers& peers) override;
   void Settle(Bound& placeholder, const duckdb::Value& sample, bool takes_fraction);
-  void WidenForEarlierUse(const Bound& operand, const duckdb::LogicalType& target);
   Bound SampleFor(size_t index, bool is_element) const;
 
   duckdb::ClientContext& connection_;
   std::vector<Slot>& slots_;
   bool has_fractions_ = false;
   bool as_whole_ = false;
-  bool is_query_ = false;
   std::optional<duckdb::LogicalType> probe_read_as_;  // What a function has cast the last probe to.
 };
 

@@ -10,6 +10,7 @@
 
 #include <ranges>
 
+#include "base/fallback.h"
 #include "base/text.h"
 #include "embedded/instance.h"
 #include "pgtypes/oids.h"
@@ -20,6 +21,7 @@
 #include "sql/logical/statement_state.h"
 #include "sql/parameters/first_use.h"
 #include "sql/parameters/text_read_as_bytes.h"
+#include "sql/parameters/use_order.h"
 #include "sql/parse/parameter_uses.h"
 #include "sql/parse/trees.h"
 #include "sql/syntax/syntax_tree.h"
@@ -94,13 +96,6 @@ void NoteIfAllAreParameters(const ParsedExpression& expression, Slots& slots) {
   for (Slot* slot : parts) slot->meets_only_parameters = true;
 }
 
-void NoteCells(const duckdb::TableRef& table, Slots& slots) {
-  if (table.type != duckdb::TableReferenceType::EXPRESSION_LIST) return;
-  for (const ExpressionPointer& cell : table.Cast<duckdb::ExpressionListRef>().values | std::views::join) {
-    if (Slot* slot = SlotOf(*cell, slots)) ++slot->uses_as_cells;
-  }
-}
-
 // Aggregates and table functions read their constants before any cast, so their overloads must tell what is a number.
 template <typename Entry>
 void TypeByOverloads(duckdb::ClientContext& connection, const std::string& name,
@@ -156,6 +151,35 @@ void PairWithElement(const ExpressionPointer& expression) {
       dialect::MakeCall("list_extract", call->children[1 - place]->Copy(), dialect::MakeConstant(1)));
 }
 
+// The binder would take $1 in "time - $1" for a time.
+void PairWithDistance(const ExpressionPointer& expression) {
+  using enum duckdb::WindowBoundary;
+  auto* window = dynamic_cast<duckdb::WindowExpression*>(expression.get());
+  if (window == nullptr || window->orders.size() != 1) return;
+  for (auto [boundary, offset] : {std::pair(window->start, &window->start_expr), {window->end, &window->end_expr}}) {
+    const bool is_range = boundary == EXPR_PRECEDING_RANGE || boundary == EXPR_FOLLOWING_RANGE;
+    if (!is_range || (*offset)->GetExpressionClass() != ExpressionClass::PARAMETER) continue;
+    *offset = duckdb::make_uniq<NamedAsBefore>(
+        std::move(*offset), dialect::MakeCall(dialect::kDistanceOf, window->orders[0].expression->Copy()));
+  }
+}
+
+// These are macros or rewrites, whose first use of an operand says nothing about its type.
+void TypeOperandsOfRewrites(const ExpressionPointer& expression, Slots& slots) {
+  const auto give = [&](const ExpressionPointer& operand, const LogicalType& type) {
+    if (Slot* slot = SlotOf(*operand, slots); slot && !slot->type) slot->type = type;
+  };
+  if (const auto* call = dialect::AsCall(expression, {"width_bucket"}); call && call->children.size() == 4) {
+    for (const auto& number : call->children | std::views::take(3)) give(number, LogicalType::DECIMAL(38, 10));
+    give(call->children[3], LogicalType::INTEGER);
+  }
+  // As in x LIKE ANY($1).
+  if (const auto* any = dialect::AsCall(expression, {"pg_any_true", "pg_all_true"}); any && !any->children.empty()) {
+    if (const auto* tests = dialect::AsCall(any->children[0], {"list_transform"}); tests && !tests->children.empty())
+      give(tests->children[0], LogicalType::LIST(LogicalType::VARCHAR));
+  }
+}
+
 // The binder would compute LIMIT $1 - 5 from a sample, and refuse the result. It leaves a subquery alone.
 void PutOffLimits(duckdb::QueryNode& query) {
   for (const auto& modifier : query.modifiers) {
@@ -183,7 +207,9 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
     if (call)
       TypeByOverloads<duckdb::AggregateFunctionCatalogEntry>(connection, call->function_name, call->children, slots);
   };
-  size_t uses = 0;
+  const bool is_write = statement.type != duckdb::StatementType::SELECT_STATEMENT;
+  std::set<const ParsedExpression*> operands;
+  NumberUses(statement);
   const auto in_expression = [&](ExpressionPointer& expression) {
     if (present) FillOpenVersions(*expression, slots, *present);
     CompareWithElement(expression, slots);
@@ -191,16 +217,21 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
     NoteIfAllAreParameters(*expression, slots);
     TypePercentile(expression, slots);
     PairWithElement(expression);
+    PairWithDistance(expression);
+    TypeOperandsOfRewrites(expression, slots);
+    duckdb::ParsedExpressionIterator::EnumerateChildren(std::as_const(*expression), [&](const ParsedExpression& part) {
+      if (SlotOf(part, slots)) operands.insert(&part);
+    });
     if (Slot* slot = SlotOf(*expression, slots)) {
-      expression->SetQueryLocation(++uses);  // The parser gives it no place.
       ++slot->written_uses;
+      if (operands.erase(expression.get()) == 0 && is_write)
+        slot->stored_uses.insert(expression->GetQueryLocation().GetIndex());
     }
     in_aggregate(dynamic_cast<duckdb::FunctionExpression*>(expression.get()));
     in_aggregate(dynamic_cast<duckdb::WindowExpression*>(expression.get()));
   };
   const auto in_table = [&](duckdb::TableRef& table) {
     if (present) DropOpenAtClause(table, slots);
-    NoteCells(table, slots);
     const auto* rows = dynamic_cast<duckdb::TableFunctionRef*>(&table);
     const auto* call = rows ? dynamic_cast<duckdb::FunctionExpression*>(rows->function.get()) : nullptr;
     if (call)
@@ -246,10 +277,40 @@ duckdb::BoundStatement BindAndType(duckdb::ClientContext& connection, const duck
   return bind();
 }
 
+// DuckDB binds a statement's parts in another order than PostgreSQL does, such as WHERE before the columns. So each use
+// first gets a type by itself, and a parameter whose first one would be bound too late is given its type beforehand.
+void TypeByFirstUses(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement, Slots& slots) {
+  Slots apart = slots;
+  for (Slot& slot : apart) slot.is_typed_apart = !slot.type && !slot.is_text && slot.written_uses > 1;
+  if (std::ranges::none_of(apart, &Slot::is_typed_apart)) return;
+  try {
+    BindAndType(connection, statement, apart);
+  } catch (const Error& error) {
+    // A use may need the type that another gives. Any other mistake comes again.
+    if (!IsRefusal(error)) throw;
+  }
+  for (auto [slot, typed] : std::views::zip(slots, apart)) {
+    if (typed.typed_uses.empty() || !typed.typed_uses.front().type) continue;
+    std::erase_if(typed.typed_uses, [](const Slot::Use& use) { return !use.type; });
+    const auto first = std::ranges::min_element(typed.typed_uses, {}, &Slot::Use::place);
+    if (first == typed.typed_uses.begin()) continue;
+    slot.type = first->type;
+    slot.takes_fraction = first->takes_fraction;
+    slot.typed_at = first->place;
+  }
+}
+
 }  // namespace
 
 pgtypes::TypeOid Signature::Parameter::oid() const {
   return takes_fraction ? pgtypes::oid::kNumeric : type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid);
+}
+
+std::optional<LogicalType> DeclaredType(pgtypes::TypeOid declared, Dialect dialect) {
+  const std::optional<pgtypes::TypeOid> element = pgtypes::ElementOid(declared);
+  if (dialect == Dialect::kPostgres || element.value_or(declared) != pgtypes::oid::kJsonb)
+    return pgtypes::TypeOfOid(declared);
+  return element ? LogicalType::LIST(LogicalType::JSON()) : LogicalType::JSON();
 }
 
 Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& query,
@@ -257,7 +318,7 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   Slots slots(std::max(query.parameter_count, declared.size()));
   for (const auto& [i, type] : query.cast_parameters) slots.at(i).type = type;
   for (size_t i = 0; i < declared.size(); ++i) {
-    const std::optional<LogicalType> type = pgtypes::TypeOfOid(declared[i]);
+    const std::optional<LogicalType> type = DeclaredType(declared[i], query.dialect);
     slots[i].is_declared = type.has_value();
     slots[i].is_text = type == LogicalType::VARCHAR;
     if (type) slots[i].type = slots[i].is_text ? std::nullopt : type;
@@ -269,6 +330,7 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   Survey(connection, *statement, slots,
          has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt);
 
+  TypeByFirstUses(connection, *statement, slots);
   duckdb::BoundStatement bound = BindAndType(connection, *statement, slots);
   const TextReadAsBytes casts = FindTextReadAsBytes(*bound.plan);
   if (Slots as_bytes = slots; TypeBytes(casts, as_bytes)) {

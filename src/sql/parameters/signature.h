@@ -19,8 +19,9 @@ struct Signature {
     std::optional<duckdb::LogicalType> type;  // Empty for text, which is bound like a string literal.
     // Its type is an integer, but a fraction would do too. It is described as numeric, or clients would cut one.
     bool takes_fraction = false;
-    size_t uses = 0;
-    bool is_also_stored_as_text = false;
+    size_t written_uses = 0;
+    // As in SET day = $1, seen = $1, which PostgreSQL refuses. Each use reads the text, so that none gets less.
+    bool is_stored_in_two_types = false;
 
     pgtypes::TypeOid oid() const;  // What a client is told.
   };
@@ -29,6 +30,9 @@ struct Signature {
   duckdb::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;  // If every parameter that takes a fraction has one.
 };
+
+// Empty if it is open. In DuckDB's dialect jsonb is JSON, which is what its functions know.
+std::optional<duckdb::LogicalType> DeclaredType(pgtypes::TypeOid declared, Dialect dialect);
 
 // `declared` may be shorter than the query's parameters, or longer. Throws what binding the query does.
 // `versions` has the values of the query's version_parameters; without them, the present stands in for the past.

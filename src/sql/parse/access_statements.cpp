@@ -54,15 +54,17 @@ ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = 
     } else if (reader.AcceptAnyOf({"noadmin", "nosuperuser"})) {
       statement.change.set_admin(false);
     } else if (reader.Accept({"nologin"})) {
-      statement.change.set_verifier("");
-    } else if (!reader.AcceptAnyOf({"login", "inherit"})) {
-      throw Error(sqlstate::kSyntaxError, "a user takes PASSWORD '...', NOLOGIN, ADMIN or NOADMIN");
+      statement.change.set_can_log_in(false);
+    } else if (reader.Accept({"login"})) {
+      statement.change.set_can_log_in(true);
+    } else if (!reader.Accept({"inherit"})) {
+      throw Error(sqlstate::kSyntaxError, "a user takes PASSWORD '...', LOGIN, NOLOGIN, ADMIN or NOADMIN");
     }
   } while (!reader.AtEnd());
-  if (statement.change.has_verifier() && statement.password)
-    throw Error(sqlstate::kSyntaxError, "NOLOGIN takes no PASSWORD");
-  if (verb == UserChange::CREATE && !is_role && !statement.password)
-    throw Error(sqlstate::kSyntaxError, "a user needs a PASSWORD");
+  if (verb == UserChange::CREATE && !is_role && !statement.change.has_can_log_in()) {
+    if (!statement.password) throw Error(sqlstate::kSyntaxError, "a user needs a PASSWORD");
+    statement.change.set_can_log_in(true);
+  }
   return statement;
 }
 
@@ -83,17 +85,23 @@ std::optional<ChangeRoles> ParseRoles(TokenReader& statement, bool revoke) {
   return change;
 }
 
+// Unless the word is itself the name of a table or of its schema.
+bool AcceptKind(TokenReader& reader, std::string_view word) {
+  TokenReader after = reader;
+  return after.Accept({word}) && !after.AtAnyOf({".", ",", "to", "from"}) && reader.Accept({word});
+}
+
 void ReadObjects(TokenReader& reader, ChangeGrants& statement) {
-  if (reader.Accept({"schema"})) {
+  if (AcceptKind(reader, "schema")) {
     statement.scope = Grant::SCHEMA;
-  } else if (reader.Accept({"warehouse"})) {
+  } else if (AcceptKind(reader, "warehouse")) {
     statement.scope = Grant::WAREHOUSE;
   } else if (reader.Accept({"all", "tables", "in", "schema"})) {
     statement.all_tables = true;
   } else if (reader.At({"all"}) || reader.At({"database", kDatabaseName})) {
     Unsupported("that grant on anything but tables, schemas and warehouses");
-  } else {
-    reader.AcceptAnyOf({"table", "view"});
+  } else if (!reader.Accept({"table"})) {
+    AcceptKind(reader, "view");
   }
   const bool names_tables = statement.scope == Grant::TABLE && !statement.all_tables;
   do {

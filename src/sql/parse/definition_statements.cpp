@@ -1,5 +1,8 @@
 // Statements that only change the catalog: columns, names, views, schemas, and the repairs.
 
+#include <algorithm>
+#include <set>
+
 #include "base/error.h"
 #include "base/text.h"
 #include "catalog/tables/definition.h"
@@ -71,7 +74,8 @@ ColumnChange ParseColumnChange(TokenReader& reader) {
               .optional = reader.Accept({"if", "exists"}),
               .name = reader.Name(),
               .dialect = reader.dialect(),
-              .cascade = reader.At({"cascade"})};
+              .cascade = reader.At({"cascade"}),
+              .restricts = AtRestrict(reader)};
     reader.AcceptAnyOf({"cascade", "restrict"});
   } else if (verb == "rename") {
     change = {.verb = kRename, .name = reader.Name()};
@@ -94,6 +98,24 @@ void ReadAddition(TokenReader& reader, AlterColumns& alter) {
   alter.changes.push_back({ColumnChange::Verb::kAdd, optional, column.name(), column});
 }
 
+// PostgreSQL does all drops first, then changes types, and then does the rest. It would refuse a rename among other
+// parts, and a change to a column that the statement adds, so those keep their written order.
+void OrderAsInPostgres(std::vector<ColumnChange>& changes) {
+  using enum ColumnChange::Verb;
+  if (std::ranges::contains(changes, kRename, &ColumnChange::verb)) return;
+  std::set<std::string> added;
+  for (const ColumnChange& change : changes) {
+    if (change.verb == kAdd) added.insert(change.name);
+  }
+  std::ranges::stable_sort(changes, {}, [&](const ColumnChange& change) {
+    if (change.verb == kDrop || change.verb == kDropKey) return 0;
+    if (added.contains(change.name)) return 2;
+    if (change.verb == kSetType) return 1;
+    const bool sets = change.to.not_null() || change.to.has_default_value() || !change.to.default_expression().empty();
+    return sets ? 2 : 0;
+  });
+}
+
 Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
   const bool if_exists = reader.Accept({"if", "exists"});
   reader.Accept({"only"});
@@ -110,6 +132,7 @@ Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
       alter.changes.push_back(ParseColumnChange(reader));
     }
   } while (reader.Accept({","}));
+  if (reader.dialect() == Dialect::kPostgres) OrderAsInPostgres(alter.changes);
   return {tag, std::move(alter)};
 }
 
@@ -307,8 +330,8 @@ std::optional<Definition> ParseDefinition(TokenReader& reader) {
   if (auto view = ParseCreateView(reader)) return {{"CREATE VIEW", *std::move(view)}};
   if (reader.Accept({"refresh", "materialized", "view"})) return {{"REFRESH MATERIALIZED VIEW", ParseRefresh(reader)}};
   if (reader.Accept({"drop", "view"}) || reader.Accept({"drop", "materialized", "view"})) {
-    return {{"DROP VIEW", DropView{reader.Accept({"if", "exists"}), ReadTableToRemove(reader), ReadCascade(reader),
-                                   reader.dialect()}}};
+    return {{"DROP VIEW", DropView{reader.Accept({"if", "exists"}), ReadTableToRemove(reader), AtRestrict(reader),
+                                   ReadCascade(reader), reader.dialect()}}};
   }
   if (const bool unique = reader.Accept({"create", "unique", "index"}); unique || reader.Accept({"create", "index"})) {
     return {

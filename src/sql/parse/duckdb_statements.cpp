@@ -97,7 +97,7 @@ Query Share(ParsedQuery query, bool is_select = false, bool may_ask_catalogs = t
   if (query.dialect == Dialect::kDuckDb) RefuseOpenNumericsInJsonStructures(*query.statement);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
-  if (may_scan && may_ask_catalogs && query.pivots.empty()) query.shape = QueryShape::Of(query.text);
+  if (may_scan && may_ask_catalogs && query.pivots.empty() && !query.exported) query.shape = QueryShape::Of(query.text);
   const bool asks_catalogs = query.asks_catalogs;
   return {std::make_shared<const ParsedQuery>(std::move(query)), may_scan, asks_catalogs};
 }
@@ -150,7 +150,7 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
   std::vector<catalog::pb::Column> columns = embedded::MakeColumns(info.columns.GetColumnNames(), types);
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     catalog::pb::Column& made = columns.at(column.Logical().index);
-    dialect::LengthOf(column.Type()).PutIn(made);
+    dialect::LengthOfColumn(column.Type()).PutIn(made);
     made.set_keeps_places(dialect == Dialect::kPostgres && duckdb::PostgresSpellings::IsOpenNumeric(column.Type()));
     if (!column.HasDefaultValue() || embedded::SetClockDefault(made, column.DefaultValue())) continue;
     SetConstantDefault(made, column.DefaultValue(), dialect);
@@ -198,12 +198,27 @@ catalog::pb::Column ParseDefault(std::string_view constant, Dialect dialect) {
   return column;
 }
 
-StatementBody ParseByDuckDb(std::string_view text, Dialect dialect) {
-  const duckdb::PostgresSpellings spellings;
+static ParsedQuery ParseTree(std::string_view text, Dialect dialect) {
   ParsedQuery query = SeparatePivots(dialect::ParseOne(text, dialect));
   query.dialect = dialect;
   query.text = text;
   query.parameter_count = CountParameters(*query.statement);
+  return query;
+}
+
+Query ParseExported(std::string_view text, Dialect dialect, const pgtypes::CopyFormat& format) {
+  using enum pgtypes::CopyFormat::Kind;
+  const duckdb::PostgresSpellings spellings;
+  ParsedQuery query = ParseTree(text, dialect);
+  if (!query.is_select()) Unsupported("a statement other than a query in this place");
+  if (dialect == Dialect::kPostgres && format.kind != kBinary)
+    query.exported = {format.kind == kParquet || format.kind == kIceberg, format.partition_by};
+  return Share(std::move(query), true);
+}
+
+StatementBody ParseByDuckDb(std::string_view text, Dialect dialect) {
+  const duckdb::PostgresSpellings spellings;
+  ParsedQuery query = ParseTree(text, dialect);
   switch (query.statement->type) {
     case StatementType::SELECT_STATEMENT:
       return Share(std::move(query), true);

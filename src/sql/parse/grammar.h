@@ -23,6 +23,8 @@ std::string WithoutPassword(std::string_view text, const StatementBody& body);
 
 // By DuckDB's parser: a query, an INSERT, or a CREATE TABLE without options.
 StatementBody ParseByDuckDb(std::string_view text, Dialect dialect);
+// The SELECT of a COPY ... TO.
+Query ParseExported(std::string_view text, Dialect dialect, const pgtypes::CopyFormat& format);
 // As the default of a column of the constant's own type, so that it is cast only once, to the column that gets it.
 catalog::pb::Column ParseDefault(std::string_view constant, Dialect dialect);
 // Reads the rest of the statement, which must be a query.
@@ -34,6 +36,7 @@ catalog::TableName ReadTableName(TokenReader& reader);
 catalog::TableName ReadTableToRemove(TokenReader& reader);
 // Whether the views that read a dropped table go with it.
 bool ReadCascade(TokenReader& reader);
+bool AtRestrict(const TokenReader& reader);
 // Of a table or view that is declared TEMPORARY.
 catalog::TableName TemporaryName(const std::string& schema, std::string name);
 std::string_view TextBetween(const TokenReader& earlier, const TokenReader& later);

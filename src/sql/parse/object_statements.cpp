@@ -258,7 +258,7 @@ StatementBody ParseCopy(TokenReader& reader) {
   if (reader.At({"program"})) Unsupported("COPY TO PROGRAM");
   pgtypes::CopyFormat format = reader.Accept({"stdout"}) ? ReadFormatForClient(reader) : ReadExportFormat(reader);
   if (!format.partition_by.empty()) query = SortedByPartition(query, format.partition_by, start);
-  return CopyOut{std::get<Query>(ParseByDuckDb(query, reader.dialect())), std::move(format)};
+  return CopyOut{ParseExported(query, reader.dialect(), format), std::move(format)};
 }
 
 WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) {
@@ -296,7 +296,9 @@ std::string_view TextBetween(const TokenReader& earlier, const TokenReader& late
   return earlier.Rest().substr(0, earlier.Rest().size() - later.Rest().size());
 }
 
-// A view finds its tables when it is read, and so RESTRICT always holds.
+// In DuckDB, a view finds its tables when it is read, and so depends on none.
+bool AtRestrict(const TokenReader& reader) { return reader.At({"restrict"}) && reader.dialect() == Dialect::kPostgres; }
+
 bool ReadCascade(TokenReader& reader) {
   return !reader.Accept({"restrict"}) && reader.Accept({"cascade"}) && reader.dialect() == Dialect::kPostgres;
 }
@@ -328,7 +330,7 @@ std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
   if (reader.Accept({"alter", "table"})) return ParseAlterTable(reader);
   if (reader.Accept({"drop", "table"})) {
     const bool if_exists = reader.Accept({"if", "exists"});
-    return DropTable{ReadTableToRemove(reader), if_exists, ReadCascade(reader), reader.dialect()};
+    return DropTable{ReadTableToRemove(reader), if_exists, AtRestrict(reader), ReadCascade(reader), reader.dialect()};
   }
   if (reader.Accept({"truncate", "table"}) || reader.Accept({"truncate"})) {
     const catalog::TableName table = ReadTableToRemove(reader);

@@ -20,14 +20,20 @@ std::optional<size_t> IndexOfParameter(const duckdb::ParsedExpression& expressio
 }
 
 // The binder meets the uses in another order than the text has. It alone knows the types that are left out here.
-std::map<size_t, duckdb::LogicalType> CastParametersIn(duckdb::SQLStatement& statement) {
+std::map<size_t, duckdb::LogicalType> CastParametersIn(duckdb::SQLStatement& statement, Dialect dialect) {
   std::set<size_t> met;
   std::map<size_t, duckdb::LogicalType> found;
   SyntaxVisitor{.before_children = [&](Expression& part) {
     const auto* cast = dynamic_cast<duckdb::CastExpression*>(part.get());
     const std::optional<size_t> index = IndexOfParameter(cast ? *cast->child : *part);
     if (!index || !met.insert(*index).second || !cast || cast->try_cast) return;
-    if (cast->cast_type.IsTemporal() || cast->cast_type.IsIntegral()) found.emplace(*index, cast->cast_type);
+    // The parser makes a cast without a place of date($1), which PostgreSQL takes for the function of an instant.
+    if (dialect == Dialect::kPostgres && cast->cast_type == duckdb::LogicalType::DATE &&
+        !cast->GetQueryLocation().IsValid()) {
+      found.emplace(*index, duckdb::LogicalType::TIMESTAMP_TZ);
+    } else if (cast->cast_type.IsTemporal() || cast->cast_type.IsIntegral()) {
+      found.emplace(*index, cast->cast_type);
+    }
   }}.Visit(statement);
   return found;
 }
@@ -74,7 +80,7 @@ duckdb::FunctionExpression* AsTableChanges(duckdb::ParsedExpression& expression)
 void NoteParameterUses(ParsedQuery& query) {
   if (query.parameter_count == 0) return;
   query.version_parameters = VersionParametersIn(*query.statement);
-  query.cast_parameters = CastParametersIn(*query.statement);
+  query.cast_parameters = CastParametersIn(*query.statement, query.dialect);
   auto* select = dynamic_cast<duckdb::SelectStatement*>(query.statement.get());
   if (select) KeepColumnNames(*select, WillBeRewritten);
 }

@@ -2,9 +2,14 @@
 
 #include <charconv>
 
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+
 #include "base/error.h"
 #include "base/text.h"
 #include "sql/parse/grammar.h"
+#include "sql/search_path.h"
 
 namespace varve::sql {
 namespace {
@@ -60,16 +65,31 @@ std::string ReadSettingName(TokenReader& reader) {
   return Lowercase(name);
 }
 
-std::optional<std::string> ReadSettingValue(TokenReader& reader) {
+std::optional<std::string> ReadSettingValue(TokenReader& reader, bool lists_schemas = false) {
   if (reader.Accept({"default"})) return std::nullopt;
   if (reader.At({"timestamp"}) || reader.At({"timestamptz"})) {
     TokenReader typed = reader;
     typed.Skip();
     if (typed.At(Token::Kind::kString)) reader = typed;
   }
-  std::string value = reader.Value();
-  while (reader.Accept({","})) value += ", " + reader.Value();
+  // A string may hold a whole list, as clients send one that they have read.
+  const auto item = [&] {
+    return lists_schemas && reader.At(Token::Kind::kQuotedName) ? AsItemOfSearchPath(reader.Value()) : reader.Value();
+  };
+  std::string value = item();
+  while (reader.Accept({","})) value += ", " + item();
   return value;
+}
+
+// A number is the hours east of Greenwich, and gets PostgreSQL's name for such a zone.
+std::string NameOfZone(std::string zone) {
+  double hours = 0;
+  if (!absl::SimpleAtod(zone, &hours) || !std::isfinite(hours) || std::abs(hours) > 24) return zone;
+  const double minutes = std::abs(hours) * 60;
+  if (minutes != std::floor(minutes)) return zone;
+  const auto [whole, rest] = std::div(static_cast<int>(minutes), 60);
+  const std::string offset = rest == 0 ? fmt::format("{:02}", whole) : fmt::format("{:02}:{:02}", whole, rest);
+  return hours < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
 }
 
 Set ParseSet(TokenReader& reader) {
@@ -81,7 +101,8 @@ Set ParseSet(TokenReader& reader) {
     Unsupported("SET " + reader.Name());
   }
   if (reader.Accept({"time", "zone"})) {
-    return {"timezone", reader.Accept({"local"}) ? std::nullopt : ReadSettingValue(reader), local};
+    return {"timezone", reader.Accept({"local"}) ? std::nullopt : ReadSettingValue(reader).transform(NameOfZone),
+            local};
   }
   std::string name = ReadSettingName(reader);
   const bool assigned = reader.AcceptAnyOf({"=", "to"});
@@ -92,7 +113,8 @@ Set ParseSet(TokenReader& reader) {
   } else if (!assigned && name != "role") {
     reader.Fail();
   }
-  return {std::move(name), ReadSettingValue(reader), local};
+  if (name == "timezone") return {name, ReadSettingValue(reader).transform(NameOfZone), local};
+  return {name, ReadSettingValue(reader, name == kSearchPathSetting), local};
 }
 
 Savepoint ParseSavepointUse(TokenReader& reader, Savepoint::Verb verb) {

@@ -5,6 +5,8 @@
 #include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
+#include <duckdb/planner/literal_scope.hpp>
+#include <duckdb/planner/view_scope.hpp>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
@@ -16,6 +18,7 @@
 #include "sql/bind/views.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/search_path.h"
 #include "sql/syntax/quoted_name.h"
 #include "sql/syntax/tokens.h"
 
@@ -173,6 +176,15 @@ struct Call {
   std::vector<Value> arguments;
 };
 
+// A view or policy takes a name in to_regrole as it does one in a cast.
+duckdb::unique_ptr<duckdb::FunctionData> ShowNameOfRole(
+    ClientContext&, duckdb::ScalarFunction& function,
+    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
+  if (auto* scope = dynamic_cast<duckdb::LiteralScope*>(duckdb::ViewScope::Current()))
+    scope->BeforeCast(arguments.at(0), function.return_type, /*try_cast=*/true);
+  return nullptr;
+}
+
 void AddFunction(ClientContext& connection, const std::string& name, duckdb::vector<LogicalType> parameters,
                  const LogicalType& type, const std::function<Value(const Call&)>& body) {
   const auto run = [body](duckdb::DataChunk& input, duckdb::ExpressionState& state, duckdb::Vector& result) {
@@ -184,6 +196,7 @@ void AddFunction(ClientContext& connection, const std::string& name, duckdb::vec
     }
   };
   duckdb::ScalarFunction function(name, std::move(parameters), type, run);
+  if (type.GetAlias() == kRole.type_name) function.bind = ShowNameOfRole;
   // This keeps it from the optimiser and the workers, and its answers from being reused.
   function.stability = duckdb::FunctionStability::VOLATILE;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
@@ -217,9 +230,8 @@ Value TablePrivilege(const Call& call) {
   const Relation* relation = call.relation(1);
   if (!relation) return Value();
   if (relation->built_in) return Allows(catalog::pb::READ, call.text(2));
-  const catalog::TableDefinition& table = *relation->definition;
-  const catalog::Rights rights = call.objects().RightsOf(call.oid(0));
-  return Allows(rights.OnTableIn(table.name.schema, table.id), call.text(2), rights.ActionsOn(table));
+  const catalog::pb::Grant held = call.objects().RightsOf(call.oid(0)).Held(*relation->definition);
+  return Allows(held.level(), call.text(2), held.actions());
 }
 
 // The column is given by its name or number, or is empty for any.
@@ -227,11 +239,12 @@ Value ColumnPrivilege(const Call& call) {
   const Relation* relation = call.relation(1);
   Value on_table = TablePrivilege(call);
   if (!relation || on_table.GetValue<bool>() || relation->built_in) return on_table;
-  const std::set<catalog::ColumnId> granted = call.objects().RightsOf(call.oid(0)).ColumnsOf(relation->definition->id);
+  const catalog::Rights rights = call.objects().RightsOf(call.oid(0));
   const std::string wanted = Lowercase(call.text(3));
   for (const auto& [place, column] : relation->definition->columns | std::views::enumerate) {
     const bool is_meant = wanted.empty() || wanted == Lowercase(column.name()) || wanted == std::to_string(place + 1);
-    if (is_meant && granted.contains(column.id())) return Allows(catalog::pb::READ, call.text(2));
+    if (is_meant && rights.Held(*relation->definition, column.id()).level() != catalog::pb::NONE)
+      return Allows(catalog::pb::READ, call.text(2));
   }
   return on_table;
 }
@@ -313,6 +326,9 @@ Value CurrentSchemas(const Call& call) {
 Value ConfirmSetting(const Call& call) {
   const auto value = StatementState::Find(call.connection)->context.Setting(Lowercase(call.text(0)));
   if (value == call.text(1)) return *value;
+  if (value && Lowercase(call.text(0)) == kSearchPathSetting &&
+      ParseSearchPath(*value) == ParseSearchPath(call.text(1)))
+    return *value;
   throw Error(sqlstate::kNotSupported, "set_config cannot change {}; use SET", call.text(0));
 }
 
@@ -333,7 +349,7 @@ void InstallFunctions(ClientContext& connection) {
   for (const Reference& reference : kReferences) {
     AddReference(connection, reference.type());
     add(std::string("to_") + reference.type_name, Types{text}, reference.type(), [&reference](const Call& call) {
-      return reference.find(call.connection, call.text(0)).transform(Value::BIGINT).value_or(Value());
+      return CastData(call.connection, reference).Cast(call.text(0)).value_or(Value());
     });
   }
   add("current_schemas", Types{flag}, LogicalType::LIST(text), CurrentSchemas);

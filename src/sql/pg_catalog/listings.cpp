@@ -13,6 +13,7 @@
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
+#include "sql/dialect/text_lengths.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/statement.h"
 
@@ -62,9 +63,11 @@ Rows Columns(ClientContext* connection) {
       const LogicalType type = embedded::ParseType(column.type());
       auto described = pgtypes::DescribeColumn(column.name(), is_postgres ? pgtypes::WithDimensions(type) : type);
       if (const auto length = embedded::TextLength::Of(column)) {
-        described.type = column.is_padded() ? pgtypes::oid::kBpchar : pgtypes::oid::kVarchar;
+        described.type = dialect::OidOfText(length, type);
         if (length.is_limited()) described.modifier = static_cast<int32_t>(length.characters + pgtypes::kModifierBias);
       }
+      if (type == LogicalType::TIMESTAMP_S) described.modifier = 0;
+      if (type == LogicalType::TIMESTAMP_MS) described.modifier = 3;
       co_yield Row{Number(oid),
                    column.name(),
                    Number(++number),
@@ -159,7 +162,8 @@ Rows Grants(ClientContext* connection) {
   const std::string asking = objects.state.context.client.user();
   const catalog::Rights rights = objects.RightsOf(objects.FindRole(asking).value_or(0));
   using Object = std::pair<catalog::TableId, std::string>;
-  std::multimap<Object, std::pair<const catalog::pb::User*, const catalog::pb::Grant*>> grants;
+  using Granted = std::pair<const catalog::pb::User*, const catalog::pb::Grant*>;
+  std::multimap<Object, Granted> grants;
   for (const catalog::pb::User* user : users->All()) {
     for (const catalog::pb::Grant& grant : user->grants()) {
       if (grant.scope() > catalog::pb::Grant::SCHEMA) continue;
@@ -170,15 +174,19 @@ Rows Grants(ClientContext* connection) {
     if (relation.built_in || relation.is_index) continue;
     const catalog::TableDefinition& table = *relation.definition;
     const bool administers = rights.OnTableIn(table.name.schema, table.id) == catalog::pb::ADMIN;
-    const std::array holders = {Object(table.id, ""), Object(0, Lowercase(table.name.schema))};
-    for (const Object& object : holders) {
-      for (auto [entry, end] = grants.equal_range(object); entry != end; ++entry) {
-        const auto& [user, grant] = entry->second;
-        if (!administers && !rights.HasRole(user->name())) continue;
-        Row row{Number(oid), administers ? asking : catalog::kAdminUser, user->id() == 0 ? "PUBLIC" : user->name(),
-                PrivilegesOf(*grant), Value::BOOLEAN(grant->level() == catalog::pb::ADMIN)};
-        co_yield std::move(row);
-      }
+    std::vector<Granted> held;
+    for (const Object& object : {Object(table.id, ""), Object(0, Lowercase(table.name.schema))}) {
+      for (auto [entry, end] = grants.equal_range(object); entry != end; ++entry) held.push_back(entry->second);
+    }
+    const auto staged = catalog::NewGrantsOn(table);
+    for (const auto& [name, grant] : staged) {
+      if (grant.scope() == catalog::pb::Grant::TABLE) held.emplace_back(&users->Require(name), &grant);
+    }
+    for (const auto& [user, grant] : held) {
+      if (!administers && !rights.HasRole(user->name())) continue;
+      Row row{Number(oid), administers ? asking : catalog::kAdminUser, user->id() == 0 ? "PUBLIC" : user->name(),
+              PrivilegesOf(*grant), Value::BOOLEAN(grant->level() == catalog::pb::ADMIN)};
+      co_yield std::move(row);
     }
   }
 }
@@ -188,7 +196,7 @@ Rows Roles(ClientContext* connection) {
   const auto users = objects.state.context.snapshot->users();
   for (const auto& [oid, role] : objects.roles) {
     co_yield Row{Number(oid), role.name, Value::BOOLEAN(objects.RightsOf(oid).is_admin()),
-                 Value::BOOLEAN(role.id == 0 || !users->Require(role.name).verifier().empty())};
+                 Value::BOOLEAN(role.id == 0 || catalog::CanLogIn(users->Require(role.name)))};
   }
 }
 

@@ -83,6 +83,12 @@ Objects::Objects(duckdb::ClientContext& connection)
     if (object.kind == catalog::pb::SCHEMA) AddAtFreeOid(schemas, OidOf(object), object.name.schema);
   }
   for (const auto& [oid, name] : schemas) schema_oids_[name] = oid;
+  // A table may keep a version at which its schema has expired.
+  for (const catalog::TableDefinition& object : ListObjects(state)) {
+    const std::string& schema = object.name.schema;
+    if (!schema_oids_.contains(schema))
+      schema_oids_[schema] = AddAtFreeOid(schemas, OidOf({.name = catalog::NameOfSchema(schema)}), schema);
+  }
   for (const auto& entry : duckdb::ClientData::Get(connection).catalog_search_path->GetSetPaths()) {
     if (const auto oid = Lookup(schema_oids_, entry.schema)) search_path.push_back(schemas.at(*oid));
   }
@@ -161,13 +167,14 @@ void Objects::AddRelation(Oid oid, const catalog::TableDefinition& definition, b
       AddAtFreeOid(relations, oid, relation);
 }
 
-// As in sys.users, only administrators see other users than one's roles. The built-in one is no secret, and owns
-// everything.
+// As in sys.users, only administrators and policies see other users than one's roles. The built-in one is no secret,
+// and owns everything.
 void Objects::AddRoles() {
   roles[kAdminOid] = {catalog::kAdminUser};
   const auto users = state.context.snapshot->users();
   const catalog::pb::User* asking = users->Find(state.context.client.user());
-  const bool sees_all = asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser;
+  const bool sees_all =
+      state.evaluates_policies || (asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser);
   std::vector<const catalog::pb::User*> seen;
   if (sees_all) seen = users->All();
   if (!sees_all && asking) seen.append_range(users->WithRoles(*asking) | std::views::keys);
@@ -184,6 +191,12 @@ std::optional<Oid> Objects::FindSchema(const std::string& name) const {
 std::optional<Oid> Objects::FindRelation(const std::string& name) const {
   const auto parsed = duckdb::QualifiedName::Parse(name);
   if (!parsed.catalog.empty() && Lowercase(parsed.catalog) != kDatabaseName) return std::nullopt;
+  // The names that a policy has recorded come with their schemas. No other may depend on its reader's session.
+  if (state.evaluates_policies && (parsed.schema.empty() || Lowercase(parsed.schema) == catalog::kTemporarySchema)) {
+    if (const auto built_in = FindRelation(kCatalogSchema, parsed.name)) return built_in;
+    throw Error("42P09",
+                "a row policy has not recorded which table \"{}\" is; give it a condition that names the schema", name);
+  }
   return FindRelation(parsed.schema, parsed.name);
 }
 
@@ -281,6 +294,8 @@ std::optional<std::string> FormatType(Oid type, int64_t modifier) {
     if (size >= 0 && known.oid == pgtypes::oid::kNumeric) text += fmt::format("({},{})", size >> 16, size & UINT16_MAX);
     if (size >= 0 && (known.oid == pgtypes::oid::kVarchar || known.oid == pgtypes::oid::kBpchar))
       text += fmt::format("({})", size);
+    if (modifier >= 0 && known.oid == pgtypes::oid::kTimestamp)
+      text.insert(text.find(' '), fmt::format("({})", modifier));
     return type == known.oid ? text : text + "[]";
   }
   return std::nullopt;

@@ -49,6 +49,29 @@ bool IsPlain(const Expression& form) {
   }
 }
 
+// Whether different values of its column stay different. A cast to a float or to timestamptz can merge them.
+bool KeepsValuesApart(const Expression& operand) {
+  if (operand.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST)
+    return operand.GetExpressionClass() == duckdb::ExpressionClass::BOUND_COLUMN_REF;
+  const Expression& inner = *operand.Cast<duckdb::BoundCastExpression>().child;
+  const duckdb::LogicalType& from = inner.return_type;
+  const duckdb::LogicalType& to = operand.return_type;
+  const auto scale_of = [](const duckdb::LogicalType& type) -> std::optional<int> {
+    if (type.id() == duckdb::LogicalTypeId::DECIMAL) return duckdb::DecimalType::GetScale(type);
+    return type.IsIntegral() ? std::optional(0) : std::nullopt;
+  };
+  const bool widens = (scale_of(from) && scale_of(to) >= scale_of(from)) ||
+                      (from == duckdb::LogicalType::DATE && to == duckdb::LogicalType::TIMESTAMP);
+  return widens && KeepsValuesApart(inner);
+}
+
+// The plan of an open equality may rest on this, as when it adds distinct counts up.
+bool PassesOneValue(const Expression& form) {
+  if (form.GetExpressionType() != ExpressionType::COMPARE_EQUAL) return false;
+  const auto& equality = form.Cast<duckdb::BoundComparisonExpression>();
+  return KeepsValuesApart(*equality.left) && equality.right->IsFoldable();
+}
+
 ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condition, const OpenUse& use,
                        ParameterValues parameters) {
   duckdb::ClientContext& connection = workspace.connection();
@@ -65,6 +88,7 @@ ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condit
     term->SetExpressionTypeUnsafe(test == ExpressionType::COMPARE_IN ? ExpressionType::COMPARE_NOT_IN
                                                                      : duckdb::NegateComparisonExpression(test));
   }
+  const bool is_equality = term->GetExpressionType() == ExpressionType::COMPARE_EQUAL;
 
   duckdb::BoundParameterMap values(parameters);
   const auto binder = duckdb::Binder::CreateBinder(connection);
@@ -76,7 +100,7 @@ ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condit
   stability.NoteExpression(*holder.expressions[0]);
   duckdb::Optimizer(*binder, connection).rewriter.VisitOperator(holder);
   ExpressionPtr& form = holder.expressions[0];
-  return !form->IsFoldable() && IsPlain(*form) ? std::move(form) : nullptr;
+  return !form->IsFoldable() && IsPlain(*form) && (!is_equality || PassesOneValue(*form)) ? std::move(form) : nullptr;
 }
 
 }  // namespace

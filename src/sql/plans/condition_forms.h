@@ -21,7 +21,8 @@ class ConditionForms {
   explicit ConditionForms(size_t capacity_bytes) : known_(capacity_bytes) {}
 
   // Null if the condition is not what its plan took it for, or cannot be judged alone: a constant is NULL or bad, or
-  // the column needs a cast that may fail. It is kept only if `settings` covers all that was read.
+  // the column needs a cast that may fail, or that lets several values pass an equality. It is kept only if `settings`
+  // covers all that was read.
   ConditionForm Find(Workspace& workspace, const ReuseKey& settings, const QueryShape::Condition& condition,
                      const OpenUse& use, const ParameterValues& parameters);
 

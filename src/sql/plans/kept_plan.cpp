@@ -43,8 +43,11 @@ std::optional<KeptPlan> KeptPlan::Of(Workspace& workspace, const BoundQuery& que
                                      std::vector<OpenUse> uses) {
   const memory::WorkingFor shared(memory::kNobody);
   KeptPlan kept;
-  kept.query_ = {
-      .plan = NarrowCopyOf(*query.plan), .names = query.names, .types = query.types, .premises = query.premises};
+  kept.query_ = {.plan = NarrowCopyOf(*query.plan),
+                 .names = query.names,
+                 .types = query.types,
+                 .has_branch_subquery = query.has_branch_subquery,
+                 .premises = query.premises};
   if (!kept.query_.plan) return std::nullopt;
   kept.reads_ = reads.WithoutFiles();
   const auto tables = kept.reads_.TablesIn(*workspace.state().context.snapshot).value();
@@ -88,7 +91,8 @@ std::optional<BoundQuery> KeptPlan::CopyFor(Workspace& workspace) const {
                    .plan = CopyPlan(*query_.plan),
                    .names = query_.names,
                    .types = query_.types,
-                   .is_optimized = true};
+                   .is_optimized = true,
+                   .has_branch_subquery = query_.has_branch_subquery};
   while (query.binder->GenerateTableIndex() < table_indexes_) {
   }
   ForEachOperator(*query.plan, [&](duckdb::LogicalOperator& op) {

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/crypto.h"
+#include "base/fallback.h"
 #include "base/memory/nursery.h"
 #include "base/metrics.h"
+#include "embedded/instance.h"
 #include "sql/parse/trees.h"
 #include "sql/plans/carried_conditions.h"
 #include "sql/plans/filling.h"
@@ -157,15 +159,22 @@ PlanCache::~PlanCache() = default;
 
 BoundQuery PlanCache::Plan(Workspace& workspace, const Request& request) {
   const StatementContext& context = workspace.state().context;
+  std::optional<Error> failure;
   if (request.query->shape && context.exchange && !context.change && IsOptimizerOn(context.settings)) {
     try {
       if (std::optional<BoundQuery> query = Planner(*this, workspace, request).Plan()) return *std::move(query);
     } catch (const std::exception&) {
       workspace.ThrowIfCanceled();  // For any other error, the query's own text gives the better message.
+      failure = embedded::CurrentDuckDbError();
     }
     workspace.ForgetBinding();
   }
-  return request.bind(*TreeOf(*request.query));
+  BoundQuery query = request.bind(*TreeOf(*request.query));
+  if (failure && !IsFault(*failure) && !IsRefusal(*failure)) {
+    OptimizeQuery(workspace, query);  // If this fails too, the client sees the bug.
+    NoteFallback("keeping a plan", *failure, Expected::kFaultsAndRefusals);
+  }
+  return query;
 }
 
 }  // namespace varve::sql

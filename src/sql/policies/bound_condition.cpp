@@ -1,5 +1,7 @@
 #include "sql/policies/bound_condition.h"
 
+#include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
@@ -14,14 +16,16 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "catalog/names.h"
-#include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "sql/bind/sized_text.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
+#include "sql/dialect/syntax.h"
+#include "sql/dialect/value_keywords.h"
 #include "sql/logical/column_replacement.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/statement_state.h"
@@ -53,6 +57,69 @@ ExpressionPtr AllOf(Expressions terms) {
   return all;
 }
 
+// DuckDB runs `x = ANY (array)` as a subquery, which would be a correlated one for an array of the row.
+void CompareWithElements(dialect::Syntax& expression) {
+  using dialect::MakeCall;
+  duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, CompareWithElements);
+  dialect::Syntax* array = dialect::ArrayOfAny(*expression);
+  if (array == nullptr || (*array)->IsScalar() || (*array)->HasSubquery()) return;
+  auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  if (any.child->HasSubquery()) return;
+  const std::string element = "varve element";
+  dialect::Syntax tests =
+      dialect::MakeTransform(std::move(*array), element,
+                             make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
+                                                                     make_uniq<duckdb::ColumnRefExpression>(element)));
+  const auto truth = [](bool value) { return dialect::MakeConstant(duckdb::Value::BOOLEAN(value)); };
+  auto choice = make_uniq<duckdb::CaseExpression>();
+  choice->case_checks.push_back({MakeCall("list_contains", tests->Copy(), truth(true)), truth(true)});
+  choice->case_checks.push_back(
+      {make_uniq<duckdb::ComparisonExpression>(ExpressionType::COMPARE_EQUAL, MakeCall("list_count", tests->Copy()),
+                                               MakeCall("len", tests->Copy())),
+       truth(false)});
+  choice->else_expr = dialect::MakeConstant(duckdb::Value(duckdb::LogicalType::BOOLEAN));
+  choice->SetAlias(expression->GetAlias());
+  expression = std::move(choice);
+}
+
+// Only a condition of PostgreSQL's dialect that was made after 0.3.0 is sure to mean the keyword. Either guess could
+// compare a value with itself, and so open every row.
+void RefuseAmbiguousKeywords(const Condition& condition, const pb::ViewSources& found) {
+  if (condition.is_postgres() && found.has_time_zone()) return;
+  std::vector<std::string> names(std::from_range, condition.column_names());
+  for (const pb::ViewSource& source : found.sources())
+    names.append_range(source.columns() | std::views::transform(&pb::ViewSource::Column::name));
+  for (const std::string& name : names) {
+    if (!dialect::HasValueKeyword(condition.text(), name)) continue;
+    throw Error(
+        "42702",
+        "in a row policy of table \"{}\", {} may be a column or a keyword; give the policy its condition again, "
+        "with \"{}\" for the column and {}() for the function",
+        condition.table_name(), name, name, name);
+  }
+}
+
+// Notes the columns of the row that names resolve to, since binding may go on to fold them away.
+class RowBinder : public duckdb::WhereBinder {
+ public:
+  RowBinder(duckdb::Binder& parent, duckdb::idx_t row, std::set<size_t>& resolved)
+      : WhereBinder(parent, parent.context), row_(row), resolved_(resolved) {
+    target_type = duckdb::LogicalType::INVALID;
+  }
+
+ protected:
+  duckdb::BindResult BindExpression(dialect::Syntax& written, duckdb::idx_t depth, bool is_root) override {
+    duckdb::BindResult result = WhereBinder::BindExpression(written, depth, is_root);
+    const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(result.expression.get());
+    if (column != nullptr && column->binding.table_index == row_) resolved_.insert(column->binding.column_index);
+    return result;
+  }
+
+ private:
+  const duckdb::idx_t row_;
+  std::set<size_t>& resolved_;
+};
+
 class ConditionBinder {
  public:
   ConditionBinder(duckdb::ClientContext& connection, const Condition& condition, const catalog::pb::RowRule& rule)
@@ -75,13 +142,15 @@ class ConditionBinder {
     all_ = std::move(scan);
   }
 
-  BoundCondition Bind() && {
+  // Among the condition's columns, the places of those that it names. Known once it is bound.
+  const std::set<size_t>& resolved() const { return resolved_; }
+
+  BoundCondition Bind() {
     const auto tree = ParseTree(fmt::format("SELECT 1 WHERE ({}\n)", condition_.text()),
                                 condition_.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb);
     auto written = tree->Cast<duckdb::SelectStatement>().node->Cast<duckdb::SelectNode>().where_clause->Copy();
-    duckdb::WhereBinder where(*binder_, connection_);
-    where.target_type = duckdb::LogicalType::INVALID;
-    ExpressionPtr test = where.Bind(written);
+    CompareWithElements(written);
+    ExpressionPtr test = RowBinder(*binder_, row_, resolved_).Bind(written);
     if (test->return_type != duckdb::LogicalType::BOOLEAN)
       throw Error(sqlstate::kTypeMismatch, "a policy's condition must be boolean, not {}",
                   test->return_type.ToString());
@@ -179,7 +248,10 @@ class ConditionBinder {
     if (kind == duckdb::SubqueryType::ANY) terms = ComparisonsOf(*subquery, plan);
     if (kind == duckdb::SubqueryType::EXISTS && terms.empty())
       PutProjectionAbove(plan, binder_->GenerateTableIndex(), ListOf(AllOf({})));
-    all_ = make_uniq<duckdb::LogicalCrossProduct>(std::move(all_), std::move(plan));
+    // By itself, since the whole plan neither uses each look-up's columns nor can be optimised.
+    BoundQuery alone{.binder = binder_, .plan = std::move(plan)};
+    RequireViewsColumns(alone);
+    all_ = make_uniq<duckdb::LogicalCrossProduct>(std::move(all_), std::move(alone.plan));
     part = make_uniq<duckdb::BoundReferenceExpression>(part->return_type, tests_.size());
     tests_.push_back(AllOf(std::move(terms)));
   }
@@ -233,22 +305,30 @@ class ConditionBinder {
   OperatorPtr all_;  // The product of the policy's table and each look-up in turn.
   Expressions tests_;
   std::vector<duckdb::SubqueryType> kinds_;
+  std::set<size_t> resolved_;
 };
 
 }  // namespace
 
-BoundCondition BindCondition(duckdb::ClientContext& connection, const Condition& condition,
-                             const catalog::pb::RowRule& rule) {
+pb::ViewSources SourcesOf(const Condition& condition) {
   pb::ViewSources found;
   if (!found.ParseFromString(condition.found())) throw Error(sqlstate::kCorrupt, "a policy's definition is damaged");
+  return found;
+}
+
+BoundCondition BindCondition(duckdb::ClientContext& connection, const Condition& condition,
+                             const catalog::pb::RowRule& rule) {
+  const pb::ViewSources found = SourcesOf(condition);
+  RefuseAmbiguousKeywords(condition, found);
   catalog::pb::TableOptions ties;
   *ties.mutable_sources() = condition.sources();
   const auto scope =
-      ShowSources(connection, found, ties, condition.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb);
+      ShowSources(connection, found, ties, condition.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb, /*view=*/0);
   return ConditionBinder(connection, condition, rule).Bind();
 }
 
 void DefineCondition(duckdb::ClientContext& connection, Condition& condition, const catalog::TableDefinition& table) {
+  StatementState::Find(connection)->evaluates_policies = true;
   condition.set_table_name(table.name.name);
   Condition over_all = condition;
   catalog::pb::RowRule rule;
@@ -261,20 +341,14 @@ void DefineCondition(duckdb::ClientContext& connection, Condition& condition, co
   found.set_has_standard_names(true);
   const duckdb::PostgresDialect dialect(condition.is_postgres());
   SourceRecorder recorder(connection, /*spreads_structs=*/false, found);
-  const BoundCondition bound = ConditionBinder(connection, over_all, rule).Bind();
-  recorder.Finish();
-
-  Bindings used = ColumnsUsedBy(*bound.test);
-  for (const PolicyLookUp& look_up : bound.look_ups) {
-    if (look_up.test) used.append_range(ColumnsUsedBy(*look_up.test));
+  ConditionBinder binder(connection, over_all, rule);
+  binder.Bind();
+  recorder.Finish(condition.text());
+  for (const size_t place : binder.resolved()) {
+    condition.add_column_names(table.columns.at(place).name());
+    condition.add_columns(table.columns.at(place).id());
   }
-  const std::vector<catalog::pb::Column> stored = ColumnsOfRule(rule);
-  const auto listed_id = [&](ColumnBinding place) { return catalog::ListedId(stored.at(place.column_index).id()); };
-  for (const catalog::pb::Column& column : table.columns) {
-    if (!std::ranges::contains(used, column.id(), listed_id)) continue;
-    condition.add_column_names(column.name());
-    condition.add_columns(column.id());
-  }
+  RefuseAmbiguousKeywords(condition, found);
   const StatementState& state = *StatementState::Find(connection);
   MarkTiedSources(found, state);
   *condition.mutable_sources() = RetainedWith(found, state).sources();

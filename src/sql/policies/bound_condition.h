@@ -5,6 +5,7 @@
 
 #include "catalog/snapshot.h"
 #include "sql/bind/bound_query.h"
+#include "sql/bind/view_sources.pb.h"
 #include "sql/logical/plan_tree.h"
 
 namespace varve::sql {
@@ -24,6 +25,9 @@ struct BoundCondition {
   ExpressionPtr test;  // A reference in it stands for the look-up of that number.
   std::vector<PolicyLookUp> look_ups;
 };
+
+// What its maker's session found.
+pb::ViewSources SourcesOf(const catalog::pb::Policy::Condition& condition);
 
 // Throws 0A000 for a subquery that cannot be cut so.
 BoundCondition BindCondition(duckdb::ClientContext& connection, const catalog::pb::Policy::Condition& condition,

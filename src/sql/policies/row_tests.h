@@ -32,6 +32,7 @@ class RowTests {
 
   void NoteUser(const std::string& name, catalog::Snapshot& snapshot, const catalog::pb::RowRule& rule);
   std::shared_ptr<const RowTest> Find(Workspace& asker, const RowQuestion& question);
+  std::string Resolve(Workspace& workspace, const RowQuestion& question, const std::string& database_zone);
   std::shared_ptr<const RowTest> Make(Workspace& asker, const RowQuestion& question, const std::string& key);
 
   BoundedMap<std::string, Kept> kept_;

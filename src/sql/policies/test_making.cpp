@@ -13,12 +13,14 @@
 
 #include "base/crypto.h"
 #include "base/error.h"
+#include "base/memory/tally.h"
 #include "embedded/integers.h"
 #include "embedded/key_set_filter.h"
 #include "sql/dialect/binding.h"
 #include "sql/keys/contents.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/policies/bound_condition.h"
+#include "sql/policies/condition_zone.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/run/execution.h"
 #include "sql/split/small_sides.h"
@@ -64,6 +66,17 @@ void CheckCount(size_t rows, size_t most) {
               kMostKeys, kMostRows);
 }
 
+// The test is copied several times on its way to a scan, partly in memory that cannot be refused.
+void AddBytes(const Value& value, int64_t& bytes) {
+  constexpr int64_t kTestsInMemory = 64;
+  if (!duckdb::TypeIsConstantSize(value.type().InternalType())) bytes += std::ssize(value.ToString());
+  if (const int64_t most = memory::totals.limit / kTestsInMemory; bytes > most) {
+    throw Error(sqlstate::kOutOfMemory,
+                "a policy's subquery gives over {} MB of text, which is all that --coordinator-memory has room for",
+                most >> 20);
+  }
+}
+
 // If the test only asks whether something of the row equals the look-up's first column: that.
 const Expression* EqualledSide(const Expression& test) {
   if (test.GetExpressionType() != ExpressionType::COMPARE_EQUAL) return nullptr;
@@ -104,11 +117,16 @@ Expressions Choices(Execution& rows, const Expression& test) {
   const Expression* own = EqualledSide(test);
   if (own && AsKeyColumn(*own) && embedded::SuitsKeySet(own->return_type)) return KeyChoices(rows, *AsKeyColumn(*own));
   Expressions choices;
+  int64_t bytes = 0;
   Expressions listed = own ? ListOf(own->Copy()) : Expressions();
   while (const auto chunk = rows.Next()) {
     CheckCount(choices.size() + listed.size() - (own != nullptr) + chunk->size(), kMostRows);
     for (size_t row = 0; row < chunk->size(); ++row) {
-      const auto value = [&](size_t column) { return BindConstant(chunk->GetValue(column, row)); };
+      const auto value = [&](size_t column) {
+        Value found = chunk->GetValue(column, row);
+        AddBytes(found, bytes);
+        return BindConstant(std::move(found));
+      };
       if (own && !chunk->GetValue(0, row).IsNull() && !own->return_type.IsNested()) {
         listed.push_back(value(0));
       } else {
@@ -209,7 +227,9 @@ void AddTerm(duckdb::ClientContext& connection, ExpressionPtr term, RowTest& tes
 
 }  // namespace
 
-std::string ResolvePolicies(Workspace& workspace, const RowQuestion& question) {
+std::string ResolvePolicies(Workspace& workspace, const RowQuestion& question, const std::string& database_zone) {
+  if (!question.rule.refusal().empty())
+    throw Error(sqlstate::kNotAllowed, "permission denied: {}", question.rule.refusal());
   duckdb::ClientContext& connection = workspace.connection();
   Expressions permissive;
   Expressions all;
@@ -217,14 +237,17 @@ std::string ResolvePolicies(Workspace& workspace, const RowQuestion& question) {
     const auto* condition = ConditionFor(policy, question);
     if (condition == nullptr) continue;
     const auto bind = [&] { return BindCondition(connection, *condition, question.rule); };
-    ReplaceReferences((policy.is_restrictive() ? all : permissive).emplace_back(bind().test), [&](size_t number) {
+    const ConditionZone zone(workspace, *condition, database_zone);
+    ExpressionPtr& test = (policy.is_restrictive() ? all : permissive).emplace_back(bind().test);
+    ReplaceReferences(test, [&](size_t number) {
       return RunLookUp(workspace, [&] { return std::move(bind().look_ups.at(number)); });
     });
+    Evaluate(connection, test);
+    zone.KeepIn(test);
   }
   all.push_back(Joined(ExpressionType::CONJUNCTION_OR, std::move(permissive)));
   duckdb::LogicalProjection holder(0, ListOf(Joined(ExpressionType::CONJUNCTION_AND, std::move(all))));
   ExpressionPtr& test = holder.expressions[0];
-  Evaluate(connection, test);
   TakeNullForFalse(test);
   duckdb::Optimizer(*duckdb::Binder::CreateBinder(connection), connection).rewriter.VisitOperator(holder);
   TakeNullForFalse(test);

@@ -12,7 +12,7 @@ namespace varve::sql {
 
 // Runs the subqueries of the policies that answer the question, in a workspace that serves nothing else. Gives the
 // serialised condition that is left, which reads only the row.
-std::string ResolvePolicies(Workspace& workspace, const RowQuestion& question);
+std::string ResolvePolicies(Workspace& workspace, const RowQuestion& question, const std::string& database_zone);
 
 std::shared_ptr<const RowTest> MakeRowTest(duckdb::ClientContext& connection, const std::string& resolved);
 

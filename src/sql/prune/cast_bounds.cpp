@@ -16,11 +16,6 @@ using duckdb::LogicalTypeId;
 constexpr int64_t kDay = duckdb::Interval::MICROS_PER_DAY;
 constexpr int64_t kFarFromInfinity = std::numeric_limits<int64_t>::max() / 2;
 
-// The days, microseconds or unscaled digits that a value is underneath.
-hugeint_t CountOf(const duckdb::Value& value) {
-  return embedded::FromOrderKey(embedded::OrderKey(value), LogicalType::HUGEINT).value().GetValue<hugeint_t>();
-}
-
 bool IsInstant(LogicalTypeId type) {
   return type == LogicalTypeId::DATE || type == LogicalTypeId::TIMESTAMP || type == LogicalTypeId::TIMESTAMP_TZ;
 }
@@ -51,6 +46,12 @@ std::optional<hugeint_t> NumberBeforeCast(const duckdb::Value& limit, const Logi
 }
 
 }  // namespace
+
+hugeint_t CountOf(const duckdb::Value& value) {
+  const auto count = embedded::FromOrderKey(embedded::OrderKey(value), LogicalType::HUGEINT);
+  if (!count) throw duckdb::OutOfRangeException("a number has more than 127 bits");
+  return count->GetValue<hugeint_t>();
+}
 
 // The bound is inclusive, so it holds whichever way the limit is rounded.
 std::optional<catalog::Predicate::Bound> BoundBeforeCast(const duckdb::Value& limit, const LogicalType& source,

@@ -15,4 +15,7 @@ enum class Side { kLower, kUpper };
 std::optional<catalog::Predicate::Bound> BoundBeforeCast(const duckdb::Value& limit, const duckdb::LogicalType& source,
                                                          Side side);
 
+// The days, microseconds or unscaled digits that a value is underneath.
+duckdb::hugeint_t CountOf(const duckdb::Value& value);
+
 }  // namespace varve::sql

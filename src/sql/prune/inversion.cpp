@@ -3,12 +3,15 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 
+#include "base/fallback.h"
 #include "base/text.h"
+#include "embedded/instance.h"
 #include "embedded/integers.h"
 #include "embedded/order_key.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/logical/clock.h"
 #include "sql/logical/expression_parts.h"
+#include "sql/prune/cast_bounds.h"
 
 namespace varve::sql {
 namespace {
@@ -30,27 +33,20 @@ bool IsColumn(const Expression& expression) {
          expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF;
 }
 
-// A condition as a function of the integer that its column is underneath.
+// An expression as a function of the integer that its column is underneath.
 class Trial {
  public:
-  Trial(duckdb::ClientContext& connection, const Expression& condition)
-      : type_(OnlyColumnOf(condition)->return_type), condition_(condition.Copy()), executor_(connection) {
-    Rebind(condition_);
-    executor_.AddExpression(*condition_);
+  Trial(duckdb::ClientContext& connection, const Expression& expression)
+      : type_(OnlyColumnOf(expression)->return_type), expression_(expression.Copy()), executor_(connection) {
+    Rebind(expression_);
+    executor_.AddExpression(*expression_);
   }
 
-  // Of `count` values, a `step` apart. Empty where it is NULL.
+  Value At(int64_t value) { return Evaluate(value, 0, 1).GetValue(0); }
+
+  // Of a condition, for `count` values a `step` apart. Empty where it is NULL.
   std::vector<std::optional<bool>> Of(int64_t first, int64_t step, size_t count) {
-    duckdb::DataChunk values;
-    values.Initialize(duckdb::Allocator::DefaultAllocator(), {type_}, count);
-    embedded::WithIntegerType(type_, [&]<typename T>(T) {
-      auto* out = reinterpret_cast<T*>(values.data[0].GetData());
-      for (size_t i = 0; i < count; ++i, first += step) out[i] = static_cast<T>(first);
-    });
-    values.SetCardinality(count);
-    duckdb::Vector truths(LogicalType::BOOLEAN);
-    executor_.ExecuteExpression(values, truths);
-    truths.Flatten(count);
+    duckdb::Vector truths = Evaluate(first, step, count);
     std::vector<std::optional<bool>> outcomes(count);
     for (size_t i = 0; i < count; ++i) {
       if (!duckdb::FlatVector::IsNull(truths, i)) outcomes[i] = duckdb::FlatVector::GetData<bool>(truths)[i];
@@ -59,13 +55,27 @@ class Trial {
   }
 
  private:
+  duckdb::Vector Evaluate(int64_t first, int64_t step, size_t count) {
+    duckdb::DataChunk values;
+    values.Initialize(duckdb::Allocator::DefaultAllocator(), {type_}, count);
+    embedded::WithIntegerType(type_, [&]<typename T>(T) {
+      auto* out = reinterpret_cast<T*>(values.data[0].GetData());
+      for (size_t i = 0; i < count; ++i, first += step) out[i] = static_cast<T>(first);
+    });
+    values.SetCardinality(count);
+    duckdb::Vector results(expression_->return_type);
+    executor_.ExecuteExpression(values, results);
+    results.Flatten(count);
+    return results;
+  }
+
   void Rebind(ExpressionPtr& part) {
     if (IsColumn(*part)) part = duckdb::make_uniq<duckdb::BoundReferenceExpression>(type_, 0);
     duckdb::ExpressionIterator::EnumerateChildren(*part, [&](ExpressionPtr& child) { Rebind(child); });
   }
 
   const LogicalType type_;
-  ExpressionPtr condition_;
+  ExpressionPtr expression_;
   duckdb::ExpressionExecutor executor_;
 };
 
@@ -102,6 +112,24 @@ bool Rises(const duckdb::BoundFunctionExpression& call, size_t place, const std:
   return is({"date_trunc", "datetrunc", "timezone"}) && IsTime(call.return_type);
 }
 
+// The optimiser drops a check for overflow if other conditions keep the rows from it, but a search tries values that
+// those exclude. This computes a step of integers or decimals again, on their unscaled digits. It throws past 128 bits.
+bool WrapsAround(duckdb::ClientContext& connection, const Expression& step, int64_t at) {
+  const LogicalType& type = step.return_type;
+  if (!IsCallOf(step, Names{"+", "-", "*"}) || !type.IsNumeric() || type.IsFloating()) return false;
+  const auto digits = [&](const Expression& part) {
+    const Value value = part.IsFoldable() ? duckdb::ExpressionExecutor::EvaluateScalar(connection, part)
+                                          : Trial(connection, part).At(at);
+    return value.IsNull() ? std::nullopt : std::optional(CountOf(value));
+  };
+  const auto& call = step.Cast<duckdb::BoundFunctionExpression>();
+  const auto left = digits(*call.children.at(0));
+  const auto right = digits(*call.children.at(1));
+  if (!left || !right) return true;
+  const std::string& name = call.function.name;
+  return digits(step) != (name == "*" ? *left * *right : name == "+" ? *left + *right : *left - *right);
+}
+
 // No zone has ever set its clocks by more than a day.
 int64_t SlackOfZone(const Value& zone) { return IsAmong(zone, {"utc", "etc/utc"}) ? 0 : kDay; }
 
@@ -130,6 +158,7 @@ std::optional<embedded::IntegerSet> TryEachValue(duckdb::ClientContext& connecti
   }
   return passing;
 } catch (const duckdb::Exception&) {
+  NoteFallback("trying a condition", embedded::CurrentDuckDbError(), Expected::kFaultsAndRefusals);
   return std::nullopt;
 }
 
@@ -178,6 +207,11 @@ std::optional<int64_t> SlackOfRise(duckdb::ClientContext& connection, const Expr
 
 std::optional<Domain> FindTurn(duckdb::ClientContext& connection, const Expression& condition, Domain domain,
                                int64_t slack) try {
+  // Each step rises, so one that fits its type at both ends does so between them.
+  const auto wraps = [&](const Expression& step) {
+    return WrapsAround(connection, step, domain.low - slack) || WrapsAround(connection, step, domain.high + slack);
+  };
+  if (HasPart(condition, wraps)) return std::nullopt;
   Trial trial(connection, condition);
   int64_t failing = domain.low - 1;
   int64_t passing = domain.high + 1;
@@ -191,6 +225,7 @@ std::optional<Domain> FindTurn(duckdb::ClientContext& connection, const Expressi
   }
   return Domain{failing + 1 - slack, passing + slack};
 } catch (const duckdb::Exception&) {
+  NoteFallback("trying a condition", embedded::CurrentDuckDbError(), Expected::kFaultsAndRefusals);
   return std::nullopt;
 }
 

@@ -20,7 +20,7 @@ std::optional<embedded::IntegerSet> TryEachValue(duckdb::ClientContext& connecti
 std::optional<int64_t> SlackOfRise(duckdb::ClientContext& connection, const duckdb::Expression& expression);
 
 // For a condition that turns from false to true once, but for `slack`: the values between which it does. All below the
-// first fail, and all from the second on pass. Empty if it fails or is NULL on a value that was tried.
+// first fail, and all from the second on pass. Empty if it fails, overflows or is NULL on a value that was tried.
 std::optional<Domain> FindTurn(duckdb::ClientContext& connection, const duckdb::Expression& condition, Domain domain,
                                int64_t slack);
 

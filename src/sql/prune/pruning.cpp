@@ -8,12 +8,14 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "catalog/files/table_files.h"
 #include "catalog/sorted_ranges.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
 #include "sql/estimates/estimates.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/plan_tree.h"
+#include "sql/logical/statement_state.h"
 #include "sql/prune/cast_bounds.h"
 #include "sql/prune/inversion.h"
 #include "sql/table_scan.h"
@@ -102,7 +104,10 @@ class Translator {
  public:
   // With a connection, it also evaluates expressions of a column.
   explicit Translator(duckdb::LogicalGet& get, duckdb::ClientContext* connection = nullptr)
-      : get_(get), scan_(AsTableScan(get)->scan), table_(AsTableScan(get)->table), connection_(connection) {}
+      : Translator(get, AsTableScan(get)->table, connection) {}
+  Translator(duckdb::LogicalGet& get, const std::shared_ptr<const catalog::Table>& table,
+             duckdb::ClientContext* connection)
+      : get_(get), scan_(AsTableScan(get)->scan), table_(table), connection_(connection) {}
 
   Predicate Translate(const Expression& condition) const {
     Predicate known = TranslateByForm(condition);
@@ -380,7 +385,32 @@ void List(TableScanData& data, std::vector<catalog::LiveFile> files) {
   for (catalog::LiveFile& live : files) *data.scan.add_files() = std::move(live.file);
 }
 
+// With the statistics that a table under a row rule withholds. Nothing notes what is asked of it.
+std::shared_ptr<const catalog::Table> WithoutRule(const std::shared_ptr<const catalog::Table>& table) {
+  const auto definition = std::make_shared<catalog::TableDefinition>(table->definition());
+  definition->columns = catalog::ScannedColumns(*definition);
+  definition->options.clear_row_rule();
+  return catalog::MakeTable(definition, Unwatched(table)->files());
+}
+
 struct Pruner {
+  // The files that `conditions` leave, and those that may mix open and hidden rows.
+  std::vector<catalog::LiveFile> WithMixedFiles(const TableScanData& data, Predicate conditions,
+                                                bool is_changed) const {
+    const Predicate& visible = data.visible.value();
+    std::vector<catalog::LiveFile> matching = data.table->Prune(AllOf({std::move(conditions), visible}));
+    // A change that catches up has already done some of the matching files, and must not read those again.
+    if (is_changed && StatementState::Find(connection)->context.change->only_files) return matching;
+    std::unordered_set<catalog::FileId> ids;
+    for (const catalog::LiveFile& live : matching) ids.insert(live.file.id());
+    // The further files give no row, and so are no part of a change's read set.
+    std::vector<catalog::LiveFile> files = (is_changed ? WithoutRule(data.table) : data.table)->Prune(visible);
+    std::erase_if(files, [&](const catalog::LiveFile& live) {
+      return live.match == catalog::Match::kAll && !ids.contains(live.file.id());
+    });
+    return files;
+  }
+
   void Visit(duckdb::LogicalOperator& node, const duckdb::LogicalOperator* parent) const {
     for (const auto& child : node.children) Visit(*child, &node);
     TableScanData* data = AsTableScan(node);
@@ -388,8 +418,13 @@ struct Pruner {
     auto& get = node.Cast<duckdb::LogicalGet>();
     const bool is_changed = data->table->definition().id == changed;
     Predicate conditions = enabled || is_changed ? ConditionsOn(connection, get, parent) : Predicate();
+    if (data->scan.has_hidden_rows() && (enabled || is_changed)) {
+      List(*data, WithMixedFiles(*data, std::move(conditions), is_changed));
+      if (!is_changed) data->conditions = Loosely(data->visible.value());
+      return NoteFiles(get, *data);
+    }
     if (enabled && !is_changed) {
-      data->conditions = std::move(conditions);
+      data->conditions = data->visible ? AllOf({std::move(conditions), *data->visible}) : std::move(conditions);
       data->unlisted = {.files = data->table->file_count(), .rows = data->table->row_count()};
       return;
     }
@@ -409,6 +444,18 @@ void PruneScans(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan
   Pruner{connection, enabled, changed}.Visit(plan, nullptr);
 }
 
+void NoteVisibleRows(duckdb::ClientContext& connection, duckdb::LogicalGet& scan,
+                     std::span<const duckdb::unique_ptr<Expression>> tests) {
+  TableScanData& data = *AsTableScan(scan);
+  if (!data.table) return data.scan.set_has_hidden_rows(true);
+  const auto table = WithoutRule(data.table);
+  const Translator translator(scan, table, table->file_count() >= kMinClusteredFiles ? &connection : nullptr);
+  Predicate& visible = data.visible.emplace(AllOf({}));
+  for (const auto& test : tests) visible.children.push_back(translator.Translate(*test));
+  const catalog::FileCount count = table->Count(visible);
+  data.scan.set_has_hidden_rows(count.sure_rows < count.rows);
+}
+
 void ListFiles(duckdb::LogicalOperator& plan, uint64_t most) {
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
@@ -426,8 +473,10 @@ Predicate TranslateCondition(duckdb::LogicalGet& scan, const Expression& conditi
 std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const TableScanData& data = *AsTableScan(scan);
   const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
-  if (!data.conditions || index.IsVirtualColumn() || !embedded::HasOrderKeys(scan.GetColumnType(index)))
+  if (!data.conditions || data.scan.has_hidden_rows() || index.IsVirtualColumn() ||
+      !embedded::HasOrderKeys(scan.GetColumnType(index))) {
     return std::nullopt;
+  }
   return ColumnAt(data.scan, index.GetPrimaryIndex()).transform(&catalog::pb::Column::id);
 }
 

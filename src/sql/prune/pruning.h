@@ -4,6 +4,7 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "catalog/snapshot.h"
@@ -18,6 +19,12 @@ void PruneScans(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan
 
 // The part of a condition on the scan's columns that statistics can judge.
 catalog::Predicate TranslateCondition(duckdb::LogicalGet& scan, const duckdb::Expression& condition);
+
+// Call this with all that policies ask of the scan's rows. Unless statistics prove each file wholly open or wholly
+// hidden, it sets `has_hidden_rows`. Then the query's own conditions prune only the open files, and nothing prunes it
+// further: which files are read must not depend on the values in hidden rows, or an error or a delay would tell them.
+void NoteVisibleRows(duckdb::ClientContext& connection, duckdb::LogicalGet& scan,
+                     std::span<const duckdb::unique_ptr<duckdb::Expression>> tests);
 
 // The rest is for scans that PruneScans has seen.
 

@@ -75,7 +75,7 @@ class RecordingSnapshot : public catalog::Snapshot {
   const std::optional<TableReads>& reads() const { return *reads_; }
   void StopRecording() { reads_->reset(); }
 
-  const std::shared_ptr<catalog::Snapshot>& behind() const { return snapshot_; }
+  std::shared_ptr<catalog::Snapshot> behind() const override { return snapshot_; }
 
   catalog::Version version() const override { return snapshot_->version(); }
   catalog::Version now() const override { return snapshot_->now(); }

@@ -15,7 +15,6 @@
 #include "base/metrics.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
-#include "embedded/integer_set.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/row_check.h"
 #include "sql/dialect/binding.h"
@@ -23,6 +22,7 @@
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/scan_filters.h"
 #include "sql/logical/statement_state.h"
+#include "sql/prune/pruning.h"
 #include "sql/scan_columns.h"
 #include "sql/watched_table.h"
 
@@ -60,14 +60,15 @@ Expressions TakeFallibleFilters(LogicalGet& scan) {
   return taken;
 }
 
-double SharePassing(LogicalGet& scan, duckdb::idx_t position, const duckdb::TableFilter& filter) {
-  const TableScanData& data = *AsTableScan(scan);
-  const auto keys = data.table ? embedded::IntegersPassing(filter, scan.returned_types[position]) : std::nullopt;
-  if (!keys) return kGuessedShare;
-  double count = 0;
-  for (const auto [low, high] : keys->ranges) count += static_cast<double>(high) - static_cast<double>(low) + 1;
-  const catalog::ColumnId column = data.scan.columns(static_cast<int>(position)).id();
-  return std::min(1.0, count / static_cast<double>(1 + Unwatched(data.table)->Summarize(column).distinct_count()));
+Expressions TakeFilters(LogicalGet& scan) {
+  Expressions taken;
+  for (const auto& [position, filter] : std::exchange(scan.table_filters.filters, {})) {
+    // An optional one only repeats what is tested above the scan.
+    if (filter->filter_type != duckdb::TableFilterType::OPTIONAL_FILTER)
+      taken.push_back(filter->ToExpression(*ReadColumn(scan, position)));
+  }
+  duckdb::LogicalFilter::SplitPredicates(taken);
+  return taken;
 }
 
 // Leaves only the scan, which then gives just the columns that its filter did. Returns the filter's terms.
@@ -114,6 +115,8 @@ void ApplyRule(duckdb::ClientContext& connection, OperatorPtr& op) {
   Expressions rest;  // Only the first filter prunes, so it gets all that is safe there.
   for (ExpressionPtr& term : above) (MayFail(*term) ? own : rest).push_back(std::move(term));
   auto rows = static_cast<double>(scan.EstimateCardinality(connection));
+  std::vector<std::pair<duckdb::idx_t, FilterPtr>> filters;
+  Expressions asked;
   for (const int command : data.scan.ruled_commands()) {
     const auto test =
         StatementState::Find(connection)->find_row_test({data.scan.row_rule(), static_cast<Policy::Command>(command)});
@@ -125,15 +128,20 @@ void ApplyRule(duckdb::ClientContext& connection, OperatorPtr& op) {
     }
     for (const auto& [place, filter] : test->filters.filters) {
       const duckdb::idx_t position = PositionOf(scan, place);
-      ReadColumn(scan, position);
-      AddFilter(scan, position, filter->Copy());
-      rows *= SharePassing(scan, position, *filter);
+      asked.push_back(filter->ToExpression(*ReadColumn(scan, position)));
+      filters.emplace_back(position, filter->Copy());
+      rows *= kGuessedShare;
     }
     for (const ExpressionPtr& term : test->rest) {
       ReplaceColumns(rest.emplace_back(term->Copy()),
                      [&](duckdb::ColumnBinding column) { return RuleColumn(scan, column.column_index); });
+      asked.push_back(rest.back()->Copy());
     }
   }
+  NoteVisibleRows(connection, scan, asked);
+  // Workers skip row groups, and sorted copies pieces, by a scan's filters and the statistics of all rows.
+  if (data.scan.has_hidden_rows()) rest.append_range(TakeFilters(scan) | std::views::as_rvalue);
+  for (auto& [position, filter] : filters) AddFilter(scan, position, std::move(filter));
   scan.SetEstimatedCardinality(1 + static_cast<duckdb::idx_t>(rows));
   data.scan.clear_row_rule();
   data.scan.clear_ruled_commands();

@@ -5,6 +5,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 
+#include "base/fallback.h"
 #include "base/memory/nursery.h"
 #include "base/text.h"
 #include "sql/copies/swap_files.h"
@@ -138,7 +139,7 @@ Execution::~Execution() = default;
 
 // These steps are taken for every run, on a plan that is the run's own.
 void Execution::ChooseFiles() {
-  query_ = plan_();
+  query_ = branches_.Plan(workspace_.state(), plan_);
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
   ApplyRowRules(workspace_.connection(), query_.plan);
   const memory::ShortLived parts_of_plan;
@@ -229,11 +230,14 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
       workspace_.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
       if (const auto& derived = workspace_.state().context.derived; derived && derived->GiveUpAfter(error)) {
+        failure_with_derived_files_ = error;
         if (!gave_rows_) continue;
-        // Shuffled rows that a lost worker had are computed again, even this late.
-        if (reads_derived_files_) throw Error(kRestartStatement, "{}; run the statement again", error.what());
       }
-      if (gave_rows_) throw;
+      if (gave_rows_) {
+        branches_.HideStandIn(error);
+        throw;
+      }
+      if (branches_.MayAvoid(error)) continue;
       if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }
   }
@@ -259,6 +263,9 @@ duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
     return next;
   });
   gave_rows_ = true;
+  // Only an answer shows that the fallback has hidden the error.
+  if (const auto hidden = chunk ? std::nullopt : std::exchange(failure_with_derived_files_, std::nullopt))
+    NoteFallback("reading derived files", *hidden, Expected::kFaults);
   return chunk;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/bind/bound_query.h"
+#include "sql/run/lazy_branches.h"
 #include "sql/run/short/short_run.h"
 #include "sql/run/workspace.h"
 
@@ -21,8 +22,8 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query);
 // One query from its optimised plan to its last row. A workspace runs one at a time, and must outlive it.
 class Execution {
  public:
-  // Calls `plan` and chooses the files. It does so again if workers lose rows that the plan was built on before any row
-  // has left.
+  // Calls `plan` and chooses the files. Until a row has left, it does so again if workers lose rows that the plan was
+  // built on, and for LazyBranches.
   Execution(Workspace& workspace, std::function<BoundQuery()> plan);
   ~Execution();
   Execution(const Execution&) = delete;
@@ -52,10 +53,12 @@ class Execution {
 
   Workspace& workspace_;
   std::function<BoundQuery()> plan_;
+  LazyBranches branches_;
   BoundQuery query_;
   SplitOptions options_;
   std::unique_ptr<Attempt> attempt_;
   int restarts_ = 0;
+  std::optional<Error> failure_with_derived_files_;
   bool reads_derived_files_ = false;
   bool gave_rows_ = false;
   bool explained_ = false;

@@ -10,6 +10,7 @@
 
 #include "catalog/names.h"
 #include "embedded/key_set_filter.h"
+#include "embedded/zoned_call.h"
 #include "sql/bind/guard.h"
 #include "sql/bind/session_functions.h"
 #include "sql/bind/snapshot_catalog.h"
@@ -52,6 +53,7 @@ void Command(duckdb::Connection& connection, const std::string& text) {
 void SetSearchPath(duckdb::ClientContext& connection, const StatementContext& context) {
   duckdb::vector<duckdb::CatalogSearchEntry> path;
   for (std::string& schema : SearchPathOf(context.settings, context.client)) {
+    if (schema == catalog::kTemporarySchema) continue;
     // DuckDB searches pg_catalog by itself, and would look for it in our catalog only.
     if (!IsReservedSchema(schema) || schema == kSystemSchema || catalog::IsTemporary(schema))
       path.emplace_back(kDatabaseName, std::move(schema));
@@ -71,6 +73,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   loader.RegisterFunction(TableScanFunction());
   loader.RegisterFunction(SystemScanFunction());
   loader.RegisterFunction(embedded::KeySetFunction());
+  loader.RegisterFunction(embedded::ZonedCallFunction());
   RegisterTableChanges(loader);
   RegisterOpenConditions(loader);
   dialect::InstallFunctions(*database_.instance);

@@ -212,7 +212,7 @@ ShuffleSize Stage::WaitForSize() {
 }
 
 void Stage::Close() {
-  has_other_files_ = false;
+  is_closed_ = true;
   for (Branch& branch : branches_) {
     if (branch.stream) branch.final_counters = branch.stream->counters();
     branch.stream.reset();

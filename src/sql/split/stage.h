@@ -44,8 +44,11 @@ class Stage {
   size_t ReadAhead(size_t bytes);
   // Waits until each branch that reads a shuffle lets its output go. Throws only kRestartStatement.
   void AwaitHeldOutput();
-  // Whether output is still to come from files that may be derived ones.
-  bool MayYetReadDerivedFiles() const { return has_other_files_ && !elapsed_; }
+  bool is_running() const { return !elapsed_ && !is_closed_; }
+  // Whether it may yet read files that may be derived ones. Lost shuffled rows are computed again for any that runs.
+  bool MayYetReadDerivedFiles(bool is_any_running) const {
+    return has_other_files_ && !is_closed_ && (output_ == Output::kShuffled ? is_any_running : is_running());
+  }
   // Of shuffled output; an estimate if it does not run.
   ShuffleSize WaitForSize();
   // Stops what still runs.
@@ -81,6 +84,7 @@ class Stage {
   std::deque<std::string> read_ahead_;
   std::optional<ShuffleSize> size_;
   Instant started_ = Now();
+  bool is_closed_ = false;
   std::optional<Duration> elapsed_;
 };
 

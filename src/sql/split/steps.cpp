@@ -39,10 +39,14 @@ void Steps::AwaitHeldOutputs() {
 }
 
 bool Steps::MayYetReadDerivedFiles() const {
-  return std::ranges::any_of(steps_, [](const auto& step) {
-    const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step);
-    return stage != nullptr && (*stage)->MayYetReadDerivedFiles();
-  });
+  const auto any_stage = [&](const auto& test) {
+    return std::ranges::any_of(steps_, [&](const auto& step) {
+      const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step);
+      return stage != nullptr && test(**stage);
+    });
+  };
+  const bool is_any_running = any_stage([](const Stage& stage) { return stage.is_running(); });
+  return any_stage([&](const Stage& stage) { return stage.MayYetReadDerivedFiles(is_any_running); });
 }
 
 void Steps::Gather(OperatorPtr& op, Stage::Output output, bool rescanned) {

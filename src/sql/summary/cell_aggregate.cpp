@@ -159,6 +159,8 @@ CellAggregate::Replacement CellAggregate::ReplaceDistinctCount(const BoundAggreg
 CellAggregate::Replacement CellAggregate::Keep(const BoundAggregateExpression& call) {
   constexpr std::array kIgnoreRepeats{"min", "max", "bool_and", "bool_or", "bit_and", "bit_or"};
   constexpr std::array kIgnoreOrder{"count", "sum", "avg", dialect::kNumericAverage};
+  // A name has these properties only with one argument: max(x, n) gives the n greatest values, with their repeats.
+  is_possible_ &= call.children.size() == 1;
   is_possible_ &= std::ranges::contains(kIgnoreRepeats, call.function.name) ||
                   (call.IsDistinct() && std::ranges::contains(kIgnoreOrder, call.function.name));
   keys_.NoteRead(call);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
 #include "sql/hidden_columns.h"
@@ -58,7 +59,7 @@ std::vector<Extent> ExtentsOf(const pb::Summary& summary, const catalog::TableDe
     if (least.kind() != Measure::MIN) continue;
     Measure greatest = least;
     greatest.set_kind(Measure::MAX);
-    const Column& column = *std::ranges::find(table.columns, least.column_ids(0), &Column::id);
+    const Column& column = catalog::ColumnWithId(table.columns, least.column_ids(0));
     if (HasMeasure(summary, greatest) && IsIntegerOrDate(embedded::ParseType(least.type())))
       extents.emplace_back(column, FieldOf(least), FieldOf(greatest));
   }
@@ -72,7 +73,7 @@ class Locator {
 
   // False if the probe gives nothing.
   bool FindCells(const std::vector<const Predicate*>& sought, const pb::TableScan& scan) {
-    const Column& key = *std::ranges::find(table_.definition().columns, sought[0]->column, &Column::id);
+    const Column& key = catalog::ColumnWithId(table_.definition().columns, sought[0]->column);
     std::map<catalog::FileId, const DerivedPart*> parts;
     std::vector<DataFile> files;
     for (const DataFile& listed : scan.files()) {
@@ -147,11 +148,11 @@ class Locator {
                          absl::BytesToHexString(bytes));
     };
     const std::vector<Column> layout = LayoutOfCells(SummaryOf(set_), table_.definition()).columns;
-    std::vector<Column> columns = {*std::ranges::find(layout, key.id(), &Column::id), HiddenColumn(kFileColumn)};
+    std::vector<Column> columns = {catalog::ColumnWithId(layout, key.id()), HiddenColumn(kFileColumn)};
     std::string numbers = "c1";
     for (const Extent& extent : extents_) {
       for (const catalog::ColumnId field : {extent.least, extent.greatest}) {
-        const Column& column = columns.emplace_back(*std::ranges::find(layout, field, &Column::id));
+        const Column& column = columns.emplace_back(catalog::ColumnWithId(layout, field));
         numbers += ", " + IntegerText(fmt::format("c{}", columns.size() - 1), embedded::ParseType(column.type()));
       }
     }

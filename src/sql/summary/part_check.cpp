@@ -1,10 +1,10 @@
 #include "sql/summary/part_check.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/fallback.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
 #include "embedded/column_type.h"
 
 namespace varve::sql {
@@ -51,7 +51,8 @@ std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& s
     source_rows += now->row_count();
     const File* seen = FindSource(part, catalog::DataId(*now));
     if (seen == nullptr) {
-      spdlog::error("part {} of a summary was offered for file {}, which it lacks", part.stored.id(), now->id());
+      NoteUnexpectedFallback(
+          fmt::format("part {} was offered for file {}, which it lacks", part.stored.id(), now->id()));
       return std::unexpected("it was made from other files");
     }
     if (seen->id() != now->id())
@@ -185,7 +186,7 @@ std::optional<PartCheck::Gap> PartCheck::Enclose(const pb::Summary& summary, con
 }
 
 const Column& PartCheck::ColumnOf(catalog::ColumnId id) const {
-  return *std::ranges::find(table_.definition().columns, id, &Column::id);
+  return catalog::ColumnWithId(table_.definition().columns, id);
 }
 
 }  // namespace varve::sql

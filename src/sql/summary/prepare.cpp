@@ -175,7 +175,11 @@ std::vector<WantedSummary> SummariesFor(duckdb::Binder& binder, OperatorPtr& pla
   ForEachStar(binder, plan, [&](OperatorPtr& top, const Star& star) {
     const CellAggregate aggregate(binder, *top, star, Distincts::kAsCounts);
     const auto& table = AsTableScan(star.facts())->table;
-    if (const auto& needs = aggregate.needs())
+    // A row policy may add a key that the reader's grants hide. No summary with that key could serve this reader.
+    const auto is_seen = [&](const SummaryKey& key) {
+      return std::ranges::contains(table->definition().columns, key.column_id(), &catalog::pb::Column::id);
+    };
+    if (const auto& needs = aggregate.needs(); needs && std::ranges::all_of(needs->summary().keys(), is_seen))
       wanted.push_back({table, DefineSummary(needs->summary(), table->definition())});
   });
   return wanted;

@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <set>
 
+#include "base/fallback.h"
 #include "base/metrics.h"
 #include "base/text.h"
 #include "catalog/files/file_bounds.h"
 #include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
 #include "sql/hidden_columns.h"
+#include "sql/kernels/pipeline.h"
 #include "sql/summary/expression_text.h"
 #include "sql/syntax/quoted_name.h"
 
@@ -105,6 +107,7 @@ std::shared_ptr<const ProbeAnswer> Probes::Ask(const std::string& question, cons
   } catch (const Error& error) {
     if (cancel_) cancel_->ThrowIfCanceled();
     if (error.code() == sqlstate::kOverloaded) throw;
+    NoteFallback("checking a summary", error, Expected::kFaults);
     spdlog::warn("a summary cannot be checked just now: {}", error.what());
     return nullptr;
   }
@@ -177,6 +180,11 @@ bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool 
 std::shared_ptr<const std::string> Probes::Digest(const Column& from, const SummaryLookUp& look_up,
                                                   const FindTable& find) {
   return OfLookUp("digest " + from.type(), look_up, find, [&](LookedUp& found) -> std::optional<std::string> {
+    // Cells are grouped by the values' equality and digests by their text, so both must make the same classes. This
+    // also keeps a stored summary from being read if it looks up a column of another type.
+    for (const Column& column : found.tables | std::views::transform(&LookedUp::Table::columns) | std::views::join) {
+      if (!kernels::EqualsByBytes(embedded::ParseType(column.type()))) return std::nullopt;
+    }
     if (!CompareAsTheyAre(embedded::ParseType(from.type()), found.key) || !IsUnique(look_up, find)) return std::nullopt;
     // The masked rows of a large file are in two pieces, and so in none.
     std::vector<std::vector<File>> pieces(1);

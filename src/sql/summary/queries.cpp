@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "catalog/find_column.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/sign_grain.h"
@@ -93,7 +94,7 @@ catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog
     if (FindKey(summary.keys(), id)) layout.options.add_cluster_by(id);
   }
   for (const SummaryKey& key : summary.keys()) {
-    add(key.column_id(), std::ranges::find(table.columns, key.column_id(), &catalog::pb::Column::id)->type());
+    add(key.column_id(), catalog::ColumnWithId(table.columns, key.column_id()).type());
     if (!std::ranges::contains(layout.options.cluster_by(), key.column_id()))
       layout.options.add_cluster_by(key.column_id());
   }

@@ -212,6 +212,7 @@ class Chooser {
       if (!cuts) return false;
       for (const int64_t time : *cuts) {
         if (time % micros == 0) continue;
+        if (data_.scan.has_hidden_rows()) return false;  // The bounds would be those of hidden rows too.
         const std::string cut = embedded::OrderKey(duckdb::Value::TIMESTAMP(duckdb::timestamp_t(time)));
         const auto has_none = [&](const catalog::Predicate& side) {
           return std::ranges::all_of(offer.part->stored.sources(), [&](const DataFile& source) {

@@ -28,6 +28,12 @@ struct ParsedQuery {
     Query query;
   };
 
+  // A COPY ... TO gives each bare numeric its zeros: as text, or in Parquet by further columns as a table has them.
+  struct Exported {
+    bool is_parquet = false;
+    std::vector<std::string> partition_by;  // These are text in any case.
+  };
+
   bool is_select() const { return !statement || statement->type == duckdb::StatementType::SELECT_STATEMENT; }
   // Equal for queries that differ only in their comments.
   const std::string& plain_text() const { return shape ? shape->plain_text() : text; }
@@ -41,6 +47,7 @@ struct ParsedQuery {
   std::vector<PivotColumns> pivots;
   std::vector<std::string> column_names;  // These replace the first columns' own.
   bool makes_table = false;               // It is the query of a CREATE TABLE.
+  std::optional<Exported> exported;
   size_t parameter_count = 0;
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
   std::map<size_t, duckdb::LogicalType> cast_parameters;  // Those whose first use is a cast.

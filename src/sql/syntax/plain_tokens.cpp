@@ -64,7 +64,8 @@ std::pair<Kind, size_t> NextToken(std::string_view text) {
   if (IsWordByte(first)) return {Kind::kWord, IfSeparate(text, RunLength(text, IsWordByte))};
   if (first == '$') {
     const size_t digits = RunLength(text.substr(1), absl::ascii_isdigit);
-    return {Kind::kSymbol, digits == 0 ? 0 : IfSeparate(text, 1 + digits)};
+    // A kept plan finds its parameters by their text, so each may have only one spelling: $01 means $1 too.
+    return {Kind::kSymbol, digits == 0 || text[1] == '0' ? 0 : IfSeparate(text, 1 + digits)};
   }
   return {Kind::kSymbol, std::string_view("(),.[]").contains(first) ? 1 : OperatorLength(text)};
 }

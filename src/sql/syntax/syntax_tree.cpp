@@ -78,6 +78,7 @@ void VisitParts(QueryNode& node, const NodeVisitor& visit) {
 
 void SyntaxVisitor::Visit(duckdb::SQLStatement& statement) const {
   if (statement.type == duckdb::StatementType::SELECT_STATEMENT) {
+    query(statement.Cast<duckdb::SelectStatement>());
     duckdb::ParsedExpressionIterator::EnumerateQueryNodeChildren(
         *statement.Cast<duckdb::SelectStatement>().node, [&](Expression& expression) { Visit(expression); }, table);
     return;
@@ -108,17 +109,13 @@ void SyntaxVisitor::Visit(Expression& expression) const {
   after_children(expression);
 }
 
-void VisitNodes(duckdb::SelectStatement& query, const NodeVisitor& visit) {
-  VisitParts(*query.node, visit);
-  const auto in_expression = [&](SyntaxVisitor::Expression& expression) {
-    if (expression->GetExpressionClass() != ExpressionClass::SUBQUERY) return;
-    VisitParts(*expression->Cast<duckdb::SubqueryExpression>().subquery->node, visit);
-  };
+void VisitNodes(duckdb::SQLStatement& statement, const NodeVisitor& visit) {
+  const auto in_query = [&](duckdb::SelectStatement& query) { VisitParts(*query.node, visit); };
   const auto in_table = [&](duckdb::TableRef& table) {
     if (table.type == TableReferenceType::SUBQUERY)
       VisitParts(*table.Cast<duckdb::SubqueryRef>().subquery->node, visit);
   };
-  SyntaxVisitor{.before_children = in_expression, .table = in_table}.Visit(query);
+  SyntaxVisitor{.table = in_table, .query = in_query}.Visit(statement);
 }
 
 void KeepColumnNames(duckdb::SelectStatement& query,

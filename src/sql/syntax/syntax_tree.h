@@ -20,11 +20,13 @@ struct SyntaxVisitor {
   std::function<void(Expression&)> before_children = [](Expression&) {};
   std::function<void(Expression&)> after_children = [](Expression&) {};
   std::function<void(duckdb::TableRef&)> table = [](duckdb::TableRef&) {};
+  // The statement's own, those of a write, and those in expressions.
+  std::function<void(duckdb::SelectStatement&)> query = [](duckdb::SelectStatement&) {};
 };
 
 using NodeVisitor = std::function<void(duckdb::QueryNode&)>;
-// Of the query, its WITH queries and its subqueries.
-void VisitNodes(duckdb::SelectStatement& query, const NodeVisitor& visit);
+// Of the statement's query, its WITH queries and its subqueries.
+void VisitNodes(duckdb::SQLStatement& statement, const NodeVisitor& visit);
 
 // A column without a name is called by its expression. This names those whose expression is about to change.
 void KeepColumnNames(duckdb::SelectStatement& query,

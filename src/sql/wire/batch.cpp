@@ -251,10 +251,19 @@ void BatchWriter::Append(duckdb::DataChunk& chunk) {
     overflow_->Add(std::string(Written(stream_)));
     stream_.Rewind();
   }
+  // Room for a full chunk of long arrays is dear, so each chunk of them goes as it is.
+  const bool has_long_arrays = std::ranges::any_of(pending_.data, [](const Vector& column) {
+    return duckdb::TypeVisitor::Contains(column.GetType(), duckdb::IsLongArray);
+  });
+  if (has_long_arrays) {
+    pending_.Reset();
+    duckdb::FitLongArrays(pending_, chunk.size());
+  }
   for (size_t i = 0; i < pending_.ColumnCount(); ++i) {
     embedded::AppendRows(chunk.data[i], chunk.size(), pending_.data[i], pending_.size());
   }
   pending_.SetCardinality(pending_.size() + chunk.size());
+  if (has_long_arrays) Flush();
 }
 
 std::string BatchWriter::Finish() {

@@ -139,6 +139,35 @@ TEST_F(CommitTest, ARequestIdOutlivesLeaseTableAndRetentionForAWeek) {
   EXPECT_EQ(db.Commit(other), 4);
 }
 
+TEST_F(CommitTest, OnlyOneTryGoesOnWithABatchForAWeek) {
+  const auto go_on = [&](uint64_t try_id) {
+    pb::Write write = Load(db.NewFileId());
+    write.mutable_batch()->set_request_version(1);
+    write.mutable_batch()->set_try_id(try_id);
+    return db.Commit(write);
+  };
+  EXPECT_EQ(go_on(7), 2);
+  db.Age(kRequestIdLifetime - 1s);
+  db.RestartFromCheckpoint();
+  EXPECT_EQ(CodeOf([&] { go_on(8); }), "25P01");
+  EXPECT_EQ(go_on(7), 3);
+  db.Age(1s);
+  EXPECT_EQ(go_on(8), 4);
+}
+
+TEST_F(CommitTest, TheOldestLaterMilestonesMakeRoomForNewOnes) {
+  for (const std::string id : {"a", "b", "c"}) {
+    pb::Write write = Load(db.NewFileId());
+    write.set_request_id(id);
+    write.set_later_milestones(std::string(kMaxLaterMilestoneBytes / 2, id[0]));
+    db.Commit(write);
+  }
+  db.RestartFromCheckpoint();
+  EXPECT_FALSE(db.Pin()->FindRequest("a")->later_milestones);
+  EXPECT_EQ(db.Pin()->FindRequest("b")->later_milestones->back(), 'b');
+  EXPECT_EQ(db.Pin()->FindRequest("c")->later_milestones->back(), 'c');
+}
+
 TEST_F(CommitTest, AFileIsCommittedOrGivenUpButNeverBoth) {
   const FileId committed = db.NewFileId();
   const FileId abandoned = db.NewFileId();

@@ -3,6 +3,8 @@
 #include <random>
 #include <set>
 
+#include "catalog/files/earlier_tables.h"
+#include "catalog/limits.h"
 #include "sales_fixture.h"
 #include "support/error_code.h"
 
@@ -13,6 +15,8 @@ using Names = std::set<uint64_t>;
 
 class ObjectRecordTest : public SalesTest {
  protected:
+  ObjectRecordTest() { rules = kRules; }
+
   pb::Operation Take(const Names& names, bool must_be_new = true, const std::string& table = "sales") {
     pb::Operation operation = On(table, Now(table)->definition().id, "LOAD");
     pb::ObjectChange& change = *operation.mutable_append()->mutable_objects();
@@ -58,8 +62,8 @@ TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
       model[tables.back()][Commit({Clone(tables.back(), id, past)})] = had_then;
       ++done["clone"];
     } else if (choice == 2) {
+      had.erase(*names.begin());
       versions[Commit({Forget(*names.begin(), table)})] = had;
-      for (auto& [version, then] : versions) then.erase(*names.begin());
       ++done["forget"];
     } else if (choice == 3) {
       versions[Commit({Truncate(table, id)})] = had;
@@ -80,7 +84,7 @@ TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
         if (record->Find({name, name})) found.insert(name);
       }
       ASSERT_EQ(found, model[checked].rbegin()->second) << step;
-      ASSERT_EQ(record->Entries().size(), found.size());
+      ASSERT_EQ(record->Entries().size(), found.size() + record->has_other_rows());
     }
   }
   EXPECT_EQ(done.size(), 6);
@@ -91,6 +95,27 @@ TEST_F(ObjectRecordTest, ASlowLoadCannotTakeWhatWasLoadedAndForgottenMeanwhile) 
   Commit({Take({1})});
   Commit({Forget(1)});
   EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({1})}, seen); }), "40001");
+}
+
+TEST_F(ObjectRecordTest, WhatIsForgottenGoesOnceNoKeptVersionHasIt) {
+  const Version loaded = Commit({Take({1, 2, 3})});
+  Commit({Forget(1), Forget(2), Take({2}, /*must_be_new=*/false)});
+  EXPECT_EQ(Record()->At(loaded).Entries().size(), 3);
+  db.Age(2h);
+  EXPECT_EQ(Record()->At(loaded).Entries().size(), 1);
+  EXPECT_TRUE(Record()->has_other_rows());
+  EXPECT_EQ(Record()->Entries().size(), 3);
+}
+
+TEST_F(ObjectRecordTest, WritesOfAnEarlierReleaseReplayAsTheyDid) {
+  rules = 3;
+  const Version loaded = Commit({Take({1, 2})});
+  const Version forgot = Commit({Forget(1)});
+  EXPECT_FALSE(Record()->At(loaded).Find({1, 1}));
+  Commit({Restore("sales", 1, 1, 1)});
+  Commit({Take({3})}, forgot);
+  Commit({Drop("sales", 1), Create("sales")});
+  EXPECT_TRUE(Record()->Entries().empty());
 }
 
 TEST_F(ObjectRecordTest, WithoutRoomNewObjectsAreRefusedAndOthersLeaveAGap) {
@@ -107,6 +132,25 @@ TEST_F(ObjectRecordTest, WithoutRoomNewObjectsAreRefusedAndOthersLeaveAGap) {
   Commit({Drop("sales", 1), Drop("trial", 2), Create("fresh")});
   db.Age(2h);
   Commit({Take({kNew}, true, "fresh")});
+}
+
+TEST_F(ObjectRecordTest, ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom) {
+  Commit({Take({1})});
+  Commit({Drop("sales", 1), Create("sales")});
+  for (const std::string table : {"first", "second"}) {
+    Commit({Create(table)});
+    pb::Operation many = Take({}, true, table);
+    for (uint64_t name = 1; name <= EarlierTables::kMostSpareEntries; ++name) Add(many, name);
+    Commit({many, Drop(table, Now(table)->definition().id)});
+  }
+  const auto records_of = [&](const std::string& table) { return db.Pin()->earlier_tables()->Of({"", table}).size(); };
+  db.Age(1s);
+  EXPECT_EQ(records_of("first"), 1);
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  EXPECT_EQ(records_of("sales"), 1);
+  EXPECT_EQ(records_of("first"), 0);
+  EXPECT_EQ(records_of("second"), 1);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ class SalesTest : public ::testing::Test {
   Version Commit(std::initializer_list<pb::Operation> operations, std::optional<Version> base = {}) {
     pb::Write write = WriteOf(operations);
     write.set_base_version(base.value_or(db.replica.version()));
+    write.set_rules(rules);
     return db.Commit(write);
   }
 
@@ -36,6 +37,7 @@ class SalesTest : public ::testing::Test {
   FileIds Condemned() const { return db.replica.Condemned(1000); }
 
   LocalCatalog db{1h};
+  uint32_t rules = 0;
 };
 
 inline Predicate Equals(ColumnId column, const std::string& key) {

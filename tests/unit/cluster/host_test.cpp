@@ -21,6 +21,13 @@ TEST(Sizing, SharesTheHostBetweenItsWorkers) {
   EXPECT_EQ(DefaultCoordinatorMemory(host, 2), 15 * kGB);
 }
 
+TEST(Sizing, GivesAFullCacheItsSizeAgain) {
+  constexpr size_t kWorkers = 4;
+  const uint64_t first = DefaultWorkerSize({.cpus = 8, .free_disk_bytes = 16 * kGB}, kWorkers).cache_bytes;
+  const HostResources full{.cpus = 8, .free_disk_bytes = 16 * kGB - kWorkers * first, .own_disk_bytes = first};
+  EXPECT_EQ(DefaultWorkerSize(full, kWorkers).cache_bytes, first);
+}
+
 TEST(Sizing, LeavesEveryWorkerEnoughToRun) {
   const WorkerSize size = DefaultWorkerSize({.cpus = 2, .memory_bytes = kGB, .free_disk_bytes = 0}, 512);
   EXPECT_EQ(size.threads, 2);

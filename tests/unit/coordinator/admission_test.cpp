@@ -31,7 +31,7 @@ class AdmissionQueueTest : public ::testing::Test {
 
   void Pass(Duration time) {
     queue.Tick(now += time);
-    for (const auto [id, admitted] : queue.TakeVerdicts()) {
+    for (const auto [id, admitted, waited_for_workers] : queue.TakeVerdicts()) {
       EXPECT_TRUE(decided.insert(id).second);
       admitted ? running.push_back(id) : refused.push_back(id);
     }

@@ -53,7 +53,8 @@ class Connection {
 
   void Query() {
     has_read_ |= !writes_.empty();
-    Check("query", sees_first_ && !writes_.empty() ? Stopped() : Answer(), [&] { guard_.AdmitQuery(); });
+    Check("query", sees_first_ && !writes_.empty() ? Stopped() : Answer(),
+          [&] { guard_.AdmitQuery(/*may_scan=*/true); });
   }
 
   void MakeSavepoint() { savepoint_ = {guard_.mark(), writes_}; }
@@ -86,7 +87,7 @@ class Connection {
   }
 
   void RollBack() {
-    guard_.EndTransaction(/*committed=*/false, 0);
+    guard_.EndTransaction(/*committed=*/false);
     EXPECT_EQ(guard_.id(), "id");
     Begin();
   }
@@ -101,7 +102,7 @@ class Connection {
 
   void Begin() {
     guard_.SetId("id", /*local=*/false);
-    guard_.EndTransaction(/*committed=*/true, 0);
+    guard_.EndTransaction(/*committed=*/true);
     sees_first_ = first_.has_value();
     has_read_ = false;
     writes_.clear();
@@ -144,7 +145,7 @@ class Connection {
   void CheckCommit(std::string_view step, Answer expected, const std::function<void()>& action) {
     Check(step, expected, action);
     if (!expected.code.empty()) return;
-    guard_.EndTransaction(/*committed=*/true, kVersion);
+    guard_.EndTransaction(/*committed=*/true);
     EXPECT_EQ(guard_.id(), "");
     Begin();
   }
@@ -194,8 +195,8 @@ class OneWrite : public ::testing::Test {
 
   std::string CodeOfQueryAfter(const std::string& digest, const catalog::pb::RequestTrace& trace = {}) {
     guard.AdmitWrite(write, false, {{1, digest, std::make_shared<catalog::pb::RequestTrace>(trace)}});
-    std::string code = testing::CodeOf([&] { guard.AdmitQuery(); });
-    guard.EndTransaction(/*committed=*/false, 1);
+    std::string code = testing::CodeOf([&] { guard.AdmitQuery(/*may_scan=*/true); });
+    guard.EndTransaction(/*committed=*/false);
     return code;
   }
 
@@ -214,12 +215,30 @@ TEST_F(OneWrite, ItsDigestNeverChanges) {
 TEST_F(OneWrite, AnEarlierReleasesCommitCountsOnlyAsFarAsItsRecordProves) {
   EXPECT_EQ(CodeOfQueryAfter(request.Digest("")), kAlreadyCommitted);
   EXPECT_EQ(CodeOfQueryAfter(request.Digest("").substr(0, 32)), sqlstate::kInvalidParameter);
+  const uint64_t milestone = request.place().milestone;
   request.Add(write);
   EXPECT_EQ(CodeOfQueryAfter(request.Digest("")), sqlstate::kInvalidParameter);
   catalog::pb::RequestTrace counted;
-  counted.add_figures()->set_statement(request.Milestones().front());
+  counted.add_figures()->set_statement(milestone);
   EXPECT_EQ(CodeOfQueryAfter(request.Digest(""), counted), kAlreadyCommitted);
   EXPECT_FALSE(guard.must_disconnect());
+}
+
+TEST_F(OneWrite, AnIdThatWasSetInATryOfUnknownOutcomeCoversItsRepeat) {
+  const sql::Statement later{.text = "DELETE FROM u"};
+  guard.SetId("job", /*local=*/false);
+  for (int tries = 0; tries < 3; ++tries) {
+    const RequestGuard::Mark savepoint = guard.mark();
+    guard.AdmitWrite(write, false, std::nullopt);
+    guard.RollBackTo(savepoint);
+    guard.AdmitWrite({later, {}, kSettings}, false, std::nullopt);
+    ASSERT_TRUE(guard.BeginCommit());
+    EXPECT_EQ(guard.Receipt(TemporaryChanges::kNone, WallNow()).request_id, "job");
+    guard.NoteUnknownOutcome();
+    guard.EndTransaction(/*committed=*/false);
+  }
+  EXPECT_EQ(testing::CodeOf([&] { guard.AdmitWrite({later, {}, kSettings}, false, std::nullopt); }), "25000");
+  EXPECT_EQ(guard.id(), "");
 }
 
 TEST_F(OneWrite, AnEarlierReleasesCommitMayHaveChangedAnyTemporaryTable) {

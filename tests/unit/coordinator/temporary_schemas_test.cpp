@@ -77,7 +77,13 @@ class EmptySchemas : public catalog::DraftBase {
  public:
   catalog::Version version() const override { return 1; }
   std::vector<catalog::TableName> ViewsTiedTo(const catalog::pb::TableRef&) const override { return {}; }
+  std::vector<catalog::TableName> TablesWithPolicies() const override { return {}; }
+  std::vector<catalog::DatedDefinition> DefinitionsOf(catalog::TableId, catalog::Version,
+                                                      catalog::Version) const override {
+    return {};
+  }
   bool is_commit() const override { return true; }
+  std::shared_ptr<const catalog::EarlierTables> earlier_tables() const override { return {}; }
   std::shared_ptr<const catalog::ObjectRecord> ObjectsOf(const catalog::TableDefinition&) const override { return {}; }
   std::vector<catalog::pb::Warehouse> Warehouses() const override { return {}; }
   std::shared_ptr<const catalog::Users> users() const override { return std::make_shared<catalog::Users>(); }

@@ -46,7 +46,7 @@ TEST(Parse, Settings) {
   EXPECT_EQ(Setting("set a.b = 1.5e-3/*c*/"), "a.b=1.5e-3");
   EXPECT_EQ(Setting("set request_id = 'it''s'"), "request_id=it's");
   EXPECT_EQ(Setting("set request_id = E'a\\tb'"), "request_id=a\tb");
-  EXPECT_EQ(Setting("set search_path = \"$User\", public"), "search_path=$User, public");
+  EXPECT_EQ(Setting("set search_path = \"$User\", public"), "search_path=\"$User\", public");
   EXPECT_EQ(Setting("set as_of = timestamp '2026-03-01'"), "as_of=2026-03-01");
   EXPECT_EQ(Setting("set time zone 'Asia/Tokyo'"), "timezone=Asia/Tokyo");
   EXPECT_EQ(Setting("set time zone local"), "timezone=<default>");

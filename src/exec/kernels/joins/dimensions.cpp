@@ -1,5 +1,6 @@
 #include "exec/kernels/joins/dimensions.h"
 
+#include "catalog/files/scan_entry.h"
 #include "columns/encoder.h"
 #include "embedded/instance.h"
 #include "exec/kernels/batches/in_blocks.h"
@@ -172,12 +173,9 @@ class Dimensions::Loading {
     return integer_key_;
   }
 
-  // An entry that stands for some rows of a file has only an estimate.
   uint64_t CountRows() const {
-    const auto is_exact = [](const catalog::pb::DataFile& file) {
-      return file.copy_reading().empty() && file.region().empty() && !file.has_except();
-    };
-    if (std::ranges::all_of(ScanOf(relation_).scan.files(), is_exact)) return sql::RowsInFiles(ScanOf(relation_));
+    if (std::ranges::all_of(ScanOf(relation_).scan.files(), catalog::IsWhole))
+      return sql::RowsInFiles(ScanOf(relation_));
     const auto source =
         owner_.scanner_.NewColumnSource(context_, {.columns = {catalog::pb::Column()}, .reads = reads_});
     uint64_t rows = 0;

@@ -2,6 +2,9 @@
 
 #include <numeric>
 
+#include "base/fallback.h"
+#include "embedded/instance.h"
+
 namespace varve::exec::kernels {
 namespace {
 
@@ -32,6 +35,7 @@ std::optional<CodeChoice> CodeTrial::Passing(const Column& column, size_t rows) 
   try {
     if (!is_known) TryEachCode(column);
   } catch (const duckdb::Exception&) {
+    NoteFallback("trying each code", embedded::CurrentDuckDbError(), Expected::kFaultsAndRefusals);
     fails_ = true;
     return std::nullopt;
   }

@@ -2,6 +2,8 @@
 
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include "base/fallback.h"
+#include "embedded/instance.h"
 #include "exec/kernels/terms/growth.h"
 #include "exec/kernels/terms/terms.h"
 
@@ -82,6 +84,7 @@ void Term::Speculate(const Attempt& attempt) {
     attempt();
   } catch (const duckdb::Exception&) {
     if (sql::kernels::IsSlot(expression_)) throw;
+    NoteFallback("computing a term for all rows", embedded::CurrentDuckDbError(), Expected::kFaultsAndRefusals);
     speculates_ = false;
   }
 }

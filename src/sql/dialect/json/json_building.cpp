@@ -2,6 +2,7 @@
 
 #include <duckdb/common/type_visitor.hpp>
 #include <duckdb/parser/expression/list.hpp>
+#include <duckdb/planner/postgres_names.hpp>
 
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
@@ -65,7 +66,7 @@ Texts JsonOf(ClientContext& connection, Vector& values, size_t count) {
   } else if (type.id() == Id::STRUCT) {
     std::vector<std::pair<std::string, Texts>> fields;
     for (const auto& field : duckdb::StructVector::GetEntries(values)) {
-      const std::string& name = duckdb::StructType::GetChildName(type, fields.size());
+      const std::string name = duckdb::WithoutRepeatMark(duckdb::StructType::GetChildName(type, fields.size()));
       fields.emplace_back(json::Quote(name.empty() ? fmt::format("f{}", fields.size() + 1) : name),
                           JsonOf(connection, *field, count));
     }
@@ -156,6 +157,22 @@ const char* CollectArray(Call& call) {
   return is_object ? kOfMembers : kOfElements;
 }
 
+// PostgreSQL sorts distinct pairs by their keys and values, and not by their JSON.
+const char* CollectSortedMembers(Syntax& expression) {
+  auto& call = expression->Cast<duckdb::FunctionExpression>();
+  Syntax pair = duckdb::make_uniq<duckdb::FunctionExpression>("row", std::exchange(call.children, {}));
+  call.order_bys->orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST, pair->Copy());
+  call.children.push_back(std::move(pair));
+  call.function_name = "array_agg";
+  constexpr const char* kPair = "__pair";
+  const auto field = [&](int64_t place) {
+    return MakeCall("struct_extract_at", duckdb::make_uniq<duckdb::ColumnRefExpression>(kPair),
+                    MakeConstant(duckdb::Value::BIGINT(place)));
+  };
+  expression = MakeTransform(std::move(expression), kPair, MakeCall("json_build_object", field(1), field(2)));
+  return kOfMembers;
+}
+
 void AggregateAsArray(Syntax& expression) {
   auto* call = dynamic_cast<duckdb::FunctionExpression*>(expression.get());
   auto* window = call ? nullptr : dynamic_cast<duckdb::WindowExpression*>(expression.get());
@@ -163,14 +180,23 @@ void AggregateAsArray(Syntax& expression) {
   const std::string& name = call ? call->function_name : window->function_name;
   if (!std::ranges::contains(std::array{"json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"}, name)) return;
   const bool is_jsonb = name.starts_with("jsonb");
-  const char* finish = call ? CollectArray(*call) : CollectArray(*window);
+  const bool has_distinct_pairs = call && call->distinct && call->order_bys->orders.empty() &&
+                                  name.ends_with("object_agg") && call->children.size() == 2;
+  const char* finish = has_distinct_pairs ? CollectSortedMembers(expression)
+                       : call             ? CollectArray(*call)
+                                          : CollectArray(*window);
   if (finish == nullptr) return;
   expression = MakeCall(finish, std::move(expression));
   if (is_jsonb) expression = duckdb::make_uniq<duckdb::CastExpression>(embedded::JsonbType(), std::move(expression));
 }
 
 Bound ResolveBuilding(const char* function, const LogicalType& type, ClientContext& connection, Arguments& arguments) {
-  for (Bound& argument : arguments) argument = BindAsJson(connection, std::move(argument));
+  for (auto [place, argument] : arguments | std::views::enumerate) {
+    // A key is text, in which the zeros at a number's end count.
+    if (function == std::string_view(kObject) && place % 2 == 0 && argument->return_type.id() == Id::DECIMAL)
+      argument = BindOutput(connection, std::move(argument));
+    argument = BindAsJson(connection, std::move(argument));
+  }
   return BindCast(connection, BindCall(connection, function, std::move(arguments)), type);
 }
 

@@ -103,7 +103,6 @@ std::string NameOfKind(Row row) {
 
 constexpr const char* kMacros = R"(
 CREATE MACRO jsonb_array_length(x) AS json_array_length(x);
-CREATE MACRO "pg:json_value"(x, path) AS pg_json_path_text(json_value(x, path)::JSON, '[]');
 )";
 
 }  // namespace
@@ -120,6 +119,12 @@ void AddJsonReading(Rules& rules) {
     rules.Add(name + "_text", std::bind_front(ResolveSteps, type, true));
     rules.Add(ByRow(is_jsonb ? "jsonb_typeof" : "json_typeof", {type}, LogicalType::VARCHAR, &NameOfKind));
   }
+  // The binder makes this call of document[step].
+  const LogicalType jsonb = embedded::JsonbType();
+  rules.Add(ByRow("array_extract", {jsonb, LogicalType::VARCHAR}, jsonb,
+                  [](Row row) { return Follow(row.Text(0), row.Text(1)); }));
+  rules.Add(ByRow("array_extract", {jsonb, LogicalType::BIGINT}, jsonb,
+                  [](Row row) { return Follow(row.Text(0), std::to_string(row.Number(1))); }));
   rules.Add("->", std::bind_front(ResolveStep, false));
   rules.Add(Replacing("->>"), std::bind_front(ResolveStep, true));
   rules.Add("#>", std::bind_front(ResolvePath, false));

@@ -204,7 +204,9 @@ Bound ResolveRemoval(ClientContext& connection, Arguments& operands) {
 
 // A cast of null to a number or a boolean gives NULL. DuckDB's casts of JSON do that, and reach its other types too.
 void CastAsJson(ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
-  if (!IsJsonb(operand->return_type) || !target.IsComplete() || target.id() == duckdb::LogicalTypeId::VARCHAR) return;
+  // DuckDB counts no decimal type as complete.
+  const bool is_complete = target.IsComplete() || (target.id() == duckdb::LogicalTypeId::DECIMAL && target.AuxInfo());
+  if (!IsJsonb(operand->return_type) || !is_complete || target.id() == duckdb::LogicalTypeId::VARCHAR) return;
   operand = target.IsNumeric() ? BindCall(connection, "#>>", std::move(operand), BindConstant("{}"))
                                : BindCast(connection, std::move(operand), LogicalType::JSON());
 }

@@ -12,6 +12,7 @@ using duckdb::LogicalType;
 
 void AddJson(Rules& rules) {
   AddJsonBuilding(rules);
+  AddJsonPaths(rules);
   AddJsonReading(rules);
   AddJsonSets(rules);
   AddJsonbOperators(rules);

@@ -8,6 +8,7 @@ namespace varve::sql::dialect {
 
 // Each is in the file of its name.
 void AddJsonBuilding(Rules& rules);
+void AddJsonPaths(Rules& rules);
 void AddJsonReading(Rules& rules);
 void AddJsonSets(Rules& rules);
 void AddJsonbOperators(Rules& rules);

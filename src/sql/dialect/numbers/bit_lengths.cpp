@@ -1,6 +1,7 @@
 // Casts to bit(n), by which tools turn a hash into a number: ('x' || md5(key))::bit(64)::bigint.
 
 #include <duckdb/parser/expression/cast_expression.hpp>
+#include <duckdb/planner/postgres_names.hpp>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
@@ -54,6 +55,12 @@ Bound ResolveBits(duckdb::ClientContext& connection, Arguments& arguments) {
                   LogicalType::BIT);
 }
 
+// The parser calls it for a cast to bit. That keeps one bit in PostgreSQL, while a BIT column here holds any number.
+Bound ResolveBareBit(duckdb::ClientContext&, Arguments& arguments) {
+  if (arguments.size() == 1 && !duckdb::HasPostgresScopes()) return std::move(arguments[0]);
+  throw Error(sqlstate::kNotSupported, "a cast to bit needs a length; write bit(1) for one bit, or varbit for all");
+}
+
 // The parser gives bit(n) as a type that DuckDB does not know.
 void RedirectCast(Syntax& expression) {
   if (expression->GetExpressionClass() != duckdb::ExpressionClass::CAST) return;
@@ -70,6 +77,7 @@ void RedirectCast(Syntax& expression) {
 void AddBitLengths(Rules& rules) {
   rules.OnExpression(RedirectCast);
   rules.Add(kAsBits, ResolveBits);
+  rules.Add("pg_as_bare_bit", ResolveBareBit);
   rules.Add(ByRow(kFirstBits, {LogicalType::VARCHAR, LogicalType::BIGINT}, LogicalType::VARCHAR, &FirstBits));
   rules.Add(ByRow(kLastBits, {LogicalType::BIGINT, LogicalType::BIGINT}, LogicalType::VARCHAR, &LastBits));
 }

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "embedded/numeric_type.h"
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/numbers/column_facts.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
@@ -53,12 +54,19 @@ bool IsFieldOfTime(const duckdb::Expression& number) {
   });
 }
 
+// Whether it has the scale or precision of its operands in PostgreSQL, if they all have the same.
+bool KeepsDeclaredType(const duckdb::Expression& value) {
+  return value.GetExpressionClass() == ExpressionClass::BOUND_CASE ||
+         value.GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE ||
+         Calls(value, {"least", "greatest", "list_value"});
+}
+
 class ScaleFinder : public ColumnFacts<Scale> {
   Scale OfStored(const LogicalType&) const override { return Scale::kDeclared; }
   Scale OfEither(Scale one, Scale other) const override { return OfAlternatives(one, other); }
 
   Scale Of(const duckdb::Expression& expression) const override {
-    const bool is_wide_integer = expression.return_type.id() == LogicalTypeId::HUGEINT;
+    const bool is_wide_integer = pgtypes::InnermostElement(expression.return_type).id() == LogicalTypeId::HUGEINT;
     if (!is_wide_integer && !duckdb::TypeVisitor::Contains(expression.return_type, LogicalTypeId::DECIMAL))
       return Scale::kIncidental;
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
@@ -67,7 +75,14 @@ class ScaleFinder : public ColumnFacts<Scale> {
       return scale == Scale::kDeclared ? OfDeclared(expression.return_type) : scale;
     }
     if (IsWrittenCast(expression)) return OfDeclared(expression.return_type);
-    if (IsFieldOfTime(expression)) return Scale::kComputed;
+    // An array of columns with one declared type has that type, as has a choice among them.
+    const auto is_undeclared = [&](const duckdb::Expression& operand) {
+      return operand.return_type != LogicalType::BOOLEAN && Of(operand) != Scale::kDeclared;
+    };
+    if (KeepsDeclaredType(expression) && !AnyOperand(expression, is_undeclared)) return Scale::kDeclared;
+    const bool is_whole_constant =
+        is_wide_integer && expression.GetExpressionClass() == ExpressionClass::BOUND_CONSTANT;
+    if (IsFieldOfTime(expression) || is_whole_constant) return Scale::kComputed;
     // The sum of bigints is a numeric too.
     const bool aggregates =
         expression.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE || expression.IsWindow();
@@ -100,6 +115,44 @@ class DeclarationFinder : public ColumnFacts<int> {
     return Calls(value, {kDeclaredPlaces}) || IsWrittenCast(value) ? 1 : 0;
   }
 };
+
+bool IsCoarseTime(const LogicalType& type) {
+  return type.id() == LogicalTypeId::TIMESTAMP_SEC || type.id() == LogicalTypeId::TIMESTAMP_MS;
+}
+
+// 1 for a timestamp that has a declared precision in PostgreSQL too: a table's, a cast's, or a choice among only those.
+class PrecisionFinder : public ColumnFacts<int> {
+  int OfStored(const LogicalType&) const override { return 1; }
+  int OfEither(int one, int other) const override { return one & other; }
+
+  int Of(const duckdb::Expression& value) const override {
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
+      return OfColumn(column->binding).value_or(1);
+    // A cast that the binder adds has its operand's place in the text.
+    if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value))
+      return cast->GetQueryLocation() != cast->child->GetQueryLocation() ? 1 : 0;
+    return KeepsDeclaredType(value) && !AnyOperand(value,
+                                                   [&](const duckdb::Expression& operand) {
+                                                     return IsCoarseTime(operand.return_type) && Of(operand) == 0;
+                                                   })
+               ? 1
+               : 0;
+  }
+};
+
+LogicalType WithElements(const LogicalType& type, const LogicalType& element) {
+  if (type.id() != LogicalTypeId::LIST) return element;
+  return LogicalType::LIST(WithElements(duckdb::ListType::GetChildType(type), element));
+}
+
+// An array has no inferred scale, since its casts refuse no rounding.
+LogicalType TypeOfNumerics(const LogicalType& number, Scale scale, bool is_in_array) {
+  if (scale >= Scale::kDeclared || embedded::IsNumericType(number)) return number;
+  if (number.IsIntegral() && scale != Scale::kComputed) return number;
+  const int places = DigitsOf(number).places;
+  const bool is_open = (scale == Scale::kIncidental || is_in_array) && places <= embedded::kNumericPlaces;
+  return is_open ? embedded::NumericType() : LogicalType::DECIMAL(std::max(kInferredWidth, places), places);
+}
 
 [[noreturn]] void ThrowWouldRound(const std::string& value, int places) {
   throw duckdb::OutOfRangeException(
@@ -139,16 +192,19 @@ LogicalType WithNumericType(const LogicalType& declared) {
 }
 
 void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& types) {
-  if (std::ranges::none_of(types, [](const LogicalType& type) { return KindOf(type) == Kind::kNumeric; })) return;
   query.ResolveOperatorTypes();
   const std::vector<Scale> scales = ScaleFinder().Visit(query);
+  const std::vector<int> has_precision = PrecisionFinder().Visit(query);
   for (size_t i = 0; i < types.size(); ++i) {
-    if (scales.at(i) >= Scale::kDeclared || KindOf(types[i]) != Kind::kNumeric || embedded::IsNumericType(types[i]))
-      continue;
-    if (types[i].IsIntegral() && scales[i] != Scale::kComputed) continue;
-    const int places = DigitsOf(types[i]).places;
-    const bool is_open = scales[i] == Scale::kIncidental && places <= embedded::kNumericPlaces;
-    types[i] = is_open ? embedded::NumericType() : LogicalType::DECIMAL(std::max(kInferredWidth, places), places);
+    const LogicalType element = pgtypes::InnermostElement(types[i]);
+    if (KindOf(element) == Kind::kNumeric) {
+      types[i] = WithElements(types[i], TypeOfNumerics(element, scales.at(i), types[i].IsNested()));
+    } else if (IsCoarseTime(element) && has_precision.at(i) == 0) {
+      types[i] = WithElements(types[i], LogicalType::TIMESTAMP);
+    } else if (pgtypes::InnermostElement(query.types.at(i)) == LogicalType::SQLNULL) {
+      // As an integer, a column made from NULL would round what is put in it later.
+      types[i] = WithElements(types[i], LogicalType::VARCHAR);
+    }
   }
 }
 
@@ -160,8 +216,7 @@ std::vector<size_t> ColumnsToKeepPlaces(LogicalOperator& query) {
   std::vector<size_t> positions;
   for (const auto [i, type] : query.types | std::views::enumerate) {
     if (declared[i] != 0 || type.id() != LogicalTypeId::DECIMAL) continue;
-    if (embedded::IsNumericType(type) || (HasInferredScale(type) && DigitsOf(type).places > kHarmlessPlaces))
-      positions.push_back(i);
+    if (embedded::IsNumericType(type) || (HasInferredScale(type) && DigitsOf(type).places > 0)) positions.push_back(i);
   }
   return positions;
 }

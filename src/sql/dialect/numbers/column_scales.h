@@ -15,7 +15,8 @@ namespace varve::sql::dialect {
 // Replaces every numeric without a precision in a column's declared type.
 duckdb::LogicalType WithNumericType(const duckdb::LogicalType& declared);
 
-// Changes the `types` of a bound query's columns to those of a table that is made from it.
+// Changes the `types` of a bound query's columns to those of a table that is made from it. No column, and no array's
+// element, keeps a scale or precision that PostgreSQL's would lack and that could round a later value in silence.
 void ChooseColumnScales(duckdb::LogicalOperator& query, duckdb::vector<duckdb::LogicalType>& types);
 
 // Any quotient below 1e12 gets this many anyway, whatever its operands have.

@@ -1,8 +1,10 @@
 #include "sql/dialect/numbers/companions.h"
 
-#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
+
+#include "catalog/stored_places.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -23,18 +25,54 @@ Bound Append(idx_t table, Arguments& columns, Bound column) {
 }
 
 bool RemovesDuplicates(const LogicalOperator& op) {
-  return op.type == LOGICAL_DISTINCT || (op.type == LOGICAL_UNION && !op.Cast<duckdb::LogicalSetOperation>().setop_all);
+  const auto* sides = dynamic_cast<const duckdb::LogicalSetOperation*>(&op);
+  return op.type == LOGICAL_DISTINCT || (sides && !sides->setop_all);
+}
+
+Bound OverEqualRows(duckdb::ClientContext& connection, const char* name, Bound value, const Arguments& keys) {
+  Bound call = BindAggregate(connection, name, ArgumentsOf(std::move(value)));
+  auto& aggregate = call->Cast<duckdb::BoundAggregateExpression>();
+  auto window = duckdb::make_uniq<duckdb::BoundWindowExpression>(
+      duckdb::ExpressionType::WINDOW_AGGREGATE, aggregate.return_type,
+      duckdb::make_uniq<duckdb::AggregateFunction>(aggregate.function), std::move(aggregate.bind_info));
+  window->children = std::move(aggregate.children);
+  window->start = duckdb::WindowBoundary::UNBOUNDED_PRECEDING;
+  window->end = duckdb::WindowBoundary::UNBOUNDED_FOLLOWING;
+  for (const Bound& key : keys) window->partitions.push_back(key->Copy());
+  return window;
+}
+
+// EXCEPT or INTERSECT, comparing only the first columns and keeping duplicates. It gives the same bindings.
+Companions::Operator AsJoin(duckdb::LogicalSetOperation& sides, size_t compared) {
+  auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(sides.type == LOGICAL_EXCEPT ? duckdb::JoinType::ANTI
+                                                                                            : duckdb::JoinType::SEMI);
+  Arguments left = ColumnsOf(*sides.children[0]);
+  Arguments right = ColumnsOf(*sides.children[1]);
+  for (size_t place = 0; place < compared; ++place) {
+    duckdb::JoinCondition& equal = join->conditions.emplace_back();
+    equal.left = left[place]->Copy();
+    equal.right = std::move(right[place]);
+    equal.comparison = duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+  }
+  join->children = std::move(sides.children);
+  auto result = duckdb::make_uniq<duckdb::LogicalProjection>(sides.table_index, std::move(left));
+  result->AddChild(std::move(join));
+  return result;
 }
 
 }  // namespace
 
 Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read)
     : binder_(binder), plan_(plan), describe_(std::move(describe)), read_(read) {
-  Index(*plan);
+  Index(*plan, nullptr);
 }
 
-void Companions::Index(LogicalOperator& op) {
-  for (const auto& child : op.children) Index(*child);
+void Companions::Index(LogicalOperator& op, duckdb::LogicalComparisonJoin* of_subquery) {
+  for (const auto& child : op.children) {
+    const bool is_subquery = op.type == LOGICAL_DELIM_JOIN && child == op.children.back();
+    Index(*child, is_subquery ? &op.Cast<duckdb::LogicalComparisonJoin>() : of_subquery);
+  }
+  if (op.type == LOGICAL_DELIM_GET && of_subquery) outer_queries_[op.GetTableIndex()[0]] = of_subquery;
   for (const idx_t table : op.GetTableIndex()) sources_[table] = &op;
   if (const auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op)) sources_[with->table_index] = &op;
   if (RemovesDuplicates(op)) first_widths_[&op] = op.GetColumnBindings().size();
@@ -79,6 +117,13 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
     case LOGICAL_UNION:
       return AddToInputs(source, source.children.size(), column,
                          source.Cast<duckdb::LogicalSetOperation>().column_count);
+    case LOGICAL_EXCEPT:
+    case LOGICAL_INTERSECT: {
+      auto& sides = source.Cast<duckdb::LogicalSetOperation>();
+      return sides.setop_all ? nullptr : AddToInputs(source, 1, column, sides.column_count);
+    }
+    case LOGICAL_DELIM_GET:
+      return outer_queries_.contains(table) ? AddFromOuterQuery(*outer_queries_.at(table), column) : nullptr;
     case LOGICAL_MATERIALIZED_CTE:
     case LOGICAL_RECURSIVE_CTE: {
       auto& with = source.Cast<duckdb::LogicalCTE>();
@@ -127,6 +172,30 @@ Bound Companions::AddToInputs(LogicalOperator& op, size_t inputs, ColumnBinding 
   return Column(column.table_index, place);
 }
 
+// A subquery runs once for all outer rows with equal values, so their companion is unknown unless they share one.
+Bound Companions::AddFromOuterQuery(duckdb::LogicalComparisonJoin& join, ColumnBinding column) {
+  Arguments& passed = join.duplicate_eliminated_columns;
+  const Bound described = describe_(*passed[column.column_index]);
+  auto ranges = duckdb::make_uniq<duckdb::LogicalWindow>(binder_.GenerateTableIndex());
+  const idx_t first = passed.size();
+  for (const char* extreme : {"min", "max"})
+    ranges->expressions.push_back(OverEqualRows(binder_.context, extreme, described->Copy(), passed));
+  for (idx_t place = 0; place < ranges->expressions.size(); ++place) {
+    passed.push_back(Column(ranges->window_index, place));
+    for (const auto& [table, owner] : outer_queries_) {
+      if (owner == &join)
+        sources_.at(table)->Cast<duckdb::LogicalDelimGet>().chunk_types.emplace_back(LogicalType::INTEGER);
+    }
+  }
+  ranges->AddChild(std::move(join.children[0]));
+  join.children[0] = std::move(ranges);
+  const idx_t table = column.table_index;
+  Bound differ = duckdb::make_uniq<duckdb::BoundComparisonExpression>(duckdb::ExpressionType::COMPARE_NOTEQUAL,
+                                                                      Column(table, first), Column(table, first + 1));
+  return duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(differ), BindConstant(catalog::kUnknownPlaces),
+                                                        Column(table, first));
+}
+
 // Rows that differ only in their companions are still duplicates.
 void Companions::KeepDuplicatesOut(Operator& op) {
   for (Operator& child : op->children) KeepDuplicatesOut(child);
@@ -135,9 +204,12 @@ void Companions::KeepDuplicatesOut(Operator& op) {
     op->Cast<duckdb::LogicalDistinct>().distinct_type = duckdb::DistinctType::DISTINCT_ON;
     return;
   }
-  op->Cast<duckdb::LogicalSetOperation>().setop_all = true;
+  const size_t compared = first_widths_.at(op.get());
+  auto& sides = op->Cast<duckdb::LogicalSetOperation>();
+  sides.setop_all = true;
+  if (op->type != LOGICAL_UNION) op = AsJoin(sides, compared);
   Arguments keys = ColumnsOf(*op);
-  keys.resize(first_widths_.at(op.get()));
+  keys.resize(compared);
   auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(std::move(keys), duckdb::DistinctType::DISTINCT_ON);
   distinct->AddChild(std::move(op));
   op = std::move(distinct);

@@ -2,6 +2,7 @@
 
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 
 #include <map>
@@ -24,23 +25,25 @@ class Companions {
   // If `describe` throws, the plan stays valid, but this object must not be asked again.
   Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read);
 
-  // Null if the column comes from an array that cannot be described, an outer query or a set operation other than
-  // UNION.
+  // Null if the column comes from an array that cannot be described, from EXCEPT ALL or INTERSECT ALL, or from a WITH
+  // query that is correlated or is a recursion without ALL.
   Bound Of(duckdb::ColumnBinding column);
   // Call it after the last of those.
   void Finish() { KeepDuplicatesOut(plan_); }
 
  private:
-  void Index(duckdb::LogicalOperator& op);
+  void Index(duckdb::LogicalOperator& op, duckdb::LogicalComparisonJoin* of_subquery);
   Bound Add(duckdb::LogicalOperator& source, duckdb::ColumnBinding column);
   Bound AddToInputs(duckdb::LogicalOperator& op, size_t inputs, duckdb::ColumnBinding column, duckdb::idx_t& width);
+  Bound AddFromOuterQuery(duckdb::LogicalComparisonJoin& join, duckdb::ColumnBinding column);
   void KeepDuplicatesOut(Operator& op);
 
   duckdb::Binder& binder_;
   Operator& plan_;
   Describe describe_;
   Read read_;
-  std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;  // By table index.
+  std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;              // By table index.
+  std::map<duckdb::idx_t, duckdb::LogicalComparisonJoin*> outer_queries_;  // For each scan of an outer query's columns.
   std::map<const duckdb::LogicalOperator*, size_t> first_widths_;
   duckdb::column_binding_map_t<Bound> added_;
 };

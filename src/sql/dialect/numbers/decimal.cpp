@@ -39,11 +39,6 @@ constexpr auto kPowers = [] {
       places, kMostDigits - places);
 }
 
-[[noreturn, gnu::noinline]] void ThrowUnderflow(int places) {
-  throw duckdb::OutOfRangeException(
-      "a NUMERIC quotient is too small for its %d places; round the dividend, or cast it to DOUBLE PRECISION", places);
-}
-
 // The processor divides 64 bits in one step, where more take a call.
 Unsigned Quotient(Unsigned dividend, Unsigned divisor) {
   return (dividend | divisor) >> 64 == 0 ? static_cast<uint64_t>(dividend) / static_cast<uint64_t>(divisor)
@@ -192,6 +187,11 @@ Decimal DecimalOfFloat(double number, int digits) {
   // A half goes to the even digit, as in printing.
   const Unsigned rounded = (scaled + (Unsigned{1} << (shift - 1)) - 1 + (scaled >> shift & 1)) >> shift;
   return {Signed(rounded, number < 0, places), places};
+}
+
+[[gnu::noinline]] void ThrowUnderflow(int places) {
+  throw duckdb::OutOfRangeException(
+      "a NUMERIC result is too small for its %d places; round an operand, or cast it to DOUBLE PRECISION", places);
 }
 
 [[gnu::noinline]] void ThrowDivisionByZero() { throw duckdb::OutOfRangeException("division by zero"); }

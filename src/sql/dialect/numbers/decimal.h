@@ -38,5 +38,6 @@ Int128 Divide(const Decimal& dividend, const Decimal& divisor, int places);
 Decimal DecimalOfFloat(double number, int digits);
 
 [[noreturn]] void ThrowDivisionByZero();
+[[noreturn]] void ThrowUnderflow(int places);
 
 }  // namespace varve::sql::dialect

@@ -7,6 +7,7 @@
 #include "embedded/numeric_type.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/placed_numbers.h"
+#include "sql/dialect/numbers/unknown_places.h"
 
 // Applies decimal.h's arithmetic to vectors.
 namespace varve::sql::dialect {
@@ -34,8 +35,18 @@ class ExactColumn {
   Decimal operator[](duckdb::idx_t row) const { return {DigitsAt(format_.sel->get_index(row)), places_}; }
   // With the places that it would have in PostgreSQL. row_places.h passes a placed number where no type tells them.
   Decimal AsShown(duckdb::idx_t row) const {
+    if (HasUnknownPlaces(row)) ThrowUnknownPlaces();
     if (row_places_ != nullptr) return {DigitsAt(row), row_places_[row]};
     return has_idle_zeros_ ? Trimmed((*this)[row]) : (*this)[row];
+  }
+  bool HasUnknownPlaces(duckdb::idx_t row) const {
+    return row_places_ != nullptr && row_places_[row] >= catalog::kUnknownPlaces;
+  }
+  Decimal WithMostPlaces(duckdb::idx_t row) const {
+    return HasUnknownPlaces(row) ? Decimal{DigitsAt(row), row_places_[row] - catalog::kUnknownPlaces} : AsShown(row);
+  }
+  Decimal WithFewestPlaces(duckdb::idx_t row) const {
+    return HasUnknownPlaces(row) ? Trimmed(WithMostPlaces(row)) : AsShown(row);
   }
 
  private:
@@ -75,6 +86,19 @@ class ExactColumn {
   duckdb::UnifiedVectorFormat format_;
 };
 
+// See unknown_places.h. It is rare, and so stays out of the loops over rows.
+[[gnu::noinline]] Decimal ComputeBothWays(const ExactColumn& left, const ExactColumn& right, duckdb::idx_t row,
+                                          const auto& compute) {
+  return Agreed(compute(left.WithFewestPlaces(row), right.WithFewestPlaces(row)),
+                compute(left.WithMostPlaces(row), right.WithMostPlaces(row)));
+}
+
+// `compute` gets two numbers with their places, and gives one.
+Decimal ComputeShown(const ExactColumn& left, const ExactColumn& right, duckdb::idx_t row, const auto& compute) {
+  if (left.HasUnknownPlaces(row) || right.HasUnknownPlaces(row)) return ComputeBothWays(left, right, row, compute);
+  return compute(left.AsShown(row), right.AsShown(row));
+}
+
 // `compute` gets the first and the last column, and a row in which neither is NULL.
 template <typename Result>
 [[gnu::flatten]] void ComputeRows(duckdb::DataChunk& operands, duckdb::Vector& result, const auto& compute) {
@@ -108,7 +132,7 @@ void ComputePlaced(duckdb::DataChunk& operands, duckdb::Vector& result, const au
     if (left.IsNull(row) || right.IsNull(row)) {
       duckdb::FlatVector::SetNull(result, row, true);
     } else {
-      const Decimal number = compute(left.AsShown(row), right.AsShown(row));
+      const Decimal number = ComputeShown(left, right, row, compute);
       digits[row] = ToHugeint(number.digits);
       places[row] = number.places;
     }

@@ -1,10 +1,12 @@
 #include "sql/dialect/numbers/lost_places.h"
 
-#include <duckdb/function/lambda_functions.hpp>
+#include <duckdb/common/type_visitor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
 #include "base/error.h"
+#include "sql/dialect/lambdas.h"
+#include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
 #include "sql/dialect/numbers/place_finder.h"
 #include "sql/dialect/text_output.h"
@@ -21,9 +23,7 @@ bool HasText(const Expression& expression) { return MakesText(expression) || Any
 
 bool MakesText(const Expression& expression) {
   // A lambda's body is no operand, but works on the call's operands.
-  const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&expression);
-  const auto* lambda = call ? dynamic_cast<const duckdb::ListLambdaBindData*>(call->bind_info.get()) : nullptr;
-  if (lambda && lambda->lambda_expr) return HasText(*lambda->lambda_expr);
+  if (const duckdb::ListLambdaBindData* lambda = LambdaOf(expression)) return HasText(*lambda->lambda_expr);
   if (expression.return_type.id() != duckdb::LogicalTypeId::VARCHAR || HasDocuments(expression.return_type))
     return false;
   if (Calls(expression, {"struct_extract"})) return false;
@@ -40,7 +40,34 @@ void FindTexts(duckdb::LogicalOperator& op, std::vector<const Expression*>& text
   });
 }
 
+void FindIdleCasts(Bound& part, std::vector<Bound*>& casts) {
+  duckdb::ExpressionIterator::EnumerateChildren(*part, [&](Bound& operand) { FindIdleCasts(operand, casts); });
+  if (IsWrittenCast(*part) && part->Cast<duckdb::BoundCastExpression>().child->return_type == part->return_type &&
+      duckdb::TypeVisitor::Contains(part->return_type, duckdb::LogicalTypeId::DECIMAL)) {
+    casts.push_back(&part);
+  }
+}
+
+// Inner ones come first.
+void FindIdleCasts(duckdb::LogicalOperator& op, std::vector<Bound*>& casts) {
+  for (const auto& child : op.children) FindIdleCasts(*child, casts);
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](Bound* root) { FindIdleCasts(*root, casts); });
+}
+
 }  // namespace
+
+void DropIdleCasts(duckdb::LogicalOperator& plan) {
+  std::vector<Bound*> casts;
+  FindIdleCasts(plan, casts);
+  if (casts.empty()) return;
+  plan.ResolveOperatorTypes();
+  PlaceFinder places;
+  places.Visit(plan);
+  for (Bound* cast : casts) {
+    Bound& operand = (*cast)->Cast<duckdb::BoundCastExpression>().child;
+    if (places.Of(*operand) == Places()) *cast = std::move(operand);
+  }
+}
 
 void AddLostPlaces(Rules& rules) {
   duckdb::ScalarFunction mark(kAnyPlaces, {LogicalType::ANY}, LogicalType::ANY, duckdb::ScalarFunction::NopFunction);

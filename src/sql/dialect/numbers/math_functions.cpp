@@ -84,6 +84,7 @@ void RoundHalfEven(duckdb::DataChunk& arguments, duckdb::ExpressionState&, duckd
 
 constexpr const char* kMacros = R"(
 CREATE MACRO div(a, b) AS trunc("pg:/"(as_numeric(a) - "pg:%"(as_numeric(a), b), b));
+CREATE MACRO "between symmetric"(x, a, b) AS x BETWEEN a AND b OR x BETWEEN b AND a;
 CREATE MACRO trim_scale(x) AS with_any_places(x::DECIMAL(38, 20));
 CREATE MACRO width_bucket(x, thresholds) AS
   CASE WHEN x IS NOT NULL THEN len(list_filter(thresholds, lambda t: t <= x))::INTEGER END,

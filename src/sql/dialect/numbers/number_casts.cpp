@@ -8,13 +8,12 @@
 
 #include "embedded/numeric_type.h"
 #include "pgtypes/dimensions.h"
-#include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
-#include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
 #include "sql/dialect/text_lengths.h"
+#include "sql/dialect/typed_text.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -34,34 +33,19 @@ void ReadExponentExactly(Syntax& expression) {
   if (duckdb::Value exact = number.TryExact(); exact.type().id() == LogicalTypeId::DECIMAL) value = std::move(exact);
 }
 
-// The binder itself gives a literal in quotes or a parameter the type that holds its digits.
+constexpr const char* kExactParameter = "pg_exact_parameter";
+
+// The binder itself gives a literal in quotes or a parameter the type that holds its digits, unless that is a float.
 void RedirectBareCast(Syntax& expression) {
   if (expression->GetExpressionClass() != ExpressionClass::CAST) return;
   auto& cast = expression->Cast<duckdb::CastExpression>();
-  if (!duckdb::PostgresSpellings::IsOpenNumeric(cast.cast_type) || cast.try_cast) return;
-  if (TextOf(*cast.child) != nullptr || cast.child->GetExpressionClass() == ExpressionClass::PARAMETER) return;
-  expression = MakeCall(kAsNumeric, std::move(cast.child));
-}
-
-// A quotient has this type already, so the binder would drop the cast that gives it all 20 places.
-void KeepCastToAllPlaces(Syntax& expression) {
-  const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
-  if (cast && cast->cast_type.AuxInfo() && embedded::IsNumericType(cast->cast_type))
-    expression = MakeCall(kDeclaredPlaces, std::move(expression));
-}
-
-// So it would for an array whose longest number has the places that the cast gives to all.
-void KeepCastOfArray(Syntax& expression) {
-  const auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
-  if (cast && IsArrayOfNumerics(cast->cast_type) &&
-      !duckdb::PostgresSpellings::IsOpenNumeric(pgtypes::InnermostElement(cast->cast_type)))
-    expression = MakeCall(kDeclaredPlaces, std::move(expression));
-}
-
-// These resolve to casts, which must not pass for written ones.
-void ForgetLocation(Syntax& expression) {
-  if (AsCall(expression, {"round", "trunc", "floor", "ceil", "ceiling", "sign", "div", "date_part"}))
-    expression->SetQueryLocation({});
+  if (cast.try_cast || !duckdb::PostgresSpellings::IsOpenNumeric(pgtypes::InnermostElement(cast.cast_type))) return;
+  if (cast.child->GetExpressionClass() == ExpressionClass::PARAMETER) {
+    expression = MakeCall(kExactParameter, std::move(expression));
+    expression->SetQueryLocation(cast.GetQueryLocation());
+  } else if (!cast.cast_type.IsNested() && TextOf(*cast.child) == nullptr) {
+    expression = MakeCall(kAsNumeric, std::move(cast.child));
+  }
 }
 
 // It changes no value, but tells that the scale is not declared, wherever the binder says that the cast was written.
@@ -85,6 +69,30 @@ Bound ResolveBareCast(ClientContext& connection, Arguments& arguments) {
              : WithOpenScale(BindCast(connection, std::move(operand), embedded::NumericType()));
 }
 
+// Its argument is a parameter's cast to numeric or numeric[], which has left floats as they were.
+Bound ResolveExactParameter(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  Bound number = std::move(arguments[0]);
+  if (!pgtypes::InnermostElement(number->return_type).IsFloating()) return number;
+  // As a DOUBLE, a REAL has digits that were never meant.
+  if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(number.get());
+      cast && pgtypes::InnermostElement(cast->child->return_type).IsFloating()) {
+    number = std::move(cast->child);
+  }
+  if (number->return_type.IsFloating()) return BindNumericOfFloat(connection, std::move(number));
+  const std::optional<duckdb::Value> array = ValueOf(connection, *number);
+  if (!array || array->IsNull() || pgtypes::DimensionsOf(array->type()) != 1 ||
+      duckdb::ListValue::GetChildren(*array).empty()) {
+    return BindCast(connection, std::move(number), LogicalType::LIST(embedded::NumericType()));
+  }
+  Arguments elements;
+  for (const duckdb::Value& element : duckdb::ListValue::GetChildren(*array)) {
+    elements.push_back(element.IsNull() ? BindConstant(duckdb::Value(LogicalType::DECIMAL(1, 0)))
+                                        : BindNumericOfFloat(connection, BindConstant(element)));
+  }
+  return BindCall(connection, "list_value", std::move(elements));
+}
+
 void BeforeCastToDecimal(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   if (target.id() != LogicalTypeId::DECIMAL || !target.AuxInfo() || tries) return;
   const int places = duckdb::DecimalType::GetScale(target);
@@ -100,11 +108,16 @@ Bound ResolveAsCompared(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 2) return nullptr;
   Bound& value = arguments[0];
   const Kind other = KindOf(arguments[1]);
+  if (KindOf(value) == Kind::kUntyped && other != Kind::kUntyped && !IsText(arguments[1]->return_type))
+    value = BindBeside(connection, std::move(value), arguments[1]->return_type);
   if (IsExact(KindOf(value)) && IsFloat(other)) {
     CastInPlace(connection, value, LogicalType::DOUBLE);
   } else if (KindOf(value) == Kind::kInteger && other == Kind::kNumeric) {
     CastInPlace(connection, value, DecimalWith(DigitsOf(value->return_type)));
-  } else if (IsText(value->return_type) && !arguments[1]->IsFoldable()) {
+  } else if (IsText(value->return_type)) {
+    // A literal would not keep the mark. Beside a char, a varchar means the same.
+    if (value->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT)
+      value = BindFit(connection, std::move(value), {embedded::TextLength::kAny});
     value->SetAlias(kTextOfNullif);
   }
   return std::move(value);
@@ -115,10 +128,8 @@ Bound ResolveAsCompared(ClientContext& connection, Arguments& arguments) {
 void AddNumberCasts(Rules& rules) {
   rules.OnExpression(ReadExponentExactly);
   rules.OnExpression(RedirectBareCast);
-  rules.OnExpression(ForgetLocation);
-  rules.OnExpression(KeepCastToAllPlaces);
-  rules.OnExpression(KeepCastOfArray);
   rules.Add(kAsNumeric, ResolveBareCast);
+  rules.Add(kExactParameter, ResolveExactParameter);
   rules.Add("pg_as_compared", ResolveAsCompared);
   rules.AddMacros(R"(CREATE MACRO "pg:nullif"(a, b) AS CASE WHEN a = b THEN NULL ELSE pg_as_compared(a, b) END)");
   rules.OnCast(BeforeCastToDecimal);

@@ -15,6 +15,7 @@
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/powers.h"
+#include "sql/dialect/numbers/zero_tests.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -45,7 +46,10 @@ void DivideRows(DataChunk& operands, ExpressionState&, Vector& result) {
     return ComputePlaced(operands, result, [](Decimal left, Decimal right) { return Divide(left, right); });
   const int places = duckdb::DecimalType::GetScale(result.GetType());
   ComputeRows<hugeint_t>(operands, result, [=](const ExactColumn& left, const ExactColumn& right, idx_t row) {
-    return ToHugeint(Divide(left.AsShown(row), right.AsShown(row), places));
+    const auto divide = [=](Decimal dividend, Decimal divisor) {
+      return Decimal{Divide(dividend, divisor, places), places};
+    };
+    return ToHugeint(ComputeShown(left, right, row, divide).digits);
   });
 }
 
@@ -79,7 +83,10 @@ struct PowerFunction {
         fmt::format("numeric_{}", name).c_str(), operands, [this](DataChunk& input, ExpressionState&, Vector& result) {
           if (result.GetType() == PlacedType()) return ComputePlaced(input, result, compute);
           ComputeRows<hugeint_t>(input, result, [&](const ExactColumn& first, const ExactColumn& last, idx_t row) {
-            return ToHugeint(Rescale(compute(first.AsShown(row), last.AsShown(row)), embedded::kNumericPlaces));
+            const auto fit = [&](Decimal one, Decimal other) {
+              return Decimal{Rescale(compute(one, other), embedded::kNumericPlaces), embedded::kNumericPlaces};
+            };
+            return ToHugeint(ComputeShown(first, last, row, fit).digits);
           });
         });
   }
@@ -177,7 +184,8 @@ bool RoundsByPlaces(std::string_view function) {
 }
 
 void AddNumericCalls(Rules& rules) {
-  for (const ScalarFunction& function : {Product(), Quotient(), Conversion()}) rules.Add(function);
+  for (const ScalarFunction& function : {Product(), Quotient(), Conversion(), UnlessUnderflowFunction()})
+    rules.Add(function);
   for (const PowerFunction& function : kPowerFunctions) rules.Add(function.ForRows());
   rules.Add(std::string(kNumericMultiply) + kToPlaces, ResolveToPlaces<BindProduct>);
   rules.Add(std::string(kNumericDivide) + kToPlaces, ResolveToPlaces<BindQuotient>);

@@ -3,6 +3,7 @@
 #include <duckdb/parser/written_values.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_binder.hpp>
+#include <duckdb/planner/written_cast.hpp>
 
 #include "embedded/numeric_type.h"
 #include "sql/dialect/numbers/names.h"
@@ -100,19 +101,20 @@ const Arguments* AsQuotient(const duckdb::Expression& expression) {
   return call != nullptr && call->function.name == kNumericDivide ? &call->children : nullptr;
 }
 
-// A cast that the binder or a rule adds has its operand's place in the text, or none.
 bool IsWrittenCast(const duckdb::Expression& expression) {
-  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&expression);
-  return cast != nullptr && cast->return_type != cast->child->return_type && cast->GetQueryLocation().IsValid() &&
-         cast->GetQueryLocation() != cast->child->GetQueryLocation();
+  return dynamic_cast<const duckdb::WrittenCast*>(&expression) != nullptr;
 }
 
 void Settle(duckdb::ClientContext& connection, Bound& operand, const LogicalType& neighbour) {
   if (KindOf(operand) != Kind::kUntyped || !neighbour.IsNumeric()) return;
   if (operand->return_type.id() == LogicalTypeId::VARCHAR && !neighbour.IsFloating()) {
-    const duckdb::WrittenNumber number(operand->Cast<duckdb::BoundConstantExpression>().value.ToString());
+    const std::string text = operand->Cast<duckdb::BoundConstantExpression>().value.ToString();
+    const duckdb::WrittenNumber number(text);
     if (number.IsValid()) {
-      operand = BindConstant(neighbour.IsIntegral() && number.IsWhole() ? number.Integer() : number.Exact());
+      // To PostgreSQL a wide integer is a numeric, so '1.0' keeps its place there.
+      const bool keeps_places = KindOf(neighbour) == Kind::kNumeric && text.contains('.');
+      operand =
+          BindConstant(neighbour.IsIntegral() && number.IsWhole() && !keeps_places ? number.Integer() : number.Exact());
       return;
     }
   }

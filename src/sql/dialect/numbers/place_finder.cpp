@@ -6,6 +6,7 @@
 #include "catalog/stored_places.h"
 #include "embedded/jsonb.h"
 #include "embedded/numeric_type.h"
+#include "sql/dialect/lambdas.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
@@ -40,20 +41,17 @@ const duckdb::Value* ConstantUnderCasts(const Expression& value) {
   return constant ? &constant->value : nullptr;
 }
 
-bool IsNull(const Expression& value) {
+// DuckDB gives the error() that guards a scalar subquery the subquery's type.
+bool HasNoValue(const Expression& value) {
+  if (Calls(value, {"error"})) return true;
   const duckdb::Value* constant = ConstantUnderCasts(value);
   const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value);
   return constant ? constant->IsNull() : cast && cast->child->return_type == LogicalType::SQLNULL;
 }
 
-bool IsZero(const Expression& value) {
-  const duckdb::Value* constant = ConstantUnderCasts(value);
-  return constant && IsExact(KindOf(constant->type())) && DecimalOf(*constant).digits == 0;
-}
-
 bool HasPlaces(const Expression& value) {
   const LogicalType& type = value.return_type;
-  return (type == PlacedType() || duckdb::TypeVisitor::Contains(type, LogicalTypeId::DECIMAL)) && !IsNull(value);
+  return (type == PlacedType() || duckdb::TypeVisitor::Contains(type, LogicalTypeId::DECIMAL)) && !HasNoValue(value);
 }
 
 bool OnlyWidens(const Expression& number) {
@@ -91,7 +89,7 @@ Places InTable(Places of_type) { return of_type.are_of_value ? Places{.vary = tr
 Places PlaceFinder::Of(const Expression& value) const {
   const Places places = OfSteady(value);
   // To compute its places would draw it again.
-  return !places.are_shown() && value.IsVolatile() ? Places{.are_of_value = true, .are_lost = true} : places;
+  return !places.are_shown() && IsRandom(value) ? Places{.are_of_value = true, .are_lost = true} : places;
 }
 
 Places PlaceFinder::OfSteady(const Expression& value) const {
@@ -107,9 +105,9 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
                         })};
   }
   const bool drops_zeros = embedded::IsNumericType(type);
-  if (Calls(value, {kAnyPlaces})) return {.are_of_value = drops_zeros};
-  if (Calls(value, {kGivenPlaces}) || EvensOutQuotedNumber(value))
-    return {.vary = AllPlacesIn(type) > kHarmlessPlaces, .are_evened = true};
+  // PostgreSQL has no approximate quantiles, so any places will do for them.
+  if (Calls(value, {kAnyPlaces, "approx_quantile", "reservoir_quantile"})) return {.are_of_value = drops_zeros};
+  if (Calls(value, {kGivenPlaces}) || EvensOutQuotedNumber(value)) return {.vary = true};
   if (Calls(value, {kNumericOfFloat})) return {.are_of_value = drops_zeros, .are_lost = drops_zeros};
   if (FixesPlaces(value)) return {.vary = drops_zeros};
   if (Calls(value, {"+", "-", "*", "%", kCheckedRemainder, kNumericMultiply})) return OfArithmetic(value);
@@ -122,9 +120,11 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
   // Our other functions of numerics give each value the places that its size calls for.
   places.vary |= NameOf(value).starts_with("numeric_") || IsVariance(value);
   const bool is_cast = value.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CAST;
+  // A value keeps its own places in a column whose scale was inferred.
+  places.vary |= is_cast && Calls(*value.Cast<duckdb::BoundCastExpression>().child, {kUnrounded});
   if (!places.vary && !is_cast && !AnyOperand(value, HasPlaces)) return OfStored(type);
   places.vary |= drops_zeros && (!places.are_of_value || Calls(value, {"sum"}));
-  places.are_evened |= !places.are_shown() && IsArrayOfNumerics(type) && value.IsFoldable();
+  places.vary |= !places.are_shown() && IsArrayOfNumerics(type) && value.IsFoldable();
   return places;
 }
 
@@ -144,7 +144,6 @@ Places PlaceFinder::OfArithmetic(const Expression& number) const {
     all = all | OfSteady(AsWritten(operand));
     has_coarser_operand |= AllPlacesIn(AsWritten(operand).return_type) < AllPlacesIn(number.return_type);
   });
-  all.vary |= all.are_evened && AllPlacesIn(number.return_type) > kHarmlessPlaces;
   all.vary |= all.are_of_value || (all.zero_lacks_them && has_coarser_operand && !is_product);
   return all;
 }
@@ -166,10 +165,7 @@ PlaceFinder::Facts PlaceFinder::OfScan(duckdb::LogicalGet& scan) const {
     const catalog::pb::Column* column = TableColumnAt(scan, all.size());
     all.push_back(column && column->keeps_places() ? Places{.vary = true} : OfStored(type));
     if (column) all.back() = InTable(all.back());
-    if (const int places = given.are_shown() ? 0 : AllPlacesIn(type); places > 0) {
-      (given.vary && places > kHarmlessPlaces ? all.back().vary : all.back().are_lost) = true;
-      all.back().are_evened = given.are_evened || (given.vary && !all.back().vary);
-    }
+    if (!given.are_shown() && AllPlacesIn(type) > 0) (given.vary ? all.back().vary : all.back().are_lost) = true;
   }
   return all;
 }
@@ -203,6 +199,11 @@ std::string_view NameOf(const Expression& expression) {
 
 bool Calls(const Expression& expression, std::initializer_list<std::string_view> names) {
   return std::ranges::contains(names, NameOf(expression));
+}
+
+bool IsZero(const Expression& value) {
+  const duckdb::Value* constant = ConstantUnderCasts(value);
+  return constant && IsExact(KindOf(constant->type())) && DecimalOf(*constant).digits == 0;
 }
 
 bool IsVariance(const Expression& expression) {

@@ -14,19 +14,16 @@ namespace varve::sql::dialect {
 struct Places {
   Places operator|(Places other) const {
     return {vary || other.vary, are_of_value || other.are_of_value, zero_lacks_them || other.zero_lacks_them,
-            are_lost || other.are_lost, are_evened || other.are_evened};
+            are_lost || other.are_lost};
   }
   bool operator==(const Places&) const = default;
   // Whether the text of its type is PostgreSQL's.
-  bool are_shown() const { return !differ() && !zero_lacks_them && !are_lost; }
-  bool differ() const { return vary || are_evened; }
+  bool are_shown() const { return !vary && !zero_lacks_them && !are_lost; }
 
   bool vary = false;             // They must be computed for each row.
   bool are_of_value = false;     // It has no zeros at its end.
   bool zero_lacks_them = false;  // As in coalesce(amount, 0). That shows in text, but changes no rounding.
   bool are_lost = false;         // It comes from a column with an inferred scale, or from a float.
-  // They vary, but in an array with at most kHarmlessPlaces. Rounding does without them where they cannot be followed.
-  bool are_evened = false;
 };
 
 class PlaceFinder : public ColumnFacts<Places> {
@@ -51,6 +48,8 @@ const catalog::pb::Column* TableColumnAt(duckdb::LogicalGet& scan, size_t place)
 // Of the function, aggregate or window aggregate, as it is written. Empty for other expressions.
 std::string_view NameOf(const duckdb::Expression& expression);
 bool Calls(const duckdb::Expression& expression, std::initializer_list<std::string_view> names);
+// Of a constant, also under casts.
+bool IsZero(const duckdb::Expression& value);
 bool IsVariance(const duckdb::Expression& expression);
 // Whether it gives all rows the places of its type, as round does.
 bool FixesPlaces(const duckdb::Expression& number);

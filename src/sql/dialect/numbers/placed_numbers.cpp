@@ -19,11 +19,7 @@ using duckdb::LogicalType;
 using duckdb::Vector;
 
 Decimal WithPlaces(Decimal number, Decimal wanted) {
-  if (wanted.digits >= catalog::kUnknownPlaces) {
-    throw duckdb::NotImplementedException(
-        "a stored numeric lost its places before it was written, as through an array; say how many it has, with "
-        "round(x, 10) or trim_scale(x)");
-  }
+  if (wanted.digits >= catalog::kUnknownPlaces) ThrowUnknownPlaces();
   const int places = PlacesThatFit(static_cast<int>(wanted.digits), WholeDigits(number));
   return {Rescale(number, places), places};
 }
@@ -47,11 +43,19 @@ void ForRows(DataChunk& operands, ExpressionState&, Vector& result) {
   ComputePlaced(operands, result, kCompute);
 }
 
+void WithPlacesIfKnown(DataChunk& operands, ExpressionState&, Vector& result) {
+  const int held = DigitsOf(operands.data[0].GetType()).places;
+  ComputePlaced(operands, result, [=](Decimal number, Decimal wanted) {
+    if (wanted.digits < catalog::kUnknownPlaces) return WithPlaces(number, wanted);
+    return Decimal{number.digits, MostPlacesIfUnknown(held) + catalog::kUnknownPlaces};
+  });
+}
+
 void WithAllPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
   // A type with fewer places than an average of bigints was chosen because it holds all digits.
   const int held = DigitsOf(operands.data[0].GetType()).places;
   ComputePlaced(operands, result, [=](Decimal number, Decimal wanted) {
-    if (held < embedded::kNumericPlaces - 1 || wanted.digits <= held || wanted.digits >= catalog::kUnknownPlaces)
+    if (BoundsPlaces(held) || wanted.digits <= held || wanted.digits >= catalog::kUnknownPlaces)
       return WithPlaces(number, wanted);
     throw duckdb::OutOfRangeException("a numeric with over %d places cannot become text here; round it", held);
   });
@@ -59,7 +63,7 @@ void WithAllPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
 
 void PlacesOf(DataChunk& operands, ExpressionState&, Vector& result) {
   ComputeRows<int32_t>(operands, result, [](const ExactColumn& numbers, const ExactColumn&, idx_t row) {
-    return numbers.AsShown(row).places;
+    return numbers.HasUnknownPlaces(row) ? catalog::kUnknownPlaces : numbers.AsShown(row).places;
   });
 }
 
@@ -79,24 +83,37 @@ void PlacesOfText(DataChunk& operands, ExpressionState&, Vector& result) {
       [](duckdb::string_t text) { return catalog::PlacesOfText({text.GetData(), text.GetSize()}); });
 }
 
+duckdb::string_t AddText(Decimal number, Vector& result) {
+  std::string text = fmt::format("{:0{}}", number.digits, number.places + (number.digits < 0 ? 2 : 1));
+  if (number.places > 0) text.insert(text.size() - number.places, ".");
+  return duckdb::StringVector::AddString(result, text);
+}
+
 void TextWithPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
   ComputeRows<duckdb::string_t>(operands, result, [&](const ExactColumn& numbers, const ExactColumn&, idx_t row) {
-    const Decimal number = numbers.AsShown(row);
-    std::string text = fmt::format("{:0{}}", number.digits, number.places + (number.digits < 0 ? 2 : 1));
-    if (number.places > 0) text.insert(text.size() - number.places, ".");
-    return duckdb::StringVector::AddString(result, text);
+    return AddText(numbers.AsShown(row), result);
   });
+}
+
+void ExportedText(DataChunk& operands, ExpressionState&, Vector& result) {
+  ComputeRows<duckdb::string_t>(
+      operands, result, [&](const ExactColumn& numbers, const ExactColumn& places, idx_t row) {
+        const Decimal number = Trimmed(numbers[row]);
+        const bool has_zeros = places[row].digits > number.places && places[row].digits < catalog::kUnknownPlaces;
+        return AddText(has_zeros ? WithPlaces(number, places[row]) : number, result);
+      });
 }
 
 const std::vector<duckdb::ScalarFunction>& Functions() {
   static const std::vector functions{
-      DefineForPlans(kWithPlaces, 2, ForRows<WithPlaces>, PlacedType()),
+      DefineForPlans(kWithPlaces, 2, WithPlacesIfKnown, PlacedType()),
       DefineForPlans(kWithAllPlaces, 2, WithAllPlaces, PlacedType()),
       DefineForPlans(kPlacedSum, 2, ForRows<Sum>, PlacedType()),
       DefineForPlans(kPlacedDifference, 2, ForRows<Difference>, PlacedType()),
       DefineForPlans(kPlacedDistance, 2, ForRows<Distance>, PlacedType()),
       PlacesOfFunction(),
       DefineForPlans(kPlacesOfText, 1, PlacesOfText, LogicalType::INTEGER),
+      DefineForPlans(kExportedText, 2, ExportedText, LogicalType::VARCHAR),
       DefineForPlans(kTextWithPlaces, 1, TextWithPlaces, LogicalType::VARCHAR),
   };
   return functions;

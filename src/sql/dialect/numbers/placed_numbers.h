@@ -15,6 +15,8 @@ constexpr const char* kWithAllPlaces = "numeric_with_all_places";
 constexpr const char* kPlacedSum = "numeric_add";
 constexpr const char* kPlacedDifference = "numeric_subtract";
 constexpr const char* kPlacedDistance = "numeric_distance";
+// (exact, places) gives a text with those places, or with no more than it needs if they are unknown.
+constexpr const char* kExportedText = "numeric_exported_text";
 // These take one.
 constexpr const char* kPlacesOf = "numeric_places";
 constexpr const char* kTextWithPlaces = "numeric_text";

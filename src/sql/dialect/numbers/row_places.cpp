@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "catalog/stored_places.h"
 #include "embedded/numeric_type.h"
+#include "sql/dialect/lambdas.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/companions.h"
@@ -15,6 +16,8 @@
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/place_finder.h"
 #include "sql/dialect/numbers/placed_numbers.h"
+#include "sql/dialect/numbers/unknown_places.h"
+#include "sql/dialect/numbers/zero_tests.h"
 #include "sql/dialect/syntax.h"
 #include "sql/dialect/text_output.h"
 #include "sql/scan_columns.h"
@@ -74,13 +77,13 @@ Bound AsSumByCount(duckdb::ClientContext& connection, const Expression& average)
 
 bool NeedsPlacesOfRows(const PlaceFinder& finder, const Expression& call) {
   const Places places = finder.Of(InputOf(call));
-  return (places.differ() || places.are_of_value) && !call.IsVolatile();
+  return (places.vary || places.are_of_value) && !IsRandom(call);
 }
 
 [[noreturn]] void ThrowUnfollowed() {
   throw Error(sqlstate::kNotSupported,
-              "a numeric whose places differ from row to row loses them on its way here, as through an array or into a "
-              "correlated subquery; first say how many it has, with round(x, 10) or trim_scale(x)");
+              "a numeric whose places differ from row to row loses them on its way here, as through an array; "
+              "first say how many it has, with round(x, 10) or trim_scale(x)");
 }
 
 // Null for a number inside an array or a row.
@@ -101,6 +104,17 @@ Bound UnlessNull(const Expression& column, Bound places) {
                                                 BindConstant(duckdb::Value(LogicalType::INTEGER)));
 }
 
+bool HasOutput(const Expression& value) { return Calls(value, {kOutput}) || AnyOperand(value, HasOutput); }
+
+// A sum, difference or product whose type has room for all its places.
+bool IsExactArithmetic(const Expression& number) {
+  return Calls(number, {"+", "-", "*", kNumericMultiply}) &&
+         number.return_type.id() == duckdb::LogicalTypeId::DECIMAL &&
+         BoundsPlaces(DigitsOf(number.return_type).places) && !AnyOperand(number, [](const Expression& operand) {
+           return !IsExact(KindOf(AsWritten(operand).return_type));
+         });
+}
+
 class Follower {
  public:
   Follower(duckdb::Binder& binder, Operator& plan)
@@ -115,8 +129,7 @@ class Follower {
     auto* call = dynamic_cast<BoundFunctionExpression*>(&expression);
     if (call && (RoundsByPlaces(call->function.name) || Calls(expression, {kPlacesOf}))) {
       for (Bound& operand : call->children) {
-        if (operand->return_type != PlacedType() && finder_.Of(*operand).differ())
-          operand = Placed(*operand, kWithPlaces);
+        if (operand->return_type != PlacedType() && finder_.Of(*operand).vary) operand = Placed(*operand, kWithPlaces);
       }
     } else if (Calls(expression, {kOutput}) && call->children[0]->return_type.id() == duckdb::LogicalTypeId::DECIMAL) {
       if (const Places places = finder_.Of(*call->children[0]); !places.are_shown() && !places.are_lost) {
@@ -135,11 +148,6 @@ class Follower {
   }
 
   void Finish() { companions_.Finish(); }
-
-  // Call it first, with all that will be mended. Text shares its companions with rounding, and needs the true places.
-  void AllowEvenedPlaces(const std::vector<Expression*>& roots) {
-    allows_evened_ = std::ranges::none_of(roots, [&](const Expression* root) { return ShowsEvened(*root); });
-  }
 
   // A list of the array's shape. Null if they cannot be followed.
   Bound PlacesOfElements(const Expression& array) {
@@ -176,7 +184,8 @@ class Follower {
       return places;
     }
     const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&AsWritten(number));
-    if (column && finder_.Of(*column).differ()) return UnlessNull(*column, CompanionOf(*column));
+    if (column && finder_.Of(*column).vary) return UnlessNull(*column, CompanionOf(*column));
+    if (IsExactArithmetic(number) && finder_.Of(number).vary) return UnlessNull(number, PlacesOfTerm(number));
     const bool is_of_rows = number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
                             number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW;
     Bound places = is_of_rows ? PlacesOfRows(number) : Call(kPlacesOf, Operand(number, kWithPlaces));
@@ -185,22 +194,26 @@ class Follower {
   }
 
  private:
-  bool ShowsEvened(const Expression& expression) const {
-    return AnyOperand(expression, [&](const Expression& operand) {
-      return (Calls(expression, {kOutput}) && finder_.Of(operand).are_evened) || ShowsEvened(operand);
-    });
-  }
-
   // What stands in for places that cannot be followed.
-  Bound Unfollowed(const Expression& number) const {
-    if (const Places places = finder_.Of(number); !allows_evened_ || !places.are_evened || places.vary)
-      ThrowUnfollowed();
-    return Integer(DigitsOf(number.return_type).places);
+  static Bound Unfollowed(const Expression& number) {
+    if (!BoundsPlaces(DigitsOf(number.return_type).places)) ThrowUnfollowed();
+    return Integer(catalog::kUnknownPlaces);
   }
 
   Bound CompanionOf(const duckdb::BoundColumnRefExpression& column) {
     Bound companion = companions_.Of(column.binding);
     return companion ? std::move(companion) : Unfollowed(column);
+  }
+
+  // Kernels can compute this, unlike a placed number. It need not be NULL where the number is.
+  Bound PlacesOfTerm(const Expression& given) {
+    const Expression& term = AsWritten(given);
+    if (finder_.Of(term) == Places()) return Integer(DigitsOf(term.return_type).places);
+    if (!IsExactArithmetic(term)) return PlacesOf(term);
+    const Arguments& operands = term.Cast<BoundFunctionExpression>().children;
+    if (operands.size() == 1) return PlacesOfTerm(*operands[0]);
+    return BindCall(connection_, Calls(term, {"*", kNumericMultiply}) ? "+" : "greatest", PlacesOfTerm(*operands[0]),
+                    PlacesOfTerm(*operands[1]));
   }
 
   Bound PlacesOfRows(const Expression& call) {
@@ -216,6 +229,7 @@ class Follower {
       const char* name = NameOf(call).ends_with("_pop") ? kPlacesOfPopulationVariance : kPlacesOfSampleVariance;
       return OverSameRows(connection_, call, name, ArgumentsOf(input.Copy(), PlacesOf(input)));
     }
+    if (Calls(call, {"mode", "quantile_disc"}) && !call.IsWindow()) return PlacesOfPicked(call);
     if (!NameOf(call).empty()) return Unfollowed(call);
     // Such as lag, which takes one row's value.
     Bound copy = call.Copy();
@@ -226,23 +240,49 @@ class Follower {
     return copy;
   }
 
+  // Of an aggregate that gives one of its rows' values. Any row with that value will do, as in PostgreSQL.
+  Bound PlacesOfPicked(const Expression& call) {
+    const Expression& input = InputOf(call);
+    const auto sorted = [&](Bound element) {
+      Bound list = OverSameRows(connection_, call, "list", ArgumentsOf(std::move(element)));
+      auto& aggregate = list->Cast<duckdb::BoundAggregateExpression>();
+      aggregate.aggr_type = duckdb::AggregateType::NON_DISTINCT;
+      aggregate.order_bys = duckdb::make_uniq<duckdb::BoundOrderModifier>();
+      aggregate.order_bys->orders.emplace_back(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST,
+                                               input.Copy());
+      return list;
+    };
+    return BindCall(connection_, "list_extract", sorted(PlacesOf(input)),
+                    BindCall(connection_, "list_position", sorted(input.Copy()), call.Copy()));
+  }
+
   // Something that ExactColumn reads with the places of `given`. `join` joins a column to its companion.
   Bound Operand(const Expression& given, const char* join) {
     const Expression& number = AsWritten(given);
     const Places places = finder_.Of(number);
-    if (number.return_type == PlacedType() || (!places.differ() && !places.zero_lacks_them)) return number.Copy();
+    if (number.return_type == PlacedType() || (!places.vary && !places.zero_lacks_them)) return number.Copy();
     if (FixesPlaces(number)) return Call(join, number.Copy(), Integer(DigitsOf(number.return_type).places));
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&number)) {
       return Call(join, number.Copy(), CompanionOf(*column));
     }
     if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&number)) {
-      return Call(join, number.Copy(),
-                  IsExact(KindOf(cast->child))
-                      ? PlacesOf(*cast->child)
-                      : Call(kPlacesOfText, BindCast(connection_, cast->child->Copy(), LogicalType::VARCHAR)));
+      return IsExact(KindOf(cast->child)) ? Call(join, number.Copy(), PlacesOf(*cast->child))
+                                          : ReadFromText(*cast, join);
     }
     const auto* call = dynamic_cast<const BoundFunctionExpression*>(&number);
     return call ? PlacedCall(*call, join) : PlacedChoice(number.Copy(), join);
+  }
+
+  Bound ReadFromText(const duckdb::BoundCastExpression& cast, const char* join) {
+    Bound number = cast.Copy();
+    Bound& text = number->Cast<duckdb::BoundCastExpression>().child;
+    // The text of another number would double at each level.
+    Bound nested;
+    if (HasOutput(*text))
+      nested = std::exchange(text, duckdb::make_uniq<duckdb::BoundReferenceExpression>(text->return_type, 1));
+    Bound places = Call(kPlacesOfText, BindCast(connection_, text->Copy(), LogicalType::VARCHAR));
+    Bound placed = Call(join, std::move(number), std::move(places));
+    return nested ? BindLambda(connection_, std::move(placed), ArgumentsOf(std::move(nested))) : std::move(placed);
   }
 
   Bound Placed(const Expression& number, const char* join) {
@@ -277,7 +317,7 @@ class Follower {
       Bound places = BindCall(connection_, "array_extract", std::move(list), operands[1]->Copy());
       return Call(join, call.Copy(), BindCast(connection_, std::move(places), LogicalType::INTEGER));
     }
-    if (Calls(call, {kUnrounded})) return Placed(*operands[0], join);
+    if (Calls(call, {kUnrounded, kUnlessUnderflow})) return Placed(*operands[0], join);
     if (Calls(call, {"%", kCheckedRemainder})) {
       return Call(join, call.Copy(), BindCall(connection_, "greatest", PlacesOf(*operands[0]), PlacesOf(*operands[1])));
     }
@@ -303,7 +343,6 @@ class Follower {
   duckdb::ClientContext& connection_;
   PlaceFinder finder_;
   Companions companions_;
-  bool allows_evened_ = false;
 };
 
 // Inputs come first.
@@ -325,16 +364,18 @@ bool MayDependOnPlaces(const Expression& expression) {
          IsVariance(expression) || AnyOperand(expression, MayDependOnPlaces);
 }
 
-// Puts it above `slot`, whose columns its first ones replace in the rest of the plan.
-void Interpose(duckdb::unique_ptr<duckdb::LogicalProjection> projection, Operator& slot, Operator& plan) {
+// Puts a projection of all its columns above `slot`, and has the rest of the plan read those. Columns are paired here,
+// before anything is changed: an aggregate that gains a call moves its GROUPING columns.
+duckdb::LogicalOperator& ProjectAbove(duckdb::Binder& binder, Operator& slot, Operator& plan) {
+  auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(*slot));
   duckdb::ColumnBindingReplacer replacer;
-  for (const auto [old, fresh] : std::views::zip(slot->GetColumnBindings(), projection->GetColumnBindings()))
-    replacer.replacement_bindings.emplace_back(old, fresh);
+  for (const auto [old, fresh] : std::views::zip(projection->expressions, projection->GetColumnBindings()))
+    replacer.replacement_bindings.emplace_back(old->Cast<duckdb::BoundColumnRefExpression>().binding, fresh);
   replacer.stop_operator = projection.get();
   projection->AddChild(std::move(slot));
   slot = std::move(projection);
   replacer.VisitOperator(*plan);
-  plan->ResolveOperatorTypes();
+  return *slot;
 }
 
 // An average whose rows have places of their own becomes a quotient, in a projection over its operator.
@@ -350,28 +391,22 @@ void SpellOutAverages(duckdb::Binder& binder, Operator& plan) {
     if (std::ranges::none_of(op.expressions, is_spelled)) return;
     const auto* grouping = dynamic_cast<duckdb::LogicalAggregate*>(&op);
     const duckdb::idx_t table = grouping ? grouping->aggregate_index : op.GetTableIndex()[0];
-    auto projection = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(op));
-    for (Bound& column : projection->expressions) {
+    for (Bound& column : ProjectAbove(binder, slot, plan).expressions) {
       const duckdb::ColumnBinding old = column->Cast<duckdb::BoundColumnRefExpression>().binding;
       if (old.table_index == table && is_spelled(op.expressions[old.column_index]))
         column = AppendCalls(table, op.expressions, AsSumByCount(binder.context, *op.expressions[old.column_index]));
     }
-    Interpose(std::move(projection), slot, plan);
+    plan->ResolveOperatorTypes();
     finder.Visit(*plan);
   });
 }
 
-// Moves each call such as random() on which an exact number depends to the end of `below`.
-void TakeDraws(Bound& part, bool is_in_number, duckdb::LogicalProjection& below) {
+// Finds each call such as random() on which an exact number depends.
+void FindDraws(Bound& part, bool is_in_number, std::vector<Bound*>& draws) {
   const auto* call = dynamic_cast<BoundFunctionExpression*>(part.get());
-  if (is_in_number && call && call->children.empty() && call->IsVolatile()) {
-    const duckdb::ColumnBinding drawn(below.table_index, below.expressions.size());
-    below.expressions.push_back(
-        std::exchange(part, duckdb::make_uniq<duckdb::BoundColumnRefExpression>(call->return_type, drawn)));
-    return;
-  }
+  if (is_in_number && call && call->children.empty() && call->IsVolatile()) draws.push_back(&part);
   is_in_number |= part->return_type.id() == duckdb::LogicalTypeId::DECIMAL;
-  duckdb::ExpressionIterator::EnumerateChildren(*part, [&](Bound& child) { TakeDraws(child, is_in_number, below); });
+  duckdb::ExpressionIterator::EnumerateChildren(*part, [&](Bound& child) { FindDraws(child, is_in_number, draws); });
 }
 
 // A number and its places are computed apart, and must not each get a random() of their own.
@@ -381,15 +416,17 @@ void DrawOnce(duckdb::Binder& binder, Operator& plan) {
                                     LOGICAL_EXPRESSION_GET};
   ForEachOperator(plan, [&](Operator& op) {
     if (!std::ranges::contains(kMakeColumns, op->type)) return;
-    std::vector<Bound*> roots;
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(*op, [&](Bound* root) {
-      if ((*root)->IsVolatile()) roots.push_back(root);
-    });
-    if (roots.empty()) return;
-    auto below = duckdb::make_uniq<duckdb::LogicalProjection>(binder.GenerateTableIndex(), ColumnsOf(*op->children[0]));
-    const size_t passed = below->expressions.size();
-    for (Bound* root : roots) TakeDraws(*root, /*is_in_number=*/false, *below);
-    if (below->expressions.size() > passed) Interpose(std::move(below), op->children[0], plan);
+    std::vector<Bound*> draws;
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(
+        *op, [&](Bound* root) { FindDraws(*root, /*is_in_number=*/false, draws); });
+    if (draws.empty()) return;
+    duckdb::LogicalOperator& below = ProjectAbove(binder, op->children[0], plan);
+    for (Bound* draw : draws) {
+      const duckdb::ColumnBinding drawn(below.GetTableIndex()[0], below.expressions.size());
+      below.expressions.push_back(
+          std::exchange(*draw, duckdb::make_uniq<duckdb::BoundColumnRefExpression>((*draw)->return_type, drawn)));
+    }
+    plan->ResolveOperatorTypes();
   });
 }
 
@@ -406,7 +443,7 @@ Arguments KeysOf(const duckdb::LogicalOperator& op, const Expression& call) {
   }
   const Bound& filter = window ? window->filter_expr : call.Cast<duckdb::BoundAggregateExpression>().filter;
   if (filter) keys.push_back(filter->Copy());
-  std::erase_if(keys, [](const Bound& key) { return key->IsVolatile(); });
+  std::erase_if(keys, [](const Bound& key) { return IsRandom(*key); });
   return keys;
 }
 
@@ -416,7 +453,7 @@ void UnifyDistinctNumbers(duckdb::Binder& binder, Operator& plan) {
   finder.Visit(*plan);
   ForEachOperator(plan, [&](Operator& op) {
     for (const Bound& call : op->expressions) {
-      if (!IsVariance(*call) || !finder.Of(InputOf(*call)).differ()) continue;
+      if (!IsVariance(*call) || !finder.Of(InputOf(*call)).vary) continue;
       auto* window = dynamic_cast<BoundWindowExpression*>(call.get());
       if (!(window ? window->distinct : call->Cast<duckdb::BoundAggregateExpression>().IsDistinct())) continue;
       Bound& number = (window ? window->children : call->Cast<duckdb::BoundAggregateExpression>().children)[0];
@@ -438,6 +475,7 @@ void UnifyDistinctNumbers(duckdb::Binder& binder, Operator& plan) {
 }  // namespace
 
 void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
+  GuardZeroTests(binder, *plan);
   if (std::ranges::none_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); })) return;
   DrawOnce(binder, plan);
   SpellOutAverages(binder, plan);
@@ -445,7 +483,6 @@ void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   std::vector<duckdb::LogicalOperator*> operators;
   ForEachOperator(plan, [&](Operator& op) { operators.push_back(op.get()); });
   Follower follower(binder, plan);
-  follower.AllowEvenedPlaces(ExpressionsOf(plan));
   for (duckdb::LogicalOperator* op : operators) {
     // Companions may be appended meanwhile.
     for (size_t i = op->expressions.size(); i-- > 0;) {

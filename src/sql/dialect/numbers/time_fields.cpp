@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "embedded/numeric_type.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
@@ -108,14 +107,27 @@ Bound BindEpoch(ClientContext& connection, Bound time) {
   return BindCast(connection, std::move(seconds), DecimalWith({kEpochDigits, kSecondPlaces}));
 }
 
+// As a float, the day's fraction would have only eight places.
+Bound BindJulianDay(ClientContext& connection, Bound time) {
+  if (time->return_type == LogicalType::DATE)
+    return BindCast(connection, BindField(connection, "julian", std::move(time)), DecimalWith({.whole = kFieldDigits}));
+  time = BindCast(connection, std::move(time), LogicalType::TIMESTAMP);
+  Bound micros = BindCall(connection, "epoch_us", BindCast(connection, time->Copy(), LogicalType::TIME));
+  Bound fraction = BindCall(connection, Replacing("/"),
+                            BindCast(connection, std::move(micros), DecimalWith({.whole = kEpochDigits})),
+                            BindConstant(duckdb::Value::BIGINT(duckdb::Interval::MICROS_PER_DAY)));
+  Bound day = BindJulianDay(connection, BindCast(connection, std::move(time), LogicalType::DATE));
+  return BindCall(connection, "+", std::move(day), std::move(fraction));
+}
+
 Bound ResolveExtract(ClientContext& connection, Arguments& arguments) {
   using enum DatePartSpecifier;
   const std::optional<DatePartSpecifier> field = FieldOf(connection, arguments);
   if (field == SECOND || field == MILLISECONDS) return BindSeconds(connection, *field, std::move(arguments[1]));
   if (field == EPOCH) return BindEpoch(connection, std::move(arguments[1]));
   if (!field) return BindCall(connection, "date_part", std::move(arguments));
-  return BindCast(connection, BindWholeField(connection, *field, arguments),
-                  field == JULIAN_DAY ? embedded::NumericType() : DecimalWith({.whole = kFieldDigits}));
+  if (field == JULIAN_DAY) return BindJulianDay(connection, std::move(arguments[1]));
+  return BindCast(connection, BindWholeField(connection, *field, arguments), DecimalWith({.whole = kFieldDigits}));
 }
 
 Bound ResolveDatePart(ClientContext& connection, Arguments& arguments) {

@@ -11,6 +11,7 @@
 #include "embedded/numeric_type.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/unknown_places.h"
 #include "sql/dialect/syntax.h"
 
 namespace varve::sql::dialect {
@@ -163,12 +164,16 @@ struct Steps {
     if (state.count <= (statistic.is_of_sample ? 1 : 0)) return call.ReturnNull();
     int most_places = 0;
     if constexpr (std::same_as<State, PlacedSums>) most_places = state.most_places;
-    const auto [digits, places] =
-        Compute(statistic, state.count, state.sum.Magnitude(), state.squares.Magnitude(), most_places);
+    const auto compute = [&](int places) {
+      return Compute(statistic, state.count, state.sum.Magnitude(), state.squares.Magnitude(), places);
+    };
+    const auto [digits, places] = most_places < catalog::kUnknownPlaces
+                                      ? compute(most_places)
+                                      : AgreedDigits(compute(0), compute(MostPlacesIfUnknown(statistic.places)));
     if constexpr (std::same_as<Result, hugeint_t>) {
       result = ToHugeint(digits);
     } else {
-      result = places;
+      result = std::min(places, catalog::kUnknownPlaces);
     }
   }
 };

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "embedded/instance.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/times/parts.h"
 
@@ -16,7 +17,7 @@ template <typename Field = int32_t>
 Field Narrowed(auto number) {
   constexpr auto kLeast = static_cast<decltype(number)>(std::numeric_limits<Field>::min());
   if (number >= kLeast && number < -kLeast) return static_cast<Field>(number);
-  throw Error(sqlstate::kDatetimeOverflow, "the interval is too long");
+  embedded::ThrowThroughDuckDb(Error(sqlstate::kDatetimeOverflow, "the interval is too long"));
 }
 
 // A month's fraction becomes days and a day's becomes time, each rounded to six places.
@@ -96,6 +97,12 @@ CREATE MACRO make_interval(years := 0, months := 0, weeks := 0, days := 0, hours
   + to_hours(hours::INTEGER) + to_minutes(mins::INTEGER) + to_microseconds((secs::DOUBLE * 1000000)::BIGINT);
 )";
 
+Bound ResolveDistanceOf(duckdb::ClientContext&, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  if (!arguments[0]->return_type.IsTemporal()) return std::move(arguments[0]);
+  return BindConstant(duckdb::Value::INTERVAL({}));
+}
+
 }  // namespace
 
 duckdb::AggregateFunction IntervalAverage() { return AddUp<true>::Function(); }
@@ -103,6 +110,7 @@ duckdb::AggregateFunction IntervalAverage() { return AddUp<true>::Function(); }
 void AddIntervals(Rules& rules) {
   const LogicalType span = LogicalType::INTERVAL;
   rules.AddMacros(kMacros);
+  rules.Add(kDistanceOf, ResolveDistanceOf);
   rules.Add(ByRow("justify_hours", {span}, span, &Justify<true, false>));
   rules.Add(ByRow("justify_days", {span}, span, &Justify<false, true>));
   rules.Add(ByRow("justify_interval", {span}, span, &Justify<true, true>));

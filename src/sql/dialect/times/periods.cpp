@@ -52,6 +52,20 @@ int64_t RoundTime(Row row) {
              : time;
 }
 
+// DuckDB's cast would round a half up, also before 2000.
+void RoundBeforeCast(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
+  const bool is_seconds = target.id() == duckdb::LogicalTypeId::TIMESTAMP_SEC;
+  if (tries || (!is_seconds && target.id() != duckdb::LogicalTypeId::TIMESTAMP_MS)) return;
+  const LogicalType source = operand->return_type;
+  const auto text = IsText(source) ? ValueOf(connection, *operand) : std::nullopt;
+  const bool may_round = source == LogicalType::TIMESTAMP || source == LogicalType::TIMESTAMP_TZ ||
+                         (is_seconds && source == LogicalType::TIMESTAMP_MS) ||
+                         (IsText(source) && (!text || text->ToString().contains('.')));
+  if (!may_round) return;
+  operand = BindCall(connection, kRound, BindCast(connection, std::move(operand), LogicalType::TIMESTAMP),
+                     BindConstant(Value::BIGINT(is_seconds ? 0 : 3)));
+}
+
 // A period holds its start but not its end. Where one of them is NULL, the other is its start.
 struct Period {
   Period(Row row, size_t first) {
@@ -105,6 +119,7 @@ void AddPeriods(Rules& rules) {
     rules.Add(ByRow(kRound, {type, LogicalType::BIGINT}, type, &RoundTime<kYear2000>));
   }
   rules.Add(ByRow(kRound, {LogicalType::TIME, LogicalType::BIGINT}, LogicalType::TIME, &RoundTime<0>));
+  rules.OnCast(RoundBeforeCast);
   rules.Add("overlaps", ResolveOverlaps);
   for (const LogicalType type : {LogicalType::TIME, LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ}) {
     rules.Add(ByRow(kOverlaps, {type, type, type, type}, LogicalType::BOOLEAN, &Overlaps,

@@ -26,7 +26,7 @@ constexpr const char* kFinite = "pg_finite";
 // A bare offset counts westward, as it does after the name UTC.
 std::string ZoneOfText(Row row) {
   const std::string_view name = row.Text(0);
-  const bool is_bare = std::ranges::none_of(name, absl::ascii_isalpha);
+  const bool is_bare = std::ranges::none_of(name, absl::ascii_isalpha) && !name.starts_with('<');
   const std::string_view offset = name.substr(name.find_last_of("+-") + 1);
   if (offset.size() > 2 && std::ranges::all_of(offset, absl::ascii_isdigit) && offset != "0000") {
     throw Error(sqlstate::kInvalidParameter,

@@ -13,8 +13,9 @@ namespace {
 using duckdb::CatalogType;
 
 constexpr const char* kMacros = R"sql(
-CREATE MACRO format_type(type, modifier) AS CASE WHEN modifier = -1 AND varve_format_type(type, -1) = 'character'
-  THEN 'bpchar' ELSE varve_format_type(type, coalesce(modifier, -1)) END;
+CREATE MACRO format_type(type, modifier) AS CASE
+  WHEN modifier = -1 AND rtrim(varve_format_type(type, -1), '[]') = 'character'
+  THEN replace(varve_format_type(type, -1), 'character', 'bpchar') ELSE varve_format_type(type, coalesce(modifier, -1)) END;
 CREATE MACRO pg_get_viewdef(t) AS varve_view_query(t::regclass), (t, pretty) AS varve_view_query(t::regclass);
 CREATE MACRO pg_get_constraintdef(k) AS varve_constraint_text(k), (k, pretty) AS varve_constraint_text(k);
 CREATE MACRO pg_get_indexdef(i) AS varve_index_text(i::regclass, 0), (i, n, pretty) AS varve_index_text(i::regclass, n);
@@ -26,7 +27,7 @@ CREATE MACRO pg_database_size(d) AS (SELECT sum(pg_table_size(oid))::int8 FROM v
 CREATE MACRO pg_size_pretty(n) AS CASE
   WHEN abs(n) < 10 * 2^10 THEN n || ' bytes' WHEN abs(n) < 10 * 2^20 THEN round(n / 2^10)::int8 || ' kB'
   WHEN abs(n) < 10 * 2^30 THEN round(n / 2^20)::int8 || ' MB' WHEN abs(n) < 10 * 2^40 THEN round(n / 2^30)::int8 || ' GB'
-  ELSE round(n / 2^40)::int8 || ' TB' END;
+  WHEN abs(n) < 10 * 2^50 THEN round(n / 2^40)::int8 || ' TB' ELSE round(n / 2^50)::int8 || ' PB' END;
 CREATE MACRO has_table_privilege(t, p) AS varve_table_privilege(current_user, t::regclass, p),
   (u, t, p) AS varve_table_privilege(u::regrole, t::regclass, p);
 CREATE MACRO has_column_privilege(t, c, p) AS varve_column_privilege(current_user, t::regclass, p, c::text),
@@ -44,7 +45,8 @@ CREATE MACRO pg_has_role(r, p) AS varve_has_role(current_user, r),
   (u, r, p) AS varve_has_role(u, r);
 CREATE MACRO pg_type_is_visible(type) AS CASE WHEN format_type(type, NULL) <> '???' THEN true END;
 CREATE MACRO pg_typeof(x) AS lower(typeof(x));
-CREATE MACRO pg_encoding_to_char(code) AS CASE code WHEN 6 THEN 'UTF8' ELSE '' END;
+CREATE MACRO pg_encoding_to_char(code) AS CASE WHEN code = 6 THEN 'UTF8'
+  WHEN code BETWEEN 0 AND 41 THEN error('pg_encoding_to_char knows only UTF8') WHEN code IS NOT NULL THEN '' END;
 CREATE MACRO pg_client_encoding() AS current_setting('client_encoding');
 CREATE MACRO getdatabaseencoding() AS 'UTF8';
 -- Each foreign key comes with a key of the columns that it refers to, if they have one.
@@ -242,7 +244,8 @@ CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspna
   CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
   CASE WHEN typname LIKE 'int_' THEN 0 WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) & 65535 END
     AS numeric_scale,
-  CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
+  CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END::int4
+    AS datetime_precision,
   NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
   NULL::text AS domain_schema, NULL::text AS domain_name, 'varve' AS udt_catalog, 'pg_catalog' AS udt_schema,
   typname AS udt_name, 'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated,

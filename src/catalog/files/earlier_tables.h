@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "catalog/files/object_record.h"
+#include "catalog/names.h"
+
+// A job knows its table by name, and a rebuilt table may have got the old one's rows in any way. So ONLY_NEW loads an
+// object that an earlier table of the name had only if the present one provably lacks its rows.
+namespace varve::catalog {
+
+// The records that tables had when they were dropped or renamed. They stay with the name, also past all retention.
+class EarlierTables {
+ public:
+  // Of the newest records. The last one of a name that is in use does not count here, but against kMostEntries.
+  static constexpr size_t kMostRecords = 10'000;
+  static constexpr size_t kMostSpareEntries = 250'000;
+
+  EarlierTables() = default;
+  EarlierTables(const pb::CheckpointHead& head, const Blobs& blobs);
+  void Save(pb::CheckpointHead& head, BlobNumbers& blobs) const;
+
+  // The newest first.
+  std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name) const;
+  EarlierTables At(Version version) const;
+
+  void Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record);
+  // For a table whose replacement goes on with its record. It takes only what this commit added, since older records
+  // lose their identity in a checkpoint, and all replicas must do the same.
+  void TakeBack(const TableName& name, Version left, const ObjectRecord& record);
+  void Forget(const TableName& name, std::span<const ObjectName> objects, Version version);
+  // Keeps each record whole or not at all. What it shares with `present` takes no room.
+  void Trim(const ObjectRecords& present, const std::function<bool(const NameKey&)>& is_in_use);
+
+ private:
+  struct Earlier {
+    NameKey name;
+    Version left = 0;
+    std::shared_ptr<const ObjectRecord> record;
+  };
+
+  std::vector<Earlier> tables_;  // The oldest first.
+};
+
+// Tells whether a table may have the rows of objects that it has not recorded. `own` must outlive it.
+class Doubts {
+ public:
+  static constexpr std::string_view kRemedy =
+      "COPY just the objects whose rows it has with MARK_LOADED, and the others without ONLY_NEW";
+
+  // `earlier` has the newest first.
+  Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier);
+
+  bool Cover(const ObjectName& object);
+
+ private:
+  const ObjectRecord& own_;
+  std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
+  std::optional<std::vector<ObjectRecord::Entry>> sources_;  // Of all the table's rows.
+  std::map<const ObjectRecord*, bool> repeats_;
+};
+
+}  // namespace varve::catalog

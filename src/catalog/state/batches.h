@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <utility>
+
+#include "catalog/checkpoint.pb.h"
+#include "catalog/containers/packed_queue.h"
+#include "catalog/ids.h"
+
+namespace varve::catalog {
+
+// Outside BEGIN, a driver may send a batch as many transactions, of which a request_id covers the first. Only one try
+// of that batch may commit any of the others, so no repeat doubles them. A try that goes on with another write is not
+// of the same batch, as when a pool gives new writes to both connections.
+class Batches {
+ public:
+  Batches() = default;
+  Batches(const pb::SavedQueue& saved, const Blobs& blobs);
+  void Save(pb::CheckpointHead& head, BlobNumbers& blobs) const;
+
+  // Throws 25P01 if another try has gone on with the write's batch.
+  void Check(const pb::Write& write) const;
+  void Remember(const pb::RequestBatch& batch, Version version);
+  void ForgetThrough(Version version);
+
+ private:
+  PackedQueue<pb::SavedBatch> batches_;
+  absl::btree_map<std::pair<Version, uint64_t>, uint64_t> tries_;  // By the request's version and next write.
+};
+
+}  // namespace varve::catalog

@@ -1,0 +1,53 @@
+#include "catalog/state/protected_names.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+
+namespace varve::catalog {
+namespace {
+
+bool IsProtected(const TableDefinition& table) { return table.options.row_security().is_enabled(); }
+
+bool MayBeView(const TableHistory* object, Version newest) {
+  const auto last = object ? object->At(std::min(newest, object->dropped() - 1)) : nullptr;
+  return !last || last->definition().kind == pb::VIEW;
+}
+
+// Both when it gave the name up and at its last, as far as those versions are kept.
+bool WasProtectedAs(const TableHistory* table, const Tables::Naming& naming, Version newest) {
+  const auto last = table ? table->At(std::min(newest, table->dropped() - 1)) : nullptr;
+  if (!last) return naming.ended_protected;
+  const auto then = table->At(std::min(newest, naming.to - 1));
+  return IsProtected(last->definition()) && (then ? IsProtected(then->definition()) : naming.ended_protected);
+}
+
+}  // namespace
+
+void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newest) {
+  std::set<TableId> opened;
+  for (const TableChange& change : draft.tables) {
+    if (change.opens_rows) opened.insert(change.definition.id);
+  }
+  for (const TableChange& change : draft.tables) {
+    const TableDefinition& table = change.definition;
+    if (change.dropped || change.opens_rows || table.kind != pb::TABLE || IsProtected(table)) continue;
+    if (IsTemporary(table.name.schema) || (change.base && !change.is_renamed)) continue;
+    const std::vector<Tables::Naming> namings = tables.NamingsOf(table.name);
+    if (namings.empty() || (namings.back().to != kNever && !change.is_renamed)) continue;
+    // A view that has stood in for a table leaves the name as protected as it was.
+    const auto naming =
+        std::ranges::find_last_if(namings, [&](const Tables::Naming& one) {
+          return one.ended_protected || one.ended_as_table || !MayBeView(tables.Find(one.table), newest);
+        }).begin();
+    if (naming == namings.end() || naming->table == table.id || opened.contains(naming->table)) continue;
+    if (!WasProtectedAs(tables.Find(naming->table), *naming, newest)) continue;
+    throw Error("55000",
+                "a table without row security would take the place of \"{}\", which has it; nothing was committed. Use "
+                "CREATE OR REPLACE, or ENABLE or DISABLE ROW LEVEL SECURITY on the new table in the same transaction",
+                DisplayName(table.name));
+  }
+}
+
+}  // namespace varve::catalog

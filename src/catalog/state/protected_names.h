@@ -1,0 +1,13 @@
+#pragma once
+
+#include "catalog/state/draft.h"
+#include "catalog/tables/tables.h"
+
+namespace varve::catalog {
+
+// Grants on a schema cover whichever table has a name, so a swap would open all rows to those whom policies bound.
+// Throws 55000 if the draft puts a table without row security in the place of one that has it, unless it says DISABLE
+// for either. A table takes a place if it gets the name in the commit that frees it, or is later renamed to it.
+void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newest);
+
+}  // namespace varve::catalog

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "catalog/derived/derived_files.h"
+#include "net/server.h"
+
+namespace varve::coordinator {
+
+class ClusterView;
+
+// The builds that have failed on this coordinator. Each is tried again ever more seldom. An error may quote a row, so
+// it is kept only in memory, and other coordinators ask for it. Thread-safe.
+class BuildFailures {
+ public:
+  using Job = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
+
+  void Serve(net::Server& server) const;
+
+  // False if the job's last error was the same. `part` served its first source then, or is 0.
+  bool Note(const Job& job, catalog::PartId part, const Error& error);
+  // `is_due` is called without the lock.
+  void KeepOnly(const std::function<bool(const Job&, catalog::PartId part)>& is_due);
+  void Forget(const Job& job);
+  void ForgetSet(catalog::DefinitionId set);
+  // Also forgets the set's other jobs that have failed only once, since their cause has probably passed too.
+  void NoteSuccess(const Job& job);
+  bool IsPaused(const Job& job) const;
+
+  // Of some job of that set. Empty if there is none.
+  std::string ErrorOf(catalog::DefinitionId set) const;
+  // The same on any coordinator. After one has been silent, none is asked for some seconds.
+  std::string AnyErrorOf(catalog::DefinitionId set, ClusterView& cluster) const;
+
+ private:
+  struct Failure {
+    bool is_stale() const;
+
+    std::string message;
+    catalog::PartId part = 0;
+    Duration pause{};
+    Instant next_try;
+  };
+
+  mutable std::atomic<Instant> next_call_;
+  mutable std::mutex mutex_;
+  std::map<Job, Failure> failures_;
+};
+
+}  // namespace varve::coordinator

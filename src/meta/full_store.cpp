@@ -1,0 +1,69 @@
+#include "meta/full_store.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/names.h"
+#include "catalog/state/state.h"
+#include "meta/format.h"
+#include "store/outage.h"
+
+namespace varve::meta {
+namespace {
+
+using catalog::pb::Operation;
+
+bool Frees(const Operation& operation) {
+  const bool removes_files = !operation.rewrite().removed_ids().empty() || !operation.rewrite().removed().empty();
+  return operation.has_drop_table() || operation.has_truncate() || removes_files || operation.set_options().retention();
+}
+
+// A job may repeat such a statement for ever.
+bool IsIdle(const Operation& operation, const catalog::Catalog& catalog) {
+  if (!operation.has_truncate()) return operation.has_rewrite() && !Frees(operation);
+  const catalog::TableHistory* history = catalog.state().tables.Find(operation.table().id());
+  const auto table = history ? history->At(catalog.version()) : nullptr;
+  return table && table->row_count() == 0;
+}
+
+bool GoesOn(const Operation& operation) {
+  // That counts the time until a lost coordinator's temporary tables go.
+  const bool notes_absence = operation.has_set_comment() && operation.table().name().empty() &&
+                             catalog::IsTemporary(operation.table().schema());
+  const bool drops_derived = operation.has_set_derived() && !operation.set_derived().has_definition();
+  const bool is_of_access = operation.has_change_user() || operation.has_change_grant() ||
+                            operation.has_change_role() || operation.has_set_row_security();
+  const bool is_of_warehouse =
+      operation.has_create_warehouse() || operation.has_alter_warehouse() || operation.has_drop_warehouse();
+  // A dropped table must be brought back to get a shorter retention. Its schema may be gone, or its name taken.
+  const bool undoes = operation.clone().undrop() || operation.has_restore() || operation.has_rename() ||
+                      operation.create_table().kind() == catalog::pb::SCHEMA;
+  return Frees(operation) || drops_derived || undoes || notes_absence || is_of_access || is_of_warehouse;
+}
+
+bool DropsDerivedFiles(const catalog::pb::Write& write) {
+  return !write.derived().release().empty() || !write.derived().drop_parts().empty();
+}
+
+}  // namespace
+
+Error StoreIsFull() {
+  return {"53100", "{}; add room, or shorten tables' retention and then drop them", store::kIsFull};
+}
+
+bool MayFreeRoom(const catalog::pb::Write& write) {
+  return std::ranges::any_of(write.operations(), Frees) || DropsDerivedFiles(write);
+}
+
+// Every operation must, since a replacement is a drop too. But those that change nothing may come along.
+bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog) {
+  if (write.operations().empty()) return DropsDerivedFiles(write);
+  auto changes = write.operations() | std::views::filter([&](const Operation& one) { return !IsIdle(one, catalog); });
+  return !changes.empty() && std::ranges::all_of(changes, GoesOn);
+}
+
+bool HasRoomToSpare(store::ObjectStore& store) {
+  return std::ranges::contains(store.List(kReserveKey, "", 1), kReserveKey, &store::ObjectInfo::key);
+}
+
+}  // namespace varve::meta

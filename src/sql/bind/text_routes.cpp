@@ -1,0 +1,167 @@
+#include "sql/bind/text_routes.h"
+
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include "sql/dialect/numbers/place_finder.h"
+#include "sql/dialect/text_lengths.h"
+#include "sql/dialect/typed_text.h"
+
+namespace varve::sql {
+namespace {
+
+using duckdb::BoundAggregateExpression;
+using duckdb::BoundWindowExpression;
+using duckdb::Expression;
+using duckdb::ExpressionClass;
+using duckdb::ExpressionType;
+
+TextRoute RouteOfFunction(std::string_view name) {
+  using enum TextRoute;
+  const auto is = [&](std::initializer_list<std::string_view> names) { return std::ranges::contains(names, name); };
+  if (is({"least", "greatest", "min", "max", "first", "last", "any_value", "mode", "quantile_disc"})) return kChooses;
+  if (is({"list_value", "array_agg"})) return kGathers;
+  if (is({"flatten", "pg_unless_all_null", "array_slice", "list_slice", "list_concat", "array_cat", "list_sort",
+          "array_sort", "list_distinct", "array_distinct"}))
+    return kJoins;
+  if (is({"row", "struct_pack", "list_zip"})) return kMakesRow;
+  if (is({"array_extract", "list_extract", "struct_extract", "struct_extract_at"})) return kTakesPart;
+  if (is({"@>", "<@", "&&", "list_has_all", "list_has_any", "list_position", "array_position", "list_contains",
+          "array_contains"}))
+    return kCompares;
+  if (is({"~~", "!~~", "~~*", "!~~*", "like_escape", "not_like_escape", "ilike_escape", "not_ilike_escape", "prefix",
+          "suffix", "contains", "regexp_matches", "pg_check_regex_text", "strlen"}))
+    return kMatches;
+  if (is({"concat_ws", "pg_format"})) return kFormats;
+  if (is({"concat", "to_json", "pg_to_json"})) return kShows;
+  if (is({"len", "length", "array_length", "pg_dimension", "typeof", dialect::kTypeOfText, "pg_output"}))
+    return kMeasures;
+  return is({"count", "approx_count_distinct", "hash", "list_aggr", "list_aggregate", "map", "arg_min", "arg_max",
+             "min_by", "max_by"})
+             ? kTakesText
+             : kUnlisted;
+}
+
+}  // namespace
+
+Operands EachOf(Expressions& operands) {
+  Operands all;
+  for (ExpressionPtr& operand : operands) all.push_back(&operand);
+  return all;
+}
+
+TextRoute RouteOf(Expression& expression) {
+  if (const std::string_view name = dialect::NameOf(expression); !name.empty()) return RouteOfFunction(name);
+  const ExpressionClass kind = expression.GetExpressionClass();
+  if (kind == ExpressionClass::BOUND_CASE || kind == ExpressionClass::BOUND_WINDOW) return TextRoute::kChooses;
+  if (kind == ExpressionClass::BOUND_COMPARISON || kind == ExpressionClass::BOUND_BETWEEN) return TextRoute::kCompares;
+  switch (expression.GetExpressionType()) {
+    using enum ExpressionType;
+    case OPERATOR_COALESCE:
+      return TextRoute::kChooses;
+    case COMPARE_IN:
+    case COMPARE_NOT_IN:
+      return TextRoute::kCompares;
+    case OPERATOR_IS_NULL:
+    case OPERATOR_IS_NOT_NULL:
+      return TextRoute::kMeasures;
+    case BOUND_UNNEST:
+      return TextRoute::kTakesPart;
+    default:
+      return TextRoute::kUnlisted;
+  }
+}
+
+Operands InputsOf(Expression& expression) {
+  if (auto* aggregate = dynamic_cast<BoundAggregateExpression*>(&expression)) return EachOf(aggregate->children);
+  if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) return EachOf(window->children);
+  Operands all;
+  duckdb::ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& operand) { all.push_back(&operand); });
+  return all;
+}
+
+Operands KeysOf(Expression& expression) {
+  Operands keys;
+  const auto add = [&](duckdb::vector<duckdb::BoundOrderByNode>& orders) {
+    for (duckdb::BoundOrderByNode& order : orders) keys.push_back(&order.expression);
+  };
+  bool is_distinct = false;
+  if (auto* aggregate = dynamic_cast<BoundAggregateExpression*>(&expression)) {
+    is_distinct = aggregate->IsDistinct();
+    if (aggregate->order_bys) add(aggregate->order_bys->orders);
+  } else if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) {
+    is_distinct = window->distinct;
+    keys = EachOf(window->partitions);
+    add(window->orders);
+    add(window->arg_orders);
+  }
+  if (is_distinct || dialect::Calls(expression, {"least", "greatest", "min", "max", "mode", "quantile_disc",
+                                                 "list_sort", "array_sort"})) {
+    keys.append_range(InputsOf(expression));
+  }
+  return keys;
+}
+
+Operands KeysOf(duckdb::LogicalOperator& op) {
+  Operands keys;
+  if (op.type == duckdb::LogicalOperatorType::LOGICAL_DISTINCT ||
+      op.type == duckdb::LogicalOperatorType::LOGICAL_ORDER_BY)
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* key) { keys.push_back(key); });
+  return keys;
+}
+
+Operands ChoicesOf(Expression& value) {
+  if (!dialect::IsText(value.return_type) && !value.return_type.IsNested()) return {};
+  if (RouteOf(value) != TextRoute::kChooses) return {};
+  if (auto* cases = dynamic_cast<duckdb::BoundCaseExpression*>(&value)) {
+    Operands choices{&cases->else_expr};
+    for (duckdb::BoundCaseCheck& check : cases->case_checks) choices.push_back(&check.then_expr);
+    return choices;
+  }
+  Operands choices = InputsOf(value);
+  auto* window = dynamic_cast<BoundWindowExpression*>(&value);
+  if (window || value.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE) choices = {choices.at(0)};
+  if (window && window->default_expr) choices.push_back(&window->default_expr);
+  return choices;
+}
+
+duckdb::BoundComparisonExpression* TestOfNullif(Expression& expression) {
+  auto* cases = dynamic_cast<duckdb::BoundCaseExpression*>(&expression);
+  if (!cases || cases->else_expr->GetAlias() != dialect::kTextOfNullif) return nullptr;
+  return dynamic_cast<duckdb::BoundComparisonExpression*>(cases->case_checks[0].when_expr.get());
+}
+
+bool KeepsDeclaredLength(Expression& expression) {
+  return dialect::NameOf(expression).empty() ||
+         dialect::Calls(expression, {"list_value", "array_slice", embedded::kFitTextFunction});
+}
+
+duckdb::BoundFunctionExpression* AsCall(Expression& expression, std::initializer_list<std::string_view> names) {
+  auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&expression);
+  return call && std::ranges::contains(names, call->function.name) ? call : nullptr;
+}
+
+// Such a cast has the place of its operand.
+const Expression& AsWritten(const Expression& value) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value);
+  return cast != nullptr && cast->GetQueryLocation() == cast->child->GetQueryLocation() ? *cast->child : value;
+}
+
+bool IsLiteral(const Expression& value) {
+  const Expression& written = AsWritten(value);
+  const ExpressionClass kind = written.GetExpressionClass();
+  return (kind == ExpressionClass::BOUND_CONSTANT || kind == ExpressionClass::BOUND_PARAMETER) &&
+         !dynamic_cast<const dialect::TypedText*>(&written);
+}
+
+bool HasNoValue(Expression& expression) {
+  if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&expression)) return HasNoValue(*cast->child);
+  if (auto* fit = AsCall(expression, {embedded::kFitTextFunction})) return HasNoValue(*fit->children[0]);
+  const auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(&expression);
+  if (constant == nullptr) return AsCall(expression, {"error"}) != nullptr;
+  const duckdb::Value& value = constant->value;
+  return value.IsNull() ||
+         (value.type().id() == duckdb::LogicalTypeId::LIST && duckdb::ListValue::GetChildren(value).empty());
+}
+
+}  // namespace varve::sql
