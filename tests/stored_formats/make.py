@@ -47,6 +47,7 @@ def later_kinds_of_change(db, schema):
 
 
 def checkpointed(db):
+    db.execute("SET dialect = duckdb")  # The statements keep the meaning that they had for the first archives.
     for statement in STATEMENTS:
         db.execute(statement)
     later_kinds_of_change(db, "checkpointed")
@@ -59,9 +60,10 @@ def logged(db):
     db.execute("DROP TABLE trial.sales")
 
 
-def save(archive_path, before_checkpoint, after_checkpoint):
+def save(archive_path, before_checkpoint, after_checkpoint, prepare=lambda cluster: None, **options):
     """`before_checkpoint` must make the table `counted`."""
-    with Cluster(workers=1).up() as cluster, cluster.connect() as db:
+    with Cluster(workers=1, **options).up() as cluster, cluster.connect() as db:
+        prepare(cluster)
         before_checkpoint(db)
         bucket = Bucket(cluster, "varve")
 
@@ -75,7 +77,7 @@ def save(archive_path, before_checkpoint, after_checkpoint):
         for node in cluster.nodes("meta"):
             cluster.pause(node.name)
         with tarfile.open(archive_path, "w:xz") as archive:
-            for key in sorted(set(bucket.list("db/")) - {"db/meta/reserve"}):
+            for key in sorted(set(bucket.list("db/")) - set(bucket.list("db/meta/reserve"))):
                 content = bucket.request("GET", key)
                 member = tarfile.TarInfo(key.removeprefix("db/"))
                 member.size = len(content)

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.stored_formats import rebuilt
+from tests.stored_formats import forgotten, rebuilt, unrecorded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
 from tests.support.sessions import commit, rows
@@ -34,6 +34,33 @@ def test_a_large_load_of_the_first_release_is_known_again(cluster, make_cluster)
     db.execute("SET request_id = 'alone'")
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="other content"):
         db.execute(LOAD)
+
+
+def test_only_new_does_not_load_again_what_an_earlier_release_left_unrecorded(cluster, make_cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "unrecorded", FOLDER / "samples" / "unrecorded-6e2826f6.tar.xz")
+    for name, content in (unrecorded.FILES | {"new": "3\n"}).items():
+        Bucket(cluster, "landing").request("PUT", f"feed/{name}.csv", body=content.encode())
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("unrecorded")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    load = "COPY counted FROM 's3://landing/feed/{}.csv' (FORMAT csv, {})".format
+    for name in unrecorded.FILES:
+        with pytest.raises(
+            psycopg.errors.ObjectNotInPrerequisiteState, match=f"{name}.csv has content that an earlier"
+        ):
+            db.execute(load("*", "ONLY_NEW"))
+        db.execute(load(name, "MARK_LOADED"))
+    db.execute(load("*", "ONLY_NEW"))
+    assert rows(db, "counted") == [(1,), (2,), (3,)]
+
+
+def test_the_content_of_an_object_that_an_earlier_release_forgot_may_come_again(cluster, make_cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "forgotten", FOLDER / "samples" / "forgotten-6e2826f6.tar.xz")
+    Bucket(cluster, "landing").request("PUT", "forgotten/second.csv", body=forgotten.CONTENT)
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("forgotten")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    assert db.execute(forgotten.LOAD).rowcount == 1
 
 
 def test_the_second_release_s_requests_never_commit_again(cluster, make_cluster):

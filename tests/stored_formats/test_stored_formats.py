@@ -19,7 +19,7 @@ CLUSTER_OPTIONS = {"workers": 1}
 def test_a_stored_database_opens_whole(cluster, make_cluster, archive):
     bucket = Bucket(cluster, "stored")
     upload(bucket, archive.name, archive)
-    opened = make_cluster(workers=1, take_over=True, **bucket.cluster_options(archive.name))
+    opened = make_cluster(workers=1, take_over=True, old_replicas_stopped=True, **bucket.cluster_options(archive.name))
     with opened.connect() as db:
         assert rows(db, "total") == [(Decimal("1226.75"),)]
         assert rows(db, "(SELECT sum(amount), count(*) FROM sales AT (VERSION => 1))") == [(Decimal("1237.50"), 100)]
@@ -30,6 +30,7 @@ def test_a_stored_database_opens_whole(cluster, make_cluster, archive):
         assert rows(db, "counted") == [(2,)]
         db.execute("UNDROP TABLE trial.sales")
         assert rows(db, "(SELECT count(*) FROM trial.sales)") == [(100,)]
+        db.execute("SET dialect = duckdb")  # The request's, which is part of what a repeat must match.
         assert commit(db, "SET request_id = 'load-2'; INSERT INTO sales VALUES (100, '2026-01-11', 0.5, NULL, [])") == 2
         db.execute("OPTIMIZE sales")
     with opened.connect(user="ada", password="p") as ada:

@@ -1,0 +1,67 @@
+"""The policies that 6e2826f6 stored, as guarded.py saved them, open what they should or nothing."""
+
+import pytest
+
+from tests.conftest import reported
+from tests.integration.access.bound_sessions import outcome
+from tests.stored_formats import guarded
+from tests.stored_formats.archives import FOLDER, upload
+from tests.support.bucket import Bucket
+from tests.support.cluster import Cluster
+
+CLUSTER_OPTIONS = {"workers": 1}
+each_place = pytest.mark.parametrize("place", guarded.PLACES)
+
+
+@pytest.fixture(scope="module")
+def opened(cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "guarded", FOLDER / "samples" / "guarded-6e2826f6.tar.xz")
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("guarded")}
+    with reported(Cluster(workers=1, take_over=True, **options)) as opened:
+        yield opened.up()
+
+
+def as_ann(opened, schema):
+    return opened.connect(user="ann", password="p", options=f"-c search_path={schema} -c timezone=America/Los_Angeles")
+
+
+@each_place
+@pytest.mark.parametrize(
+    ("history", "present", "past"),
+    [
+        ("rebuilt", [10], [10]),
+        ("swapped_at_once", [10], {"checkpointed": "42501", "logged": [10]}),  # No checkpoint has that rename.
+        ("restored", [10], [10]),
+        ("dropped", "42P01", [10]),
+        ("keyword", "42702", "42702"),
+        ("time", [10], [10]),
+        ("regclass", "42P09", "42P09"),
+        ("role", "42501", "42501"),
+    ],
+)
+def test_a_policy_opens_its_rows_or_none(opened, place, history, present, past):
+    with as_ann(opened, f"{place}_{history}") as ann:
+        [first] = outcome(ann, "FROM first")
+        assert outcome(ann, "SELECT amount FROM sales") == present
+        due = past[place] if isinstance(past, dict) else past
+        assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first})") == due
+
+
+@each_place
+def test_another_restore_leaves_a_policy_its_column(opened, place):
+    with as_ann(opened, f"{place}_restored") as ann:
+        opened.sql(f"RESTORE TABLE {place}_restored.sales TO VERSION {outcome(ann, 'FROM first')[0]}")
+        assert outcome(ann, "SELECT amount FROM sales") == [10]
+
+
+def test_a_quoted_time_asks_about_no_rights(opened):
+    with as_ann(opened, "logged_time") as ann:
+        ann.execute("BEGIN; UPDATE sales SET origin = 3")
+        opened.sql("GRANT READ ON counted TO bob")
+        ann.execute("COMMIT")
+
+
+def test_a_password_does_not_undo_an_earlier_nologin(opened):
+    opened.sql("ALTER USER bob PASSWORD 'p'")
+    assert opened.sql("SELECT rolcanlogin FROM pg_roles WHERE rolname = 'bob'") == [(False,)]
