@@ -298,9 +298,11 @@ class Checker:
         shuffles = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("shuffles", [])}
         counts["queries with a shuffle"] = len(shuffles)
         counts["queries that made shuffled rows again"] = sum(redone > 0 for _, redone in shuffles)
-        served = dict(row for entry in history.entries["rescheduling"] for row in entry.get("served", [])).values()
+        served = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("served", [])}
         for what, names in SERVED_BY.items():
-            counts[f"queries that {what}"] = sum(bool(re.fullmatch(names, name)) for name in served)
+            starts = {query: start for query, name, start in served if re.fullmatch(names, name)}.values()
+            calms = history.entries["calm"]  # What is read while the faults rest does not count.
+            counts[f"queries that {what}"] = sum(all(not c["start"] <= at <= c["end"] for c in calms) for at in starts)
         savings = dict(row for entry in history.entries["rescheduling"] for row in entry.get("savings", [])).values()
         counts.update(f"queries with a {saving}" for names in savings for saving in names.split(", "))
         counts["reads of masked files"] = sum(read.get("masked", False) for read in history.entries["read"])
@@ -317,6 +319,10 @@ class Checker:
         counts["versions whose writer never learned of them"] = untold
         counts["repairs whose writer never learned of them"] = len(history.unclaimed_repairs)
         counts.update(f"fault: {fault['name']}" for fault in history.entries["fault"])
+        # Only the layout may be built while the faults rest. Reads of derived files were left out above.
+        kept = {*MINIMUMS_OF_CHOICES, *(f"queries that {what}" for what in SERVED_BY)}
+        for calm in history.entries["calm"]:
+            counts.subtract({kind: count for kind, count in calm["counts"].items() if kind not in kept})
         return counts
 
 

@@ -11,7 +11,7 @@ import psutil
 from tests.faults.feeders import lake_of
 from tests.faults.power import PoweredDisk
 from tests.support import minio
-from tests.support.cluster import has_ended, to_flags, wait_until
+from tests.support.cluster import find_hidden_bugs, has_ended, to_flags, wait_until
 
 METAS = ("meta-0", "meta-1", "meta-2")
 COORDINATORS = ("coordinator-0", "coordinator-1")
@@ -131,14 +131,14 @@ class Deployment:
             self.kill_worker(pid)
 
     def close(self):
-        """Gives the crashes. Workers' logs are copied, since their disks may end with the run."""
+        """Gives crashes and unexpected fallbacks. Workers' logs are copied, since their disks may end with the run."""
         for name in reversed(NODES):
             self.kill_host(name)
         for name in SUPERVISORS:
             self._crashes += crashed_workers(self.log(name).read_text(), self._killed_workers)
             for log in self.disk(name).glob("*/*.log"):
                 self.log(f"{name}.{log.parent.name}.{log.stem}").write_bytes(log.read_bytes())
-        return self._crashes
+        return self._crashes + find_hidden_bugs(self.folder)
 
 
 def crashed_workers(supervisor_log, killed):

@@ -182,7 +182,7 @@ class Readers:
                 "WHERE state = 'finished' AND shuffled_bytes > 0 AND started_at > now() - INTERVAL 10 SECOND"
             )
             entry["served"] = client.execute(
-                "SELECT query_id::VARCHAR, split_part(served_by, ':', 1) FROM sys.queries "
+                "SELECT query_id::VARCHAR, split_part(served_by, ':', 1), epoch(started_at) FROM sys.queries "
                 "WHERE state = 'finished' AND served_by <> '' AND started_at > now() - INTERVAL 10 SECOND"
             )
             entry["savings"] = client.execute(

@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from tests.faults import sanitizers
-from tests.faults.checker import Checker
+from tests.faults.checker import MINIMUMS_OF_CHOICES, Checker
 from tests.faults.deployment import COORDINATORS, NODES, STORE, Deployment
 from tests.faults.faults import CLOCK_JUMP_S, FAULTS, save_disks
 from tests.faults.history import STALL, STALL_S
@@ -29,6 +29,7 @@ MIXES = {"harmless": [True], "disruptive": [False], "all": [True, False]}
 SHORT_S, LONG_S, LONG_SHARE = (0.3, 2), 6.5, 0.2
 GAP_S = (0.5, 2)
 OVERTIME_S = 240
+LONGEST_CALMS_S = 900  # In all.
 
 
 class Run:
@@ -39,6 +40,7 @@ class Run:
         self._record, self._fault_record = options.dir / "record.jsonl", options.dir / "faults.jsonl"
         self._recorder = Recorder(self._fault_record)
         self._record.touch()
+        self._calm_s = 0
         os.environ.update(sanitizers.environment(options.dir))
         machines = namespaces.IsolatedHosts(NODES) if options.isolated else namespaces.LoopbackHosts(NODES)
         self._cluster = Deployment(
@@ -100,9 +102,25 @@ class Run:
         for count, fault in enumerate(itertools.chain.from_iterable(rounds), 1):
             self._inject(fault)
             time.sleep(self._random.uniform(*GAP_S))
-            overtime = now() - began - options.seconds
+            overtime = now() - began - options.seconds - self._calm_s
             if count >= len(chosen) and overtime > 0 and (overtime > OVERTIME_S or not self._check().shortfalls()):
                 return
+            if options.calm_for_choices and count % len(chosen) == 0:
+                self._rest_until_choices_are_built()
+
+    def _rest_until_choices_are_built(self):
+        """A sort or build that a fault ends starts again. If it takes longer than any gap, it needs a calm."""
+        start, checker = now(), self._check()
+        before = checker.counts
+        if not checker.shortfalls().keys() & MINIMUMS_OF_CHOICES.keys():
+            return
+        # One more read of each shows that it is there now. It may have been spoilt since an earlier one.
+        wanted = {kind: checker.counts[kind] + kind.startswith("queries") or 1 for kind in MINIMUMS_OF_CHOICES}
+        while self._calm_s + now() - start < LONGEST_CALMS_S and any(checker.counts[k] < n for k, n in wanted.items()):
+            time.sleep(2)
+            checker = self._check()
+        self._recorder.add({"kind": "calm", "start": start, "end": now(), "counts": checker.counts - before})
+        self._calm_s += now() - start
 
     def _draw_seconds(self):
         if self._random.random() >= LONG_SHARE:
@@ -136,6 +154,11 @@ def main():
     parser.add_argument("--only", nargs="+", choices=[fault.name for fault in FAULTS], metavar="FAULT")
     parser.add_argument("--clients", type=int, default=2, help="of each of the 15 busy kinds")
     parser.add_argument("--chosen", action="store_true", help="also a large table, whose layout Varve chooses")
+    parser.add_argument(
+        "--calm-for-choices",
+        action="store_true",
+        help="for a slowed program: after each round, faults rest until that layout is built",
+    )
     parser.add_argument("--longest-fault", type=float, default=8, help="seconds")
     parser.add_argument("--minio", action="store_true", help="MinIO in place of the stand-in store")
     parser.add_argument("--power-loss", action="store_true", help="the store's disk loses power too; needs root")

@@ -6,6 +6,7 @@ are filtered here, by who made the accesses.
 """
 
 import re
+import subprocess
 
 RULE = "==================\n"
 REPORT_LENGTH = 8_000
@@ -32,6 +33,11 @@ def environment(folder):
     log = f"log_path={folder / 'sanitizer'}"
     address = f"{log} exitcode=66 detect_container_overflow=0 detect_leaks=0"
     return {"ASAN_OPTIONS": address, "TSAN_OPTIONS": f"{log} exitcode=0"}
+
+
+def checks_threads(binary):
+    """Whether the program was built with ThreadSanitizer, under which a sort takes twenty times the CPU."""
+    return "libtsan" in subprocess.check_output(["ldd", binary], text=True)
 
 
 def is_duckdbs(place):

@@ -8,12 +8,19 @@ import warnings
 import pytest
 
 from tests.faults.history import STALL
+from tests.faults.sanitizers import checks_threads
+from tests.support.cluster import default_binary
 from tools.namespaces import why_no_isolation
+
+CHOSEN = ("disruptive", 3, ["--chosen"])
+if checks_threads(default_binary()):
+    # There the table's sort takes longer than the time between two faults that end it.
+    CHOSEN = pytest.param("disruptive", 3, ["--chosen", "--calm-for-choices"], marks=pytest.mark.timeout(1500))
 
 
 @pytest.mark.parametrize(
     ("mix", "seed", "more"),
-    [("harmless", 1, []), ("disruptive", 2, []), ("disruptive", 3, ["--chosen"])],
+    [("harmless", 1, []), ("disruptive", 2, []), CHOSEN],
     ids=["harmless-1", "disruptive-2", "chosen-3"],
 )
 def test_the_promises_hold_through_faults(tmp_path, mix, seed, more):

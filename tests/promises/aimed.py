@@ -50,6 +50,8 @@ from tests.support.sessions import committed_version, version
 FILE_ROWS, LEDGER_ROWS, FIRST_JOB = 4, 1000, 10**6
 # Scans use the coordinator that is never killed, so nothing excuses their failure.
 SPARED, STRUCK = 0, (1, 2)
+NEEDED_OF_CLIENTS = ("scan ok", "text ok", "try ok", "try 22023", "kill coordinator")
+OVERTIME_S = 100
 PATHS = """SELECT count(*) FILTER (files_total >= {files} AND files_reissued > 0) AS "scans with reissued files",
     count(*) FILTER (units_redone > 0) AS "shuffles with redone work",
     count(*) FILTER (state = 'finished' AND served_by = 'by_item') AS "reads of a sorted copy",
@@ -280,6 +282,10 @@ class Run:
             tasks = [pool.submit(repeat, number, *client) for number, client in enumerate(clients)]
             try:
                 time.sleep(seconds)
+                # A busy machine gets less done, so clients and faults go on until each path was met.
+                deadline = time.time() + OVERTIME_S
+                while time.time() < deadline and lacking(Checker([*self.recorder.events, self.ending()])):
+                    time.sleep(1)
             finally:
                 self.recorder.stopping.set()
             for task in tasks:
@@ -290,13 +296,24 @@ class Run:
         self.ask_in_both_dialects(Random(0))
         self.read_slices(Random(0))
         self.feed(Random(0), SPARED)
+        self.recorder.add(**self.ending())
+
+    def ending(self):
         named = self.cluster.sql("SELECT DISTINCT request_id::int, version FROM sys.history WHERE request_id <> ''")
         end = {"commits": [row for row in named if row[0] >= FIRST_JOB], "wide": self.files * FILE_ROWS}
         end |= {"erasures": [row for row in named if row[0] < FIRST_JOB], "ledger": LEDGER_ROWS}
         with self.cluster.connect(SPARED, row_factory=psycopg.rows.dict_row) as db:
             paths = db.execute(PATHS.format(files=self.files)).fetchone()
         paths["wide merges"] = metrics(self.cluster.node(f"coordinator-{SPARED}")).get("varve_wide_merges_total", 0)
-        self.recorder.add(kind="end", paths=paths | {"masks": len(self.masks)}, **end)
+        return {"kind": "end", "paths": paths | {"masks": len(self.masks)}, **end}
+
+
+def lacking(checker):
+    coverage = checker.coverage()
+    lacks = [path for path in (*NEEDED, *NEEDED_OF_CLIENTS) if not coverage.get(path)]
+    return lacks + ["a fault of a worker"] * all(
+        not fault["node"].startswith("worker") for fault in checker.of["fault"]
+    )
 
 
 @contextlib.contextmanager
@@ -321,7 +338,7 @@ def main():
         run.finish()
     checker = Checker(run.recorder.events)
     breaches = list(checker.breaches())
-    breaches += [("too little happened", path) for path in NEEDED if not checker.coverage()[path]]
+    breaches += [("too little happened", path) for path in lacking(checker)]
     print(checker.coverage(), *breaches[:10], f"Breaches: {len(breaches)}", sep="\n")
     if not breaches:
         shutil.rmtree(folder)

@@ -18,19 +18,26 @@ def varve(hosts, command, flags):
     return subprocess.run(words, env=os.environ | hosts.store_keys, capture_output=True, text=True, check=False)
 
 
+def take_backup(hosts, recorder, name):
+    event = {"kind": "backup", "to": f"{FOLDER}/{name}", "sent": time.time()}
+    done = varve(hosts, "backup", hosts.cluster_flags() | {"to": event["to"]})
+    event |= {"error": done.stderr[-300:]} if done.returncode else {"saved": int(done.stdout.split()[-1])}
+    recorder.add(**event, status=done.returncode, received=time.time())
+    return event
+
+
 def take_backups(hosts, recorder):
     event = {}
     for number in itertools.count():
         if recorder.stopping.wait(2 if "error" in event else PAUSE_S):
             return
-        event = {"kind": "backup", "to": f"{FOLDER}/{number}", "sent": time.time()}
-        done = varve(hosts, "backup", hosts.cluster_flags() | {"to": event["to"]})
-        event |= {"error": done.stderr[-300:]} if done.returncode else {"saved": int(done.stdout.split()[-1])}
-        recorder.add(**event, received=time.time())
+        event = take_backup(hosts, recorder, number)
 
 
 def read_last_backup(hosts, user):
-    *_, backup = (event for event in user.recorder.events if event["kind"] == "backup" and "error" not in event)
+    """Faults may have ended every backup so far. Each of those failures is judged by itself."""
+    whole = [event for event in user.recorder.events if event["kind"] == "backup" and "error" not in event]
+    backup = whole[-1] if whole else take_backup(hosts, user.recorder, "last")
     hosts.kill_all()
     hosts.store = f"s3://{BUCKET}/restored"
     hosts.start(NAMES[0])

@@ -7,7 +7,9 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
+from tests.promises import crowd
 from tests.promises.clients import UNDER_FAULTS, UNKNOWN, is_final
+from tests.promises.excuses import Excuses
 from tests.promises.queries import columns_read
 from tests.promises.replay import UNKNOWN_NAME, Replay, brief
 from tests.promises.writes import may_conflict
@@ -16,7 +18,6 @@ RETENTION_S = 4
 GC_INTERVAL_S = 1
 EXPIRY_SLACK_S = 5
 CLOCK_ERROR_S = 0.5
-RECOVERY_S = 15
 STALL_S = 3
 LONGEST_S = 150
 SESSION_S = 30  # From the last write of a temporary table until it is dropped, with slack.
@@ -54,6 +55,8 @@ class Checker:
         self.attempts = defaultdict(list)
         for event in self.of["write"]:
             self.attempts[event["write"]].append(event)
+        firsts = (attempts[0] for attempts in self.attempts.values())
+        self.excuses = Excuses(self.disruptions, [e for e in firsts if "error" not in e and sum(e["counts"]) > 0])
         self.commits = {}  # From a version to the first attempt of its write.
 
     def breaches(self, processes=1):
@@ -90,9 +93,6 @@ class Checker:
         answers = sorted(event["received"] for event in self.answered)
         gaps = itertools.pairwise([-math.inf, *answers, math.inf])
         return any(end - start > STALL_S and start < fault["end"] and fault["start"] < end for start, end in gaps)
-
-    def met_fault(self, start, end):
-        return any(fault["start"] <= end and start <= fault["end"] + RECOVERY_S for fault in self.disruptions)
 
     def writes(self):
         """Gives each write its version, by its request_id or else by its count of rows."""
@@ -183,7 +183,7 @@ class Checker:
             elif "error" not in event and event["kind"] == "read":
                 latest = -first_seen.below(1 - replaced)
                 late = event["sent"] > latest + RETENTION_S + 2 * GC_INTERVAL_S + EXPIRY_SLACK_S
-                if late and not self.met_fault(latest, event["sent"]):
+                if late and not self.excuses.near(latest, event["sent"]):
                     yield "expiry", f"replaced by {replaced} before {latest}: {brief(event)}"
 
     def had_rival(self, write):
@@ -200,6 +200,8 @@ class Checker:
                 return event.get("as_of")
             case "XX001":
                 return event.get("has_damaged_mask")
+            case code if code in crowd.REFUSALS:
+                return event.get("settings", {}).get("warehouse") == crowd.WAREHOUSE
             case "22023":
                 return self.is_future(event, -CLOCK_ERROR_S)
         return event["kind"] == "read" and event["error"] in UNKNOWN_NAME
@@ -210,10 +212,9 @@ class Checker:
                 yield "bounded time", brief(event)
             if "error" not in event or self.is_by_the_manual(event):
                 continue
-            was_closed = event["error"] in ("lost", "57P03")  # Perhaps while it was idle.
             if event["error"] not in UNDER_FAULTS:
                 yield "stated errors", brief(event)
-            elif not self.met_fault(event["idle_since" if was_closed else "sent"], event["received"]):
+            elif not self.excuses.cover(event):
                 yield "available", brief(event)
 
     def end(self):
@@ -228,8 +229,11 @@ class Checker:
         spoilt = [event["spoilt"] for event in self.of["damage"] if "spoilt" in event]
         for event in self.of["backup"]:
             if "error" in event:
-                is_excused = self.met_fault(event["sent"], event["received"]) and "damaged" not in event["error"]
-                if not (is_excused or any(key in event["error"] for key in spoilt)):
+                faults = self.excuses.near(event["sent"], event["received"])
+                is_excused = any("coordinator" not in f["name"] for f in faults) and "damaged" not in event["error"]
+                if event["status"] < 0:
+                    yield "no crash", brief(event)
+                elif not (is_excused or any(key in event["error"] for key in spoilt)):
                     yield "available", brief(event)
             elif event["saved"] < self.newest_seen.below(event["sent"]):
                 yield "backups", f"it lacks an acknowledged write: {brief(event)}"
@@ -238,6 +242,6 @@ class Checker:
                 yield "collection", brief(event)
             for table in event["temporary"]:
                 written = max(self.committed_at[row[0]] for row in self.history if row[1] == table)
-                grace = ORPHANS_LAST_S * self.met_fault(written, written + SESSION_S)
+                grace = ORPHANS_LAST_S * bool(self.excuses.near(written, written + SESSION_S))
                 if event["received"] > written + SESSION_S + grace:
                     yield "temporary tables end", f"{table}, last written at {written}: {brief(event)}"

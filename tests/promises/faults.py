@@ -34,13 +34,13 @@ class Faults:
         self.old_disks = hosts.folder / "old-disks"
         self.of_caches = Random(str(random.getstate()))  # Leaves a seed its other faults.
 
-    def run(self, seconds, roles):
+    def run(self, seconds, roles, lengths):
         self.copy_disks()  # On a busy machine this takes as long as a short run.
         draw, end = self.random, time.time() + seconds
         chosen = [(action, role) for role in roles for action in ACTIONS[role]]
         if not self.hosts.is_isolated:
             chosen = [(action, role) for action, role in chosen if not action.startswith(("split", *CUTS))]
-        lengths = [length for length in LENGTHS_S if length < seconds / 6]
+        lengths = lengths or [length for length in LENGTHS_S if length < seconds / 6]
         while chosen:
             for action, role in draw.sample(chosen, len(chosen)):
                 time.sleep(draw.uniform(0.1, 0.5) * lengths[-1] ** 0.7)

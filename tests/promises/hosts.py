@@ -11,6 +11,7 @@ import psutil
 import psycopg
 
 from tests.promises.checker import GC_INTERVAL_S, RETENTION_S
+from tests.promises.excuses import LEASE_S
 from tests.promises.model import BULK_FOLDER
 from tools.local_cluster import default_binary, has_ended, to_flags, wait_until
 from tools.namespaces import IsolatedHosts, LoopbackHosts
@@ -24,7 +25,7 @@ FLAGS = {
         "initial_workers": 4,
         "retention": f"{RETENTION_S}s",
         "gc_interval": f"{GC_INTERVAL_S}s",
-        "lease_timeout": "5s",
+        "lease_timeout": f"{LEASE_S}s",
     },
     "coordinator": {"coordinator_memory": "1GB", "copy_from": BULK_FOLDER, "copy_to": BULK_FOLDER},
     "host": {"worker_slots": 3, "worker_threads": 2, "worker_memory": "800MB", "cache_size": "250MB"},

@@ -22,8 +22,9 @@ DASHBOARDS = (
     *("one_brand", "one_segment", "weights", "one_weight", "catalogue", "viewed", "reach"),
 )
 SUMMARISED = ("visits", "assortment", "receipt", "materialized")
-ANALYSES = tuple(shape for shape in QUERIES if shape not in (*DASHBOARDS, *SUMMARISED, "archived", "masked"))
-LASTING = tuple(shape for shape in QUERIES if shape not in ("bonuses", "bonus_brands", "cloned", "masked"))
+AIMED = ("masked", "unsold")  # Each has a client of its own.
+ANALYSES = tuple(shape for shape in QUERIES if shape not in (*DASHBOARDS, *SUMMARISED, "archived", *AIMED))
+LASTING = tuple(shape for shape in QUERIES if shape not in ("bonuses", "bonus_brands", "cloned", *AIMED))
 BULK = "regexp_matches(sql, '^(COPY|INSERT INTO) archive') AND worker_us > 0"
 PATHS = {
     "reused files": "files_reused > 0",
@@ -50,11 +51,12 @@ LAYOUTS = {
 # A run without one of these has shown too little.
 NEEDED = (*LAYOUTS, *SAVINGS, "sorted copies", "summaries", "distinct counts", "look-ups", "materialized views")
 NEEDED += ("tenants' derived files", "spoilt notes", "damaged masks", "Iceberg loads on workers")
+# A client's place decides its seed, so new ones go last.
 JOBS = (
     *("dashboard", "brand_manager", "slider", "analyst", "analyst", "auditor", "transaction", "cursor_reader"),
     *("writer", "writer", "loader", "merchant", "steward", "cloner", "archivist", "tinkerer"),
-    *("scripter", "warden", "resizer", "waker", "historian", "wall_display", "wall_display"),
-    *("clerk", "corrector", "officer"),
+    *("scripter", "warden", "resizer", "historian", "wall_display", "wall_display", "waker"),
+    *("clerk", "corrector", "officer", "reconciler"),
 )
 
 
@@ -182,7 +184,7 @@ class User(Client):
 
     def auditor(self):
         self.read(
-            self.draw_query([shape for shape in QUERIES if shape not in (*SUMMARISED, "masked")]), **self.draw_past()
+            self.draw_query([shape for shape in QUERIES if shape not in (*SUMMARISED, *AIMED)]), **self.draw_past()
         )
 
     def guest(self):
@@ -222,6 +224,14 @@ class User(Client):
         ]
         if self.rest(1):
             self.write(draw.choice(steps))
+
+    def reconciler(self):
+        """Subqueries where they have hidden bugs: in a MERGE's condition, and over a summarised and corrected table."""
+        draw = self.random
+        self.write(["reconcile", draw.randrange(CHANGING), 300, draw.randrange(220)])
+        for _ in range(3):
+            self.read(self.draw_query(["unsold"]))
+            self.rest(0.7)
 
     def transaction(self):
         """Reads for longer than the retention."""

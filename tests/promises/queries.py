@@ -384,3 +384,11 @@ def receipt(s, t, k):
 def materialized(s, t, k):
     day, _, ids = grouped(s.day, s.id * 2)
     return zip(day, ids, strict=True)
+
+
+@query(
+    "SELECT store FROM shops d WHERE NOT EXISTS"
+    f" (SELECT FROM lines s WHERE s.store = d.store AND {DAYS} AND s.store > {{k}}) ORDER BY 1"
+)
+def unsold(s, t, k):
+    return [(store,) for store in np.setdiff1d(t["shops"].store, s.store[s.store > k])]

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from random import Random
 from xml.etree import ElementTree
 
+from tests.promises import crowd
 from tests.promises.backups import read_last_backup, take_backups
 from tests.promises.checker import STALL_S
 from tests.promises.clients import Recorder, plain_rows
@@ -90,8 +91,10 @@ def drive(cluster, recorder, options, inject_faults):
         return User(cluster.dsns, recorder, Random(f"{options.seed} {number}"), rows=options.rows, **login)
 
     password = secrets.token_hex(16)
-    threads = len([*JOBS, *GUESTS, *TENANTS, *SPOILERS, watch_for_stalls])
+    threads = len([*JOBS, *GUESTS, *TENANTS, *SPOILERS, watch_for_stalls, crowd.overload])
     with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(threads) as pool:
+        if options.overload:
+            first.run(f"CREATE WAREHOUSE {crowd.WAREHOUSE} SIZE = 1")
         first.set_up(password, options.plain)
         users = [(new_user(number), job) for number, job in enumerate(JOBS)]
         users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
@@ -99,6 +102,8 @@ def drive(cluster, recorder, options, inject_faults):
         tasks = [pool.submit(repeat, user, job, options.think) for user, job in users]
         tasks.append(pool.submit(watch_for_stalls, recorder))
         tasks += [pool.submit(spoil, cluster, new_user(name)) for name, spoil in SPOILERS.items()]
+        if options.overload:
+            tasks.append(pool.submit(crowd.overload, new_user))
         print("The clients have started", flush=True)
         try:
             inject_faults()
@@ -125,7 +130,7 @@ def record_here(path, options, is_isolated):
             if options.backups:
                 backups.append(pool.submit(take_backups, hosts, recorder))
             try:
-                Faults(hosts, recorder, Random(options.seed)).run(options.seconds, options.roles)
+                Faults(hosts, recorder, Random(options.seed)).run(options.seconds, options.roles, options.lengths)
             except BaseException:
                 hosts.kill_all()  # Or clients would wait for a paused node for ever.
                 raise

@@ -100,6 +100,16 @@ def read_again(events, shape, *steps, write=-1):
     return events[-1]
 
 
+def read_behind_the_known(events):
+    """Gives a read the version just before the newest that a client had been told. Any later one would be allowed."""
+    read = last_read(events, "count")
+    read.pop("snapshot", None)  # A transaction's later reads may be behind.
+    began = read.get("begun") or read["sent"]
+    told = [event["version"] for event in of(events, "read") + of(events, "write") if event["received"] < began]
+    read["version"] = max(told) - 1
+    return read
+
+
 @plant("exact")
 def sum_off_by_one(events):
     last_read(events, "reach")["rows"][0][0] += 1
@@ -199,8 +209,7 @@ def past_that_is_closed_to_an_older_grant(events):
 
 @plant("monotonic")
 def temporary_table_read_at_an_older_version(events):
-    read = last_read(events, "count")
-    read.update(private=[["replace_stores", 100, 2, "TEMP"]], version=read["version"] - 3)
+    read_behind_the_known(events)["private"] = [["replace_stores", 100, 2, "TEMP"]]
 
 
 @plant("history")
@@ -210,7 +219,7 @@ def time_that_steps_back(events):
 
 @plant("monotonic")
 def read_of_an_older_version(events):
-    last_read(events, "count")["version"] -= 3
+    read_behind_the_known(events)
 
 
 @plant("one snapshot")
@@ -301,6 +310,46 @@ def failure_beside_a_stall_that_stopped_no_client(events):
     read["error"] = "57P03"
 
 
+def fail_beside(events, error, role, seconds, of_other=False):
+    """Makes a read fail just as a fault of that length ends. Gives the fault."""
+    without_faults(events)
+    read = last_read(events, "count")
+    node = f"{role}-{read['coordinator'] ^ of_other}"
+    span = {"start": read["received"] - seconds, "end": read["received"]}
+    events.append({"kind": "fault", "name": f"pause {role}", "node": node, "harmless": False, **span})
+    read["error"] = error
+    return events[-1]
+
+
+@plant("available")
+def failure_on_the_coordinator_that_was_not_struck(events):
+    fail_beside(events, "lost", "coordinator", 7, of_other=True)
+
+
+@plant("available")
+def pin_lost_to_a_short_pause(events):
+    fail_beside(events, "58P01", "coordinator", 1.5)
+
+
+@plant("available")
+def pin_lost_to_the_stores_outage(events):
+    fail_beside(events, "58P01", "store", 12)
+
+
+@plant("available")
+def failure_after_the_coordinator_has_committed_again(events):
+    fault = fail_beside(events, "57P01", "coordinator", 30)
+    (read,) = (event for event in events if "error" in event)
+    fault.update(start=read["sent"] - 10, end=read["sent"] - 3)
+    commit = {"write": -1, "request_id": "planted", "counts": [1], "coordinator": read["coordinator"]}
+    events.append(of(events, "write")[-1] | commit | {"sent": read["sent"] - 2, "received": read["sent"] - 1})
+
+
+@plant("available")
+def pin_lost_after_a_restart(events):
+    fail_beside(events, "58P01", "coordinator", 7)["name"] = "empty coordinator"
+
+
 def conflict(events, steps, rival):
     """Adds a transaction that gets 40001, while a commit with the step `rival` is made."""
     without_faults(events)
@@ -368,4 +417,10 @@ def test_planting_breaks_nothing_by_itself(few_events):
 
 def test_a_transaction_may_conflict_with_a_change_of_the_rows_that_it_read(few_events):
     conflict(spoilt := copy.deepcopy(few_events), [["close_stores", 0, 5]] * 2, ["open_stores", 0, 5, 3])
+    assert "available" not in dict(Checker(spoilt).breaches())
+
+
+@pytest.mark.parametrize(("error", "seconds"), [("lost", 0.3), ("58P01", 7)])
+def test_a_coordinators_own_fault_explains_its_errors(few_events, error, seconds):
+    fail_beside(spoilt := copy.deepcopy(few_events), error, "coordinator", seconds)
     assert "available" not in dict(Checker(spoilt).breaches())

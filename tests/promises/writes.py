@@ -134,6 +134,17 @@ def merge(*rows):
 
 
 @write
+def reconcile(first, count, store):
+    """The subquery is constant, so that the write reads one table. Rows that it leaves unmatched must stay."""
+    sql = (
+        f"MERGE INTO sales s USING range({first}, {first + count}) n(id) ON s.id = n.id"
+        f" AND s.id BETWEEN {first} AND {first + count} AND s.store IN (SELECT i FROM range({store}) r(i))"
+        " WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN DO NOTHING"
+    )
+    return sql, deleting("sales", lambda s: between(s.id, first, first + count - 1) & (s.store < store))
+
+
+@write
 def open_stores(first, count, regions):
     """Keys that exist already make the join's key no longer unique."""
     i = np.arange(first, first + count)

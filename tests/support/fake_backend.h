@@ -131,11 +131,11 @@ class FakeBackend : public pgwire::Backend {
       }
       wrote_ |= std::holds_alternative<sql::Truncate>(body) || std::holds_alternative<sql::CopyIn>(body);
       conflict_ |= text.contains("conflict");
-      if (last) Sync();
+      if (last) Sync({});
       return {.tag = "DONE"};
     }
 
-    void Sync() override {
+    void Sync(std::string* /*unsent_tag*/) override {
       if (status_ != Status::kIdle) return;
       const bool wrote = wrote_;
       const bool conflict = conflict_;

@@ -8,7 +8,7 @@ import subprocess
 
 import psycopg
 
-from tests.support.cluster import default_binary, to_flags, wait_until
+from tests.support.cluster import default_binary, find_hidden_bugs, to_flags, wait_until
 
 # Set by a test that repeats another in a network namespace of its own, off loopback.
 PRIVATE_NETWORK = os.environ.get("VARVE_TEST_NETWORK")
@@ -109,3 +109,4 @@ class Hosts:
         for name in [name for name in self.processes if name.startswith("host")]:
             self.stop(name)
         self.kill(*self.processes)
+        assert not find_hidden_bugs(self.folder)

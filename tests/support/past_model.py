@@ -25,10 +25,18 @@ class State:
     columns: dict  # By name.
     rows: tuple  # Each by Column.
     lineup: object  # Changes with a RESTORE from another table.
+    origins: dict  # By Column: what it has in common with the columns that it continues.
 
     @property
     def path(self):
         return f"{self.schema}.{self.name}"
+
+    def origin(self, name):
+        return self.origins[self.columns[name]]
+
+    def continued_in(self, columns):
+        """The origins of another table's columns, which take those of their namesakes here."""
+        return {column: self.origin(name) if name in self.columns else object() for name, column in columns.items()}
 
     def values(self, names):
         return Counter(tuple(row[self.columns[name]] for name in names) for row in self.rows)
@@ -107,12 +115,14 @@ class History:
     def change(self, table, **changes):
         table.states[self.version] = replace(table.state, **changes)
 
-    def make(self, schema, name, columns, rows):
-        table = Table({self.version: State(schema, name, columns, rows, object())})
+    def make(self, schema, name, columns, rows, origins=None):
+        origins = origins or {column: object() for column in columns.values()}
+        table = Table({self.version: State(schema, name, columns, rows, object(), origins)})
         for other in self.tables:
             other.name_reused |= other.dropped != NEVER and other.state.path == table.state.path
         if old := self.find(table.state.path, self.version):
             old.dropped, old.heir = self.version, table
+            self.change(table, origins=old.state.continued_in(columns))
             table.grants = {key: grant for key, grant in old.grants.items() if key[1] is None}
         self.tables.append(table)
         return table
@@ -142,7 +152,7 @@ class History:
         if not gone or self.find(path, self.version):
             return None
         old = max(gone, key=lambda table: table.dropped)
-        table = self.make(schema, name, old.state.columns, old.state.rows)
+        table = self.make(schema, name, old.state.columns, old.state.rows, old.state.origins)
         table.grants = {key: grant for key, grant in old.last.grants.items() if grant[1] < old.dropped}
         old.heir, old.undropped = table, True
         return f"UNDROP TABLE {path}"
@@ -164,7 +174,9 @@ class History:
         lineup = state.lineup if source is table else object()
         if lineup is not table.state.lineup:
             table.grants = {key: grant for key, grant in table.grants.items() if key[1] is None}
-        self.change(table, columns=state.columns, rows=state.rows, lineup=lineup)
+        shared = set(map(state.origin, state.columns)) & set(map(table.state.origin, table.state.columns))
+        origins = state.origins if source is table or shared else table.state.continued_in(state.columns)
+        self.change(table, columns=state.columns, rows=state.rows, lineup=lineup, origins=origins)
         return f"RESTORE TABLE {table.state.path} TO VERSION {version}"
 
     def unused_name(self, table):
@@ -175,7 +187,8 @@ class History:
             return None
         column = Column(self.mark())
         rows = tuple(row | {column: column.default} for row in table.state.rows)
-        self.change(table, columns=table.state.columns | {name: column}, rows=rows)
+        origins = table.state.origins | {column: object()}
+        self.change(table, columns=table.state.columns | {name: column}, rows=rows, origins=origins)
         return f"ALTER TABLE {table.state.path} ADD {name} TEXT DEFAULT '{column.default}'"
 
     def drop_column(self, table):
@@ -270,37 +283,48 @@ class History:
             if member == user:
                 yield from self.held(role, grants, target, max(since, joined))
 
+    def successors(self, table):
+        """For each name that the table has had, the last one in that place before a new table was made there."""
+        for path in {state.path for state in table.states.values()}:
+            left = max(end for state, end in table.spans(0) if state.path == path)
+            taker = before = table
+            for version in range(left + 1, self.version + 1):
+                now = self.find(path, version)
+                if now and not before and min(now.states) == version:
+                    break
+                taker, before = now or taker, now
+            if taker.last is not table.last:
+                yield taker.last
+
+    def grants_rest(self, user, table):
+        def is_open(other):
+            return [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]
+
+        if table.last.dropped == NEVER:
+            return False
+        return table.last.name_reused or not all(map(is_open, [*self.successors(table), *self.successors(table.last)]))
+
     def open_columns(self, user, table, version):
-        """The names that must be open, and those that may be: RESTORE can pass a name from one column to another."""
+        """The names that are open, and those whose values are: table_changes shows a column under its last name."""
         state, last = table.at(version), table.last
         on_table = list(self.held(user, last.grants, None))
         on_schema = list(self.held(user, self.schema_grants, last.state.schema))
         if any(level == ADMIN for level, _ in on_table + on_schema):
             return list(state.columns), list(state.columns)
-        rests = last.name_reused
+        rests = self.grants_rest(user, table)
         must, may = set(), set()
-        kin = {name: {column} for name, column in state.columns.items()}
-        before = state
         for later, end in table.spans(version):
-            for name in before.columns.keys() & later.columns.keys() if later.lineup is not before.lineup else ():
-                for columns in kin.values():
-                    if before.columns[name] in columns:
-                        columns.add(later.columns[name])
-            before = later
             ways = [] if rests else on_table
             ways = ways + (list(self.held(user, self.schema_grants, later.schema)) if on_schema else [])
             if any(since <= end for _, since in ways):
-                had = set(later.columns.values())
-                must |= {
-                    name for name, column in state.columns.items() if column in had and later.lineup is state.lineup
-                }
-                may |= {name for name in state.columns if kin[name] & had}
+                had = set(map(later.origin, later.columns))
+                must |= {name for name in state.columns if state.origin(name) in had}
         for name, column in last.state.columns.items():
             if not rests and any(since < table.dropped for _, since in self.held(user, last.grants, column)):
-                if state.columns.get(name) is column and state.lineup is table.state.lineup:
-                    must.add(name)
-                if column in kin.get(name, ()):
-                    may.add(name)
+                same = {own for own in state.columns if state.origin(own) is last.state.origin(name)}
+                must |= same & {name}
+                may |= same
+        may |= must
         return [name for name in state.columns if name in must], [name for name in state.columns if name in may]
 
     def open_values(self, user):
