@@ -12,8 +12,10 @@ SLOW_FILES = {
     "test_bench",
     "test_bounded_statements",
     "test_faults",
+    "test_long_faults",
     "test_overload",
     "test_promises",
+    "test_random_chosen",
     "test_random_writes",
     "test_single_faults",
 }

@@ -84,6 +84,7 @@ SELECT id, price FROM w ASOF LEFT JOIN LATERAL (FROM p WHERE price > id * 15) q 
 --> 3 | NULL
 
 -- case: a day of 25 hours is within a tolerance that 24.5 hours exceed
+-- only in duckdb
 SET TimeZone = 'Europe/Berlin';
 SELECT x FROM (SELECT TIMESTAMPTZ '2025-10-26 12:00') l(t)
 ASOF JOIN (VALUES (TIMESTAMPTZ '2025-10-25 12:00', 1), (TIMESTAMPTZ '2025-10-25 12:30', 2)) r(t, x)

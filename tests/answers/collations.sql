@@ -1,6 +1,7 @@
 CREATE TABLE words AS SELECT 'Café-CAFE-cafe' AS s, 'e' || chr(769) || 'té' AS summer;
 
 -- case: text is edited and split under its collation
+-- only in duckdb
 SELECT replace(s COLLATE nocase, 'cafe', 'x'), replace(s, 'cafe' COLLATE nocase.noaccent, 'x'), replace(s COLLATE de, 'cafe', 'x'),
   replace(s COLLATE nocase, '', 'x'), replace(s COLLATE nocase, 'a', nullif(s, s)) FROM words;
 --> Café-x-x | x-x-x | Café-CAFE-x | Café-CAFE-cafe | NULL
@@ -16,6 +17,7 @@ SELECT replace(s COLLATE nocase, '-', '') = 'CAFÉCAFECAFE' FROM words;
 --> t
 
 -- case: regular expressions follow NOCASE, unless their options say otherwise
+-- only in duckdb
 SELECT s COLLATE nocase ~ '^cafÉ', regexp_matches(s COLLATE nocase, '^cafÉ', 'c'), s COLLATE nocase SIMILAR TO '[a-fé-]+',
   regexp_replace(s COLLATE nocase, 'c', '', 'g'), regexp_extract(s COLLATE nocase, 'c(a)fe', 1),
   len(regexp_extract_all(s COLLATE nocase, 'c')), len(regexp_split_to_array(s COLLATE nocase, 'f')) FROM words;

@@ -15,6 +15,7 @@ SELECT list_sum([9007199254740993::UHUGEINT, 2::UHUGEINT]), sum(9007199254740993
 --> 9007199254740995 | 45035996273704965
 
 -- case: wide integers are rounded without doubles
+-- only in duckdb
 CREATE TABLE t AS SELECT 9007199254740993 AS b, 18446744073709551615::UBIGINT AS ub,
   -99999999999999999999999999999999999991 AS h, '340282366920938463463374607431768211445'::UHUGEINT AS u;
 SELECT ceil(b), floor(b), ceiling(ub), floor(h), ceil(u) FROM t;
@@ -48,6 +49,7 @@ SELECT trunc(0.29::DOUBLE, 2), trunc(4.35::REAL, 2), round(1234567890123456.8::D
 --> 0.29 | 4.35 | 1.2345678901234568e+15 | 0.1
 
 -- case: remainders
+-- only in duckdb
 CREATE TABLE t AS SELECT (-128)::TINYINT AS a, (-2147483648)::INT AS b, (-9223372036854775808)::BIGINT AS c,
   '-170141183460469231731687303715884105728'::HUGEINT AS d, (-1)::TINYINT AS m, 99999999999999999999999999999999999997::DECIMAL(38,0) AS w;
 SELECT a % m, b % m, mod(c, m), d % m, b % -1 FROM t;
@@ -58,6 +60,7 @@ SELECT w % 2.5, -w % 0.4, 7.25 % w, w % 0.0, sum(w) OVER () % 10.00 FROM t;
 --> 2.0 | -0.2 | 7.25 | NULL | 7.00
 
 -- case: decimals in printf and format
+-- only in duckdb
 CREATE TABLE t AS SELECT -12345678901234567890.125 AS x;
 SELECT printf('%.2f %,.0f %f %.21e', x, x, x, x), format('{} {:,.4f} {:.22g}', x, x, x) FROM t;
 --> -12345678901234567890.13 -12,345,678,901,234,567,890 -12345678901234567890.125000 -1.234567890123456789013e+19 | -12345678901234567890.125 -12,345,678,901,234,567,890.1250 -12345678901234567890.13
@@ -108,6 +111,7 @@ SELECT x::DECIMAL(3,2) FROM t;
 --> ERROR 22003
 
 -- case: a quantile of decimals is the nearest
+-- only in duckdb
 SELECT quantile_cont(x, 0.9), quantile_cont(x, 0.29), quantile_cont(x * 100 - 100, 0.29) FROM (VALUES (1.00), (1.01)) v(x);
 --> 1.01 | 1.00 | 0.29
 
@@ -176,3 +180,7 @@ SELECT shop, approx_count_distinct(visitor), approx_count_distinct('v' || visito
 --> 1 | 15000 | 2500
 SELECT DISTINCT approx_count_distinct(visitor) OVER () FROM visits WHERE visitor < 1234;
 --> 1234
+
+-- case: fmod and a list's distinct count are exact
+SELECT fmod(1e16::DOUBLE, 3), fmod(-7, 3), fmod(7, -3), fmod(6, -3), fmod(5.5, 2), list_approx_count_distinct(range(100));
+--> 1 | 2 | -2 | 0 | 1.5 | 100

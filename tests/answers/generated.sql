@@ -35,7 +35,7 @@ SELECT id FROM t WHERE (SELECT v FROM t i WHERE i.id = t.id) NOT BETWEEN 2 AND t
 CREATE TABLE t (k INT, bits BIT, big BIGNUM);
 INSERT INTO t VALUES (1, NULL, NULL), (2, NULL, NULL);
 INSERT INTO t VALUES (3, '01', 5), (4, '00', 7);
-SELECT k, count(*) FROM t WHERE bits <> '00'::BIT GROUP BY k;
+SELECT k, count(*) FROM t WHERE bits <> '00'::VARBIT GROUP BY k;
 --> 3 | 1
 SELECT k, count(*) FROM t WHERE big::TEXT = '7' GROUP BY k;
 --> 4 | 1

@@ -20,6 +20,7 @@ SELECT store % 2, count(*) FROM sales s WHERE store <> 2 GROUP BY CUBE (s.store 
 --> NULL | 2
 
 -- case: two equal columns are two keys
+-- only in duckdb
 SELECT store AS a, store AS b FROM sales WHERE store = 1 GROUP BY GROUPING SETS (a, b);
 --> 1 | NULL
 --> NULL | 1
@@ -64,3 +65,53 @@ SELECT store % 2 AS k, list_sum(list_transform([100], k -> k + 1)) FROM sales GR
 -- case: a position counts only the result's columns
 SELECT count(*) FROM sales GROUP BY 2 ORDER BY region;
 --> ERROR 42803
+
+-- case: in HAVING an alias hides a column only outside the grouped expressions
+SELECT amount - 15 AS amount, count(*) FROM sales GROUP BY amount - 15 HAVING amount - 15 > 0;
+--> 5 | 1
+--> 25 | 1
+SELECT amount * 2 AS amount, sum(store) AS store FROM sales GROUP BY 1 HAVING amount * 2 + store = 42;
+--> 40 | 2
+SELECT region, sum(amount) AS amount FROM sales GROUP BY region HAVING amount > 30;
+--> south | 40
+SELECT -store AS store FROM sales GROUP BY -store HAVING list_transform([0], lambda x: x + -store) = [-3];
+--> -3
+
+-- case: a constant is a key only as the column that names it
+SELECT 'all' AS place, coalesce(store::TEXT, 'all') FROM sales WHERE store = 1 GROUP BY ROLLUP (place, store);
+--> all | 1
+--> all | all
+--> NULL | all
+SELECT 0 AS level, 0 AS other, sum(amount), grouping(0) FROM sales GROUP BY ROLLUP (1) HAVING sum(amount) > 0;
+--> 0 | 0 | 70 | 0
+--> NULL | 0 | 70 | 1
+SELECT 1 + 1 AS key, 1 + 1 AS other, count(*) FROM sales GROUP BY ROLLUP (1 + 1);
+--> 2 | 2 | 3
+--> NULL | 2 | 3
+
+-- case: each empty grouping set gives a row without an aggregate too
+SELECT 'total' FROM sales GROUP BY GROUPING SETS ((), ());
+--> total
+--> total
+SELECT store, (SELECT count(*) FROM (SELECT 1 FROM sales WHERE amount > 15 * s.store GROUP BY GROUPING SETS ((), ())) g)
+FROM sales s WHERE store > 1;
+--> 2 | 2
+--> 3 | 2
+
+-- case: HAVING leaves the groups of GROUP BY ALL whole
+SELECT store % 2 AS k, count(*) FROM sales GROUP BY ALL HAVING k = 1;
+--> 1 | 2
+SELECT store % 2, sum(amount) FROM sales GROUP BY ALL HAVING store % 2 IN (SELECT 1) AND count(*) > 1;
+--> 1 | 50
+SELECT region, upper(region), count(*) FROM sales GROUP BY ALL HAVING region < 'o' AND upper(region) <> '';
+--> north | NORTH | 2
+SELECT region, count(*) FROM sales GROUP BY ALL HAVING store < 3;
+--> north | 1
+--> north | 1
+
+-- case: a window's key reads a constant key
+SELECT 'x'::TEXT, store, rank() OVER (PARTITION BY 'x'::TEXT ORDER BY store), count(*) OVER (ORDER BY 'x'::TEXT) FROM sales
+WHERE store = 1 GROUP BY ROLLUP ('x'::TEXT, store);
+--> x | 1 | 1 | 2
+--> x | NULL | 2 | 2
+--> NULL | NULL | 1 | 3

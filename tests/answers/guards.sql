@@ -46,7 +46,7 @@ SELECT bitstring_agg(value::INT // 10, 0, 4) FILTER (kind = 'size')::TEXT FROM p
 
 -- case: TRY_CAST gives NULL for what does not fit
 CREATE TABLE t (id INT, ends TIMESTAMP, day DATE, bits BIT);
-INSERT INTO t VALUES (1, '2026-01-01', '2026-01-01', '101'), (2, '9999-12-31', '5000000-01-01', repeat('1', 40)::BIT), (3, 'infinity', NULL, NULL);
+INSERT INTO t VALUES (1, '2026-01-01', '2026-01-01', '101'), (2, '9999-12-31', '5000000-01-01', repeat('1', 40)::VARBIT), (3, 'infinity', NULL, NULL);
 SELECT id, TRY_CAST(ends AS TIMESTAMP_NS) IS NULL, TRY_CAST(ends::TIMESTAMP_S AS TIMESTAMP_NS) IS NULL, TRY_CAST(ends AS TIME) IS NULL,
   TRY_CAST(day AS TIMESTAMPTZ) IS NULL, TRY_CAST(bits AS INT) FROM t;
 --> 1 | f | f | f | f | 5
@@ -130,3 +130,65 @@ CREATE TABLE t AS FROM (VALUES (1), (3)) v(n);
 SELECT n, CASE WHEN n = 1 THEN (SELECT ln(count(*)) FROM t i WHERE i.n = o.n) END FROM t o;
 --> 1 | 0
 --> 3 | NULL
+
+-- case: bins and repeats end
+SELECT equi_width_bins(1::BIGINT, 3::BIGINT, 100000, false);
+--> {1,2,3}
+SELECT repeat([1, 2, 3, 4], 4611686018427387905);
+--> ERROR 22003
+
+-- case: no function makes text that is not UTF-8
+-- only in duckdb
+SELECT strip_accents(printf('%c', 200));
+--> ERROR 22000
+SELECT strip_accents(regexp_replace(s, '\C', '')) FROM (VALUES ('öl')) v(s);
+--> ERROR 22000
+SELECT length(strip_accents('é' || chr(0) || 'x'));
+--> 3
+
+-- case: TRY of a choice that fails for some rows
+CREATE TABLE mixed AS SELECT i, CASE WHEN i % 2 = 0 THEN i END AS even FROM range(5000) r(i);
+SELECT sum(TRY(coalesce(even, ('x' || i)::BIGINT))), count(TRY(CASE WHEN i % 2 = 0 THEN i ELSE ('x' || i)::BIGINT END)) FROM mixed;
+--> 6247500 | 2500
+
+-- case: functions that trust their arguments are not allowed
+SELECT remap_struct({a: 1}, NULL::STRUCT(a INT), ['a'], NULL);
+--> ERROR 42501
+SELECT json_deserialize_sql(json_serialize_sql('SELECT 1'));
+--> ERROR 42501
+
+-- case: a subquery in a branch that no row takes raises nothing
+CREATE TABLE codes AS FROM (VALUES (1, 'x'), (3, '2')) v(n, code);
+SELECT count(CASE WHEN n * n = 4 THEN (SELECT max(code::INT) FROM codes) + 1 END) FROM codes;
+--> 0
+SELECT n, CASE WHEN n * n = 4 THEN n IN (SELECT code::INT FROM codes) WHEN n = 3 THEN EXISTS (FROM codes WHERE n = 1)
+  ELSE coalesce((SELECT max(n) < 0 FROM codes), EXISTS (FROM codes WHERE code::INT > 5)) END FROM codes;
+--> 1 | f
+--> 3 | t
+SELECT CASE WHEN n = 3 THEN (SELECT sum(CASE WHEN n * n = 4 THEN (SELECT min(code::INT) FROM codes) ELSE n END) FROM codes) END FROM codes;
+--> NULL
+--> 4
+SELECT count(CASE WHEN n * n = 9 THEN (SELECT max(code::INT) FROM codes) + 1 END) FROM codes;
+--> ERROR 22P02
+SELECT code::INT, CASE WHEN n = 3 THEN (SELECT max(n) FROM codes) END FROM codes;
+--> ERROR 22P02
+
+-- case: a write does not run a subquery that no row needs
+CREATE TABLE codes AS FROM (VALUES (1, 'x'), (3, '2')) v(n, code);
+UPDATE codes SET n = CASE WHEN n * n = 4 THEN (SELECT max(code::INT) FROM codes) ELSE n + (SELECT max(n) FROM codes) END;
+INSERT INTO codes SELECT coalesce(nullif(n * n, 25), (SELECT max(code::INT) FROM codes)), code FROM codes;
+DELETE FROM codes WHERE CASE WHEN n * n = 25 THEN n IN (SELECT code::INT FROM codes) ELSE n = 6 END;
+SELECT n FROM codes;
+--> 4
+--> 16
+--> 36
+
+-- case: a subquery's FROM computes nothing for a row that does not take its branch
+CREATE TABLE codes AS FROM (VALUES (1, 'x'), (3, '2')) v(n, code);
+SELECT n, CASE WHEN n = 3 THEN (SELECT count(*) FROM generate_series(1, code::INT)) END,
+  CASE WHEN n = 3 THEN EXISTS (FROM unnest(string_to_array(code, ',')::INT[]) u(k) WHERE k > 1) END,
+  CASE WHEN n = 3 THEN (SELECT max(k) FROM (SELECT code::INT + m AS k FROM (SELECT n AS m FROM codes) u LIMIT 5) q) END,
+  CASE WHEN n = 3 THEN (SELECT (SELECT count(*) FROM generate_series(1, code::INT))) END
+FROM codes;
+--> 1 | NULL | NULL | NULL | NULL
+--> 3 | 2 | t | 5 | 2

@@ -58,3 +58,16 @@ SELECT count(*) FROM w ASOF FULL JOIN (SELECT * FROM w WHERE false) e ON w.id >=
 --> 3
 SELECT count(*) FROM w ASOF JOIN (SELECT * FROM w WHERE false) e ON w.id >= e.id;
 --> 0
+
+-- case: a join that statistics decide leaves its columns to the joins above it
+CREATE TABLE sales AS SELECT i + 1000 AS id, i AS store, i * 7 AS amount, 1 AS one FROM range(5) g(i);
+CREATE TABLE voided AS SELECT i AS sale, 1 AS unit FROM range(5) g(i);
+CREATE TABLE opened AS SELECT i + 100 AS new_store FROM range(5) g(i);
+SELECT sum(amount) FROM sales ANTI JOIN voided ON id = sale JOIN opened ON store = new_store;
+--> NULL
+SELECT sum(amount) FROM sales ANTI JOIN voided ON id = sale JOIN opened ON store + 100 = new_store;
+--> 70
+SELECT sum(amount) FROM sales SEMI JOIN voided ON one = unit JOIN opened ON store = new_store;
+--> NULL
+SELECT sum(amount), sum(sale) FROM sales JOIN voided ON one = unit JOIN opened ON store + sale = new_store;
+--> NULL | NULL

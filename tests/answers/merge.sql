@@ -109,3 +109,18 @@ FROM kept;
 --> 2 | gone
 --> 3 | D
 --> 5 | a
+
+-- case: a subquery in a term of ON that reads both sides leaves the other rows unmatched
+MERGE INTO t USING f ON t.id = f.id AND abs(t.v - f.v) < (SELECT max(id) FROM f)
+WHEN MATCHED THEN DELETE WHEN NOT MATCHED BY SOURCE THEN UPDATE SET v = 0;
+SELECT * FROM t;
+--> 2 | 0
+
+-- case: so does a correlated one, also beside the clauses' own subqueries
+MERGE INTO t USING f ON EXISTS (SELECT 1 FROM f g WHERE g.id = t.id AND g.v = f.v)
+WHEN MATCHED THEN UPDATE SET v = f.v WHEN NOT MATCHED THEN INSERT VALUES (f.id, f.v)
+WHEN NOT MATCHED BY SOURCE THEN UPDATE SET v = (SELECT t.v + max(id) FROM f);
+SELECT * FROM t;
+--> 1 | 11
+--> 2 | 23
+--> 3 | 33

@@ -3,6 +3,7 @@ INSERT INTO c VALUES (1, 'a', '1 month', 0, {a: 0, b: 0}, [1]), (2, 'A', '30 day
   (3, 'b', '1 day', 1, {a: 0, b: 1}, NULL);
 
 -- case: a filter that tells equal values apart comes after their merging
+-- only in duckdb
 SELECT span, count(*) FROM c GROUP BY span HAVING month(span) = 1;
 --> 1 mon | 2
 SELECT z, count(*) FROM c GROUP BY z HAVING z::TEXT = '0.0';
@@ -60,6 +61,7 @@ SELECT ends_with(y COLLATE NOCASE, 'a'), prefix(y COLLATE NOCASE, 'a'), 'a' IN M
 --> t | t | t
 
 -- case: selections from lists of nothing but NULL
+-- only in duckdb
 SELECT list_select([NULL]::INT[], [1, 2]), list_where([]::TEXT[], [true]), list_zip([NULL]::INT[], [1, 2])::TEXT;
 --> {NULL,NULL} | {NULL} | [(NULL, 1), (NULL, 2)]
 
@@ -83,6 +85,7 @@ SELECT array_length(a, 1) FROM (VALUES ([1, 2]::INT[2]), (NULL)) v(a);
 --> NULL
 
 -- case: a substring is the same for text that is known to be ASCII
+-- only in duckdb
 SELECT substring(x, -7, 4), substring(x, 7, -3), substring_grapheme(x, -7, 4), substring_grapheme(x || 'é', -3, 1)
 FROM (SELECT if(id > 0, 'hello', 'x') AS x FROM c WHERE y = 'a');
 --> he | lo | he | l
@@ -150,3 +153,25 @@ FROM (SELECT DISTINCT * FROM long_ones WHERE id > 2056 LIMIT 5) ORDER BY id;
 WITH few AS MATERIALIZED (FROM long_ones WHERE id < 3) SELECT x.id, y.l[2][128], y.w[128], y.s.f[1] FROM few x JOIN few y USING (a);
 --> 1 | 128 | 128 | 1
 --> 2 | 129 | 129 | 2
+
+-- case: a join with a list among its keys matches after a NULL key
+CREATE TABLE baskets (id INT, items INT[], fixed INT[3]);
+INSERT INTO baskets VALUES (1, [4, NULL, 4], [4, NULL, 4]), (2, [NULL, 7, 8], [NULL, 7, 8]), (3, [1, 2], [1, 2, 1]);
+SELECT id, (SELECT count(*) FROM unnest(items) a(x) JOIN unnest(items) b(x) USING (x)),
+  (SELECT count(*) FROM unnest(fixed::INT[]) a(x) JOIN unnest(fixed::INT[]) b(x) USING (x)) FROM baskets;
+--> 1 | 4 | 4
+--> 2 | 2 | 2
+--> 3 | 2 | 5
+
+-- case: a lambda's parameter hides a column wherever it stands
+SELECT list_transform([70], lambda id: {'item': id})[1].item, [struct_pack(item := id) FOR id IN [80]][1].item,
+  list_transform([{'b': 90}], lambda s: s.b)[1], list_transform([5], lambda b: {'b': c.id, 'id': s.b + b})[1].id
+FROM c WHERE id = 2;
+--> 70 | 80 | 90 | 6
+
+-- case: a function does not take an array for one of another size
+-- only in duckdb
+SELECT list_append([[4]::INT[1]], [5, 6, 7]::INT[3]);
+--> ERROR 22P02
+SELECT list_concat([[4, 5]::INT[2]], [[6]::INT[1]]);
+--> ERROR 22P02

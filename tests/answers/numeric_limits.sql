@@ -25,6 +25,7 @@ SELECT '3 00'::TINYINT;
 --> ERROR 22P02
 
 -- case: casts to a decimal
+-- only in duckdb
 SELECT 99.94::DECIMAL(3,1), (-0.7)::DECIMAL(38,10)::DECIMAL(4,4), TRY_CAST(99.95 AS DECIMAL(3,1));
 --> 99.9 | -0.7000 | NULL
 SELECT 1e22::DECIMAL(38,10), 123456.7::REAL::DECIMAL(18,3), '0.5000000000000000000000000000000000000000000001'::HUGEINT;
@@ -51,6 +52,7 @@ SELECT sum(x) FROM t;
 --> 99999999999999999999999999999999999999
 
 -- case: compensated sums, and averages of times
+-- only in duckdb
 SELECT fsum(x), favg(x) FROM (VALUES (1::DOUBLE), ('inf'), (2)) v(x);
 --> Infinity | Infinity
 SELECT avg(to_microseconds(x)) FROM (VALUES (10), (10), (12)) v(x);
@@ -145,6 +147,7 @@ SELECT corr(y, x), corr(x, y), regr_slope(y, x), regr_intercept(y, x), regr_r2(y
 --> NULL | NULL | NULL | NULL | NULL | 0
 
 -- case: finite floats do not overflow to infinity
+-- only in duckdb
 CREATE TABLE vast AS SELECT 1e308::DOUBLE AS x, 3e38::REAL AS r, i FROM range(3) t(i);
 SELECT TRY(x * 10), TRY(x + x), TRY(-x - x), TRY(x / 0.1), TRY(r + r), TRY(exp(x)), TRY(x ^ 2), TRY(degrees(x)) FROM vast WHERE i = 0;
 --> NULL | NULL | NULL | NULL | NULL | NULL | NULL | NULL
@@ -168,3 +171,22 @@ CREATE TABLE apart AS SELECT i // 64 AS k, if(i % 64 = 0, 1e308, 0)::DOUBLE AS x
 SELECT k, sum(x) FROM apart GROUP BY k;
 --> 0 | 1e+308
 --> 1 | 1e+308
+
+-- case: a sum is compared with the largest unsigned integers
+CREATE TABLE hashes (h UBIGINT, wide UHUGEINT);
+INSERT INTO hashes VALUES (5, 5), (15000000000000000000, 300000000000000000000000000000000000000);
+SELECT count(*) FROM hashes WHERE h + 1 > 12000000000000000000::UBIGINT;
+--> 1
+SELECT count(*) FROM hashes WHERE wide + 1::UHUGEINT > 200000000000000000000000000000000000000::UHUGEINT;
+--> 1
+
+-- case: neither 256 zeros nor true fit where they are too large
+SELECT TRY_CAST('1' || repeat('0', 274) AS HUGEINT), TRY_CAST('1' || repeat('0', 280) AS UHUGEINT);
+--> NULL | NULL
+SELECT TRY_CAST(true AS DECIMAL(1, 1)), false::DECIMAL(1, 1), true::DECIMAL(2, 1);
+--> NULL | 0.0 | 1.0
+
+-- case: the text of each power of two reads back
+SELECT count(*) FROM (SELECT power(2::FLOAT8, n) AS x FROM range(-1000, 1024) r(n)) powers
+WHERE x::TEXT::FLOAT8 <> x OR concat(x, '')::FLOAT8 <> x;
+--> 0

@@ -54,6 +54,7 @@ SELECT (SELECT s FROM words WHERE s LIKE '¿%?'), (SELECT s FROM words WHERE s L
 --> ¿qué? | ÿx | 1
 
 -- case: distances count characters
+-- only in duckdb
 SELECT levenshtein('Müller', 'Muller'), damerau_levenshtein('äö', 'öä'), hamming('née', 'nee'), jaccard('äb', 'öb') = 1 / 3;
 --> 1 | 1 | 1 | t
 SELECT jaro_similarity(a, 'ö'), jaro_winkler_similarity(a || 'bc', 'öbc') = jaro_winkler_similarity('abc', 'obc') FROM (VALUES ('ä'), ('é')) v(a);
@@ -88,3 +89,12 @@ SELECT count(*) FROM t;
 -- Half of the rows pass, give or take 160. A second draw would leave a quarter.
 SELECT count(*) BETWEEN 45000 AND 55000 FROM range(100000) WHERE regexp_full_match(if(random() < 0.5, 'ab', 'zz'), 'a.');
 --> t
+
+-- case: a split takes its options also with a pattern from a column
+SELECT string_split_regex(body, pattern, 'i'), str_split_regex(body, pattern) FROM (VALUES ('aXbxc', 'x'), ('aYb', 'y')) v(body, pattern);
+--> {a,b,c} | {aXb,c}
+--> {a,b} | {aYb}
+
+-- case: bits are found where a partial match began before them
+SELECT bit_position('011'::VARBIT, '0011'::VARBIT), bit_position('0001'::VARBIT, '1111100000001'::VARBIT), bit_position('11'::VARBIT, '0101'::VARBIT);
+--> 2 | 10 | 0

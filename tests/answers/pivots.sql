@@ -21,3 +21,17 @@ SELECT x, y FROM (VALUES (NULL, 1), ('NULL', 2)) v(p, n) PIVOT (sum(n) FOR p IN 
 SELECT x, y FROM (VALUES (9, 'a', 1)) v(a, p, n) PIVOT (sum(n) FOR p IN (
   a, b, c, d, e, f, g, h, i, j, k, l, m, o, q, r, s, t, u, v, w)) t(x, y);
 --> 9 | 1
+
+-- case: UNPIVOT drops the NULLs of its own values, whatever the columns are called
+CREATE TABLE plan (id INT, total INT, jan INT, feb INT);
+INSERT INTO plan VALUES (1, NULL, 10, NULL), (2, 5, NULL, 5);
+SELECT id, month FROM (UNPIVOT plan ON jan, feb INTO NAME month VALUE total);
+--> 1 | jan
+--> 2 | feb
+SELECT a, c, d FROM plan UNPIVOT (amount FOR month IN (jan, feb)) AS u(a, b, c, d);
+--> 1 | jan | 10
+--> 2 | feb | 5
+
+-- case: a wide PIVOT sums integers
+SELECT "3", "24" FROM (PIVOT (SELECT i AS k, i::INT AS v FROM range(25) r(i)) ON k USING sum(v));
+--> 3 | 24

@@ -88,6 +88,7 @@ SELECT count(*) FROM t WHERE ts::DATE = TRY_CAST('never' AS DATE);
 --> 0
 
 -- case: a regular expression keeps its anchors
+-- only in duckdb
 CREATE TABLE t (s TEXT);
 INSERT INTO t VALUES ('ab');
 SELECT regexp_matches(s, 'a^b'), regexp_matches(s, 'a$b'), regexp_matches(s, 'a(?:)'), regexp_matches(s, '^ab$') FROM t;

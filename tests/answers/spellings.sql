@@ -10,6 +10,7 @@ SELECT * REPLACE (a + 1 AS a) FROM n NATURAL FULL JOIN n m JOIN n o USING (a);
 --> 3
 
 -- case: positions in a comprehension
+-- only in duckdb
 SELECT [i FOR x, i IN ['a', 'b', 'c'] IF x <> 'a'], [x::INT * i FOR x, i IN ['a', '5'] IF x <> 'a'];
 --> {2,3} | {10}
 SELECT [[x, i] FOR x, i IN [5, NULL, 7] IF i > a]::TEXT, [i FOR x, i IN (NULL::INT[]) IF x > 0] FROM n;
@@ -33,6 +34,7 @@ SELECT B'102';
 --> ERROR 22000
 
 -- case: keys of JSON
+-- only in duckdb
 SELECT to_json(json_transform('{"p\u0000q": 3}', '{"p\u0000q": "INT"}'));
 --> {"p\u0000q":3}
 CREATE TABLE t AS SELECT '{"x.y": 1, "": 2, "*": 3, "\"q\\": 4, "a[0]": {"b c": 5, "d\\.e": [6]}}'::JSON AS j;
@@ -45,7 +47,10 @@ SELECT j ->> '*', j ->> '"q\', j -> 'a[0]' -> 'd\.e' ->> 0 FROM t;
 --> 3 | 4 | 6
 
 -- case: the text of a PIVOT
-SELECT json_deserialize_sql(json_serialize_sql('FROM w PIVOT (sum(v) FOR k IN (5) GROUP BY "a b")')) LIKE '%BY "a b")';
+CREATE VIEW pivoted AS FROM (SELECT 1 AS "a b", 5 AS k, 7 AS v) PIVOT (sum(v) FOR k IN (5) GROUP BY "a b");
+FROM pivoted;
+--> 1 | 7
+SELECT sql LIKE '%BY "a b")%' FROM duckdb_views() WHERE view_name = 'pivoted' AND schema_name = current_schema();
 --> t
 
 -- case: text for a map that is cut short
@@ -74,6 +79,7 @@ SELECT TRY_CAST(m AS MAP(INT, INT))::TEXT, cardinality(m) FROM t;
 --> NULL | 1
 
 -- case: NUMERIC gets no scale from a placeholder
+-- only in duckdb
 CREATE TABLE t AS SELECT a, 0::numeric AS total FROM n;
 --> ERROR 0A000
 CREATE TEMP TABLE t AS WITH w AS (FROM n) SELECT a, CAST(NULL AS decimal) FROM w;
@@ -87,6 +93,7 @@ SELECT sum(x) FROM u;
 --> 0.00049
 
 -- case: types in a structure of JSON are those of a cast
+-- only in duckdb
 SELECT unnest(from_json('{"f": 16777217, "l": [16777217], "r": 16777217}', '{"f": "FLOAT", "l": "float[]", "r": "REAL"}'));
 --> 16777217 | {16777217} | 1.6777216e+07
 SELECT from_json('{"n": 1.23456}', '{"n": "NUMERIC"}');
@@ -99,6 +106,7 @@ SELECT from_json('{"a": [1, 2], "m": {"k": [3]}}', '{"a": "INT[2]", "m": "MAP(TE
 --> {'a': [1, 2], 'm': {k='[3]'}}
 
 -- case: NUMERIC keeps every digit
+-- only in duckdb
 SELECT 0.00064::numeric, '-1234567890123456789.0123456'::numeric, '1.5e-7'::decimal, 9223372036854775807::numeric;
 --> 0.00064 | -1234567890123456789.0123456 | 0.00000015 | 9223372036854775807
 SELECT round(avg(a / 3)::numeric, 4), [0.00064]::numeric[], 1e-20::numeric > 0, NULL::numeric FROM n;
@@ -125,11 +133,13 @@ SELECT a, pg_get_viewdef('v') LIKE 'SELECT a FROM%' FROM v;
 --> 2 | t
 
 -- case: a decimal's text starts with a digit
+-- only in duckdb
 CREATE TABLE shares AS SELECT 0.105::DECIMAL(3, 3) AS a, -0.5::DECIMAL(38, 38) AS b;
 SELECT a || '%', left(b::TEXT, 5), [a]::TEXT, 0.5::DECIMAL(1, 1)::TEXT FROM shares;
 --> 0.105% | -0.50 | [0.105] | 0.5
 
 -- case: a literal in quotes takes the type of a set operation's other branch, if it spells such a value
+-- only in duckdb
 CREATE TABLE amounts AS FROM (VALUES (9, 9.50, DATE '2026-03-08'), (100, 100.00, DATE '2026-03-09')) v(id, m, d);
 SELECT max(m) FROM (SELECT m FROM amounts UNION ALL SELECT '20');
 --> 100.00
@@ -147,6 +157,7 @@ SELECT id FROM amounts UNION ALL SELECT 'total';
 --> total
 
 -- case: a position after FROM may lie before the text
+-- only in duckdb
 CREATE TABLE starts AS FROM (VALUES (-9), (-1), (0), (2), (NULL)) v(n);
 SELECT n, '<' || substring('abc' FROM n), '<' || substring('abc' FROM n FOR 3), '<' || substring('abc' FOR NULL FROM n) FROM starts;
 --> -1 | <abc | <a | NULL
@@ -165,6 +176,7 @@ SELECT substring('abc' FROM n FOR 3) FROM starts WHERE n IN (-1, 2) GROUP BY sub
 --> bc
 
 -- case: a literal in quotes loses nothing in a set operation
+-- only in duckdb
 CREATE TABLE codes AS SELECT 1 AS id, 'x' AS code, DATE '2026-03-01' AS d;
 SELECT id FROM codes UNION ALL SELECT '007' UNION ALL SELECT code FROM codes;
 --> 007
@@ -183,6 +195,7 @@ SELECT substring('abc' FROM '-2'), substring('abc' FROM '2');
 --> abc | bc
 
 -- case: a set operation's literal suits the branches around it
+-- only in duckdb
 CREATE TABLE one AS SELECT 9.50::DECIMAL(10, 2) AS m, INTERVAL 1 HOUR AS took, 0.1::REAL AS r, 0.5::DOUBLE AS f, DATE '2026-01-01' AS d;
 SELECT max(m) FROM (SELECT m FROM one UNION ALL (SELECT '100' FROM one ORDER BY took LIMIT 1));
 --> 100.00
@@ -233,9 +246,14 @@ SELECT E'\ud83d';
 --> ERROR 42601
 
 -- case: an arrow's key may be computed, in DuckDB's dialect only
+-- only in duckdb
 CREATE TABLE events AS SELECT '{"key_1": [4, 5], "key_": 7}'::JSON AS d, 1 AS n;
 SELECT d -> 'key_' || n, d -> 'key' || '_' || n -> n & 1, (d -> 'key_') || n, d ->> 'key_' || n FROM events WHERE n = 1 AND d -> 'key_' || n ->> 0 = '4';
 --> [4,5] | 5 | 71 | 71
 SET dialect = postgres;
 SELECT d -> 'key_' || '1'::TEXT FROM events;
 --> 71
+
+-- case: a UUID's version is a hexadecimal digit
+SELECT uuid_extract_version('00000000-0000-a000-8000-000000000000'), uuid_extract_version('00000000-0000-7000-8000-000000000000');
+--> 10 | 7

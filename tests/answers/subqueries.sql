@@ -171,3 +171,25 @@ SELECT id, (WITH RECURSIVE c(x, n) AS (SELECT id, 0 UNION SELECT x, n + 1 FROM c
 --> 0 | 4
 --> 1 | 4
 --> 2 | 4
+
+-- case: ARRAY of a subquery sorts as that query would
+SELECT ARRAY(SELECT DISTINCT id % 2 AS id FROM w ORDER BY id), ARRAY(SELECT coalesce(v, 0) AS v FROM w ORDER BY v),
+  ARRAY(SELECT -id AS id FROM w ORDER BY w.id), ARRAY(SELECT DISTINCT k FROM w ORDER BY id DESC),
+  ARRAY(SELECT -id AS id FROM w ORDER BY id LIMIT 2), ARRAY(SELECT DISTINCT k + 1 FROM w ORDER BY k + 1 DESC);
+--> {0,1} | {0,40,70} | {-1,-2,-3} | {6,5} | {-3,-2} | {7,6}
+SELECT a, ARRAY(SELECT DISTINCT id % 2 AS id FROM w WHERE id >= a ORDER BY id DESC) FROM n;
+--> 1 | {1,0}
+--> 2 | {1,0}
+
+-- case: the largest limit is none, also beside an offset
+SELECT a, id FROM n, LATERAL (SELECT id FROM w WHERE id >= a ORDER BY id LIMIT 9223372036854775807 OFFSET 1) later;
+--> 1 | 2
+--> 1 | 3
+--> 2 | 3
+SELECT count(*) FROM (SELECT id FROM w ORDER BY id LIMIT 9223372036854775807 OFFSET 1) later;
+--> 2
+
+-- case: the total of a correlated subquery without rows has its GROUPING
+SELECT a, (SELECT grouping(k) FROM w WHERE id < -a GROUP BY ROLLUP (k)) FROM n;
+--> 1 | 1
+--> 2 | 1

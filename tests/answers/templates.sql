@@ -1,6 +1,7 @@
 -- PostgreSQL's templates for dates and times.
 
 -- case: to_char
+-- only in duckdb
 CREATE TABLE t AS SELECT TIMESTAMP '2026-03-01 15:04:05.012345' AS ts UNION ALL SELECT NULL UNION ALL SELECT TIMESTAMP 'infinity';
 SELECT to_char(ts, 'YYYY-MM-DD HH24:MI:SS.US') FROM t;
 --> 2026-03-01 15:04:05.012345

@@ -11,7 +11,8 @@
 A statement ends with the line that ends in a semicolon. Its rows follow as the protocol's text, in order if it has
 ORDER BY; `--> NO ROWS` stands for none. A case has a schema of its own, and starts with what precedes the file's first
 case. Each query is checked under every combination of SETTINGS, and a case with UPDATE, DELETE or MERGE runs again
-for each way to execute those.
+for each way to execute those. Cases run in both dialects, unless they begin with the line `-- only in duckdb`.
+One with the line `-- open bug N` is expected to fail.
 """
 
 import itertools
@@ -50,7 +51,11 @@ def read_cases():
         preamble, *cases = re.split(r"^-- case: ", path.read_text(), flags=re.MULTILINE)
         for case in cases:
             name, _, body = case.partition("\n")
-            yield pytest.param(read_steps(preamble), read_steps(body), id=f"{path.stem}: {name}")
+            bugs = re.findall(r"^-- open (bug \d+)$", body, re.MULTILINE)
+            marks = [pytest.mark.xfail(strict=True, reason=bug) for bug in bugs]
+            for dialect in ["duckdb"] if body.startswith("-- only in duckdb\n") else ["duckdb", "postgres"]:
+                steps = read_steps(preamble), read_steps(body)
+                yield pytest.param(dialect, *steps, id=f"{path.stem}: {name}: {dialect}", marks=marks)
 
 
 def rows_of(result):
@@ -74,12 +79,12 @@ def apply(db, settings):
     db.execute("; ".join(f"SET {name} = {value}" for name, value in settings.items()))
 
 
-@pytest.mark.parametrize(("preamble", "steps"), list(read_cases()))
-def test_answer(cluster, preamble, steps):
+@pytest.mark.parametrize(("dialect", "preamble", "steps"), list(read_cases()))
+def test_answer(cluster, dialect, preamble, steps):
     assert any(step.expected for step in steps), "the case expects nothing"
     changes_rows = any(CHANGE.match(step.sql) for step in steps)
     for for_writes in WITHOUT_REUSE if changes_rows else COMBINATIONS[:1]:
-        with cluster.connect(prepare_threshold=None, options="-c dialect=duckdb") as db:
+        with cluster.connect(prepare_threshold=None, options=f"-c dialect={dialect}") as db:
             schema = f"case_{uuid.uuid4().hex}"
             db.execute(f"CREATE SCHEMA {schema}; SET search_path = {schema}; SET statement_timeout = '60s'")
             for step in preamble + steps:

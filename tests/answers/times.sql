@@ -10,6 +10,7 @@ SELECT count(date_trunc('year', ts)), count(*) FILTER (date_trunc('day', d) IS N
 --> 1 | 1
 
 -- case: date_trunc never moves forward
+-- only in duckdb
 SELECT date_trunc('decade', DATE '0044-03-15 BC'), date_trunc('decade', TIMESTAMPTZ '0044-03-15 BC');
 --> 0051-01-01 00:00:00 BC | 0051-01-01 00:00:00+00 BC
 SELECT date_trunc('isoyear', TIMESTAMPTZ '2021-01-02'), date_trunc('isoyear', TIMESTAMPTZ '2024-12-31');
@@ -130,6 +131,7 @@ SELECT TIMESTAMPTZ '1960-01-01 00:00:00.1234564999+00', TIMESTAMP_NS '2025-01-01
 --> 1960-01-01 00:00:00.123456+00 | 2025-01-01 00:00:01 | 2025-12-31
 
 -- case: a century starts with the year 01
+-- only in duckdb
 CREATE TABLE c AS SELECT d::DATE AS d FROM (VALUES ('2000-12-31'), ('2001-01-01'), ('0001-06-01 BC'), ('0005-06-01 BC')) v(d);
 SELECT date_trunc('century', d), date_trunc('millennium', d::TIMESTAMPTZ), date_diff('century', DATE '2000-01-01', d),
   date_diff('millennium', TIMESTAMPTZ '2000-01-01', d::TIMESTAMPTZ), decade(d), decade(d::TIMESTAMPTZ) FROM c;
@@ -195,3 +197,17 @@ SELECT epoch(TRY_CAST(s AS INTERVAL))::INT FROM (VALUES (1, '- 1 min'), (2, '1 d
 --> NULL
 --> NULL
 --> NULL
+
+-- case: no digit of an ISO year, and no Hangul vowel, is dropped
+SELECT strftime(DATE '10026-06-01', '%G');
+--> ERROR 22003
+SELECT length(nfc_normalize(chr(45208) || chr(4519)));
+--> 2
+
+-- case: a series of times that runs the wrong way is joined
+SELECT count(*) FROM range(TIMESTAMP '2026-06-01', TIMESTAMP '2026-01-01', INTERVAL '1 month') a, range(3) b;
+--> 0
+
+-- case: a sum of intervals overflows
+SELECT sum(span) FROM (VALUES (INTERVAL '2000000000 days'), (INTERVAL '2000000000 days')) v(span);
+--> ERROR 22008

@@ -54,6 +54,7 @@ SELECT DISTINCT quantile_disc(a, -1) OVER (ROWS BETWEEN 100 PRECEDING AND 100 FO
 --> 1
 
 -- case: quantiles between two values
+-- only in duckdb
 SELECT median(a * INTERVAL '2 hours'), quantile_cont(a * INTERVAL '2 hours', 0.25) FROM (VALUES (1), (2)) n(a);
 --> 03:00:00 | 02:30:00
 SELECT median(x) FROM (VALUES (12345678901234567890123456789.1), (12345678901234567890123456789.3)) v(x);
@@ -64,7 +65,7 @@ SELECT epoch_ns(median(x::TIMESTAMP_NS)) % 1000 FROM (VALUES ('2025-01-01 00:00:
 -- case: bit strings compare from their first bit
 CREATE TABLE t (b BIT) WITH (file_rows = 1, auto_compact = false);
 INSERT INTO t VALUES ('110'), ('1'), ('011111111'), ('10'), (NULL);
-SELECT '1'::BIT < '110'::BIT, ['1'::BIT] < ['110'::BIT], least('1'::BIT, '110'::BIT), '10'::BIT BETWEEN '1' AND '110';
+SELECT '1'::VARBIT < '110'::VARBIT, ['1'::VARBIT] < ['110'::VARBIT], least('1'::VARBIT, '110'::VARBIT), '10'::VARBIT BETWEEN '1' AND '110';
 --> t | t | 1 | t
 SELECT b FROM t GROUP BY b ORDER BY b;
 --> 011111111
@@ -117,7 +118,7 @@ FROM (SELECT id, w COLLATE NOCASE AS w FROM words);
 SELECT histogram(x, ['B']), histogram_exact(x, ['b']), lower(approx_top_k(x, 1)[1]), len(max(DISTINCT x, 5))
 FROM (SELECT x COLLATE NOCASE AS x FROM (VALUES ('a'), ('B'), ('b'), ('C')) v(x));
 --> {"B":3,"":1} | {"b":2,"":2} | b | 3
-SELECT map_values(histogram(x::BIT, ['1'::BIT, '110'::BIT])) FROM (VALUES ('011'), ('10'), ('11')) v(x);
+SELECT map_values(histogram(x::VARBIT, ['1'::VARBIT, '110'::VARBIT])) FROM (VALUES ('011'), ('10'), ('11')) v(x);
 --> {1,2}
 
 -- case: set operations follow collations
@@ -151,12 +152,12 @@ WITH RECURSIVE r(c) AS (SELECT 'oak' COLLATE NOCASE UNION SELECT 'OAK') SELECT c
 --> 1
 
 -- case: a scan filters bit strings of different lengths in their order
-CREATE TABLE t AS SELECT bin(range)::BIT AS b FROM range(1, 4096);
-SELECT count(*) FROM t WHERE b < '11'::BIT;
+CREATE TABLE t AS SELECT bin(range)::VARBIT AS b FROM range(1, 4096);
+SELECT count(*) FROM t WHERE b < '11'::VARBIT;
 --> 2048
-SELECT count(*) FROM t WHERE b >= '11'::BIT AND b <> '111'::BIT;
+SELECT count(*) FROM t WHERE b >= '11'::VARBIT AND b <> '111'::VARBIT;
 --> 2046
-SELECT count(*) FROM t WHERE b IN ('1'::BIT, '110'::BIT);
+SELECT count(*) FROM t WHERE b IN ('1'::VARBIT, '110'::VARBIT);
 --> 2
 
 -- case: a map's keys follow collations

@@ -43,3 +43,25 @@ WITH issued AS (SELECT id, [uuid() FOR i IN range(1 + id % 3)] AS tickets FROM t
 --> 0
 SELECT count(*) FILTER (a = b) FROM (SELECT [uuid() FOR i IN [id]] AS a, [uuid() FOR i IN [id]] AS b FROM t);
 --> 0
+
+-- case: the alias of a random aggregate is that aggregate
+SELECT count(*) FILTER (k <= 0.5), count(*) > 0 FROM (SELECT avg(random()) AS k FROM range(400) r(i) GROUP BY i HAVING k > 0.5);
+--> 0 | t
+SELECT count(*) FROM (SELECT avg(random()) AS k FROM range(400) r(i) GROUP BY i HAVING k = k);
+--> 400
+
+-- case: a sample has its size, and comes from the whole table
+-- Twenty fair draws lie within a fifth of the range once in a trillion times.
+CREATE TABLE many AS SELECT i FROM range(330001) r(i);
+SELECT count(DISTINCT i), max(i) - min(i) > 66000 FROM (FROM many USING SAMPLE 20 ROWS);
+--> 20 | t
+SELECT count(DISTINCT i), max(i) - min(i) > 66000 FROM (FROM many USING SAMPLE 1 PERCENT (reservoir));
+--> 3300 | t
+SELECT count(DISTINCT i) FROM (FROM many USING SAMPLE 9000 ROWS) UNION ALL SELECT count(*) FROM (FROM many USING SAMPLE 0 ROWS)
+UNION ALL SELECT count(*) FROM (FROM range(7) USING SAMPLE 9 ROWS) UNION ALL SELECT count(*) FROM (FROM many USING SAMPLE 100 PERCENT (reservoir));
+--> 9000
+--> 0
+--> 7
+--> 330001
+SELECT (SELECT count(*) FROM range(9) USING SAMPLE 2 ROWS) FROM range(2) GROUP BY (SELECT count(*) FROM range(9) USING SAMPLE 5 ROWS);
+--> 2

@@ -134,3 +134,45 @@ SELECT count(*) OVER (ORDER BY x RANGE 'infinity'::DOUBLE PRECEDING) FROM (VALUE
 -- case: a range over a subquery
 SELECT count(*) OVER (ORDER BY (SELECT max(k) FROM w) RANGE 2 PRECEDING) FROM w;
 --> ERROR 0A000
+
+-- case: a named window hands on what it has from another
+SELECT id, sum(id) OVER (by_id ROWS 6 PRECEDING), sum(id) OVER (by_id), sum(id) OVER recent, rank() OVER (same) FROM w
+WINDOW by_k AS (PARTITION BY k), by_id AS (by_k ORDER BY id DESC), same AS (by_id), recent AS (same ROWS 1 PRECEDING);
+--> 1 | 3 | 3 | 3 | 2
+--> 2 | 2 | 2 | 2 | 1
+--> 3 | 3 | 3 | 3 | 1
+SELECT sum(id) OVER (b ORDER BY k) FROM w WINDOW a AS (ORDER BY id), b AS (a);
+--> ERROR 42601
+SELECT sum(id) OVER a FROM w WINDOW a AS (b), b AS (a);
+--> ERROR 42601
+
+-- case: each SELECT has its own named windows
+SELECT id, sum(id) OVER o FROM w WINDOW o AS (ORDER BY id) UNION ALL
+SELECT -id, sum(id) OVER o FROM w WINDOW o AS (ORDER BY id DESC);
+--> 1 | 1
+--> 2 | 3
+--> 3 | 6
+--> -1 | 6
+--> -2 | 5
+--> -3 | 3
+SELECT (SELECT count(*) OVER o FROM w WINDOW o AS () LIMIT 1), sum(id) OVER o FROM w WINDOW o AS (ORDER BY id);
+--> 3 | 1
+--> 3 | 3
+--> 3 | 6
+
+-- case: the last rows of a streamed lead come once, however many they become
+SELECT count(*), sum(next) FROM (
+  SELECT unnest(range(n + (random() * 0)::INT)), next
+  FROM (SELECT 150000 + i AS n, lead(i, 1, 3) OVER () AS next FROM range(2) r(i)) shifted LIMIT 1000000) many;
+--> 300001 | 600003
+
+-- case: equal windows over a random value draw apart
+SELECT count(*) FROM (SELECT max(random()) OVER (PARTITION BY i) AS a, max(random()) OVER (PARTITION BY i) AS b FROM range(9) r(i)) drawn
+WHERE a = b;
+--> 0
+
+-- case: a negative offset of ROWS
+SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN -1 PRECEDING AND 2 FOLLOWING) FROM w;
+--> ERROR 22000
+SELECT sum(id) OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND -id FOLLOWING) FROM w;
+--> ERROR 22000

@@ -55,6 +55,7 @@ SELECT DISTINCT x FROM spans;
 --> 1 day
 
 -- case: a group's zero at any depth
+-- only in duckdb
 SELECT k, [[x], NULL, [], [1, x]]::TEXT, [{'s': 'some text of length', 'x': x, 'l': [x]}]::TEXT, MAP {'a': [x]}::TEXT
 FROM t GROUP BY k, [[x], NULL, [], [1, x]], [{'s': 'some text of length', 'x': x, 'l': [x]}], MAP {'a': [x]};
 --> 1 | [[0.0], NULL, [], [1.0, 0.0]] | [{'s': some text of length, 'x': 0.0, 'l': [0.0]}] | {a=[0.0]}
@@ -68,6 +69,7 @@ SELECT count(*), count(DISTINCT a.l) FROM (SELECT [[x]] l FROM t) a JOIN (SELECT
 --> 49 | 1
 
 -- case: aggregates keep the zeros of nested values
+-- only in duckdb
 SELECT k, min([x]), max([x]), min({'a': [x]}, 1)[1].a, max([x], 1)[1], quantile_disc([x], 0), mode([x]),
   map_keys(histogram([x]))[1], list_distinct(list([x]))[1] FROM t GROUP BY k;
 --> 1 | {-0} | {0} | {-0} | {0} | {-0} | {0} | {0} | {0}

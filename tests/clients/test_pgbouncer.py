@@ -28,13 +28,18 @@ server_tls_sslmode = verify-ca
 server_tls_ca_file = {folder}/server.crt
 default_pool_size = 1
 pool_mode = {mode}
-server_reset_query_always = 1
+server_reset_query_always = {resets}
 """
 
 
 @pytest.fixture(params=["session", "transaction"])
 def mode(request):
     return request.param
+
+
+@pytest.fixture
+def resets():
+    return 1
 
 
 @pytest.fixture
@@ -56,10 +61,10 @@ def port():
 
 
 @pytest.fixture
-def connect(service, mode, folder, port):
+def connect(service, mode, resets, folder, port):
     (folder / "users.txt").write_text(f'"{service.user}" "{service.password}"\n')
     settings = folder / "pgbouncer.ini"
-    settings.write_text(SETTINGS.format(host=HOST, port=port, service=service, folder=folder, mode=mode))
+    settings.write_text(SETTINGS.format(host=HOST, port=port, service=service, folder=folder, mode=mode, resets=resets))
 
     def connect(**options):
         uri = f"postgresql://{service.user}:{service.password}@{HOST}:{port}/varve"
@@ -113,6 +118,17 @@ def test_settings_do_not_pass_to_the_next_client(connect):
         assert db.execute("SELECT count(*) FROM sales").fetchone() == (5000,)
         db.execute("INSERT INTO scratch.pooled VALUES (4)")
         assert db.execute("SELECT sum(n) FROM scratch.pooled").fetchone() == (7,)
+
+
+@pytest.mark.parametrize("mode", ["transaction"])
+@pytest.mark.parametrize(
+    "resets",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2222: no reset"))],
+)
+def test_a_tenant_does_not_pass_to_the_next_client(connect):
+    with connect() as first, connect() as second:
+        first.execute("SET app.tenant = 'first'")
+        assert second.execute("SELECT current_setting('app.tenant', true)").fetchone() != ("first",)
 
 
 def test_a_load_keeps_its_request_id(service, connect, mode, folder, port):

@@ -159,6 +159,23 @@ def test_an_unread_asyncpg_cursor_fails_and_delays_no_other_statement(service):
     asyncio.run(check())
 
 
+def test_a_write_does_not_wait_for_an_unread_asyncpg_cursor(service):
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        await db.execute("CREATE TABLE scratch.awaited AS FROM range(100000) r(n); SET statement_timeout = '60s'")
+        async with db.transaction():
+            tables = "scratch.awaited a, scratch.awaited b, scratch.awaited c"
+            await db.cursor(f"SELECT sum((a.n * b.n + c.n) % 7) FROM {tables}")
+            await db.execute("INSERT INTO scratch.awaited VALUES (-1)")
+            earlier = await db.cursor("SELECT count(*), min(n), current_setting('TimeZone') FROM scratch.awaited")
+            await db.execute("DELETE FROM scratch.awaited WHERE n < 5; SET LOCAL TimeZone = 'Asia/Tokyo'")
+            await db.execute("DROP TABLE scratch.awaited")
+            assert tuple(await earlier.fetchrow()) == (100001, -1, "UTC")
+        await db.close()
+
+    asyncio.run(check())
+
+
 def test_a_write_in_a_failed_transaction_spoils_no_unread_asyncpg_cursor(service):
     async def check():
         db = await asyncpg.connect(service.uri())

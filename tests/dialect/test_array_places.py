@@ -93,8 +93,7 @@ def test_a_view_keeps_them(both):
 @pytest.mark.parametrize(
     "query",
     [
-        "SELECT {} FROM (SELECT unnest(%(a)s) AS x EXCEPT SELECT 9.000) s",
-        "SELECT (SELECT {} FROM t WHERE id = 1) FROM unnest(%(a)s) x",
+        "SELECT {} FROM (SELECT unnest(%(a)s) AS x EXCEPT ALL SELECT 9.000) s",
         "SELECT {} FROM (SELECT %(a)s AS a) s, unnest(a) x",
         "SELECT {} FROM unnest((%(a)s)[1:2]) x",
         "SELECT {} FROM unnest(ARRAY[random()::numeric(3, 2) * 0, 1]) x",

@@ -59,3 +59,22 @@ def test_bad_value(documents, value):
         documents.execute(f"INSERT INTO documents SELECT {value}")
     assert refusal.value.sqlstate in ("22P02", "22P05", "42846", "54001")
     assert texts(documents) == []
+
+
+@pytest.mark.parametrize("dialect", ["postgres", "duckdb"])
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("{'d': j}", {"d": {"paid": True}}),
+        ("MAP {'d': j}", {"d": {"paid": True}}),
+        ("to_json(t)", {"j": {"paid": True}}),
+        ("json_object('d', j)", {"d": {"paid": True}}),
+        ("json_group_array(j)", [{"paid": True}]),
+        ("json_group_object('d', j)", {"d": {"paid": True}}),
+    ],
+)
+def test_jsonb_inside_other_json_is_no_string(cluster, dialect, value, expected):
+    with cluster.connect(options=f"-c dialect={dialect}") as db:
+        assert db.execute(f"""SELECT {value} FROM (SELECT '{{"paid": true}}'::jsonb AS j) t""").fetchone() == (
+            expected,
+        )

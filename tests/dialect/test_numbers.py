@@ -225,16 +225,14 @@ def test_text_has_postgres_zeros_or_is_refused(both, text):
             refused.append(number)
         else:
             assert got == expected, number
-    assert refused == ([] if text in TEXTS[:3] else NUMBERS_WITH_PLACES_BY_ROW)
+    assert refused == ([] if text in TEXTS[:4] else NUMBERS_WITH_PLACES_BY_ROW)
 
 
-def test_a_column_becomes_text_only_if_its_places_are_known(both):
+def test_a_column_that_a_query_made_keeps_its_places(both):
     for db in both:
         db.execute("CREATE TABLE rates AS SELECT coalesce(sum(a), 0) AS total, 0.0 AS rate FROM pairs WHERE id < 0")
         db.execute("UPDATE rates SET rate = 1.50")
-    assert both[1].execute("SELECT rate::text FROM rates").fetchall() == [("1.50",)]
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        both[1].execute("SELECT total::text FROM rates")
+    assert both[1].execute("SELECT rate::text, total::text FROM rates").fetchall() == [("1.50", "0")]
     for column in ("total", "rate"):
         query = f"""SELECT trim_scale({column})::text, to_char({column}, '0.0'), to_jsonb({column}),
             (SELECT json_agg(rates) FROM rates) FROM rates"""
@@ -254,3 +252,8 @@ def test_places_past_the_twentieth_are_rounded(both):
     query = "SELECT {} FROM pairs WHERE id BETWEEN 30 AND 60 ORDER BY id"
     expected = both[0].execute(query.format("round(exp(-1.0 * id), 20)")).fetchall()
     assert both[1].execute(query.format("exp(-1.0 * id)")).fetchall() == expected
+
+
+def test_a_bare_numeric_can_be_summarized(cluster):
+    cluster.sql("CREATE TABLE to_summarize (x numeric); INSERT INTO to_summarize VALUES (1.50), (1.5)")
+    assert cluster.sql("SELECT q50 FROM (SUMMARIZE to_summarize)") == [("1.5",)]

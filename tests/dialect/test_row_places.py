@@ -143,8 +143,7 @@ def test_a_write_computes_with_the_same_places(both):
         "SELECT x / 3 FROM (SELECT unnest(array_agg({})) AS x FROM t) s",
         "SELECT x / 0.7 FROM t, unnest(ARRAY[{}]) x",
         "SELECT x::text FROM unnest((SELECT array_agg({}) FROM t)) x",
-        "SELECT x / 3 FROM (SELECT {} AS x FROM t EXCEPT SELECT 2.000) s",
-        "SELECT (SELECT max(x / (id + 1)) FROM t WHERE id < s.id) FROM (SELECT id, {} AS x FROM t) s",
+        "SELECT x / 3 FROM (SELECT {} AS x FROM t EXCEPT ALL SELECT 2.000) s",
     ],
 )
 def test_places_that_cannot_be_followed_are_refused(both, query):
@@ -189,17 +188,39 @@ def test_a_summary_keeps_the_places_of_a_bare_numeric(both):
     assert_same(both, query)
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 1351: places are not followed")
+UNFOLLOWED = pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 1351: not followed")
+
+
 @pytest.mark.parametrize(
     "query",
     [
         "SELECT z FROM t, LATERAL (SELECT n / 7.0 AS y) l, LATERAL (SELECT y / 3 AS z) m",
         "SELECT (SELECT c::text) FROM (SELECT coalesce(a, 0) AS c FROM t) s",
-        "SELECT (WITH c AS (SELECT n / 7.0 AS x FROM t WHERE g = o.g) SELECT avg(x) FROM c) FROM t o",
+        pytest.param(
+            "SELECT (WITH c AS (SELECT n / 7.0 AS x FROM t WHERE g = o.g) SELECT avg(x) FROM c) FROM t o",
+            marks=UNFOLLOWED,
+        ),
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n / 7.0) / 3 FROM t",
         "SELECT mode() WITHIN GROUP (ORDER BY n / 7.0) / 3 FROM t",
-        "WITH RECURSIVE r(i, x) AS (SELECT 1, 100 / 7.0 UNION SELECT i + 1, x / 2 FROM r WHERE i < 4) SELECT * FROM r",
+        "SELECT x / 3 FROM (SELECT n / 7.0 AS x FROM t EXCEPT SELECT 2.000) s",
+        "SELECT (SELECT max(x / (id + 1)) FROM t WHERE id < s.id) FROM (SELECT id, n / 7.0 AS x FROM t) s",
+        pytest.param(
+            "WITH RECURSIVE r(i, x) AS (SELECT 1, 100 / 7.0 UNION SELECT i + 1, x / 2 FROM r WHERE i < 4) "
+            "SELECT * FROM r",
+            marks=UNFOLLOWED,
+        ),
     ],
 )
 def test_places_are_followed_everywhere(both, query):
+    assert_same(both, query)
+
+
+@pytest.mark.parametrize(
+    ("name", "measure"), [("idle", "a::numeric(12, 2)"), ("filled", "coalesce(a, 0)::numeric(12, 2)")]
+)
+def test_a_summary_serves_a_cast_to_the_same_type(both, name, measure):
+    both[1].execute(f"CREATE SUMMARY {name} AS SELECT sum({measure}) FROM t GROUP BY g")
+    both[1].execute("OPTIMIZE t")
+    query = f"SELECT g, sum({measure})::text FROM t GROUP BY g"
+    assert name in both[1].execute(f"EXPLAIN {query}").fetchall()[-1][0]
     assert_same(both, query)

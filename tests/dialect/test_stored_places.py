@@ -225,8 +225,19 @@ def test_policies(both, cluster, condition):
     assert_same(both)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1652: a computed column pads its numbers")
 def test_a_computed_column_with_few_places_keeps_them_too(both):
     run(both, "CREATE TABLE u AS SELECT sum(x::numeric(12, 2)) AS x FROM t", "UPDATE u SET x = 100000000000000000")
     expected, got = (db.execute("SELECT x / 3 FROM u").fetchall() for db in both)
+    assert got == expected
+
+
+@pytest.mark.parametrize("format", ["csv", "parquet"])
+def test_a_computed_column_loads_back_with_its_places(both, format):
+    run(both, "CREATE TABLE u AS SELECT sum(x::numeric(12, 2)) AS x FROM t", "INSERT INTO u VALUES (5), (1.5)")
+    with both[1].cursor().copy(f"COPY u TO STDOUT (FORMAT {format})") as copy:
+        exported = b"".join(copy)
+    both[1].execute("TRUNCATE u")
+    with both[1].cursor().copy(f"COPY u FROM STDIN (FORMAT {format})") as copy:
+        copy.write(exported)
+    expected, got = (db.execute("SELECT x::text FROM u ORDER BY u.x").fetchall() for db in both)
     assert got == expected

@@ -59,3 +59,23 @@ def test_loads_keep_to_the_lengths(cluster, db, tmp_path):
 def test_a_kept_plan_ignores_the_padding_that_a_client_sends_back(db):
     for code in ("a", "a", "a  ", "a ", "a"):
         assert db.execute("SELECT code, count(*) FROM k WHERE code = %s GROUP BY 1", [code]).fetchall() == [("a  ", 1)]
+
+
+def test_an_array_column_refuses_a_long_element(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE tagged (tags varchar(3)[]); INSERT INTO tagged VALUES ('{abc}')")
+        for change in ("INSERT INTO tagged VALUES ('{a,abcd}')", "UPDATE tagged SET tags = tags || 'abcd'::text"):
+            with pytest.raises(psycopg.errors.StringDataRightTruncation):
+                db.execute(change)
+        with pytest.raises(psycopg.DataError), db.cursor().copy("COPY tagged FROM STDIN") as copy:
+            copy.write("{a,abcd}\n")
+        assert db.execute("SELECT tags FROM tagged").fetchall() == [(["abc"],)]
+
+
+def test_a_load_may_leave_out_an_array_column(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE posts (id int, tags varchar(3)[])")
+        for source, text in [("(id) FROM STDIN", "1\n"), ("FROM STDIN (FORMAT json)", '{"id": 2}\n')]:
+            with db.cursor().copy(f"COPY posts {source}") as copy:
+                copy.write(text)
+        assert rows(db, "posts") == [(1, None), (2, None)]

@@ -22,6 +22,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--oracles", nargs="*", choices=ORACLES, help="ask these (or all) instead of plain DuckDB")
     parser.add_argument("--as-written", action="store_true", help="send PostgreSQL's SQL to it and to Varve instead")
+    parser.add_argument("--traps", action="store_true", help="with --as-written: clashing names, quoted values, writes")
     parser.add_argument("--families", nargs="+", choices=FAMILIES, help="with --oracles: leave the other queries out")
     parser.add_argument("--seed", type=int, default=1, help="the first seed; each has its own tables")
     parser.add_argument("--seeds", type=int, default=1)
@@ -43,7 +44,7 @@ def query_numbers(arguments):
 
 def open_checker(arguments, postgres_dsn, dsn, seed):
     if arguments.as_written:
-        return AsWritten(dsn, postgres_dsn, seed)
+        return AsWritten(dsn, postgres_dsn, seed, arguments.traps)
     if postgres_dsn:
         return Oracles(dsn, postgres_dsn, seed, arguments.oracles or ORACLES)
     return Comparison(dsn, seed, arguments.large_rows)

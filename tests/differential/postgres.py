@@ -16,6 +16,8 @@ from tests.support.cluster import wait_until
 INITDB = ("--username=oracle", "--auth=trust", "--no-sync", "--encoding=UTF8", "--locale=C")
 LOCALE = ("--locale-provider=builtin", "--builtin-locale=C.UTF-8")
 SETTINGS = ("listen_addresses=", "fsync=off", "jit=off", "max_parallel_workers=0", "log_min_messages=fatal")
+# A random query can make one of its processes take all of the machine's memory.
+BOUNDED = ("prlimit", f"--as={4 << 30}")
 PARTS = (
     *("bin/postgres", "bin/initdb", "lib/plpgsql.so", "lib/dict_snowball.so", "share/postgres.bki"),
     *("share/*.sql", "share/*.sample", "share/sql_features.txt", "share/extension/plpgsql*", "share/timezonesets/*"),
@@ -65,7 +67,7 @@ def postgres_server():
         initdb = [installation / "bin/initdb", "-D", "data", *INITDB, *LOCALE]
         subprocess.run(initdb, check=True, stdout=subprocess.DEVNULL, **options)
         command = [installation / "bin/postgres", "-D", "data", "-k", folder, *(f"--{each}" for each in SETTINGS)]
-        with subprocess.Popen(command, **options) as server:
+        with subprocess.Popen([*BOUNDED, *command], **options) as server:
             try:
                 wait_until(lambda: is_ready(folder / "data"), "PostgreSQL to start")
                 yield f"host={folder} port=5432 user=oracle dbname=postgres"

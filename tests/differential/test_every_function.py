@@ -6,8 +6,6 @@ import pytest
 from tests.differential.as_written.every_function import ZONES, Samples
 
 CALLS = 8
-# The manual states these: an array of arrays is sent as json, and a constant that no numeric holds stays a float.
-OF_ANOTHER_TYPE = ("array_agg(_int4)", "array_agg(_text)", "numeric(float4)", "numeric(float8)")
 # Most of the rest are internal to PostgreSQL, or take bytea.
 LEAST_ANSWERED_SHARE = 0.75
 
@@ -16,7 +14,7 @@ LEAST_ANSWERED_SHARE = 0.75
 def test_no_silent_difference(cluster, postgres_dsn, seed):
     with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
         samples = Samples(varve, postgres, seed)
-        findings = [samples.compare(each, CALLS) for each in samples.signatures if str(each) not in OF_ANOTHER_TYPE]
+        findings = [samples.compare(each, CALLS) for each in samples.signatures]
     wrong = [call for found in findings for call in found.wrong]
     assert not wrong, "\n".join(wrong)
     answered = [len(found.refused) < found.accepted for found in findings if found.accepted]

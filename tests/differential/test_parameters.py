@@ -71,6 +71,11 @@ OTHERS = {
     "lpad(s, $1, $2)": ["5", "1"],
     "split_part(s, $1, $2)": ["0", "3"],
     "date_trunc($1, ts)": ["month"],
+    "date_trunc($1::varchar, ts), date_part($1::text, ts)": ["month"],
+    "date_trunc(upper($1::varchar), tz, $2::varchar)": ["month", "UTC"],
+    "s ~ $1::varchar, s !~* ($1::text || '$'), regexp_like(s, $1::varchar, $2::varchar)": ["^0+", "i"],
+    "tz AT TIME ZONE $1::varchar, to_char(ts, $2::varchar)": ["UTC", "YYYY"],
+    "date($1), $2::date": ["2026-01-01T23:30:00.000+00:00"] * 2,
     "to_char(ts, $1)": ["YYYY"],
     "tz AT TIME ZONE $1": ["UTC"],
     "make_date($1, $2, $3)": ["2026", "3", "9"],
@@ -84,6 +89,8 @@ OTHERS = {
     "date_bin($1, ts, $2)": ["1 hour", "2020-01-01 00:30"],
     "(SELECT ts < $1 FROM t WHERE d <= $1)": ["2026-03-09 12:00"],
     "(SELECT price > $1 FROM t WHERE qty > $1)": ["1999.5"],
+    "(SELECT (price / $1 + small / $1)::float8 FROM t LIMIT $1)": ["2"],
+    "(SELECT ts < $1 AND u.d <= $1 FROM (SELECT d FROM t) u)": ["2026-03-09 12:00"],
     "(SELECT sum(big) > $1 FROM t)": ["1.5"],
     "$1::uuid::text || s": ["00000000-0000-0000-0000-000000000001"],
     """'{"a": 1}'::jsonb || $1""": ['{"b": 1}'],
@@ -105,7 +112,7 @@ OTHERS = {
     "sum(qty) OVER (ORDER BY d ROWS $1 PRECEDING)": ["2"],
 }
 # Either holds every value of the other that the statement could take.
-AS_GOOD = {"int2": {"int4"}, "int4": {"int8"}, "float8": {"numeric"}}
+AS_GOOD = {"int2": {"int4"}, "int4": {"int8"}, "float8": {"numeric"}, "varchar": {"text"}}
 
 
 def cases():
@@ -183,16 +190,34 @@ def test_a_result_that_was_described_as_numeric_has_its_own_digits(cluster, dial
         assert checked(db.pgconn.exec_prepared(b"", [value])).get_value(0, 0) == text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 531")
+@pytest.mark.parametrize("call", ["round", "floor", "ceil", "trunc", "sign", "sqrt", "ln", "abs"])
+@pytest.mark.parametrize("form", ["{}(qty * $1)", "{}(big * 1000003 * $1)", "(ARRAY[{}(qty * $1)])[1:1]"])
+def test_a_whole_value_gives_the_type_that_was_described(both, call, form):
+    query = f"SELECT {form.format(call)} FROM t".encode()
+    answers = []
+    for db in both:
+        prepare(db, query)
+        [(value,)] = rows(db, db.pgconn.exec_prepared(b"", [b"2"]))
+        answers.append(float(value[0] if isinstance(value, list) else value))
+    assert answers[0] == answers[1]
+
+
 @pytest.mark.parametrize(
     ("columns", "values"),
     [
         ("sum(qty) OVER (ORDER BY ts RANGE $1 PRECEDING)", ["1 day"]),
         ("width_bucket(price, $1, $2, 10)", ["0", "5000.5"]),
+        ("sum(qty) OVER (ORDER BY d DESC RANGE BETWEEN $1 PRECEDING AND $2 FOLLOWING)", ["1 day", "2 days"]),
+        (
+            "sum(qty) OVER (ORDER BY price RANGE $1 PRECEDING), sum(qty) OVER (ORDER BY qty RANGE $2 PRECEDING)",
+            ["1.5", "2"],
+        ),
+        ("width_bucket(qty, $1, $2, $3)", ["0.5", "50000", "10"]),
         ("s LIKE ANY($1)", ["{0%}"]),
+        ("s NOT ILIKE ALL($1), s ~ ANY($2)", ["{a%,b%}", "{^0}"]),
     ],
 )
-def test_uses_that_still_need_a_cast(both, columns, values):
+def test_uses_that_are_rewritten_need_no_cast(both, columns, values):
     test_types_and_answers_are_postgresql_s(both, columns, values)
 
 
@@ -259,3 +284,75 @@ def test_uses_that_disagree_are_refused(both, statement, value):
 )
 def test_a_cast_or_a_literal_makes_uses_agree(both, columns):
     test_types_and_answers_are_postgresql_s(both, columns, ["7"])
+
+
+def outcomes(both, statement, value):
+    """PostgreSQL's rows and then Varve's, or None for an error. A write's are those that it leaves."""
+    for db in reversed(both):
+        with db.transaction(force_rollback=True):
+            result = db.pgconn.exec_params(statement.encode(), [value.encode()])
+            if not result.error_message and not statement.startswith("SELECT"):
+                result = db.pgconn.exec_(b"SELECT * FROM t ORDER BY small")
+            yield None if result.error_message else rows(db, result)
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "SELECT {} FROM t WHERE {} >= $1",
+        "SELECT {} FROM t GROUP BY 1 HAVING max({}) >= $1",
+        "SELECT (SELECT {} FROM t WHERE EXISTS (SELECT FROM t u WHERE u.{} >= $1))",
+        "SELECT {} FROM (SELECT * FROM t WHERE {} >= $1) u",
+        "SELECT {0} FROM t WHERE {1} >= $1 GROUP BY {0} ORDER BY {0}",
+        "SELECT count(*), max(({})::text) FROM t GROUP BY {} >= $1",
+        "SELECT max(({})::text) FILTER (WHERE {} >= $1) FROM t",
+        "SELECT (SELECT ({})::text || (u.{} >= $1)::text FROM (SELECT * FROM t) u) FROM t",
+        "WITH u AS (SELECT * FROM t WHERE {1} >= $1) SELECT {0} FROM u",
+        "SELECT max(({})::text) OVER (PARTITION BY {} >= $1) FROM t",
+        "INSERT INTO t (s) SELECT ({})::text FROM t WHERE {} >= $1",
+        "UPDATE t SET s = (SELECT ({})::text FROM t WHERE {} >= $1)",
+    ],
+)
+def test_columns_type_a_parameter_after_from_and_before_conditions(both, form):
+    numbers, times = [*NUMBERS[:4], "ratio * 9", "qty::real"], ["d", "ts", "tz"]
+    for columns, compared, value in [
+        (["small / $1", "trunc(abs($1) / 4 * 10)"], numbers, "2"),
+        (["0.1::real = $1", "0.1::float8 = $1", "price > $1"], numbers, "0.1"),
+        (["$1 - d", "ts - $1", "tz - $1", "$1 AT TIME ZONE 'UTC'"], times, "2026-03-02 08:30-05"),
+    ]:
+        for statement in itertools.starmap(form.format, itertools.product(columns, compared)):
+            expected, got = outcomes(both, statement, value)
+            assert expected in (got, None), statement
+
+
+@pytest.mark.parametrize(
+    ("statement", "value"),
+    [
+        ("UPDATE t SET s = jsonb_build_object('month', $1)::text WHERE small = $1", "07"),
+        ("UPDATE t SET price = $1 / 4 WHERE price > $1", "02"),
+        ("UPDATE t SET s = $1 WHERE small = $1", "07"),
+        ("DELETE FROM t WHERE small = $1 AND 'm7' <> 'm' || $1", "07"),
+        ("SELECT d = $1, to_jsonb($1), ts > $1 FROM t", "2026-03-09T12:00:00.000+00:00"),
+        ("SELECT CASE WHEN d > $1 THEN age(d, $1) END FROM t", "2026-03-08 00:00+05"),
+        ("DELETE FROM t WHERE d <= $1 AND ts <= $1", "2026-03-09 12:00"),
+    ],
+)
+def test_a_values_spelling_does_not_change_its_type(both, statement, value):
+    expected, got = outcomes(both, statement, value)
+    assert got == expected is not None
+
+
+@pytest.mark.parametrize("write", ["UPDATE t SET {} = $1, {} = {}", "INSERT INTO t ({}, {}) VALUES ($1, {})"])
+@pytest.mark.parametrize(
+    ("first", "second", "use"),
+    [
+        *[("qty", "s", use) for use in ("$1", "$1::text", "'m' || $1")],
+        *[("d", "ts", use) for use in ("$1", "$1::timestamp", "least($1, localtimestamp)")],
+        ("d", "tz", "coalesce($1, now())"),
+    ],
+)
+def test_a_column_that_types_a_parameter_cuts_it_for_no_other(both, write, first, second, use):
+    statement, value = write.format(first, second, use), COLUMNS[second][2]
+    expected, _ = outcomes(both, statement.replace("$1", f"'{value}'", 1), value)
+    assert list(outcomes(both, statement, value)) == [None, expected]
+    assert expected

@@ -42,5 +42,4 @@ SELECT *, b @> '1' FROM seen;
 SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'copied';
 -- refused 0A000
 SELECT plain ->> '$.a.b' FROM j;
--- refused 42883
 SELECT d['tags'][0] FROM j;

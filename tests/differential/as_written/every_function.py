@@ -10,32 +10,33 @@ from dataclasses import dataclass, field
 
 import psycopg
 
-from tests.differential.as_written.arguments import POOLS, pools_for
-from tests.differential.as_written.check import ask, first_difference
+from tests.differential.as_written.arguments import POOLS, VARIANTS, pools_for
+from tests.differential.as_written.check import judge
 from tests.differential.postgres import postgres_server
-from tests.differential.verdicts import is_error, summary
+from tests.differential.verdicts import Outcome, Verdict
 
 ZONES = ("America/New_York", "UTC", "Asia/Kolkata", "Europe/Berlin")
 ROWS = 400
 MOST_ARGUMENTS = 7
+SUBQUERY_SHARE = 0.2
 # Those that only implement an operator, a cast, an aggregate or an index are left out, and so is all that is volatile.
 CATALOG = """
-SELECT proname, prokind::text, array(SELECT typname::text FROM unnest(proargtypes) WITH ORDINALITY a(oid, n)
+SELECT proname, coalesce((SELECT 'w' FROM pg_aggregate WHERE aggfnoid = p.oid AND aggkind = 'o'), prokind::text),
+  array(SELECT typname::text FROM unnest(proargtypes) WITH ORDINALITY a(oid, n)
     JOIN pg_type USING (oid) ORDER BY n), provariadic <> 0
 FROM pg_proc p WHERE prokind IN ('f', 'a') AND provolatile <> 'v' AND pronargs > 0
   AND pronamespace = 'pg_catalog'::regnamespace AND prorettype NOT IN ('cstring'::regtype, 'internal'::regtype)
   AND obj_description(oid) NOT LIKE ALL ('{implementation of%,aggregate %,I/O%,hash%,less-equal-greater}')
-  AND oid NOT IN (SELECT aggfnoid FROM pg_aggregate WHERE aggkind <> 'n')
+  AND oid NOT IN (SELECT aggfnoid FROM pg_aggregate WHERE aggkind = 'h')
 UNION SELECT oprname, 'o', array_remove(ARRAY[l.typname::text, r.typname::text], NULL), false
 FROM pg_operator LEFT JOIN pg_type l ON l.oid = oprleft JOIN pg_type r ON r.oid = oprright
 UNION SELECT t.typname, 'c', ARRAY[s.typname::text], false
 FROM pg_cast JOIN pg_type s ON s.oid = castsource JOIN pg_type t ON t.oid = casttarget
 ORDER BY 1, 2, 3
 """
-# They describe the server or its objects, or belong to kinds of data that Varve lacks.
-LEFT_OUT = re.compile(
-    r"_?pg_.*|has_.*|to_reg.*|.*(xml|_description|range).*|format_type|current_s.*|ts_.*|row_sec.*|any_value|.*(larger|smaller|_any)"
-)
+# They have no one right answer.
+LEFT_OUT = re.compile("pg_column_size|any_value")
+STATISTICS = re.compile("corr|covar_.*|regr_.*")
 ELEMENTS = ("anyelement", "anycompatible", "anynonarray", "any")
 ARRAYS = ("anyarray", "anycompatiblearray")
 ANY_VALUE = ("int4", "text", "numeric", "float8", "bool", "date", "timestamp", "timestamptz", "interval", "jsonb")
@@ -49,17 +50,25 @@ SPELLINGS = {
 @dataclass(frozen=True)
 class Signature:
     name: str
-    kind: str  # f, a, o or c, for a function, an aggregate, an operator or a cast.
+    kind: str  # f, a, w, o or c, for a function, an aggregate, one WITHIN GROUP, an operator or a cast.
     pools: tuple[str, ...]
 
     def __str__(self):
         return f"{self.name}({', '.join(self.pools)})"
+
+    def takes_column(self, place, rng):
+        """Or else a constant."""
+        if self.kind == "w":
+            return place == len(self.pools) - 1
+        return rng.random() < 0.4 or (self.kind == "a" and (place == 0 or self.name != "string_agg"))
 
     def call(self, arguments):
         if self.kind == "o":
             return " ".join([*arguments[:-1], self.name, arguments[-1]])
         if self.kind == "c":
             return f"CAST({arguments[0]} AS {self.name})"
+        if self.kind == "w":
+            return f"{self.name}({', '.join(arguments[:-1])}) WITHIN GROUP (ORDER BY {arguments[-1]})"
         if SPELLINGS.get(self.name, "").count("{") == len(arguments):
             return SPELLINGS[self.name].format(*arguments)
         if self.name == "extract" and (unit := re.search("'.*'", arguments[0])):
@@ -78,13 +87,13 @@ def signatures(postgres):
     for name, kind, declared, is_variadic in postgres.execute(CATALOG).fetchall():
         if LEFT_OUT.fullmatch(name) or (kind == "c" and name not in POOLS):
             continue
-        if name == "generate_series" and "interval" in declared:  # Most of them would have millions of rows.
-            continue
         parameters = declared[:-1] + 2 * [declared[-1].lstrip("_")] if is_variadic else declared
         found = {}
         for element in ANY_VALUE:
             types = [element if each in ELEMENTS else f"_{element}" if each in ARRAYS else each for each in parameters]
-            found[Signature(name, kind, tuple(pools_for(name, types)))] = None
+            pools = tuple(pools_for(name, types))
+            for usual, variant in ((None, None), *VARIANTS):
+                found[Signature(name, kind, tuple(variant if pool == usual else pool for pool in pools))] = None
         yield from (each for each in found if set(each.pools) <= set(POOLS) and len(each.pools) <= MOST_ARGUMENTS)
 
 
@@ -119,35 +128,39 @@ class Samples:
             session.execute(insert)
 
     def statement(self, signature, row, rng):
-        """Each argument is a constant or a column."""
         arguments = [
-            f"{pool}_{place}"
-            if rng.random() < 0.4 or (signature.kind == "a" and (place == 0 or signature.name != "string_agg"))
-            else constant(pool, self.values[pool, place][row])
+            f"{pool}_{place}" if signature.takes_column(place, rng) else constant(pool, self.values[pool, place][row])
             for place, pool in enumerate(signature.pools)
         ]
-        last = row + (rng.randrange(-1, 5) if signature.kind == "a" else 0)
+        if signature.kind in "foc" and rng.random() < SUBQUERY_SHARE:
+            place = rng.randrange(len(arguments))
+            arguments[place] = f"(SELECT {arguments[place]})"
+        last = row + (rng.randrange(-1, 5) if signature.kind in "aw" else rng.choice((0, 0, 3)))
         shown = [self.values[pool, place][row : last + 1] for place, pool in enumerate(signature.pools)]
-        return f"SELECT {signature.call(arguments)} FROM samples{self.seed} WHERE id BETWEEN {row} AND {last}", shown
+        call = signature.call(arguments)
+        # Beside such a float, all others drown in the order of rounding. Only whether there is a number must agree.
+        if STATISTICS.fullmatch(signature.name) and re.search(r"e\d\d|\d{10}\.", str(shown)):
+            call += " * 0"
+        return f"SELECT {call} FROM samples{self.seed} WHERE id BETWEEN {row} AND {last}", shown
 
     def compare(self, signature, calls):
         rng = random.Random(f"{self.seed} {signature}")
         findings = Findings()
         for row in rng.sample(range(ROWS), calls):
             statement, values = self.statement(signature, row, rng)
-            expected = ask(self.postgres, statement)
-            if is_error(expected):
-                continue
-            findings.accepted += 1
-            actual = ask(self.varve, statement)
-            if not is_error(actual) and actual.rows == [(None,)]:  # DuckDB folds a call of a NULL constant to any NULL.
-                actual.kinds = expected.kinds
-            if isinstance(actual, psycopg.DataError | psycopg.ProgrammingError | psycopg.NotSupportedError):
-                findings.refused.append(f"{statement} -- {values}: {summary(actual)}")
-                if "does not exist" in str(actual):
+            verdict, detail = judge(self.postgres, self.varve, statement)
+            # parse_ident reads all of its text as SQL, and not even NaN can be divided by zero.
+            if (signature.name, detail[:5]) == ("parse_ident", "42601") or (
+                detail.startswith("22012") and "NaN" in values[0]
+            ):
+                verdict = Verdict.UNSUPPORTED
+            findings.accepted += verdict != Verdict.SKIPPED
+            if verdict == Verdict.UNSUPPORTED:
+                findings.refused.append(f"{statement} -- {values}: {detail}")
+                if detail.startswith("42883") and "does not exist" in detail:
                     break
-            elif difference := summary(actual) if is_error(actual) else first_difference(expected, actual):
-                findings.wrong.append(f"{statement} -- {values}: {difference}")
+            elif Outcome(verdict).is_finding:
+                findings.wrong.append(f"{statement} -- {values}: {detail}")
         return findings
 
 

@@ -47,9 +47,29 @@ TABLES = {
         "title": ("text", "text", NAMES),
         "price": ("numeric(18,4)", "money", (0.995, 2.5, 19.99, 25000)),
     },
+    # Only traps.txt reads these two, and names their columns itself.
+    "items": {
+        "qty": ("integer", None, (0, 1, 2, 3, 7, 12)),
+        "n": ("integer", None, (1, 2, 3)),
+        "price": ("numeric(6,2)", None, (0, 0.49, 2.5, 7, -1.5)),
+        "bare": ("numeric", None, ("0.0", "2.5", "2.504", "7", "7.00")),
+        "weight": ("real", None, (0.49, 2.5, 2.504, 7, 40000)),
+        "day": ("date", None, DAYS[2:7]),
+        "seen": ("timestamp(0)", None, (*DAYS[2:7], "2024-03-01 09:30")),
+        "code": ("char(3)", None, ("a", "ab", "abc", "")),
+        "label": ("varchar(4)", None, ("a", "a ", "ab", "b")),
+        "tiers": ("numeric(8,2)[]", None, ("{2.5}", "{}", "{7,NULL}", "{2.5,7}")),
+        "tags": ("varchar(4)[]", None, ("{a}", "{}", '{"a ",ab}', "{b,NULL,a}")),
+        "codes": ("char(3)[]", None, ("{a}", "{}", '{"a ",ab}', "{abc,NULL}")),
+    },
+    "kept": {
+        '"Qty"': ("integer", None, (1, 4, 5, 9)),
+        "n": ("integer", None, (1, 2, 6)),
+        "item": ("integer", None, range(1, 9)),
+    },
 }
-KEYS = {"sales": "id", "stores": "store_id", "products": "product_id"}
-ROWS = {"sales": 60, "stores": 6, "products": 8}
+KEYS = {"sales": "id", "stores": "store_id", "products": "product_id", "items": "id", "kept": '"ID"'}
+ROWS = {"sales": 60, "stores": 6, "products": 8, "items": 12, "kept": 5}
 NULL_SHARE = 0.12
 
 

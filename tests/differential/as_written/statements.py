@@ -1,4 +1,4 @@
-"""Draws statements from grammar.txt."""
+"""Draws statements from grammar.txt and traps.txt."""
 
 import re
 from pathlib import Path
@@ -18,7 +18,8 @@ COLUMN_SHARES = (0.3, 0.85)
 
 
 def read_grammar():
-    text = re.sub(r"(?m)^#.*", "", Path(__file__).with_name("grammar.txt").read_text())
+    text = "\n".join(Path(__file__).with_name(name).read_text() for name in ("grammar.txt", "traps.txt"))
+    text = re.sub(r"(?m)^#.*", "", text)
     parts = re.split(r"(?m)^\[([\w.]+)\]$", text)[1:]
     return {kind: re.split(r" ¦ |\n+", forms.strip()) for kind, forms in zip(parts[::2], parts[1::2], strict=True)}
 
@@ -30,6 +31,7 @@ class Writer:
     def __init__(self, rng):
         self.rng = rng
         self.tables = rng.choice(JOINS)
+        self.family = None
         self.columns = {}
         for table in filter(self.tables.__contains__, TABLES):
             for name, (_, kind, _) in TABLES[table].items():
@@ -38,6 +40,8 @@ class Writer:
     def write(self, kind, depth):
         if kind == "tables":
             return self.tables
+        if kind == "same":
+            kind = self.family = self.family or self.rng.choice(GRAMMAR["family"])
         if kind in self.columns and self.rng.random() < COLUMN_SHARES[depth <= 0]:
             return self.rng.choice(self.columns[kind])
         if f"{kind}.leaf" in GRAMMAR:
@@ -53,8 +57,8 @@ class Writer:
         return PLACEHOLDER.sub(fill, self.rng.choice(GRAMMAR[kind]))
 
 
-def random_statement(rng):
-    return Writer(rng).write("statement", rng.choice([1, 1, 2, 2, 3]))
+def random_statement(rng, kind="statement"):
+    return Writer(rng).write(kind, rng.choice([1, 1, 2, 2, 3]))
 
 
 def is_ordered(statement):

@@ -248,7 +248,6 @@ def test_neither_plans_nor_system_tables_tell_of_hidden_rows(sessions):
     assert answer(admin, f"SELECT row_count FROM sys.tables {named}") == [(4000,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1265")
 def test_whether_a_query_fails_tells_nothing_of_hidden_values(sessions):
     admin, ann, _ = sessions
     admin.execute(PROTECT)

@@ -104,3 +104,36 @@ def test_a_tables_maker_finds_the_grants_to_revoke(cluster, ada):
     listed = """SELECT grantor, grantee, table_name, privilege_type FROM information_schema.role_table_grants
                 WHERE grantee NOT IN (current_role, 'varve') ORDER BY 2"""
     assert answer(ada, listed) == [("ada", "PUBLIC", "own", "SELECT"), ("ada", "bob", "own", "INSERT")]
+
+
+@pytest.mark.parametrize("table", ["warehouse", "warehouse.stock", "view, schema", "schema"])
+def test_a_table_may_be_named_like_a_kind_of_object(sales, table):
+    first = table.split(",")[0]
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; CREATE SCHEMA IF NOT EXISTS warehouse")
+    for name in table.split(","):
+        sales.run(f"CREATE TABLE {name} AS FROM sales")
+    sales.run(f"GRANT SELECT ON {table} TO {{0}}")
+    assert sales.amounts(first) == [10, 20]
+    sales.run(f"REVOKE SELECT ON {table} FROM {{0}}")
+    assert sales.amounts(first) == "42501"
+
+
+@pytest.mark.parametrize(
+    "making",
+    [
+        "BEGIN; CREATE OR REPLACE TABLE sales AS FROM sales",
+        "BEGIN; CREATE OR REPLACE TABLE sales AS FROM sales; REVOKE ALL ON sales FROM {0}",
+        "DROP TABLE sales | BEGIN; UNDROP TABLE sales",
+    ],
+)
+def test_a_transaction_sees_the_grants_on_its_new_table(sales, making):
+    sales.run(f"""REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (shop) ON sales TO {{0}};
+        GRANT INSERT ON sales TO {{0}} | {making}""")
+    query = f"""SELECT has_table_privilege(u, 'sales', 'insert'), has_table_privilege(u, 'sales', 'delete'),
+        has_column_privilege(u, 'sales', 'shop', 'select'), has_column_privilege(u, 'sales', 'amount', 'select'),
+        (SELECT count(*) FROM information_schema.table_privileges WHERE grantee = u),
+        (SELECT array_agg(g::text ORDER BY g::text) FROM sys.grants g WHERE user_name = u AND scope !~ 'dropped')
+        FROM (SELECT '{sales.name}' AS u)"""
+    staged = sales.admin.execute(query).fetchall()
+    sales.run("COMMIT")
+    assert staged == sales.admin.execute(query).fetchall()

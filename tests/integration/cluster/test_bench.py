@@ -2,8 +2,10 @@
 
 import dataclasses
 import itertools
+import re
 import subprocess
 import sys
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -118,3 +120,10 @@ def test_the_marketplace_gets_the_answers_of_duckdb_beside_writes(tmp_path, pyte
     output = subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True)
     assert "and agree" in output, output
     assert ". 0 failed." in output, output
+
+
+def test_the_benchmarks_environment_has_what_they_import():
+    sources = "".join(file.read_text() for file in Path("bench").rglob("*.py"))
+    imported = set(re.findall(r"^(?:import|from) (\w+)[\w.]*(?:$| import | as )", sources, re.MULTILINE))
+    listed = set(re.findall(r"^(?:python-)?(\w+)=", Path("bench/environment.txt").read_text(), re.MULTILINE))
+    assert imported - sys.stdlib_module_names - listed == {"bench", "tests", "tools"}

@@ -54,6 +54,21 @@ def test_a_majority_raises_the_retention_without_the_first_replica(hosts, odd):
     wait_until(lambda: outlasts_three_seconds(hosts), "the longer retention")
 
 
+def test_a_dropped_table_keeps_the_default_retention_that_it_had(hosts):
+    start(hosts, {"gc_interval": "200ms"}, {})
+    with hosts.connect() as db:
+        first = commit(db, "CREATE TABLE dropped AS SELECT 1 AS x; CREATE TABLE clock AS SELECT 1")
+        db.execute("DROP TABLE dropped; DELETE FROM clock")
+    for index in range(3):
+        hosts.kill(f"meta-{index}")
+        hosts.start("meta", f"meta-{index}", index=index, gc_interval="200ms", retention="1s")
+        wait_until(lambda index=index: hosts.log(f"meta-{index}").count("serving the metadata") == 2, "a replica")
+    with hosts.connect() as db:
+        wait_until(lambda: has_expired(db, f"clock AT (VERSION => {first})"), "the shorter retention")
+        db.execute("UNDROP TABLE dropped")
+        assert rows(db, "dropped") == [(1,)]
+
+
 def test_leases_last_as_long_as_the_majority_says(hosts):
     start(hosts, {"lease_timeout": "10m"}, {})
     hosts.kill("meta-0")

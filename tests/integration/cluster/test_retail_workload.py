@@ -17,7 +17,7 @@ from bench.harness.sender import Outcome
 from bench.retail import oracle, remote, shapes
 from bench.retail.data import Retailer
 from bench.retail.users import Portal
-from tools.local_cluster import Cluster
+from tests.support.cluster import Cluster
 
 
 @pytest.fixture(scope="module")

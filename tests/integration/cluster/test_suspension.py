@@ -107,3 +107,14 @@ def test_any_change_resumes_it_and_keeps_what_it_does_not_name(cluster):
     cluster.sql("ALTER WAREHOUSE ranged SET SUSPEND_AFTER = 0")
     assert described(cluster, "ranged") == (1, 1, 1, "0")
     cluster.sql("DROP WAREHOUSE ranged")
+
+
+def test_lost_workers_are_awaited_for_only_a_minute(make_cluster):
+    cluster = make_cluster(workers=1)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE t AS FROM range(100000); ALTER WAREHOUSE main SET SUSPEND_AFTER = '1h'")
+        cluster.stop_node("worker-main-0")
+        time.sleep(2)  # Admission hears of the loss only with its next report.
+        db.execute("SET statement_timeout = '75s'")
+        with pytest.raises(errors.CannotConnectNow):
+            db.execute("SELECT sum(range % 7) FROM t")

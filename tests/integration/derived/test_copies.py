@@ -261,6 +261,17 @@ def test_a_long_result_keeps_a_copy_that_it_has_read_to_the_end(shop):
     assert note == "by_maker"
 
 
+@pytest.mark.parametrize(("rows", "note"), [(1, "by_maker"), (500, "not used: the result is too large to hold back")])
+def test_no_row_leaves_while_a_lost_worker_would_have_a_copy_read_again(shop, rows, note):
+    shop.declare(BY_MAKER, OF_MAKER)
+    query = f"""SELECT md5(id || '-' || i), md5(i || '-' || id) FROM facts, range(500) t(i)
+        WHERE item IN {tuple(range(7, 2000, 100))}
+        QUALIFY row_number() OVER (PARTITION BY id ORDER BY i) <= {rows} + 0 * i"""
+    assert "SHUFFLE" in shop.plan(query)
+    shop.run(query)
+    assert shop.run("SELECT served_by FROM sys.queries WHERE sql = %s", [query]).fetchall() == [(note,)]
+
+
 def test_a_copy_holds_a_char_column(shop):
     shop.run("SET dialect = postgres")
     shop.run("ALTER TABLE facts ADD grade CHAR(4) DEFAULT 'a'")

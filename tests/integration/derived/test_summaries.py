@@ -5,7 +5,6 @@ import random
 import re
 from collections import Counter
 
-import psycopg
 import pytest
 
 from tests.support.metrics import count
@@ -326,8 +325,9 @@ def test_a_sum_of_ones_whose_type_cannot_hold_a_count(db):
 def test_a_measure_that_fails_on_some_row_fails_no_other_query(db):
     query = "SELECT outlet, sum(line * 500000000000000) FROM sales WHERE day = '2026-01-01' GROUP BY 1"
     db.execute(f"CREATE SUMMARY huge AS {query}")
-    with pytest.raises(psycopg.DataError):
-        db.execute("OPTIMIZE sales")
+    db.execute("OPTIMIZE sales")
+    errors = "SELECT count(error) FROM sys.derived WHERE name = 'huge'"
+    assert db.execute(errors).fetchall() == [(1,)]
     assert checked(db, query) == set()
 
 

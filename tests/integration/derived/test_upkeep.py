@@ -138,6 +138,18 @@ def test_traffic_alone_gives_a_large_table_a_summary_and_a_small_one_none(cluste
     assert not cluster.sql("FROM sys.derived WHERE table_name = 'small'")
 
 
+def test_a_sort_that_chosen_files_wait_for_hurries_without_any_traffic(make_cluster):
+    """A hurry that queries had earned is forgotten at a restart, and a busy host never runs a sort without one."""
+    cluster = make_cluster(**CLUSTER_OPTIONS)
+    cluster.sql(f"CREATE TABLE late WITH (auto_compact = false) AS SELECT *, 1 AS n FROM ({ROWS.format(4_100_000)})")
+    query = "SELECT shop, max(amount) FROM late GROUP BY 1 ORDER BY 1"
+    wait_until(lambda: (served_by(cluster, query) or "").startswith("late_summary"), "the choice")
+    cluster.down()
+    cluster.up().sql("ALTER TABLE late SET (auto_compact = true, cluster_by = 'period(n, 7), shop')")
+    nodes = cluster.nodes("coordinator")
+    wait_until(lambda: any("the sort of late hurries" in node.log() for node in nodes), "a hurried sort")
+
+
 def test_a_chosen_summary_has_the_column_of_its_users_policy(cluster):
     cluster.sql(f"CREATE TABLE ruled WITH (auto_compact = false) AS {ROWS.format(4_100_000)}")
     cluster.sql("CREATE USER ann PASSWORD 'pw'; GRANT READ ON ruled TO ann")

@@ -56,6 +56,7 @@ ENDLESS = {
     "long list": "SELECT count(*) FILTER (list_contains(range(1000000), -id - 1)) FROM t",
     "lambda": "SELECT list_reduce(range(500000), (s, x) -> s + levenshtein(repeat('a', 300), repeat('b', 300) || x))",
     "series of times": "SELECT len(range(TIMESTAMP '2000-01-01', TIMESTAMP '3000-01-01', INTERVAL 1 SECOND))",
+    "zoned series": "SELECT len(range(TIMESTAMPTZ '2000-01-01', TIMESTAMPTZ '3000-01-01', INTERVAL 1 SECOND))",
     "cross product": "SELECT sum(a.v * b.v) FROM t a, t b WHERE b.id < 100000",
 }
 

@@ -32,3 +32,52 @@ def test_whoever_keeps_too_much_text_is_refused_and_others_are_not(cluster):
     with contextlib.closing(cluster.connect()) as greedy, cluster.connect() as modest:
         assert {prepare(greedy, f"s{n}", f"SELECT {n} -- {'x' * 1_000_000}") for n in range(60)} == {None, b"53200"}
         assert prepare(modest, "small", "SELECT 1") is None
+
+
+def test_idle_cursors_share_one_bound(cluster):
+    """Each connection stays within its own limits."""
+    codes = set()
+    with contextlib.ExitStack() as stack:
+        for db in [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(4)]:
+            db.execute("BEGIN")
+            for n in range(90):
+                sql = f"DECLARE c{n} CURSOR FOR SELECT 1 WHERE $1::text IS NOT NULL".encode()
+                db.pgconn.exec_(b"SAVEPOINT s")
+                code = db.pgconn.exec_params(sql, [b"x" * 1_000_000]).error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+                codes.add(code)
+                if code:
+                    db.pgconn.exec_(b"ROLLBACK TO s")
+                    assert b"too many cursors" in db.pgconn.exec_params(sql, [b"x" * 1_000_000]).error_message
+                    break
+        with cluster.connect() as modest, modest.transaction():
+            modest.execute("DECLARE small CURSOR FOR SELECT 1")
+    assert codes == {None, b"53200"}
+
+
+def test_idle_unnamed_statements_leave_room(make_cluster):
+    own = make_cluster(**CLUSTER_OPTIONS)
+    numbers = ",".join(map(str, range(12_000)))
+    with contextlib.ExitStack() as stack:
+        for n in range(150):
+            db = stack.enter_context(contextlib.closing(own.connect()))
+            assert prepare(db, "", f"SELECT $1::int IN ({numbers}, {n})") is None
+        assert private_bytes(own.node("coordinator-0").pid) < FLAG_MB << 20
+        # Its tree has had no room, so it is parsed again.
+        assert [db.pgconn.exec_prepared(b"", [value]).get_value(0, 0) for value in (b"5", b"-5")] == [b"t", b"f"]
+
+
+def test_idle_transactions_do_not_keep_their_last_parameters(make_cluster):
+    own = make_cluster(**CLUSTER_OPTIONS)
+    with contextlib.ExitStack() as stack:
+        for _ in range(80):
+            db = stack.enter_context(contextlib.closing(own.connect(autocommit=False)))
+            assert db.execute("SELECT length(%s)", ["x" * 4_000_000]).fetchone() == (4_000_000,)
+        assert private_bytes(own.node("coordinator-0").pid) < FLAG_MB << 20
+
+
+def test_cursors_over_long_texts_are_not_refused(cluster):
+    with cluster.connect() as db, db.transaction():
+        for name in ("simple", "extended"):
+            sql = f"DECLARE {name} CURSOR FOR SELECT length('{'x' * 1_000_000}')"
+            db.execute(sql, binary=name == "extended")
+            assert db.execute(f"FETCH ALL FROM {name}").fetchall() == [(1_000_000,)]

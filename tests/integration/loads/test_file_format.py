@@ -36,7 +36,8 @@ def column_sql(type, salt, rows):
     usual = (type.wild if type.wild and salt % 3 else type.rising).format(n="i", h=bits)
     share = 1 if rows < 10 or salt % 5 == 0 else 8
     choice = f"CASE WHEN {bits} % 11 = 0 THEN NULL WHEN {bits} % {share} = 0 THEN 1 ELSE 2 END"
-    return f"[{edge}::{type.name}, ({usual})::{type.name}][{choice}]"
+    name = "BITSTRING" if type.name == "BIT" else type.name  # PostgreSQL's bit is a single one.
+    return f"[{edge}::{name}, ({usual})::{name}][{choice}]"
 
 
 def file_id(key):

@@ -108,7 +108,7 @@ def test_copy_and_insert_check_what_load_checks(cluster):
         "['1999-01-01 00:00:00.000000001', '1999-01-01 00:00:00.000000002', 'infinity']::TIMESTAMP_NS[]",
         "['1999-01-01 00:00:01', '2000-01-01', '2001-01-01']::TIMESTAMP_S[]",
         "['high', 'low', 'mid']::ENUM('low', 'mid', 'high')[]",
-        "['000000000', '010100001', '100000000']::BIT[]",  # The oracle misorders those of different lengths.
+        "['000000000', '010100001', '100000000']::BITSTRING[]",  # The oracle misorders those of different lengths.
         "[[1, 2], [3, NULL], [0, 0]]::INT[2][]",
         "[{a: 1, b: [INTERVAL 1 DAY]}, {a: 2, b: []}, {a: NULL, b: NULL}]",
         "['nan', '-0.0', '-inf']::DOUBLE[]",
@@ -130,12 +130,12 @@ def test_create_table_as_keeps_types_that_parquet_lacks(cluster, values):
 
 def test_stored_bit_strings_of_different_lengths_keep_their_order(cluster):
     bits = ["0", "0101", "1", "100000000", "11"]
-    cluster.sql(f"CREATE TABLE bits AS SELECT unnest({bits[::-1]}::BIT[]) AS x UNION ALL SELECT NULL")
+    cluster.sql(f"CREATE TABLE bits AS SELECT unnest({bits[::-1]}::VARBIT[]) AS x UNION ALL SELECT NULL")
     for query, expected in [
         ("SELECT x::VARCHAR FROM bits ORDER BY bits.x", [*bits, None]),
         ("SELECT unnest([min(x), max(x)])::VARCHAR FROM bits", ["0", "11"]),
-        ("SELECT x::VARCHAR FROM bits WHERE x > '0101'::BIT ORDER BY bits.x", bits[2:]),
-        ("SELECT x::VARCHAR FROM bits WHERE x = '0'::BIT", ["0"]),
+        ("SELECT x::VARCHAR FROM bits WHERE x > '0101'::VARBIT ORDER BY bits.x", bits[2:]),
+        ("SELECT x::VARCHAR FROM bits WHERE x = '0'::VARBIT", ["0"]),
         ("SELECT a.x::VARCHAR FROM bits a JOIN bits b USING (x) ORDER BY a.x", bits),
     ]:
         assert [value for (value,) in cluster.sql(query)] == expected, query

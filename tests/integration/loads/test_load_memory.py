@@ -156,10 +156,7 @@ def test_one_long_array_fits_any_statement(make_cluster):
         "SELECT v FROM embeddings ORDER BY rank() OVER (ORDER BY random())",
         "SELECT list_extract(l, 2) FROM (SELECT [v, v, v] AS l FROM embeddings WHERE random() < 2 LIMIT 1)",
         "SELECT DISTINCT v FROM embeddings WHERE random() < 2",
-        pytest.param(
-            "SELECT first(v) FROM embeddings GROUP BY random()",
-            marks=pytest.mark.xfail(strict=False, reason="bug 245: an aggregate's result takes a whole chunk"),
-        ),
+        "SELECT first(v) FROM embeddings GROUP BY random()",
     ],
 )
 def test_many_queries_of_long_arrays_at_once(make_cluster, query):

@@ -38,6 +38,14 @@ def db(site):
         yield connection
 
 
+@pytest.fixture(scope="module")
+def narrow(site):
+    folders = ",".join(f"s3://lake/narrow/{folder}" for folder in ["day=1", "2026", "data"])
+    options = {"store": "s3://intercepted/narrow", "copy_from": folders, "workers": 1}
+    with reported(Cluster(**site[0].cluster_options() | options)) as cluster:
+        yield cluster.up()
+
+
 def digits(digit, megabytes):
     return "n\n" + (str(digit) * 15 + "\n") * (megabytes << 16)
 
@@ -123,6 +131,38 @@ def test_a_log_above_the_allowed_folder_counts_if_the_store_shows_it(lake, make_
         assert db.execute("COPY t FROM 's3://lake/above/data/*'").rowcount == 1
 
 
+UUID = "5b6c1f0e-93a4-4d0b-8c57-0e2f6a7d9b31"
+
+
+@pytest.mark.parametrize(
+    ("log", "file"),
+    [
+        ("_delta_log/0.json", f"day=1/part-00000-{UUID}.c000.snappy.parquet"),
+        (".hoodie/hoodie.properties", f"2026/01/{UUID}-0_1-22-333_20260131000000.parquet"),
+        ("metadata/v1.metadata.json", f"data/day=1/{UUID}.parquet"),
+        ("metadata/v1.metadata.json", f"data/0110/1010/00000-3-{UUID}-0-00001.parquet"),
+        pytest.param(
+            "_delta_log/0.json",
+            "day=1/adopted.parquet",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 2760"),
+        ),
+        (None, f"2026/part-00000-{UUID}.c000.snappy.parquet"),
+        (None, f"data/sales/day=1/part-00000-{UUID}.c000.snappy.parquet"),
+        (None, "data/sales.parquet"),
+    ],
+)
+def test_keys_that_cannot_see_a_log_go_by_the_files_names(lake, narrow, log, file):
+    key = "narrow/" + file
+    with narrow.connect() as db:
+        db.execute(f"CREATE OR REPLACE TABLE t (n INT); COPY (SELECT 1 AS n) TO 's3://lake/{key}'")
+        if log:
+            lake.put("narrow/" + log, "{}")
+        allowed = f"narrow/{file.split('/')[0]}/"
+        lake.intercept = lambda request: None if allowed in unquote(request.path) else failure(403, "AccessDenied")
+        load = f"COPY t FROM 's3://lake/{key}'"
+        assert sqlstate(db, load) == "0A000" if log else db.execute(load).rowcount == 1
+
+
 @pytest.mark.parametrize("folder", ["alike/", "sales_"])
 def test_files_that_are_only_named_like_a_database_s_are_loaded_and_exported(cluster, lake, db, folder):
     db.execute("CREATE OR REPLACE TABLE named WITH (file_rows = 1, auto_compact = false) AS FROM range(2)")
@@ -177,6 +217,12 @@ def test_a_partition_that_sorts_before_the_markers_and_came_during_the_listing_i
         lake.put("pages/" + key, "n\n1\n")
     lake.intercept = add_a_partition_after_its_page
     assert db.execute("COPY t FROM 's3://lake/pages/**'").rowcount == 2
+
+
+def test_a_repeat_that_exports_its_rows_is_told_of_the_commit(lake, db):
+    request = "SET request_id = 'exports'; INSERT INTO t VALUES (1); COPY t TO 's3://lake/repeated/'"
+    db.execute(request)
+    assert sqlstate(db, request) == "25V01"
 
 
 @pytest.mark.parametrize("lists_etags", [True, False])
@@ -299,6 +345,46 @@ def test_an_export_that_an_outage_failed_is_removed_afterwards(lake, db):
     lake.intercept = lambda request: None
     wait_until(lambda: not lake.bucket.list("outage/"), "an empty folder", 30)
     db.execute("COPY (SELECT 1) TO 's3://lake/outage/'")
+
+
+def fail_an_export_at_its_second_part(lake, db, folder, on_delete):
+    def intercept(request):
+        if "?delete" in request.path:
+            return on_delete(request)
+        if "k%3D1" not in request.path or "uploadId" not in request.path or request.method == "DELETE":
+            return None
+        wait_until(lambda: lake.bucket.list(folder + "k=0"), "the first part")
+        return failure(403, "AccessDenied")
+
+    lake.intercept = intercept
+    export = f"COPY (SELECT range AS n, range AS k FROM range(2)) TO 's3://lake/{folder}' (PARTITION_BY (k))"
+    assert sqlstate(db, export) == "58030"
+    wait_until(lambda: not lake.bucket.list(folder), "an empty folder", 30)
+    lake.intercept = lambda request: None
+    return export
+
+
+def test_no_export_takes_a_folder_that_a_delete_may_still_reach(lake, db):
+    held = []
+
+    def hold_the_first(request):
+        if held or b"k=0" not in request.body:
+            return None
+        held.append(request)
+        return failure(504, "GatewayTimeout")
+
+    assert sqlstate(db, fail_an_export_at_its_second_part(lake, db, "late-delete/", hold_the_first)) == "58P02"
+    assert held
+
+
+def test_a_name_that_the_store_refuses_even_to_delete_holds_up_nothing(lake, db):
+    def refuse_the_name(request):
+        lake.forward(request)
+        refused = re.findall("<Key>([^<]*k=1[^<]*)</Key>", request.body.decode())
+        errors = "".join(f"<Error><Key>{key}</Key><Code>XMinioInvalidObjectName</Code></Error>" for key in refused)
+        return 200, [], f"<DeleteResult>{errors}</DeleteResult>".encode()
+
+    assert db.execute(fail_an_export_at_its_second_part(lake, db, "bad-name/", refuse_the_name)).rowcount == 2
 
 
 def test_the_folder_that_duckdb_writes_for_null(loads):

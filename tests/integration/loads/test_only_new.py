@@ -72,22 +72,28 @@ def test_each_object_is_taken_once_and_nothing_new_makes_no_version(feed):
     assert feed.numbers() == [1, 1, 5, 6]
 
 
-def test_a_replaced_object_is_left_out_with_a_notice(feed):
+@pytest.mark.parametrize(("remedy", "numbers"), [("ONLY_NEW false", [1, 2, 3]), ("MARK_LOADED", [1, 3])])
+def test_an_object_that_was_overwritten_with_other_content_fails_the_load(feed, remedy, numbers):
     feed.put(1, name="a")
     feed.copy()
-    feed.put(2, name="a")
-    assert feed.copy() == 0
-    assert "a.csv was stored again" in feed.notices[0]
-    assert feed.copy("ONLY_NEW false") == 1
+    feed.put(1, name="a")
     assert (feed.copy(), feed.notices) == (0, [])
+    feed.put(2, name="a")
+    feed.put(3)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=r"a\.csv was overwritten.*MARK_LOADED"):
+        feed.copy()
+    feed.copy(remedy, pattern="a.csv")
+    assert (feed.copy(), feed.notices, feed.numbers()) == (1, [], numbers)
 
 
 def test_an_empty_object_waits_for_its_content_and_one_without_rows_does_not(cluster, feed):
     put_object(cluster, f"lake/{feed.folder}/1.csv", b"")
     put_object(cluster, f"lake/{feed.folder}/2.csv", b"n\n")
     assert feed.copy() == 0
-    feed.put(1, 2)
+    feed.put(1)
     assert (feed.copy(), feed.numbers()) == (1, [1])
+    feed.put(2)
+    assert sqlstate(feed.db, feed.sql()) == "55000"
 
 
 def test_a_failed_load_records_nothing_and_a_bad_object_can_be_marked(feed):
@@ -181,6 +187,184 @@ def test_the_record_outlives_the_rows_and_follows_the_versions(owner):
         for statement in statements:
             owner.db.execute(statement)
         assert (owner.copy(), owner.numbers()) == (new, [1, 2]), statements
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_replacement_by_a_query_keeps_the_record_however_few_its_rows(owner, is_emptied):
+    owner.put(1)
+    owner.copy()
+    owner.db.execute("TRUNCATE t" if is_emptied else "SELECT 1")
+    owner.db.execute("CREATE OR REPLACE TABLE t AS SELECT n::int FROM t")
+    owner.put(2)
+    assert (owner.copy(), owner.numbers()) == (1, [2] if is_emptied else [1, 2])
+
+
+FILLED_BY_AN_EXPORT = ["CREATE OR REPLACE TABLE kept (n INT)", "COPY kept FROM '{}/exported/*'"]
+REBUILDS = [
+    ["CREATE OR REPLACE TABLE t (n INT)", "INSERT INTO t FROM kept"],
+    ["CREATE OR REPLACE TABLE t (n INT); INSERT INTO t FROM kept"],
+    ["DROP TABLE t", "CREATE TABLE t AS FROM kept"],
+    ["DROP TABLE t", "CREATE VIEW t AS FROM kept", "DROP VIEW t", "CREATE TABLE t AS FROM kept"],
+    ["CREATE OR REPLACE TABLE t (n INT)", "COPY t FROM '{}/other/*' (ONLY_NEW)", "INSERT INTO t FROM kept"],
+    ["CREATE OR REPLACE TABLE t (n INT)", "COPY t FROM '{}/exported/*'"],
+    ["COPY kept FROM '{}/other/*'", "DROP TABLE t", "ALTER TABLE kept RENAME TO t"],
+    ["DROP TABLE t", "ALTER TABLE kept RENAME TO t"],
+    ["ALTER TABLE t RENAME TO old; ALTER TABLE kept RENAME TO t; DROP TABLE old"],
+    ["CREATE OR REPLACE TABLE t CLONE kept"],
+    ["DROP TABLE t", "CREATE TABLE t (n INT)", "CREATE OR REPLACE TABLE t AS FROM kept"],
+    [*FILLED_BY_AN_EXPORT, "DROP TABLE t; ALTER TABLE kept RENAME TO t"],
+    [*FILLED_BY_AN_EXPORT, "CREATE OR REPLACE TABLE t CLONE kept"],
+    ["CREATE OR REPLACE TABLE t (n INT)", "COPY t FROM '{}/exported/*' (ONLY_NEW)"],
+    [
+        "DROP TABLE t; ALTER TABLE kept RENAME TO t",
+        "COPY t FROM '{}/other/*' (ONLY_NEW)",
+        "CREATE TABLE kept AS FROM t; DROP TABLE t; ALTER TABLE kept RENAME TO t",
+    ],
+]
+
+
+@pytest.mark.parametrize("steps", REBUILDS)
+def test_a_table_that_took_a_name_and_has_rows_must_be_told_what_it_has(owner, steps):
+    owner.put(1, 2)
+    owner.copy()
+    owner.put(1, name="exported/1")
+    put_object(owner.cluster, f"lake/{owner.folder}/other/empty.csv", b"n\n")
+    kept = f"kept_{REBUILDS.index(steps)}"
+    for statement in ["CREATE TABLE kept AS FROM t WHERE n = 1", *steps]:
+        owner.db.execute(statement.replace("kept", kept).format(f"s3://lake/{owner.folder}"))
+    owner.put(3)
+    assert owner.copy(pattern="3*") == 1
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="earlier table of this name"):
+        owner.copy()
+    owner.copy("MARK_LOADED", pattern="1.csv")
+    owner.copy("ONLY_NEW false", pattern="2.csv")
+    assert (owner.copy(), owner.numbers()) == (0, [1, 2, 3])
+
+
+@pytest.mark.parametrize("later", ["DELETE FROM t", "TRUNCATE t", "RESTORE TABLE t TO VERSION {}", "OPTIMIZE t"])
+def test_no_later_statement_ends_a_doubt(owner, later):
+    owner.put(1)
+    owner.copy()
+    rebuilt = commit(owner.db, "CREATE TABLE again AS FROM t; DROP TABLE t; ALTER TABLE again RENAME TO t")
+    owner.db.execute(later.format(rebuilt))
+    assert sqlstate(owner.db, owner.sql()) == "55000"
+
+
+def test_an_export_that_was_deleted_and_forgotten_has_still_left_its_rows(owner):
+    owner.put(1)
+    owner.copy()
+    owner.put(1, name="exported/1")
+    owner.db.execute("CREATE OR REPLACE TABLE t (n INT)")
+    owner.copy(pattern="exported/*")
+    owner.delete("exported/1")
+    owner.copy("FORGET_DELETED", pattern="exported/*")
+    assert sqlstate(owner.db, owner.sql()) == "55000"
+
+
+@pytest.mark.parametrize(("exported", "pattern"), [(1, "1*"), (2, "2*")])
+def test_a_second_rebuild_from_the_same_export_is_no_repeat_of_loads(owner, exported, pattern):
+    owner.put(1, 2)
+    owner.put(1, name="exported/all")
+    owner.copy("ONLY_NEW false", pattern="exported/*")
+    owner.copy("MARK_LOADED", pattern="1*")
+    owner.copy()
+    owner.put(exported, name="exported/all")
+    owner.db.execute("CREATE OR REPLACE TABLE t (n INT)")
+    owner.copy("ONLY_NEW false", pattern="exported/*")
+    assert sqlstate(owner.db, owner.sql(pattern=pattern)) == "55000"
+
+
+def test_a_rebuild_within_one_transaction_is_in_doubt(owner):
+    owner.put(1)
+    rebuild = "CREATE TABLE again AS FROM brief; DROP TABLE brief; ALTER TABLE again RENAME TO brief"
+    load = owner.sql(table="brief")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=r"1\.csv was loaded into an earlier table"):
+        owner.db.execute(f"CREATE TABLE brief (n INT); {load}; {rebuild}; {load}")
+
+
+def test_a_reload_loses_to_the_old_rows_if_they_commit_first(cluster, owner):
+    owner.put(1)
+    owner.copy()
+    owner.db.execute("CREATE OR REPLACE TABLE t (n INT)")
+    owner.db.execute("BEGIN")
+    assert owner.copy() == 1
+    cluster.sql("INSERT INTO t VALUES (1)")
+    assert (sqlstate(owner.db, "COMMIT"), owner.numbers()) == ("55000", [1])
+
+
+def test_a_name_forgets_deleted_objects_of_its_earlier_tables(owner):
+    owner.put(1, name="latest")
+    owner.copy()
+    owner.db.execute("CREATE TABLE again AS FROM t; DROP TABLE t; ALTER TABLE again RENAME TO t")
+    for number in (2, 3):
+        owner.delete("latest")
+        owner.copy("FORGET_DELETED")
+        owner.put(number, name="latest")
+        assert owner.copy() == 1
+
+
+@pytest.mark.parametrize(
+    "start", ["DROP TABLE t; CREATE TABLE t (n INT)", "CREATE TABLE e (n INT); DROP TABLE t; ALTER TABLE e RENAME TO t"]
+)
+def test_a_new_table_may_repeat_the_loads_of_folders_that_have_grown(owner, start):
+    owner.put(11, 21, 31)
+    owner.copy()
+    owner.db.execute("INSERT INTO t VALUES (0)")
+    owner.put(12, 22, "x")
+    owner.db.execute(start)
+    owner.copy("MARK_LOADED", pattern="x*")
+    assert (owner.copy(pattern="1*"), owner.copy(pattern="2*")) == (2, 2)
+    owner.db.execute("UPDATE t SET n = -n WHERE n = 11; DELETE FROM t WHERE n = 21")
+    owner.db.execute("OPTIMIZE t")
+    assert (owner.copy(), owner.numbers()) == (1, [-11, 12, 22, 31])
+
+
+def test_an_emptied_table_that_took_a_name_is_in_doubt_too(owner):
+    owner.put(1)
+    owner.copy()
+    owner.db.execute("TRUNCATE t; CREATE TABLE retyped AS FROM t; DROP TABLE t; ALTER TABLE retyped RENAME TO t")
+    assert sqlstate(owner.db, owner.sql()) == "55000"
+
+
+def test_a_table_that_loads_filled_anew_may_take_a_name(owner):
+    owner.put(1)
+    owner.db.execute(f"CREATE TABLE green (n INT); {owner.sql(table='green')}")
+    owner.put(2)
+    owner.copy()
+    owner.db.execute("DROP TABLE t; ALTER TABLE green RENAME TO t")
+    assert (owner.copy(), owner.numbers()) == (1, [1, 2])
+
+
+def test_a_table_that_took_a_name_and_is_first_filled_by_loads_starts_anew(owner):
+    owner.put(1, 2)
+    owner.copy()
+    owner.db.execute("DROP TABLE t")
+    owner.db.execute("CREATE TABLE t (n INT)")
+    assert (owner.copy(pattern="1*"), owner.copy(), owner.numbers()) == (1, 1, [1, 2])
+
+
+@pytest.mark.parametrize("new", [[2], []])
+def test_a_load_loses_to_a_restore_that_takes_back_what_it_passed_over(cluster, feed, new):
+    restore = f"RESTORE TABLE t TO VERSION {commit(feed.db, 'SELECT count(*) FROM t')}"
+    feed.put(1)
+    feed.copy()
+    feed.put(*new)
+    feed.db.execute("BEGIN; INSERT INTO t VALUES (9)")
+    assert feed.copy() == len(new)
+    cluster.sql(restore)
+    assert sqlstate(feed.db, "COMMIT") == "40001"
+    assert (feed.copy(), feed.numbers()) == (1 + len(new), [1, *new])
+
+
+def test_a_past_version_keeps_what_was_forgotten_later(owner):
+    owner.put(1, 2)
+    good = commit(owner.db, owner.sql())
+    owner.delete(1)
+    owner.copy("FORGET_DELETED")
+    owner.put(1)
+    assert owner.copy() == 1
+    owner.db.execute(f"CREATE TABLE trial CLONE t AT (VERSION => {good}); RESTORE TABLE t TO VERSION {good}")
+    assert (owner.copy(), owner.copy(table="trial"), owner.numbers()) == (0, 0, [1, 2])
 
 
 def test_loads_that_run_together_take_each_object_once(cluster, feed):

@@ -113,3 +113,25 @@ def test_the_rejects_table_is_the_users_own(cluster, loads):
         send('etl."Bad rows"')
     assert loads.texts() == ["1"]
     assert cluster.sql('SELECT file, line, content, seen IS NOT NULL FROM etl."Bad rows"') == [("stdin", 2, "x", True)]
+
+
+def test_the_temporary_tables_that_a_load_makes_are_its_session_s_own(cluster, loads):
+    loads.create("(n INT)")
+    for typo in ["first", "second"]:
+        with cluster.connect() as db:
+            with db.cursor().copy(f"COPY {loads.table} FROM STDIN (FORMAT csv, REJECTS_TABLE 'pg_temp.bad')") as copy:
+                copy.write(typo)
+            assert db.execute("SELECT content FROM pg_temp.bad").fetchall() == [(typo,)]
+    loads.table = "pg_temp.made"
+    assert all("created table" in loads.load(loads.csv("n / 1")) for _ in range(2))
+
+
+def test_an_element_that_is_too_long_is_set_aside(loads):
+    loads.create("(codes VARCHAR(2)[])")
+    files = [
+        loads.csv('codes / "{a,abc}" / {ab}'),
+        loads.file("in.jsonl", '{"codes": ["ab"]}\n{"codes": ["abc"]}\n'),
+        loads.parquet({"codes": [["ab"], [None, "abc"]]}),
+    ]
+    assert [(file, line) for file, line, _ in load(loads, *files)] == [(file.name, 2) for file in files]
+    assert loads.cluster.sql(f"SELECT codes FROM {loads.table}") == [(["ab"],)] * 3

@@ -42,6 +42,13 @@ def db(loaded):
         yield connection
 
 
+@pytest.fixture(params=["never", "auto", "always"])
+def was_redone(loaded, db, request):
+    """Runs a test with each setting of spares. Gives whether rows were made again, where they had to be."""
+    db.execute(f"SET shuffle_spares = {request.param}")
+    return lambda: request.param != "never" or last_query(loaded, db, "units_redone > 0") == (True,)
+
+
 def last_query(cluster, db, columns):
     text = f"SELECT {columns} FROM sys.queries WHERE pid = %s ORDER BY string_split(query_id, '-')[2]::BIGINT DESC"
     return next(iter(cluster.sql(text, [db.info.backend_pid])), None)
@@ -61,23 +68,39 @@ def totals(rows):
     return [(sum(row[1] for row in rows), sum(row[2] for row in rows))]
 
 
-def test_a_killed_worker_leaves_no_mix_of_attempts(loaded, db):
+def test_a_killed_worker_leaves_no_mix_of_attempts(loaded, db, was_redone):
     rows = run_disturbed(loaded, db, slow_groups(), lambda: loaded.kill("worker-main-1")).fetchall()
     assert totals(rows) == TOTALS
     assert len({row[0] for row in rows}) == len(rows)
-    assert last_query(loaded, db, "units_redone > 0") == (True,)
+    assert was_redone()
 
 
 def await_spares(cluster, db):
-    """These shuffles fit in memory, so the disk has only spares, and those that have taken an original's place."""
+    """Only spares are on disk, since these shuffles fit in memory."""
+
+    def are_made():
+        [shuffled] = last_query(cluster, db, "shuffled_bytes")
+        return spilled_bytes(cluster) == shuffled
+
+    wait_until(are_made, "the spares")
+    time.sleep(0.5)  # For the coordinator to hear of the last.
+
+
+def await_new_spares(cluster, db, promoted):
+    """After a loss, the disk also has the spares that took their originals' places, of at most `promoted` bytes."""
     [shuffled] = last_query(cluster, db, "shuffled_bytes")
 
     def are_made():
         before = set(spill_files(cluster))
         time.sleep(1)
-        return set(spill_files(cluster)) == before and sum(file.stat().st_size for file in before) >= shuffled
+        return set(spill_files(cluster)) == before and spilled_bytes(cluster) >= shuffled
 
     wait_until(are_made, "the spares")
+    assert spilled_bytes(cluster) <= shuffled + promoted
+
+
+def spilled_bytes(cluster):
+    return sum(file.stat().st_size for file in spill_files(cluster))
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -85,9 +108,10 @@ def test_spares_outlive_one_loss_after_another(loaded, db, fault):
     def disturb():
         await_spares(loaded, db)
         lost = {file for file in spill_files(loaded) if "worker-main-0" in file.parts}
+        elsewhere = spilled_bytes(loaded) - sum(file.stat().st_size for file in lost)
         loaded.kill("worker-main-0")
         wait_until(lambda: lost.isdisjoint(spill_files(loaded)), "a replacement")
-        await_spares(loaded, db)
+        await_new_spares(loaded, db, promoted=elsewhere)
         getattr(loaded, fault)("worker-main-1")
         assert last_query(loaded, db, "state") == ("running",)
 
@@ -120,6 +144,7 @@ def test_a_long_query_gets_spares_unasked(loaded, db):
     assert totals(run_disturbed(loaded, db, slow_groups(1500), lambda: await_spares(loaded, db)).fetchall()) == TOTALS
 
 
+@pytest.mark.usefixtures("was_redone")
 def test_a_paused_worker_is_not_waited_for(loaded, db):
     try:
         query = f"SELECT sum(n), sum(ids) FROM ({slow_groups()})"
@@ -153,6 +178,7 @@ def test_a_statement_that_used_lost_rows_starts_again(loaded, db):
     )
 
 
+@pytest.mark.usefixtures("was_redone")
 def test_a_canceled_statement_leaves_nothing(loaded, db):
     with ThreadPoolExecutor() as pool:
         running = pool.submit(db.execute, SPILLING)
@@ -163,6 +189,7 @@ def test_a_canceled_statement_leaves_nothing(loaded, db):
     wait_until(lambda: not spill_files(loaded), "the spilled rows to be deleted")
 
 
+@pytest.mark.usefixtures("was_redone")
 def test_a_shrink_redoes_nothing(loaded, db):
     """The query cannot end before its holders have gone, because its last stage is slow on the one that stays."""
     query = f"SELECT sum(n), sum(ids) FROM ({slow_groups(600)})"
@@ -175,24 +202,27 @@ def test_a_shrink_redoes_nothing(loaded, db):
     assert last_query(loaded, db, "units_redone") == (0,)
 
 
-def test_a_write_counts_only_the_last_attempt(loaded, db):
+def test_a_write_counts_only_the_last_attempt(loaded, db, was_redone):
+    db.execute("DROP TABLE IF EXISTS groups")
     run_disturbed(loaded, db, f"CREATE TABLE groups AS {slow_groups()}", lambda: loaded.kill("worker-main-2"))
-    assert last_query(loaded, db, "units_redone > 0") == (True,)
+    assert was_redone()
     assert loaded.sql("SELECT sum(n), sum(ids) FROM groups") == TOTALS
     assert loaded.sql("SELECT count(*) = count(DISTINCT k) FROM groups") == [(True,)]
 
 
-def test_a_write_over_a_union_outlives_a_kill_after_its_first_branch(loaded, db):
+def test_a_write_over_a_union_outlives_a_kill_after_its_first_branch(loaded, db, was_redone):
     """The first branch is quick, and the second slow. Each attempt has other groups, so both must come from one."""
+    db.execute("DROP TABLE IF EXISTS twice")
     statement = f"""CREATE TABLE twice AS WITH g AS MATERIALIZED ({GROUPS})
                     FROM g UNION ALL FROM g WHERE sha256(repeat(n || ' ' || k, 200)) <> ''"""
     run_disturbed(loaded, db, statement, lambda: loaded.kill("worker-main-1"), when="output_bytes > 1e6")
-    assert last_query(loaded, db, "units_redone > 0") == (True,)
+    assert was_redone()
     assert loaded.sql("SELECT sum(n) // 2, sum(ids) // 2 FROM twice") == TOTALS
     assert loaded.sql("SELECT count(*) FROM (SELECT k FROM twice GROUP BY k, n, ids HAVING count(*) <> 2)") == [(0,)]
 
 
 @pytest.mark.parametrize("kill", [False, True])
+@pytest.mark.usefixtures("was_redone")
 def test_workers_write_a_clustered_table_in_ranges(loaded, db, kill):
     db.execute("CREATE OR REPLACE TABLE ranged (id BIGINT, h TEXT) WITH (cluster_by = 'h', auto_compact = false)")
     statement = "INSERT INTO ranged SELECT id, sha256(id::TEXT || random()) FROM facts"
@@ -201,7 +231,9 @@ def test_workers_write_a_clustered_table_in_ranges(loaded, db, kill):
     assert last_query(loaded, db, "output_bytes < 8e6") == (True,)
     db.execute("SELECT count(*) FROM ranged WHERE h LIKE '800%'")
     counted, total = last_query(loaded, db, "files_counted, files_total")
-    assert counted <= 2 and total >= 6
+    # Each worker gets two ranges. Spares let the write go on before a killed one is replaced.
+    goes_on_at_once = kill and db.execute("SHOW shuffle_spares").fetchone() != ("never",)
+    assert counted <= 2 and total >= 2 * (WORKERS - goes_on_at_once)
 
 
 def test_changes_read_shuffles(loaded, db):
@@ -235,6 +267,7 @@ def test_a_join_that_multiplies_its_rows_gets_smaller_partitions(loaded, db):
     assert last_query(loaded, db, "output_bytes > 150e6") == (True,)
 
 
+@pytest.mark.usefixtures("was_redone")
 def test_a_dead_coordinator_leaves_nothing(loaded, db):
     with ThreadPoolExecutor() as pool:
         running = pool.submit(db.execute, SPILLING)

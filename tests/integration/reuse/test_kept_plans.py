@@ -2,6 +2,7 @@
 
 import itertools
 
+import psycopg
 import pytest
 
 from tests.support.metrics import count
@@ -93,8 +94,14 @@ def test_a_plan_follows_views_and_stays_at_a_named_version(session):
 
 def test_a_column_may_be_called_current_date(session):
     session.execute("""CREATE TABLE odd AS SELECT DATE '2000-01-02' AS day, DATE '2000-01-01' AS "current_date", 5 v""")
-    for days in (0, 1):
-        assert value(session, f"SELECT sum(v) FROM odd WHERE day >= current_date + {days}") == 5
+    for dialect, name, total in [
+        ("postgres", '"current_date"', 5),
+        ("postgres", "current_date", None),  # There it is a keyword.
+        ("duckdb", "current_date", 5),
+    ]:
+        session.execute(f"SET dialect = {dialect}")
+        for days in (0, 1):
+            assert value(session, f"SELECT sum(v) FROM odd WHERE day >= {name} + {days}") == total
 
 
 def test_a_kept_plan_needs_the_grant_each_time(cluster, session):
@@ -164,3 +171,12 @@ def test_no_user_gets_a_constant_that_was_computed_for_another(cluster, session)
 )
 def test_a_key_of_grouping_sets_is_found_in_any_spelling(session, shown, groups, rows):
     assert value(session, f"SELECT count(*) FROM (SELECT {shown} AS a FROM t GROUP BY {groups}) g WHERE a") == rows
+
+
+def test_a_parameter_may_have_leading_zeros(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE padded AS SELECT i::INT AS shop FROM range(1, 4) t(i)")
+        for shop in 1, 2, 3:
+            ask = psycopg.RawCursor(db).execute
+            assert ask("SELECT shop FROM padded WHERE shop = $01", [shop]).fetchall() == [(shop,)]
+            assert len(ask("SELECT shop FROM padded LIMIT $01", [shop]).fetchall()) == shop

@@ -143,6 +143,22 @@ def test_a_lost_race_for_a_schema_is_a_conflict_beside_a_temporary_table(cluster
     assert sqlstate(db, "COMMIT") == "40001"
 
 
+def test_a_count_that_was_not_asked_for_before_the_sync_is_that_of_the_commit(cluster, db):
+    statement = "UPDATE t SET n = n + 10 WHERE n < 5"
+    db.pgconn.enter_pipeline_mode()
+    db.pgconn.send_query_params(statement.encode(), None)
+    db.pgconn.flush()
+    done = f"FROM sys.queries WHERE sql = '{statement}' AND state = 'finished'"
+    wait_until(lambda: cluster.sql(done), "the first run")
+    cluster.sql("INSERT INTO t VALUES (2)")
+    db.pgconn.pipeline_sync()
+    assert db.pgconn.get_result().command_status == b"UPDATE 2"
+    assert db.pgconn.get_result() is None
+    assert db.pgconn.get_result().status == pq.ExecStatus.PIPELINE_SYNC
+    db.pgconn.exit_pipeline_mode()
+    assert cluster.sql("FROM t ORDER BY n") == [(11,), (12,)]
+
+
 def test_it_does_not_commit_another_count_than_it_has_reported(cluster, db):
     send(db, "UPDATE t SET n = n + 10")
     cluster.sql("INSERT INTO t VALUES (2)")

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from psycopg import pq
 
-from tests.support.sessions import already_committed, answer, commit, rows, sqlstate, version
+from tests.support.sessions import already_committed, answer, commit, committed_version, rows, sqlstate, version
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"coordinators": 2, "gc_interval": "1s"}
@@ -92,16 +92,40 @@ def test_a_repeat_need_not_ask_for_its_parameters_types_as_the_first_try_did(job
 def test_an_id_that_a_rollback_left_on_a_pooled_connection_skips_no_later_write(job, db, later):
     db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
     job.run("INSERT INTO t VALUES (1)")
-    assert sqlstate(db, f"INSERT INTO t VALUES ({later})") == "22023"
-    db.execute(f"INSERT INTO t VALUES ({later})")
+    assert sqlstate(db, f"INSERT INTO t VALUES ({later})") == "25000"
+    db.execute(f"{'RESET request_id;' * (later == 1)} INSERT INTO t VALUES ({later})")
     assert rows(db, "t") == [(1,), (later,)]
+
+
+@pytest.mark.parametrize(
+    "undone",
+    [
+        "BEGIN; {}; INSERT INTO t VALUES (1); ROLLBACK",
+        "BEGIN; {}; ROLLBACK",
+        "BEGIN; SAVEPOINT s; {}; INSERT INTO t VALUES (1); ROLLBACK TO s; COMMIT",
+        "{}; INSERT INTO t VALUES (NULL)",
+    ],
+)
+def test_an_id_whose_set_was_rolled_back_covers_no_other_write(job, db, undone):
+    with contextlib.suppress(psycopg.errors.NotNullViolation):
+        db.execute(undone.format(job.set_id))
+    assert sqlstate(db, "INSERT INTO t VALUES (1)") == "25000"
+    db.execute("RESET request_id; INSERT INTO t VALUES (1)")
+    job.run("INSERT INTO t VALUES (1)")
+    assert rows(db, "t") == [(1,), (1,)]
+
+
+def test_a_loop_that_tries_again_after_any_error_never_writes_without_its_id(job, db):
+    db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
+    assert [sqlstate(db, "INSERT INTO t VALUES (1)") for _ in range(3)] == ["25000"] * 3
 
 
 @pytest.mark.parametrize("committed_before", [False, True])
 def test_an_id_that_was_set_once_covers_the_tries_after_a_rollback(job, db, committed_before):
     if committed_before:
         job.run("INSERT INTO t VALUES (1)")
-    db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
+    db.execute(job.set_id)
+    db.execute("BEGIN; INSERT INTO t VALUES (1); ROLLBACK")
     assert commit(db, "INSERT INTO t VALUES (1)") == job.run("INSERT INTO t VALUES (1)")[0]
     assert rows(db, "t") == [(1,)]
 
@@ -109,7 +133,7 @@ def test_an_id_that_was_set_once_covers_the_tries_after_a_rollback(job, db, comm
 def test_an_id_that_a_rolled_back_repeat_left_fails_only_one_other_write(job, db):
     job.run("INSERT INTO t VALUES (1)")
     db.execute(f"BEGIN; {job.set_id}; INSERT INTO t VALUES (1); ROLLBACK")
-    assert sqlstate(db, "INSERT INTO t VALUES (2)") == "22023"
+    assert sqlstate(db, "INSERT INTO t VALUES (2)") == "25000"
     db.execute("INSERT INTO t VALUES (2)")
     assert rows(db, "t") == [(1,), (2,)]
 
@@ -137,8 +161,8 @@ def test_an_id_that_an_unknown_outcome_left_on_a_pooled_connection_skips_no_late
             own.resume(name)
         wait_until(send_again, "the second ID to be committed")
         for session, write in ((equal, "INSERT INTO t VALUES (0)"), (other, "INSERT INTO t VALUES (9)")):
-            assert sqlstate(session, write) == "22023"
-            session.execute(write)
+            assert sqlstate(session, write) == "25000"
+            session.execute(f"{'RESET request_id;' * (session is equal)} {write}")
         looping.execute("INSERT INTO t VALUES (2)")
         assert rows(looping, "t") == [(0,), (0,), (1,), (2,), (9,)]
 
@@ -253,6 +277,59 @@ def test_the_rest_of_a_batch_that_its_driver_split_is_not_written_again(job, db)
     assert rows(db, "t") == [(n,) for n in range(301)]
 
 
+def send_batch(job, writes, coordinator=0):
+    """Each write waits for the one before, as in psycopg2's executemany in autocommit. Gives the errors."""
+    errors = []
+    with job.connect(coordinator) as db:
+        db.execute(job.set_id)
+        for write in writes:
+            try:
+                db.execute(write)
+            except psycopg.Error as error:
+                errors.append(error.sqlstate)
+    return errors
+
+
+@pytest.mark.parametrize("form", ["{}", "SET LOCAL masks = never; {}", "{}; SET masks = never"])
+def test_only_one_try_goes_on_with_a_batch_outside_begin(job, db, form):
+    batch = [form.format(write) for write in inserts(range(3))]
+    assert send_batch(job, batch[:1]) == send_batch(job, batch) == []
+    assert send_batch(job, batch, coordinator=1) == ["25P01"] * 2
+    assert rows(db, "t") == [(0,), (1,), (2,)]
+
+
+def test_a_first_try_that_its_repeat_overtook_cannot_go_on_with_the_batch(job, db):
+    first, second = inserts(range(2))
+    db.execute(job.set_id)
+    db.execute(first)
+    assert send_batch(job, [first, second], coordinator=1) == []
+    assert sqlstate(db, second) == "25P01"
+    assert rows(db, "t") == [(0,), (1,)]
+
+
+def test_a_batch_is_known_also_by_a_write_that_fails_in_its_repeat(job, db):
+    first, last = inserts(range(2))
+    batch = [first, "CREATE TABLE once (n INT)", last]
+    assert [send_batch(job, batch) for _ in range(2)] == [[], ["42P07", "25P01"]]
+    assert rows(db, "t") == [(0,), (1,)]
+
+
+def test_the_connection_of_each_try_may_go_on_with_writes_of_its_own(job, db):
+    first, *others = inserts(range(3))
+    assert [send_batch(job, [first, other]) for other in others] == [[], []]
+    assert rows(db, "t") == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("ending", ["RESET request_id", "SELECT 1", "DISCARD ALL", "BEGIN", None])
+def test_a_write_after_a_batchs_end_is_a_new_one(job, db, ending):
+    for _ in range(2):
+        db.execute(f"SET {'' if ending else 'LOCAL'} request_id = '{job.name}'; INSERT INTO t VALUES (0)")
+        if ending:
+            db.execute(ending)
+        db.execute("INSERT INTO t VALUES (1); COMMIT")
+    assert rows(db, "t") == [(0,), (1,), (1,)]
+
+
 def test_a_repeat_of_nothing_but_writes_succeeds_without_their_tables(job, db):
     db.execute("CREATE TABLE inbox AS SELECT 1 AS n")
     steps = ["CREATE TABLE s AS FROM inbox", "UPDATE s SET n = n + 1", "INSERT INTO t FROM s", "DROP TABLE inbox"]
@@ -319,12 +396,98 @@ def test_a_client_that_goes_on_after_the_refusal_commits_nothing(job, db):
     assert rows(db, "t") == [(1,)]
 
 
-def test_a_repeat_that_misses_its_first_trys_error_is_refused(job, db):
-    db.execute(f"{job.set_id}; BEGIN; SAVEPOINT s")
-    assert sqlstate(db, "INSERT INTO t VALUES (NULL)") == "23502"
-    db.execute("ROLLBACK TO s; INSERT INTO t VALUES (0); COMMIT")
-    db.execute(f"{job.set_id}; BEGIN; SAVEPOINT s; INSERT INTO t VALUES (NULL)")
-    assert (sqlstate(db, "COMMIT"), rows(db, "t")) == ("22023", [(0,)])
+def load_what_fits(job, values, fallback):
+    """Each row has a savepoint. Gives the version, and the errors that were passed over."""
+    codes = []
+    with job.connect() as session:
+        session.execute(f"{job.set_id}; BEGIN")
+        for value in values:
+            try:
+                with session.transaction():
+                    session.execute("INSERT INTO t VALUES (%s)", [value])
+            except psycopg.errors.NotNullViolation as error:
+                codes.append(error.sqlstate)
+                session.execute(fallback)
+        return commit(session, "COMMIT"), codes
+
+
+@pytest.mark.parametrize("fallback", ["SHOW request_id", "INSERT INTO t VALUES (0)"])
+def test_a_write_that_failed_under_a_savepoint_fails_alike_in_the_repeat(job, db, fallback):
+    values = [None, 1, None, None, *range(2, 50), None]
+    first = load_what_fits(job, values, fallback)
+    assert (load_what_fits(job, values, fallback), first[1]) == (first, ["23502"] * 4)
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        load_what_fits(job, [*values[:-1], 50], fallback)
+    assert rows(db, "t WHERE n > 0") == [(n,) for n in range(1, 50)]
+
+
+@pytest.mark.parametrize("describes_again", [True, False])
+def test_a_description_that_failed_under_a_savepoint_fails_alike_in_the_repeat(job, db, describes_again):
+    def send_kept(db, text, value):
+        return db.pgconn.exec_params(text.encode(), [value.to_bytes(4)], [23], [1]).error_field(
+            pq.DiagnosticField.SQLSTATE
+        )
+
+    def load(send):
+        db.execute(f"{job.set_id}; BEGIN; SAVEPOINT s")
+        assert send(db, "INSERT INTO u VALUES ($1)", 1) == b"42P01"
+        db.execute("ROLLBACK TO s; CREATE TABLE u (n INT)")
+        assert send_described(db, "INSERT INTO u VALUES ($1)", 1) is None
+        return commit(db, "COMMIT")
+
+    assert load(send_described) == load(send_described if describes_again else send_kept)
+    assert rows(db, "u") == [(1,)]
+
+
+@pytest.mark.parametrize("before", [0, 1, 50])
+@pytest.mark.parametrize("trial", ["DELETE FROM t", "CREATE TEMP TABLE s (n INT)", "INSERT INTO t VALUES (9)"])
+def test_a_repeat_is_stopped_at_a_query_that_was_taken_back(job, db, before, trial):
+    steps = [*inserts(range(before)), "SAVEPOINT s", trial, "FROM t", "ROLLBACK TO s", *inserts([-1])]
+    made, _ = job.run(*steps)
+    assert already_committed(db, "; ".join([job.set_id, "BEGIN", *steps])) == made
+
+
+def test_a_repeat_is_stopped_at_a_query_whose_savepoint_took_no_write_back(job, db):
+    steps = [*inserts(range(50)), "SAVEPOINT s", "FROM t", "ROLLBACK TO s", *inserts([-1])]
+    made, _ = job.run(*steps)
+    assert already_committed(db, "; ".join([job.set_id, "BEGIN", *steps])) == made
+
+
+@pytest.mark.parametrize("place", [1, 40, 50, 51])
+@pytest.mark.parametrize("look", ["SELECT typname FROM pg_type WHERE oid = 23", "SELECT current_setting('TimeZone')"])
+def test_a_drivers_own_query_makes_no_other_request_of_a_repeat(job, db, place, look):
+    def repeat(writes):
+        try:
+            return job.run(*writes[:place], look, *writes[place:])[0]
+        except psycopg.Error as error:
+            return committed_version(error) or error.sqlstate
+
+    writes = [*inserts(range(50)), "DELETE FROM t WHERE n > 0"]
+    made, _ = job.run(*writes)
+    writes_of_another = [*writes[: place - 1], "DELETE FROM t", *writes[place:]]
+    assert (repeat(writes), repeat(writes_of_another)) == (made, "22023")
+
+
+def test_a_repeat_may_read_a_table_before_a_statement_that_is_new_to_it(job, db):
+    made, _ = job.run(*inserts(range(50)), "DELETE FROM t WHERE n > 0")
+    assert already_committed(db, "; ".join([job.set_id, *inserts(range(50)), "FROM t"])) == made
+
+
+@pytest.mark.parametrize("place", [32, 33, 40, 499])
+def test_a_repeat_may_read_a_table_amid_many_writes_of_one_kind(job, db, place):
+    undone = ["SAVEPOINT p", *inserts(range(-20, 0)), "ROLLBACK TO p"]
+    made, _ = job.run(*inserts(range(30)), *undone, *inserts(range(30, 500)))
+    with pytest.raises(psycopg.InternalError, match=f"already committed in version {made}"):
+        job.run(*inserts(range(place)), "FROM t", coordinator=1)
+    for numbers_of_another in ([*range(place - 1), -1], [*range(30), *range(-20, -10)], range(501)):
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            job.run(*inserts(numbers_of_another), "FROM t")
+
+
+def test_a_repeat_of_a_write_that_left_a_temporary_table_as_it_was_is_told_of_the_commit(job, db):
+    db.execute("CREATE TEMP TABLE s (n INT)")
+    request = f"{job.set_id}; CREATE TEMP TABLE IF NOT EXISTS s (n INT); INSERT INTO t VALUES (1)"
+    assert commit(db, request) == already_committed(db, request)
 
 
 @pytest.mark.parametrize("use", ["", "INSERT INTO log"])
@@ -346,9 +509,13 @@ def test_a_request_that_went_on_past_a_fault_commits_no_other_way(make_cluster, 
         made = attempt("'2s'")
     finally:
         own.resume("worker-main-0")
-    with pytest.raises(psycopg.Error, match=rf"in version {made}\b") as refusal:
-        attempt(0)
-    assert (refusal.value.sqlstate, own.sql("FROM log ORDER BY n")) == ("22023" if use else "25V01", [(-1,), (0,)])
+    if use:
+        assert attempt(0) == made
+    else:
+        with pytest.raises(psycopg.Error, match=rf"already committed in version {made}\b") as refusal:
+            attempt(0)
+        assert refusal.value.sqlstate == "25V01"
+    assert own.sql("FROM log ORDER BY n") == [(-1,), (0,)]
 
 
 def send_described(db, text, value, types=None):
@@ -380,7 +547,7 @@ def test_a_described_write_is_compared_though_its_table_has_changed(job, db, bef
     assert load(1) == load(1)
     with pytest.raises(psycopg.errors.InvalidParameterValue):
         load(2)
-    db.execute(f"BEGIN; {before}")
+    db.execute(f"{job.set_id}; BEGIN; {before}")
     assert send_described(db, "INSERT INTO misspelt VALUES ($1)", 1) == b"22023"
     db.execute("ROLLBACK")
     assert rows(db, "t") == [(1,)]

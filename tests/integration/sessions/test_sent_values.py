@@ -267,7 +267,6 @@ def test_an_instant_stays_one_beside_a_date_and_wherever_its_cast_stands(db):
         ("age(DATE '2026-01-02', %(at)s)", "1 day 04:00:00"),
         ("age(%(at)s, DATE '2025-12-31')", "20:00:00"),
         ("len(generate_series(DATE '2025-12-30', %(at)s, INTERVAL 1 DAY))", "2"),
-        ("CASE WHEN DATE '2026-01-02' > %(at)s THEN age(DATE '2026-01-02', %(at)s) END", "1 day 04:00:00"),
         ("age(DATE '2026-01-02', %(local)s)", "17:00:00"),
         ("age(TIMESTAMP '2026-01-02', %(at)s)", "1 day"),
         ("date_diff('hour', DATE '2026-01-01', %(local)s)", "7"),

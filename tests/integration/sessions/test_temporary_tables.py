@@ -65,3 +65,33 @@ def test_a_repeated_request_does_not_stand_for_another_sessions_table(connect):
     with connect() as first, connect() as second:
         first.execute(statement)
         assert sqlstate(second, statement) == "22023"
+
+
+@pytest.mark.parametrize(
+    ("path", "found"), [("paths", 2), ("pg_temp, paths", 2), ("paths, pg_temp", 1), ("public, pg_temp, paths", 2)]
+)
+def test_pg_temp_counts_where_the_search_path_has_it(cluster, path, found):
+    cluster.sql("DROP SCHEMA IF EXISTS paths CASCADE; CREATE SCHEMA paths; CREATE TABLE paths.twin AS SELECT 1 AS n")
+    with cluster.connect() as db:
+        db.execute("CREATE TEMP TABLE twin AS SELECT 2 AS n")
+        db.execute(f"SET search_path = {path}")
+        assert db.execute("SELECT n FROM twin").fetchall() == [(found,)]
+        same = f"SELECT 'twin'::regclass = '{'paths' if found == 1 else 'pg_temp'}.twin'::regclass"
+        assert db.execute(same).fetchall() == [(True,)]
+        db.execute("INSERT INTO twin VALUES (10); UPDATE twin SET n = n + 100 WHERE n = 10")
+        sums = "SELECT (SELECT sum(n) FROM paths.twin), (SELECT sum(n) FROM pg_temp.twin)"
+        assert db.execute(sums).fetchall() == [(111, 2) if found == 1 else (1, 112)]
+        db.execute("DROP TABLE twin")
+        assert db.execute("SELECT n FROM twin").fetchall() == [(3 - found,)]
+
+
+@pytest.mark.parametrize("create", ["TABLE made AS SELECT 1 AS n", "VIEW made AS SELECT 1 AS n"])
+@pytest.mark.parametrize(
+    ("path", "lasts"), [("pg_temp, paths", False), ("missing, pg_temp, paths", False), ("paths, pg_temp", True)]
+)
+def test_a_new_object_is_temporary_if_pg_temp_comes_first(cluster, create, path, lasts):
+    cluster.sql("DROP SCHEMA IF EXISTS paths CASCADE; CREATE SCHEMA paths")
+    with cluster.connect() as db:
+        db.execute(f"SET search_path = {path}; CREATE {create}")
+        assert db.execute(f"FROM {'paths' if lasts else 'pg_temp'}.made").fetchall() == [(1,)]
+    assert cluster.sql("SELECT count(*) FROM information_schema.tables WHERE table_schema = 'paths'") == [(int(lasts),)]

@@ -206,7 +206,7 @@ LIKE_CONSTANTS = [
     ("UUID", ONE_ID, [ONE_ID]),
     ("VARCHAR", "007", ["007", "7", "0%", "0.7"]),
     ("ENUM('a', 'b')", "b", ["a", "b"]),
-    ("BIT", "0110", ["0110", "0011"]),
+    ("VARBIT", "0110", ["0110", "0011"]),
     ("BLOB", "ab", ["ab", "b"]),
     ("JSON", '{"a": 1}', ['{"a": 1}', '{"a": 2}']),
     ("DECIMAL(4, 1)[]", "[1.5]", ["[1.5]", "[2.5]"]),
@@ -223,7 +223,7 @@ def constant_of(value, column_type, expression):
     joins_text = "||" in expression and not column_type.endswith("]")
     if joins_text or column_type.startswith(("VARCHAR", "ENUM")):
         return f"'{value}'::VARCHAR"
-    if re.fullmatch(r"[\d.]+", value) and (column_type != "BIT" or "<<" in expression or ">>" in expression):
+    if re.fullmatch(r"[\d.]+", value) and (column_type != "VARBIT" or "<<" in expression or ">>" in expression):
         # As in PostgreSQL, a real takes a real, and the power of an integer is a float.
         if " ^ " in expression and column_type in set(INTEGERS) - {"UBIGINT", "HUGEINT"}:
             return f"{value}::DOUBLE"

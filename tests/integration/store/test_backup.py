@@ -69,6 +69,8 @@ def test_a_backup_taken_under_writes_restores_one_version(cluster, make_cluster)
     with restored.connect() as copy:
         assert rows(copy, "v") == [(turns[max(made for made in turns if made <= saved)],)]
         assert version(copy) >= saved
+        assert sqlstate(copy, f"FROM s.twin AT (VERSION => {saved - 1})") == "72000"
+        assert len(rows(copy, f"s.twin AT (VERSION => {saved})")) == 400
         assert rows(copy, "(SELECT count(*), sum(id) FROM s.twin)") == [(400, 79_800)]
         assert rows(copy, f"(SELECT id FROM t WHERE _loaded_version = {loaded})") == [(1000,)]
         assert sqlstate(copy, f"FROM t AT (VERSION => {loaded - 1})") == sqlstate(copy, "UNDROP TABLE gone") == "72000"

@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 import threading
+import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,7 +17,7 @@ from tests.support.cluster import wait_until
 from tests.support.hosts import KEYS
 from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.s3 import signed_request
-from tests.support.sessions import sqlstate
+from tests.support.sessions import commit, rows, sqlstate
 
 FULL = failure(507, "InsufficientStorage")
 MOST_FILES = 20
@@ -30,6 +31,13 @@ def lake(make_cluster):
 
 def files(lake):
     return set(lake.bucket.list("database/data/"))
+
+
+def outcome(db, statement):
+    try:
+        db.execute(statement)
+    except psycopg.Error as error:
+        return error.sqlstate
 
 
 def test_the_writer_deletes_its_files_but_for_those_that_may_commit(lake, make_cluster):
@@ -133,10 +141,7 @@ def test_a_store_at_its_quota_can_be_freed(lake, make_cluster, refusal, is_commi
     quota.fill()
 
     def code_of_a_write():
-        try:
-            db.execute("CREATE OR REPLACE TABLE small AS SELECT 1")
-        except psycopg.Error as error:
-            return error.sqlstate
+        return outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1")
 
     wait_until(lambda: code_of_a_write() == "53100", "small writes to leave the last room to the log")
     if is_committed:
@@ -146,6 +151,141 @@ def test_a_store_at_its_quota_can_be_freed(lake, make_cluster, refusal, is_commi
     wait_until(lambda: not large & files(lake), "room")
     wait_until(lambda: code_of_a_write() is None, "a write")
     assert lake.bucket.list("database/meta/reserve")
+
+
+def fill(cluster, quota):
+    quota.fill()
+    with cluster.connect() as db:
+        wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") == "53100", "a full store")
+
+
+def test_only_what_frees_room_or_guards_access_is_written_to_a_full_store(lake, make_cluster):
+    lake.intercept = quota = Quota(lake, FULL)
+    options = lake.cluster_options() | {"store": "s3://lake/database", "copy_to": "s3://lake/out"}
+    cluster = make_cluster(workers=1, gc_interval="1s", **options)
+    db = cluster.connect()
+    db.execute("CREATE TABLE large AS SELECT hash(range) AS h FROM range(300000); CREATE USER ada PASSWORD 'p'")
+    db.execute("CREATE VIEW v AS SELECT 1; CREATE TABLE needed (n INT)")
+    large = files(lake)
+    fill(cluster, quota)
+    db.execute("DROP TABLE needed")
+    db.execute("UNDROP TABLE needed")
+    db.execute("ALTER TABLE needed RENAME TO aside")
+    for statement in [
+        "COPY (SELECT 1) TO 's3://lake/out/one.csv'",
+        "CREATE TABLE t (n INT)",
+        "CREATE TABLE c CLONE large",
+        "CREATE OR REPLACE VIEW v AS SELECT 2",
+        "DELETE FROM large WHERE h = 1",
+        "TRUNCATE aside",
+    ]:
+        assert sqlstate(db, statement) == "53100"
+    with pytest.raises(psycopg.errors.DiskFull, match="the object store is full"):
+        db.execute("INSERT INTO large VALUES (1)")
+    db.execute("TRUNCATE aside; DROP TABLE aside")
+    for _ in range(10):
+        assert db.execute("SET result_reuse = off; SELECT count(DISTINCT h) FROM large").nextset()
+    notes = lake.bucket.contents("database/meta/hot/")
+    cluster.down()  # A worker notes its hot files when it leaves.
+    assert lake.bucket.contents("database/meta/hot/") == notes
+    with cluster.up().connect() as db:
+        db.execute("DROP USER ada")
+        db.execute("ALTER TABLE large SET (retention = 0)")
+        db.execute("DROP TABLE large")
+    wait_until(lambda: not large & files(lake), "room")
+
+
+@pytest.mark.parametrize("remedy", ["drop", "more room"])
+def test_an_idle_log_that_cannot_be_cut_leaves_its_room(lake, make_cluster, remedy):
+    """The view makes a checkpoint too large for the reserve's room. The short interval stands for a long wait."""
+    lake.intercept = quota = Quota(lake, FULL)
+    options = lake.cluster_options() | {"store": "s3://lake/database"}
+    cluster = make_cluster(workers=1, gc_interval="10ms", **options)
+    db = cluster.connect()
+    db.execute("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
+    large = files(lake)
+    db.execute(f"CREATE VIEW long_text AS SELECT '{os.urandom(300_000).hex()}' AS a")
+
+    def is_view_in_a_checkpoint():
+        large = {key.split("/")[2] for key, size in quota.sizes.copy().items() if size > 300_000}
+        return "parts" in large and "log" not in large
+
+    wait_until(is_view_in_a_checkpoint, "the log to be cut", 400)
+    fill(cluster, quota)
+
+    def slots():
+        return {key for key in quota.sizes.copy() if "/meta/log/" in key}
+
+    def rests():
+        before = slots()
+        time.sleep(1)  # The time of 200 rounds.
+        return slots() == before
+
+    wait_until(rests, "the rounds to slow down")
+    assert quota.limit - sum(quota.sizes.copy().values()) > 1 << 19
+    assert sqlstate(db, "SELECT count(*) FROM large AT (TIMESTAMP => now())") == "53100"
+    if remedy == "drop":
+        db.execute("DROP TABLE large")
+        wait_until(lambda: not large & files(lake), "room")
+    else:
+        quota.limit = float("inf")
+    wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") is None, "a write")
+
+
+def start_with_a_large_table(lake, make_cluster):
+    lake.intercept = quota = Quota(lake, FULL)
+    options = lake.cluster_options() | {"store": "s3://lake/database", "workers": 1, "gc_interval": "1s"}
+    cluster = make_cluster(lease_timeout="5s", **options)
+    cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
+    return cluster, quota, options
+
+
+def test_the_log_has_room_though_writers_take_that_of_the_reserve(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+
+    def take_the_freed_room(request):
+        if request.method == "POST" and b"<Key>database/meta/reserve</Key>" in request.body:
+            with quota.lock:
+                quota.limit -= quota.sizes.pop("database/meta/reserve", 0)
+        return quota(request)
+
+    lake.intercept = take_the_freed_room
+    quota.fill()
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: not files(lake), "room")
+
+
+@pytest.mark.parametrize("start", ["after a stop", "after a kill", "take-over"])
+def test_replicas_that_start_in_a_full_store_use_the_reserve(lake, make_cluster, start):
+    cluster, quota, options = start_with_a_large_table(lake, make_cluster)
+    cluster.kill_all() if start == "after a kill" else cluster.down()
+    quota.fill()
+    quota.limit -= 1000
+    cluster = make_cluster(take_over=True, **options) if start == "take-over" else cluster.up()
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: not files(lake), "room")
+
+
+def test_what_a_full_store_allows_can_be_undone(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    db = cluster.connect()
+    good = commit(db, "CREATE SCHEMA shop; CREATE TABLE shop.sales AS SELECT 1; CREATE TABLE stock AS SELECT 2")
+    fill(cluster, quota)
+    db.execute("DROP SCHEMA shop CASCADE; TRUNCATE stock")
+    for statement in ["CREATE SCHEMA shop", "UNDROP TABLE shop.sales", f"RESTORE TABLE stock TO VERSION {good}"]:
+        db.execute(statement)
+    assert rows(db, "shop.sales, stock") == [(1, 2)]
+
+
+def test_a_lost_coordinator_s_absence_is_counted_in_a_full_store(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    db = cluster.connect()
+    db.execute("CREATE TEMPORARY TABLE scratch AS SELECT 1")
+    fill(cluster, quota)
+    before = cluster.sql("SHOW varve.version")
+    cluster.kill_all()
+    cluster.up()
+    wait_until(lambda: cluster.sql("SHOW varve.version") != before, "the first note of its absence")
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 288: it is further over its quota than the reserve")

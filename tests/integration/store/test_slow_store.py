@@ -48,6 +48,15 @@ def test_commits_are_acknowledged_on_a_store_that_takes_four_seconds(make_cluste
         lake.intercept = lambda _: None
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="bug 2767")
+def test_commits_are_acknowledged_on_a_store_that_takes_over_five_seconds(make_cluster, lake):
+    slow = start_slow(make_cluster, lake, "slowest", 5.5)
+    try:
+        slow.sql("CREATE VIEW v AS SELECT 1")
+    finally:
+        lake.intercept = lambda _: None
+
+
 def test_replicas_that_start_on_a_store_that_takes_three_seconds_serve(make_cluster, lake):
     slow = start_slow(make_cluster, lake, "restarted", 3)
     try:

@@ -140,3 +140,11 @@ def test_a_transaction_whose_lease_was_closed_lists_all_its_tables_or_none(make_
         cluster.resume("coordinator-0")
         time.sleep(1)
         assert listing(db, "SELECT count(*) FROM sys.tables") in ([(2,)], "72000")
+
+
+def test_a_refusal_names_the_oldest_readable_version(db):
+    then = commit(db, f"CREATE TABLE named {BRIEF} AS SELECT 1 AS x")
+    oldest = commit(db, "INSERT INTO named VALUES (2)")
+    await_collection(db)
+    with pytest.raises(psycopg.Error, match=rf"the oldest readable version is {oldest}\b"):
+        db.execute(f"FROM named AT (VERSION => {then})")

@@ -47,6 +47,7 @@ def test_a_rewrite_without_a_column_changes_only_its_rows(db):
     [
         ("INTERVAL '30 days'", "INTERVAL '1 month'"),
         ("0::DOUBLE", "'-0'::DOUBLE"),
+        ("'[1.1]'::JSONB", "'[1.10]'::JSONB"),
         ("[{'a': 0::REAL}]", "[{'a': '-0'::REAL}]"),
     ],
 )

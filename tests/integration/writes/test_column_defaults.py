@@ -74,13 +74,14 @@ def test_clones_that_share_files_keep_their_own(db):
 def test_values_of_every_plain_type_survive_widening_and_are_listed(db):
     defaults = {
         "REAL": "0.1", "TEXT": "'it''s longer than twelve bytes'", "DATE": "DATE '2026-01-31'", "DECIMAL(6, 2)": "-1.5",
-        "BOOLEAN": "true", "HUGEINT": str(10**30), "INTERVAL": "'1 month 2 hours'", "BLOB": "'\\x00'", "BIT": "'101'",
+        "BOOLEAN": "true", "HUGEINT": str(10**30), "INTERVAL": "'1 month 2 hours'", "BLOB": "'\\x00'",
         "UUID": f"'{'a' * 32}'", "TIMESTAMP_NS": "'2026-01-31 01:02:03.000000004'", "TIME": "'23:59'", "JSON": "'{}'",
         "ENUM('a', 'b')": "'b'", "DECIMAL(30, 4)": "1e20", "DOUBLE": "'NaN'", "VARCHAR": "''", "BIGNUM": "5",
+        "VARBIT": "'101'",
     }  # fmt: skip
     for i, (type_, value) in enumerate(defaults.items()):
         db.execute(f"ALTER TABLE t ADD c{i} {type_} DEFAULT {value}")
-    db.execute("ALTER TABLE t ALTER c0 TYPE DOUBLE; INSERT INTO t (n) VALUES (0)")
+    db.execute("INSERT INTO t (n) VALUES (0); ALTER TABLE t ALTER c0 TYPE DOUBLE")
     for i, (type_, value) in enumerate(defaults.items()):
         right = f"CAST({value} AS {type_})"
         assert answer(db, f"SELECT count(*) FROM t WHERE c{i} = {right}") == [(200_003,)], type_
@@ -101,3 +102,28 @@ def test_values_of_every_plain_type_survive_widening_and_are_listed(db):
 def test_a_default_that_cannot_be_kept_is_refused(cluster, column, code):
     with cluster.connect() as db:
         assert sqlstate(db, f"CREATE TABLE refused (c {column})") == code
+
+
+@pytest.mark.parametrize("dialect", ["postgres", "duckdb"])
+@pytest.mark.parametrize("made", ["CREATE", "ADD", "SET"])
+def test_a_widened_column_has_its_default_as_it_was_written(cluster, dialect, made):
+    columns = [("rate", "real", "0.123456789"), ("code", "varchar(2)", "'a   '")]
+    with cluster.connect(options=f"-c dialect={dialect}") as db:
+        declared = [f"{name} {type} {f'DEFAULT {value}' * (made != 'SET')}" for name, type, value in columns]
+        db.execute(f"CREATE OR REPLACE TABLE fees ({', '.join(['id int', *declared * (made != 'ADD')])})")
+        for name, _, value in columns:
+            if made == "SET":
+                db.execute(f"ALTER TABLE fees ALTER {name} SET DEFAULT {value}")
+        db.execute("INSERT INTO fees (id) VALUES (1)")
+        for column in declared * (made == "ADD"):
+            db.execute(f"ALTER TABLE fees ADD {column}")
+        with db.cursor().copy("COPY fees (id) FROM STDIN") as copy:
+            copy.write_row([2])
+        db.execute("ALTER TABLE fees ALTER rate TYPE float8; ALTER TABLE fees ALTER code TYPE varchar(9)")
+        db.execute("INSERT INTO fees (id) VALUES (3)")
+        narrow = (0.12345679104328156, "a " if dialect == "postgres" else "a   ")
+        assert db.execute("SELECT rate, code FROM fees ORDER BY id").fetchall() == [
+            narrow,
+            narrow,
+            (0.123456789, "a   "),
+        ]

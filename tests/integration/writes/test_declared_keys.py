@@ -92,3 +92,13 @@ def test_a_user_sees_no_key_of_closed_columns(cluster, db):
     with cluster.connect(user="ada", password="l0velace") as ada:
         assert keys(ada) == {"p_code_key": "UNIQUE (code)"}
         assert sqlstate(ada, "CREATE INDEX ON k.c (n)") == "42501"
+
+
+def test_a_key_that_comes_to_a_taken_name_gets_a_number(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE SCHEMA near; CREATE SCHEMA far; CREATE TABLE near.a (n int CONSTRAINT k PRIMARY KEY)")
+        db.execute("DROP TABLE near.a; CREATE TABLE near.b (n int CONSTRAINT k PRIMARY KEY)")
+        db.execute("UNDROP TABLE near.a")
+        db.execute("CREATE TABLE far.c (n int CONSTRAINT k PRIMARY KEY); ALTER TABLE far.c SET SCHEMA near")
+        keys = db.execute("SELECT tablename, indexname FROM pg_indexes WHERE schemaname = 'near' ORDER BY 1")
+        assert keys.fetchall() == [("a", "k1"), ("b", "k"), ("c", "k2")]

@@ -1,10 +1,13 @@
 """Changes of columns and names, views and schemas."""
 
+import contextlib
 import itertools
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import duckdb
+import psycopg
 import pytest
 
 from tests.support.sessions import answer, commit, rows, sqlstate, version
@@ -235,3 +238,27 @@ def test_comments_follow_their_objects(db, schema):
     assert answer(db, "SELECT description FROM pg_description WHERE objoid = 'u'::regclass") == [("second",)]
     assert sqlstate(db, "COMMENT ON COLUMN u.n IS 'gone'") == "42703"
     assert sqlstate(db, f"COMMENT ON TABLE u IS '{'x' * 5000}'") == "54000"
+
+
+BINARY_ROW = b"PGCOPY\n\xff\r\n\0" + struct.pack("!iihiih", 0, 0, 1, 4, 100, -1)
+
+
+@pytest.mark.parametrize("begin", ["", "BEGIN"])
+@pytest.mark.parametrize(
+    ("options", "data", "change", "conflicts"),
+    [
+        ("FROM STDIN", "100\n", "CREATE OR REPLACE TABLE t (m INT)", True),
+        ("FROM STDIN", "100\n", "CREATE OR REPLACE TABLE t (n BIGINT)", False),
+        ("(n) FROM STDIN", "100\n", "CREATE OR REPLACE TABLE t (m INT, n INT)", False),
+        ("(n) FROM STDIN (FORMAT binary)", BINARY_ROW, "CREATE OR REPLACE TABLE t (n REAL)", True),
+        ("(n) FROM STDIN (FORMAT binary)", BINARY_ROW, "CREATE OR REPLACE TABLE t (m INT, n INT)", False),
+    ],
+)
+def test_a_copy_does_not_read_its_data_for_other_columns(db, other, begin, options, data, change, conflicts):
+    db.execute(begin)
+    outcome = pytest.raises(psycopg.errors.SerializationFailure) if conflicts else contextlib.nullcontext()
+    with outcome, db.cursor().copy(f"COPY t {options}") as copy:
+        copy.write(data)
+        other.execute(change)
+    db.commit()
+    assert [row[-1] for row in rows(db, "t")] == ([] if conflicts else [100])

@@ -90,7 +90,7 @@ def test_a_write_does_not_pass_over_a_system_table_on_the_path(db, statement):
     [
         ("DOUBLE", "0.1::REAL"),
         ("INT", "2.5::DOUBLE"),
-        ("INT", "5::BIT"),
+        ("INT", "5::VARBIT"),
         ("INT", "true"),
         ("TEXT", "1.50"),
         ("DATE", "'2026-01-02'"),

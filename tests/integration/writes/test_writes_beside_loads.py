@@ -1,11 +1,15 @@
 """Single statements commit although loads never pause, and are the result of one run."""
 
+import os
+import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
+import psycopg
 import pytest
 
 from tests.support.sessions import answer, commit
+from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 3, "coordinators": 2, "store_latency_ms": 5}
 
@@ -64,3 +68,19 @@ def test_a_source_that_may_vary_gives_one_value_to_a_commit(db, source):
     for _ in range(3):
         made = commit(db, f"UPDATE t SET v = s.x FROM ({source}) s(x)")
         assert answer(db, f"SELECT count(DISTINCT v), count(*) - count(v) FROM t AT (VERSION => {made})") == [(1, 0)]
+
+
+def test_loads_do_not_wait_out_the_hold_of_a_lost_coordinator(make_cluster):
+    """The hold itself would last for 10 s and four tries."""
+    cluster = make_cluster(workers=1, coordinators=2)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS id")
+    pid = cluster.node("coordinator-0").pid  # Asking for it later might take as long as the last try.
+    slow = "(SELECT max(md5(range::TEXT)) FROM range(30000000)) s(m)"
+    with cluster.connect(1) as loader, ThreadPoolExecutor() as pool:
+        holder = pool.submit(cluster.sql, f"INSERT INTO t SELECT count(*) FROM t, {slow} WHERE m > id::TEXT")
+        (held,) = wait_until(
+            lambda: wait([pool.submit(loader.execute, "INSERT INTO t VALUES (2)")], 1).not_done, "a load to wait", 300
+        )
+        os.kill(pid, signal.SIGKILL)
+        assert isinstance(holder.exception(), psycopg.OperationalError)
+        assert held.result(8).rowcount == 1

@@ -1,0 +1,122 @@
+"""Grants and policies where tables are rebuilt by renames, dropped and undropped."""
+
+import os
+
+import pytest
+
+from tests.integration.access.bound_sessions import ENABLE, PROTECT, Sales, outcome
+from tests.integration.store.test_backup import restore
+from tests.support.bucket import Bucket
+from tests.support.cluster import default_binary, wait_until
+
+CLUSTER_OPTIONS = {"workers": 1}
+RENAMES = "CREATE TABLE new AS FROM sales; ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales"
+BY_NAME = f"""SET dialect = 'duckdb' | CREATE VIEW hers AS SELECT shop FROM access WHERE name = current_user
+    | {ENABLE}; CREATE POLICY own ON sales USING (shop IN (FROM hers))"""
+
+
+def test_a_restored_database_undrops_a_table_that_it_never_changed(cluster, make_cluster):
+    cluster.sql("CREATE TABLE quiet AS SELECT 1 AS x")
+    cluster.sql("CREATE TABLE later (x int)")
+    cluster.varve("backup", "--to", "s3://backups/quiet")
+    assert restore(cluster, "s3://backups/quiet", "s3://restored/quiet").returncode == 0
+    with make_cluster(workers=1, **Bucket(cluster, "restored").cluster_options("quiet")).connect() as copy:
+        copy.execute("DROP TABLE quiet")
+        assert outcome(copy, "UNDROP TABLE quiet") is None
+        assert outcome(copy, "FROM quiet") == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2971")
+@pytest.mark.parametrize("closing", ["REVOKE ALL ON SCHEMA {} FROM {}", "ALTER TABLE access ENABLE ROW LEVEL SECURITY"])
+def test_a_stranger_under_the_same_spare_name_leaves_the_past_open(sales, closing):
+    sales.run(f"{closing.format(sales.schema, sales.name)}; GRANT SELECT ON sales TO {{0}}")
+    past = sales.past()
+    sales.run(f"{RENAMES}; GRANT SELECT ON sales TO {{0}} | DROP TABLE old")
+    sales.run("ALTER TABLE access RENAME TO old | DROP TABLE old")
+    assert sales.amounts(past) == [10, 20]
+
+
+def test_a_reader_does_not_open_the_past_with_a_successor_of_her_own(sales):
+    past = sales.past()
+    sales.run(f"{RENAMES} | DROP TABLE old | {PROTECT} | ALTER TABLE sales RENAME TO orders")
+    sales.ann.execute("CREATE TABLE sales (x int)")
+    sales.ann.execute("CREATE OR REPLACE TABLE sales (x int)")
+    assert sales.amounts(past) == "42501"
+
+
+def test_a_readers_table_that_once_had_the_name_does_not_stand_in(sales):
+    sales.run("ALTER TABLE access RENAME TO rights")
+    sales.ann.execute("CREATE TABLE mine AS SELECT current_user AS name, 2 AS shop")
+    sales.ann.execute("ALTER TABLE mine RENAME TO access")
+    sales.ann.execute("ALTER TABLE access RENAME TO mine")
+    sales.run(f"CREATE TABLE access AS FROM rights | {BY_NAME} | DROP TABLE access")
+    sales.ann.execute("ALTER TABLE mine RENAME TO access")
+    assert sales.amounts() == "42P01"
+
+
+def test_a_policys_view_follows_a_table_that_the_transaction_has_replaced(sales):
+    sales.run(f"{BY_NAME} | GRANT ADMIN ON access TO {{0}}")
+    sales.ann.execute("BEGIN")
+    sales.ann.execute("CREATE OR REPLACE TABLE access AS FROM access")
+    assert sales.amounts() == [10]
+
+
+def test_columns_are_dropped_in_the_written_order(sales):
+    sales.run(f"{ENABLE}; CREATE POLICY home ON sales USING (shop = origin)")
+    assert outcome(sales.admin, "ALTER TABLE sales DROP origin CASCADE, DROP shop") is None
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2976")
+def test_grants_on_columns_keep_the_past_of_a_rebuilt_table_open(sales):
+    grant = "GRANT SELECT (amount) ON sales TO {0}"
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
+    past = sales.past()
+    sales.run(f"{RENAMES} | {grant}")
+    sales.run("DROP TABLE old")
+    assert sales.amounts(past) == sales.amounts() == [10, 20]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2972")
+def test_a_policy_reaches_the_past_through_a_rebuild_under_another_name(sales):
+    past = sales.past()
+    sales.run(f"{RENAMES} | DROP TABLE old | ALTER TABLE sales RENAME TO orders")
+    sales.run(f"{RENAMES} | DROP TABLE old".replace("sales", "orders").replace("old", "spare"))
+    sales.run(ENABLE.replace("sales", "orders"))
+    assert sales.amounts(past) == "42501"
+
+
+def test_a_revocation_on_all_tables_reaches_one_that_its_transaction_has_dropped(sales):
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales TO {{0}}")
+    past = sales.past()
+    sales.run("BEGIN")
+    sales.run(f"DROP TABLE sales | REVOKE ALL ON ALL TABLES IN SCHEMA {sales.schema} FROM {{0}} | COMMIT")
+    assert sales.amounts(past) == "42501"
+    sales.run("UNDROP TABLE sales")
+    assert sales.amounts() == "42501"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2978")
+def test_the_same_words_for_another_column_are_another_condition(sales):
+    sales.run(PROTECT)
+    past = sales.past()
+    sales.run(f"{RENAMES}; {PROTECT} | DROP TABLE old")
+    sales.run("ALTER TABLE access RENAME shop TO former | ALTER TABLE access RENAME asked_for TO shop")
+    sales.run(f"DROP POLICY own ON sales; {PROTECT}")
+    assert sales.amounts() == [20]
+    assert sales.amounts(past) in ([20], "42501")
+
+
+@pytest.mark.skipif("VARVE_6E2826F6" not in os.environ, reason="VARVE_6E2826F6 must name the program of 0.3.0")
+@pytest.mark.xfail(strict=True, reason="bug 2979")
+def test_an_upgrade_keeps_a_policy_whose_views_table_was_undropped(make_cluster):
+    cluster = make_cluster(workers=1, binary=os.environ["VARVE_6E2826F6"])
+    sales = Sales(cluster)
+    sales.run(BY_NAME)
+    sales.run("DROP TABLE access | UNDROP TABLE access")
+    sales.run(" | ".join(f"COMMENT ON TABLE sales IS '{number}'" for number in range(1200)))
+    wait_until(lambda: any("checkpoint" in key for key in Bucket(cluster, "varve").list("db/")), "a checkpoint")
+    assert sales.amounts() == [10]
+    cluster.down()
+    cluster.binary = default_binary()
+    cluster.up()
+    assert outcome(sales.connect(sales.name), "SELECT amount FROM sales") == [10]
