@@ -372,3 +372,31 @@ In seed 153, 23 workers got a handover, 23 sent standbys, 26 kept spares and 54 
 fault could excuse a backup that found a damaged file. Now only a spoilt mask does.
 
 On 3f9a0b10, all 22 scripts of the bugs that were known in 0.2.0 found them fixed.
+
+## Narrower excuses, long faults and overload
+
+Any disruptive fault used to excuse seven kinds of error on every coordinator for 15 s, which is longer than CI's short run.
+excuses.py now asks whom the fault reached, how long it was, and whether that coordinator has committed since. Four new plants
+show each rule. A backup that crashes, or fails beside a coordinator's fault, is a breach too.
+
+The short runs keep their faults and seeds. They have one more client, last in the list, with the requests behind bugs 2003 and
+2018. test_long_faults.py adds a run with faults of 7 s, backups, and 200 clients on one worker. A first mix of queries for
+those was too light to be refused at all. With one window query over all rows, a run had 10 faults, 4,008 answers and 4,357
+refusals, all of them at that warehouse, and no breach.
+
+### Its review
+
+A model that had not written that change read it. No old check became less strict, and no older client's seed moved. It mended
+these:
+
+- A restart of 7 s excused lost pins, although no session outlives it. Now only a silence does, and a plant shows that.
+- The plant of an error after a commit relied on the run's last eight writes, which may all be repeats or definitions, or be
+  too old to need the rule. It now plants its own commit.
+- The crowd rested after each answer, so a fast enough worker would have refused nobody. It now rests only after errors.
+- If faults ended every backup, the run failed for lack of one to restore. It then takes one more, and still judges each failure.
+- `test_loads_do_not_wait_out_the_hold_of_a_lost_coordinator` asked for the cluster's status between seeing the hold and the
+  kill, which gave the holder time to finish.
+
+Still looser than the manual: after a long silence, lost pins are excused for 15 s also in statements that began later, and
+any disruption excuses `57P01`. The test of the hold takes a load of over 1 s for a held one, so a starved machine may pass it
+without a hold; and it needs a try to last longer than that second.

@@ -22,9 +22,9 @@ field, so they replay as before.
 
 - **`TRUNCATE` keeps the record.** A staging table is loaded, merged and emptied each minute, and would otherwise get
   everything again. A full refresh needs only a plain `COPY`.
-- **`CREATE OR REPLACE ... AS` keeps the record, if it gives rows.** At first it did not. But that is how a column's type is changed,
+- **`CREATE OR REPLACE ... AS` keeps the record.** At first it did not. But that is how a column's type is changed,
   and the next minute's load then added every object again (bug 1581).
-- **A replaced object is left out.** A producer's repeat can change the ETag but not the rows, and an error would stop the feed.
+- **A replaced object is left out** if its content is the same, since a producer's repeat can change the ETag alone (bug 2123).
 - **A plain `COPY` records too,** since a backfill comes first. It worked before, so a full record must not refuse it. It
   leaves a gap, for which `ONLY_NEW` gives `55000` until `MARK_LOADED`.
 - **Wrong guess:** I first let a `COPY` forget whatever its pattern did not match. One typo would have reloaded the table.

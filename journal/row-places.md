@@ -34,8 +34,8 @@ three turns each.
 | `stddev(r) / avg(r)` | 20, 14, 19 | 51, 58, 53 |
 | `avg` of a bare `numeric` | 35, 27, 31 | 107, 122, 116 |
 
-Places are not followed through most arrays, `INTERSECT`, `EXCEPT`, or into a correlated subquery. Those were answered with the
-wrong last digits, and are now refused. None of 25,000 random statements met that.
+Places are not followed through most arrays. Those were answered with the wrong last digits, and are now refused. So were
+`INTERSECT`, `EXCEPT` and correlated subqueries, until [bug 2093](bugs/2093-a-quotient-is-refused-after-a-subquery.md). None of 25,000 random statements met that.
 
 ## What failed
 
@@ -59,10 +59,8 @@ that a limit of the format. But no release has a bare `numeric` of this kind, so
 A writer that cannot follow the places stores "unknown", and only what needs them is refused. The first build forgot the rows that a
 `MERGE` inserts, whose quotients came out NULL. Now no file can be written with such a number but not its places.
 
-A column that a query computes with up to 8 places, such as a sum of money, is a plain `numeric(37, s)`, and the catalogs say so. A value that is
-later put there with fewer places has all `s`, as in PostgreSQL's column of that type. PostgreSQL's own `CREATE TABLE AS` would have made a bare
-one. That can add places to a quotient of 1e12 or more, or of a product of such values. Keeping places there too would add an aggregate to
-every ratio over such a table. The cost of the further column was not measured.
+A column that a query computes, such as a sum of money, is a `numeric(37, s)`. At first it kept no places if `s` was at most 8, to
+spare every ratio an aggregate. That was [bug 2073](bugs/2073-a-computed-column-or-an-array-pads-its-numbers.md), and now it keeps them.
 
 ## In arrays
 
@@ -74,9 +72,7 @@ pairs first. A parameter's places are among the statement's values, and so in th
 |---|---|
 | Carry the places in the list's type | Not built. A sorted or joined list would inherit them |
 | Refuse wherever they cannot be followed | Not built. A correlated subquery could no longer divide by `unnest(ARRAY[0.5, 0.25])` |
-| **Refuse text there, but round as before if the array has at most 8 places** | Chosen. Only a quotient of 1e12 or more, or a root as long, can then have further digits |
+| **Refuse text there, but round as before if the array has at most 8 places** | Chosen at first. A quotient of 1e12 or more then had further digits, so bug 2073 replaced it with a check of each result |
 
 They are not followed through a slice, a `CASE` or an array that is a subquery's column. A table stores "unknown" for such numbers.
-
-An array that is made of columns in `FROM`, as in `t, unnest(ARRAY[id * 1.0, 2.50])`, is no constant. Its text is refused, but with at
-most 8 places a table still stores those of the longest (bug 1650).
+So it does for an array that is made of columns in `FROM`, as in `t, unnest(ARRAY[id * 1.0, 2.50])`.

@@ -8,4 +8,5 @@
   groups, and a companion would have to become a key of each. The others pick a value, and have no way to pick its places.
 - **Way out:** `round(x, 10)` or `trim_scale(x)` first, as the error says.
 - **Not tried:** following places before decorrelation, where a companion would be one more correlated column.
-- **Test:** `test_places_are_followed_everywhere` in tests/dialect/test_row_places.py is expected to fail.
+- **Test:** `test_places_are_followed_everywhere` in tests/dialect/test_row_places.py is expected to fail for the `WITH` queries.
+  [Bug 2093](2093-a-quotient-is-refused-after-a-subquery.md) mended the subqueries and the aggregates.

@@ -15,8 +15,8 @@
 - **Chunks that are filled** still took 48 MB. We had guessed that only a smaller vector size would help. But most
   writers know their rows first, so scans, batches, expressions, sorts and results now take room for just those. Of 200
   queries by 32 clients on a coordinator of 256 MB, none failed with `LIMIT`, `DISTINCT`, a window or a list of arrays.
-- **Still open:** other steps take the whole room. Of 200 queries with `first(v)` by group, 22 got `53200`. On a worker of
+- **Later fixed as 2158:** other steps took the whole room. Of 200 queries with `first(v)` by group, 22 got `53200`. On a worker of
   256 MB, so did all with that aggregate or with two such columns.
 - **Test:** `test_one_long_array_fits_any_statement`, `test_many_loads_of_long_arrays_at_once` and
   `test_many_inserts_of_long_arrays_at_once` in
-  tests/integration/loads/test_load_memory.py. One case of `test_many_queries_of_long_arrays_at_once` there is expected to fail.
+  tests/integration/loads/test_load_memory.py.

@@ -7,4 +7,4 @@
   committed. The script asks for more than the manual promises, as its finder says too. docs/clients.md now names the
   case.
 
-Another tester, a model, read this and agrees.
+Another tester, a model, read this and agrees. Both were wrong: see bug 2030.

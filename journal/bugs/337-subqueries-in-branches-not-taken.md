@@ -11,10 +11,10 @@
   another 2,000, four still did. No rows differed.
 - **The same for `MERGE`:** its clauses are planned as one `CASE` (merge-scopes.patch). The operand of `IN (SELECT ...)`
   and what a total computes from its aggregates are guarded too.
-- **Still open:** what such a subquery computes before its own `WHERE`, or without the outer row, can still fail.
+- **Later:** what such a subquery computes before its own `WHERE`, or without the outer row, was left until
+  [2117](2117-a-subquery-in-an-untaken-branch.md).
 - **Tried:** making an uncorrelated subquery that parses text depend on "this row reaches me". That gave the right
   answers, but the outer rows were then shuffled by one flag. `CASE ... WHEN id IN (SELECT code::INT ...)` over 10 million
-  rows took 260 ms for 19. Planning so only after a failure would cost nothing, but a cursor cannot start again yet.
+  rows took 260 ms for 19.
 - **Cost:** those subqueries need a further column, and their join is no longer simplified.
 - **Test:** "a subquery raises nothing for a row that does not take its branch" in tests/answers/guards.sql.
-  tests/integration/queries/test_open_subquery_bugs.py is expected to fail.

@@ -22,3 +22,8 @@
   to 1 s old, which adds up to 3 s and a round trip.
 - **Tests:** `AStepInAStopMissesNoCommitThoughTheClocksHaveCaughtUp` and `AStepThatIsShorterThanTheLogWasIdleMissesNoCommit` in the
   simulator, and tests/integration/versions/test_clock_steps.py.
+- **A failure of that test, once:** its virtual machine stood still for about 25 s while the cluster was down, and the wall clock
+  was then set forward, with no other clock showing the pause. That hid the test's step back of 4 s, which is the case that no
+  rule can see. The stop had lasted 30 s in place of 5, and the kernel's uptime had fallen behind. The test is unchanged.
+  Five minutes later, another such pause failed `chosen-3` under ThreadSanitizer: `varve load` gave up connecting after 0.8 s,
+  with libpq's "timeout expired", in the second in which the wall clock jumped.

@@ -1,0 +1,13 @@
+# 2149. A store that is over its quota by more than the reserve stays full (open)
+
+- **Found** by a reader of the journal, a model: 2 MB over a quota, `DROP TABLE` got `40003` at each try. It is what
+  remained of bug 288.
+- **Cause:** such a store takes no write at all, even after the reserve of 1 MB is deleted, and files may be deleted only
+  once a slot says so.
+- **Fix:** none. Three ways were thought through, and none was built. A larger reserve only moves the limit, and must be put
+  back all or nothing (2147). Deleting the table's files first loses data if the `DROP` then never commits. Deleting derived
+  files without a slot would be safe, since they can be built again, but helps only a database that has enough of them.
+- **A fourth way,** not built either: a deletion is the one lasting act that such a store allows, so each lease and table could have
+  an empty object whose absence stands for its end. Every proposer would then have to read those before a commit, and a slot
+  that is still on its way could name the deleted files all the same. Bug 2705 has moved the limit to 1.5 MB.
+- **Test:** `test_the_files_of_a_killed_writer_go` in tests/integration/store/test_full_store.py, which is expected to fail.

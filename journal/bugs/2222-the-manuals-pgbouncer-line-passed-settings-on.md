@@ -1,0 +1,15 @@
+# 2222. The manual's line for pgbouncer passed settings to other clients
+
+- **Found by** the tester of clients, a model.
+- **Shown:** with `track_extra_parameters` as the manual had it, a client read another's tenant under a policy, and in
+  another's dialect.
+- **Cause:** the line, marked as untested, lacked `dialect`, and pgbouncer cannot track a setting that the server does
+  not report.
+- **Withdrawn, not fixed:** the manual no longer offers it, and says why. The tested set-up resets the connection after each transaction.
+- **Rejected:** reporting settings with a dot, which PostgreSQL does not either. A new connection has no value to
+  report, so a client that set none would still get the last one's.
+- **No fix exists in the server.** A relay behind pgbouncer 1.18 recorded a `SET` and a query from one client, and then from
+  two. The server got the same bytes on the same connection, so whatever forgets the setting for the second client also
+  forgets it for the first, and for any session that is not pooled.
+- **Test:** `test_settings_do_not_pass_to_the_next_client` in tests/clients/test_pgbouncer.py covers that set-up.
+  `test_a_tenant_does_not_pass_to_the_next_client` is expected to fail without the reset.

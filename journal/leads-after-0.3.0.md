@@ -1,0 +1,59 @@
+# Leads that were left after 0.3.0
+
+The testers and fixers, all models, noted these while they worked on the bugs from 2001 on. None has been repeated with a
+control, so none is among the README's known issues. Some were noted on 0.3.0, and may have ended with another fix.
+DuckDB's are in [later-duckdb.md](later-duckdb.md).
+
+## Seen once
+
+- `'t'::regclass` in a view followed the reader's `search_path`. Only `'t'::text::regclass` does, which PostgreSQL documents too.
+- A bare `numeric` loses its last zeros in binary `COPY`, in a whole row, and in an export in `duckdb`. That repeats, and is
+  as in any result.
+- `real = ANY($1)` of numerics differed from PostgreSQL. It did not show in six spellings.
+- In a subquery, a hidden `s.column` gets `42P01`, with the outer query's tables, in place of `42703`.
+- Views of 0.3.0 get the new answers of bug 2091 for rows and `oid`, and one with `'44-03-15 BC'` fails.
+  `to_json` of a whole row with a sized array dropped a `char(n)[]`'s padding.
+- `AT TIME ZONE current_setting('timezone')` after `SET TIME ZONE 5`, the option `timezone=5`,
+  a cast of two dimensions to `oid[]`, and `on` in a `COPY` were refused.
+- `'"2"'::jsonb::numeric(5,1)` gives 2.0, which PostgreSQL refuses. That repeats, but breaks no promise.
+- `CREATE TEMP TABLE c CLONE t` was refused.
+- On two cores, `test_no_row_leaves_while_a_lost_worker_would_have_a_copy_read_again[500]` failed, also with 0.3.0.
+  It passed in one run by itself on two busy cores.
+- A new user can end the open session of a dropped namesake, which could only get `28000` by then.
+- `CREATE OR REPLACE TABLE ... CLONE` kept the table's own looser policy. A grant on a dropped column cannot be revoked by
+  that column's name, and returns with `RESTORE`. So does an index or summary whose name has been taken meanwhile.
+- A policy with `schema.table.column` was refused. One with `#2` was accepted, and then failed every read.
+- Kin to bug 2972: a closed past opened after its successor was collected and the cluster restarted, and a view's past stayed
+  open after a swap and a `REVOKE`. A past closed although the two tables' policies only differed in spelling or order.
+- The repeat of a batch whose first item was `BEGIN; INSERT; COMMIT` doubled its rest, which is kin to bug 2030.
+- A role that a policy names as `lower('R')` could be dropped.
+- An object that was loaded into a table after its renaming was doubled in a copy under the old name.
+
+## From reading the code
+
+- `EarlierTables::TakeBack` compared pointers that differ after a checkpoint is loaded. It now takes only its own commit's
+  entries; no test shows that replicas differed.
+- A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.
+- A host that is cut off from only the store or the coordinators keeps its claims. A coordinator that is cut off gives logins
+  stale defaults and limits: that did not show, since it refused the logins.
+- A worker that misses a deletion keeps erased rows for up to six hours if the coordinators restart before it is back.
+- `MOVE` should fail on ragged arrays.
+- A large statement may make a build of upkeep, and so `OPTIMIZE`, get `53200`. That is a refusal which overload allows;
+  it was not tried.
+- Unnamed texts and portals are bounded only for each connection, and the bounds of loaded objects and requests' hashes do not
+  follow the memory flag.
+- Other rules that run after `ComputeOnce` and look for a call by its name may miss it, as in bug 2565.
+
+## Not tried by a tester
+
+- The fixes of 2523, 2580, 2581, 2601, 2704, 2780 to 2782, 2880, 2902, 2910 to 2935 and 2950 to 2977, and the bound of definitions.
+- Wrong clocks, power losses and hanging disks. No recorded statement got `40000`.
+- Spark as a reader of exports. Iceberg's bucket and day transforms, and its deletion vectors. A real MinIO's quota.
+- Real dbt, grants on warehouses, policies across midnight, and pgbouncer with several server connections.
+- Sorted copies that Varve chose, on `char(n)`, `jsonb` and nested values. Tables of over 16 million rows.
+- The retail workload under the sanitizers (bug 1220), and its restart on 200 million rows (bug 2017).
+
+## Gaps in the checks
+
+- `SET force_exchange` turns derived files off, so forced shuffles never test them.
+- The fault harness, unlike the independent check, forgives errors on a coordinator that was not struck.
