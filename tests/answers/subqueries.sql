@@ -193,3 +193,11 @@ SELECT count(*) FROM (SELECT id FROM w ORDER BY id LIMIT 9223372036854775807 OFF
 SELECT a, (SELECT grouping(k) FROM w WHERE id < -a GROUP BY ROLLUP (k)) FROM n;
 --> 1 | 1
 --> 2 | 1
+
+-- case: a correlated limit as a side of EXCEPT or INTERSECT counts rows, and tests no column
+SELECT a, (SELECT sum(v) FROM ((SELECT id::BIGINT * 10 + a AS v FROM w ORDER BY 1 LIMIT 2) EXCEPT SELECT 10 + id FROM w WHERE id <= a) kept) FROM n;
+--> 1 | 21
+--> 2 | 22
+SELECT a, (SELECT sum(v) FROM (SELECT 20::BIGINT + id AS v FROM w WHERE id <= a INTERSECT (SELECT id::BIGINT * 10 + a FROM w ORDER BY 1 LIMIT 2)) kept) FROM n;
+--> 1 | 21
+--> 2 | 22
