@@ -27,3 +27,15 @@ SELECT a, a, sum(b) FROM t GROUP BY ROLLUP (1, 2);
 SELECT * FROM (SELECT a g, a h, rank() OVER (ORDER BY a) FROM t GROUP BY CUBE (2, 1)) q ORDER BY g, -h;
 SELECT * FROM (SELECT a g, a h FROM t GROUP BY CUBE (2, 1) ORDER BY a LIMIT 4) q ORDER BY g, -h;
 SELECT * FROM (SELECT a g, a h, sum(b) FROM t GROUP BY 1, ROLLUP (2)) q WHERE h IS NULL AND g = 1;
+
+-- A window's constant means the first column that equals it.
+SELECT true g, true h, count(*) OVER (PARTITION BY true) FROM t GROUP BY ROLLUP (2);
+SELECT true g, true h, count(*) OVER (PARTITION BY true) FROM t GROUP BY ROLLUP (2, 1);
+
+-- A key is found however its literals are spelled.
+SELECT date '2024-01-01' g, grouping(date '2024-01-01'), count(*) FROM t GROUP BY ROLLUP ('2024-1-1'::date);
+SELECT date '2024-01-01' + 1 g, date '2024-01-02' h FROM t GROUP BY ROLLUP ('2024-1-1'::date + 1);
+SELECT '{"a":1}'::jsonb g, 'a'::bytea h FROM t GROUP BY ROLLUP ('{"a": 1}'::jsonb, '\x61'::bytea);
+SELECT 1 + 1 g, upper('a') h FROM t GROUP BY ROLLUP ('2'::int, 'A'::text);
+SELECT a, (date '2024-01-01' + a)::text g FROM t GROUP BY a, ROLLUP ('2024-1-1'::date + a);
+SELECT a, count(a + 1) OVER () FROM t GROUP BY a, ROLLUP (a + '01'::int) HAVING a + 1 IS DISTINCT FROM 2;
