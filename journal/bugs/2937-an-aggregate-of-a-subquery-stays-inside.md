@@ -2,6 +2,10 @@
 
 - **Found by** the tester of the engine's fixes, a model. 0.3.0 has it too.
 - **Shown:** `SELECT (SELECT array_agg(DISTINCT (SELECT t.g))) FROM t` gives a row for each of `t`. PostgreSQL aggregates over `t`.
-- **Cause:** not traced.
-- **Fix:** none was tried yet.
-- **Test:** expected to fail in tests/dialect/cases/clauses.sql.
+- **Cause:** DuckDB moves an aggregate outwards only if its arguments fail to bind where it is written. A subquery finds outer
+  columns by itself, and so never fails. If another argument did, the subquery moved along, bound for the wrong depth, which gave
+  `42803` or `XX000`.
+- **Fix:** in `postgres`, an aggregate that has read outer columns and none of its own is put back as it was written, and
+  bound again by the next query (`zzz-outer-aggregates-look-into-subqueries.patch`). Views of earlier releases keep their meaning.
+- **Left:** in `HAVING`, such a subquery of a column that is not grouped still gets `42803`.
+- **Test:** tests/dialect/cases/outer_aggregates.sql.

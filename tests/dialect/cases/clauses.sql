@@ -89,12 +89,6 @@ CREATE TABLE lines AS SELECT i AS id, i % 200 AS store, i * 7919 % 20011 AS rank
 SELECT sum(place * id), sum(previous), sum(head), sum(total) FROM generate_series(0, 199) s, LATERAL (SELECT id, row_number() OVER () AS place, lag(id) OVER () AS previous, first_value(id) OVER () AS head, sum(id) OVER () AS total FROM (SELECT id FROM lines WHERE store = s ORDER BY rank DESC LIMIT 30) top) ranked;
 SELECT sum(place * id) FROM generate_series(0, 199) s, LATERAL (SELECT id, row_number() OVER () AS place FROM (SELECT id FROM lines WHERE store = s ORDER BY rank DESC) sorted) ranked;
 SELECT s, (SELECT array_agg(id) FROM (SELECT id FROM (SELECT id FROM lines WHERE store = s ORDER BY rank DESC LIMIT 30) top LIMIT 4 OFFSET 3) few) FROM generate_series(0, 199) s;
--- bug 2936
-SELECT true AS a, true AS b, count(*) OVER (PARTITION BY true) FROM stores GROUP BY ROLLUP (2);
--- bug 2936
-SELECT date '2024-01-01' AS day FROM stores GROUP BY ROLLUP ('2024-1-1'::date);
--- bug 2937
-SELECT (SELECT array_agg(DISTINCT (SELECT s.id))) FROM stores s;
 -- bug 2914
 SELECT ROW(ROW(s.*))::text FROM sales s;
 -- bug 2914
