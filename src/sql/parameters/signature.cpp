@@ -180,6 +180,16 @@ void TypeOperandsOfRewrites(const ExpressionPointer& expression, Slots& slots) {
   }
 }
 
+// What is between two bounds is used twice.
+void CountBothComparisons(const ParsedExpression& expression, Slots& slots) {
+  const auto* between = dynamic_cast<const duckdb::BetweenExpression*>(&expression);
+  const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(&expression);
+  Slot* slot = between ? SlotOf(*between->input, slots) : nullptr;
+  if (call && !call->children.empty() && dialect::WrittenName(call->function_name) == "between symmetric")
+    slot = SlotOf(*call->children[0], slots);
+  if (slot) ++slot->written_uses;
+}
+
 // The binder would compute LIMIT $1 - 5 from a sample, and refuse the result. It leaves a subquery alone.
 void PutOffLimits(duckdb::QueryNode& query) {
   for (const auto& modifier : query.modifiers) {
@@ -222,6 +232,7 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
     duckdb::ParsedExpressionIterator::EnumerateChildren(std::as_const(*expression), [&](const ParsedExpression& part) {
       if (SlotOf(part, slots)) operands.insert(&part);
     });
+    CountBothComparisons(*expression, slots);
     if (Slot* slot = SlotOf(*expression, slots)) {
       ++slot->written_uses;
       if (operands.erase(expression.get()) == 0 && is_write)

@@ -37,6 +37,16 @@ void AddUsesThatDefineWindows(duckdb::ParsedExpression& expression, Uses& uses) 
                                               [&](Expression& part) { AddUsesThatDefineWindows(*part, uses); });
 }
 
+std::vector<Expression*> SortKeysOf(duckdb::SelectNode& select) {
+  std::vector<Expression*> keys;
+  for (const auto& modifier : select.modifiers) {
+    if (auto* sort = dynamic_cast<duckdb::OrderModifier*>(modifier.get())) {
+      for (duckdb::OrderByNode& order : sort->orders) keys.push_back(&order.expression);
+    }
+  }
+  return keys;
+}
+
 // The uses within each expression keep their order.
 void OrderClauses(duckdb::SelectNode& select) {
   Uses uses;
@@ -51,23 +61,33 @@ void OrderClauses(duckdb::SelectNode& select) {
   for (Expression* condition : {&select.where_clause, &select.having, &select.qualify}) {
     if (*condition) add(*condition);
   }
+  const std::vector<Expression*> sort_keys = SortKeysOf(select);
+  for (Expression* key : sort_keys) add(*key);
   for (Expression& key : select.groups.group_expressions) add(key);
-  ParsedExpressionIterator::EnumerateQueryNodeModifiers(select, add);
+  ParsedExpressionIterator::EnumerateQueryNodeModifiers(select, [&](Expression& part) {
+    if (!std::ranges::contains(sort_keys, &part)) add(part);
+  });
   Uses last;
   for (Expression& column : select.select_list) AddUsesThatDefineWindows(*column, last);
+  for (Expression* key : sort_keys) AddUsesThatDefineWindows(**key, last);
   std::ranges::stable_partition(uses, [&](const auto* use) { return !std::ranges::contains(last, use); });
   auto places = uses | std::views::transform(PlaceOf) | std::ranges::to<std::vector>();
   std::ranges::sort(places);
   for (const auto [use, place] : std::views::zip(uses, places)) use->SetQueryLocation(place);
 }
 
-// DuckDB binds a key in place of the column that is written alike.
+// DuckDB binds a key in place of the column or sort key that is written alike.
 void PlaceKeysAsColumns(duckdb::SelectNode& select) {
-  for (Expression& key : select.groups.group_expressions) {
-    const auto column = std::ranges::find_if(select.select_list, [&](const auto& each) { return each->Equals(*key); });
-    if (column == select.select_list.end()) continue;
-    for (const auto [use, twin] : std::views::zip(UsesIn(key), UsesIn(*column))) use->SetQueryLocation(PlaceOf(twin));
-  }
+  std::vector<Expression*> columns;
+  for (Expression& column : select.select_list) columns.push_back(&column);
+  columns.append_range(SortKeysOf(select));
+  const auto place = [&](Expression& key) {
+    const auto column = std::ranges::find_if(columns, [&](const Expression* each) { return (*each)->Equals(*key); });
+    if (column == columns.end()) return;
+    for (const auto [use, twin] : std::views::zip(UsesIn(key), UsesIn(**column))) use->SetQueryLocation(PlaceOf(twin));
+  };
+  std::ranges::for_each(select.groups.group_expressions, place);
+  ParsedExpressionIterator::EnumerateQueryNodeModifiers(select, place);
 }
 
 }  // namespace
