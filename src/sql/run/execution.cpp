@@ -213,6 +213,22 @@ void Execution::HoldRowsBack() {
   }
 }
 
+// Only the last row shows which subqueries are needed. A result that is too large to hold until then is computed twice.
+void Execution::FindNeededSubqueries() {
+  size_t bytes = 0;
+  while (const auto chunk = NextOfAttempt()) {
+    workspace_.ThrowIfCanceled();
+    if (bytes > kMostHeldBytes) continue;
+    // A short run may use its vectors again.
+    auto& copy = *attempt_->held.emplace_back(duckdb::make_uniq<duckdb::DataChunk>());
+    copy.Initialize(workspace_.connection(), chunk->GetTypes());
+    chunk->Copy(copy);
+    bytes += std::max(copy.GetAllocationSize(), copy.ColumnCount() * copy.GetCapacity() * sizeof(duckdb::string_t));
+  }
+  branches_.Settle();
+  if (bytes > kMostHeldBytes) throw Error(kRestartStatement, "the statement must start again to give its rows");
+}
+
 template <typename Function>
 decltype(auto) Execution::WithRestarts(const Function& function) {
   for (bool again = false;; again = true) {
@@ -249,7 +265,9 @@ void Execution::Start() {
 
 duckdb::unique_ptr<duckdb::DataChunk> Execution::Next() {
   auto chunk = WithRestarts([&] {
-    if (reads_derived_files_ && !gave_rows_) {
+    if (branches_.MayLackSubquery()) {
+      FindNeededSubqueries();
+    } else if (reads_derived_files_ && !gave_rows_) {
       HoldRowsBack();
       if (!attempt_->ended && attempt_->steps.MayYetReadDerivedFiles()) {
         workspace_.state().context.derived->GiveUp("the result is too large to hold back");

@@ -48,6 +48,7 @@ class Execution {
   void StartAttempt();
   duckdb::unique_ptr<duckdb::DataChunk> NextOfAttempt();
   void HoldRowsBack();
+  void FindNeededSubqueries();
   template <typename Function>
   decltype(auto) WithRestarts(const Function& function);
 

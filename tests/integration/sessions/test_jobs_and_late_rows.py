@@ -1,6 +1,5 @@
 """Repeated jobs, parameters that are used twice, and subqueries that only a late row needs."""
 
-import psycopg
 import pytest
 
 from tests.support.sessions import answer, rows, sqlstate
@@ -34,11 +33,17 @@ def test_a_write_whose_last_row_needs_a_failing_subquery_gets_that_ones_error(db
     assert sqlstate(db, f"INSERT INTO copied {series} SELECT n, CASE WHEN n = 6 THEN {BAD} END FROM r") == "22P02"
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="bug 2961")
 def test_a_late_row_gets_its_subquery_beside_a_failing_one_that_no_row_needs(db):
     step = f"CASE WHEN n * n = 5 THEN {BAD} WHEN n = 3 THEN {GOOD} ELSE 1 END"
     query = f"WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + {step} FROM r WHERE n < 6) SELECT n FROM r"
     assert sorted(answer(db, query)) == [(1,), (2,), (3,), (6,)]
+
+
+@pytest.mark.parametrize("count", [300_000, 1_200_000], ids=["held", "too many to hold"])
+def test_the_last_of_many_rows_gets_its_subquery(db, count):
+    value = f"CASE WHEN i * i = 5 THEN {BAD} WHEN i = {count} THEN {GOOD} ELSE 1 END"
+    found = answer(db, f"SELECT {value} FROM generate_series(1::BIGINT, {count}) s(i)")
+    assert (len(found), sum(value for (value,) in found)) == (count, count + 2)
 
 
 def test_an_insert_unless_present_keeps_a_codes_zeros(db):
@@ -47,7 +52,6 @@ def test_an_insert_unless_present_keeps_a_codes_zeros(db):
     assert rows(db, "zips") == [(None, "07")]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.InternalError, reason="bug 2963")
 def test_a_correlated_limit_may_be_a_side_of_except(db):
     db.execute("CREATE TABLE x AS SELECT i::INT a, nullif(i % 3, 2)::INT b FROM generate_series(1, 20) s(i)")
     db.execute("CREATE TABLE y AS SELECT (i % 4)::INT k, (i % 6)::TEXT v FROM generate_series(1, 9) s(i)")
@@ -56,9 +60,14 @@ def test_a_correlated_limit_may_be_a_side_of_except(db):
     assert answer(db, f"SELECT a FROM x WHERE CASE WHEN b = 1 THEN EXISTS (SELECT 1 FROM ({rest}) t WHERE w > 1) END")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2964")
 @pytest.mark.parametrize(
-    "rest", ["WHERE %(at)s BETWEEN d AND ts", "GROUP BY d < %(at)s ORDER BY max(ts) < %(at)s"], ids=["between", "order"]
+    "rest",
+    [
+        "WHERE %(at)s BETWEEN d AND ts",
+        "WHERE %(at)s BETWEEN SYMMETRIC d AND ts",
+        "GROUP BY d < %(at)s ORDER BY max(ts) < %(at)s",
+    ],
+    ids=["between", "symmetric", "order"],
 )
 def test_a_parameter_has_the_type_that_postgresql_gives_it(db, rest):
     days = "(VALUES (DATE '2026-03-09', TIMESTAMP '2026-03-09'), (DATE '2026-03-08', TIMESTAMP '2026-03-09')) v(d, ts)"
