@@ -27,12 +27,9 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
   open after a swap and a `REVOKE`. A past closed although the two tables' policies only differed in spelling or order.
 - The repeat of a batch whose first item was `BEGIN; INSERT; COMMIT` doubled its rest, which is kin to bug 2030.
 - A role that a policy names as `lower('R')` could be dropped.
-- An object that was loaded into a table after its renaming was doubled in a copy under the old name.
 
 ## From reading the code
 
-- `EarlierTables::TakeBack` compared pointers that differ after a checkpoint is loaded. It now takes only its own commit's
-  entries; no test shows that replicas differed.
 - A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.
 - A host that is cut off from only the store or the coordinators keeps its claims. A coordinator that is cut off gives logins
   stale defaults and limits: that did not show, since it refused the logins.

@@ -13,3 +13,5 @@
   only new objects, or a corrected one. So is a load after a restore to a replaced table that had other rows.
 - **Tests:** from `test_a_table_that_took_a_name_and_has_rows_must_be_told_what_it_has` on, in
   tests/integration/loads/test_only_new.py.
+- **Later:** `TakeBack` compared pointers that differ after a checkpoint is loaded, so replicas could differ. It takes only its own
+  commit's entries, as `AReplacementTakesTheSameRecordsBackAfterACheckpoint` checks.

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.stored_formats import forgotten, rebuilt, unrecorded
+from tests.stored_formats import forgotten, rebuilt, renamed, unrecorded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
 from tests.support.sessions import commit, rows
@@ -61,6 +61,21 @@ def test_the_content_of_an_object_that_an_earlier_release_forgot_may_come_again(
     options = {"old_replicas_stopped": True, **bucket.cluster_options("forgotten")}
     db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
     assert db.execute(forgotten.LOAD).rowcount == 1
+
+
+def test_a_table_that_left_its_name_before_the_upgrade_is_an_earlier_table(cluster, make_cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "renamed", FOLDER / "samples" / "renamed-6e2826f6.tar.xz")
+    renamed.deliver(cluster)
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("renamed")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    for name in renamed.NAMES:
+        load = renamed.LOAD.format(name)
+        db.execute(f"CREATE TABLE IF NOT EXISTS {name} AS FROM {name}_old")
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="earlier table of this name"):
+            db.execute(load)
+        db.execute(load.replace("ONLY_NEW", "MARK_LOADED"))
+        assert (db.execute(load).rowcount, rows(db, name)) == (0, [(1,)])
 
 
 def test_the_second_release_s_requests_never_commit_again(cluster, make_cluster):

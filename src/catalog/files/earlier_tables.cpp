@@ -5,29 +5,15 @@
 #include <set>
 
 namespace varve::catalog {
-namespace {
 
 using Entry = ObjectRecord::Entry;
 
-// Whether the loads that read `sources` only repeat those of `earlier`: each pattern found an object of that table, and
-// all of those are unchanged. A folder may have grown meanwhile, but an export or a backfill is another pattern.
-bool RepeatLoadsOf(const ObjectRecord& earlier, std::span<const Entry> sources) {
-  std::map<uint64_t, bool> is_known;
-  for (const Entry& source : sources) {
-    const std::optional<Entry> had = earlier.Find(source.name);
-    // Release 0.3.0 stored no digest, and did not note other rows either.
-    if (source.digest == 0 || (had && had->content() != source.content())) return false;
-    is_known[source.pattern()] |= had.has_value();
-  }
-  return std::ranges::all_of(is_known | std::views::values, std::identity());
-}
-
-}  // namespace
-
 EarlierTables::EarlierTables(const pb::CheckpointHead& head, const Blobs& blobs) {
   for (const pb::SavedEarlierTable& saved : head.earlier_tables()) {
-    tables_.push_back(
-        {{saved.schema(), saved.name()}, saved.left(), std::make_shared<ObjectRecord>(saved.record(), blobs)});
+    tables_.push_back({{saved.schema(), saved.name()},
+                       saved.record().table_id(),
+                       saved.left(),
+                       std::make_shared<ObjectRecord>(saved.record(), blobs)});
   }
 }
 
@@ -37,6 +23,7 @@ void EarlierTables::Save(pb::CheckpointHead& head, BlobNumbers& blobs) const {
     saved.set_schema(table.name.first);
     saved.set_name(table.name.second);
     saved.set_left(table.left);
+    saved.mutable_record()->set_table_id(table.id);
     table.record->Save(*saved.mutable_record(), blobs);
   }
 }
@@ -56,8 +43,27 @@ EarlierTables EarlierTables::At(Version version) const {
   return past;
 }
 
-void EarlierTables::Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record) {
-  tables_.push_back({KeyOf(name), left, std::move(record)});
+void EarlierTables::Add(const TableName& name, TableId table, Version left,
+                        std::shared_ptr<const ObjectRecord> record) {
+  tables_.push_back({KeyOf(name), table, left, std::move(record)});
+}
+
+std::shared_ptr<const EarlierTables> EarlierTables::Following(
+    TableId table, const std::shared_ptr<const ObjectRecord>& record,
+    const std::function<bool(const NameKey&)>& is_filled) const {
+  std::shared_ptr<EarlierTables> changed;
+  for (size_t i = 0; i < tables_.size(); ++i) {
+    if (tables_[i].id != table || is_filled(tables_[i].name)) continue;
+    if (!changed) changed = std::make_shared<EarlierTables>(*this);
+    Earlier& earlier = changed->tables_[i];
+    // A copy may already have the rows of what it has forgotten or taken back, so the name keeps those.
+    if (record->last_forgot() > earlier.left) {
+      earlier.id = 0;
+    } else {
+      earlier.record = record;
+    }
+  }
+  return changed;
 }
 
 void EarlierTables::TakeBack(const TableName& name, Version left, const ObjectRecord& record) {
@@ -106,20 +112,34 @@ Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const Object
   if (!own.has_other_rows() && !own.has_objects()) earlier_.clear();
 }
 
+const Doubts::Completion& Doubts::CompletionIn(const ObjectRecord& earlier) {
+  const auto [found, is_new] = completions_.try_emplace(&earlier);
+  Completion& completion = found->second;
+  if (!is_new) return completion;
+  for (const Entry& source : *sources_) {
+    std::optional<Entry> had = earlier.FindOldest(source.name);
+    if (had && had->content() != source.content()) had = earlier.Find(source.name);
+    // Release 0.3.0 stored no digest, and did not note other rows either.
+    if (source.digest == 0 || !had || had->content() != source.content()) return completion = {kNever};
+    if (had->version > completion.version) completion = {had->version};
+    if (had->version == completion.version) completion.patterns.insert(had->pattern());
+  }
+  return completion;
+}
+
 bool Doubts::Cover(const ObjectName& object) {
-  for (const auto& earlier : earlier_) {
-    const std::optional<Entry> had = earlier->Find(object);
-    if (!had && !earlier->Find(ObjectRecord::kGap)) continue;
+  return std::ranges::any_of(earlier_, [&](const auto& earlier) {
+    if (!earlier->Find(object) && !earlier->Find(ObjectRecord::kGap)) return false;
     if (own_.has_other_rows()) return true;
     if (!sources_) std::erase_if(sources_.emplace(own_.Entries()), std::mem_fn(&Entry::is_unread));
     if (sources_->empty()) return false;
-    // The earlier table got those rows in another way, perhaps from these very sources.
-    if (!had || had->is_unread()) return true;
-    const auto [repeats, is_new] = repeats_.try_emplace(earlier.get());
-    if (is_new) repeats->second = RepeatLoadsOf(*earlier, *sources_);
-    return !repeats->second;
-  }
-  return false;
+    const std::optional<Entry> first = earlier->FindOldest(object);
+    if (!first || !first->is_first_load) return true;
+    const Completion& completion = CompletionIn(*earlier);
+    // Within one transaction, only objects of the same pattern are known to have come together.
+    if (first->version == completion.version) return completion.patterns != std::set{first->pattern()};
+    return first->version < completion.version;
+  });
 }
 
 }  // namespace varve::catalog

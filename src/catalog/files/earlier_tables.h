@@ -1,7 +1,10 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -27,7 +30,12 @@ class EarlierTables {
   std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name) const;
   EarlierTables At(Version version) const;
 
-  void Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record);
+  // `left` must be no older than any before.
+  void Add(const TableName& name, TableId table, Version left, std::shared_ptr<const ObjectRecord> record);
+  // What a renamed table loads may still be copied to its old name, until a table there is filled. Returns these
+  // tables with its new record under such names, or null if there is none.
+  std::shared_ptr<const EarlierTables> Following(TableId table, const std::shared_ptr<const ObjectRecord>& record,
+                                                 const std::function<bool(const NameKey&)>& is_filled) const;
   // For a table whose replacement goes on with its record. It takes only what this commit added, since older records
   // lose their identity in a checkpoint, and all replicas must do the same.
   void TakeBack(const TableName& name, Version left, const ObjectRecord& record);
@@ -38,6 +46,7 @@ class EarlierTables {
  private:
   struct Earlier {
     NameKey name;
+    TableId id = 0;
     Version left = 0;
     std::shared_ptr<const ObjectRecord> record;
   };
@@ -46,21 +55,31 @@ class EarlierTables {
 };
 
 // Tells whether a table may have the rows of objects that it has not recorded. `own` must outlive it.
+//
+// Any object may be an export of an earlier table, whatever its folder. The one proof that it lacks another's rows is
+// that this table had it, as it is now, by the time when those rows first came.
 class Doubts {
  public:
   static constexpr std::string_view kRemedy =
       "COPY just the objects whose rows it has with MARK_LOADED, and the others without ONLY_NEW";
 
-  // `earlier` has the newest first.
   Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier);
 
   bool Cover(const ObjectName& object);
 
  private:
+  // When an earlier table had got all the sources.
+  struct Completion {
+    Version version = 0;
+    std::set<uint64_t> patterns;  // Of those that it got in that version.
+  };
+
+  const Completion& CompletionIn(const ObjectRecord& earlier);
+
   const ObjectRecord& own_;
   std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
   std::optional<std::vector<ObjectRecord::Entry>> sources_;  // Of all the table's rows.
-  std::map<const ObjectRecord*, bool> repeats_;
+  std::map<const ObjectRecord*, Completion> completions_;
 };
 
 }  // namespace varve::catalog

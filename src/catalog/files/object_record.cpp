@@ -26,6 +26,11 @@ Entry ObjectRecord::Run::operator[](size_t index) const {
   return entry;
 }
 
+auto ObjectRecord::Run::PlacesOf(const ObjectName& name) const {
+  return std::ranges::equal_range(std::views::iota(size_t{0}, size()), name, {},
+                                  [&](size_t i) { return (*this)[i].name; });
+}
+
 ObjectRecord::Run ObjectRecord::RunOf(std::span<const Entry> entries, Version through) {
   return {MakeBlob({reinterpret_cast<const char*>(entries.data()), entries.size_bytes()}), through};
 }
@@ -58,10 +63,18 @@ void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const 
 
 std::optional<Entry> ObjectRecord::Find(const ObjectName& name) const {
   for (const Run& run : runs_ | std::views::reverse) {
-    const auto places = std::views::iota(size_t{0}, run.size());
-    for (const size_t place : std::ranges::equal_range(places, name, {}, [&](size_t i) { return run[i].name; })) {
+    for (const size_t place : run.PlacesOf(name)) {
       const Entry entry = run[place];
       if (entry.version <= run.through) return entry.is_had() ? std::optional(entry) : std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Entry> ObjectRecord::FindOldest(const ObjectName& name) const {
+  for (const Run& run : runs_) {
+    for (const size_t place : run.PlacesOf(name) | std::views::reverse) {
+      if (const Entry entry = run[place]; entry.version <= run.through) return entry;
     }
   }
   return std::nullopt;
@@ -220,12 +233,14 @@ void ObjectRecords::Collect(const std::function<std::optional<Version>(TableId)>
 void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change) {
   Forget(record, ForgottenBy(change));
   Renew(record, change);
+  const bool has_gap = record.Find(ObjectRecord::kGap).has_value();
   std::vector<Entry> taken;
   for (Entry& entry : TakenBy(change)) {
     const std::optional<Entry> had = record.Find(entry.name);
     if (had && change.must_be_new()) {
       throw Error(sqlstate::kWriteConflict, "another load took some of these objects meanwhile; nothing was committed");
     }
+    entry.is_first_load = keeps_past_ && !has_gap && !entry.is_unread() && !record.FindOldest(entry.name);
     // A mark does not undo that rows came from the object.
     if (had && entry.is_unread() && !had->is_unread())
       entry.digest = had->content() == entry.content() ? had->digest : 0;
@@ -242,6 +257,7 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change) 
 
 void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
   std::vector<Entry> way = record.WayTo(past);
+  for (Entry& entry : way) entry.is_first_load = false;
   if (keeps_past_) {
     const auto lacking = std::ranges::stable_partition(way, &Entry::is_had);
     Forget(record, std::ranges::to<std::vector>(lacking));

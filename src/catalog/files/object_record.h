@@ -39,8 +39,9 @@ class ObjectRecord {
 
     ObjectName name;
     uint64_t tag = 0;
-    Version version : 40 = 0;
-    uint64_t digest : 24 = 0;  // Of the content that was read, if that is known.
+    Version version : 39 = 0;
+    uint64_t is_first_load : 1 = 0;  // The table got the object's rows in that version, and never before.
+    uint64_t digest : 24 = 0;        // Of the content that was read, if that is known.
   };
   // A table has had this if it may have had objects for which there was no room.
   static constexpr ObjectName kGap{};
@@ -52,6 +53,8 @@ class ObjectRecord {
   void Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const;
 
   std::optional<Entry> Find(const ObjectName& name) const;
+  // Of those that are still kept, whatever became of the object later.
+  std::optional<Entry> FindOldest(const ObjectName& name) const;
   // One for each object that the table has had, in the order of their names.
   std::vector<Entry> Entries() const;
   ObjectRecord At(Version version) const;
@@ -84,6 +87,7 @@ class ObjectRecord {
 
     size_t size() const { return blob->size() / sizeof(Entry); }
     Entry operator[](size_t index) const;
+    auto PlacesOf(const ObjectName& name) const;
 
     Blob blob;
     Version through = 0;

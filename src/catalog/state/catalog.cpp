@@ -33,6 +33,19 @@ void CloseLease(State& state, LeaseId lease) {
 // No coordinator since 0.1.0 has had a lease, and that release has committed nothing.
 bool IsNew(const State& state) { return !state.old_view_sources && state.timeline.version() == 0; }
 
+// Release 0.3.0 left no record with a name, but it kept those of its tables, and which names they had.
+std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state) {
+  std::vector<Tables::Naming> namings = state.tables.Namings();
+  std::ranges::stable_sort(namings, {}, &Tables::Naming::to);
+  const auto earlier = std::make_shared<EarlierTables>();
+  for (const Tables::Naming& naming : namings) {
+    const auto record = naming.to == kNever ? nullptr : state.object_records.Of(naming.table);
+    if (record && record->has_objects())
+      earlier->Add({naming.name.first, naming.name.second}, naming.table, naming.to, record);
+  }
+  return earlier;
+}
+
 pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
   if (IsNew(state)) {
     const auto users = std::make_shared<Users>(*state.users);
@@ -41,6 +54,9 @@ pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
   }
   if (request.rules() > 0 && !state.old_view_sources) {
     state.old_view_sources = std::make_shared<OldViewSources>(state.tables, state.timeline.version());
+  }
+  if (request.rules() >= 4 && !std::exchange(state.has_old_earlier_tables, true)) {
+    state.earlier_tables = EarlierTablesAtUpgrade(state);
   }
   pb::Outcome outcome;
   outcome.set_lease(state.leases.Open(request));

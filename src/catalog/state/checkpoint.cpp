@@ -25,6 +25,7 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   state.loaded_files.Save(*head.mutable_loaded_files(), blobs);
   state.object_records.Save(head, blobs);
   state.earlier_tables->Save(head, blobs);
+  head.set_has_old_earlier_tables(state.has_old_earlier_tables);
   if (state.old_view_sources) state.old_view_sources->Save(*head.mutable_old_view_sources());
   if (state.derived->revision() > 0) state.derived->Save(*head.mutable_derived());
   return head;
@@ -65,6 +66,7 @@ Catalog Catalog::Load(const Blobs& blobs) {
   state.loaded_files = LoadedFiles(head.loaded_files(), blobs);
   state.object_records = ObjectRecords(head, blobs);
   state.earlier_tables = std::make_shared<EarlierTables>(head, blobs);
+  state.has_old_earlier_tables = head.has_old_earlier_tables();
   if (head.has_old_view_sources()) state.old_view_sources = std::make_shared<OldViewSources>(head.old_view_sources());
   state.derived = std::make_shared<DerivedFiles>(head.derived());
   return catalog;

@@ -206,6 +206,20 @@ void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId
   }
 }
 
+void FollowRenamed(State& state, TableId table) {
+  const auto is_filled = [&](const NameKey& name) {
+    const std::optional<Tables::Naming> last = state.tables.LastNaming({name.first, name.second});
+    const auto record = last && last->to == kNever ? state.object_records.Of(last->table) : nullptr;
+    if (!record) return false;
+    // This very commit may have loaded the one table, and then filled the other.
+    const Version before = state.timeline.version() - 1;
+    const ObjectRecord past = record->At(before);
+    return last->table == table || (last->from <= before && (past.has_other_rows() || past.has_objects()));
+  };
+  if (auto changed = state.earlier_tables->Following(table, state.object_records.Of(table), is_filled))
+    state.earlier_tables = std::move(changed);
+}
+
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   std::map<TableId, const TableChange*> with_grants;
@@ -225,6 +239,9 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
+  for (const TableChange& change : draft.tables) {
+    if (change.objects && change.base) FollowRenamed(state, change.definition.id);
+  }
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
   if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});

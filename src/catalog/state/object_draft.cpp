@@ -32,7 +32,8 @@ std::shared_ptr<const EarlierTables> ObjectDraft::FinishEarlierTables() && {
 
 void ObjectDraft::OnLeavingName(const TableChange& change) {
   const auto record = is_of_release_0_3() ? nullptr : Of(change);
-  if (record && record->has_objects()) EarlierToChange().Add(change.definition.name, new_version(), record);
+  if (record && record->has_objects())
+    EarlierToChange().Add(change.definition.name, change.base ? change.definition.id : 0, new_version(), record);
 }
 
 void ObjectDraft::NoteOldRows(TableChange& change) {

@@ -40,6 +40,7 @@ struct State {
   LoadedFiles loaded_files;
   ObjectRecords object_records;
   std::shared_ptr<const EarlierTables> earlier_tables = std::make_shared<EarlierTables>();
+  bool has_old_earlier_tables = false;                     // Those that left their names under 0.3.0 have been added.
   std::shared_ptr<const OldViewSources> old_view_sources;  // Null until this release opens its first lease.
 
   void SetWarehouses(std::vector<pb::Warehouse> changed) {

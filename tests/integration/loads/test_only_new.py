@@ -306,17 +306,18 @@ def test_a_name_forgets_deleted_objects_of_its_earlier_tables(owner):
 @pytest.mark.parametrize(
     "start", ["DROP TABLE t; CREATE TABLE t (n INT)", "CREATE TABLE e (n INT); DROP TABLE t; ALTER TABLE e RENAME TO t"]
 )
-def test_a_new_table_may_repeat_the_loads_of_folders_that_have_grown(owner, start):
-    owner.put(11, 21, 31)
+def test_a_new_table_may_repeat_loads_until_it_has_an_object_that_could_be_an_export(owner, start):
+    owner.put(11, 21, 31, 41)
     owner.copy()
     owner.db.execute("INSERT INTO t VALUES (0)")
-    owner.put(12, 22, "x")
+    owner.put(32, "x")
     owner.db.execute(start)
     owner.copy("MARK_LOADED", pattern="x*")
-    assert (owner.copy(pattern="1*"), owner.copy(pattern="2*")) == (2, 2)
+    assert (owner.copy(pattern="1*"), owner.copy(pattern="2*")) == (1, 1)
     owner.db.execute("UPDATE t SET n = -n WHERE n = 11; DELETE FROM t WHERE n = 21")
     owner.db.execute("OPTIMIZE t")
-    assert (owner.copy(), owner.numbers()) == (1, [-11, 12, 22, 31])
+    assert (owner.copy(pattern="3*"), owner.numbers()) == (2, [-11, 31, 32])
+    assert sqlstate(owner.db, owner.sql()) == "55000"
 
 
 def test_an_emptied_table_that_took_a_name_is_in_doubt_too(owner):

@@ -1,16 +1,19 @@
 """Loads into rebuilt tables, and of nested Parquet values."""
 
 import contextlib
-import os
+import uuid
 
 import psycopg
 import pytest
 
-from tests.support.cluster import default_binary
 from tests.support.s3 import put_object
 
 CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake", "copy_to": "s3://lake"}
-RELEASE_0_3 = os.environ.get("VARVE_6E2826F6")
+
+
+@pytest.fixture
+def name():
+    return f"t_{uuid.uuid4().hex}"
 
 
 def feed(cluster, table):
@@ -27,7 +30,6 @@ def numbers_after(cluster, job, table):
     return [n for (n,) in cluster.sql(f"SELECT n FROM {table} ORDER BY n")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2952")
 def test_a_new_export_in_a_folder_that_the_earlier_table_loaded_is_no_repeat(cluster):
     job = feed(cluster, "archived")
     put_object(cluster, "lake/archived/months/january.csv", b"n\n0\n")
@@ -38,26 +40,54 @@ def test_a_new_export_in_a_folder_that_the_earlier_table_loaded_is_no_repeat(clu
     assert numbers_after(cluster, job, "archived") == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2953")
-def test_an_export_that_the_earlier_table_loaded_back_is_no_repeat(cluster):
-    job = feed(cluster, "reloaded")
-    cluster.sql("COPY reloaded TO 's3://lake/reloaded/all.parquet'")
-    reload = "COPY reloaded FROM 's3://lake/reloaded/all.parquet'"
-    cluster.sql(f"TRUNCATE reloaded; {reload}")
-    cluster.sql(f"CREATE OR REPLACE TABLE reloaded (n INT); {reload}")
-    assert numbers_after(cluster, job, "reloaded") == [1]
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["{job}", "{export}", "TRUNCATE {t}; {reload}"],
+        ["{job}; {export}; TRUNCATE {t}; {reload}"],
+        ["{job}", "{export}", "TRUNCATE {t}; {reload}", "COPY {t} FROM 's3://lake/{t}/in/1.csv' (MARK_LOADED)"],
+        ["{job}", "{export}", "{replace}; {reload}", "TRUNCATE {t}; COPY {t} FROM 's3://lake/{t}/in/*'"],
+    ],
+)
+def test_an_export_that_the_earlier_table_loaded_back_is_no_repeat(cluster, name, steps):
+    put_object(cluster, f"lake/{name}/in/1.csv", b"n\n1\n")
+    statements = {
+        "job": f"COPY {name} FROM 's3://lake/{name}/in/*' (ONLY_NEW)",
+        "export": f"COPY {name} TO 's3://lake/{name}/all.parquet'",
+        "reload": f"COPY {name} FROM 's3://lake/{name}/all.parquet'",
+        "replace": f"CREATE OR REPLACE TABLE {name} (n INT)",
+    }
+    for step in ["{replace}", *steps, "{replace}; {reload}"]:
+        cluster.sql(step.format(t=name, **statements))
+    assert numbers_after(cluster, statements["job"], name) == [1]
 
 
-@pytest.mark.skipif(not RELEASE_0_3, reason="needs VARVE_6E2826F6")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2954")
-def test_a_table_that_left_its_name_before_the_upgrade_is_an_earlier_table(make_cluster):
-    own = make_cluster(binary=RELEASE_0_3, **CLUSTER_OPTIONS)
-    job = feed(own, "t")
-    own.sql("ALTER TABLE t RENAME TO old")
-    own.down()
-    own.binary = default_binary()
-    own.up().sql("CREATE TABLE t AS FROM old")
-    assert numbers_after(own, job, "t") == [1]
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["{load}", "CREATE TABLE {t} AS FROM {t}_old"],
+        ["{load}; CREATE TABLE {t} AS FROM {t}_old"],
+        ["CREATE TABLE {t} (n INT)", "{load}", "INSERT INTO {t} FROM {t}_old"],
+        ["{load}", "CREATE TABLE {t}_new AS FROM {t}_old", "DROP TABLE {t}_old", "ALTER TABLE {t}_new RENAME TO {t}"],
+    ],
+)
+def test_what_a_table_loaded_after_its_renaming_is_in_doubt_under_the_old_name(cluster, name, steps):
+    job = feed(cluster, name)
+    cluster.sql(f"ALTER TABLE {name} RENAME TO {name}_old")
+    put_object(cluster, f"lake/{name}/in/2.csv", b"n\n2\n")
+    for step in steps:
+        cluster.sql(step.format(t=name, load=job.replace(name, f"{name}_old", 1)))
+    cluster.sql(f"COPY {name} FROM 's3://lake/{name}/in/1.csv' (MARK_LOADED)")
+    assert numbers_after(cluster, job, name) == [1, 2]
+
+
+def test_a_renamed_table_and_its_filled_successor_may_share_a_feed(cluster, name):
+    job = feed(cluster, name)
+    cluster.sql(f"ALTER TABLE {name} RENAME TO {name}_old; CREATE TABLE {name} AS FROM {name}_old")
+    cluster.sql(job.replace("ONLY_NEW", "MARK_LOADED"))
+    put_object(cluster, f"lake/{name}/in/2.csv", b"n\n2\n")
+    cluster.sql(job.replace(name, f"{name}_old", 1))
+    assert numbers_after(cluster, job, name) == [1, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2955")

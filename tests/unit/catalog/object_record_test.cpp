@@ -153,5 +153,25 @@ TEST_F(ObjectRecordTest, ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom)
   EXPECT_EQ(records_of("second"), 1);
 }
 
+TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
+  const auto earlier_after_replacement = [&](const std::string& table, bool restarts) {
+    Commit({Create(table)});
+    Commit({Take({1}, true, table)});
+    const TableId id = Now(table)->definition().id;
+    Commit({Rename(table, id, "aside")});
+    Commit({Rename("aside", id, table)});
+    if (restarts) db.RestartFromCheckpoint();
+    pb::Operation replacement = Create(table);
+    replacement.set_keeps_grants(true);
+    pb::Operation rows_of_query = On(table, 0, "CREATE TABLE AS");
+    rows_of_query.mutable_append()->mutable_objects();
+    Commit({Drop(table, id), replacement, rows_of_query});
+    EXPECT_TRUE(Record(table)->Find({1, 1}));
+    return db.Pin()->earlier_tables()->Of({"", table}).size();
+  };
+  EXPECT_EQ(earlier_after_replacement("running", false), 1);
+  EXPECT_EQ(earlier_after_replacement("restarted", true), 1);
+}
+
 }  // namespace
 }  // namespace varve::catalog
