@@ -3,5 +3,6 @@
 - **Found by** the tester of the fixes to access, a model.
 - **Shown:** `42501`, though the user has the same grant on the new table.
 - **Cause:** the fix of bug 2720. `Visibility::GrantsRest` ignores grants on the successor's columns.
-- **Fix:** none was tried yet. See bug 2972.
-- **Test:** expected to fail in tests/integration/access/test_rebuilds_and_drops.py.
+- **Fix:** the record of bug 2972 links the columns at the swap. A grant on a column counts while the user may read the one that
+  continues it, whatever that is called by now.
+- **Test:** in tests/integration/access/test_rebuilds_and_drops.py.

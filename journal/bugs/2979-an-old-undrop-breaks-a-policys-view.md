@@ -4,5 +4,5 @@
 - **Shown:** `42P01` for bound users, if the view has the dialect `duckdb` and a checkpoint holds the `UNDROP`.
 - **Cause:** by reading, the fix of bug 2804: loading an old checkpoint does not tell `Tables::Bind` which table was
   undropped.
-- **Fix:** none was tried yet. `PredecessorsIn` may know it.
-- **Test:** expected to fail in tests/integration/access/test_rebuilds_and_drops.py.
+- **Fix:** it does now. The checkpoint has the heir of each undropped table.
+- **Test:** the history `undropped` in tests/stored_formats/test_stored_policies.py, from a sample that 0.3.0 stored.

@@ -71,6 +71,8 @@ struct Remains {
   std::vector<IdentifiedSource> sources;              // As TiedSourcesOf lists them.
 };
 
+struct Places;
+
 // What has become of a table or view.
 struct Fate {
   TableName name;  // That it has, or had when it was dropped.
@@ -79,10 +81,9 @@ struct Fate {
   bool heir_is_guess = false;              // Earlier releases noted none.
   bool name_reused = false;                // It has no heir, and a table has since been made under its name.
   std::shared_ptr<const Remains> remains;  // Null if it is not dropped, or an earlier release has collected it.
-  // If it is dropped: for each name that it has had, the last other table to take that place, by a rename or in the
-  // commit that freed the name.
-  std::vector<TableId> successors;
-  // If it is not: since when it exists, and since when its name has only passed from one holder straight to the next.
+  std::shared_ptr<const Places> places;    // Those that it has left, also in later versions. Never null.
+  // If it is not dropped: since when it exists, and since when its name has only passed from one holder straight to the
+  // next.
   Version created = 0;
   Version name_held_since = 0;
 };

@@ -1,4 +1,4 @@
-"""The policies that 6e2826f6 stored, as guarded.py saved them, open what they should or nothing."""
+"""The policies that 6e2826f6 stored, as guarded.py and swapped.py saved them, open what they should or nothing."""
 
 import pytest
 
@@ -13,13 +13,22 @@ CLUSTER_OPTIONS = {"workers": 1}
 each_place = pytest.mark.parametrize("place", guarded.PLACES)
 
 
-@pytest.fixture(scope="module")
-def opened(cluster):
+def open_sample(cluster, name):
     bucket = Bucket(cluster, "stored")
-    upload(bucket, "guarded", FOLDER / "samples" / "guarded-6e2826f6.tar.xz")
-    options = {"old_replicas_stopped": True, **bucket.cluster_options("guarded")}
+    upload(bucket, name, FOLDER / "samples" / f"{name}-6e2826f6.tar.xz")
+    options = {"old_replicas_stopped": True, **bucket.cluster_options(name)}
     with reported(Cluster(workers=1, take_over=True, **options)) as opened:
         yield opened.up()
+
+
+@pytest.fixture(scope="module")
+def opened(cluster):
+    yield from open_sample(cluster, "guarded")
+
+
+@pytest.fixture(scope="module")
+def swapped(cluster):
+    yield from open_sample(cluster, "swapped")
 
 
 def as_ann(opened, schema):
@@ -46,6 +55,18 @@ def test_a_policy_opens_its_rows_or_none(opened, place, history, present, past):
         assert outcome(ann, "SELECT amount FROM sales") == present
         due = past[place] if isinstance(past, dict) else past
         assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first})") == due
+
+
+@each_place
+@pytest.mark.parametrize(
+    ("history", "present", "past"),
+    [("undropped", [10], [10]), ("alike", [10], [10]), ("later", [10], "42501"), ("stranger", [10, 20], [10, 20])],
+)
+def test_a_name_that_passed_on_before_the_upgrade_is_followed(swapped, place, history, present, past):
+    with as_ann(swapped, f"{place}_{history}") as ann:
+        [first] = outcome(ann, "FROM first")
+        assert outcome(ann, "SELECT amount FROM sales ORDER BY 1") == present
+        assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first}) ORDER BY 1") == past
 
 
 @each_place

@@ -7,6 +7,8 @@ import itertools
 from collections import Counter
 from dataclasses import dataclass, field, replace
 
+from tests.support.place_model import Places
+
 LEVELS = ("READ", "WRITE", "ADMIN")
 ADMIN = LEVELS.index("ADMIN")
 NEVER = float("inf")
@@ -72,8 +74,8 @@ class Table:
 class History:
     """Each change gives its SQL, which must make `version`, or None if it has nothing to work on."""
 
-    def __init__(self, random, prefix):
-        self.random = random
+    def __init__(self, random, prefix, swaps=0):
+        self.random, self.swaps, self.places = random, swaps, Places()
         self.schemas = [f"{prefix}_s{n}" for n in range(3)]
         self.users = [f"{prefix}_u{n}" for n in range(2)]
         self.roles = [f"{prefix}_r{n}" for n in range(2)]
@@ -81,6 +83,7 @@ class History:
         self.tables = []
         self.schema_grants = {}  # (grantee, schema): (level, since)
         self.members = {}  # (member, role): since
+        self.due_grants = []  # On the columns of a table that has to be committed first.
         self.marks = itertools.count()
         self.version = 0
 
@@ -91,15 +94,19 @@ class History:
 
     def step(self, version):
         self.version = version
+        if self.due_grants:
+            return self.grant_column(*self.due_grants.pop())
         weights = {
             self.create: 4, self.clone: 2, self.drop: 2, self.undrop: 3, self.rename: 3, self.restore: 5,
             self.add_column: 3, self.drop_column: 4, self.rename_column: 2, self.insert: 2, self.update: 2,
             self.delete: 1, self.grant_table: 4, self.grant_column: 2, self.revoke_table: 3,
-            self.change_schema_grant: 3, self.change_role: 3,
+            self.change_schema_grant: 3, self.change_role: 3, self.swap_in: self.swaps,
         }  # fmt: skip
         while True:
             (change,) = self.random.choices(list(weights), weights.values())
             if statement := change(self.random.choice(self.live)) if self.live else self.create(None):
+                origins = {table: {n: table.state.origin(n) for n in table.state.columns} for table in self.live}
+                self.places.note(version, {table.state.path: (table, origins[table]) for table in self.live})
                 return statement
 
     @property
@@ -134,6 +141,25 @@ class History:
         values = ", ".join(str(tuple(row.values())) for row in rows)
         query = f"FROM (VALUES {values}) v({', '.join(columns)})"
         return f"CREATE OR REPLACE TABLE {table.state.path} WITH (auto_compact = false) AS {query}"
+
+    def swap_in(self, table):
+        """A rebuild by renames, which gives most of the grants again."""
+        old = table.state
+        if old.name == "old":
+            return None
+        statements = [self.drop(spare)] if (spare := self.find(f"{old.schema}.old", self.version)) else []
+        statements += [f"CREATE TABLE {old.schema}.new CLONE {old.path}", f"ALTER TABLE {old.path} RENAME TO old"]
+        statements += [f"ALTER TABLE {old.schema}.new RENAME TO {old.name}"]
+        self.change(table, name="old")
+        new = self.make(old.schema, old.name, old.columns, old.rows)
+        names = {column: name for name, column in old.columns.items()}
+        for grantee, column in (key for key in table.grants if self.random.random() < 0.8):
+            if column is None:
+                new.grants[grantee, None] = 0, self.version
+                statements.append(f"GRANT SELECT ON {old.path} TO {grantee}")
+            elif column in names:
+                self.due_grants.append((new, grantee, names[column]))
+        return "; ".join(statements)
 
     def clone(self, _):
         source = self.random.choice(self.tables)
@@ -244,9 +270,9 @@ class History:
         grantee = self.grantee()
         return f"GRANT {self.give(table.grants, (grantee, None))} ON {table.state.path} TO {grantee}"
 
-    def grant_column(self, table):
-        grantee = self.grantee()
-        name, column = self.random.choice(list(table.state.columns.items()))
+    def grant_column(self, table, grantee=None, name=None):
+        grantee, name = grantee or self.grantee(), name or self.random.choice(list(table.state.columns))
+        column = table.state.columns[name]
         table.grants.setdefault((grantee, column), (0, self.version))
         return f"GRANT SELECT ({name}) ON {table.state.path} TO {grantee}"
 
@@ -256,7 +282,8 @@ class History:
             return None
         named, grantee = self.random.choice(held)
         for table in self.tables:
-            if table.state.path == named.state.path:
+            states = table.states.values() if table.dropped != NEVER else [table.state]
+            if any(state.path == named.state.path for state in states):
                 table.grants = {key: grant for key, grant in table.grants.items() if key[0] != grantee}
         return f"REVOKE ALL ON {named.state.path} FROM {grantee}"
 
@@ -283,26 +310,15 @@ class History:
             if member == user:
                 yield from self.held(role, grants, target, max(since, joined))
 
-    def successors(self, table):
-        """For each name that the table has had, the last one in that place before a new table was made there."""
-        for path in {state.path for state in table.states.values()}:
-            left = max(end for state, end in table.spans(0) if state.path == path)
-            taker = before = table
-            for version in range(left + 1, self.version + 1):
-                now = self.find(path, version)
-                if now and not before and min(now.states) == version:
-                    break
-                taker, before = now or taker, now
-            if taker.last is not table.last:
-                yield taker.last
+    def unreadable_successors(self, user, table, version):
+        """As Places gives them. The user may still have grants on their columns."""
+        for other, continued in self.places.successors(table, version) if table.last.dropped != NEVER else ():
+            if not [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]:
+                yield other, continued
 
-    def grants_rest(self, user, table):
-        def is_open(other):
-            return [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]
-
-        if table.last.dropped == NEVER:
-            return False
-        return table.last.name_reused or not all(map(is_open, [*self.successors(table), *self.successors(table.last)]))
+    def has_column(self, user, table, origin):
+        columns = [column for column in table.state.columns.values() if table.state.origins[column] is origin]
+        return any(list(self.held(user, table.grants, column)) for column in columns)
 
     def open_columns(self, user, table, version):
         """The names that are open, and those whose values are: table_changes shows a column under its last name."""
@@ -311,7 +327,8 @@ class History:
         on_schema = list(self.held(user, self.schema_grants, last.state.schema))
         if any(level == ADMIN for level, _ in on_table + on_schema):
             return list(state.columns), list(state.columns)
-        rests = self.grants_rest(user, table)
+        unreadable = list(self.unreadable_successors(user, table, version))
+        rests = last.name_reused or unreadable
         must, may = set(), set()
         for later, end in table.spans(version):
             ways = [] if rests else on_table
@@ -320,8 +337,10 @@ class History:
                 had = set(map(later.origin, later.columns))
                 must |= {name for name in state.columns if state.origin(name) in had}
         for name, column in last.state.columns.items():
-            if not rests and any(since < table.dropped for _, since in self.held(user, last.grants, column)):
-                same = {own for own in state.columns if state.origin(own) is last.state.origin(name)}
+            origin = last.state.origin(name)
+            counts = not last.name_reused and all(self.has_column(user, other, on(origin)) for other, on in unreadable)
+            if counts and any(since < table.dropped for _, since in self.held(user, last.grants, column)):
+                same = {own for own in state.columns if state.origin(own) is origin}
                 must |= same & {name}
                 may |= same
         may |= must

@@ -8,6 +8,8 @@ import copy
 import itertools
 from dataclasses import dataclass, field
 
+from tests.support.place_model import Places
+
 NEVER = float("inf")
 NAMES = "abcd"
 ROWS = 5
@@ -17,12 +19,13 @@ class RefusedError(Exception):
     """The server must refuse the transaction with this SQLSTATE. Its text so far is the second argument."""
 
 
-@dataclass
+@dataclass(eq=False)
 class Table:
     name: str
     columns: dict  # By name: its identity, and its value in each row.
     states: dict = field(default_factory=dict)  # The name and the columns that each version gave it.
     policy: int | None = None  # The identity of the column that it tests.
+    words: str = ""  # Of the policy's condition.
     dropped: float = NEVER
     heir: "Table | None" = None
     undropped: bool = False
@@ -47,8 +50,8 @@ def name_of(columns, identity):
 class History:
     """Each change gives its SQL, or None if it has nothing to work on. The user has the role `role`."""
 
-    def __init__(self, random, role):
-        self.random, self.role = random, role
+    def __init__(self, random, role, swaps=0):
+        self.random, self.role, self.swaps, self.places = random, role, swaps, Places()
         self.tables, self.version, self.number = [], 0, 0
         # The policies' source. Its column `key` opens rows, and both its other column and its namesakes open the rest.
         self.source, self.key, self.other, self.source_is_dropped = "keys", "k", "o", False
@@ -63,7 +66,7 @@ class History:
         alone |= {self.drop_source: 1, self.undrop_source: 6, self.change_role: 1, self.unprotect: 1}
         together = {self.rebuild: 4, self.swap_columns: 5, self.add_column: 2, self.drop_column: 2, self.protect: 4}
         together |= {self.rename_source: 1, self.swap_source: 2, self.rebuild_source: 1}
-        alone |= {self.shorten_retention: 2, self.grant_column: 5, self.revoke_column: 1}
+        alone |= {self.shorten_retention: 2, self.grant_column: 5, self.revoke_column: 1, self.swap_in: self.swaps}
         statements = [self.end_short_retention()] if self.brief else []
         try:
             while not statements:
@@ -78,6 +81,7 @@ class History:
             return "; ".join([*statements, refusal.args[1]]), refusal.args[0]
         for table in self.live:
             table.states[version] = table.name, dict(table.columns)
+        self.places.note(version, {t.name: (t, {n: own for n, (own, _) in t.columns.items()}) for t in self.live})
         return "; ".join(statements), None
 
     @property
@@ -109,7 +113,7 @@ class History:
             for shared in old.columns.keys() & columns.keys():
                 table.columns[shared] = old.columns[shared][0], columns[shared][1]
             self.require(old.policy, table.columns, statement)
-            table.policy, old.dropped, old.heir = old.policy, self.version, table
+            table.policy, table.words, old.dropped, old.heir = old.policy, old.words, self.version, table
         self.tables.append(table)
         return statement
 
@@ -126,6 +130,19 @@ class History:
             return None
         return self.make(table.name, table.columns, f"CREATE OR REPLACE TABLE {table.name} AS FROM {table.name}")
 
+    def swap_in(self, table):
+        """A rebuild by renames, which protects the new table as the old one was."""
+        if self.source_is_dropped or table.name == "old":
+            return None
+        new = Table(table.name, {name: (self.new_identity(), values) for name, (_, values) in table.columns.items()})
+        statements = [self.drop(spare)] if (spare := self.named("old")) else []
+        statements += [f"CREATE TABLE new AS FROM {new.name}", f"ALTER TABLE {new.name} RENAME TO old"]
+        statements += [f"ALTER TABLE new RENAME TO {new.name}"]
+        statements += [self.protect(new, name_of(table.columns, table.policy))] if table.policy else []
+        table.name = "old"
+        self.tables.append(new)
+        return "; ".join(statements + ([] if table.policy else [self.unprotect(table)]))
+
     def clone(self, _):
         name, source = self.random.choice("tuv"), self.random.choice(self.tables)
         if self.named(name):
@@ -138,6 +155,7 @@ class History:
         self.make(name, {own: (self.new_identity(), values) for own, (_, values) in columns.items()}, statement)
         if source.last.policy:
             self.tables[-1].policy = self.tables[-1].columns[name_of(columns, source.last.policy)][0]
+            self.tables[-1].words = source.last.words
         return statement
 
     def drop(self, table):
@@ -153,7 +171,9 @@ class History:
         old, statement = max(gone, key=lambda table: table.dropped), f"UNDROP TABLE {name}"
         columns = old.at(old.dropped - 1)[1]
         self.require(old.last.policy, columns, statement)
-        self.tables.append(Table(name, dict(columns), policy=old.last.policy, granted=old.last.granted))
+        self.tables.append(
+            Table(name, dict(columns), policy=old.last.policy, words=old.last.words, granted=old.last.granted)
+        )
         self.tables[-1].surely_granted = frozenset() if old.heir else old.surely_granted
         old.heir, old.undropped = self.tables[-1], True
         return statement
@@ -180,6 +200,7 @@ class History:
                 columns[name] = table.columns[name][0] if name in table.columns else self.new_identity(), values
         self.require(table.policy, columns, statement)
         table.columns, table.policy = columns, columns[tested][0] if inherited else table.policy
+        table.words = source.last.words if inherited else table.words
         table.granted, table.surely_granted = table.granted if source is table else frozenset(), frozenset()
         return statement
 
@@ -228,14 +249,13 @@ class History:
         self.require(table.policy, table.columns, statement := f"ALTER TABLE {table.name} DROP {name}")
         return statement
 
-    def protect(self, table):
+    def protect(self, table, name=None):
         if self.source_is_dropped:
             return None
-        name = self.random.choice(list(table.columns))
-        table.policy = table.columns[name][0]
+        name = name or self.random.choice(list(table.columns))
+        table.policy, table.words = table.columns[name][0], f"left({name}, 1) IN (SELECT {self.key} FROM {self.source})"
         return f"""ALTER TABLE {table.name} ENABLE ROW LEVEL SECURITY; DROP POLICY IF EXISTS p ON {table.name};
-            CREATE POLICY p ON {table.name} TO {self.role}
-            USING (left({name}, 1) IN (SELECT {self.key} FROM {self.source}))"""
+            CREATE POLICY p ON {table.name} TO {self.role} USING ({table.words})"""
 
     def unprotect(self, table):
         table.policy = None
@@ -279,43 +299,26 @@ class History:
             for _, same in itertools.groupby(table.states.items(), key=lambda entry: entry[1]):
                 yield table, next(same)[0]
 
-    def takers(self, table):
-        """For each name that the table has had, the tables that have taken that place since, in order."""
-        for name in {name for name, _ in table.states.values()}:
-            left = max(version for version, state in table.states.items() if state[0] == name)
-            takers = []
-            for version in range(left + 1, self.version + 1):
-                before, now = self.holder(name, version - 1), self.holder(name, version)
-                if not now or now is before:
-                    continue
-                if not (before or min(now.states) < version or now.expired_through):
-                    break  # A table that is created under a free name is a new one.
-                takers.append(now)
-            yield takers
-
-    def closed_by_successors(self, table, tested):
-        """Whether the tables in a dropped one's place must close a version, and whether they may."""
-        must = may = False
-        for takers in [*self.takers(table), *self.takers(table.last)] if table.last.dropped != NEVER else ():
-            if any(taker.expired_through for taker in takers):
-                may = True
-            elif takers and (last := takers[-1].last) is not table.last and last.policy:
-                may = True
-                must |= not table.last.policy or (self.is_member and name_of(last.columns, last.policy) != tested)
-        return must, may
+    def is_closed_by_successors(self, table, version):
+        """Whether a table in a dropped one's place binds the user by other conditions."""
+        own = table.last
+        for other, continued in self.places.successors(table, version) if own.dropped != NEVER else ():
+            is_alike = not self.is_member or (own.words, continued(own.policy)) == (other.words, other.policy)
+            if other.policy and not (own.policy and is_alike):
+                return True
+        return False
 
     def open_rows(self, table, version):
         """The rows that a reader must get unless she is refused, or None; and the SQLSTATEs that may refuse her."""
         columns, policy = table.at(version)[1], table.last.policy
         tested = name_of(columns, policy)
-        must_close, may_close = self.closed_by_successors(table, tested)
-        due = {"42501"} if must_close else set()
+        due = {"42501"} if self.is_closed_by_successors(table, version) else set()
         rows = [{name: values[row] for name, (_, values) in columns.items()} for row in range(ROWS)]
         if policy and self.is_member:
             due |= ({"42P01"} if self.source_is_dropped else set()) | (set() if tested else {"42501"})
         if policy:
             rows = [row for row in rows if self.is_member and tested and row[tested][0] == "o"]
-        possible = ({"42501"} if may_close else set()) | ({"72000"} if version <= table.expired_through else set())
+        possible = {"72000"} if version <= table.expired_through else set()
         return None if due else rows, due | possible
 
     def granted_columns(self, table, version):

@@ -21,22 +21,6 @@ uint32_t PlaceIn(pb::RowRule& rule, const TableDefinition& table, ColumnId id, c
   return rule.columns_size() - 1;
 }
 
-// Without what differs between two tables that the same statements have protected.
-pb::RowRule MeaningOf(pb::RowRule rule) {
-  for (pb::Policy& policy : *rule.mutable_policies()) {
-    policy.clear_name();
-    for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
-      condition->clear_found();
-      condition->clear_table_name();
-      for (pb::TableRef& source : *condition->mutable_sources()) {
-        source.clear_columns();
-        source.clear_lost_columns();
-      }
-    }
-  }
-  return rule;
-}
-
 // No write changes the ties of a dropped table, so its sources are followed from their identities instead.
 void FollowSource(pb::TableRef& tie, const IdentifiedSource& source, Snapshot& snapshot, Version today) {
   Lineages lineages(snapshot, today);
@@ -68,10 +52,14 @@ std::shared_ptr<const TableDefinition> LastDefinition(Snapshot& snapshot, Versio
   return kept.empty() ? nullptr : kept.back().definition;
 }
 
-bool OpenSameRows(const pb::RowRule& a, const pb::RowRule& b) { return AreSame(MeaningOf(a), MeaningOf(b)); }
-
 bool HaveSameRule(const TableDefinition& a, const TableDefinition& b) {
   return a.options.has_row_rule() == b.options.has_row_rule() && AreSame(a.options.row_rule(), b.options.row_rule());
+}
+
+std::string DatabaseZoneOf(const Users& users) {
+  const auto defaults = users.DefaultsFor("");
+  const auto zone = defaults.find("timezone");
+  return zone == defaults.end() ? "UTC" : zone->second;
 }
 
 void CheckRowSecurity(const pb::RowSecurity& security) {

@@ -16,6 +16,9 @@ std::vector<pb::Policy::Condition*> ConditionsOf(pb::Policy& policy);
 bool AreSame(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b);
 bool HaveSameRule(const TableDefinition& a, const TableDefinition& b);
 
+// The default of the database, which no ordinary user can change. It is that of the conditions of 0.3.0.
+std::string DatabaseZoneOf(const Users& users);
+
 // Throws for repeated or long names, and past the limit on size.
 void CheckRowSecurity(const pb::RowSecurity& security);
 
@@ -46,7 +49,5 @@ void RequireObeyed(const pb::Operation& operation, const TableDefinition& table,
 
 // Null if none is kept.
 std::shared_ptr<const TableDefinition> LastDefinition(Snapshot& snapshot, Version today, const Lineage::Member& table);
-// Whether two rules for one definition have the same conditions, perhaps from the policies of different tables.
-bool OpenSameRows(const pb::RowRule& a, const pb::RowRule& b);
 
 }  // namespace varve::catalog

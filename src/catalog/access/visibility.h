@@ -7,6 +7,7 @@
 
 #include "catalog/access/rights.h"
 #include "catalog/tables/lineage.h"
+#include "catalog/tables/successors.h"
 
 namespace varve::catalog {
 
@@ -35,22 +36,30 @@ class Visibility {
   [[noreturn]] void Refuse(const TableDefinition& table, Version at);
 
  private:
+  struct Successor {
+    const Lineage* lineage = nullptr;  // Null if it is forgotten.
+    ColumnLinks links;
+  };
+
   const Lineage* LineageOf(TableId table);
-  // No statement reaches a dropped table, so it is no more open than those that have taken its place, as in a rebuild
-  // by renames. Null stands for one that is forgotten.
-  std::vector<const Lineage*> SuccessorsOf(TableId table, const Lineage& lineage);
-  bool GrantsRest(TableId table, const Lineage& lineage, Purpose purpose);
+  // No statement reaches a dropped table, so its version `at` is no more open than the tables that have taken its
+  // place, as in a rebuild by renames.
+  std::vector<Successor> SuccessorsOf(TableId table, Version at, const Lineage& lineage);
+  bool GrantsRest(TableId table, Version at, const Lineage& lineage, Purpose purpose);
+  // Those of `table` that are continued by columns which the user may read.
+  std::set<ColumnId> ReadableIn(const Successor& successor, const TableDefinition& table);
   // Whether the successor's policies ask anything of the user but what `rule` asks of the table's rows.
-  bool AsksMore(const Lineage* successor, const TableDefinition& table, const std::optional<pb::RowRule>& rule);
+  bool AsksMore(const Successor& successor, const TableDefinition& table, const std::optional<pb::RowRule>& rule);
   // Since when grants that still count have covered the table, in the schema that `table` gives it; or kNever.
-  Version ReadableFrom(const TableDefinition& table, const Lineage& lineage, Purpose purpose);
-  std::set<ColumnId> GrantedColumns(const TableDefinition& table, const Lineage& lineage, Purpose purpose);
+  Version ReadableFrom(const TableDefinition& table, Version at, const Lineage& lineage, Purpose purpose);
+  std::set<ColumnId> GrantedColumns(const TableDefinition& table, Version at, const Lineage& lineage, Purpose purpose);
 
   Snapshot& snapshot_;
   const Version today_;
   const Rights rights_;
   std::mutex mutex_;
   Lineages lineages_;
+  Successors successors_;
 };
 
 }  // namespace varve::catalog

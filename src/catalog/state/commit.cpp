@@ -220,13 +220,27 @@ void FollowRenamed(State& state, TableId table) {
     state.earlier_tables = std::move(changed);
 }
 
+void NoteArrivals(State& state, const pb::Write& write, const std::map<TableId, const TableChange*>& changes) {
+  const Version version = state.timeline.version();
+  const auto administers = [&](TableId table) {
+    const Rights rights(state.users, {write.user_name(), write.user_id()});
+    if (rights.is_admin()) return true;
+    Lineages lineages([&](TableId id) { return state.tables.FateOf(id, version - 1); });
+    const Lineage* lineage = lineages.Of(table);
+    return lineage && rights.OnTableIn(lineage->holder.fate.name.schema, lineage->holder.id) == pb::ADMIN;
+  };
+  for (const auto& [id, change] : changes) state.tables.NoteArrival(id, *change, version, administers);
+}
+
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   std::map<TableId, const TableChange*> with_grants;
+  std::map<TableId, const TableChange*> named;
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
     row.set_table_id(
         state.tables.Apply(change, version, write.rules(), Duration(state.settings.default_retention_us())));
+    if (!change.base || change.is_renamed) named[row.table_id()] = &change;
     if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
     if (change.objects) state.object_records.Set(row.table_id(), change.objects);
@@ -236,6 +250,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     AddHistory(state, write, change.labels, std::move(row));
     state.files.Refer(std::move(change.references));
   }
+  NoteArrivals(state, write, named);
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;

@@ -19,6 +19,12 @@ std::map<ColumnOrigin, const pb::Column*> ColumnsByOrigin(const TableDefinition&
   return columns;
 }
 
+std::map<std::string, ColumnOrigin> OriginsByName(const TableDefinition& table) {
+  std::map<std::string, ColumnOrigin> origins;
+  for (const pb::Column& column : table.columns) origins[Lowercase(column.name())] = OriginOf(table, column.id());
+  return origins;
+}
+
 ColumnPairs SameColumns(const TableDefinition& from, const TableDefinition& to) {
   const auto known = ColumnsByOrigin(to);
   ColumnPairs pairs;

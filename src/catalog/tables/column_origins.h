@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <string>
 
 #include "catalog/snapshot.h"
 
@@ -9,7 +10,8 @@
 // both, whatever its name and ID are in each, and whichever definitions between them have expired.
 //
 // A rename keeps a column's origin, and so do UNDROP and RESTORE. CREATE OR REPLACE passes it to the new column of the
-// same name. A clone's columns are new. Within a definition, no two columns have one origin.
+// same name. A clone's columns are new, and so are those of a table that is renamed into
+// another's place, which successions.h links to the old ones. Within a definition, no two columns have one origin.
 namespace varve::catalog {
 
 // From the IDs of one definition to those of another.
@@ -17,6 +19,8 @@ using ColumnPairs = std::map<ColumnId, ColumnId>;
 
 ColumnOrigin OriginOf(const TableDefinition& table, ColumnId column);
 std::map<ColumnOrigin, const pb::Column*> ColumnsByOrigin(const TableDefinition& table);
+// By their names in lower case.
+std::map<std::string, ColumnOrigin> OriginsByName(const TableDefinition& table);
 
 // By their origins. Two tables that a transaction has made share none but those that they have inherited.
 ColumnPairs SameColumns(const TableDefinition& from, const TableDefinition& to);

@@ -12,14 +12,6 @@
 namespace varve::catalog {
 namespace {
 
-void SaveOrigin(const ColumnOrigin& origin, pb::SavedOrigin& saved) {
-  saved.set_table_id(origin.table);
-  saved.set_epoch(origin.epoch);
-  saved.set_column_id(origin.column);
-}
-
-ColumnOrigin LoadOrigin(const pb::SavedOrigin& saved) { return {saved.table_id(), saved.epoch(), saved.column_id()}; }
-
 uint64_t LayoutOf(const TableDefinition& table) {
   std::string layout;
   for (const pb::Column& column : table.columns)
@@ -28,6 +20,14 @@ uint64_t LayoutOf(const TableDefinition& table) {
 }
 
 }  // namespace
+
+void SaveOrigin(const ColumnOrigin& origin, pb::SavedOrigin& saved) {
+  saved.set_table_id(origin.table);
+  saved.set_epoch(origin.epoch);
+  saved.set_column_id(origin.column);
+}
+
+ColumnOrigin LoadOrigin(const pb::SavedOrigin& saved) { return {saved.table_id(), saved.epoch(), saved.column_id()}; }
 
 void OriginsWriter::Write(const TableDefinition& definition, pb::SavedTable::Definition& saved) {
   const auto before = std::exchange(last_, definition.inherited);

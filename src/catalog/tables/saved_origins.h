@@ -13,6 +13,9 @@
 // Columns' origins in a checkpoint. Each class takes one table's definitions in order.
 namespace varve::catalog {
 
+void SaveOrigin(const ColumnOrigin& origin, pb::SavedOrigin& saved);
+ColumnOrigin LoadOrigin(const pb::SavedOrigin& saved);
+
 // Writes a record only where it differs from the one before.
 class OriginsWriter {
  public:

@@ -9,6 +9,7 @@
 #include "catalog/limits.h"
 #include "catalog/tables/column_origins.h"
 #include "catalog/tables/definition.h"
+#include "catalog/tables/earlier_successions.h"
 #include "catalog/tables/saved_origins.h"
 
 namespace varve::catalog {
@@ -16,12 +17,24 @@ namespace {
 
 uint16_t HashOf(const NameKey& name) { return static_cast<uint16_t>(HashBytes(name.first + "." + name.second)); }
 
+// Nobody can tell whether a column was renamed before or after the rename of its table in the same commit.
+std::map<std::string, ColumnOrigin> SteadyColumns(const TableChange& change) {
+  std::map<std::string, ColumnOrigin> steady;
+  std::ranges::set_intersection(OriginsByName(change.base->definition()), OriginsByName(change.definition),
+                                std::inserter(steady, steady.end()));
+  return steady;
+}
+
 }  // namespace
 
 Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
     : last_id_(saved.last_id()), first_version_(saved.first_version()), names_known_from_(saved.names_known_from()) {
+  std::map<TableId, TableId> undropped;  // By the table that it came back as.
+  for (const auto& table : saved.tables()) {
+    if (table.undropped() && table.heir() != 0) undropped[table.heir()] = table.id();
+  }
   for (const auto& in : saved.bindings()) {
-    Binding& binding = Bind({in.schema(), in.name()}, in.table_id(), in.from(), 0);
+    Binding& binding = Bind({in.schema(), in.name()}, in.table_id(), in.from(), undropped[in.table_id()]);
     binding.to = in.to();
     binding.ended_protected = in.ended_protected();
     binding.ended_as_table = in.ended_as_table();
@@ -44,6 +57,7 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
   for (const auto& [id, table] : tables_) {
     if (table.dropped() == kNever) tied_views_.Add(table.At(kNever - 1)->definition());
   }
+  successions_ = saved.has_successions() ? Successions(saved.successions()) : SuccessionsOfEarlierRelease(*this);
   CountDefinitions();
 }
 
@@ -74,6 +88,7 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
       out.set_held_since(binding.held_since);
     }
   }
+  successions_.Save(*saved.mutable_successions());
   for (const auto& [id, table] : tables_) table.Save(*saved.add_tables(), blobs);
 }
 
@@ -83,7 +98,6 @@ Tables::Binding& Tables::Bind(const NameKey& name, TableId table, Version from, 
   const TableId same = undropped != 0 ? undropped : table;
   const bool continues = !bindings.empty() && (bindings.back().to >= from || bindings.back().table == same);
   const Version held_since = continues ? bindings.back().held_since : from;
-  names_of_tables_.emplace(table, name);
   return bindings.emplace_back(Binding{.table = table, .from = from, .held_since = held_since});
 }
 
@@ -98,7 +112,10 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
     ended.to = version;
     ended.ended_protected = rules > 3 && change.definition.options.row_security().is_enabled();
     ended.ended_as_table = rules > 3 && change.definition.kind == pb::TABLE;
+    successions_.Leave(id, KeyOf(change.base->definition().name), ended.from, version, SteadyColumns(change));
   }
+  if (change.dropped) successions_.Drop(id, rules > 0 ? name : KeyOf(change.base->definition().name));
+  if (rules > 0 && change.succeeds != 0) successions_.PassToHeir(change.succeeds, id, version);
   if (!change.dropped && (!change.base || renamed)) Bind(name, id, version, change.undrops);
   if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped(rules > 0 ? version : 0);
   TableHistory& table = tables_.try_emplace(id, id, version).first->second;
@@ -113,6 +130,29 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   if (rules > 0 && change.dropped) table.PackDefinitions();
   definition_bytes_ += table.definition_bytes();
   return id;
+}
+
+void Tables::NoteArrival(TableId id, const TableChange& change, Version version,
+                         const std::function<bool(TableId)>& writer_administers) {
+  const NameKey name = KeyOf(change.definition.name);
+  if (change.dropped || (change.base && KeyOf(change.base->definition().name) == name)) return;
+  const auto table = tables_.at(id).At(version);
+  successions_.Arrive(
+      {.table = id,
+       .name = name,
+       .version = version,
+       .definition = &table->definition(),
+       .is_created = !change.base,
+       .is_new = !change.base && !change.is_renamed && change.succeeds == change.undrops,
+       .replaces = change.succeeds != 0 && tables_.at(change.succeeds).heir() == id ? change.succeeds : 0,
+       .writer_administers = writer_administers,
+       .is_view = std::bind_front(&Tables::IsView, this)});
+}
+
+bool Tables::IsView(TableId id) const {
+  const TableHistory* table = Find(id);
+  if (table && table->dropped() == kNever) return table->At(kStaged)->definition().kind == pb::VIEW;
+  return table && table->remains() && table->remains()->definition->kind == pb::VIEW;
 }
 
 void Tables::IdentifySources(TableHistory& dropped) const {
@@ -208,8 +248,8 @@ Garbage Tables::Collect(const Holds& holds) {
   return garbage;
 }
 
-// The last heir of a kept table stays, as its schema, grants and policies decide who reads that. So do the sources of
-// those policies, which lead to their own heirs.
+// The last heir of a kept table stays, and so does the last table in each of its places, as their schemas, grants and
+// policies decide who reads it. So do the sources of those policies, which lead to their own heirs.
 void Tables::EraseCollected() {
   std::set<TableId> last_heirs;
   for (auto& [id, table] : tables_ | std::views::reverse) {
@@ -218,13 +258,16 @@ void Tables::EraseCollected() {
     if (heir->heir() != 0) table.set_heir(heir->heir());
     if (!table.collected()) last_heirs.insert(table.heir());
   }
+  last_heirs.merge(successions_.Collect([&](TableId id) {
+    const TableHistory* table = Find(id);
+    return table && (!table->collected() || last_heirs.contains(id));
+  }));
   std::set<TableId> needed = last_heirs;
   for (const auto& [id, table] : tables_) {
     if (!table.remains() || table.heir() != 0 || (table.collected() && !last_heirs.contains(id))) continue;
     needed.insert_range(table.remains()->sources | std::views::transform(&IdentifiedSource::table));
   }
   std::erase_if(tables_, [&](const auto& entry) { return entry.second.collected() && !needed.contains(entry.first); });
-  std::erase_if(names_of_tables_, [&](const auto& entry) { return !tables_.contains(entry.first); });
 }
 
 bool Tables::IsForgotten(const Binding& binding) const {
@@ -247,6 +290,7 @@ void Tables::ForgetOldestNames() {
       if (!IsTemporary(name.first)) hashes_known_from_[HashOf(name)] = std::max(KnownFrom(name), old.to);
       return true;
     });
+    if (bindings.empty()) successions_.ForgetName(name);
   }
   std::erase_if(bindings_, [](const auto& entry) { return entry.second.empty(); });
 }
@@ -281,49 +325,21 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
   if (!name) return std::nullopt;
   if (table->dropped() > newest) {
     const Binding* binding = BindingAt(KeyOf(*name), newest);
-    return Fate{.name = *name, .created = table->created(), .name_held_since = binding ? binding->held_since : kNever};
+    return Fate{.name = *name,
+                .places = successions_.PlacesOf(id),
+                .created = table->created(),
+                .name_held_since = binding ? binding->held_since : kNever};
   }
   Fate fate{
-      .name = *name, .dropped = table->dropped(), .remains = table->remains(), .successors = SuccessorsOf(id, newest)};
+      .name = *name, .dropped = table->dropped(), .remains = table->remains(), .places = successions_.PlacesOf(id)};
   if (const TableHistory* heir = Find(table->heir()); heir && heir->created() <= newest) {
     fate.heir = table->heir();
   } else if (!table->dropped_as()) {
     fate.heir = GuessHeir(*table, *name, newest);
     fate.heir_is_guess = true;
   }
-  fate.name_reused =
-      fate.heir == 0 && std::ranges::any_of(BindingsAfter(*name, fate.dropped), [&](const Binding& later) {
-        const TableHistory* other = Find(later.table);
-        return later.from >= fate.dropped && later.from <= newest && (!other || other->created() == later.from);
-      });
+  fate.name_reused = fate.heir == 0 && successions_.NameReused(id) <= newest;
   return fate;
-}
-
-std::vector<TableId> Tables::SuccessorsOf(TableId id, Version newest) const {
-  const auto may_be_table = [&](const Binding& binding) {
-    const TableHistory* other = Find(binding.table);
-    if (!other) return binding.ended_protected;
-    const auto last = other->At(other->dropped() - 1);
-    return !last || last->definition().kind == pb::TABLE;
-  };
-  // The place passes on only until something new is made under the free name.
-  const auto is_new = [&](const Binding& earlier, const Binding& later) {
-    const TableHistory* other = Find(later.table);
-    return other && earlier.to != later.from && other->created() == later.from;
-  };
-  std::vector<TableId> successors;
-  for (auto name = names_of_tables_.lower_bound({id, {}}); name != names_of_tables_.end() && name->first == id;
-       ++name) {
-    const std::span<const Binding> bindings = BindingsAfter({name->second.first, name->second.second}, 0);
-    const auto own = std::ranges::find_last(bindings, id, &Binding::table);
-    TableId last = 0;
-    for (size_t i = own.empty() ? 0 : bindings.size() - own.size() + 1; i < bindings.size(); ++i) {
-      if (bindings[i].from > newest || (i > 0 && is_new(bindings[i - 1], bindings[i]))) break;
-      if (may_be_table(bindings[i])) last = bindings[i].table;
-    }
-    if (last != 0) successors.push_back(last);
-  }
-  return successors;
 }
 
 // The table that the same commit made under its name or, if it was undropped, the next one there with its columns.

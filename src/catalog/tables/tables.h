@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -8,6 +9,7 @@
 #include "base/error.h"
 #include "catalog/names.h"
 #include "catalog/tables/leases.h"
+#include "catalog/tables/successions.h"
 #include "catalog/tables/table_history.h"
 #include "catalog/tables/timeline.h"
 #include "catalog/tables/view_ties.h"
@@ -33,6 +35,9 @@ class Tables {
 
   // `rules` are those of the write.
   TableId Apply(const TableChange& change, Version version, uint32_t rules, Duration default_retention);
+  // For each change that Apply has returned `id` for, once all of the commit's are applied.
+  void NoteArrival(TableId id, const TableChange& change, Version version,
+                   const std::function<bool(TableId)>& writer_administers);
   // Whatever the retention.
   void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
@@ -45,6 +50,8 @@ class Tables {
   // At the newest version.
   const TiedViews& tied_views() const { return tied_views_; }
   const TableHistory* Find(TableId id) const;
+  // False if that is forgotten.
+  bool IsView(TableId id) const;
   // As Snapshot::FateOf.
   std::optional<Fate> FateOf(TableId id, Version newest) const;
   // Null if no table had the name at that version, or it is forgotten.
@@ -82,7 +89,6 @@ class Tables {
   };
 
   Binding& Bind(const NameKey& name, TableId table, Version from, TableId undropped);
-  std::vector<TableId> SuccessorsOf(TableId id, Version newest) const;
   const Binding* BindingAt(const NameKey& name, Version at) const;
   // The bindings of the name that last beyond that version.
   std::span<const Binding> BindingsAfter(const TableName& name, Version version) const;
@@ -103,7 +109,7 @@ class Tables {
   uint64_t definition_bytes_ = 0;
   std::map<TableId, TableHistory> tables_;
   std::map<NameKey, std::vector<Binding>> bindings_;
-  std::set<std::pair<TableId, NameKey>> names_of_tables_;  // All that each has had.
+  Successions successions_;
   Version first_version_ = 0;
   TiedViews tied_views_;
   // Bindings that ended by these versions may be gone: of any name, and of those with a hash.

@@ -106,8 +106,7 @@ void FollowColumns(pb::TableRef& source, const TableDefinition& before, const Ta
 }
 
 std::vector<ColumnOrigin> OriginsOf(const pb::TableRef& tie, const TableDefinition& source) {
-  std::map<std::string, ColumnOrigin> by_name;
-  for (const pb::Column& column : source.columns) by_name[Lowercase(column.name())] = OriginOf(source, column.id());
+  const std::map<std::string, ColumnOrigin> by_name = OriginsByName(source);
   std::vector<ColumnOrigin> origins(tie.columns_size());
   for (const auto& lost : tie.lost_columns()) origins.at(lost.place()) = {lost.table(), lost.epoch(), lost.column()};
   for (auto [origin, name] : std::views::zip(origins, tie.columns())) {

@@ -5,8 +5,8 @@
 #include "base/error.h"
 #include "catalog/access/policies.h"
 #include "catalog/tables/view_ties.h"
+#include "catalog/view_sources.pb.h"
 #include "coordinator/transaction/operations.h"
-#include "sql/bind/view_sources.pb.h"
 
 namespace varve::coordinator {
 namespace {
@@ -151,9 +151,9 @@ void RequireInNoCondition(const Transaction& transaction, const std::string& rol
   for (const TableDefinition& table : transaction.snapshot()->ListTables(transaction.snapshot()->now())) {
     for (const Policy& policy : table.options.row_security().policies()) {
       for (const Policy::Condition* condition : {&policy.old_rows(), &policy.new_rows()}) {
-        sql::pb::ViewSources found;
+        catalog::pb::ViewSources found;
         if (found.ParseFromString(condition->found()) &&
-            std::ranges::contains(found.roles(), id, &sql::pb::ViewSources::Role::id)) {
+            std::ranges::contains(found.roles(), id, &catalog::pb::ViewSources::Role::id)) {
           catalog::RefuseToDropRole(role, policy, table);
         }
       }

@@ -119,13 +119,14 @@ struct Gone {
 // A source's column among today's.
 using Place = std::variant<size_t, Gone>;
 
-std::string GoneMessage(const pb::ViewSource::Column& column, const pb::ViewSource& source, std::string_view why) {
+std::string GoneMessage(const catalog::pb::ViewSource::Column& column, const catalog::pb::ViewSource& source,
+                        std::string_view why) {
   return fmt::format("{} \"{}\" of \"{}\", {}", kGone, column.name(), source.name(), why);
 }
 
 // The types that a view lists are those of its creation, so its fields are checked once it is bound.
-Place PlaceOf(const pb::ViewSource::Column& column, const pb::ViewSource& source, std::string_view name_today,
-              const std::vector<Column>& today, bool is_view) {
+Place PlaceOf(const catalog::pb::ViewSource::Column& column, const catalog::pb::ViewSource& source,
+              std::string_view name_today, const std::vector<Column>& today, bool is_view) {
   // Of its old type, or the columns after a spread struct would move.
   const auto gone = [&](std::string_view why) {
     return Gone{GoneMessage(column, source, why), embedded::ParseType(column.type())};
@@ -152,8 +153,8 @@ unique_ptr<duckdb::Expression> BindFieldCheck(duckdb::FunctionBindExpressionInpu
   return std::move(arguments[FieldsOf(arguments[0]->return_type) == FieldsOf(arguments[1]->return_type) ? 0 : 1]);
 }
 
-unique_ptr<duckdb::ParsedExpression> WithFieldsOf(const pb::ViewSource::Column& column, const pb::ViewSource& source,
-                                                  const std::string& name) {
+unique_ptr<duckdb::ParsedExpression> WithFieldsOf(const catalog::pb::ViewSource::Column& column,
+                                                  const catalog::pb::ViewSource& source, const std::string& name) {
   auto value = make_uniq<duckdb::ColumnRefExpression>(name);
   if (column.fields().empty()) return value;
   duckdb::vector<unique_ptr<duckdb::ParsedExpression>> arguments;
@@ -207,7 +208,7 @@ class RearrangedView : public duckdb::ViewCatalogEntry, public duckdb::ScopedVie
 };
 
 std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, duckdb::SchemaCatalogEntry& parent,
-                                         const pb::ViewSource& source, std::vector<Place> places) {
+                                         const catalog::pb::ViewSource& source, std::vector<Place> places) {
   duckdb::CreateTableInfo info(parent, source.name());
   for (const auto& [column, place] : std::views::zip(source.columns(), places)) {
     if (const size_t* position = std::get_if<size_t>(&place)) {
@@ -223,7 +224,7 @@ std::unique_ptr<CatalogEntry> Rearranged(duckdb::TableCatalogEntry& table, duckd
 }
 
 std::unique_ptr<CatalogEntry> Rearranged(duckdb::ViewCatalogEntry& view, duckdb::SchemaCatalogEntry& parent,
-                                         const pb::ViewSource& source, const std::vector<Place>& places) {
+                                         const catalog::pb::ViewSource& source, const std::vector<Place>& places) {
   duckdb::CreateViewInfo info(parent, source.name());
   auto whole = make_uniq<duckdb::SubqueryRef>(
       duckdb::unique_ptr_cast<duckdb::SQLStatement, duckdb::SelectStatement>(view.GetQuery().Copy()), view.name);
@@ -248,14 +249,14 @@ bool IsCalled(const CatalogEntry& entry, const std::string& schema, const std::s
 }
 
 // Also under the source's name, by which the query may qualify columns. Those that `tie` lacks are found by name.
-CatalogEntry& WithColumnsOf(const pb::ViewSource& source, const catalog::pb::TableRef& tie, CatalogEntry& found,
-                            ClientContext& connection) {
+CatalogEntry& WithColumnsOf(const catalog::pb::ViewSource& source, const catalog::pb::TableRef& tie,
+                            CatalogEntry& found, ClientContext& connection) {
   const std::vector<Column> today = ColumnsOf(found);
   auto* view = dynamic_cast<duckdb::ViewCatalogEntry*>(&found);
   std::vector<Place> places;
   bool has_same_row = std::cmp_equal(today.size(), source.columns_size());
   bool is_same = IsCalled(found, source.schema(), source.name());
-  for (const pb::ViewSource::Column& column : source.columns()) {
+  for (const catalog::pb::ViewSource::Column& column : source.columns()) {
     const int index = static_cast<int>(places.size());
     const std::string& name = index < tie.columns_size() ? tie.columns(index) : column.name();
     places.push_back(PlaceOf(column, source, name, today, view != nullptr));
@@ -281,8 +282,8 @@ CatalogEntry& WithColumnsOf(const pb::ViewSource& source, const catalog::pb::Tab
   return *entry;
 }
 
-void NoteColumn(pb::ViewSource& source, const Column& column, bool spreads_structs) {
-  pb::ViewSource::Column& noted = *source.add_columns();
+void NoteColumn(catalog::pb::ViewSource& source, const Column& column, bool spreads_structs) {
+  catalog::pb::ViewSource::Column& noted = *source.add_columns();
   noted.set_name(column.name);
   noted.set_type(column.type.ToString());
   if (spreads_structs) noted.set_fields(FieldsOf(column.type));
@@ -358,12 +359,12 @@ class SourcesShown : public duckdb::ViewScope,
 
 class RecordedSources : public SourcesShown {
  public:
-  RecordedSources(ClientContext& connection, const pb::ViewSources& sources, const catalog::pb::TableOptions& options,
-                  Dialect dialect, catalog::TableId view)
+  RecordedSources(ClientContext& connection, const catalog::pb::ViewSources& sources,
+                  const catalog::pb::TableOptions& options, Dialect dialect, catalog::TableId view)
       : SourcesShown(connection, dialect, sources.has_standard_names()), view_(view), all_(sources) {
     keeps_earlier_scopes = !sources.has_time_zone();
     if (sources.has_time_zone()) time_zone_ = sources.time_zone();
-    for (const pb::ViewSources::Role& role : sources.roles()) roles_[role.written()] = role.id();
+    for (const catalog::pb::ViewSources::Role& role : sources.roles()) roles_[role.written()] = role.id();
     for (const auto& [source, tie] : std::views::zip(sources.sources(), options.sources())) {
       if (source.is_tied()) ties_[&source] = &tie;
     }
@@ -375,9 +376,10 @@ class RecordedSources : public SourcesShown {
 
   catalog::TableName NameInCatalog(const catalog::TableName& written, At at) const {
     if (ties_.empty()) return written;
-    const pb::ViewSource* source = Nearest(VersionRead(connection_, at), [&](const pb::ViewSource& one) {
-      return !one.columns().empty() && catalog::KeyOf({one.schema(), one.name()}) == catalog::KeyOf(written);
-    });
+    const catalog::pb::ViewSource* source =
+        Nearest(VersionRead(connection_, at), [&](const catalog::pb::ViewSource& one) {
+          return !one.columns().empty() && catalog::KeyOf({one.schema(), one.name()}) == catalog::KeyOf(written);
+        });
     if (!ties_.contains(source)) return written;
     if (!catalog::IsDropped(*ties_.at(source))) return NameOf(*source);
     throw Error(sqlstate::kUndefinedTable,
@@ -386,16 +388,18 @@ class RecordedSources : public SourcesShown {
   }
 
   std::string SchemaAt(const std::string& name, catalog::Version at) const override {
-    const pb::ViewSource* source =
-        Nearest(at, [&](const pb::ViewSource& one) { return one.unqualified() && EqualsIgnoreCase(one.name(), name); });
+    const catalog::pb::ViewSource* source = Nearest(at, [&](const catalog::pb::ViewSource& one) {
+      return one.unqualified() && EqualsIgnoreCase(one.name(), name);
+    });
     return source ? source->schema() : "";
   }
 
   CatalogEntry& Present(CatalogEntry& found, bool, At at) override {
-    const pb::ViewSource* source = Nearest(VersionRead(connection_, at), [&](const pb::ViewSource& one) {
-      const auto [schema, name] = NameOf(one);
-      return !one.columns().empty() && IsCalled(found, schema, name);
-    });
+    const catalog::pb::ViewSource* source =
+        Nearest(VersionRead(connection_, at), [&](const catalog::pb::ViewSource& one) {
+          const auto [schema, name] = NameOf(one);
+          return !one.columns().empty() && IsCalled(found, schema, name);
+        });
     const auto tie = ties_.find(source);
     if (tie == ties_.end() && !at) RequireSourceKeptName(connection_, found, view_);
     if (source == nullptr) return found;
@@ -404,27 +408,28 @@ class RecordedSources : public SourcesShown {
   }
 
  private:
-  catalog::TableName NameOf(const pb::ViewSource& source) const {
+  catalog::TableName NameOf(const catalog::pb::ViewSource& source) const {
     const auto tie = ties_.find(&source);
     if (tie == ties_.end()) return {source.schema(), source.name()};
     return {tie->second->schema(), tie->second->name()};
   }
 
   // A query may read one table at several versions. This is the last not after `at`, or else the first.
-  const pb::ViewSource* Nearest(catalog::Version at, const std::function<bool(const pb::ViewSource&)>& fits) const {
-    const auto distance = [at](const pb::ViewSource& source) {
+  const catalog::pb::ViewSource* Nearest(catalog::Version at,
+                                         const std::function<bool(const catalog::pb::ViewSource&)>& fits) const {
+    const auto distance = [at](const catalog::pb::ViewSource& source) {
       return std::pair(source.version() > at, std::max(source.version(), at) - std::min(source.version(), at));
     };
-    const pb::ViewSource* best = nullptr;
-    for (const pb::ViewSource& source : all_.sources()) {
+    const catalog::pb::ViewSource* best = nullptr;
+    for (const catalog::pb::ViewSource& source : all_.sources()) {
       if (fits(source) && (best == nullptr || distance(source) < distance(*best))) best = &source;
     }
     return best;
   }
 
   const catalog::TableId view_;
-  const pb::ViewSources& all_;
-  std::map<const pb::ViewSource*, const catalog::pb::TableRef*> ties_;
+  const catalog::pb::ViewSources& all_;
+  std::map<const catalog::pb::ViewSource*, const catalog::pb::TableRef*> ties_;
 };
 
 class InferredSources : public SourcesShown {
@@ -458,7 +463,7 @@ class InferredSources : public SourcesShown {
     source_holds_fields_ = delegates && std::ranges::any_of(ColumnsOf(found), [](const Column& column) {
                              return !FieldsOf(column.type).empty();
                            });
-    pb::ViewSource source;
+    catalog::pb::ViewSource source;
     source.set_schema(found.ParentSchema().name);
     source.set_name(found.name);
     for (const catalog::pb::Column& column :
@@ -530,7 +535,7 @@ std::optional<std::string> GoneColumnIn(duckdb::LogicalOperator& plan) {
 }  // namespace
 
 CatalogEntry& SourceRecorder::Present(CatalogEntry& found, bool qualified, At at) {
-  pb::ViewSource source;
+  catalog::pb::ViewSource source;
   source.set_schema(found.ParentSchema().name);
   source.set_name(found.name);
   source.set_unqualified(!qualified);
@@ -571,7 +576,7 @@ void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const L
     const catalog::pb::User* known = users->Find(*role);
     if (known == nullptr) known = users->Find(Lowercase(duckdb::QualifiedName::Parse(*role).name));
     if (known == nullptr) return;
-    pb::ViewSources::Role& noted = *found_.add_roles();
+    catalog::pb::ViewSources::Role& noted = *found_.add_roles();
     noted.set_written(*role);
     noted.set_id(known->id());
   }
@@ -584,7 +589,7 @@ void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const L
     const auto table = embedded::FromDuckDb(
         [&] { return state.context.snapshot->FindTable({schema, written->name}, state.default_version()); });
     if (!table || written->name.empty()) continue;
-    pb::ViewSource source;
+    catalog::pb::ViewSource source;
     source.set_schema(table->definition().name.schema);
     source.set_name(table->definition().name.name);
     source.set_unqualified(!is_qualified);
@@ -599,7 +604,7 @@ void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const L
 void SourceRecorder::Finish(const std::string& text) {
   // current_user is bound to a constant, which looks like a written name.
   const std::string maker = StatementState::Find(connection_)->context.client.user();
-  const auto is_unwritten = [&](const pb::ViewSources::Role& role) {
+  const auto is_unwritten = [&](const catalog::pb::ViewSources::Role& role) {
     return !text.contains(role.written() == maker ? duckdb::Value(maker).ToSQLString()
                                                   : absl::StrReplaceAll(role.written(), {{"'", "''"}}));
   };
@@ -607,17 +612,17 @@ void SourceRecorder::Finish(const std::string& text) {
   roles.erase(std::ranges::remove_if(roles, is_unwritten).begin(), roles.end());
   found_.set_time_zone(embedded::TimeZoneOf(connection_));
   if (spreads_structs_) return;
-  for (pb::ViewSource& source : *found_.mutable_sources()) {
-    for (pb::ViewSource::Column& column : *source.mutable_columns()) column.clear_fields();
+  for (catalog::pb::ViewSource& source : *found_.mutable_sources()) {
+    for (catalog::pb::ViewSource::Column& column : *source.mutable_columns()) column.clear_fields();
   }
 }
 
-void SourceRecorder::Note(const pb::ViewSource& source) {
-  const auto bytes = [](const pb::ViewSource& one) { return one.SerializeAsString(); };
+void SourceRecorder::Note(const catalog::pb::ViewSource& source) {
+  const auto bytes = [](const catalog::pb::ViewSource& one) { return one.SerializeAsString(); };
   if (!std::ranges::contains(found_.sources(), bytes(source), bytes)) *found_.add_sources() = source;
 }
 
-unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const pb::ViewSources& sources,
+unique_ptr<duckdb::ViewScope> ShowSources(ClientContext& connection, const catalog::pb::ViewSources& sources,
                                           const catalog::pb::TableOptions& options, Dialect dialect,
                                           catalog::TableId view) {
   return make_uniq<RecordedSources>(connection, sources, options, dialect, view);
@@ -651,7 +656,7 @@ std::vector<std::string> SchemasToTry(ClientContext& connection, const std::stri
 void NoteFound(const catalog::TableName& table, bool qualified, catalog::Version at) {
   auto* recorder = dynamic_cast<SourceRecorder*>(duckdb::ViewScope::Current());
   if (recorder == nullptr) return;
-  pb::ViewSource source;
+  catalog::pb::ViewSource source;
   source.set_schema(table.schema);
   source.set_name(table.name);
   source.set_unqualified(!qualified);

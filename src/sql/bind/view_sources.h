@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "catalog/view_sources.pb.h"
 #include "sql/bind/bound_query.h"
-#include "sql/bind/view_sources.pb.h"
 #include "sql/dialect.h"
 
 // A view's query is bound anew at each read. It keeps its meaning because it is shown the tables as it first found
@@ -22,7 +22,7 @@ namespace varve::sql {
 // Notes what queries find while it lives.
 class SourceRecorder : public duckdb::ViewScope, public duckdb::LiteralScope {
  public:
-  SourceRecorder(duckdb::ClientContext& connection, bool spreads_structs, pb::ViewSources& found)
+  SourceRecorder(duckdb::ClientContext& connection, bool spreads_structs, catalog::pb::ViewSources& found)
       : connection_(connection), spreads_structs_(spreads_structs), found_(found) {}
 
   duckdb::CatalogEntry& Present(duckdb::CatalogEntry& found, bool qualified,
@@ -31,19 +31,20 @@ class SourceRecorder : public duckdb::ViewScope, public duckdb::LiteralScope {
   void Parse(duckdb::Parser& parser, const std::string& text) override;
   void BeforeCast(duckdb::unique_ptr<duckdb::Expression>& literal, const duckdb::LogicalType& target,
                   bool tries) override;
-  void Note(const pb::ViewSource& source);
+  void Note(const catalog::pb::ViewSource& source);
   // Only once all is bound is it known whether the fields of structs matter, since query() may spread them.
   void Finish(const std::string& text);
 
  private:
   duckdb::ClientContext& connection_;
   bool spreads_structs_;
-  pb::ViewSources& found_;
-  std::optional<pb::ViewSource> unbound_view_;
+  catalog::pb::ViewSources& found_;
+  std::optional<catalog::pb::ViewSource> unbound_view_;
 };
 
 // Shows queries those sources, and has them bound in that dialect, while it lives. `options` are the view's.
-duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection, const pb::ViewSources& sources,
+duckdb::unique_ptr<duckdb::ViewScope> ShowSources(duckdb::ClientContext& connection,
+                                                  const catalog::pb::ViewSources& sources,
                                                   const catalog::pb::TableOptions& options, Dialect dialect,
                                                   catalog::TableId view);
 

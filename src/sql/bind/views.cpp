@@ -65,7 +65,7 @@ struct StoredView {
     query = stored;
   }
 
-  pb::ViewSources sources;
+  catalog::pb::ViewSources sources;
   bool has_sources = false;
   bool has_dialect_mark = false;
   Dialect dialect = Dialect::kDuckDb;
@@ -104,7 +104,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
         dialect::ParseOne(stored_.query, stored_.dialect));
     const bool only_catalogs =
         dialect::CatalogUseOf(*parsed, stored_.query).is_exclusive &&
-        std::ranges::all_of(stored_.sources.sources(), dialect::IsCatalogSchema, &pb::ViewSource::schema);
+        std::ranges::all_of(stored_.sources.sources(), dialect::IsCatalogSchema, &catalog::pb::ViewSource::schema);
     dialect::GiveMeaning(*parsed, stored_.query, stored_.dialect, only_catalogs, stored_.sources.has_time_zone());
     if (!stored_.has_sources) KeepOldReading(*parsed, !stored_.has_dialect_mark);
     // These positions are not in the statement's text.
@@ -147,11 +147,12 @@ size_t LengthOfName(std::span<const Token> tokens, const char* start) {
 }
 
 // The offsets of mentions are in `text`.
-void TieSources(pb::ViewSources& all, std::string_view text, duckdb::SQLStatement& copy, const StatementState& state) {
+void TieSources(catalog::pb::ViewSources& all, std::string_view text, duckdb::SQLStatement& copy,
+                const StatementState& state) {
   MarkTiedSources(all, state);
   std::map<catalog::NameKey, int> places;
   for (int place = 0; place < all.sources_size(); ++place) {
-    const pb::ViewSource& source = all.sources(place);
+    const catalog::pb::ViewSource& source = all.sources(place);
     if (source.is_tied()) places[catalog::KeyOf({source.schema(), source.name()})] = place;
   }
   const std::vector<Token> tokens = Tokenize(text);
@@ -164,7 +165,7 @@ void TieSources(pb::ViewSources& all, std::string_view text, duckdb::SQLStatemen
     const auto place = places.find(catalog::KeyOf({schema->second, named->table_name}));
     const size_t length = LengthOfName(tokens, &text[offset]);
     if (place == places.end() || length == 0) return;
-    pb::ViewSources::Mention& mention = *all.add_mentions();
+    catalog::pb::ViewSources::Mention& mention = *all.add_mentions();
     mention.set_offset(offset);
     mention.set_length(length);
     mention.set_source(place->second);
@@ -173,7 +174,7 @@ void TieSources(pb::ViewSources& all, std::string_view text, duckdb::SQLStatemen
 }
 
 // What reads the source under its old columns' names. Empty if it is called as the query calls it, and they are too.
-std::string ShownSource(const pb::ViewSource& written, const catalog::pb::TableRef& now, bool has_alias) {
+std::string ShownSource(const catalog::pb::ViewSource& written, const catalog::pb::TableRef& now, bool has_alias) {
   if (catalog::IsDropped(now)) return "";
   const std::string table = fmt::format("{}.{}", QuotedWithCase(now.schema()), QuotedWithCase(now.name()));
   const std::string alias = has_alias ? "" : " AS " + QuotedWithCase(written.name());
@@ -191,14 +192,14 @@ std::string ShownSource(const pb::ViewSource& written, const catalog::pb::TableR
 
 }  // namespace
 
-void MarkTiedSources(pb::ViewSources& sources, const StatementState& state) {
-  for (pb::ViewSource& source : *sources.mutable_sources())
+void MarkTiedSources(catalog::pb::ViewSources& sources, const StatementState& state) {
+  for (catalog::pb::ViewSource& source : *sources.mutable_sources())
     source.set_is_tied(!source.columns().empty() && source.version() > state.context.snapshot->version());
 }
 
-catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state) {
+catalog::pb::TableOptions RetainedWith(const catalog::pb::ViewSources& sources, const StatementState& state) {
   catalog::pb::TableOptions options;
-  for (const pb::ViewSource& source : sources.sources()) {
+  for (const catalog::pb::ViewSource& source : sources.sources()) {
     catalog::Snapshot& snapshot = *state.context.snapshot;
     const bool is_past = source.version() <= snapshot.version();
     const auto table =
@@ -208,7 +209,7 @@ catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const Sta
     noted.set_schema(source.schema());
     noted.set_name(source.name());
     if (source.is_tied()) {
-      for (const pb::ViewSource::Column& column : source.columns()) noted.add_columns(column.name());
+      for (const catalog::pb::ViewSource::Column& column : source.columns()) noted.add_columns(column.name());
     }
     // In case that name is later given up.
     const int64_t retention = table ? table->definition().options.retention_us() : 0;
@@ -221,7 +222,7 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   const ParsedQuery& query = *view.query.parsed;
   const auto copy = query.statement->Copy();
   const Stars stars(copy->Cast<duckdb::SelectStatement>());
-  pb::ViewSources sources;
+  catalog::pb::ViewSources sources;
   sources.set_has_standard_names(true);
   BoundQuery bound = [&] {
     SourceRecorder recorder(connection, stars.may_spread_structs, sources);
@@ -249,7 +250,7 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   const size_t stripped = text.data() - query.text.data();
   for (const auto& [offset, schema] :
        SchemasFound(query.text, *copy, *StatementState::Find(connection)) | std::views::reverse) {
-    pb::ViewSources::ShownSchema& shown = *sources.add_shown_schemas();
+    catalog::pb::ViewSources::ShownSchema& shown = *sources.add_shown_schemas();
     shown.set_offset(before.size() + offset - stripped);
     shown.set_schema(schema);
   }
@@ -278,7 +279,7 @@ std::string QueryOfView(const catalog::TableDefinition& view) {
   std::map<size_t, Edit, std::greater<>> edits;
   for (const auto& shown : stored.sources.shown_schemas()) edits[shown.offset()] = {0, Quoted(shown.schema()) + "."};
   for (const auto& mention : stored.sources.mentions()) {
-    const pb::ViewSource& written = stored.sources.sources().at(static_cast<int>(mention.source()));
+    const catalog::pb::ViewSource& written = stored.sources.sources().at(static_cast<int>(mention.source()));
     const catalog::pb::TableRef& now = view.options.sources().at(static_cast<int>(mention.source()));
     const std::string shown = ShownSource(written, now, mention.has_alias());
     if (!shown.empty()) edits[mention.offset()] = {mention.length(), shown};

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "sql/bind/view_sources.pb.h"
+#include "catalog/view_sources.pb.h"
 #include "sql/definition.h"
 #include "sql/logical/statement_state.h"
 
@@ -14,10 +14,10 @@ namespace varve::sql {
 ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view);
 
 // The stored tables and views that are read in the present.
-void MarkTiedSources(pb::ViewSources& sources, const StatementState& state);
+void MarkTiedSources(catalog::pb::ViewSources& sources, const StatementState& state);
 
 // What the catalog keeps of the sources.
-catalog::pb::TableOptions RetainedWith(const pb::ViewSources& sources, const StatementState& state);
+catalog::pb::TableOptions RetainedWith(const catalog::pb::ViewSources& sources, const StatementState& state);
 
 // As it is shown to users.
 std::string QueryOfView(const catalog::TableDefinition& view);

@@ -30,6 +30,7 @@
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parse/trees.h"
+#include "sql/policies/condition_needs.h"
 #include "sql/row_rules/ruled_scans.h"
 
 namespace varve::sql {
@@ -84,11 +85,11 @@ void CompareWithElements(dialect::Syntax& expression) {
 
 // Only a condition of PostgreSQL's dialect that was made after 0.3.0 is sure to mean the keyword. Either guess could
 // compare a value with itself, and so open every row.
-void RefuseAmbiguousKeywords(const Condition& condition, const pb::ViewSources& found) {
+void RefuseAmbiguousKeywords(const Condition& condition, const catalog::pb::ViewSources& found) {
   if (condition.is_postgres() && found.has_time_zone()) return;
   std::vector<std::string> names(std::from_range, condition.column_names());
-  for (const pb::ViewSource& source : found.sources())
-    names.append_range(source.columns() | std::views::transform(&pb::ViewSource::Column::name));
+  for (const catalog::pb::ViewSource& source : found.sources())
+    names.append_range(source.columns() | std::views::transform(&catalog::pb::ViewSource::Column::name));
   for (const std::string& name : names) {
     if (!dialect::HasValueKeyword(condition.text(), name)) continue;
     throw Error(
@@ -97,6 +98,11 @@ void RefuseAmbiguousKeywords(const Condition& condition, const pb::ViewSources& 
         "with \"{}\" for the column and {}() for the function",
         condition.table_name(), name, name, name);
   }
+}
+
+std::shared_ptr<const duckdb::SQLStatement> QueryWith(const Condition& condition) {
+  return ParseTree(fmt::format("SELECT 1 WHERE ({}\n)", condition.text()),
+                   condition.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb);
 }
 
 // Notes the columns of the row that names resolve to, since binding may go on to fold them away.
@@ -146,8 +152,7 @@ class ConditionBinder {
   const std::set<size_t>& resolved() const { return resolved_; }
 
   BoundCondition Bind() {
-    const auto tree = ParseTree(fmt::format("SELECT 1 WHERE ({}\n)", condition_.text()),
-                                condition_.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb);
+    const auto tree = QueryWith(condition_);
     auto written = tree->Cast<duckdb::SelectStatement>().node->Cast<duckdb::SelectNode>().where_clause->Copy();
     CompareWithElements(written);
     ExpressionPtr test = RowBinder(*binder_, row_, resolved_).Bind(written);
@@ -310,15 +315,15 @@ class ConditionBinder {
 
 }  // namespace
 
-pb::ViewSources SourcesOf(const Condition& condition) {
-  pb::ViewSources found;
+catalog::pb::ViewSources SourcesOf(const Condition& condition) {
+  catalog::pb::ViewSources found;
   if (!found.ParseFromString(condition.found())) throw Error(sqlstate::kCorrupt, "a policy's definition is damaged");
   return found;
 }
 
 BoundCondition BindCondition(duckdb::ClientContext& connection, const Condition& condition,
                              const catalog::pb::RowRule& rule) {
-  const pb::ViewSources found = SourcesOf(condition);
+  const catalog::pb::ViewSources found = SourcesOf(condition);
   RefuseAmbiguousKeywords(condition, found);
   catalog::pb::TableOptions ties;
   *ties.mutable_sources() = condition.sources();
@@ -337,13 +342,14 @@ void DefineCondition(duckdb::ClientContext& connection, Condition& condition, co
     over_all.add_columns(rule.columns_size());
     *rule.add_columns() = column;
   }
-  pb::ViewSources found;
+  catalog::pb::ViewSources found;
   found.set_has_standard_names(true);
   const duckdb::PostgresDialect dialect(condition.is_postgres());
   SourceRecorder recorder(connection, /*spreads_structs=*/false, found);
   ConditionBinder binder(connection, over_all, rule);
-  binder.Bind();
+  BoundCondition bound = binder.Bind();
   recorder.Finish(condition.text());
+  *found.mutable_needs() = NeedsOf(condition.text(), *QueryWith(condition)->Copy(), bound);
   for (const size_t place : binder.resolved()) {
     condition.add_column_names(table.columns.at(place).name());
     condition.add_columns(table.columns.at(place).id());

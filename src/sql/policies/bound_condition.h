@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "catalog/view_sources.pb.h"
 #include "sql/bind/bound_query.h"
-#include "sql/bind/view_sources.pb.h"
 #include "sql/logical/plan_tree.h"
 
 namespace varve::sql {
@@ -27,7 +27,7 @@ struct BoundCondition {
 };
 
 // What its maker's session found.
-pb::ViewSources SourcesOf(const catalog::pb::Policy::Condition& condition);
+catalog::pb::ViewSources SourcesOf(const catalog::pb::Policy::Condition& condition);
 
 // Throws 0A000 for a subquery that cannot be cut so.
 BoundCondition BindCondition(duckdb::ClientContext& connection, const catalog::pb::Policy::Condition& condition,

@@ -12,7 +12,13 @@
 namespace varve::sql {
 namespace {
 
-// Whether this call itself may, whatever its arguments do.
+std::string ZoneOf(const catalog::pb::Policy::Condition& condition, const std::string& database_zone) {
+  const catalog::pb::ViewSources found = SourcesOf(condition);
+  return found.has_time_zone() ? found.time_zone() : database_zone;
+}
+
+}  // namespace
+
 bool MayReadZone(const duckdb::Expression& part) {
   if (const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&part)) {
     if (embedded::KeySetOf(part)) return false;
@@ -26,19 +32,6 @@ bool MayReadZone(const duckdb::Expression& part) {
   duckdb::ExpressionIterator::EnumerateChildren(
       part, [&](const duckdb::Expression& child) { has_zone |= DependsOnZone(child.return_type); });
   return has_zone;
-}
-
-std::string ZoneOf(const catalog::pb::Policy::Condition& condition, const std::string& database_zone) {
-  const pb::ViewSources found = SourcesOf(condition);
-  return found.has_time_zone() ? found.time_zone() : database_zone;
-}
-
-}  // namespace
-
-std::string DatabaseZoneOf(const catalog::Users& users) {
-  const auto defaults = users.DefaultsFor("");
-  const auto zone = defaults.find(kTimeZoneSetting);
-  return zone == defaults.end() ? "UTC" : zone->second;
 }
 
 ConditionZone::ConditionZone(Workspace& workspace, const catalog::pb::Policy::Condition& condition,

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "catalog/access/users.h"
+#include "catalog/write.pb.h"
 #include "embedded/zoned_call.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/run/workspace.h"
@@ -10,8 +10,8 @@
 // A policy's whole condition is evaluated in the time zone of the session that made it, so no reader can move it.
 namespace varve::sql {
 
-// The default of the database, which no ordinary user can change.
-std::string DatabaseZoneOf(const catalog::Users& users);
+// Whether this call itself may, whatever its arguments do.
+bool MayReadZone(const duckdb::Expression& part);
 
 // While it lives, the workspace is in the condition's zone. Release 0.3.0 recorded none, and the database's stands in.
 class ConditionZone {

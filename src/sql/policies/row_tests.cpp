@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/memory/tally.h"
 #include "base/metrics.h"
+#include "catalog/access/policies.h"
 #include "catalog/access/policy_use.h"
 #include "sql/keys/contents.h"
 #include "sql/logical/clock.h"
@@ -136,7 +137,7 @@ std::shared_ptr<const RowTest> RowTests::Find(Workspace& asker, const RowQuestio
   const std::string user = UserOf(state.context.client);
   // A plan or result rests on the test itself, and not on the tables that gave it.
   const auto snapshot = Unrecorded(state.context.snapshot);
-  const std::string database_zone = DatabaseZoneOf(*snapshot->users());
+  const std::string database_zone = catalog::DatabaseZoneOf(*snapshot->users());
   const std::string key = ReuseKey(state, user + '\0' + database_zone + '\0' + name).digest();
   const auto kept = kept_.Find(key);
   if (!kept || !bound_users_.Find(user)) NoteUser(user, *snapshot, question.rule);
@@ -169,7 +170,7 @@ std::shared_ptr<const RowTest> RowTests::Make(Workspace& asker, const RowQuestio
   Workspace workspace(asker.database(), ContextForPolicies(outer.context, snapshot));
   const StatementState& own = workspace.state();
   const ReuseKey inputs(own, "");
-  const std::string database_zone = DatabaseZoneOf(*snapshot->behind()->users());
+  const std::string database_zone = catalog::DatabaseZoneOf(*snapshot->behind()->users());
   const std::string resolved = Resolve(workspace, question, database_zone);
   NoteTablesRead(outer, own.tables_read);
 

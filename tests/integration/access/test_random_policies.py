@@ -58,9 +58,9 @@ def await_expiry(admin, history):
             wait_until(lambda query=query: outcome(admin, query) == "72000", "a version to expire")
 
 
-def play(cluster, seed, role):
+def play(cluster, seed, role, swaps=0):
     """The present is checked after each step, and every version at intervals."""
-    history = History(random.Random(seed), role)
+    history = History(random.Random(seed), role, swaps)
     with connect(cluster, history) as admin:
         admin.execute(f"""CREATE SCHEMA {role}; CREATE ROLE {role}; CREATE USER {role}_u PASSWORD 'p';
             CREATE USER {role}_c PASSWORD 'p'; GRANT {role} TO {role}_u, {role}_c;
@@ -83,6 +83,11 @@ def play(cluster, seed, role):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_user_gets_the_rows_of_todays_policies_at_every_version(cluster, seed):
     play(cluster, seed, f"h{seed}")
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_rebuilds_by_renames_close_just_the_pasts_that_they_must(cluster, seed):
+    play(cluster, seed, f"r{seed}", swaps=12)
 
 
 @pytest.mark.parametrize(

@@ -1,16 +1,16 @@
 """Grants and policies where tables are rebuilt by renames, dropped and undropped."""
 
-import os
-
 import pytest
 
 from tests.integration.access.bound_sessions import ENABLE, PROTECT, Sales, outcome
 from tests.integration.store.test_backup import restore
 from tests.support.bucket import Bucket
-from tests.support.cluster import default_binary, wait_until
+from tests.support.cluster import wait_until
+from tests.support.policy_model import swap
 
 CLUSTER_OPTIONS = {"workers": 1}
 RENAMES = "CREATE TABLE new AS FROM sales; ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales"
+SOLD = "CREATE POLICY sold ON sales AS RESTRICTIVE USING (amount > 0)"
 BY_NAME = f"""SET dialect = 'duckdb' | CREATE VIEW hers AS SELECT shop FROM access WHERE name = current_user
     | {ENABLE}; CREATE POLICY own ON sales USING (shop IN (FROM hers))"""
 
@@ -26,7 +26,6 @@ def test_a_restored_database_undrops_a_table_that_it_never_changed(cluster, make
         assert outcome(copy, "FROM quiet") == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2971")
 @pytest.mark.parametrize("closing", ["REVOKE ALL ON SCHEMA {} FROM {}", "ALTER TABLE access ENABLE ROW LEVEL SECURITY"])
 def test_a_stranger_under_the_same_spare_name_leaves_the_past_open(sales, closing):
     sales.run(f"{closing.format(sales.schema, sales.name)}; GRANT SELECT ON sales TO {{0}}")
@@ -66,7 +65,6 @@ def test_columns_are_dropped_in_the_written_order(sales):
     assert outcome(sales.admin, "ALTER TABLE sales DROP origin CASCADE, DROP shop") is None
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2976")
 def test_grants_on_columns_keep_the_past_of_a_rebuilt_table_open(sales):
     grant = "GRANT SELECT (amount) ON sales TO {0}"
     sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
@@ -76,7 +74,6 @@ def test_grants_on_columns_keep_the_past_of_a_rebuilt_table_open(sales):
     assert sales.amounts(past) == sales.amounts() == [10, 20]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2972")
 def test_a_policy_reaches_the_past_through_a_rebuild_under_another_name(sales):
     past = sales.past()
     sales.run(f"{RENAMES} | DROP TABLE old | ALTER TABLE sales RENAME TO orders")
@@ -95,7 +92,6 @@ def test_a_revocation_on_all_tables_reaches_one_that_its_transaction_has_dropped
     assert sales.amounts() == "42501"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2978")
 def test_the_same_words_for_another_column_are_another_condition(sales):
     sales.run(PROTECT)
     past = sales.past()
@@ -106,17 +102,75 @@ def test_the_same_words_for_another_column_are_another_condition(sales):
     assert sales.amounts(past) in ([20], "42501")
 
 
-@pytest.mark.skipif("VARVE_6E2826F6" not in os.environ, reason="VARVE_6E2826F6 must name the program of 0.3.0")
-@pytest.mark.xfail(strict=True, reason="bug 2979")
-def test_an_upgrade_keeps_a_policy_whose_views_table_was_undropped(make_cluster):
-    cluster = make_cluster(workers=1, binary=os.environ["VARVE_6E2826F6"])
-    sales = Sales(cluster)
-    sales.run(BY_NAME)
-    sales.run("DROP TABLE access | UNDROP TABLE access")
-    sales.run(" | ".join(f"COMMENT ON TABLE sales IS '{number}'" for number in range(1200)))
-    wait_until(lambda: any("checkpoint" in key for key in Bucket(cluster, "varve").list("db/")), "a checkpoint")
-    assert sales.amounts() == [10]
+@pytest.mark.parametrize(
+    ("condition", "between", "past"),
+    [
+        ("shop IN (SELECT shop FROM access)", "ALTER TABLE access DROP name, ADD note TEXT", [10]),
+        ("shop IN (SELECT shop FROM access)", "SET timezone = 'Asia/Tokyo'", [10]),
+        ("shop IN (SELECT b FROM access x(a, b))", "ALTER TABLE access DROP name", "42501"),
+        ("shop = extract(day FROM to_timestamp(80000))", "SET timezone = 'Asia/Tokyo'", "42501"),
+        ("shop = 1", swap("sales", "shop", "origin"), "42501"),
+        ("shop = 1", "CREATE POLICY adds ON sales FOR INSERT WITH CHECK (true)", [10]),
+    ],
+)
+def test_the_same_words_are_the_same_condition_while_they_mean_the_same(sales, condition, between, past):
+    own = f"CREATE POLICY own ON sales USING ({condition})"
+    hook = f"{ENABLE}; {SOLD}; {own}"
+    sales.run(hook)
+    first = sales.past()
+    sales.run(f"{RENAMES}; {hook} | DROP TABLE old")
+    assert sales.amounts(first) == [10]
+    sales.run(f"DROP POLICY own ON sales | {between} | {own}")
+    assert sales.amounts() == ([20] if past == "42501" else [10])
+    assert sales.amounts(first) == past
+
+
+def test_the_order_of_policies_closes_no_past(sales):
+    sales.run(f"{PROTECT}; {SOLD}")
+    past = sales.past()
+    sales.run(f"{RENAMES}; {SOLD}; {PROTECT} | DROP TABLE old")
+    assert sales.amounts(past) == [10]
+
+
+def test_a_revocation_reaches_the_past_of_a_swapped_view(sales):
+    make = "CREATE VIEW {0} AS SELECT 10 AS amount; GRANT SELECT ON {0} TO " + sales.name
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {make.format('shown')}")
+    past = sales.past().replace("sales", "shown")
+    sales.run(f"{make.format('new')}; ALTER VIEW shown RENAME TO old; ALTER VIEW new RENAME TO shown")
+    assert sales.amounts(past) == [10]
+    sales.run("REVOKE ALL ON shown FROM {0} | DROP VIEW old")
+    assert sales.amounts(past) == "42501"
+
+
+def test_a_grant_on_another_column_of_the_successor_opens_no_past(sales):
+    grant = "GRANT SELECT (amount) ON sales TO {0}"
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
+    past = sales.past()
+    sales.run(f"{RENAMES} | DROP TABLE old | {swap('sales', 'amount', 'shop')} | {grant}")
+    assert sales.amounts(past) == "42501"
+
+
+def test_a_reader_who_has_had_the_free_name_does_not_hide_the_successor(sales):
+    past = sales.past()
+    sales.run("CREATE TABLE new AS FROM sales | DROP TABLE sales")
+    sales.ann.execute("CREATE TABLE sales (x int)")
+    sales.ann.execute("DROP TABLE sales")
+    sales.run(f"ALTER TABLE new RENAME TO sales | {PROTECT}")
+    assert sales.amounts(past) == "42501"
+
+
+def test_successors_count_after_they_are_collected_and_the_cluster_restarts(make_cluster):
+    cluster = make_cluster(workers=1, gc_interval="100ms")
+    rebuild = f"{RENAMES.replace(';', ' |')} | DROP TABLE old | ALTER TABLE sales SET (retention = '0s')"
+    cases = []
+    for ending, seen in [(f"{PROTECT} | DROP TABLE sales", "42501"), (rebuild, [10, 20])]:
+        sales = Sales(cluster)
+        cases.append((sales, sales.past(), seen))
+        sales.run(f"{rebuild} | {rebuild} | ALTER TABLE sales RENAME TO orders")
+        (key,) = outcome(sales.admin, f"SELECT object_key FROM sys.files WHERE table_name = '{sales.schema}.orders'")
+        sales.run(ending.replace("sales", "orders"))
+        wait_until(lambda key=key: not Bucket(cluster, "varve").list(f"db/{key}"), "the table to be collected")
     cluster.down()
-    cluster.binary = default_binary()
     cluster.up()
-    assert outcome(sales.connect(sales.name), "SELECT amount FROM sales") == [10]
+    for sales, past, seen in cases:
+        assert outcome(sales.connect(sales.name), f"SELECT amount FROM {past} ORDER BY 1") == seen

@@ -77,10 +77,10 @@ def check_reads(db, user, history, chance):
     db.execute("ROLLBACK")
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_users_get_what_is_open_and_nothing_else(cluster, seed):
+@pytest.mark.parametrize(("seed", "swaps"), [(seed, 0) for seed in SEEDS] + [(1000 + seed, 8) for seed in SEEDS[::2]])
+def test_users_get_what_is_open_and_nothing_else(cluster, seed, swaps):
     chance = random.Random(seed)
-    history = History(chance, f"h{seed}")
+    history = History(chance, f"h{seed}", swaps)
     with contextlib.ExitStack() as stack:
         admin = stack.enter_context(cluster.connect())
         admin.execute(f"SET masks = {'always' if seed % 3 else 'never'}")

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "catalog/limits.h"
+#include "catalog/tables/successors.h"
 #include "writes.h"
 
 namespace varve::catalog {
@@ -43,6 +44,30 @@ TEST_F(LineageTest, TheLastHeirOutlivesCollectionAndCheckpoints) {
   EXPECT_EQ(LineageOf(1).holder.fate.name.name, "last");
   db.Age(48h);
   EXPECT_FALSE(db.Pin()->FateOf(3, db.replica.version()));
+}
+
+TEST_F(LineageTest, OfCollectedSuccessorsOnlyTheLastIsKept) {
+  constexpr TableId kLast = 50;
+  const Version made = Commit({Create("t"), SetRetention("t", 0, 24h)});
+  for (TableId id = 1; id < kLast; ++id) {
+    Commit({Create("new"), Rename("t", id, "old"), Rename("new", 0, "t")});
+    Commit({Drop("old", id)});
+  }
+  Commit({Drop("t", kLast)});
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  {
+    const auto snapshot = db.Pin();
+    const Version now = snapshot->version();
+    for (TableId id = 2; id < kLast - 1; ++id) EXPECT_FALSE(snapshot->FateOf(id, now));
+    const Fate first = *snapshot->FateOf(1, now);
+    const Successors::Found found = Successors(*snapshot, now).Of(first, made);
+    ASSERT_EQ(found.size(), 1);
+    const auto last = snapshot->FateOf(kLast, now)->remains->definition;
+    EXPECT_EQ(ContinuedColumns(*last, *first.remains->definition, found.at(kLast)).size(), last->columns.size());
+  }
+  db.Age(48h);
+  EXPECT_FALSE(db.Pin()->FateOf(kLast, db.replica.version()));
 }
 
 TEST_F(LineageTest, WhatAnEarlierReleaseReplacedHasOnlyAGuessedHeir) {

@@ -1,0 +1,61 @@
+#include "catalog/tables/earlier_successions.h"
+
+#include <functional>
+#include <map>
+#include <ranges>
+
+namespace varve::catalog {
+namespace {
+
+// One with the columns of that version, or null.
+std::shared_ptr<const TableDefinition> ColumnsAt(const TableHistory& table, Version at) {
+  const std::vector<DatedDefinition> kept = table.Definitions(at, std::max(at, table.oldest_kept()));
+  return kept.empty() || kept.front().definition->columns_changed > at ? nullptr : kept.front().definition;
+}
+
+}  // namespace
+
+Successions SuccessionsOfEarlierRelease(const Tables& tables) {
+  enum class Phase { kLeaving, kArriving };
+  std::multimap<std::pair<Version, Phase>, std::function<void()>> events;
+  Successions record;
+  std::map<TableId, TableId> replaced;
+  for (const auto& [id, table] : tables.all()) {
+    const TableHistory* heir = tables.Find(table.heir());
+    if (heir) record.PassToHeir(id, table.heir(), heir->created());
+    if (heir) replaced[table.heir()] = id;
+  }
+  const auto leave = [&](const Tables::Naming& naming, const TableHistory* table) {
+    const auto last = ColumnsAt(*table, naming.to - 1);
+    record.Leave(naming.table, naming.name, naming.from, naming.to, OriginsByName(last ? *last : TableDefinition()));
+    if (table->dropped() == naming.to)
+      record.Drop(naming.table, table->dropped_as() ? KeyOf(*table->dropped_as()) : naming.name);
+  };
+  const auto arrive = [&](const Tables::Naming& naming, const TableHistory* table, bool was_free) {
+    if (!table) return record.Reuse(naming.name, naming.from);
+    const auto first = ColumnsAt(*table, naming.from);
+    const bool is_created = table->created() == naming.from;
+    record.Arrive({.table = naming.table,
+                   .name = naming.name,
+                   .version = naming.from,
+                   .definition = first.get(),
+                   .is_created = is_created,
+                   .is_new = is_created && was_free,
+                   .replaces = replaced[naming.table],
+                   // Nobody knows who renamed a table to a free name.
+                   .writer_administers = [&](TableId) { return is_created || !was_free; },
+                   .is_view = std::bind_front(&Tables::IsView, &tables)});
+  };
+  const std::vector<Tables::Naming> namings = tables.Namings();
+  for (const auto& [i, naming] : namings | std::views::enumerate) {
+    const TableHistory* table = tables.Find(naming.table);
+    const bool was_free = i == 0 || namings[i - 1].name != naming.name || namings[i - 1].to != naming.from;
+    events.emplace(std::pair(naming.from, Phase::kArriving), std::bind_front(arrive, naming, table, was_free));
+    if (table && naming.to != kNever)
+      events.emplace(std::pair(naming.to, Phase::kLeaving), std::bind_front(leave, naming, table));
+  }
+  for (const auto& event : events | std::views::values) event();
+  return record;
+}
+
+}  // namespace varve::catalog

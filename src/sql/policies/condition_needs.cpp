@@ -1,0 +1,73 @@
+#include "sql/policies/condition_needs.h"
+
+#include <duckdb/parser/expression/columnref_expression.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
+#include <duckdb/parser/tableref/joinref.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+#include "sql/bind/fixed_literals.h"
+#include "sql/logical/expression_parts.h"
+#include "sql/policies/condition_zone.h"
+#include "sql/syntax/syntax_tree.h"
+
+namespace varve::sql {
+namespace {
+
+bool LeavesColumnsTheirNames(const duckdb::TableRef& from) {
+  using enum duckdb::TableReferenceType;
+  if (!from.column_name_alias.empty()) return false;
+  if (from.type == JOIN) return from.Cast<duckdb::JoinRef>().ref_type != duckdb::JoinRefType::NATURAL;
+  return from.type == BASE_TABLE || from.type == SUBQUERY || from.type == EMPTY_FROM;
+}
+
+bool NamesEachColumn(duckdb::SQLStatement& parsed) {
+  bool names_each = true;
+  std::set<std::string> values;
+  std::set<std::string> rows;
+  const auto note_expression = [&](const SyntaxVisitor::Expression& part) {
+    using enum duckdb::ExpressionClass;
+    names_each &= part->GetExpressionClass() != STAR && part->GetExpressionClass() != POSITIONAL_REFERENCE;
+    if (part->GetExpressionClass() == COLUMN_REF)
+      values.insert(Lowercase(part->Cast<duckdb::ColumnRefExpression>().GetColumnName()));
+  };
+  const auto note_table = [&](const duckdb::TableRef& from) {
+    names_each &= LeavesColumnsTheirNames(from);
+    rows.insert(Lowercase(from.alias));
+    if (const auto* table = dynamic_cast<const duckdb::BaseTableRef*>(&from)) rows.insert(Lowercase(table->table_name));
+  };
+  SyntaxVisitor{.before_children = note_expression, .table = note_table}.Visit(parsed);
+  return names_each && std::ranges::none_of(values, [&](const std::string& name) { return rows.contains(name); });
+}
+
+bool MayNeedZone(BoundCondition& bound) {
+  bool may_need = false;
+  const auto note = [&](const ExpressionPtr* root) {
+    may_need |= *root && HasPart(**root, [](const duckdb::Expression& part) {
+      return DependsOnZone(part.return_type) || MayReadZone(part);
+    });
+  };
+  note(&bound.test);
+  for (PolicyLookUp& look_up : bound.look_ups) {
+    note(&look_up.test);
+    ForEachOperator(*look_up.query.plan, [&](duckdb::LogicalOperator& op) {
+      duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, note);
+    });
+  }
+  return may_need;
+}
+
+}  // namespace
+
+catalog::pb::ViewSources::Needs NeedsOf(const std::string& text, duckdb::SQLStatement& parsed, BoundCondition& bound) {
+  catalog::pb::ViewSources::Needs needs;
+  // A setting's value is bound to a plain constant, and a name in U&"..." is not in the text as it is.
+  needs.set_no_time_zone(!MayNeedZone(bound) && !Lowercase(text).contains(kTimeZoneSetting));
+  needs.set_only_named_columns(NamesEachColumn(parsed) && !Lowercase(text).contains("u&\""));
+  return needs;
+}
+
+}  // namespace varve::sql
