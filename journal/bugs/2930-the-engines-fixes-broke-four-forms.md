@@ -9,6 +9,7 @@
 | 2932 | `interval '30 days'` was taken for the `ROLLUP` key `interval '1 month'` | Equal values need not be the same | Their texts count too |
 | 2933 | The text of a fixed-size array quoted JSON | A list of JSON has a cast of its own | JSON is not quoted |
 
-- **Kept:** `list_contains` with arrays of two fixed sizes is refused (2934), as is their comparison. That is the cost of
-  [2852](2852-an-array-was-read-past-its-end.md).
+- **Later:** `list_contains` with arrays of two fixed sizes was refused (2934) since
+  [2852](2852-an-array-was-read-past-its-end.md). Their common type was the larger array, and is now a list
+  (`tests/answers/nested.sql`).
 - **Test:** `tests/answers/rare_faults.sql` and `tests/dialect/cases/clauses.sql`.

@@ -67,7 +67,7 @@ void SetDefault(Column& column, const Value& value) {
   }
   if (IsJsonb(type)) cast = AsJsonb(duckdb::StringValue::Get(cast));
   // It is stored as a wider type would hold it. Whoever reads it makes it fit the type of that time.
-  if (const auto length = TextLength::Of(column)) {
+  if (const auto length = TextLength::Of(column); length.is_limited()) {
     const std::string fitted(length.Fit(duckdb::StringValue::Get(cast)));
     if (length.is_padded) cast = fitted;
   }
@@ -105,7 +105,8 @@ duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const Column& col
 void SetAbsentToDefault(Column& column) {
   if (!column.has_default_value()) return;
   const auto length = TextLength::Of(column);
-  column.set_absent_value(std::string(length ? length.Fit(column.default_value()) : column.default_value()));
+  column.set_absent_value(
+      std::string(length.is_limited() ? length.Fit(column.default_value()) : column.default_value()));
 }
 
 void SetType(Column& column, const std::string& type) {

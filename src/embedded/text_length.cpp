@@ -16,10 +16,6 @@ bool StartsCharacter(char byte) { return (byte & 0xC0) != 0x80; }
 }  // namespace
 
 void TextLength::PutIn(catalog::pb::Column& column) const {
-  if (is_padded && !is_limited() && !column.type().ends_with("[]")) {
-    throw Error(sqlstate::kNotSupported, "column \"{}\" would be a char of no one length; make it text or a char(n)",
-                column.name());
-  }
   column.set_max_characters(characters);
   column.set_is_padded(is_padded);
 }

@@ -12,7 +12,8 @@ namespace varve::embedded {
 // Of varchar(n) or char(n). Both are plain text to DuckDB. A char(n) is held without its trailing spaces, so that it
 // compares, groups and joins as PostgreSQL's does, and gets them back where they show.
 struct TextLength {
-  // Of varchar or bpchar without a length. Each value of such a bpchar has a padding of its own.
+  // Of varchar or bpchar without a length. Each value of such a bpchar has a padding of its own, which a table
+  // stores.
   static constexpr uint32_t kAny = UINT32_MAX;
 
   static TextLength Of(const catalog::pb::Column& column) { return {column.max_characters(), column.is_padded()}; }

@@ -172,6 +172,8 @@ FROM c WHERE id = 2;
 -- case: a function does not take an array for one of another size
 -- only in duckdb
 SELECT list_append([[4]::INT[1]], [5, 6, 7]::INT[3]);
---> ERROR 22P02
+--> [[4],[5,6,7]]
+SELECT list_contains([[4]::INT[1]], [4, 5]::INT[2]), list_position([[4, 5]::INT[2]], [4]::INT[1]), [4]::INT[1] < [4, 5]::INT[2];
+--> f | NULL | t
 SELECT list_concat([[4, 5]::INT[2]], [[6]::INT[1]]);
---> ERROR 22P02
+--> [[4,5],[6]]

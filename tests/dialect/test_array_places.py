@@ -95,7 +95,6 @@ def test_a_view_keeps_them(both):
     [
         "SELECT {} FROM (SELECT unnest(%(a)s) AS x EXCEPT ALL SELECT 9.000) s",
         "SELECT {} FROM (SELECT %(a)s AS a) s, unnest(a) x",
-        "SELECT {} FROM unnest((%(a)s)[1:2]) x",
         "SELECT {} FROM unnest(ARRAY[random()::numeric(3, 2) * 0, 1]) x",
     ],
 )
@@ -106,10 +105,9 @@ def test_few_places_that_cannot_be_followed_matter_only_in_text(both, query):
 
 
 @pytest.mark.parametrize("text", ["%(a)s::text", "(%(a)s::text[])[1]", "array_to_string(%(a)s, ',')"])
-def test_only_an_even_array_becomes_text(both, text):
+def test_an_array_becomes_text(both, text):
     assert_same(both, f"SELECT {text}", numbers("1.00 2.50"))
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="round"):
-        both[1].execute(f"SELECT {text}", {"a": UNEVEN})
+    assert_same(both, f"SELECT {text}", UNEVEN)
 
 
 def test_a_table_keeps_the_places_of_an_array_of_columns_or_knows_that_it_lacks_them(both):

@@ -215,17 +215,11 @@ TEXTS = [
 
 
 @pytest.mark.parametrize("text", TEXTS)
-def test_text_has_postgres_zeros_or_is_refused(both, text):
-    refused = []
+def test_text_has_postgres_zeros(both, text):
     rounded = [f"round({number}, 4)" for number in NUMBERS_WITH_PLACES_BY_ROW]
     for number in NUMBERS + NUMBERS_WITH_PLACES_BY_ROW + rounded:
-        try:
-            expected, got = (db.execute(text.format(number)).fetchall() for db in both)
-        except psycopg.errors.FeatureNotSupported:
-            refused.append(number)
-        else:
-            assert got == expected, number
-    assert refused == ([] if text in TEXTS[:4] else NUMBERS_WITH_PLACES_BY_ROW)
+        expected, got = (db.execute(text.format(number)).fetchall() for db in both)
+        assert got == expected, number
 
 
 def test_a_column_that_a_query_made_keeps_its_places(both):

@@ -140,8 +140,6 @@ def test_a_write_computes_with_the_same_places(both):
     "query",
     [
         "SELECT stddev(DISTINCT {}) FROM t GROUP BY ROLLUP (g)",
-        "SELECT x / 3 FROM (SELECT unnest(array_agg({})) AS x FROM t) s",
-        "SELECT x / 0.7 FROM t, unnest(ARRAY[{}]) x",
         "SELECT x::text FROM unnest((SELECT array_agg({}) FROM t)) x",
         "SELECT x / 3 FROM (SELECT {} AS x FROM t EXCEPT ALL SELECT 2.000) s",
     ],
@@ -150,6 +148,16 @@ def test_places_that_cannot_be_followed_are_refused(both, query):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="round"):
         both[1].execute(query.format("n / 7.0"))
     assert_same(both, query.format("round(n / 7.0, 3)"))
+
+
+@pytest.mark.parametrize("exchange", ["off", "shuffle"])
+def test_the_places_of_gathered_numbers_stay_beside_them(both, exchange):
+    both[1].execute(f"SET force_exchange = {exchange}")
+    for gathered in ("array_agg(n / 7.0)", "array_agg(bare ORDER BY n % 3)"):
+        assert_same(both, f"SELECT round(x / 3, 20) FROM (SELECT unnest({gathered}) AS x FROM t GROUP BY g) s")
+    assert_same(both, "SELECT x::text FROM (SELECT unnest(array_agg(bare)) AS x FROM t) s")
+    assert_same(both, "SELECT round(x / 0.7, 20) FROM t, unnest(ARRAY[n / 7.0]) x")
+    both[1].execute("RESET force_exchange")
 
 
 def test_few_places_that_an_array_evens_out_matter_only_in_text(both):

@@ -138,11 +138,25 @@ def test_the_past_and_clones(both):
 
 def test_places_that_no_writer_knew_are_refused_only_where_they_count(both):
     varve = both[1]
-    varve.execute("INSERT INTO t SELECT 1, unnest(array_agg(n / 7.0)) FROM (VALUES (7)) v(n)")
+    varve.execute("INSERT INTO t SELECT 1, n / 7.0 FROM (VALUES (7)) v(n) EXCEPT ALL SELECT 1, 2")
     varve.execute("INSERT INTO t SELECT * FROM t")
     assert varve.execute("SELECT sum(x), avg(round(x, 2)) FROM t").fetchall() == [(2, 1)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="lost its places"):
         varve.execute("SELECT avg(x) FROM t")
+
+
+def test_an_array_that_a_query_made_keeps_them_through_rewrites(both):
+    varve = both[1]
+    run(both, f"INSERT INTO t VALUES {ROWS}", "CREATE TABLE u AS SELECT id, ARRAY[x, x + 1] AS xs FROM t")
+    run(both, "INSERT INTO u VALUES (9, '{1.256,5}')", "UPDATE u SET id = id + 1 WHERE id % 2 = 0")
+    varve.execute("ALTER TABLE u SET (cluster_by = 'id')")
+    varve.execute("OPTIMIZE u")
+    assert_same(both, "u, unnest(xs) x")
+    with varve.cursor().copy("COPY u FROM STDIN") as copy:
+        copy.write("20\t{2.50}\n21\t\\N\n")
+    assert varve.execute("SELECT xs FROM u WHERE id >= 20 ORDER BY id").fetchall() == [([Decimal("2.5")],), (None,)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="lost its places"):
+        varve.execute("SELECT xs::text FROM u")
 
 
 def test_a_change_of_places_alone_is_a_change(both):

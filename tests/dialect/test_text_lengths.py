@@ -79,3 +79,21 @@ def test_a_load_may_leave_out_an_array_column(cluster):
             with db.cursor().copy(f"COPY posts {source}") as copy:
                 copy.write(text)
         assert rows(db, "posts") == [(1, None), (2, None)]
+
+
+def test_a_char_without_a_length_keeps_each_padding_and_ignores_it_in_policies(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE own (id int, code bpchar) WITH (cluster_by = 'code')")
+        with db.cursor().copy("COPY own FROM STDIN") as copy:
+            copy.write("1\ta  \n2\ta\n3\tb \n")
+        db.execute("INSERT INTO own VALUES (%s, %s)", [4, "a "])
+        db.execute("UPDATE own SET id = id + 10 WHERE code = %s", ["b"])
+        db.execute("CREATE INDEX ON own (id)")
+        db.execute("OPTIMIZE own")
+        assert rows(db, "own") == [(1, "a  "), (2, "a"), (4, "a "), (13, "b ")]
+        assert rows(db, "own WHERE id = 4") == [(4, "a ")]
+        assert db.execute("SELECT count(*), count(DISTINCT code) FROM own WHERE code <= 'a'").fetchall() == [(3, 1)]
+        db.execute("CREATE USER clerk PASSWORD 'pw'; GRANT READ ON own TO clerk")
+        db.execute("ALTER TABLE own ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON own USING (code <> 'a')")
+    with cluster.connect(user="clerk", password="pw") as clerk:
+        assert rows(clerk, "own") == [(13, "b ")]

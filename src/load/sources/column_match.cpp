@@ -271,6 +271,10 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
   }
   for (size_t i = 0; i < inputs.size(); ++i) {
     if (!columns[i].keeps_places()) continue;
+    if (embedded::ParseType(columns[i].type()).IsNested()) {
+      list.push_back(std::to_string(catalog::kUnknownPlaces));  // Those of an array's numbers are not read.
+      continue;
+    }
     const std::string written =
         inputs[i].OrIfMissing(WrittenSql(inputs[i], list[i]), Literal(columns[i].default_value()));
     list.push_back(ExportedPlacesSql(PlacesSql(written), inputs[i].runs_of_places));

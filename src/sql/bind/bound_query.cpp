@@ -178,10 +178,11 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
   dialect::RefuseTextOfLostPlaces(*query.plan);
 }
 
-void AppendPlacesOfNewTable(BoundQuery& query) {
+void AppendPlacesOfNewTable(BoundQuery& query, bool with_arrays) {
   const size_t listed = query.types.size();
   Expressions columns = ColumnsOf(*query.plan);
-  for (const size_t number : dialect::ColumnsToKeepPlaces(*query.plan)) AppendPlaces(query, columns, number);
+  for (const size_t number : dialect::ColumnsToKeepPlaces(*query.plan, with_arrays))
+    AppendPlaces(query, columns, number);
   if (columns.size() > listed) query.plan = Project(*query.binder, std::move(columns), std::move(query.plan));
 }
 

@@ -37,7 +37,7 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement);
 
 // Adds the columns that a table made from the result stores without listing them. They have this name, as no other can.
 inline constexpr std::string_view kNameOfPlaces("\0", 1);
-void AppendPlacesOfNewTable(BoundQuery& query);
+void AppendPlacesOfNewTable(BoundQuery& query, bool with_arrays = true);
 
 // Puts what `change` makes of each column, and of its position, in the column's place.
 using ColumnChanger =

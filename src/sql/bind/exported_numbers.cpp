@@ -12,7 +12,7 @@
 namespace varve::sql {
 
 void KeepPlacesInExport(BoundQuery& query, const ParsedQuery::Exported& exported) {
-  std::vector<size_t> texts = dialect::ColumnsToKeepPlaces(*query.plan);
+  std::vector<size_t> texts = dialect::ColumnsToKeepPlaces(*query.plan, /*with_arrays=*/false);
   const auto is_key = [&](size_t i) {
     return std::ranges::contains(exported.partition_by, Lowercase(query.names[i]), Lowercase);
   };
@@ -28,7 +28,7 @@ void KeepPlacesInExport(BoundQuery& query, const ParsedQuery::Exported& exported
           text.return_type, text, dialect::ArgumentsOf(std::move(column), std::move(places)), nullptr);
     });
   }
-  if (exported.is_parquet) AppendPlacesOfNewTable(query);
+  if (exported.is_parquet) AppendPlacesOfNewTable(query, /*with_arrays=*/false);
 }
 
 }  // namespace varve::sql

@@ -15,6 +15,7 @@
 #include "sql/bind/text_shape.h"
 #include "sql/bind/written_values.h"
 #include "sql/dialect/binding.h"
+#include "sql/dialect/keyed_sets.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/numbers/place_finder.h"
 #include "sql/dialect/text_lengths.h"
@@ -55,20 +56,6 @@ bool KeepsItsType(const duckdb::BoundCastExpression& cast) {
   return IsText(duckdb::ListType::GetChildType(type)) && cast.child->return_type == type;
 }
 
-// Whether a cast between them leaves each text at its place.
-bool HaveSameParts(const duckdb::LogicalType& from, const duckdb::LogicalType& to) {
-  using duckdb::StructType;
-  if (!from.IsNested() || from.id() != to.id()) return !to.IsNested() || from.id() == duckdb::LogicalTypeId::SQLNULL;
-  if (from.id() == duckdb::LogicalTypeId::LIST)
-    return HaveSameParts(duckdb::ListType::GetChildType(from), duckdb::ListType::GetChildType(to));
-  if (from.id() != duckdb::LogicalTypeId::STRUCT) return from == to;
-  const bool is_by_place = StructType::IsUnnamed(from) || StructType::IsUnnamed(to);
-  return std::ranges::equal(
-      StructType::GetChildTypes(from), StructType::GetChildTypes(to), [&](const auto& one, const auto& other) {
-        return (is_by_place || one.first == other.first) && HaveSameParts(one.second, other.second);
-      });
-}
-
 // To a column, or to what a lambda is given.
 bool IsReference(const Expression& value) {
   return value.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF ||
@@ -104,7 +91,7 @@ ExpressionPtr FirstAlike(duckdb::ClientContext& connection, const Expression& he
   auto cases = duckdb::make_uniq<duckdb::BoundCaseExpression>(duckdb::LogicalType::VARCHAR);
   for (ExpressionPtr& text : padded) {
     auto is_alike = duckdb::make_uniq<duckdb::BoundComparisonExpression>(ExpressionType::COMPARE_EQUAL, held.Copy(),
-                                                                         Fitted(connection, text->Copy(), kBpchar));
+                                                                         BindFit(connection, text->Copy(), kBpchar));
     cases->case_checks.push_back({std::move(is_alike), std::move(text)});
   }
   cases->else_expr = BindConstant(Value(duckdb::LogicalType::VARCHAR));
@@ -131,14 +118,16 @@ class Follower {
   void Visit(LogicalOperator& op) {
     const Shapes of_outer_query = correlated_;
     const auto written = WrittenValuesOf(op);
-    if (written) NoteCharArrays(*op.children.at(0), *written);
+    if (written) NoteStoredPadding(*op.children.at(0), *written);
     auto* join = dynamic_cast<duckdb::LogicalComparisonJoin*>(&op);
     const Operands passed_inwards = join ? EachOf(join->duplicate_eliminated_columns) : Operands();
     for (const OperatorPtr& child : op.children) {
       Visit(*child);
       correlated_ = of_outer_query;
-      if (op.type == LogicalOperatorType::LOGICAL_DELIM_JOIN && child == op.children.front())
+      if (op.type == LogicalOperatorType::LOGICAL_DELIM_JOIN && child == op.children.front()) {
+        for (ExpressionPtr* column : passed_inwards) PassInwardsTrimmed(op.children[0], *column);
         correlated_ = ShapesOf(passed_inwards);
+      }
       if (auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op)) with_queries_[with->table_index] = with;
     }
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* root) {
@@ -149,7 +138,7 @@ class Follower {
     }
     if (auto* distinct = dynamic_cast<duckdb::LogicalDistinct*>(&op); TrimKeys(KeysOf(op)) && distinct)
       distinct->distinct_type = duckdb::DistinctType::DISTINCT_ON;
-    if (written) StoreAsText(op.children[0]);
+    if (written) HoldAsStored(op.children[0]);
     if (op.type == LogicalOperatorType::LOGICAL_PROJECTION) NoteLiterals(op);
     const Shapes shapes = NewShapesOf(op);
     if (std::ranges::any_of(shapes, [](const TextShape& shape) { return shape.length || shape.HasChar(); })) {
@@ -174,6 +163,22 @@ class Follower {
     if (columns_[column].length != kBpchar) return Padded(op, TextColumn(column));
     if (!shown_.contains(column)) shown_.emplace(column, CarryPadding(op, column));
     return shown_.at(column)->Copy();
+  }
+
+  // Keeps padding from telling a set operation's rows apart. Call it last, since it replaces those operators.
+  void CompareSetsWithoutPadding(OperatorPtr& op) {
+    for (OperatorPtr& child : op->children) CompareSetsWithoutPadding(child);
+    const auto compared = keyed_sets_.extract(op.get());
+    if (!compared) return;
+    Shapes shapes = ShapesOf(*op);
+    shapes.resize(compared.mapped());
+    dialect::CompareByKeys(op, [&](Expressions columns) {
+      columns.resize(shapes.size());
+      for (auto [column, shape] : std::views::zip(columns, shapes)) {
+        if (column->return_type.IsNested()) column = Converted(connection_, std::move(column), shape, {});
+      }
+      return columns;
+    });
   }
 
  private:
@@ -203,8 +208,11 @@ class Follower {
       for (auto& row : values->expressions) row.push_back(PaddedCopy(op, *row[place]));
       values->expr_types.emplace_back(duckdb::LogicalType::VARCHAR);
     } else if (auto* sides = dynamic_cast<duckdb::LogicalSetOperation*>(&op)) {
-      if (op.type != LogicalOperatorType::LOGICAL_UNION || !sides->setop_all) RefusePadding();
-      for (OperatorPtr& side : op.children) AppendShown(side, place);
+      const bool is_union = op.type == LogicalOperatorType::LOGICAL_UNION;
+      if (sides->setop_all && !is_union) RefusePadding();
+      if (!sides->setop_all) keyed_sets_.try_emplace(&op, sides->column_count);
+      for (OperatorPtr& side : std::span(op.children).first(is_union ? op.children.size() : 1))
+        AppendShown(side, place);
       ++sides->column_count;
     } else if (const auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(&op)) {
       duckdb::LogicalCTE& with = *with_queries_.at(reader->cte_index);
@@ -239,31 +247,47 @@ class Follower {
     op = std::move(projection);
   }
 
+  // A subquery runs once for each value of an outer column, so equal ones must not differ in their padding. Unlike a
+  // projection, an unnest of one element adds the trimmed column and leaves the other bindings as they are.
+  void PassInwardsTrimmed(OperatorPtr& outer_rows, ExpressionPtr& column) {
+    if (const TextShape shape = ShapeOf(*column); !shape.has_spaces || shape.length != kBpchar) return;
+    auto element = duckdb::make_uniq<duckdb::BoundUnnestExpression>(column->return_type);
+    element->child = BindCall(connection_, "list_value", BindFit(connection_, std::move(column), kBpchar));
+    auto trimming = duckdb::make_uniq<duckdb::LogicalUnnest>(binder_.GenerateTableIndex());
+    column = AddColumn(trimming->expressions, trimming->unnest_index, std::move(element));
+    columns_[{trimming->unnest_index, 0}] = {kBpchar};
+    trimming->AddChild(std::move(outer_rows));
+    outer_rows = std::move(trimming);
+  }
+
   void NoteLiterals(LogicalOperator& projection) {
     for (const auto& [column, value] : std::views::zip(projection.GetColumnBindings(), projection.expressions)) {
       if (IsLiteral(*value)) literals_[column] = ShapeOf(*value);
     }
   }
 
-  void NoteCharArrays(LogicalOperator& rows, const WrittenValues& written) {
+  void NoteStoredPadding(LogicalOperator& rows, const WrittenValues& written) {
     const Lengths lengths = TextLengthsOf(connection_, *written.table);
     const Types types = written.table->GetTypes();
     const auto values = rows.GetColumnBindings();
     for (const auto& [value, column] : written.columns) {
-      if (lengths.at(column).is_padded && types[column].IsNested())
+      if (types[column].IsNested() ? lengths.at(column).is_padded : lengths.at(column) == kBpchar)
         stored_with_padding_.insert(std::ranges::find(values, value) - values.begin());
     }
   }
 
-  // A table's arrays and rows hold only text, unless the column is an array of char.
-  void StoreAsText(OperatorPtr& rows) {
+  // A table's arrays and rows hold only text, unless the column is an array of char. A bpchar keeps its padding.
+  void HoldAsStored(OperatorPtr& rows) {
     const Shapes shapes = ShapesOf(*rows);
     if (std::ranges::none_of(shapes, &TextShape::HasChar)) return;
     rows->ResolveOperatorTypes();
     for (const auto [place, type] : Types(rows->types) | std::views::enumerate) {
-      if (!type.IsNested() || !shapes[place].HasChar() || stored_with_padding_.contains(place)) continue;
+      const bool has_padding = type.IsNested();
+      if (!shapes[place].HasChar() || has_padding == stored_with_padding_.contains(place)) continue;
       if (rows->type != LogicalOperatorType::LOGICAL_PROJECTION) AddProjection(rows);
-      rows->expressions[place] = Converted(connection_, std::move(rows->expressions[place]), shapes[place], {});
+      ExpressionPtr& value = rows->expressions[place];
+      value =
+          has_padding ? Converted(connection_, std::move(value), shapes[place], {}) : Padded(*rows, std::move(value));
     }
   }
 
@@ -298,7 +322,7 @@ class Follower {
 
   ExpressionPtr HeldAs(ExpressionPtr value, const TextShape& shape, const TextShape& common) const {
     if (value->return_type.IsNested()) return Converted(connection_, std::move(value), shape, common);
-    return common.length == kBpchar && !shape.length.is_padded ? Fitted(connection_, std::move(value), kBpchar)
+    return common.length == kBpchar && !shape.length.is_padded ? BindFit(connection_, std::move(value), kBpchar)
                                                                : std::move(value);
   }
 
@@ -314,9 +338,12 @@ class Follower {
     op.ResolveOperatorTypes();
     const bool is_nested = op.types[place].IsNested();
     const auto* sides = dynamic_cast<duckdb::LogicalSetOperation*>(&op);
-    const bool compares = !sides || op.type != LogicalOperatorType::LOGICAL_UNION || !sides->setop_all;
     // A recursion has already read its rows as those of its start.
-    if (is_nested && (sides ? compares && common.HasBpchar() : !common.IsHeldLike(shapes[0]))) RefuseNested();
+    if (is_nested && !sides && !common.IsHeldLike(shapes[0])) RefuseNested();
+    if (is_nested && sides && common.HasBpchar()) {
+      if (sides->setop_all && op.type != LogicalOperatorType::LOGICAL_UNION) RefuseNested();
+      if (!sides->setop_all) keyed_sets_.try_emplace(&op, sides->column_count);
+    }
     for (auto [side, shape] : std::views::zip(op.children, shapes)) {
       if (is_nested ? !shape.HasChar() : common.length != kBpchar || shape.length.is_padded) continue;
       AddProjection(side);
@@ -355,6 +382,8 @@ class Follower {
         const auto place = column.GetPrimaryIndex();
         const bool is_stored = std::cmp_less(place, table->scan.columns_size());
         shapes.emplace_back(is_stored ? TextLength::Of(table->scan.columns(static_cast<int>(place))) : TextLength());
+        shapes.back().has_spaces =
+            shapes.back().length == kBpchar && IsText(op.Cast<duckdb::LogicalGet>().GetColumnType(column));
       }
     } else if (auto* function = dynamic_cast<duckdb::LogicalGet*>(&op); function && !op.children.empty()) {
       const Shapes given = ShapesOf(*op.children[0]);
@@ -379,7 +408,11 @@ class Follower {
       for (size_t place = 0; place < values->expr_types.size(); ++place) {
         const Operands column(std::from_range,
                               values->expressions | std::views::transform([&](auto& row) { return &row[place]; }));
-        if (values == inserted_ && !stored_with_padding_.contains(place)) TakeAsText(column);
+        if (values == inserted_ && stored_with_padding_.contains(place)) {
+          for (ExpressionPtr* value : column) Pad(op, *value);
+        } else if (values == inserted_) {
+          TakeAsText(column);
+        }
         shapes.push_back(values == inserted_ ? TextShape() : Unite(column));
       }
     } else if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) || op.type == LOGICAL_RECURSIVE_CTE) {
@@ -456,7 +489,7 @@ class Follower {
     const auto is_constant = [](const ExpressionPtr* item) { return (*item)->IsScalar(); };
     const Operands constants(std::from_range, operands | std::views::drop(1) | std::views::filter(is_constant));
     for (ExpressionPtr* item : constants) {
-      if (constants.size() > 1 && !IsLiteral(**item)) *item = Fitted(connection_, std::move(*item), kBpchar);
+      if (constants.size() > 1 && !IsLiteral(**item)) *item = BindFit(connection_, std::move(*item), kBpchar);
     }
   }
 
@@ -673,7 +706,7 @@ class Follower {
     if (!cast.return_type.IsNested() || !cast.child->return_type.IsNested())
       return {.is_literal = IsLiteral(cast), .has_value = !HasNoValue(cast)};
     TextShape shape = ShapeOf(*cast.child);
-    if (!KeepsItsType(cast) && HaveSameParts(cast.child->return_type, cast.return_type)) return shape;
+    if (!KeepsItsType(cast) && dialect::HaveSameParts(cast.child->return_type, cast.return_type)) return shape;
     TakeAsText({&cast.child});
     return {};
   }
@@ -717,13 +750,14 @@ class Follower {
   duckdb::Binder& binder_;
   duckdb::ClientContext& connection_;
   const LogicalOperator* inserted_;
-  std::set<size_t> stored_with_padding_;  // The places of the written values that go to an array of char.
+  std::set<size_t> stored_with_padding_;  // The places of the written values whose columns hold it.
   duckdb::column_binding_map_t<TextShape> columns_;
   duckdb::column_binding_map_t<ExpressionPtr> shown_;
   duckdb::column_binding_map_t<ExpressionPtr> padded_keys_;
   duckdb::column_binding_map_t<TextShape> literals_;
   std::map<duckdb::idx_t, duckdb::LogicalCTE*> with_queries_;
   std::map<const Expression*, TextShape> nested_;  // Of the arrays, rows and unnests in the operator being visited.
+  std::map<const LogicalOperator*, size_t> keyed_sets_;  // How many columns each of those set operations compares.
   Shapes given_to_lambda_;
   Shapes correlated_;  // Of the outer query's columns that the subquery being visited reads.
 };
@@ -753,15 +787,17 @@ void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement)
   if (state.makes_table && !lengths.empty()) state.stability.stable = false;
   const auto is_changed = [&](size_t i) {
     if (query.types[i].IsNested()) return !is_sent && shapes[i].HasChar() && !lengths[i].is_padded;
-    return is_sent && lengths[i].is_padded;
+    return is_sent ? lengths[i].is_padded : lengths[i] == kBpchar;
   };
-  if (std::ranges::none_of(std::views::iota(size_t{0}, lengths.size()), is_changed)) return;
-  LogicalOperator& rows = *query.plan;
-  ChangeResult(query, [&](ExpressionPtr column, size_t i) {
-    if (!is_changed(i)) return column;
-    return is_sent ? follower.Shown(rows, column->Cast<duckdb::BoundColumnRefExpression>().binding)
-                   : Converted(connection, std::move(column), shapes[i], {});
-  });
+  if (std::ranges::any_of(std::views::iota(size_t{0}, lengths.size()), is_changed)) {
+    LogicalOperator& rows = *query.plan;
+    ChangeResult(query, [&](ExpressionPtr column, size_t i) {
+      if (!is_changed(i)) return column;
+      return query.types[i].IsNested() ? Converted(connection, std::move(column), shapes[i], {})
+                                       : follower.Shown(rows, column->Cast<duckdb::BoundColumnRefExpression>().binding);
+    });
+  }
+  follower.CompareSetsWithoutPadding(query.plan);
 }
 
 Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table) {
@@ -772,7 +808,7 @@ Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCata
 }
 
 ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, TextLength length) {
-  if (!length.is_limited() && !length.is_padded) return value;
+  if (!length.is_limited()) return value;
   return BindFit(connection, std::move(value), length);
 }
 

@@ -51,6 +51,9 @@ Operands EachOf(Expressions& operands) {
 }
 
 TextRoute RouteOf(Expression& expression) {
+  if (dialect::Calls(expression, {"quantile_disc"}) &&
+      expression.return_type == duckdb::LogicalType::LIST((*InputsOf(expression).at(0))->return_type))
+    return TextRoute::kGathers;
   if (const std::string_view name = dialect::NameOf(expression); !name.empty()) return RouteOfFunction(name);
   const ExpressionClass kind = expression.GetExpressionClass();
   if (kind == ExpressionClass::BOUND_CASE || kind == ExpressionClass::BOUND_WINDOW) return TextRoute::kChooses;
@@ -95,8 +98,11 @@ Operands KeysOf(Expression& expression) {
     add(window->orders);
     add(window->arg_orders);
   }
-  if (is_distinct || dialect::Calls(expression, {"least", "greatest", "min", "max", "mode", "quantile_disc",
-                                                 "list_sort", "array_sort"})) {
+  // Texts that differ only in their padding are neighbours in a sorted array, so that needs no trimmed keys.
+  const bool sorts_nested = dialect::Calls(expression, {"list_sort", "array_sort"}) &&
+                            expression.return_type != duckdb::LogicalType::LIST(duckdb::LogicalType::VARCHAR);
+  if (is_distinct || sorts_nested ||
+      dialect::Calls(expression, {"least", "greatest", "min", "max", "mode", "quantile_disc"})) {
     keys.append_range(InputsOf(expression));
   }
   return keys;

@@ -77,7 +77,10 @@ TextShape CommonShape(const Shapes& alternatives) {
   for (size_t place = 0; place < fields; ++place)
     common.fields.push_back(CommonShape(FieldOfEach(alternatives, place)));
   if (common.is_literal || !first->length) return common;
-  const auto agrees = [&](const TextShape& other) { return !other.has_value || other.length == first->length; };
+  // Beside a bare NULL a varchar has no limit. A char still has its one padding.
+  const auto agrees = [&](const TextShape& other) {
+    return other.length == first->length || (!other.has_value && (first->length.is_padded || !other.is_literal));
+  };
   common.length = first->length;
   if (!std::ranges::all_of(alternatives, agrees)) common.length.characters = embedded::TextLength::kAny;
   return common;

@@ -9,6 +9,20 @@
 namespace varve::sql::dialect {
 namespace {
 
+// Containment and overlap look at the elements, whatever the dimensions.
+Bound FlattenBoth(duckdb::ClientContext& connection, Arguments& arrays) {
+  const auto is_array = [](const Bound& operand) { return pgtypes::DimensionsOf(operand->return_type) > 0; };
+  if (arrays.size() != 2 || std::ranges::none_of(arrays, is_array)) return nullptr;
+  for (const size_t side : {0, 1}) {
+    if (pgtypes::DimensionsOf(arrays[1 - side]->return_type) > 1 && IsText(arrays[side]->return_type))
+      arrays[side] = BindBeside(connection, std::move(arrays[side]), arrays[1 - side]->return_type);
+  }
+  for (Bound& array : arrays) {
+    if (pgtypes::DimensionsOf(array->return_type) > 1) array = BindCall(connection, "pg_elements", std::move(array));
+  }
+  return nullptr;
+}
+
 // No array contains NULL, where DuckDB would pass over it.
 Bound ResolveContainment(size_t part, duckdb::ClientContext& connection, Arguments& arrays) {
   if (arrays.size() != 2) return nullptr;
@@ -78,6 +92,7 @@ void AddArrayFunctions(Rules& rules) {
   rules.OnExpression(TypeNewElement);
   rules.Add(kAppendQuoted, std::bind_front(ResolveNewElement, 1));
   rules.Add(kPrependQuoted, std::bind_front(ResolveNewElement, 0));
+  for (const char* name : {"@>", "<@", "&&"}) rules.Add(Replacing(name), FlattenBoth);
   rules.Add(Replacing("@>"), std::bind_front(ResolveContainment, 1));
   rules.Add(Replacing("<@"), std::bind_front(ResolveContainment, 0));
 }

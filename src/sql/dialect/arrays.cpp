@@ -64,18 +64,25 @@ void CompareWithLiteral(Syntax& expression) {
   expression = Combine(ExpressionType::CONJUNCTION_OR, *std::move(elements));
 }
 
-// In '2026-01-01 12:00' IN (day, sold_at), PostgreSQL reads the quoted value anew beside each column.
+// In '2026-01-01 12:00' IN (day, sold_at), PostgreSQL reads the quoted value anew beside each column. Several
+// constants in the list get one type.
 void CompareQuotedWithEach(Syntax& expression) {
   const bool is_in = expression->GetExpressionType() == ExpressionType::COMPARE_IN;
   if (!is_in && expression->GetExpressionType() != ExpressionType::COMPARE_NOT_IN) return;
   auto& operands = expression->Cast<duckdb::OperatorExpression>().children;
   if (!TextOf(*operands[0]) || expression->IsScalar()) return;
   duckdb::vector<Syntax> tests;
+  auto constants = make_uniq<duckdb::OperatorExpression>(expression->GetExpressionType(), operands[0]->Copy());
   for (Syntax& item : operands | std::views::drop(1)) {
+    if (item->IsScalar()) {
+      constants->children.push_back(std::move(item));
+      continue;
+    }
     tests.push_back(make_uniq<duckdb::ComparisonExpression>(
         is_in ? ExpressionType::COMPARE_EQUAL : ExpressionType::COMPARE_NOTEQUAL, operands[0]->Copy(),
         std::move(item)));
   }
+  if (constants->children.size() > 1) tests.push_back(std::move(constants));
   expression = Combine(is_in ? ExpressionType::CONJUNCTION_OR : ExpressionType::CONJUNCTION_AND, std::move(tests));
 }
 
@@ -272,7 +279,8 @@ CREATE MACRO pg_any_true(tests) AS [false, NULL, true][list_max(list_transform(
 CREATE MACRO pg_all_true(tests) AS NOT pg_any_true(list_transform(tests, lambda test: NOT test));
 CREATE MACRO "pg:array_length"(a) AS array_length(a), (a, dimension) AS pg_dimension(a, dimension);
 CREATE MACRO pg_subscripts(a, dimension) AS generate_series(1, pg_dimension(a, dimension))::INTEGER[];
-CREATE MACRO pg_join(a, separator, absent) AS substr(list_aggr([''] || list_transform(pg_elements(a),
+CREATE MACRO pg_join(a, separator, absent) AS substr(list_aggr([''] || list_transform(
+  pg_numbers_as_texts(pg_elements(a)),
   lambda element: separator || CASE WHEN element IS NULL THEN absent ELSE "pg:concat"(element) END),
   'string_agg', ''), length(separator) + 1);
 CREATE MACRO "pg:array_to_string"(a, separator) AS pg_join(a, separator, NULL),

@@ -75,4 +75,17 @@ std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const du
 
 bool IsText(const duckdb::LogicalType& type) { return type.id() == duckdb::LogicalTypeId::VARCHAR && !type.HasAlias(); }
 
+bool HaveSameParts(const duckdb::LogicalType& from, const duckdb::LogicalType& to) {
+  using duckdb::StructType;
+  if (!from.IsNested() || from.id() != to.id()) return !to.IsNested() || from.id() == duckdb::LogicalTypeId::SQLNULL;
+  if (from.id() == duckdb::LogicalTypeId::LIST)
+    return HaveSameParts(duckdb::ListType::GetChildType(from), duckdb::ListType::GetChildType(to));
+  if (from.id() != duckdb::LogicalTypeId::STRUCT) return from == to;
+  const bool is_by_place = StructType::IsUnnamed(from) || StructType::IsUnnamed(to);
+  return std::ranges::equal(
+      StructType::GetChildTypes(from), StructType::GetChildTypes(to), [&](const auto& one, const auto& other) {
+        return (is_by_place || one.first == other.first) && HaveSameParts(one.second, other.second);
+      });
+}
+
 }  // namespace varve::sql::dialect

@@ -43,5 +43,7 @@ Bound BindTest(duckdb::ExpressionType test, Bound operand);
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression);
 // Text, but not JSON.
 bool IsText(const duckdb::LogicalType& type);
+// Whether a cast between them leaves each element and field at its place.
+bool HaveSameParts(const duckdb::LogicalType& from, const duckdb::LogicalType& to);
 
 }  // namespace varve::sql::dialect

@@ -1,6 +1,7 @@
 #include "sql/dialect/results.h"
 
-#include <duckdb/planner/column_binding_map.hpp>
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
@@ -8,8 +9,11 @@
 #include <absl/strings/match.h>
 
 #include <ranges>
+#include <set>
 
 #include "pgtypes/dimensions.h"
+#include "sql/dialect/column_facts.h"
+#include "sql/dialect/lambdas.h"
 #include "sql/dialect/nulls.h"
 #include "sql/dialect/text_output.h"
 
@@ -21,69 +25,70 @@ using pgtypes::InnermostElement;
 
 constexpr size_t kLongestName = 63;
 
-// Finds the columns that hold whole rows, or arrays of them.
-class RowFinder {
+// A whole row is known by the names of its fields, since casts and padding may change their types.
+using FieldNames = std::vector<std::string>;
+using Rows = std::set<FieldNames>;
+
+FieldNames NamesOfFields(const LogicalType& row) {
+  return {std::from_range, duckdb::StructType::GetChildTypes(row) | std::views::keys};
+}
+
+bool HasNamedFields(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(
+      type, [](const LogicalType& part) { return part.id() == duckdb::LogicalTypeId::STRUCT && !IsRecord(part); });
+}
+
+// Finds the whole rows that each value may hold, at any depth. What gives structs like the rows that it is given is
+// taken to give those.
+class RowFinder : public ColumnFacts<Rows> {
  public:
-  // For each of its columns.
-  std::vector<bool> Visit(duckdb::LogicalOperator& op) {
-    std::vector<bool> found;
-    for (const auto& child : op.children) {
-      const std::vector<bool> of_child = Visit(*child);
-      if (child != op.children.front()) continue;
-      if (const auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op)) with_queries_[with->table_index] = of_child;
-      if (dynamic_cast<duckdb::LogicalSetOperation*>(&op) || dynamic_cast<duckdb::LogicalRecursiveCTE*>(&op) ||
-          AddsColumns(op))
-        found = of_child;
-    }
-    if (const auto* read = dynamic_cast<duckdb::LogicalCTERef*>(&op)) found = with_queries_[read->cte_index];
-    const auto* aggregate = dynamic_cast<duckdb::LogicalAggregate*>(&op);
-    if (aggregate) {
-      for (const Bound& group : aggregate->groups) found.push_back(HoldsRows(*group));
-    }
-    if (aggregate || AddsColumns(op) || op.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
-      for (const Bound& value : op.expressions) found.push_back(HoldsRows(*value));
-    }
-    const auto columns = op.GetColumnBindings();
-    found.resize(columns.size());
-    for (size_t i = 0; i < columns.size(); ++i) {
-      if (found[i]) rows_.insert(columns[i]);
-      found[i] = rows_.contains(columns[i]);
-    }
-    return found;
+  Rows Of(const duckdb::Expression& value) const override { return Of(value, {}); }
+
+  // In a lambda's body, `given` are the rows that its call is given.
+  Rows Of(const duckdb::Expression& value, const Rows& given) const {
+    if (!HasNamedFields(value.return_type)) return {};
+    if (value.GetExpressionClass() == duckdb::ExpressionClass::BOUND_REF) return given;
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
+      return OfColumn(column->binding).value_or(Rows());
+    Rows rows = OfOperands(value, given);
+    if (const auto* lambda = LambdaOf(value)) rows.merge(Of(*lambda->lambda_expr, rows));
+    if (ColumnsOfWholeRow(value)) rows.insert(NamesOfFields(value.return_type));
+    return rows;
   }
 
-  // What gives structs like the rows that it is given is taken to give those.
-  bool HoldsRows(const duckdb::Expression& value) const {
-    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
-      return rows_.contains(column->binding);
-    bool holds = ColumnsOfWholeRow(value) != nullptr;
-    duckdb::ExpressionIterator::EnumerateChildren(value, [&](const duckdb::Expression& operand) {
-      holds =
-          holds || (InnermostElement(operand.return_type) == InnermostElement(value.return_type) && HoldsRows(operand));
-    });
-    return holds;
+  Rows OfOperands(const duckdb::Expression& value, const Rows& given) const {
+    Rows rows;
+    duckdb::ExpressionIterator::EnumerateChildren(
+        value, [&](const duckdb::Expression& operand) { rows.merge(Of(operand, given)); });
+    return rows;
   }
 
  private:
-  static bool AddsColumns(const duckdb::LogicalOperator& op) {
-    return op.type == duckdb::LogicalOperatorType::LOGICAL_WINDOW ||
-           op.type == duckdb::LogicalOperatorType::LOGICAL_UNNEST;
+  Rows OfStored(const LogicalType&) const override { return {}; }
+
+  Rows OfEither(Rows one, Rows other) const override {
+    one.merge(other);
+    return one;
   }
 
-  duckdb::column_binding_set_t rows_;
-  std::map<duckdb::idx_t, std::vector<bool>> with_queries_;
+  // Such as unnest in FROM.
+  Facts OfScan(duckdb::LogicalGet& scan) const override {
+    if (scan.children.empty()) return {};
+    return Facts(scan.GetColumnIds().size(), OfColumn(scan.children[0]->GetColumnBindings()[0]).value_or(Rows()));
+  }
 };
 
-bool HasNamedFields(const LogicalType& type) {
-  return InnermostElement(type).id() == duckdb::LogicalTypeId::STRUCT && !IsRecord(InnermostElement(type));
-}
-
-LogicalType WithoutFieldNames(const LogicalType& type) {
-  if (type.id() == duckdb::LogicalTypeId::LIST)
-    return LogicalType::LIST(WithoutFieldNames(duckdb::ListType::GetChildType(type)));
-  auto fields = duckdb::StructType::GetChildTypes(type);
-  for (auto& field : fields) field.first.clear();
-  return LogicalType::STRUCT(std::move(fields));
+// With the type of ROW(...) for each of those rows. Empty unless that changes it to a type that PostgreSQL has.
+std::optional<LogicalType> AsRecords(const LogicalType& type, const Rows& rows) {
+  if (rows.empty()) return std::nullopt;
+  LogicalType records = duckdb::TypeVisitor::VisitReplace(type, [&](const LogicalType& part) {
+    if (part.id() != duckdb::LogicalTypeId::STRUCT || !rows.contains(NamesOfFields(part))) return part;
+    auto fields = duckdb::StructType::GetChildTypes(part);
+    for (auto& field : fields) field.first.clear();
+    return LogicalType::STRUCT(std::move(fields));
+  });
+  if (!HasOwnOutput(*BindConstant(duckdb::Value(records)))) return std::nullopt;
+  return records;
 }
 
 constexpr const char* kPossibleRows = "structs that may be rows";
@@ -96,22 +101,35 @@ duckdb::Expression* OperandOf(duckdb::Expression& use) {
   return is_test ? use.Cast<duckdb::BoundOperatorExpression>().children[0].get() : nullptr;
 }
 
+struct MarkedUse {
+  Bound* use = nullptr;
+  std::vector<const duckdb::Expression*> lambdas;  // The calls whose bodies it is in, outermost first.
+};
+
 // The inner ones come first.
-void FindMarkedUses(Bound& expression, std::vector<Bound*>& uses) {
-  duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](Bound& part) { FindMarkedUses(part, uses); });
-  const duckdb::Expression* operand = OperandOf(*expression);
-  if (operand && operand->GetAlias() == kPossibleRows) uses.push_back(&expression);
+void FindMarkedUses(MarkedUse place, std::vector<MarkedUse>& uses) {
+  duckdb::Expression& expression = **place.use;
+  duckdb::ExpressionIterator::EnumerateChildren(expression,
+                                                [&](Bound& part) { FindMarkedUses({&part, place.lambdas}, uses); });
+  const duckdb::Expression* operand = OperandOf(expression);
+  if (operand && operand->GetAlias() == kPossibleRows) uses.push_back(place);
+  if (auto* lambda = LambdaOf(expression)) {
+    place.lambdas.push_back(&expression);
+    FindMarkedUses({&lambda->lambda_expr, std::move(place.lambdas)}, uses);
+  }
 }
 
-void FindMarkedUses(duckdb::LogicalOperator& op, std::vector<Bound*>& uses) {
+void FindMarkedUses(duckdb::LogicalOperator& op, std::vector<MarkedUse>& uses) {
   for (const auto& child : op.children) FindMarkedUses(*child, uses);
-  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](Bound* root) { FindMarkedUses(*root, uses); });
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](Bound* root) { FindMarkedUses({root, {}}, uses); });
 }
 
-void WriteAsRecords(duckdb::ClientContext& connection, duckdb::BoundCastExpression& cast) {
-  const LogicalType records = WithoutFieldNames(cast.child->return_type);
-  if (!HasOwnOutput(*BindConstant(duckdb::Value(records)))) return;
-  cast.child = BindOutput(connection, BindCast(connection, std::move(cast.child), records));
+// The cast is to text, or to an array of texts.
+void WriteAsRecords(duckdb::ClientContext& connection, duckdb::BoundCastExpression& cast, const Rows& rows) {
+  const std::optional<LogicalType> records = AsRecords(cast.child->return_type, rows);
+  if (!records) return;
+  const duckdb::PostgresDialect as_written;  // It may be in a view that the other dialect reads.
+  cast.child = BindCast(connection, BindCast(connection, std::move(cast.child), *records), cast.return_type);
   cast.bound_cast = duckdb::BoundCastInfo(duckdb::DefaultCasts::NopCast);
 }
 
@@ -133,18 +151,21 @@ void MarkPossibleRows(duckdb::Expression& operand) {
 }
 
 void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan) {
-  std::vector<Bound*> uses;
+  std::vector<MarkedUse> uses;
   FindMarkedUses(plan, uses);
   if (uses.empty()) return;
   RowFinder finder;
   finder.Visit(plan);
-  for (Bound* use : uses) {
+  for (const auto& [use, lambdas] : uses) {
     duckdb::Expression& operand = *OperandOf(**use);
     operand.ClearAlias();
-    if (!finder.HoldsRows(operand)) continue;
+    Rows given;
+    for (const duckdb::Expression* call : lambdas) given = finder.OfOperands(*call, given);
+    const Rows rows = finder.Of(operand, given);
     if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(use->get())) {
-      WriteAsRecords(connection, *cast);
-    } else if (operand.return_type.id() == duckdb::LogicalTypeId::STRUCT) {
+      WriteAsRecords(connection, *cast, rows);
+    } else if (operand.return_type.id() == duckdb::LogicalTypeId::STRUCT &&
+               rows.contains(NamesOfFields(operand.return_type))) {
       *use = BindTestOfFields(connection, (*use)->GetExpressionType(), operand);
     }
   }
@@ -152,11 +173,7 @@ void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperat
 
 duckdb::vector<LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& plan, duckdb::vector<LogicalType> types) {
   if (std::ranges::none_of(types, HasNamedFields)) return types;
-  for (auto [type, holds_rows] : std::views::zip(types, RowFinder().Visit(plan))) {
-    if (!holds_rows || !HasNamedFields(type)) continue;
-    // A row with a type that PostgreSQL lacks has no such text.
-    if (HasOwnOutput(*BindConstant(duckdb::Value(WithoutFieldNames(type))))) type = WithoutFieldNames(type);
-  }
+  for (auto [type, rows] : std::views::zip(types, RowFinder().Visit(plan))) type = AsRecords(type, rows).value_or(type);
   return types;
 }
 

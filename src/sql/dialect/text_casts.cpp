@@ -37,18 +37,26 @@ bool IsComplete(const LogicalType& list) {
   return list.IsComplete() || (list.AuxInfo() && duckdb::ListType::GetChildType(list).id() == Id::DECIMAL);
 }
 
-void CastToText(ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
-  // An array becomes one of texts by way of its own text.
-  const bool is_of_elements = operand->return_type.id() == Id::LIST &&
-                              target == LogicalType::LIST(LogicalType::VARCHAR) && IsComplete(operand->return_type);
-  const Bound element =
-      is_of_elements ? BindConstant(Value(duckdb::ListType::GetChildType(operand->return_type))) : nullptr;
+// Whether it is a cast of each element of an array, of any number of dimensions.
+bool IsOfElements(const LogicalType& from, const LogicalType& to) {
+  if (from.id() != Id::LIST || to.id() != Id::LIST || !from.AuxInfo() || !to.AuxInfo()) return false;
+  const LogicalType& given = duckdb::ListType::GetChildType(from);
+  const LogicalType& wanted = duckdb::ListType::GetChildType(to);
+  return given.id() == Id::LIST || wanted.id() == Id::LIST ? IsOfElements(given, wanted) : IsComplete(from);
+}
+
+// Where PostgreSQL spells or reads the elements in its own way, an array is cast by way of its text.
+void CastToText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
+  const bool is_of_elements = IsOfElements(operand->return_type, target);
+  const Bound element = is_of_elements ? BindConstant(Value(pgtypes::InnermostElement(operand->return_type))) : nullptr;
   const duckdb::Expression& value = element ? *element : *operand;
+  const LogicalType& wanted = element ? pgtypes::InnermostElement(target) : target;
+  const bool reads_elements =
+      element && !tries && IsText(value.return_type) && (wanted == LogicalType::BLOB || wanted == LogicalType::BOOLEAN);
   // The cast of a boolean is a word.
-  if ((element ? value.return_type.id() != Id::LIST : IsText(target)) && value.return_type != LogicalType::BOOLEAN &&
-      HasOwnOutput(value)) {
+  if (reads_elements || (IsText(wanted) && value.return_type != LogicalType::BOOLEAN && HasOwnOutput(value))) {
     operand = BindOutput(connection, std::move(operand));
-  } else if (IsText(target)) {
+  } else if (IsText(wanted)) {
     MarkPossibleRows(*operand);
   }
 }
@@ -89,7 +97,7 @@ void CastToBoolean(ClientContext& connection, Bound& operand, const LogicalType&
 // The binder reads a constant by itself.
 void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   using enum duckdb::ExpressionClass;
-  if (target.id() != Id::LIST || !target.IsComplete() || !IsText(operand->return_type) ||
+  if (target.id() != Id::LIST || !IsComplete(target) || !IsText(operand->return_type) ||
       operand->GetExpressionClass() == BOUND_CONSTANT) {
     return;
   }
@@ -192,20 +200,29 @@ Bound ResolveKeptPadding(ClientContext&, Arguments& arguments) {
   return std::move(cast && cast->return_type == cast->child->return_type ? cast->child : arguments[0]);
 }
 
+Syntax CutEach(Syntax array, size_t dimensions, embedded::TextLength length) {
+  if (dimensions == 0) return Cut(std::move(array), length);
+  const std::string element = fmt::format("__element{}", dimensions);
+  return MakeTransform(std::move(array), element,
+                       CutEach(duckdb::make_uniq<duckdb::ColumnRefExpression>(element), dimensions - 1, length));
+}
+
 void CutToLength(Syntax& expression) {
   if (expression->GetExpressionClass() != duckdb::ExpressionClass::CAST) return;
   LogicalType& type = expression->Cast<duckdb::CastExpression>().cast_type;
-  const bool is_list = type.id() == Id::LIST;
-  const embedded::TextLength length = LengthOf(is_list ? duckdb::ListType::GetChildType(type) : type);
-  type = WithoutLengths(type);
-  if (!length) return;
-  constexpr const char* kElement = "__element";
-  if (is_list && length.is_padded && !length.is_limited()) expression = MakeCall(kKeepPadding, std::move(expression));
-  if (is_list && length.is_limited()) {
-    expression = MakeTransform(std::move(expression), kElement,
-                               Cut(duckdb::make_uniq<duckdb::ColumnRefExpression>(kElement), length));
+  // PostgreSQL ignores the size in varchar(3)[2].
+  const LogicalType lists = type.IsNested() ? duckdb::ArrayType::ConvertToList(type) : type;
+  const size_t dimensions = pgtypes::DimensionsOf(lists);
+  const embedded::TextLength length = LengthOf(pgtypes::InnermostElement(lists));
+  const bool keeps_size = lists != type && !length.is_limited();
+  type = WithoutLengths(keeps_size ? type : lists);
+  if (!length || keeps_size) return;
+  if (dimensions == 0 || length.is_limited()) {
+    expression = CutEach(std::move(expression), dimensions, length);
+  } else if (length.is_padded) {
+    expression = MakeCall(kKeepPadding, std::move(expression));
   }
-  expression = is_list ? WithTextType(std::move(expression), length) : Cut(std::move(expression), length);
+  if (dimensions > 0) expression = WithTextType(std::move(expression), length);
 }
 
 }  // namespace

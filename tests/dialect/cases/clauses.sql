@@ -89,7 +89,3 @@ CREATE TABLE lines AS SELECT i AS id, i % 200 AS store, i * 7919 % 20011 AS rank
 SELECT sum(place * id), sum(previous), sum(head), sum(total) FROM generate_series(0, 199) s, LATERAL (SELECT id, row_number() OVER () AS place, lag(id) OVER () AS previous, first_value(id) OVER () AS head, sum(id) OVER () AS total FROM (SELECT id FROM lines WHERE store = s ORDER BY rank DESC LIMIT 30) top) ranked;
 SELECT sum(place * id) FROM generate_series(0, 199) s, LATERAL (SELECT id, row_number() OVER () AS place FROM (SELECT id FROM lines WHERE store = s ORDER BY rank DESC) sorted) ranked;
 SELECT s, (SELECT array_agg(id) FROM (SELECT id FROM (SELECT id FROM lines WHERE store = s ORDER BY rank DESC LIMIT 30) top LIMIT 4 OFFSET 3) few) FROM generate_series(0, 199) s;
--- bug 2914
-SELECT ROW(ROW(s.*))::text FROM sales s;
--- bug 2914
-SELECT array_to_string(array_agg(s ORDER BY id), '/') FROM sales s;

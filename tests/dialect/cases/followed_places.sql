@@ -25,7 +25,6 @@ SELECT x::text FROM (SELECT x FROM totals EXCEPT ALL SELECT 5) s;
 SELECT (x / 3)::text FROM unnest((ARRAY[100, 2.50])[1:2]) x;
 SELECT (x / 3)::text FROM (SELECT ARRAY[100, 2.50] AS a) s, unnest(a) x;
 SELECT round(x / 4) FROM (SELECT ARRAY[100000000000000000, 2.50] AS a) s, unnest(a) x;
--- refused 0A000
 SELECT x / 3 FROM unnest((ARRAY[100000000000000000, 2.50])[1:2]) x;
 -- refused 0A000
 SELECT x / 3 FROM (SELECT ARRAY[100000000000000000, 2.50] AS a) s, unnest(a) x;

@@ -55,5 +55,4 @@ UPDATE posts SET tags = DEFAULT WHERE id = 2;
 MERGE INTO posts USING (SELECT 6 AS n) s ON id = n WHEN NOT MATCHED THEN INSERT (id) VALUES (n);
 SELECT * FROM posts;
 CREATE TABLE made AS SELECT ARRAY[amount, NULL] AS amounts FROM sales WHERE id = 1;
--- bug 2604
 SELECT amounts::text FROM made;

@@ -20,3 +20,8 @@ WITH RECURSIVE walk(n) AS (SELECT 1 UNION SELECT x FROM walk, unnest(ARRAY[n + 1
 DELETE FROM r WHERE id IN (SELECT x + 1 FROM r, unnest(a) x WHERE x < 2);
 UPDATE r SET t = s.x FROM (SELECT id, x::text FROM r, unnest(a) x WHERE x = id) s WHERE s.id = r.id;
 SELECT id, t FROM r;
+-- The subquery sorts by the outer columns, and must get the others back from beside a jsonb.
+CREATE TABLE events (id int, cents bigint, doc jsonb, day date);
+INSERT INTO events VALUES (1, 250, '{"a": 1.50}', '2026-01-01'), (2, 1000, '{"a": null}', '2026-01-05'), (3, 5, '{}', NULL);
+SELECT id, n FROM events, LATERAL (SELECT n FROM generate_series(1, 3) n WHERE n < cents AND doc ? 'a' AND day > '2020-01-01' ORDER BY n LIMIT 1) l ORDER BY id;
+SELECT id, (SELECT concat(cents, doc, day, rank() OVER (ORDER BY n)) FROM generate_series(1, 1) n) FROM events ORDER BY id;

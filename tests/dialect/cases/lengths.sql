@@ -45,9 +45,7 @@ SELECT name FROM p UNION SELECT code FROM k;
 SELECT label FROM k UNION SELECT code FROM k;
 SELECT code, code || '|' FROM (SELECT code FROM k UNION ALL SELECT name FROM p) u WHERE code = 'US';
 SELECT count(*) FROM (SELECT code FROM k UNION SELECT name FROM p) u;
--- refused 0A000
 SELECT code FROM k UNION SELECT name FROM p;
--- refused 0A000
 CREATE TABLE mixed AS SELECT code FROM k UNION ALL SELECT name FROM p;
 
 CREATE TABLE bare (a varchar, b character varying DEFAULT 'x'::varchar, c text, d varchar(2), e varchar);
@@ -62,9 +60,7 @@ SELECT code FROM k UNION ALL SELECT 'x' UNION ALL SELECT name FROM p UNION ALL S
 
 SELECT octet_length(code), octet_length(code::text), octet_length(label), octet_length('é'::char(3)), bit_length(code) FROM k;
 SELECT octet_length(CASE WHEN label = 'abc' THEN code ELSE 'x' END), octet_length(code || '') FROM k;
--- refused 0A000
 CREATE TABLE chosen AS SELECT CASE WHEN label = 'abc' THEN code ELSE 'x' END AS c FROM k;
--- refused 0A000
 CREATE TABLE filled AS SELECT c FROM (SELECT coalesce(code, 'x') AS c FROM k) s GROUP BY 1;
 CREATE TABLE cast_choices AS SELECT CASE WHEN label = 'abc' THEN code END AS a, coalesce(code, 'x')::text AS b, coalesce(code, 'x')::char(4) AS c, coalesce(code::text, 'x') AS d FROM k;
 SELECT * FROM cast_choices;

@@ -40,7 +40,6 @@ INSERT INTO k (n, name) SELECT * FROM (VALUES (8, 'a'::char(3)), (9, 'b ')) v;
 DELETE FROM k USING filled WHERE filled.n = k.n AND c LIKE '%É ';
 SELECT * FROM k;
 
--- refused 0A000
 SELECT c FROM filled INTERSECT SELECT code FROM k;
 -- refused 0A000
 SELECT max(c) OVER () FROM filled;

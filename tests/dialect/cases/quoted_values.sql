@@ -70,3 +70,4 @@ SELECT count(*) FROM (SELECT tiers FROM prices UNION SELECT '{2.504}' UNION SELE
 SELECT greatest(ARRAY[code], '{a,b}')::text FROM (SELECT 'a'::char(3) AS code) t;
 SELECT (ARRAY[label, 'ab '])[2] <= code FROM (SELECT 'a'::varchar(4) AS label, 'ab'::char(3) AS code) t;
 SELECT nullif('ab ', code)::text FROM (SELECT 'a'::char(3) AS code) t;
+SELECT '2024-03-01 09:30' NOT IN (d + time '03:00', timestamp '2024-03-10 23:00', date '2024-03-01'), '2024-03-01 09:30' IN (d + time '03:00', date '2024-03-01') FROM (VALUES (date '2024-01-01')) v (d);

@@ -14,3 +14,4 @@ SELECT odd, place, regr_sxy(plain, mixed), regr_intercept(mixed, plain), regr_sx
   regr_slope(mixed, 1), covar_pop(plain, mixed), covar_samp(plain, mixed) FROM several GROUP BY odd, place;
 -- refused 22003
 SELECT var_pop(mixed) FROM several;
+SELECT var_pop(n)::text, stddev_pop(n * 1.50)::text, (variance(n) + 1)::text FROM (VALUES (2), (2)) v (n);

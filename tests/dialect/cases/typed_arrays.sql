@@ -18,7 +18,6 @@ ALTER TABLE t ALTER codes TYPE char(4)[];
 ALTER TABLE t ALTER codes TYPE char(3)[];
 
 CREATE TABLE made AS SELECT id, array_agg(code) AS gathered, ARRAY[code] AS listed, codes, tags FROM t GROUP BY id, code, codes, tags;
--- bug 2911
 SELECT gathered FROM made EXCEPT SELECT gathered FROM made WHERE id = 1;
 INSERT INTO made VALUES (5, '{"q ",longer}', '{q}', '{q}', '{"q "}'), (6, ARRAY['r'::char(2)], NULL, NULL, ARRAY['r'::char(2)]);
 INSERT INTO made (tags, gathered, id) SELECT codes, codes, id + 10 FROM t;

@@ -10,7 +10,7 @@
 
 #include "embedded/numeric_type.h"
 #include "pgtypes/dimensions.h"
-#include "sql/dialect/numbers/column_facts.h"
+#include "sql/dialect/column_facts.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
@@ -210,13 +210,14 @@ void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& typ
 
 bool HasInferredScale(const LogicalType& decimal) { return duckdb::DecimalType::GetWidth(decimal) == kInferredWidth; }
 
-std::vector<size_t> ColumnsToKeepPlaces(LogicalOperator& query) {
+std::vector<size_t> ColumnsToKeepPlaces(LogicalOperator& query, bool with_arrays) {
   query.ResolveOperatorTypes();
   const auto declared = DeclarationFinder().Visit(query);
   std::vector<size_t> positions;
   for (const auto [i, type] : query.types | std::views::enumerate) {
-    if (declared[i] != 0 || type.id() != LogicalTypeId::DECIMAL) continue;
-    if (embedded::IsNumericType(type) || (HasInferredScale(type) && DigitsOf(type).places > 0)) positions.push_back(i);
+    const bool is_open = embedded::IsNumericType(with_arrays ? pgtypes::InnermostElement(type) : type);
+    const bool is_inferred = type.id() == LogicalTypeId::DECIMAL && HasInferredScale(type) && DigitsOf(type).places > 0;
+    if (declared[i] == 0 && (is_open || is_inferred)) positions.push_back(i);
   }
   return positions;
 }

@@ -23,8 +23,8 @@ void ChooseColumnScales(duckdb::LogicalOperator& query, duckdb::vector<duckdb::L
 constexpr int kHarmlessPlaces = 8;
 
 bool HasInferredScale(const duckdb::LogicalType& decimal);
-// Of a table that is made from the query. See catalog/stored_places.h.
-std::vector<size_t> ColumnsToKeepPlaces(duckdb::LogicalOperator& query);
+// Of a table that is made from the query. See catalog/stored_places.h. An export keeps none for arrays.
+std::vector<size_t> ColumnsToKeepPlaces(duckdb::LogicalOperator& query, bool with_arrays);
 
 // Makes `value` fail where it has more than so many places.
 void RefuseRounding(duckdb::ClientContext& connection, Bound& value, int places);

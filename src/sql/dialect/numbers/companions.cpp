@@ -4,7 +4,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
-#include "catalog/stored_places.h"
+#include "sql/dialect/numbers/inner_places.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -40,24 +40,6 @@ Bound OverEqualRows(duckdb::ClientContext& connection, const char* name, Bound v
   window->end = duckdb::WindowBoundary::UNBOUNDED_FOLLOWING;
   for (const Bound& key : keys) window->partitions.push_back(key->Copy());
   return window;
-}
-
-// EXCEPT or INTERSECT, comparing only the first columns and keeping duplicates. It gives the same bindings.
-Companions::Operator AsJoin(duckdb::LogicalSetOperation& sides, size_t compared) {
-  auto join = duckdb::make_uniq<duckdb::LogicalComparisonJoin>(sides.type == LOGICAL_EXCEPT ? duckdb::JoinType::ANTI
-                                                                                            : duckdb::JoinType::SEMI);
-  Arguments left = ColumnsOf(*sides.children[0]);
-  Arguments right = ColumnsOf(*sides.children[1]);
-  for (size_t place = 0; place < compared; ++place) {
-    duckdb::JoinCondition& equal = join->conditions.emplace_back();
-    equal.left = left[place]->Copy();
-    equal.right = std::move(right[place]);
-    equal.comparison = duckdb::ExpressionType::COMPARE_NOT_DISTINCT_FROM;
-  }
-  join->children = std::move(sides.children);
-  auto result = duckdb::make_uniq<duckdb::LogicalProjection>(sides.table_index, std::move(left));
-  result->AddChild(std::move(join));
-  return result;
 }
 
 }  // namespace
@@ -98,12 +80,10 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       [[fallthrough]];
     case LOGICAL_WINDOW:
       return AppendCalls(table, source.expressions, describe_(*source.expressions[index]));
-    case LOGICAL_UNNEST: {
-      Bound described = describe_(*source.expressions[index]);
-      return described ? Append(table, source.expressions, std::move(described)) : nullptr;
-    }
     case LOGICAL_GET:
-      return read_(source.Cast<duckdb::LogicalGet>(), index);
+      return source.children.empty() ? read_(source.Cast<duckdb::LogicalGet>(), index)
+                                     : AddToUnnestInFrom(source.Cast<duckdb::LogicalGet>(), index);
+    case LOGICAL_UNNEST:
     case LOGICAL_PROJECTION:
       return Append(table, source.expressions, describe_(*source.expressions[index]));
     case LOGICAL_EXPRESSION_GET: {
@@ -111,8 +91,8 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       Arguments described;
       for (Arguments& row : values.expressions) described.push_back(describe_(*row[index]));
       for (auto [row, companion] : std::views::zip(values.expressions, described)) row.push_back(std::move(companion));
-      values.expr_types.emplace_back(LogicalType::INTEGER);
-      return Column(table, values.expr_types.size() - 1);
+      values.expr_types.push_back(TypeOfPlaces(values.expr_types[index]));
+      return Column(table, values.expr_types.size() - 1, values.expr_types.back());
     }
     case LOGICAL_UNION:
       return AddToInputs(source, source.children.size(), column,
@@ -133,7 +113,7 @@ Bound Companions::Add(LogicalOperator& source, ColumnBinding column) {
       for (const auto& [_, op] : sources_) {
         auto* reader = dynamic_cast<duckdb::LogicalCTERef*>(op);
         if (reader == nullptr || reader->cte_index != table) continue;
-        reader->chunk_types.emplace_back(LogicalType::INTEGER);
+        reader->chunk_types.push_back(TypeOfPlaces(reader->chunk_types[index]));
         reader->bound_columns.emplace_back("companion");
       }
       // Without a recursion, the binder has counted the columns of the main query.
@@ -161,39 +141,52 @@ Bound Companions::AddToInputs(LogicalOperator& op, size_t inputs, ColumnBinding 
       projection->AddChild(std::move(input));
       input = std::move(projection);
     }
-    input->expressions.push_back(BindConstant(duckdb::Value(LogicalType::INTEGER)));
+    const LogicalType type = TypeOfPlaces(input->expressions[column.column_index]->return_type);
+    input->expressions.push_back(BindConstant(duckdb::Value(type)));
   }
   const idx_t place = width++;
-  added_[column] = Column(column.table_index, place);
+  added_[column] = Column(column.table_index, place, op.children[0]->expressions[place]->return_type);
   for (const Operator& input : std::span(op.children).first(inputs)) {
     Bound described = describe_(*input->expressions[column.column_index]);
     input->expressions[place] = std::move(described);
   }
-  return Column(column.table_index, place);
+  return added_.at(column)->Copy();
+}
+
+// It takes only one array, but passes other columns on. So the array's least places go with each element.
+Bound Companions::AddToUnnestInFrom(duckdb::LogicalGet& function, size_t place) {
+  LogicalOperator& input = *function.children[0];
+  if (function.function.name != "unnest" || input.type != LOGICAL_PROJECTION) return nullptr;
+  Bound described = describe_(*input.expressions[0]);
+  Bound least = Append(input.GetTableIndex()[0], input.expressions,
+                       BindLeastPlaces(input.expressions[0]->Copy(), std::move(described)));
+  function.projected_input.push_back(input.expressions.size() - 1);
+  return BindPlacesFromLeast(std::move(ColumnsOf(function)[place]), std::move(least));
 }
 
 // A subquery runs once for all outer rows with equal values, so their companion is unknown unless they share one.
 Bound Companions::AddFromOuterQuery(duckdb::LogicalComparisonJoin& join, ColumnBinding column) {
   Arguments& passed = join.duplicate_eliminated_columns;
   const Bound described = describe_(*passed[column.column_index]);
+  const LogicalType& type = described->return_type;
   auto ranges = duckdb::make_uniq<duckdb::LogicalWindow>(binder_.GenerateTableIndex());
   const idx_t first = passed.size();
   for (const char* extreme : {"min", "max"})
     ranges->expressions.push_back(OverEqualRows(binder_.context, extreme, described->Copy(), passed));
   for (idx_t place = 0; place < ranges->expressions.size(); ++place) {
-    passed.push_back(Column(ranges->window_index, place));
+    passed.push_back(Column(ranges->window_index, place, type));
     for (const auto& [table, owner] : outer_queries_) {
-      if (owner == &join)
-        sources_.at(table)->Cast<duckdb::LogicalDelimGet>().chunk_types.emplace_back(LogicalType::INTEGER);
+      if (owner == &join) sources_.at(table)->Cast<duckdb::LogicalDelimGet>().chunk_types.push_back(type);
     }
   }
   ranges->AddChild(std::move(join.children[0]));
   join.children[0] = std::move(ranges);
   const idx_t table = column.table_index;
-  Bound differ = duckdb::make_uniq<duckdb::BoundComparisonExpression>(duckdb::ExpressionType::COMPARE_NOTEQUAL,
-                                                                      Column(table, first), Column(table, first + 1));
-  return duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(differ), BindConstant(catalog::kUnknownPlaces),
-                                                        Column(table, first));
+  Bound differ = duckdb::make_uniq<duckdb::BoundComparisonExpression>(
+      duckdb::ExpressionType::COMPARE_DISTINCT_FROM, Column(table, first, type), Column(table, first + 1, type));
+  Bound unknown = BindUnknownPlaces(Column(table, column.column_index, passed[column.column_index]->return_type));
+  return duckdb::make_uniq<duckdb::BoundCaseExpression>(std::move(differ), std::move(unknown),
+                                                        Column(table, first, type));
 }
 
 // Rows that differ only in their companions are still duplicates.
@@ -204,15 +197,10 @@ void Companions::KeepDuplicatesOut(Operator& op) {
     op->Cast<duckdb::LogicalDistinct>().distinct_type = duckdb::DistinctType::DISTINCT_ON;
     return;
   }
-  const size_t compared = first_widths_.at(op.get());
-  auto& sides = op->Cast<duckdb::LogicalSetOperation>();
-  sides.setop_all = true;
-  if (op->type != LOGICAL_UNION) op = AsJoin(sides, compared);
-  Arguments keys = ColumnsOf(*op);
-  keys.resize(compared);
-  auto distinct = duckdb::make_uniq<duckdb::LogicalDistinct>(std::move(keys), duckdb::DistinctType::DISTINCT_ON);
-  distinct->AddChild(std::move(op));
-  op = std::move(distinct);
+  CompareByKeys(op, [compared = first_widths_.at(op.get())](Arguments columns) {
+    columns.resize(compared);
+    return columns;
+  });
 }
 
 Bound AppendCalls(idx_t table, Arguments& calls, Bound expression) {
@@ -223,14 +211,6 @@ Bound AppendCalls(idx_t table, Arguments& calls, Bound expression) {
   duckdb::ExpressionIterator::EnumerateChildren(
       *expression, [&](Bound& operand) { operand = AppendCalls(table, calls, std::move(operand)); });
   return expression;
-}
-
-Arguments ColumnsOf(LogicalOperator& op) {
-  op.ResolveOperatorTypes();
-  Arguments columns;
-  for (const ColumnBinding& binding : op.GetColumnBindings())
-    columns.push_back(Column(binding.table_index, binding.column_index, op.types[columns.size()]));
-  return columns;
 }
 
 }  // namespace varve::sql::dialect

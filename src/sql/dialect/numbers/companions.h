@@ -7,17 +7,17 @@
 
 #include <map>
 
-#include "sql/dialect/binding.h"
+#include "sql/dialect/keyed_sets.h"
 
 namespace varve::sql::dialect {
 
-// Adds to a bound plan, beside a column, an INTEGER that tells something of each of its values. The companion is
+// Adds to a bound plan, beside a column, the places of each of its values. The companion is
 // visible wherever the column is, and no operator gives other rows for it.
 class Companions {
  public:
   using Operator = duckdb::unique_ptr<duckdb::LogicalOperator>;
   // Gives the companion of an expression. That of an aggregate or window function is made from others of its kind.
-  // That of an unnest is another, or null.
+  // That of an unnest is another.
   using Describe = std::function<Bound(const duckdb::Expression&)>;
   // Gives that of a scan's column.
   using Read = Bound (*)(duckdb::LogicalGet&, size_t place);
@@ -25,7 +25,7 @@ class Companions {
   // If `describe` throws, the plan stays valid, but this object must not be asked again.
   Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read);
 
-  // Null if the column comes from an array that cannot be described, from EXCEPT ALL or INTERSECT ALL, or from a WITH
+  // Null if the column comes from a table that lacks them, from EXCEPT ALL or INTERSECT ALL, or from a WITH
   // query that is correlated or is a recursion without ALL.
   Bound Of(duckdb::ColumnBinding column);
   // Call it after the last of those.
@@ -35,6 +35,7 @@ class Companions {
   void Index(duckdb::LogicalOperator& op, duckdb::LogicalComparisonJoin* of_subquery);
   Bound Add(duckdb::LogicalOperator& source, duckdb::ColumnBinding column);
   Bound AddToInputs(duckdb::LogicalOperator& op, size_t inputs, duckdb::ColumnBinding column, duckdb::idx_t& width);
+  Bound AddToUnnestInFrom(duckdb::LogicalGet& function, size_t place);
   Bound AddFromOuterQuery(duckdb::LogicalComparisonJoin& join, duckdb::ColumnBinding column);
   void KeepDuplicatesOut(Operator& op);
 
@@ -50,7 +51,5 @@ class Companions {
 
 // Moves the aggregates or window functions in `expression` to an operator's `calls`, and gives what is left to compute.
 Bound AppendCalls(duckdb::idx_t table, Arguments& calls, Bound expression);
-// References to all its columns.
-Arguments ColumnsOf(duckdb::LogicalOperator& op);
 
 }  // namespace varve::sql::dialect

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "sql/dialect/lambdas.h"
+#include "sql/dialect/numbers/inner_places.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
 #include "sql/dialect/numbers/place_finder.h"
@@ -24,6 +25,9 @@ bool HasText(const Expression& expression) { return MakesText(expression) || Any
 bool MakesText(const Expression& expression) {
   // A lambda's body is no operand, but works on the call's operands.
   if (const duckdb::ListLambdaBindData* lambda = LambdaOf(expression)) return HasText(*lambda->lambda_expr);
+  if (Calls(expression, {kTextsOfNumbers, "pg_json_each_text", "pg_jsonb_each_text", "pg_json_array_elements_text",
+                         "pg_jsonb_array_elements_text"}))
+    return true;
   if (expression.return_type.id() != duckdb::LogicalTypeId::VARCHAR || HasDocuments(expression.return_type))
     return false;
   if (Calls(expression, {"struct_extract"})) return false;
@@ -80,19 +84,23 @@ void AddLostPlaces(Rules& rules) {
   rules.Add(mark);
 }
 
-void RefuseTextOfLostPlaces(duckdb::LogicalOperator& plan) {
+bool HasTextOfLostPlaces(duckdb::LogicalOperator& plan) {
   std::vector<const Expression*> texts;
   FindTexts(plan, texts);
-  if (texts.empty()) return;
+  if (texts.empty()) return false;
   plan.ResolveOperatorTypes();
   PlaceFinder places;
   places.Visit(plan);
-  for (const Expression* text : texts) {
-    if (!AnyOperand(*text, [&](const Expression& number) { return !places.Of(number).are_shown(); })) continue;
-    throw Error(sqlstate::kNotSupported,
-                "a numeric whose places differ from row to row cannot become text here; say how many it has with "
-                "round(x, 2), trim_scale(x) or to_char");
-  }
+  return std::ranges::any_of(texts, [&](const Expression* text) {
+    return AnyOperand(*text, [&](const Expression& number) { return !places.Of(number).are_shown(); });
+  });
+}
+
+void RefuseTextOfLostPlaces(duckdb::LogicalOperator& plan) {
+  if (!HasTextOfLostPlaces(plan)) return;
+  throw Error(sqlstate::kNotSupported,
+              "a numeric whose places differ from row to row cannot become text here; say how many it has with "
+              "round(x, 2), trim_scale(x) or to_char");
 }
 
 }  // namespace varve::sql::dialect

@@ -7,6 +7,7 @@
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include "embedded/numeric_type.h"
+#include "pgtypes/array_text.h"
 #include "pgtypes/dimensions.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/numeric_calls.h"
@@ -34,6 +35,24 @@ void ReadExponentExactly(Syntax& expression) {
 }
 
 constexpr const char* kExactParameter = "pg_exact_parameter";
+constexpr const char* kReadNumerics = "pg_read_numerics";
+
+// '{1.0,2}' becomes ['1.0'::numeric, '2'::numeric], so that each number keeps its digits and places.
+Syntax ArrayOfNumerics(const std::string& quoted, const LogicalType& numeric) {
+  duckdb::vector<Syntax> numbers;
+  for (const auto& element : pgtypes::SplitArray(quoted)) {
+    numbers.push_back(element ? duckdb::make_uniq<duckdb::CastExpression>(numeric, MakeConstant(*element))
+                              : MakeConstant(duckdb::Value()));
+  }
+  return duckdb::make_uniq<duckdb::FunctionExpression>("list_value", std::move(numbers));
+}
+
+// The operand of a cast to numeric[]. No type tells the scale that texts need.
+Bound ResolveReadNumerics(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  if (!IsText(pgtypes::InnermostElement(arguments[0]->return_type))) return std::move(arguments[0]);
+  return BindCast(connection, std::move(arguments[0]), LogicalType::LIST(embedded::NumericType()));
+}
 
 // The binder itself gives a literal in quotes or a parameter the type that holds its digits, unless that is a float.
 void RedirectBareCast(Syntax& expression) {
@@ -43,7 +62,12 @@ void RedirectBareCast(Syntax& expression) {
   if (cast.child->GetExpressionClass() == ExpressionClass::PARAMETER) {
     expression = MakeCall(kExactParameter, std::move(expression));
     expression->SetQueryLocation(cast.GetQueryLocation());
-  } else if (!cast.cast_type.IsNested() && TextOf(*cast.child) == nullptr) {
+  } else if (cast.cast_type.IsNested()) {
+    const std::string* quoted = TextOf(*cast.child);
+    cast.child = quoted && quoted->starts_with('{')
+                     ? ArrayOfNumerics(*quoted, pgtypes::InnermostElement(cast.cast_type))
+                     : MakeCall(kReadNumerics, std::move(cast.child));
+  } else if (TextOf(*cast.child) == nullptr) {
     expression = MakeCall(kAsNumeric, std::move(cast.child));
   }
 }
@@ -129,6 +153,7 @@ void AddNumberCasts(Rules& rules) {
   rules.OnExpression(ReadExponentExactly);
   rules.OnExpression(RedirectBareCast);
   rules.Add(kAsNumeric, ResolveBareCast);
+  rules.Add(kReadNumerics, ResolveReadNumerics);
   rules.Add(kExactParameter, ResolveExactParameter);
   rules.Add("pg_as_compared", ResolveAsCompared);
   rules.AddMacros(R"(CREATE MACRO "pg:nullif"(a, b) AS CASE WHEN a = b THEN NULL ELSE pg_as_compared(a, b) END)");

@@ -8,6 +8,7 @@ namespace varve::sql::dialect {
 void AddNumbers(Rules& rules) {
   AddArithmetic(rules);
   AddBitLengths(rules);
+  AddInnerPlaces(rules);
   AddIntegerResults(rules);
   AddLostPlaces(rules);
   AddArrayPlaces(rules);

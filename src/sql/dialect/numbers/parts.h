@@ -10,6 +10,7 @@ constexpr const char* kAsNumeric = "as_numeric";
 
 void AddArithmetic(Rules& rules);
 void AddBitLengths(Rules& rules);
+void AddInnerPlaces(Rules& rules);
 void AddIntegerResults(Rules& rules);
 void AddLostPlaces(Rules& rules);
 void AddArrayPlaces(Rules& rules);

@@ -6,9 +6,11 @@
 #include "catalog/stored_places.h"
 #include "embedded/jsonb.h"
 #include "embedded/numeric_type.h"
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
+#include "sql/dialect/numbers/inner_places.h"
 #include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/numeric_calls.h"
@@ -97,6 +99,7 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
   if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
     return OfColumn(column->binding).value_or(OfStored(type));
   if (IsStored(value)) return InTable(OfStored(type));
+  if (Calls(value, {kTextsWithPlaces})) return {};
   if (!HasPlaces(value)) {
     // DuckDB's own functions make documents in its own way.
     return {.are_lost = HasDocuments(type) && AnyOperand(value, [&](const Expression& part) {
@@ -104,7 +107,7 @@ Places PlaceFinder::OfSteady(const Expression& value) const {
                                  !OfSteady(part).are_shown();
                         })};
   }
-  const bool drops_zeros = embedded::IsNumericType(type);
+  const bool drops_zeros = embedded::IsNumericType(pgtypes::InnermostElement(type));
   // PostgreSQL has no approximate quantiles, so any places will do for them.
   if (Calls(value, {kAnyPlaces, "approx_quantile", "reservoir_quantile"})) return {.are_of_value = drops_zeros};
   if (Calls(value, {kGivenPlaces}) || EvensOutQuotedNumber(value)) return {.vary = true};
@@ -165,7 +168,7 @@ PlaceFinder::Facts PlaceFinder::OfScan(duckdb::LogicalGet& scan) const {
     const catalog::pb::Column* column = TableColumnAt(scan, all.size());
     all.push_back(column && column->keeps_places() ? Places{.vary = true} : OfStored(type));
     if (column) all.back() = InTable(all.back());
-    if (!given.are_shown() && AllPlacesIn(type) > 0) (given.vary ? all.back().vary : all.back().are_lost) = true;
+    if (!scan.children.empty() && (AllPlacesIn(type) > 0 || HasDocuments(type))) all.back() = given;
   }
   return all;
 }

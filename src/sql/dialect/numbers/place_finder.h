@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "catalog/write.pb.h"
-#include "sql/dialect/numbers/column_facts.h"
+#include "sql/dialect/column_facts.h"
 
 namespace varve::sql::dialect {
 

@@ -24,6 +24,12 @@ Decimal WithPlaces(Decimal number, Decimal wanted) {
   return {Rescale(number, places), places};
 }
 
+// A type with fewer places than an average of bigints was chosen because it holds all digits.
+void RequireHeld(int places, int held) {
+  if (!BoundsPlaces(held) && places > held && places < catalog::kUnknownPlaces)
+    throw duckdb::OutOfRangeException("a numeric with over %d places cannot become text here; round it", held);
+}
+
 Decimal Sum(Decimal left, Decimal right) {
   const int places =
       PlacesThatFit(std::max(left.places, right.places), std::max(WholeDigits(left), WholeDigits(right)) + 1);
@@ -51,13 +57,11 @@ void WithPlacesIfKnown(DataChunk& operands, ExpressionState&, Vector& result) {
   });
 }
 
-void WithAllPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
-  // A type with fewer places than an average of bigints was chosen because it holds all digits.
+void WithAllPlacesOfRows(DataChunk& operands, ExpressionState&, Vector& result) {
   const int held = DigitsOf(operands.data[0].GetType()).places;
   ComputePlaced(operands, result, [=](Decimal number, Decimal wanted) {
-    if (BoundsPlaces(held) || wanted.digits <= held || wanted.digits >= catalog::kUnknownPlaces)
-      return WithPlaces(number, wanted);
-    throw duckdb::OutOfRangeException("a numeric with over %d places cannot become text here; round it", held);
+    RequireHeld(static_cast<int>(wanted.digits), held);
+    return WithPlaces(number, wanted);
   });
 }
 
@@ -83,12 +87,6 @@ void PlacesOfText(DataChunk& operands, ExpressionState&, Vector& result) {
       [](duckdb::string_t text) { return catalog::PlacesOfText({text.GetData(), text.GetSize()}); });
 }
 
-duckdb::string_t AddText(Decimal number, Vector& result) {
-  std::string text = fmt::format("{:0{}}", number.digits, number.places + (number.digits < 0 ? 2 : 1));
-  if (number.places > 0) text.insert(text.size() - number.places, ".");
-  return duckdb::StringVector::AddString(result, text);
-}
-
 void TextWithPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
   ComputeRows<duckdb::string_t>(operands, result, [&](const ExactColumn& numbers, const ExactColumn&, idx_t row) {
     return AddText(numbers.AsShown(row), result);
@@ -107,7 +105,7 @@ void ExportedText(DataChunk& operands, ExpressionState&, Vector& result) {
 const std::vector<duckdb::ScalarFunction>& Functions() {
   static const std::vector functions{
       DefineForPlans(kWithPlaces, 2, WithPlacesIfKnown, PlacedType()),
-      DefineForPlans(kWithAllPlaces, 2, WithAllPlaces, PlacedType()),
+      DefineForPlans(kWithAllPlaces, 2, WithAllPlacesOfRows, PlacedType()),
       DefineForPlans(kPlacedSum, 2, ForRows<Sum>, PlacedType()),
       DefineForPlans(kPlacedDifference, 2, ForRows<Difference>, PlacedType()),
       DefineForPlans(kPlacedDistance, 2, ForRows<Distance>, PlacedType()),
@@ -125,6 +123,17 @@ const LogicalType& PlacedType() {
   static const LogicalType type =
       LogicalType::STRUCT({{"digits", LogicalType::HUGEINT}, {"places", LogicalType::INTEGER}});
   return type;
+}
+
+Decimal WithAllPlaces(Decimal number, int places) {
+  RequireHeld(places, number.places);
+  return WithPlaces(number, {places, 0});
+}
+
+duckdb::string_t AddText(Decimal number, Vector& result) {
+  std::string text = fmt::format("{:0{}}", number.digits, number.places + (number.digits < 0 ? 2 : 1));
+  if (number.places > 0) text.insert(text.size() - number.places, ".");
+  return duckdb::StringVector::AddString(result, text);
 }
 
 const duckdb::ScalarFunction& PlacedFunction(std::string_view name) {

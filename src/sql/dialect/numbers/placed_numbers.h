@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/dialect/numbers/decimal.h"
 #include "sql/dialect/rules.h"
 
 // A placed number has its own count of places, as every numeric has in PostgreSQL. It exists only inside expressions.
@@ -24,5 +25,9 @@ constexpr const char* kTextWithPlaces = "numeric_text";
 constexpr const char* kPlacesOfText = "numeric_places_of_text";
 
 const duckdb::ScalarFunction& PlacedFunction(std::string_view name);
+
+// What kWithAllPlaces and kTextWithPlaces do. The first takes a number with the scale of its type.
+Decimal WithAllPlaces(Decimal number, int places);
+duckdb::string_t AddText(Decimal number, duckdb::Vector& result);
 
 }  // namespace varve::sql::dialect

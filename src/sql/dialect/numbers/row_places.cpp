@@ -11,6 +11,9 @@
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/companions.h"
+#include "sql/dialect/numbers/inner_places.h"
+#include "sql/dialect/numbers/inner_routes.h"
+#include "sql/dialect/numbers/lost_places.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
@@ -41,6 +44,11 @@ Bound Call(std::string_view name, Operand... operands) {
 }
 
 Bound Integer(int number) { return BindConstant(duckdb::Value::INTEGER(number)); }
+
+bool IsOfRows(const Expression& call) {
+  return call.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
+         call.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW;
+}
 
 // The first argument of an aggregate or a window function.
 const Expression& InputOf(const Expression& call) {
@@ -86,13 +94,16 @@ bool NeedsPlacesOfRows(const PlaceFinder& finder, const Expression& call) {
               "first say how many it has, with round(x, 10) or trim_scale(x)");
 }
 
-// Null for a number inside an array or a row.
+// Null if its table does not keep them.
 Bound ReadPlaces(duckdb::LogicalGet& scan, size_t place) {
   if (TableColumnAt(scan, place) == nullptr) return nullptr;
   const catalog::pb::Column& number = *TableColumnAt(scan, place);
+  Bound column = std::move(ColumnsOf(scan)[place]);
   if (!number.keeps_places())
-    return embedded::IsNumericType(scan.types[place]) ? Integer(embedded::kNumericPlaces) : nullptr;
-  return ReadColumn(scan, PositionInScan(scan, catalog::PlacesColumnOf(number)));
+    return embedded::IsNumericType(column->return_type) ? Integer(embedded::kNumericPlaces) : nullptr;
+  Bound stored = ReadColumn(scan, PositionInScan(scan, catalog::PlacesColumnOf(number)));
+  return HasInnerPlaces(column->return_type) ? BindPlacesFromLeast(std::move(column), std::move(stored))
+                                             : std::move(stored);
 }
 
 // An outer join or a grouping set can leave a companion beside NULL.
@@ -100,8 +111,8 @@ Bound UnlessNull(const Expression& column, Bound places) {
   auto is_there =
       duckdb::make_uniq<duckdb::BoundOperatorExpression>(ExpressionType::OPERATOR_IS_NOT_NULL, LogicalType::BOOLEAN);
   is_there->children.push_back(column.Copy());
-  return duckdb::make_uniq<BoundCaseExpression>(std::move(is_there), std::move(places),
-                                                BindConstant(duckdb::Value(LogicalType::INTEGER)));
+  Bound none = BindConstant(duckdb::Value(places->return_type));
+  return duckdb::make_uniq<BoundCaseExpression>(std::move(is_there), std::move(places), std::move(none));
 }
 
 bool HasOutput(const Expression& value) { return Calls(value, {kOutput}) || AnyOperand(value, HasOutput); }
@@ -119,7 +130,9 @@ class Follower {
  public:
   Follower(duckdb::Binder& binder, Operator& plan)
       : connection_(binder.context),
-        companions_(binder, plan, [this](const Expression& number) { return PlacesOf(number); }, ReadPlaces) {
+        companions_(
+            binder, plan, [this](const Expression& number) { return PlacesOf(number); }, ReadPlaces),
+        inner_routes_(connection_, [this](const Expression& value) { return PlacesOf(value); }) {
     plan->ResolveOperatorTypes();
     finder_.Visit(*plan);
   }
@@ -136,8 +149,20 @@ class Follower {
         call->children[0] = Placed(*call->children[0], kWithAllPlaces);
         call->function = PlacedFunction(kTextWithPlaces);
       }
+    } else if (Calls(expression, {kOutput, kTextsOfNumbers})) {
+      SpellNumbers(*call, LogicalType::VARCHAR);
     }
     duckdb::ExpressionIterator::EnumerateChildren(expression, [&](Expression& operand) { Mend(operand); });
+  }
+
+  // Has the documents that it makes show their numbers' places. Returns whether any has changed.
+  bool MendDocuments(Expression& expression) {
+    bool has_changed = false;
+    duckdb::ExpressionIterator::EnumerateChildren(expression,
+                                                  [&](Expression& operand) { has_changed |= MendDocuments(operand); });
+    return (Calls(expression, {kToJson}) &&
+            SpellNumbers(expression.Cast<BoundFunctionExpression>(), LogicalType::JSON())) ||
+           has_changed;
   }
 
   // Null unless it is a variance of numbers whose places vary.
@@ -149,46 +174,18 @@ class Follower {
 
   void Finish() { companions_.Finish(); }
 
-  // A list of the array's shape. Null if they cannot be followed.
-  Bound PlacesOfElements(const Expression& array) {
-    const Expression& written = AsWritten(array);
-    if (const auto even = finder_.Of(written) == Places() ? ValueOf(connection_, written) : std::nullopt)
-      return BindConstant(PlacesOfEach(*even));
-    if (written.GetExpressionType() == ExpressionType::OPERATOR_COALESCE) {
-      Bound choice = written.Copy();
-      for (Bound& alternative : choice->Cast<duckdb::BoundOperatorExpression>().children) {
-        alternative = PlacesOfElements(*alternative);
-        if (!alternative || alternative->return_type != LogicalType::LIST(LogicalType::INTEGER)) return nullptr;
-        choice->return_type = alternative->return_type;
-      }
-      return choice;
-    }
-    const auto* call = dynamic_cast<const BoundFunctionExpression*>(&written);
-    if (call && Calls(*call, {kGivenPlaces})) return call->children[1]->Copy();
-    if (!call || !Calls(*call, {"list_value", "list_concat", "flatten", "pg_unless_all_null"})) return nullptr;
-    Arguments parts;
-    for (const Bound& part : call->children) {
-      const std::optional<int> quoted = part->return_type.IsNested() ? std::nullopt : PlacesInQuotes(*part);
-      parts.push_back(quoted ? Integer(*quoted) : IsExact(KindOf(part)) ? PlacesOf(*part) : PlacesOfElements(*part));
-      if (!parts.back()) return nullptr;
-    }
-    return BindCall(connection_, call->function.name, std::move(parts));
-  }
-
+  // Of a number, or of those in an array or a row.
   Bound PlacesOf(const Expression& number) {
     if (const auto* element = dynamic_cast<const duckdb::BoundUnnestExpression*>(&number)) {
-      auto places = duckdb::make_uniq<duckdb::BoundUnnestExpression>(LogicalType::INTEGER);
-      Bound list = PlacesOfElements(*element->child);
-      if (!list) return nullptr;
-      places->child = BindCast(connection_, std::move(list), LogicalType::LIST(LogicalType::INTEGER));
+      auto places = duckdb::make_uniq<duckdb::BoundUnnestExpression>(TypeOfPlaces(number.return_type));
+      places->child = PlacesOf(*element->child);
       return places;
     }
+    if (HasInnerPlaces(number.return_type)) return PlacesWithin(number);
     const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&AsWritten(number));
     if (column && finder_.Of(*column).vary) return UnlessNull(*column, CompanionOf(*column));
     if (IsExactArithmetic(number) && finder_.Of(number).vary) return UnlessNull(number, PlacesOfTerm(number));
-    const bool is_of_rows = number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_AGGREGATE ||
-                            number.GetExpressionClass() == duckdb::ExpressionClass::BOUND_WINDOW;
-    Bound places = is_of_rows ? PlacesOfRows(number) : Call(kPlacesOf, Operand(number, kWithPlaces));
+    Bound places = IsOfRows(number) ? PlacesOfRows(number) : Call(kPlacesOf, Operand(number, kWithPlaces));
     Mend(*places);
     return places;
   }
@@ -196,6 +193,7 @@ class Follower {
  private:
   // What stands in for places that cannot be followed.
   static Bound Unfollowed(const Expression& number) {
+    if (HasInnerPlaces(number.return_type)) return BindUnknownPlaces(number.Copy());
     if (!BoundsPlaces(DigitsOf(number.return_type).places)) ThrowUnfollowed();
     return Integer(catalog::kUnknownPlaces);
   }
@@ -203,6 +201,30 @@ class Follower {
   Bound CompanionOf(const duckdb::BoundColumnRefExpression& column) {
     Bound companion = companions_.Of(column.binding);
     return companion ? std::move(companion) : Unfollowed(column);
+  }
+
+  // Gives `call` texts in place of the numbers in its operand, unless their types show their places.
+  bool SpellNumbers(BoundFunctionExpression& call, const LogicalType& spelling) {
+    Bound& value = call.children[0];
+    const Places known = finder_.Of(*value);
+    if (known.are_shown() || known.are_lost || !CanSpellNumbers(value->return_type)) return false;
+    Bound places = PlacesOf(*value);
+    value = BindNumbersAsTexts(std::move(value), std::move(places), spelling);
+    return true;
+  }
+
+  Bound PlacesWithin(const Expression& value) {
+    Bound places;
+    if (const Places known = finder_.Of(value); !known.vary && !known.zero_lacks_them) {
+      places = BindPlacesOfType(value.Copy());
+    } else if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value)) {
+      places = UnlessNull(*column, CompanionOf(*column));
+    } else {
+      places = IsOfRows(value) ? PlacesOfRows(value) : inner_routes_.Follow(value);
+    }
+    if (!places) places = Unfollowed(value);
+    Mend(*places);
+    return places;
   }
 
   // Kernels can compute this, unlike a placed number. It need not be NULL where the number is.
@@ -221,6 +243,7 @@ class Follower {
     const auto over_same_rows = [&](std::string_view name, auto... others) {
       return OverSameRows(connection_, call, name, ArgumentsOf(PlacesOf(input), std::move(others)...));
     };
+    if (call.return_type == LogicalType::LIST(input.return_type)) return PlacesOfGathered(call);
     if (Calls(call, {"sum"})) return over_same_rows("max");
     if (Calls(call, {"min", "max"})) return over_same_rows(fmt::format("arg_{}", NameOf(call)), input.Copy());
     if (Calls(call, {"first", "last", "any_value"})) return over_same_rows(NameOf(call));
@@ -234,10 +257,27 @@ class Follower {
     // Such as lag, which takes one row's value.
     Bound copy = call.Copy();
     auto& window = copy->Cast<BoundWindowExpression>();
-    window.return_type = LogicalType::INTEGER;
+    window.return_type = TypeOfPlaces(call.return_type);
     window.children[0] = PlacesOf(input);
     if (window.default_expr) window.default_expr = PlacesOf(*window.default_expr);
     return copy;
+  }
+
+  // Of an aggregate that gives an array of its rows' values. Two that take all rows take them in the same order.
+  Bound PlacesOfGathered(const Expression& call) {
+    const Expression& input = InputOf(call);
+    if (!Calls(call, {"list", "array_agg"}) || !CanSpellNumbers(input.return_type)) return Unfollowed(call);
+    const auto gathered = [&](Bound value) {
+      return OverSameRows(connection_, call, NameOf(call), ArgumentsOf(std::move(value)));
+    };
+    const auto* window = dynamic_cast<const BoundWindowExpression*>(&call);
+    if (!(window ? window->distinct : call.Cast<duckdb::BoundAggregateExpression>().IsDistinct()))
+      return gathered(PlacesOf(input));
+    if (window) return Unfollowed(call);
+    Arguments all = ArgumentsOf(gathered(input.Copy()), gathered(PlacesOf(input)));
+    for (const Bound& list : all)
+      list->Cast<duckdb::BoundAggregateExpression>().aggr_type = duckdb::AggregateType::NON_DISTINCT;
+    return BindPlacesFromLeast(call.Copy(), BindLeastPlaces(std::move(all[0]), std::move(all[1])));
   }
 
   // Of an aggregate that gives one of its rows' values. Any row with that value will do, as in PostgreSQL.
@@ -313,26 +353,12 @@ class Follower {
     }
     if (Calls(call, {kGivenPlaces}) && !operands[1]->IsFoldable())
       return Call(join, operands[0]->Copy(), BindCast(connection_, operands[1]->Copy(), LogicalType::INTEGER));
-    if (Bound list = Calls(call, {"array_extract"}) ? PlacesOfElements(*operands[0]) : nullptr) {
-      Bound places = BindCall(connection_, "array_extract", std::move(list), operands[1]->Copy());
-      return Call(join, call.Copy(), BindCast(connection_, std::move(places), LogicalType::INTEGER));
-    }
     if (Calls(call, {kUnrounded, kUnlessUnderflow})) return Placed(*operands[0], join);
     if (Calls(call, {"%", kCheckedRemainder})) {
       return Call(join, call.Copy(), BindCall(connection_, "greatest", PlacesOf(*operands[0]), PlacesOf(*operands[1])));
     }
-    if (Calls(call, {"greatest", "least"})) {
-      auto first_equal = duckdb::make_uniq<BoundCaseExpression>(call.return_type);
-      for (const Bound& operand : operands) {
-        duckdb::BoundCaseCheck& check = first_equal->case_checks.emplace_back();
-        check.when_expr = duckdb::make_uniq<duckdb::BoundComparisonExpression>(ExpressionType::COMPARE_EQUAL,
-                                                                               operand->Copy(), call.Copy());
-        check.then_expr = operand->Copy();
-      }
-      first_equal->else_expr = std::move(first_equal->case_checks.back().then_expr);
-      first_equal->case_checks.pop_back();
-      return PlacedChoice(std::move(first_equal), join);
-    }
+    if (Calls(call, {"greatest", "least"})) return PlacedChoice(AsFirstEqual(call), join);
+    if (Bound of_part = inner_routes_.Follow(call)) return Call(join, call.Copy(), std::move(of_part));
     const bool is_product = Calls(call, {"*", kNumericMultiply});
     if (!is_product && !RoundsByPlaces(call.function.name)) return Call(join, call.Copy(), Unfollowed(call));
     Bound result = is_product ? BindProduct(Operand(*operands[0], join), Operand(*operands[1], join), 0) : call.Copy();
@@ -343,6 +369,7 @@ class Follower {
   duckdb::ClientContext& connection_;
   PlaceFinder finder_;
   Companions companions_;
+  InnerRoutes inner_routes_;
 };
 
 // Inputs come first.
@@ -360,8 +387,9 @@ std::vector<Expression*> ExpressionsOf(Operator& plan) {
 }
 
 bool MayDependOnPlaces(const Expression& expression) {
-  return RoundsByPlaces(NameOf(expression)) || Calls(expression, {kOutput, kNumericAverage, kPlacesOf}) ||
-         IsVariance(expression) || AnyOperand(expression, MayDependOnPlaces);
+  return RoundsByPlaces(NameOf(expression)) ||
+         Calls(expression, {kOutput, kTextsOfNumbers, kNumericAverage, kPlacesOf}) || IsVariance(expression) ||
+         AnyOperand(expression, MayDependOnPlaces);
 }
 
 // Puts a projection of all its columns above `slot`, and has the rest of the plan read those. Columns are paired here,
@@ -472,11 +500,7 @@ void UnifyDistinctNumbers(duckdb::Binder& binder, Operator& plan) {
   });
 }
 
-}  // namespace
-
-void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
-  GuardZeroTests(binder, *plan);
-  if (std::ranges::none_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); })) return;
+void MendNumbers(duckdb::Binder& binder, Operator& plan) {
   DrawOnce(binder, plan);
   SpellOutAverages(binder, plan);
   UnifyDistinctNumbers(binder, plan);
@@ -494,12 +518,33 @@ void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   plan->ResolveOperatorTypes();
 }
 
+// Returns whether any has changed. One that holds another may then be mended too.
+bool MendDocuments(duckdb::Binder& binder, Operator& plan) {
+  Follower follower(binder, plan);
+  bool has_changed = false;
+  for (Expression* root : ExpressionsOf(plan)) has_changed |= follower.MendDocuments(*root);
+  follower.Finish();
+  plan->ResolveOperatorTypes();
+  return has_changed;
+}
+
+}  // namespace
+
+void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
+  GuardZeroTests(binder, *plan);
+  if (std::ranges::any_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); }))
+    MendNumbers(binder, plan);
+  // A document's numbers need their places only if it becomes text.
+  for (bool may_mend = true; may_mend && HasTextOfLostPlaces(*plan);) may_mend = MendDocuments(binder, plan);
+}
+
 Bound PlacesToStore(duckdb::Binder& binder, Operator& plan, const Expression& number) {
   DrawOnce(binder, plan);
   Follower follower(binder, plan);
   Bound places;
   try {
     places = follower.PlacesOf(number);
+    if (HasInnerPlaces(number.return_type)) places = BindLeastPlaces(number.Copy(), std::move(places));
   } catch (const Error& error) {
     if (error.code() != sqlstate::kNotSupported) throw;
     places = UnlessNull(number, Integer(catalog::kUnknownPlaces));
@@ -511,7 +556,7 @@ Bound PlacesToStore(duckdb::Binder& binder, Operator& plan, const Expression& nu
 
 Bound PlacesOfConstantArray(duckdb::ClientContext& connection, const Expression& array) try {
   Operator no_plan = duckdb::make_uniq<duckdb::LogicalDummyScan>(0);
-  return Follower(*duckdb::Binder::CreateBinder(connection), no_plan).PlacesOfElements(array);
+  return Follower(*duckdb::Binder::CreateBinder(connection), no_plan).PlacesOf(array);
 } catch (const Error& error) {
   if (error.code() != sqlstate::kNotSupported) throw;
   return nullptr;

@@ -118,6 +118,7 @@ Decimal Compute(const Statistic& statistic, uint64_t count, Wide sum, Wide squar
     places_of_squares -= 2;
   }
   const Wide dividend = squares * count - sum * sum;
+  if (dividend == 0) return {};  // PostgreSQL gives a bare 0 here, without dividing.
   const Int128 divisor = Int128{count} * (statistic.is_of_sample ? count - 1 : count);
   const int places = std::max({PlacesOfQuotient(FirstDigits(dividend, places_of_squares), {divisor}), places_of_squares,
                                2 * std::min(most_places, kNumericPlaces)});

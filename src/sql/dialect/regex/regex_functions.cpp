@@ -5,7 +5,7 @@
 #include "re2/re2.h"
 
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/regex_syntax.h"
+#include "sql/dialect/regex/regex_syntax.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 

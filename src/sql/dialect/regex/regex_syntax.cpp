@@ -1,4 +1,4 @@
-#include "sql/dialect/regex_syntax.h"
+#include "sql/dialect/regex/regex_syntax.h"
 
 #include <duckdb/common/stop_point.hpp>
 

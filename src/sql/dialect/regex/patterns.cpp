@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/regex_syntax.h"
+#include "sql/dialect/regex/regex_syntax.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 
