@@ -40,6 +40,13 @@ def test_a_set_holds_for_the_rest_of_its_message(cluster):
     assert answers == [("postgres",), ("duckdb",), ("postgres",)]
 
 
+@pytest.mark.xfail(strict=True, reason="bug 3315")
+def test_the_rest_of_a_message_may_be_valid_only_in_the_new_dialect(cluster):
+    with cluster.connect(options=DUCKDB) as connection:
+        connection.execute("SET dialect = postgres; CREATE TEMP TABLE bare (n numeric); INSERT INTO bare VALUES (1.50)")
+        assert connection.execute("SELECT n::text FROM bare").fetchall() == [("1.50",)]
+
+
 def test_a_prepared_statement_keeps_its_dialect(cluster):
     statement = f"SELECT {WHICH}, 7::float8::text"
     with cluster.connect() as connection:
