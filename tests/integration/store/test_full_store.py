@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import os
 import re
 import subprocess
@@ -106,9 +107,10 @@ def test_the_stand_in_keeps_room_to_drop_a_table_and_close_a_lease(hosts):
 
 
 class Quota:
-    """Refuses each PUT that would take the bucket past `limit` bytes."""
+    """Refuses each PUT that would take the bucket past `limit` bytes. Each object takes whole blocks."""
 
-    def __init__(self, lake, refusal):
+    def __init__(self, lake, refusal, block=1):
+        self.block = block
         self.lake, self.refusal, self.sizes, self.limit, self.lock = lake, refusal, {}, float("inf"), threading.Lock()
 
     def fill(self):
@@ -118,7 +120,8 @@ class Quota:
     def __call__(self, request):
         with self.lock:
             if request.method == "PUT":
-                sizes = self.sizes | {request.path.removeprefix("/lake/"): len(request.body)}
+                size = math.ceil(len(request.body) / self.block) * self.block
+                sizes = self.sizes | {request.path.removeprefix("/lake/"): size}
                 if sum(sizes.values()) > self.limit:
                     return self.refusal
                 self.sizes = sizes
@@ -232,12 +235,23 @@ def test_an_idle_log_that_cannot_be_cut_leaves_its_room(lake, make_cluster, reme
     wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") is None, "a write")
 
 
-def start_with_a_large_table(lake, make_cluster):
-    lake.intercept = quota = Quota(lake, FULL)
+def start_with_a_large_table(lake, make_cluster, block=1):
+    lake.intercept = quota = Quota(lake, FULL, block)
     options = lake.cluster_options() | {"store": "s3://lake/database", "workers": 1, "gc_interval": "1s"}
     cluster = make_cluster(lease_timeout="5s", **options)
     cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
     return cluster, quota, options
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3313")
+def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cluster):
+    """As on MinIO's disk. The large block stands for a long wait."""
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == 17, "the whole reserve")
+    fill(cluster, quota)
+    for _ in range(120):
+        assert len(lake.bucket.list("database/meta/reserve")) >= 15
+        time.sleep(1)  # The time of two rounds.
 
 
 def test_the_log_has_room_though_writers_take_that_of_the_reserve(lake, make_cluster):
