@@ -25,7 +25,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - A policy with `schema.table.column` was refused. One with `#2` was accepted, and then failed every read.
 - Kin to bug 2972: a closed past opened after its successor was collected and the cluster restarted, and a view's past stayed
   open after a swap and a `REVOKE`. A past closed although the two tables' policies only differed in spelling or order.
-- The repeat of a batch whose first item was `BEGIN; INSERT; COMMIT` doubled its rest, which is kin to bug 2030.
 - A role that a policy names as `lower('R')` could be dropped.
 
 ## From reading the code

@@ -12,7 +12,10 @@
   naming a batch by its request alone: the fault tests' clients send new writes on both tries' connections, and were refused.
 - **Rejected:** skipping the rest as repeats, since they may be a pool's next client's.
 - **Cost:** a field of format 4, and a small record on each replica for a week, for each request that such a write followed.
-- **Limit:** a try whose second write differs, as by a time in it, is no exact repeat, and its writes are new ones. Earlier
-  releases recorded nothing, so for their requests only the rule of 100 writes applies.
-- **Test:** `test_only_one_try_goes_on_with_a_batch_outside_begin` and the next four, in
+- **Second fix:** a batch whose items were `BEGIN ... COMMIT`, or whose second write had a time in it, still doubled its rest. Now
+  `BEGIN` ends a batch only if its transaction outlasts the message, and tries are of one batch if any of their next eight writes
+  is the same. Each of those adds a record.
+- **Limit:** a write that differs between the tries, and precedes all common ones, is a new write. Its bytes are those of a pool's
+  next client, which must be committed. Earlier releases recorded nothing, so for their requests only the rule of 100 writes applies.
+- **Test:** `test_only_one_try_goes_on_with_a_batch_outside_begin` and those after it, in
   tests/integration/sessions/test_request_ids.py; `OnlyOneTryGoesOnWithABatchForAWeek` for checkpoints.

@@ -11,9 +11,9 @@
 
 namespace varve::catalog {
 
-// Outside BEGIN, a driver may send a batch as many transactions, of which a request_id covers the first. Only one try
-// of that batch may commit any of the others, so no repeat doubles them. A try that goes on with another write is not
-// of the same batch, as when a pool gives new writes to both connections.
+// A driver may send a batch as many transactions, of which a request_id covers the first. Tries that go on with a
+// common write are of the same batch, and only one of them may commit that write or any later one, so no repeat doubles
+// them. Tries without one are not, as when a pool gives new writes to both connections.
 class Batches {
  public:
   Batches() = default;
@@ -26,6 +26,9 @@ class Batches {
   void ForgetThrough(Version version);
 
  private:
+  // Returns it with only the writes that no try had named.
+  pb::RequestBatch Claim(const pb::RequestBatch& batch);
+
   PackedQueue<pb::SavedBatch> batches_;
   absl::btree_map<std::pair<Version, uint64_t>, uint64_t> tries_;  // By the request's version and next write.
 };

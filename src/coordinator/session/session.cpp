@@ -126,6 +126,18 @@ Outcome Session::Execute(Call call) {
   RefuseIfFailed(status(), state_.guard(), statement);
   notices_.clear();
   transaction().writes().lone.reset();
+  if (!Writes(statement)) return ExecuteWithinLimits(std::move(call));
+  state_.guard().NoteWriteSent({statement, call.parameters, settings().all()});
+  try {
+    return ExecuteWithinLimits(std::move(call));
+  } catch (...) {
+    if (savepoint() != 0) state_.guard().NoteEarlyFailure({statement, {}, settings().all()}, CurrentError());
+    throw;
+  }
+}
+
+Outcome Session::ExecuteWithinLimits(Call call) {
+  const sql::Statement& statement = call.statement;
   call.run = NewRun(statement.text);
   TimeBudget budget{settings().statement_timeout()};
   Outcome outcome;
@@ -230,6 +242,9 @@ void Session::Sync(std::string* unsent_tag) {
     Complete(run, [&] { writes_.CommitAtSync(run, unsent_tag); });
   } else if (transaction().is_implicit()) {
     state_.EndTransaction(/*committed=*/true);
+  } else if (status() == TransactionStatus::kOpen) {
+    // A batch's items are whole transactions, with or without BEGIN.
+    state_.guard().EndBatch();
   }
   current_run_.Set(nullptr);
 }
@@ -289,7 +304,7 @@ Outcome Session::Run(const sql::Show& show, const Call& call) {
 }
 
 Outcome Session::Run(const sql::Begin& begin, const Call& call) {
-  state_.guard().EndBatch();
+  state_.guard().NoteBeginOrCommit();
   transaction().StartClock();
   if (begin.read_only) state_.Set({kReadOnlySetting, *begin.read_only ? "on" : "off", true}, call);
   transaction().set_status(TransactionStatus::kOpen);
@@ -300,7 +315,7 @@ Outcome Session::Run(const sql::Commit&, const Call& call) {
   if (status() == TransactionStatus::kFailed) return Run(sql::Rollback(), call);
   transaction().set_status(TransactionStatus::kIdle);  // The block ends also if the commit fails.
   writes_.Commit(call.run);
-  state_.guard().EndBatch();
+  state_.guard().NoteBeginOrCommit();
   return {"COMMIT"};
 }
 

@@ -43,6 +43,7 @@ class Session : public pgwire::Session {
   pgtypes::Description DescribeQuery(const sql::Statement& statement, const sql::Query& query,
                                      std::span<const pgtypes::TypeOid> declared, const std::shared_ptr<QueryRun>& run);
   pgwire::Outcome Execute(Call call);
+  pgwire::Outcome ExecuteWithinLimits(Call call);
   pgwire::Outcome Dispatch(const Call& call);
   pgwire::Outcome DispatchUnderSavepoint(const Call& call);
   pgwire::Outcome Run(const sql::Query& query, const Call& call);

@@ -10,6 +10,8 @@ namespace {
 
 // Outside BEGIN, so many writes may be only a part of a batch: JDBC sends a Sync of its own after about 255.
 constexpr size_t kWritesOfSplitBatch = 100;
+// Tries of a batch are known by one of so many writes. Every replica keeps their hashes for a week.
+constexpr int kMostNextWrites = 8;
 // A commit records the types of so many parameters at most, where each statement counts as some more.
 constexpr size_t kMostDescribedSize = 64 << 10;
 constexpr size_t kSizeOfStatement = 8;
@@ -17,6 +19,12 @@ constexpr size_t kSizeOfStatement = 8;
 constexpr std::string_view kAbandonedId = "25000";
 
 constexpr std::string_view kAllWrites = "the writes so far and no others";
+
+// The text of such a write is the same for any rows.
+bool TakesClientsData(const Request::Write& write) {
+  const auto* copy = std::get_if<sql::CopyIn>(&write.statement.body);
+  return copy && !copy->location;
+}
 
 }  // namespace
 
@@ -53,19 +61,28 @@ TryRecord& RequestGuard::Record() {
   return try_.record;
 }
 
+void RequestGuard::NameBatchBy(const Request::Write& write) {
+  if (!batch_ || batch_->name.next_writes_size() == kMostNextWrites) return;
+  Request next(std::to_string(batch_->name.request_version()), user_);
+  next.Add(write);
+  const uint64_t hash = next.place().milestone;
+  if (!std::ranges::contains(batch_->name.next_writes(), hash)) batch_->name.add_next_writes(hash);
+}
+
+void RequestGuard::NoteWriteSent(const Request::Write& write) {
+  try_.has_write = try_.awaits_admission = true;
+  if (!TakesClientsData(write)) NameBatchBy(write);
+}
+
 RequestGuard::Verdict RequestGuard::AdmitWrite(const Request::Write& write, bool changes_temporary, Found found) {
-  try_.has_write = true;
+  try_.awaits_admission = false;
   // Releases up to 0.3.0 did not record whether the first try went on.
   if (batch_ && batch_->follows_long_repeat) {
     throw Error(sqlstate::kNoTransaction,
                 "the batch before was a repeat, and this write may be the rest of it, which its request_id did not "
                 "cover; send such batches inside BEGIN, or RESET request_id if this write is new");
   }
-  if (batch_ && batch_->name.next_write() == 0) {
-    Request next(std::to_string(batch_->name.request_version()), user_);
-    next.Add(write);
-    batch_->name.set_next_write(next.place().milestone);
-  }
+  if (TakesClientsData(write)) NameBatchBy(write);
   // A repeat of an open try that has been admitted may take its first write back, as that try did.
   const bool is_admitted = try_.has_used_id && !open_tries_.empty();
   if (has_only_abandoned_id() && !is_admitted) AdmitUnderAbandonedId(write, found);
@@ -161,6 +178,14 @@ void RequestGuard::NoteUndescribed(const Request::Write& write, const Error& err
   if (!id_of_writes().empty()) Record().NoteFailure(AttemptToDescribe(write), error.code());
 }
 
+void RequestGuard::NoteEarlyFailure(const Request::Write& write, const Error& error) {
+  if (std::exchange(try_.awaits_admission, false)) NoteUndescribed(write, error);
+}
+
+void RequestGuard::NoteBeginOrCommit() {
+  if (batch_) batch_->follows_long_repeat = false;
+}
+
 void RequestGuard::RefuseUndescribed(bool is_write, const Found& found) {
   if (is_write && found) {
     RefuseAsAnother(Request(id_of_writes(), user_), *found, "for writes that are not known to include this one");
@@ -227,7 +252,7 @@ void RequestGuard::NoteUnknownOutcome() {
 
 void RequestGuard::EndTransaction(bool committed) {
   if (!committed) RollBackTo({});
-  if (try_.has_other_statement && !try_.has_write) EndBatch();
+  if (committed && try_.has_other_statement && !try_.has_write) EndBatch();
   try_ = {};
 }
 
@@ -283,6 +308,14 @@ void RequestGuard::RefuseAsCommitted(catalog::Version version, std::string_view 
 }
 
 void RequestGuard::RefuseAsAnother(const Request& request, const catalog::KnownRequest& first, std::string_view why) {
+  // The client has gone another way after that error, so this may well be the same request.
+  if (const auto code = try_.record.FailureUnlike(*first.trace)) {
+    throw Error(
+        *code,
+        "request_id \"{}\" was used in version {}, but this try cannot be compared with that one, since a write "
+        "failed only here; send it again with the same request_id",
+        request.id(), first.version);
+  }
   if (is_abandoned_) Forget(request.id());
   if (request.HasContentOf(first)) {
     why = "perhaps with another user, search_path, time zone, dialect, password, parameter type or temporary table";

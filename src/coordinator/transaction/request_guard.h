@@ -62,6 +62,10 @@ class RequestGuard {
   // Without a savepoint, an error ends the try.
   void set_has_savepoint(bool has_one) { try_.has_savepoint = has_one; }
 
+  // Before anything can fail.
+  void NoteWriteSent(const Request::Write& write);
+  // That write has failed under a savepoint. If it had not been admitted, a repeat knows it by its text.
+  void NoteEarlyFailure(const Request::Write& write, const Error& error);
   Verdict AdmitWrite(const Request::Write& write, bool changes_temporary, Found found);
   // The transaction's only write has lost a race, and starts again from a newer snapshot.
   Verdict AdmitAgain(Found found);
@@ -71,9 +75,11 @@ class RequestGuard {
   void NoteFailure(const Error& error);
   // A query that scans no table may be a driver's own.
   void AdmitQuery(bool may_scan);
-  // A batch ends with a transaction that has only such statements, at BEGIN or COMMIT, and when the ID is set or reset.
+  // A batch ends when a transaction of only such statements succeeds, and when the ID is set or reset.
   void NoteStatementThatIsNoWrite() { try_.has_other_statement = true; }
   void EndBatch() { batch_.reset(); }
+  // No driver has divided a batch there.
+  void NoteBeginOrCommit();
   // What the first try was told of this write's parameters. A repeat may lack the tables that they came from.
   std::optional<Types> FirstTypesOf(const Request::Write& write, const catalog::KnownRequest& first) const;
   void NoteQueryDescribed();
@@ -110,6 +116,7 @@ class RequestGuard {
     Timestamp began_at;        // It is the epoch for a single statement.
     bool has_savepoint = false;
     bool has_write = false;  // If only one that was refused.
+    bool awaits_admission = false;
     bool has_other_statement = false;
     bool has_read_its_writes = false;
     bool commits_temporary = false;
@@ -122,6 +129,7 @@ class RequestGuard {
 
   bool has_only_abandoned_id() const { return is_abandoned_ && !try_.now.local_id && !has_written(); }
   void AdmitUnderAbandonedId(const Request::Write& write, const Found& found);
+  void NameBatchBy(const Request::Write& write);
   TryRecord& Record();
   uint64_t AttemptToDescribe(const Request::Write& write) const;
   void RepeatFailure(uint64_t attempt, const catalog::KnownRequest& first);

@@ -69,6 +69,12 @@ std::optional<std::string> TryRecord::RepeatFailure(uint64_t attempt, const cata
   return failures_.emplace_back(first.failures(next)).sqlstate();
 }
 
+std::optional<std::string> TryRecord::FailureUnlike(const catalog::pb::RequestTrace& first) const {
+  const auto key = &catalog::pb::RequestTrace::Failure::statement;
+  const auto own = std::ranges::mismatch(failures_, first.failures(), {}, key, key).in1;
+  return own == failures_.end() ? std::nullopt : std::optional<std::string>(own->sqlstate());
+}
+
 void TryRecord::StoreIn(catalog::pb::RequestTrace& trace, uint64_t last) const {
   std::set<uint64_t> milestones;
   for (const uint64_t milestone : after_writes_ | std::views::take(kFirstWrites)) milestones.insert(milestone);

@@ -38,6 +38,8 @@ class TryRecord {
   void NoteFailure(uint64_t attempt, std::string_view code);
   // If this attempt failed in `first`, notes that it does so again and gives the SQLSTATE.
   std::optional<std::string> RepeatFailure(uint64_t attempt, const catalog::pb::RequestTrace& first);
+  // The SQLSTATE of the first failure that the first try did not have.
+  std::optional<std::string> FailureUnlike(const catalog::pb::RequestTrace& first) const;
 
   // The commit's digest stands for the milestone `last`.
   void StoreIn(catalog::pb::RequestTrace& trace, uint64_t last) const;

@@ -290,12 +290,68 @@ def send_batch(job, writes, coordinator=0):
     return errors
 
 
-@pytest.mark.parametrize("form", ["{}", "SET LOCAL masks = never; {}", "{}; SET masks = never"])
+@pytest.mark.parametrize("form", ["{}", "SET LOCAL masks = never; {}", "{}; SET masks = never", "BEGIN; {}; COMMIT"])
 def test_only_one_try_goes_on_with_a_batch_outside_begin(job, db, form):
     batch = [form.format(write) for write in inserts(range(3))]
     assert send_batch(job, batch[:1]) == send_batch(job, batch) == []
     assert send_batch(job, batch, coordinator=1) == ["25P01"] * 2
     assert rows(db, "t") == [(0,), (1,), (2,)]
+
+
+def test_a_batch_may_begin_with_a_whole_transaction(job, db):
+    first, second = inserts(range(2))
+    assert [send_batch(job, [f"BEGIN; {first}; COMMIT", second]) for _ in range(2)] == [[], ["25P01"]]
+    assert rows(db, "t") == [(0,), (1,)]
+
+
+def test_a_write_that_differs_between_tries_does_not_free_the_rest_of_the_batch(job, db):
+    assert send_batch(job, inserts([0, 101, *range(1, 20)])) == []
+    assert send_batch(job, inserts([0, 102, *range(1, 20)])) == ["25P01"] * 19
+    assert rows(db, "t") == [(n,) for n in [*range(20), 101, 102]]
+
+
+def send_copy(db, breaks_off):
+    """Gives whether it succeeded."""
+    with contextlib.suppress(psycopg.Error, OSError):
+        with db.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write_row([2])
+            if breaks_off:
+                raise OSError("the source has broken off")
+        return True
+    return False
+
+
+@pytest.mark.parametrize("failing_try", [0, 1])
+def test_a_batch_is_known_though_a_copy_broke_off_in_one_try(job, db, failing_try):
+    codes = []
+    for attempt in range(2):
+        db.execute(f"{job.set_id}; INSERT INTO t VALUES (1)")
+        send_copy(db, breaks_off=attempt == failing_try)
+        try:
+            db.execute("INSERT INTO t VALUES (3)")
+        except psycopg.Error as error:
+            codes.append(error.sqlstate)
+    assert (codes, rows(db, "t")) == (["25P01"], [(1,), (2,), (3,)])
+
+
+def copy_if_possible(job, breaks_off):
+    with job.connect() as db:
+        db.execute(f"{job.set_id}; BEGIN; SAVEPOINT s")
+        if not send_copy(db, breaks_off):
+            db.execute("ROLLBACK TO s")
+        return commit(db, "INSERT INTO t VALUES (3); COMMIT")
+
+
+def test_a_copy_that_broke_off_under_a_savepoint_fails_in_the_repeat_too(job, db):
+    assert len({copy_if_possible(job, breaks_off) for breaks_off in (True, False, True)}) == 1
+    assert rows(db, "t") == [(3,)]
+
+
+def test_a_repeat_whose_own_copy_broke_off_is_not_called_another_request(job, db):
+    made = copy_if_possible(job, breaks_off=False)
+    with pytest.raises(psycopg.errors.QueryCanceled, match="again with the same request_id"):
+        copy_if_possible(job, breaks_off=True)
+    assert (copy_if_possible(job, breaks_off=False), rows(db, "t")) == (made, [(2,), (3,)])
 
 
 def test_a_first_try_that_its_repeat_overtook_cannot_go_on_with_the_batch(job, db):

@@ -144,6 +144,7 @@ TEST_F(CommitTest, OnlyOneTryGoesOnWithABatchForAWeek) {
     pb::Write write = Load(db.NewFileId());
     write.mutable_batch()->set_request_version(1);
     write.mutable_batch()->set_try_id(try_id);
+    for (const uint64_t next : {try_id, uint64_t{1}}) write.mutable_batch()->add_next_writes(next);
     return db.Commit(write);
   };
   EXPECT_EQ(go_on(7), 2);
