@@ -41,8 +41,13 @@ auto Allows(const Location& wanted) {
 class Search {
  public:
   // `allowed_from` is the length of the outermost allowed folder that holds the pattern.
-  Search(Listing& listing, const Location& database, size_t allowed_from, const Cancellation& cancel)
-      : listing_(listing), database_(database), allowed_from_(allowed_from), cancel_(cancel) {}
+  Search(Listing& listing, const Location& database, size_t allowed_from, bool all_are_parquet,
+         const Cancellation& cancel)
+      : listing_(listing),
+        database_(database),
+        allowed_from_(allowed_from),
+        all_are_parquet_(all_are_parquet),
+        cancel_(cancel) {}
 
   void Run() {
     // The listing may not pass the markers of these. Looking for the last one before it and for the first after it also
@@ -166,7 +171,10 @@ class Search {
       } catch (const Error& error) {
         // The cluster's keys need not reach above the allowed folder.
         if (folder.size() >= allowed_from_ || error.code() != sqlstate::kIoError) throw;
-        for (const ObjectInfo& object : listing_.objects) load::RefuseLikelyTable(object.key, folder, log);
+        for (const ObjectInfo& object : listing_.objects) {
+          if (all_are_parquet_ || load::HasParquetEnding(Lowercase(object.key)))
+            load::RefuseLikelyTable(object.key, folder, log);
+        }
       }
     });
     for (std::set<std::string>& tables : found) table_folders_.merge(tables);
@@ -189,6 +197,7 @@ class Search {
   Listing& listing_;
   const Location& database_;
   const size_t allowed_from_;
+  const bool all_are_parquet_;  // Hive's files have no ending.
   const Cancellation& cancel_;
   store::ObjectStore& bucket_ = *listing_.bucket;
   const std::string prefix_ = listing_.pattern.key.substr(0, listing_.pattern.key.find_first_of("*?"));
@@ -245,8 +254,8 @@ void CopyLocations::RequireReadable(const Location& start, std::string_view as_w
               as_written);
 }
 
-Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel) const {
-  Listing listing = ListAny(pattern, cancel);
+Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel, bool all_are_parquet) const {
+  Listing listing = ListAny(pattern, cancel, all_are_parquet);
   if (listing.objects.empty()) {
     throw Error(sqlstate::kMissingFile, "no object matches {}{}", pattern,
                 listing.notice ? ": " + *listing.notice : "");
@@ -254,7 +263,7 @@ Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel
   return listing;
 }
 
-Listing CopyLocations::ListAny(std::string_view pattern, const Cancellation& cancel) const {
+Listing CopyLocations::ListAny(std::string_view pattern, const Cancellation& cancel, bool all_are_parquet) const {
   const Location wanted = Location::Parse(pattern);
   const Location fixed_part{wanted.bucket, wanted.key.substr(0, wanted.key.find_first_of("*?"))};
   RequireReadable(fixed_part, pattern);
@@ -263,7 +272,7 @@ Listing CopyLocations::ListAny(std::string_view pattern, const Cancellation& can
   for (const Location& folder : allowed | std::views::filter(Allows(fixed_part))) {
     allowed_from = std::min(allowed_from, folder.key.size());
   }
-  Search(listing, database, allowed_from, cancel).Run();
+  Search(listing, database, allowed_from, all_are_parquet, cancel).Run();
   std::vector<ObjectInfo*> untagged;
   for (ObjectInfo& object : listing.objects) {
     if (object.etag.empty() && object.bytes > 0) untagged.push_back(&object);

@@ -52,9 +52,9 @@ struct Listing {
 struct CopyLocations {
   // The objects that `pattern` matches. Throws 42501 for a pattern outside the allowed folders, 58P01 if nothing
   // matches, 0A000 for the files of a table format, and 55000 for a wildcard over an unfinished export.
-  Listing List(std::string_view pattern, const Cancellation& cancel) const;
+  Listing List(std::string_view pattern, const Cancellation& cancel, bool all_are_parquet = false) const;
   // The same, but it may be empty.
-  Listing ListAny(std::string_view pattern, const Cancellation& cancel) const;
+  Listing ListAny(std::string_view pattern, const Cancellation& cancel, bool all_are_parquet = false) const;
   // Throws 42501 unless `start` lies in an allowed folder and outside this database. Others may lie there too.
   void RequireReadable(const Location& start, std::string_view as_written) const;
   // Throws 42501 unless `target` lies in a folder for exports.

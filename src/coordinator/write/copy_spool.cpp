@@ -67,7 +67,7 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
     return;
   }
   if (location_) {
-    Listing listing = locations.List(*location_, cancel);
+    Listing listing = locations.List(*location_, cancel, options_.format.kind == pgtypes::CopyFormat::Kind::kParquet);
     objects_ = RecordOf(listing);
     digest_ = Take(std::move(listing), cancel);
     return;
@@ -84,8 +84,9 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
 void CopySpool::FillFor(const LoadHistory& history, const CopyLocations& locations, const Cancellation& cancel,
                         const load::Notify& notify) {
   Clear();
-  Listing listing =
-      options_.format.objects.mark_loaded ? locations.List(*location_, cancel) : locations.ListAny(*location_, cancel);
+  const bool is_parquet = options_.format.kind == pgtypes::CopyFormat::Kind::kParquet;
+  Listing listing = options_.format.objects.mark_loaded ? locations.List(*location_, cancel, is_parquet)
+                                                        : locations.ListAny(*location_, cancel, is_parquet);
   objects_ = ChooseObjects(listing, history, options_.format.objects, cancel, notify);
   options_.is_share = true;
   Take(std::move(listing), cancel);

@@ -60,9 +60,18 @@ std::string TextSql(const std::string& text, const LogicalType& type) {
 Input FieldInput(const SourceLayout& layout, size_t field, const LogicalType& type) {
   Input input{fmt::format("c{}", field), layout.types[field], layout.is_parquet() ? layout.forms[field] : ValueForm()};
   if (layout.kind == pgtypes::CopyFormat::Kind::kCsv) input.sql = TextSql(input.sql, type);
-  // A cast would read escapes in it.
-  if (layout.is_parquet() && input.type == LogicalType::VARCHAR && type == LogicalType::BLOB) {
-    return {fmt::format("encode({})", input.sql), type};
+  if (!input.form.repeated_field.empty()) {
+    throw Error(sqlstate::kDuplicateColumn,
+                "field \"{}\" of column \"{}\" is given more than once, in some letter case", input.form.repeated_field,
+                layout.names[field]);
+  }
+  // Strings must become bytes leaf by leaf, as ReadLeaves does it.
+  if (layout.is_parquet() && input.form.leaves.empty() && input.type != type &&
+      duckdb::TypeVisitor::Contains(type, duckdb::LogicalTypeId::BLOB)) {
+    duckdb::TypeVisitor::Contains(input.type, [&](const LogicalType& part) {
+      if (!part.IsNested()) input.form.leaves.emplace_back();
+      return false;
+    });
   }
   if (const auto flag = std::ranges::find(layout.defaulted, field); flag != layout.defaulted.end()) {
     input.is_missing = fmt::format("c{} IS NOT NULL", layout.names.size() + (flag - layout.defaulted.begin()));

@@ -123,6 +123,16 @@ std::vector<std::string> PlacesOfColumns(const duckdb::ParquetReader& reader) {
   return places;
 }
 
+std::string RepeatedFieldOf(const duckdb::ParquetColumnSchema& column, const duckdb_parquet::FileMetaData& footer) {
+  duckdb::case_insensitive_set_t names;
+  for (const duckdb::ParquetColumnSchema& child : column.children) {
+    const std::string& name = footer.schema.at(ElementOf(child)).name;
+    if (column.type.id() == LogicalTypeId::STRUCT && !names.insert(name).second) return name;
+    if (std::string inner = RepeatedFieldOf(child, footer); !inner.empty()) return inner;
+  }
+  return "";
+}
+
 size_t ElementOf(const duckdb::ParquetColumnSchema& column) {
   return column.parent_schema_index.IsValid() ? column.parent_schema_index.GetIndex() : column.schema_index;
 }

@@ -16,6 +16,9 @@ std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const
 // For each column, the runs that an export of ours has noted, or nothing.
 std::vector<std::string> PlacesOfColumns(const duckdb::ParquetReader& reader);
 
+// A name that two fields of a struct at any depth share, whatever their case, or nothing.
+std::string RepeatedFieldOf(const duckdb::ParquetColumnSchema& column, const duckdb_parquet::FileMetaData& footer);
+
 // DuckDB renames a column that differs from another only in case, so names must come from the footer's own element.
 size_t ElementOf(const duckdb::ParquetColumnSchema& column);
 

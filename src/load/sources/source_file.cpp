@@ -224,6 +224,8 @@ class SourceOpener {
     source.places = PlacesOfColumns(reader);
     for (const auto& [column, stored] : std::views::zip(reader.columns, reader.root_schema->children)) {
       source.layout.names.push_back(reader.GetFileMetadata()->schema.at(ElementOf(stored)).name);
+      source.layout.forms[source.layout.types.size()].repeated_field =
+          RepeatedFieldOf(stored, *reader.GetFileMetadata());
       source.layout.types.push_back(column.type);
     }
   }

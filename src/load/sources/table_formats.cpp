@@ -21,19 +21,18 @@ std::optional<std::string_view> Above(std::string_view folder, std::string_view 
   return at == std::string::npos ? std::nullopt : std::optional(path.substr(0, at));
 }
 
-// Every writer of these formats puts a UUID in its files' names. Other jobs do too, so the name counts only if it has a
-// form of that format's own, or if nothing but partitions lie between the file and the table's folder.
+// A table may have adopted files of any name, so one counts if nothing but partitions lie between it and the table's
+// folder. Elsewhere, only a name of the format's own form does.
 bool LooksLikeFileOf(std::string_view log, std::string_view below) {
   static const std::string kUuid = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
-  static const std::regex kAnyName(kUuid);
   static const std::regex kHudiName("^" + kUuid + R"(-\d+_\d+-\d+-\d+_\d+\.)");
   static const std::regex kIcebergName(R"(^(\d{5}-\d+|\d{8}_\d{6}_\d+_\w+)-)" + kUuid);
   const bool is_iceberg = log.starts_with(kIcebergLog);
-  if (!HasParquetEnding(below) || (is_iceberg && !below.starts_with(kIcebergFiles))) return false;
+  if (is_iceberg && !below.starts_with(kIcebergFiles)) return false;
   if (is_iceberg) below.remove_prefix(kIcebergFiles.size());
   const std::string_view name = below.substr(below.rfind('/') + 1);
   const auto is_like = [&](const std::regex& form) { return std::regex_search(name.begin(), name.end(), form); };
-  if (AbovePartitions(below.substr(0, below.size() - name.size())).empty()) return is_like(kAnyName);
+  if (AbovePartitions(below.substr(0, below.size() - name.size())).empty()) return true;
   return is_iceberg ? is_like(kIcebergName) : log == kHudiLog && is_like(kHudiName);
 }
 

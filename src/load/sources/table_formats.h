@@ -18,8 +18,8 @@ std::optional<std::string> FolderOfLog(std::string_view path);
 // Throws 0A000 if the file lies in or below one of those folders.
 void RefuseTableFormat(std::string_view path, const std::set<std::string>& table_folders);
 
-// For a folder in which `log`, one of those prefixes, may not be listed. Throws 0A000 if the file at `path` lies and is
-// named as those of such a table would be.
+// For a folder in which `log`, one of those prefixes, may not be listed. Throws 0A000 if the Parquet file at `path`
+// lies or is named as those of such a table would be.
 void RefuseLikelyTable(std::string_view path, std::string_view folder, std::string_view log);
 
 }  // namespace varve::load

@@ -140,6 +140,7 @@ class LeafReader {
     if (stored.GetType().InternalType() == PhysicalType::STRUCT) return Struct(stored, count, wanted);
     if (stored.GetType().InternalType() == PhysicalType::LIST) return List(stored, count, wanted);
     const LeafForm& leaf = form_.leaves.at(next_leaf_++);
+    if (stored.GetType().id() == LogicalTypeId::VARCHAR && wanted == LogicalType::BLOB) return TextAsBytes(stored);
     if (leaf.kind == Kind::kPlain) return Vector(stored);
     const bool has_place = wanted.id() != LogicalTypeId::INVALID && !wanted.IsNested();
     const LogicalType type = has_place ? wanted : UsualType(leaf, stored.GetType());
@@ -159,6 +160,13 @@ class LeafReader {
     if (auto problem = TryCastExactly(context_, values, result, count)) return std::unexpected(*std::move(problem));
     result.Flatten(count);
     return result;
+  }
+
+  // A cast would read escapes in it.
+  static Vector TextAsBytes(Vector& texts) {
+    Vector bytes(LogicalType::BLOB, nullptr);
+    bytes.Reinterpret(texts);
+    return bytes;
   }
 
   Read Struct(Vector& stored, idx_t count, const LogicalType& wanted) {

@@ -39,6 +39,7 @@ struct ValueForm {
   bool decimal_comma = false;
   std::vector<LeafForm> leaves;  // In the order of ForEachLeaf, or empty if all are plain.
   std::string writer_zone;       // In which Julian timestamps have their dates.
+  std::string repeated_field;    // If not empty, a struct has two of this name, and DuckDB's reader has renamed one.
 
   bool operator==(const ValueForm&) const = default;
 };

@@ -141,25 +141,27 @@ UUID = "5b6c1f0e-93a4-4d0b-8c57-0e2f6a7d9b31"
         (".hoodie/hoodie.properties", f"2026/01/{UUID}-0_1-22-333_20260131000000.parquet"),
         ("metadata/v1.metadata.json", f"data/day=1/{UUID}.parquet"),
         ("metadata/v1.metadata.json", f"data/0110/1010/00000-3-{UUID}-0-00001.parquet"),
-        pytest.param(
-            "_delta_log/0.json",
-            "day=1/adopted.parquet",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 2760"),
-        ),
+        ("_delta_log/0.json", "day=1/adopted.parquet"),
+        ("_delta_log/0.json", "day=1/000000_0"),
+        ("metadata/v1.metadata.json", "data/adopted.parquet"),
         (None, f"2026/part-00000-{UUID}.c000.snappy.parquet"),
         (None, f"data/sales/day=1/part-00000-{UUID}.c000.snappy.parquet"),
-        (None, "data/sales.parquet"),
+        (None, "2026/plain.parquet"),
+        (None, "day=1/plain.csv"),
     ],
 )
-def test_keys_that_cannot_see_a_log_go_by_the_files_names(lake, narrow, log, file):
-    key = "narrow/" + file
+def test_keys_that_cannot_see_a_log_go_by_the_files_paths(lake, narrow, log, file):
+    key, options = "narrow/" + file, "" if "." in file else "(FORMAT parquet)"
     with narrow.connect() as db:
-        db.execute(f"CREATE OR REPLACE TABLE t (n INT); COPY (SELECT 1 AS n) TO 's3://lake/{key}'")
+        db.execute("CREATE OR REPLACE TABLE t (n INT)")
+        with db.cursor().copy("COPY (SELECT 1 AS n) TO STDOUT (FORMAT parquet)") as copy:
+            parquet = b"".join(copy)
+        lake.put(key, b"n\n1\n" if file.endswith(".csv") else parquet)
         if log:
             lake.put("narrow/" + log, "{}")
         allowed = f"narrow/{file.split('/')[0]}/"
         lake.intercept = lambda request: None if allowed in unquote(request.path) else failure(403, "AccessDenied")
-        load = f"COPY t FROM 's3://lake/{key}'"
+        load = f"COPY t FROM 's3://lake/{key}' {options}"
         assert sqlstate(db, load) == "0A000" if log else db.execute(load).rowcount == 1
 
 

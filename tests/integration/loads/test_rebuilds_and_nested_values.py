@@ -90,11 +90,21 @@ def test_a_renamed_table_and_its_filled_successor_may_share_a_feed(cluster, name
     assert numbers_after(cluster, job, name) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2955")
-def test_a_parquet_field_that_differs_in_case_fills_no_other(loads):
-    loads.create("(s STRUCT(price INT, price_1 INT))")
-    loads.run(loads.parquet({"s": [{"price": 1, "Price": 2, "price_1": None}]}))
-    assert loads.cluster.sql(f"SELECT count(s.price_1) FROM {loads.table}") == [(0,)]
+SHAPES = [
+    ("{}", lambda v: v),
+    ("{}[]", lambda v: [v]),
+    ("{}[1]", lambda v: [v]),
+    ("STRUCT(f {}[])", lambda v: {"f": [v]}),
+]
+
+
+@pytest.mark.parametrize(("kind", "wrap"), SHAPES)
+def test_a_parquet_field_that_differs_in_case_fills_no_other(loads, kind, wrap):
+    loads.create(f"(n INT, s {kind.format('STRUCT(price INT, price_1 INT)')})")
+    file = loads.parquet({"n": [1], "s": [wrap({"price": 1, "Price": 2, "price_1": None})]})
+    assert 'field "Price" of column "s" is given more than once' in loads.refusal(file)
+    loads.cluster.sql(f"ALTER TABLE {loads.table} DROP s")
+    loads.load(file, "--ignore-extra-columns")
 
 
 @pytest.mark.parametrize(("kind", "value"), [("TEXT[1]", [["a", "b"]]), ("STRUCT(f TEXT[])", {"f": [["a", "b"]]})])
@@ -103,8 +113,9 @@ def test_inner_lists_become_no_texts_in_an_array_or_a_struct(loads, kind, value)
     loads.refusal(loads.parquet({"c": [value]}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2957")
-def test_no_escapes_are_read_in_a_list_of_parquet_strings(loads):
-    loads.create("(plain BLOB, listed BLOB[])")
-    loads.run(loads.parquet({"plain": [r"a\x00"], "listed": [[r"a\x00"]]}))
-    assert loads.cluster.sql(f"FROM {loads.table} WHERE plain <> listed[1]") == []
+@pytest.mark.parametrize(("kind", "wrap"), SHAPES)
+def test_no_escapes_are_read_in_parquet_strings(loads, kind, wrap):
+    loads.create(f"(texts {kind.format('BLOB')}, bytes {kind.format('BLOB')})")
+    for text in [r"a\x00", "ü"]:
+        loads.load(loads.parquet({"texts": [wrap(text), wrap(None)], "bytes": [wrap(text.encode()), wrap(None)]}))
+        assert loads.cluster.sql(f"FROM {loads.table} WHERE texts IS DISTINCT FROM bytes") == []
