@@ -17,7 +17,7 @@ The random tests of reuse and small tables ran only in the dialect `duckdb`, and
 
 30 million lines on defaults, with two workers on four shared cores and a closed loop of four clients. Each half had a
 resize to three workers and back, and a killed worker. Between them, the cluster was stopped and started, and the writes went
-on from where they were, since a second `bench.retail` would undo the sort (bug 2017). The program was commit 366bdcb1.
+on from where they were, since a second `bench.retail` would undo the sort (bug 2017). The program had only some of the fixes of 25a629d5.
 
 | 610 s | Queries | Failed | Loads, corrections, changed dimensions | Computed anew | Crashes or fallbacks |
 |---|---|---|---|---|---|
