@@ -3,6 +3,7 @@
 #include <duckdb/planner/postgres_names.hpp>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/rules.h"
@@ -39,14 +40,15 @@ bool MayAskForLetters(std::string_view pattern) {
   const auto is_class = [](char first, char second) {
     return first == '\\' && std::string_view("dDsSwWmMyY").contains(second);
   };
-  return pattern.contains("[:") || pattern.contains("(?") ||
+  return pattern.contains("[:") || absl::StrReplaceAll(pattern, {{"(?:", ""}}).contains("(?") ||
          std::ranges::adjacent_find(pattern, is_class) != pattern.end();
 }
 
 // (text, pattern, ...), with any flags last. Only classes and the flag i depend on the collation.
+template <bool kHasReplacement = false>
 Bound RequireAsciiForClasses(duckdb::ClientContext& connection, Arguments& arguments) {
   for (size_t i = 1; i < arguments.size(); ++i) {
-    if (!IsText(arguments[i]->return_type)) continue;
+    if (!IsText(arguments[i]->return_type) || (kHasReplacement && i == 2)) continue;
     const auto value = ValueOf(connection, *arguments[i]);
     if (!value || (i == 1 ? MayAskForLetters(value->ToString()) : value->ToString().contains('i')))
       return RequireAscii(connection, arguments);
@@ -63,10 +65,11 @@ void AddCollations(Rules& rules) {
   rules.Add(check);
   for (const char* name : {"upper", "lower", "initcap", "~~*", "!~~*", "ilike_escape", "not_ilike_escape"})
     rules.Add(Replacing(name), RequireAscii);
-  for (const char* name : {"match", "count", "substr", "instr", "replace", "split_to_array"})
-    rules.Add(Replacing(std::string("regexp_") + name), RequireAsciiForClasses);
+  for (const char* name : {"match", "count", "substr", "instr", "split_to_array"})
+    rules.Add(Replacing(std::string("regexp_") + name), RequireAsciiForClasses<>);
+  rules.Add(Replacing("regexp_replace"), RequireAsciiForClasses</*kHasReplacement=*/true>);
   for (const char* name : {"pg_regex_text", "pg_regexp_rows", "pg_regexp_part"})
-    rules.Add(name, RequireAsciiForClasses);
+    rules.Add(name, RequireAsciiForClasses<>);
 }
 
 }  // namespace varve::sql::dialect

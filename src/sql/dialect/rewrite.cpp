@@ -82,6 +82,7 @@ void ApplyRules(duckdb::SQLStatement& statement) {
   TheRules().repeated_operands.ComputeOnce(statement);
   Walk{.expression = Rewrite, .table = each_of(TheRules().for_tables), .query = each_of(TheRules().for_queries)}.Over(
       statement);
+  each_of(TheRules().for_statements)(statement);
 }
 
 void InstallFunctions(duckdb::DatabaseInstance& database) {

@@ -35,6 +35,7 @@ struct Rules {
   void OnExpression(std::function<void(Syntax&)> rule) { for_expressions.push_back(std::move(rule)); }
   void OnTable(std::function<void(Table&)> rule) { for_tables.push_back(std::move(rule)); }
   void OnQuery(std::function<void(duckdb::QueryNode&)> rule) { for_queries.push_back(std::move(rule)); }
+  void OnStatement(std::function<void(duckdb::SQLStatement&)> rule) { for_statements.push_back(std::move(rule)); }
   // For each cast that binding adds: one that is written, of an argument, or of a value to its column.
   void OnCast(CastRule rule) { for_casts.push_back(std::move(rule)); }
 
@@ -54,6 +55,7 @@ struct Rules {
   std::vector<std::function<void(Syntax&)>> for_expressions;
   std::vector<std::function<void(Table&)>> for_tables;
   std::vector<std::function<void(duckdb::QueryNode&)>> for_queries;
+  std::vector<std::function<void(duckdb::SQLStatement&)>> for_statements;
   std::vector<CastRule> for_casts;
   std::map<std::string, std::vector<Resolver>> resolvers;
   std::map<std::string, std::string, std::less<>> set_returning;

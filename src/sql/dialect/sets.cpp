@@ -3,6 +3,7 @@
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
+#include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 
 #include <fmt/format.h>
@@ -43,6 +44,11 @@ bool TakesSeriesAsList(const Syntax& expression) {
 }
 
 void UnnestSets(const Rules& rules, Syntax& expression) {
+  // PostgreSQL takes a set for a key, and DuckDB refuses it once it is unnested. As a list, it would pass in silence.
+  if (auto* window = dynamic_cast<duckdb::WindowExpression*>(expression.get())) {
+    for (Syntax& key : window->partitions) UnnestSets(rules, key);
+    for (duckdb::OrderByNode& key : window->orders) UnnestSets(rules, key.expression);
+  }
   if (HoldsNoSets(expression)) return;
   duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](Syntax& part) {
     if (!AsCall(part, {"generate_series"}) || !TakesSeriesAsList(expression)) UnnestSets(rules, part);
@@ -60,7 +66,26 @@ void UnnestInSelectList(const Rules& rules, duckdb::QueryNode& query) {
   auto* select = dynamic_cast<duckdb::SelectNode*>(&query);
   if (select == nullptr) return;
   for (Syntax& column : select->select_list) UnnestSets(rules, column);
+  for (Syntax& key : select->groups.group_expressions) UnnestSets(rules, key);
   duckdb::ParsedExpressionIterator::EnumerateQueryNodeModifiers(query, [&](Syntax& key) { UnnestSets(rules, key); });
+}
+
+bool HasUnnest(const Syntax& value) {
+  bool found = AsCall(value, {"unnest"}) != nullptr;
+  duckdb::ParsedExpressionIterator::EnumerateChildren(*value, [&](Syntax& part) { found = found || HasUnnest(part); });
+  return found;
+}
+
+// The only row of an INSERT's VALUES is a select list to PostgreSQL, and so may give several rows.
+void UnnestInsertedRow(const Rules& rules, duckdb::SQLStatement& statement) {
+  auto* insert = dynamic_cast<duckdb::InsertStatement*>(&statement);
+  auto rows = insert && insert->select_statement ? insert->GetValuesList() : nullptr;
+  if (!rows || rows->values.size() != 1) return;
+  for (Syntax& value : rows->values[0]) UnnestSets(rules, value);
+  if (std::ranges::none_of(rows->values[0], HasUnnest)) return;
+  auto& select = insert->select_statement->node->Cast<duckdb::SelectNode>();
+  select.select_list = std::move(rows->values[0]);
+  select.from_table = duckdb::make_uniq<duckdb::EmptyTableRef>();
 }
 
 // A series of dates has times in the session's zone, and text takes the type of what is beside it.
@@ -272,6 +297,7 @@ void AllowNoColumnsInExists(Syntax& expression) {
 void AddSets(Rules& rules) {
   rules.OnQuery([&rules](duckdb::QueryNode& query) { UnnestInSelectList(rules, query); });
   rules.OnTable([&rules](Table& table) { UnnestInFrom(rules, table); });
+  rules.OnStatement([&rules](duckdb::SQLStatement& statement) { UnnestInsertedRow(rules, statement); });
   rules.OnQuery(MarkRowsOfFunctions);
   rules.Add("pg_value_of_function", ResolveValueOfFunction);
   rules.OnTable(NameColumnsOfValues);

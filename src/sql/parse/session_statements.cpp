@@ -92,6 +92,21 @@ std::string NameOfZone(std::string zone) {
   return hours < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
 }
 
+// After INTERVAL: '-08:00' [HOUR [TO MINUTE]], or '5' HOUR. Gives the hours.
+std::string ReadOffsetOfZone(TokenReader& reader) {
+  if (!reader.At(Token::Kind::kString)) reader.Fail();
+  const std::string text = ReadSettingValue(reader).value_or("");
+  const bool counts_hours = reader.Accept({"hour"}) && !reader.Accept({"to", "minute"});
+  const size_t colon = text.find(':');
+  int hours = 0;
+  uint32_t minutes = 0;
+  const bool has_end = colon == std::string::npos ? counts_hours : absl::SimpleAtoi(text.substr(colon + 1), &minutes);
+  if (!has_end || !absl::SimpleAtoi(text.substr(0, colon), &hours) || minutes >= 60)
+    Unsupported("a time zone's interval that is not like '-08:00'");
+  const double part = counts_hours ? 0 : minutes / 60.0;
+  return fmt::to_string(text.contains('-') ? hours - part : hours + part);
+}
+
 Set ParseSet(TokenReader& reader) {
   if (reader.Accept({"transaction"})) return ParseSetTransaction(reader, true);
   if (reader.Accept({"session", "characteristics", "as", "transaction"})) return ParseSetTransaction(reader, false);
@@ -101,6 +116,7 @@ Set ParseSet(TokenReader& reader) {
     Unsupported("SET " + reader.Name());
   }
   if (reader.Accept({"time", "zone"})) {
+    if (reader.Accept({"interval"})) return {"timezone", NameOfZone(ReadOffsetOfZone(reader)), local};
     return {"timezone", reader.Accept({"local"}) ? std::nullopt : ReadSettingValue(reader).transform(NameOfZone),
             local};
   }

@@ -28,7 +28,6 @@ SELECT regexp_substr('ab12c3', '[0-9]+'), regexp_substr('ab12c3', '([a-z])([0-9]
 SELECT regexp_split_to_array(name, '\s+'), regexp_split_to_array(sku, ''), regexp_split_to_array(',a,,b,', ','), regexp_split_to_array('a b', '\s*') FROM p;
 SELECT regexp_split_to_table(name, '\s') FROM p;
 SELECT * FROM regexp_split_to_table('a,b', ',') WITH ORDINALITY;
--- refused 0A000
 SELECT regexp_match('abc123', '(.*?)(\d+)');
 -- refused 0A000
 SELECT 'a b' ~ '\m b';

@@ -70,6 +70,11 @@ Bound MultiplyExactly(ClientContext& connection, Bound left, Bound right) {
 Bound ResolveProduct(ClientContext& connection, Arguments& operands) {
   if (operands.size() != 2) return nullptr;
   for (const size_t side : {0, 1}) {
+    // An interval's factor is a float in PostgreSQL. DuckDB's whole factors have only 32 bits.
+    const LogicalType type = operands[side]->return_type;
+    if (operands[1 - side]->return_type == LogicalType::INTERVAL &&
+        (type == LogicalType::BIGINT || type == LogicalType::HUGEINT))
+      CastInPlace(connection, operands[side], LogicalType::DOUBLE);
     if (operands[side]->return_type == LogicalType::VARCHAR)
       Settle(connection, operands[side], operands[1 - side]->return_type);
   }

@@ -1,6 +1,9 @@
 // Lengths, positions and differences of dates are integers in PostgreSQL, and bigints in DuckDB. It matters since a sum
 // of bigints is a numeric, whose quotient keeps its fraction.
 
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+
 #include <algorithm>
 
 #include "sql/dialect/numbers/operands.h"
@@ -58,9 +61,33 @@ Bound ResolveShift(const char* name, duckdb::ClientContext& connection, Argument
   return BindCast(connection, BindCall(connection, name, std::move(operands)), type);
 }
 
+constexpr const char* kBesideInteger = "pg_beside_integer";
+
+// In PostgreSQL 0 is an integer, so coalesce(boxes, 0) is one too. DuckDB would let the constant be a smallint.
+void WidenBesideConstant(Syntax& expression) {
+  const bool is_choice = expression->GetExpressionClass() == duckdb::ExpressionClass::CASE ||
+                         expression->GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE ||
+                         AsCall(expression, {"greatest", "least"}) != nullptr;
+  if (!is_choice) return;
+  bool has_integer = false;
+  duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](const duckdb::ParsedExpression& operand) {
+    const auto* constant = dynamic_cast<const duckdb::ConstantExpression*>(&operand);
+    has_integer |= constant != nullptr && constant->value.type() == duckdb::LogicalType::INTEGER;
+  });
+  if (has_integer) expression = MakeCall(kBesideInteger, std::move(expression));
+}
+
+Bound ResolveBesideInteger(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  if (arguments[0]->return_type != duckdb::LogicalType::SMALLINT) return std::move(arguments[0]);
+  return BindCast(connection, std::move(arguments[0]), duckdb::LogicalType::INTEGER);
+}
+
 }  // namespace
 
 void AddIntegerResults(Rules& rules) {
+  rules.OnExpression(WidenBesideConstant);
+  rules.Add(kBesideInteger, ResolveBesideInteger);
   rules.OnExpression(Narrow);
   rules.Add(kNarrowed, ResolveNarrowed);
   for (const char* name : {"gcd", "lcm"}) rules.Add(Replacing(name), std::bind_front(ResolveOfIntegers, name));

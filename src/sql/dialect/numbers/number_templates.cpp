@@ -56,7 +56,8 @@ struct Template {
       return {pattern == "D" ? "." : pattern == "G" ? "," : pattern, take(pattern.size())};
     }
     if (text.front() != '"') return {"", take(1)};
-    const size_t end = std::min(text.find('"', 1), text.size());
+    size_t end = 1;
+    while (end < text.size() && text[end] != '"') end += text[end] == '\\' ? 2 : 1;
     return {"", take(std::min(end + 1, text.size())).substr(1, end - 1)};
   }
 
@@ -96,6 +97,13 @@ std::string ShownDigits(const Template& form, std::string_view magnitude) {
   return digits;
 }
 
+// In quoted text, a backslash stands for nothing, and keeps the character after it.
+std::string Unescaped(std::string_view text) {
+  std::string plain;
+  for (size_t i = 0; i < text.size(); ++i) plain += text[text[i] == '\\' && i + 1 < text.size() ? ++i : i];
+  return plain;
+}
+
 std::string Format(const Template& form, const std::string& digits, bool is_negative) {
   const std::string_view blank = form.is_trimmed ? "" : " ";
   const std::string_view sign = is_negative ? "-" : "+";
@@ -120,7 +128,7 @@ std::string Format(const Template& form, const std::string& digits, bool is_nega
     } else if (part.pattern == "S" || part.pattern == "SG") {
       out += sign;
     } else {
-      out += part.pattern.empty() ? part.text : if_negative(part.pattern == "MI" ? "-" : ">");
+      out += part.pattern.empty() ? Unescaped(part.text) : std::string(if_negative(part.pattern == "MI" ? "-" : ">"));
     }
   }
   return out;

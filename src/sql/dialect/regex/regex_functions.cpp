@@ -2,10 +2,8 @@
 
 #include <duckdb/common/stop_point.hpp>
 
-#include "re2/re2.h"
-
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/regex/regex_syntax.h"
+#include "sql/dialect/regex/compiled_regex.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 
@@ -14,7 +12,6 @@ namespace {
 
 using duckdb::LogicalType;
 using duckdb::Value;
-using duckdb_re2::RE2;
 
 bool StartsCharacter(char byte) { return (byte & 0xC0) != 0x80; }
 
@@ -37,10 +34,7 @@ class Matcher {
 
   bool Next() {
     duckdb::StopPoint();
-    if (next_ > text_.size() || !compiled_->Match({text_.data(), text_.size()}, next_, text_.size(), RE2::UNANCHORED,
-                                                  groups_.data(), static_cast<int>(groups_.size()))) {
-      return false;
-    }
+    if (next_ > text_.size() || !compiled_->Find(text_, next_, groups_)) return false;
     next_ = EndOf(0);
     if (groups_[0].empty()) SkipCharacter();
     return true;
@@ -68,21 +62,12 @@ class Matcher {
  private:
   void Compile(std::string_view pattern, std::string_view flags) {
     const Regex regex = TranslateRegex(pattern, flags);
-    if (regex.preference == Regex::Preference::kMixed) {
-      throw Error(sqlstate::kNotSupported,
-                  "a regular expression with both greedy and non-greedy quantifiers must end with $");
-    }
-    RE2::Options options(RE2::Quiet);
-    options.set_dot_nl(true);
-    options.set_longest_match(regex.preference == Regex::Preference::kLongest);
-    auto compiled = std::make_shared<const RE2>(regex.pattern, options);
-    if (!compiled->ok()) throw Error("2201B", "invalid regular expression: {}", compiled->error());
-    compiled_ = std::move(compiled);
+    compiled_ = std::make_shared<const CompiledRegex>(regex);
     pattern_ = pattern;
     flags_ = flags;
     is_global_ = regex.is_global;
     has_word_boundary_ = HasWordBoundary(regex.pattern);
-    groups_.resize(compiled_->NumberOfCapturingGroups() + 1);
+    groups_.resize(compiled_->group_count() + 1);
   }
 
   void SkipCharacter() {
@@ -92,12 +77,12 @@ class Matcher {
 
   std::string pattern_;
   std::string flags_;
-  std::shared_ptr<const RE2> compiled_;
+  std::shared_ptr<const CompiledRegex> compiled_;
   bool is_global_ = false;
   bool has_word_boundary_ = false;
   std::string_view text_;
   size_t next_ = 0;
-  std::vector<duckdb_re2::StringPiece> groups_;
+  std::vector<std::string_view> groups_;
 };
 
 // Of a pattern without groups, the whole match.

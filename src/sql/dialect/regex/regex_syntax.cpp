@@ -88,10 +88,14 @@ class Translator {
     if (ignores_case_) out_ += "(?i)";
     if (anchors_lines_) out_ += "(?m)";
     if (stops_at_lines_) out_ += "(?-s)";
-    while (!rest_.empty()) is_literal_ ? AddLiteral() : AddNext();
-    using enum Regex::Preference;
-    const bool must_end = out_.ends_with('$') && !out_.ends_with("\\$") && !anchors_lines_;
-    return {std::move(out_), is_global_, !has_lazy_ ? kLongest : has_greedy_ && !must_end ? kMixed : kShortest};
+    Regex regex{.pattern = {}, .is_global = is_global_, .flags = out_, .tokens = {}};
+    while (!rest_.empty()) {
+      const size_t start = out_.size();
+      is_literal_ ? AddLiteral() : AddNext();
+      regex.tokens.push_back(out_.substr(start));
+    }
+    regex.pattern = std::move(out_);
+    return regex;
   }
 
  private:
@@ -132,12 +136,11 @@ class Translator {
     if (is_bound || std::string_view("*+?").contains(rest_.front())) {
       return AddQuantifier(TakeBytes(rest_, is_bound ? rest_.find('}') + 1 : 1));
     }
-    out_ += TakeBytes(rest_, rest_.starts_with("(?") ? 2 : 1);
+    out_ += rest_.starts_with("(?") ? TakeBytes(rest_, rest_.starts_with("(?:") ? 3 : 2) : TakeCharacter(rest_);
   }
 
   void AddQuantifier(std::string_view quantifier) {
     const bool is_lazy = absl::ConsumePrefix(&rest_, "?");
-    if (quantifier.size() == 1 || quantifier.contains(',')) (is_lazy ? has_lazy_ : has_greedy_) = true;
     (out_ += quantifier) += is_lazy ? "?" : "";
   }
 
@@ -171,6 +174,7 @@ class Translator {
         {{"y", "b"}, {"Y", "B"}, {"b", "x08"}, {"B", "\\"}, {"Z", "z"}, {"e", "x1b"}});
     const auto* other = std::ranges::find(kRespelled, letter, [](const auto& pair) { return pair.first; });
     (out_ += '\\') += other == std::end(kRespelled) ? letter : other->second;
+    if (letter == "0") out_ += TakeBytes(rest, std::min(rest.find_first_not_of("01234567"), 2UZ));
   }
 
   // Even where a written [^...] stops at lines, \W does not.
@@ -202,8 +206,6 @@ class Translator {
   bool ignores_case_ = false;
   bool anchors_lines_ = false;
   bool stops_at_lines_ = false;
-  bool has_greedy_ = false;
-  bool has_lazy_ = false;
 };
 
 }  // namespace
@@ -251,14 +253,14 @@ std::string SimilarToRegex(std::string_view pattern, std::string_view escape) {
     const std::string_view character = TakeCharacter(pattern);
     if (character == escape && absl::ConsumePrefix(&pattern, "\"")) {
       if (++marks > 2) throw Error(kBadEscape, "a pattern can mark only one part");
-      regex += marks == 1 ? ")(" : ")(?:";
+      // What precedes the marked part takes as little as it can, and that part as much.
+      regex += marks == 1 ? "){1,1}?(" : "){1,1}(?:";
     } else if (character == escape) {
       if (!pattern.empty()) (regex += '\\') += TakeCharacter(pattern);
     } else if (character == "[") {
       (regex += '[') += TakeBracketed(pattern);
     } else if (character == "%") {
-      // What precedes the marked part takes as little as it can.
-      regex += marks == 0 && !escape.empty() && pattern.contains(fmt::format("{}\"", escape)) ? ".*?" : ".*";
+      regex += ".*";
     } else if (character == "_" || character == "(") {
       regex += character == "_" ? "." : "(?:";
     } else {

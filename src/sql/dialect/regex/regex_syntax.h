@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 // PostgreSQL's patterns in the syntax of RE2. What RE2 lacks, such as back references, is left for it to refuse.
 namespace varve::sql::dialect {
@@ -10,8 +11,9 @@ struct Regex {
   // For RE2 with a dot that matches a line break.
   std::string pattern;
   bool is_global = false;
-  // Where several matches start at one place. RE2 has no rule that is PostgreSQL's for kMixed.
-  enum class Preference { kLongest, kShortest, kMixed } preference = Preference::kLongest;
+  // The pattern is these flags and then these tokens. Each is an atom, a parenthesis, a bar or a quantifier.
+  std::string flags;
+  std::vector<std::string> tokens;
 };
 
 // Throws 22023 for an unknown flag, and 0A000 for what RE2 would take in another sense.

@@ -1,0 +1,36 @@
+"""Random regular expressions find the matches and groups that PostgreSQL does."""
+
+import random
+
+import psycopg
+import pytest
+
+CLUSTER_OPTIONS = {"workers": 1}
+QUANTIFIERS = [""] * 8 + ["*", "*", "+", "+", "?", "?", "{2}", "{1,2}"]
+NON_GREEDY = ["*?", "+?", "??", "{1,1}?"]
+QUERY = (
+    "SELECT regexp_match(t, %(p)s), regexp_replace(t, %(p)s, '<\\&>', 'g') FROM unnest(%(texts)s::text[]) t ORDER BY t"
+)
+
+
+def random_pattern(rng, quantifiers, depth=2):
+    def atom():
+        if depth == 0 or rng.random() < 0.55:
+            return rng.choice(["a", "a", "b", "é", ".", "[ab]"])
+        return rng.choice(["(", "(", "(?:"]) + random_pattern(rng, quantifiers, depth - 1) + ")"
+
+    def branch():
+        return "".join(atom() + rng.choice(quantifiers) for _ in range(rng.randint(1, 3)))
+
+    return "|".join(branch() for _ in range(rng.choice([1, 1, 2])))
+
+
+@pytest.mark.parametrize("quantifiers", [QUANTIFIERS, QUANTIFIERS + NON_GREEDY, ["", *NON_GREEDY]], ids=len)
+def test_random_patterns(cluster, postgres_dsn, quantifiers):
+    rng = random.Random(len(quantifiers))
+    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
+        for _ in range(250):
+            pattern = rng.choice(["", "^"]) + random_pattern(rng, quantifiers) + rng.choice(["", "$"])
+            texts = ["".join(rng.choices("aabé", k=rng.randint(0, 7))) for _ in range(12)]
+            expected, got = (db.execute(QUERY, {"p": pattern, "texts": texts}).fetchall() for db in (postgres, varve))
+            assert got == expected, pattern
