@@ -30,7 +30,7 @@ CREATE TABLE words AS SELECT * FROM (VALUES ('maïs'), ('plain')) v(word);
 SELECT word COLLATE "C" SIMILAR TO '%[^ -~]%' FROM words;
 SELECT regexp_replace(word COLLATE "C", '[ïî]', 'i', 'g') FROM words;
 SELECT b * per_box, CASE WHEN b > 0 THEN per_box ELSE 0 END * per_box, greatest(per_box, 1) * per_box FROM (SELECT coalesce(boxes, 0) AS b, per_box FROM lines) l;
-SELECT to_char(100, '"a\"b"999'), substring('foobar' SIMILAR '%#"o+b#"%' ESCAPE '#'), substring('Mrs X' SIMILAR '#"(Mr|Mrs)#"%' ESCAPE '#');
+SELECT to_char(100, '"a\"b"999'), substring('foobar' FROM '%#"o+b#"%' FOR '#'), substring('Mrs X' FROM '#"(Mr|Mrs)#"%' FOR '#');
 SET TIME ZONE INTERVAL '-03:30' HOUR TO MINUTE;
 SELECT current_setting('TimeZone'), timestamptz '2026-01-01 00:00+00';
 INSERT INTO events (id, who, score) VALUES (generate_series(7, 8), unnest(ARRAY['a', 'b']), '1.5');
