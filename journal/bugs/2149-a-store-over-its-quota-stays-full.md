@@ -10,4 +10,9 @@
 - **A fourth way,** not built either: a deletion is the one lasting act that such a store allows, so each lease and table could have
   an empty object whose absence stands for its end. Every proposer would then have to read those before a commit, and a slot
   that is still on its way could name the deleted files all the same. Bug 2705 has moved the limit to 1.5 MB.
+- **A larger reserve was then tried,** by swapping the object in a mock that counts every 10 s. One client inserted 0.8 MB at a
+  time. With 1 MB the store ended 53 MB over its quota, and with 16 MB it ended 58 MB over. No `DROP` committed in 50 s, in either. The excess
+  is the writers' rate times a delay that the store does not tell. A reserve that grows afterwards comes too late for that burst.
+- **What was mended:** garbage that needs no slot now goes (3200). Whatever else is large can be named by a slot that is still
+  on its way, and only a write can fence that slot. Deleting it would risk acknowledged rows, so this stays open.
 - **Test:** `test_the_files_of_a_killed_writer_go` in tests/integration/store/test_full_store.py, which is expected to fail.

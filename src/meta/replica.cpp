@@ -86,8 +86,10 @@ void Replica::OnTick() {
   read_lease_.Tick(clocks_, term_, has_witness_);
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
   // Only what a majority has is acted on. Followers rely on that when they load a checkpoint.
-  if (!IsPreferred() || confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
-  collector_.Tick(clocks_.now);
+  if (confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
+  // Also while no slot gets through, since it may lack the room that garbage takes.
+  if (MayWrite() && !peers_.HaveBetterProposer(clocks_.now)) collector_.Tick(clocks_.now);
+  if (!IsPreferred()) return;
   // Room may be added at any time, and the next slot may be far off.
   if (round_timer_.is_slowing() && clocks_.now >= next_look_for_room_) {
     next_look_for_room_ = clocks_.now + std::max<Duration>(RoundPeriod(config_), kPatience);
@@ -184,6 +186,7 @@ void Replica::Apply(const pb::Slot& slot) {
   if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
   if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
   is_logged_full_ = slot.store_is_full();
+  if (is_logged_full_) reserve_.Suspect();
   // What a commit frees goes only by later rounds, so those come at the usual pace again at first.
   const auto frees = [](const catalog::pb::Command& command) { return MayFreeRoom(command.commit().write()); };
   if (!slot.log_only_grows()) {
@@ -298,9 +301,11 @@ void Replica::SendToReplicas(const pb::Message& message) {
 }
 
 // A replica that is cut off from the others must not go on logging rounds: it would close every lease.
+bool Replica::MayWrite() const { return may_write_ && peers_.HaveMajority(clocks_.now); }
+
 bool Replica::CanPropose() const {
   const bool store_is_stalled = proposer_.running() && clocks_.now - proposal_.began > kPatience;
-  return may_write_ && peers_.HaveMajority(clocks_.now) && !store_is_stalled;
+  return MayWrite() && !store_is_stalled;
 }
 
 bool Replica::IsPreferred() const { return CanPropose() && !peers_.HaveBetterProposer(clocks_.now); }

@@ -82,6 +82,7 @@ class Replica final : public Node {
   void Announce();
   void SendToReplicas(const pb::Message& message);
 
+  bool MayWrite() const;
   bool CanPropose() const;
   bool IsPreferred() const;
   bool HasSlotToPropose() const;

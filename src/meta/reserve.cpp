@@ -11,14 +11,33 @@ namespace {
 constexpr Duration kCheckPeriod = 10min;
 // Passing errors must not stop writes. Each slot is followed by half as many attempts, so that no outage counts.
 constexpr int kRefusalsOfFullStore = 8;
+constexpr int kAttempts = kRefusalsOfFullStore / 2;
 // Together they have half the reserve's size. Their keys sort after its own.
 constexpr size_t kSmallObjects = 16;
+// These sort before those, so that what a crash leaves of a trial is released early.
+constexpr const char* kTrialKey = "meta/reserve--trial";
+constexpr const char* kTrialEndKey = "meta/reserve--trial-end";
+constexpr size_t kMostObjects = kSmallObjects + 3;
+
+size_t SmallBytes(size_t reserve_bytes) { return reserve_bytes / (2 * kSmallObjects); }
+
+bool IsOfTrial(const std::string& key) { return key.starts_with(kTrialKey); }
+
+std::vector<std::string> SmallKeysMissingIn(const std::vector<std::string>& keys) {
+  std::vector<std::string> missing;
+  for (size_t i = 0; i < kSmallObjects; ++i) {
+    std::string key = fmt::format("{}-{}", kReserveKey, i);
+    if (!std::ranges::contains(keys, key)) missing.push_back(std::move(key));
+  }
+  return missing;
+}
 
 // Its bytes are random, since a store may compress.
 auto Fill(StoreCalls& calls, std::string key, size_t bytes) {
   return calls.Start([key = std::move(key), bytes](store::ObjectStore& store) {
     try {
-      return store.Create(key, RandomBytes(bytes)) == store::CreateOutcome::kCreated;
+      return store.Create(key, RandomBytes(bytes)) == store::CreateOutcome::kCreated ||
+             std::ranges::contains(store.List(key, "", 1), key, &store::ObjectInfo::key);
     } catch (const Error& error) {
       if (error.code() != sqlstate::kIoError) throw;
       return false;
@@ -26,11 +45,14 @@ auto Fill(StoreCalls& calls, std::string key, size_t bytes) {
   });
 }
 
+auto DeleteTrial(StoreCalls& calls) { return calls.Delete({kTrialKey, kTrialEndKey}); }
+
 }  // namespace
 
 void Reserve::Release(Instant now) {
   if (task_.running() || now < next_release_) return;
   next_release_ = now + kStuckAfter;
+  Suspect();
   task_.Start(Delete());
 }
 
@@ -50,21 +72,37 @@ Task Reserve::Delete() {
 }
 
 Task Reserve::Create(Instant now) {
-  for (int attempt = 0; attempt < kRefusalsOfFullStore / 2; ++attempt) {
-    const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kSmallObjects + 1);
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
+    if (std::ranges::any_of(keys, IsOfTrial)) co_await DeleteTrial(calls_);
+    const std::vector<std::string> missing = SmallKeysMissingIn(keys);
     bool is_there = std::ranges::contains(keys, kReserveKey);
-    if (!is_there) is_there = co_await Fill(calls_, kReserveKey, bytes_);
+    if (!is_there && !keys.empty() && attempt == 0) Suspect();  // Another replica has released it.
+    if (!is_there && is_suspect_) co_await TryRoom(missing.size());
+    if (!is_there && !is_suspect_) is_there = co_await Fill(calls_, kReserveKey, bytes_);
     if (is_there) {
       refusals_ = 0;
       next_check_ = now + kCheckPeriod;
-      for (size_t i = 0; i < kSmallObjects && is_there; ++i) {
-        const std::string key = fmt::format("{}-{}", kReserveKey, i);
-        if (!std::ranges::contains(keys, key)) is_there = co_await Fill(calls_, key, bytes_ / (2 * kSmallObjects));
+      for (const std::string& key : missing) {
+        if (!co_await Fill(calls_, key, SmallBytes(bytes_))) break;
       }
       co_return;
     }
     refusals_ = std::min(refusals_ + 1, kRefusalsOfFullStore);
   }
+}
+
+// The bytes go in one write, since a store that counts late judges each by itself. Another follows, since a store may
+// refuse only once it is past its quota.
+Task Reserve::TryRoom(size_t missing_small_objects) {
+  if (!co_await Fill(calls_, kTrialKey, bytes_ + (missing_small_objects + 1) * SmallBytes(bytes_))) co_return;
+  bool has_room = false;
+  for (int attempt = 0; attempt < kAttempts && !has_room; ++attempt) has_room = co_await Fill(calls_, kTrialEndKey, 1);
+  // It shows nothing if another replica has made room meanwhile.
+  const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
+  co_await DeleteTrial(calls_);
+  is_suspect_ =
+      !has_room || !std::ranges::contains(keys, kTrialKey) || SmallKeysMissingIn(keys).size() > missing_small_objects;
 }
 
 }  // namespace varve::meta

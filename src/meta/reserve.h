@@ -22,18 +22,22 @@ class Reserve {
   void Restore(Instant now);
   // Another replica may have released it.
   void Doubt() { next_check_ = {}; }
+  // The store was full just now. It would take back what was released, so it must first show that it has more room.
+  void Suspect() { is_suspect_ = true; }
   // Empty until the store has taken the reserve, or has refused it often enough.
   std::optional<bool> IsStoreFull() const;
 
  private:
   Task Delete();
   Task Create(Instant now);
+  Task TryRoom(size_t missing_small_objects);
 
   StoreCalls& calls_;
   const size_t bytes_;
   Instant next_check_;
   Instant next_release_;
   int refusals_ = 0;  // In a row.
+  bool is_suspect_ = false;
   Task task_;
 };
 

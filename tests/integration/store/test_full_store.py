@@ -22,6 +22,7 @@ from tests.support.sessions import commit, rows, sqlstate
 
 FULL = failure(507, "InsufficientStorage")
 MOST_FILES = 20
+RESERVE_OBJECTS = 17
 
 
 @pytest.fixture
@@ -117,12 +118,15 @@ class Quota:
         with self.lock:
             self.limit = sum(self.sizes.values())
 
+    def refuses(self, request, sizes_after):
+        return sum(sizes_after.values()) > self.limit
+
     def __call__(self, request):
         with self.lock:
             if request.method == "PUT":
                 size = math.ceil(len(request.body) / self.block) * self.block
                 sizes = self.sizes | {request.path.removeprefix("/lake/"): size}
-                if sum(sizes.values()) > self.limit:
+                if self.refuses(request, sizes):
                     return self.refusal
                 self.sizes = sizes
             elif request.method == "POST":
@@ -235,8 +239,8 @@ def test_an_idle_log_that_cannot_be_cut_leaves_its_room(lake, make_cluster, reme
     wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") is None, "a write")
 
 
-def start_with_a_large_table(lake, make_cluster, block=1):
-    lake.intercept = quota = Quota(lake, FULL, block)
+def start_with_a_large_table(lake, make_cluster, block=1, kind=Quota):
+    lake.intercept = quota = kind(lake, FULL, block)
     options = lake.cluster_options() | {"store": "s3://lake/database", "workers": 1, "gc_interval": "1s"}
     cluster = make_cluster(lease_timeout="5s", **options)
     cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
@@ -267,6 +271,52 @@ def test_the_log_has_room_though_writers_take_that_of_the_reserve(lake, make_clu
     quota.fill()
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not files(lake), "room")
+
+
+class LateQuota(Quota):
+    """Its count is so late that it takes no write until a small object of the reserve has gone too."""
+
+    has_counted = False
+
+    def refuses(self, request, sizes_after):
+        is_stale = self.limit < float("inf") and not self.has_counted and "database/meta/reserve-0" in self.sizes
+        self.has_counted = self.limit < float("inf") and not is_stale
+        return is_stale or super().refuses(request, sizes_after)
+
+
+class SoftQuota(Quota):
+    """Takes a write of any size while it is below its limit."""
+
+    def refuses(self, request, sizes_after):
+        return sum(self.sizes.values()) >= self.limit
+
+
+@pytest.mark.parametrize("kind", [LateQuota, SoftQuota])
+def test_a_store_that_would_take_the_reserve_back_counts_as_full(lake, make_cluster, kind):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, kind=kind)
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    large, requests = files(lake), set()
+    lake.intercept = lambda request: requests.add((request.method, request.path)) or quota(request)
+    fill(cluster, quota)
+    if kind is LateQuota:
+        assert ("PUT", "/lake/database/meta/reserve") not in requests
+    with cluster.connect() as db:
+        db.execute("DROP TABLE large")
+        wait_until(lambda: not large & files(lake), "room")
+        wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") is None, "a write")
+
+
+def test_garbage_goes_while_the_store_takes_no_write(lake, make_cluster):
+    cluster, _, _ = start_with_a_large_table(lake, make_cluster)
+    large = files(lake)
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: not files(lake), "its collection")
+    lake.intercept = lambda request: FULL if request.method == "PUT" else None
+    wait_until(lambda: "database/meta/reserve" not in lake.bucket.list("database/meta/reserve"), "a stuck log")
+    for key in large:
+        lake.put(key, "an upload that landed late")
+    wait_until(lambda: not files(lake), "room")
+    lake.intercept = lambda request: None
 
 
 @pytest.mark.parametrize("start", ["after a stop", "after a kill", "take-over"])
