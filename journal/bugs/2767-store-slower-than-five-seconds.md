@@ -1,11 +1,14 @@
-# 2767. No commit is acknowledged by a store that takes over 5 s (open)
+# 2767. No commit was acknowledged by a store that takes over 5 s
 
 - **Found by** an earlier tester, a model, as a lead. The test then showed it.
-- **Shown:** at 5.5 s for each request, every commit got `40003`, for 180 s.
-- **Cause:** a replica's check of its store counts for 5 s from when it was asked (`RecentCheck`). So each write first repeats
-  both checks twice, and waits about 50 s. A slot and its seal then take longer than a commit's two minutes.
-- **Wrong guess:** that the fixed 5 s of a write's first attempt were the cause. A timeout that followed the store did not make
-  the test pass, and was taken out again. A fix may need it too.
-- **Fix:** none. Those checks keep a replaced replica from writing to a restored store, and were not weakened for this.
-- **Test:** the expected failure `test_commits_are_acknowledged_on_a_store_that_takes_over_five_seconds` in
-  tests/integration/store/test_slow_store.py.
+- **Shown:** at 5.5 s for each request, every commit got `40003`, for 180 s. So it did if only writes were that slow.
+- **Causes:** a replica's check of its store counted for 5 s from when it was asked, so each write first repeated both checks
+  twice. A write's first attempt ended after 5 s. A slot's own answer did not show that the store was slow, and any answer
+  showed it for only 8 s.
+- **Fix:** after two checks in a row that each took over 5 s without a pause, a check counts for two such answers longer. The
+  old renewals ended with checks at least that old, so the guard against a restored store is no weaker. Timeouts follow the
+  store's answers up to 15 s. After two slow answers, the next is expected to take as long.
+- **Wrong guess:** that the timeout alone was the cause.
+- **Measured:** an `INSERT` took 24 to 29 s when writes took 6 s, and 54 to 89 s when all requests took 9 s.
+  The two minutes of docs/operations.md remain the limit.
+- **Test:** the two tests of "over five seconds" in tests/integration/store/test_slow_store.py.

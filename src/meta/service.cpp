@@ -272,9 +272,9 @@ struct Service::State final : Driver {
   const std::shared_ptr<SharedPosition> last_slot = std::make_shared<SharedPosition>();
   const std::shared_ptr<std::atomic<bool>> is_probed = std::make_shared<std::atomic<bool>>();
   std::vector<std::string> other_witnesses;
-  const std::shared_ptr<RecentCheck> history_check = std::make_shared<RecentCheck>();
-  const std::shared_ptr<RecentCheck> witness_check = std::make_shared<RecentCheck>();
   const std::shared_ptr<Pauses> pauses = std::make_shared<Pauses>();
+  const std::shared_ptr<RecentCheck> history_check = std::make_shared<RecentCheck>(pauses);
+  const std::shared_ptr<RecentCheck> witness_check = std::make_shared<RecentCheck>(pauses);
   bool is_leaving_witness = false;
   bool has_witness = false;
   std::string named;  // The witness as others are told it. Until then, they are told nothing.

@@ -39,6 +39,15 @@ StoreCalls::Pending<bool> StoreCalls::Put(std::string key, std::string bytes) {
   }));
 }
 
+StoreCalls::Pending<bool> StoreCalls::Create(std::string key, std::string bytes) {
+  Pending<bool> pending = Timed(Pending<bool>());
+  Add(pending.state_,
+      [state = pending.state_, key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
+        state->result = state->is_answered = store.Create(key, bytes) == store::CreateOutcome::kCreated;
+      });
+  return pending;
+}
+
 StoreCalls::Pending<size_t> StoreCalls::Delete(std::vector<std::string> keys) {
   Pending<size_t> pending;
   pending.state_->result = keys.size();
@@ -86,8 +95,18 @@ void StoreCalls::Ended(uint64_t id, bool succeeded) {
   const std::shared_ptr<Progress> progress = entries_.at(id).progress;
   entries_.erase(id);
   progress->ended = true;
-  if (progress->asked && now_ - *progress->asked > kSlowAnswer) slow_until_ = now_ + kSlowAnswerCountsFor;
+  if (progress->asked && progress->is_answered) NoteAnswer(*progress->asked);
   if (progress->waiter) progress->waiter.resume();
+}
+
+// One late answer may be the end of an outage. After another, the next is expected to take as long.
+void StoreCalls::NoteAnswer(Instant asked) {
+  const Duration latency = now_ - asked;
+  if (latency <= kSlowAnswer) return;
+  const bool was_slow = slow_since_ <= asked && asked < slow_until_;
+  if (asked >= slow_until_) slow_since_ = now_;
+  const Duration expected = was_slow ? latency + kSlowAnswer : 0s;
+  slow_until_ = std::max(slow_until_, now_ + std::max(kSlowAnswerCountsFor, expected));
 }
 
 void StoreCalls::Tick(Instant now) {

@@ -19,6 +19,7 @@ namespace varve::meta {
 class StoreCalls {
   struct Progress {
     bool ended = false;
+    bool is_answered = true;  // False for one that may have ended in silence.
     std::coroutine_handle<> waiter;
     std::optional<Instant> asked;  // Of a call whose success means that the store has answered.
   };
@@ -62,6 +63,8 @@ class StoreCalls {
   Pending<store::DatedObject> GetDated(std::string key);
   Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);
   Pending<bool> Put(std::string key, std::string bytes);
+  // False means "unsure".
+  Pending<bool> Create(std::string key, std::string bytes);
   // For garbage that a later listing finds again: it ends even if the store keeps some of the keys, so that those hold
   // up no others. Gives the number of keys.
   Pending<size_t> Delete(std::vector<std::string> keys);
@@ -86,6 +89,7 @@ class StoreCalls {
   }
   void Add(std::shared_ptr<Progress> progress, StoreCall call);
   StoreCall Checked(StoreCall call) const;
+  void NoteAnswer(Instant asked);
 
   Effects& effects_;
   Checks checks_ = [] { return std::vector<StoreCall>(); };
@@ -94,6 +98,7 @@ class StoreCalls {
   std::vector<uint64_t> paused_;
   Instant now_;  // As of the last tick.
   Instant next_retry_;
+  Instant slow_since_;
   Instant slow_until_;
 };
 

@@ -12,12 +12,6 @@ namespace {
 constexpr uint64_t kMaxParallelReads = 256;
 constexpr int kAttemptsWithoutPause = 3;
 
-auto CreateSlot(StoreCalls& calls, Slot number, std::string bytes) {
-  return calls.Start([key = NumberedKey(kSlotPrefix, number), bytes = std::move(bytes)](store::ObjectStore& store) {
-    return store.Create(key, bytes) == store::CreateOutcome::kCreated;
-  });
-}
-
 auto PutMarker(StoreCalls& calls, uint64_t segment) {
   return calls.Put(NumberedKey(kMarkerPrefix, segment), EncodeMarker());
 }
@@ -95,7 +89,7 @@ Task StoredLog::Propose(Slot number, std::string bytes) {
   for (int attempt = 0; tail_.head() < number; ++attempt) {
     if (attempt >= kAttemptsWithoutPause) co_await calls_.Pause();
     co_await calls_.RequireSameStore();
-    const bool created = co_await CreateSlot(calls_, number, bytes);
+    const bool created = co_await calls_.Create(NumberedKey(kSlotPrefix, number), bytes);
     std::optional<std::string> found = bytes;
     if (!created) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
 

@@ -15,10 +15,9 @@
 namespace varve::store {
 namespace {
 
-constexpr Duration kLongestFirstReadTimeout = 8s;
-// Larger answers may have been slow for their size.
+constexpr Duration kLongestFirstTimeout = 15s;
+// Larger requests and answers may have been slow for their size.
 constexpr size_t kSmallAnswerBytes = 64 << 10;
-constexpr Duration kFirstWriteTimeout = 5s;
 constexpr uint64_t kSlowestStoredBytesPerSecond = 16 << 20;
 // Replaced keys are noticed within a second. After this, another node may as well do the work.
 constexpr Duration kNewKeysLimit = 3s;
@@ -105,7 +104,7 @@ Retries S3Caller::NewRetries(const S3Call& call) const {
   // The log must hear from a store that has turned slow before its commits time out. Its reads are not hedged.
   if (call.request.method == "GET") return {give_up_after_, first_read_timeout_, call.hedge ? 2 : 3};
   const std::chrono::seconds to_store((call.request.body.size() + call.bytes_to_store) / kSlowestStoredBytesPerSecond);
-  return {give_up_after_ + to_store, kFirstWriteTimeout + to_store};
+  return {give_up_after_ + to_store, std::max(first_write_timeout_.load(), first_read_timeout_.load()) + to_store};
 }
 
 HttpResponse S3Caller::Send(HttpRequest request, const Patience& patience) {
@@ -137,8 +136,13 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
   const HttpResponse& http = reply.http;
   const Duration elapsed = Now() - start;
   Count(call.request, http, elapsed);
-  if (call.request.method == "GET" && http.status != 0 && http.body.size() <= kSmallAnswerBytes && elapsed < timeout) {
-    first_read_timeout_ = std::clamp(2 * elapsed, kFirstReadTimeout, kLongestFirstReadTimeout);
+  const bool is_small = call.request.body.size() + call.bytes_to_store + http.body.size() <= kSmallAnswerBytes;
+  if (http.status != 0 && is_small && elapsed < timeout) {
+    if (call.request.method == "GET") {
+      first_read_timeout_ = std::clamp(2 * elapsed, kFirstReadTimeout, kLongestFirstTimeout);
+    } else {
+      first_write_timeout_ = std::clamp(2 * elapsed, kFirstWriteTimeout, kLongestFirstTimeout);
+    }
   }
   const auto describe = [&](std::string_view cause) {
     return fmt::format("{} {}{}: {}", call.request.method, http_.endpoint(), call.request.target, cause);

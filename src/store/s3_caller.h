@@ -50,6 +50,7 @@ class S3Caller {
 
  private:
   static constexpr Duration kFirstReadTimeout = 2s;
+  static constexpr Duration kFirstWriteTimeout = 5s;
 
   std::expected<S3Reply, std::string> Attempt(const S3Call& call, Duration timeout, bool awaits_keys,
                                               ReadWindow::Turn* turn = nullptr);
@@ -58,8 +59,9 @@ class S3Caller {
 
   HttpClient http_;
   const Duration give_up_after_;
-  // Follows a slow store, or every read would lose its first attempt.
+  // Follows a slow store, or every request would lose its first attempt.
   std::atomic<Duration> first_read_timeout_ = kFirstReadTimeout;
+  std::atomic<Duration> first_write_timeout_ = kFirstWriteTimeout;
   HedgeDelay hedge_delay_;
   ReadWindow window_;  // Of the calls that may be hedged, which come by the hundred.
   // A bucket with Object Lock does. Others are spared a second pass over each body.

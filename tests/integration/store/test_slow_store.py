@@ -48,7 +48,6 @@ def test_commits_are_acknowledged_on_a_store_that_takes_four_seconds(make_cluste
         lake.intercept = lambda _: None
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError, reason="bug 2767")
 def test_commits_are_acknowledged_on_a_store_that_takes_over_five_seconds(make_cluster, lake):
     slow = start_slow(make_cluster, lake, "slowest", 5.5)
     try:
@@ -68,3 +67,12 @@ def test_replicas_that_start_on_a_store_that_takes_three_seconds_serve(make_clus
     finally:
         lake.intercept = lambda _: None
     assert slow.sql("SELECT sum(n) FROM t") == [(3,)]
+
+
+def test_commits_are_acknowledged_if_only_writes_take_over_five_seconds(make_cluster, lake):
+    slow = start_slow(make_cluster, lake, "writes", 0)
+    lake.intercept = lambda request: time.sleep(5.5 * (request.method == "PUT"))
+    try:
+        wait_until(lambda: is_made(slow, "CREATE OR REPLACE VIEW v AS SELECT 1"), "an acknowledged commit")
+    finally:
+        lake.intercept = lambda _: None
