@@ -7,7 +7,7 @@
 #include "base/cancel_scope.h"
 #include "base/crypto.h"
 #include "base/memory/tally.h"
-#include "catalog/state/definition_room.h"
+#include "catalog/state/memory_room.h"
 #include "meta/driver.h"
 #include "meta/follower.h"
 #include "meta/full_store.h"
@@ -271,7 +271,8 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
   PackedWrite packed(write);
   // A write with files began before the store was full, and has taken its room already.
   if (IsStoreFull() && packed.files.empty() && !GoesOnInFullStore(write, CopyCatalog())) throw StoreIsFull();
-  if (catalog::KeepsMoreDefinitions(write)) catalog::RequireRoomForDefinitions(CopyCatalog(), memory::totals.limit);
+  state_->registry.Inspect(
+      [&](const catalog::Catalog& now) { catalog::RequireRoomFor(write, now, memory::totals.limit); });
   Reply<Committed> reply = state_->Ask<Committed>(
       [&follower = state_->follower, write = std::move(packed)](Clocks clocks, Callback<Committed> done) mutable {
         follower.Commit(clocks, std::move(write), std::move(done));

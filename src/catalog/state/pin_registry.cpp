@@ -351,6 +351,11 @@ Catalog PinRegistry::Copy() const {
   return shared_->catalog;
 }
 
+void PinRegistry::Inspect(const std::function<void(const Catalog&)>& look) const {
+  const std::lock_guard lock(shared_->mutex);
+  look(shared_->catalog);
+}
+
 Slot PinRegistry::slot() const {
   const std::lock_guard lock(shared_->mutex);
   return shared_->catalog.slot();

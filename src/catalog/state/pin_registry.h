@@ -41,6 +41,8 @@ class PinRegistry {
   void Reset(Catalog catalog);
 
   Catalog Copy() const;
+  // For a short look, which holds up all pins.
+  void Inspect(const std::function<void(const Catalog&)>& look) const;
   Slot slot() const;
   Timestamp time() const;
   bool IsOpen(LeaseId lease) const;

@@ -9,6 +9,7 @@ namespace varve::catalog {
 Requests::Requests(const pb::SavedQueue& saved, const Blobs& blobs) : requests_(saved, blobs) {
   for (const pb::SavedRequest& request : requests_.items()) {
     by_hash_.emplace(HashBytes(request.id()), request.version());
+    saved_bytes_ += request.ByteSizeLong();
     trace_bytes_ += request.trace().ByteSizeLong();
   }
 }
@@ -47,6 +48,7 @@ void Requests::Remember(pb::SavedRequest request) {
   if (trace_bytes_ > kMaxRequestTraceBytes || request.trace().ByteSizeLong() == 0) request.clear_trace();
   trace_bytes_ += request.trace().ByteSizeLong();
   by_hash_.emplace(HashBytes(request.id()), request.version());
+  saved_bytes_ += request.ByteSizeLong();
   requests_.Push(request);
 }
 
@@ -54,6 +56,7 @@ void Requests::ForgetThrough(Version version) {
   const size_t count = requests_.CountLeading([&](const auto& old) { return old.version() <= version; });
   for (const pb::SavedRequest& old : requests_.items() | std::views::take(count)) {
     by_hash_.erase({HashBytes(old.id()), old.version()});
+    saved_bytes_ -= old.ByteSizeLong();
     trace_bytes_ -= old.trace().ByteSizeLong();
   }
   requests_.Pop(count);

@@ -26,11 +26,13 @@ class Requests {
   std::optional<Version> Check(const pb::Write& write) const;
   void Remember(pb::SavedRequest request);
   void ForgetThrough(Version version);
+  uint64_t bytes() const { return saved_bytes_ + by_hash_.size() * sizeof(decltype(by_hash_)::value_type); }
 
  private:
   PackedQueue<pb::SavedRequest> requests_;
   // Hashes of IDs with their versions: plain numbers, so that copying the catalog copies no strings.
   absl::btree_set<std::pair<uint64_t, Version>> by_hash_;
+  uint64_t saved_bytes_ = 0;
   uint64_t trace_bytes_ = 0;
 };
 
