@@ -17,6 +17,7 @@ SLOW = {
     "matches": f"SELECT sum(regexp_count(body, 'l.*z|m')) FROM {PAGES}",
     "matches on workers": "SELECT sum(regexp_count(repeat('lorem ', 4000) || i, 'l.*z|m')) FROM numbers",
     "patterns": "SELECT count(*) FILTER ('a' ~ ('(\\pL|\\d){200}' || i)) FROM numbers",
+    "like": f"SELECT count(*) FILTER (body LIKE '%{'a_' * 1000}b%') FROM letters",
     "containment": f"SELECT count(*) FILTER (('{NUMBERS[:-1]}, ' || i || ']')::jsonb @> '{NUMBERS}') FROM numbers",
     "dimensions": "SELECT '" + "{" * 900 + "1" + "}" * 900 + "'::int" + "[]" * 900,
     "classes": "SELECT regexp_count('a', repeat('[[:', 300000) || i) FROM numbers",
@@ -26,6 +27,7 @@ SLOW = {
 @pytest.fixture(scope="module", autouse=True)
 def tables(cluster):
     cluster.sql("CREATE TABLE numbers AS SELECT range AS i FROM range(2000)")
+    cluster.sql("CREATE TABLE letters AS SELECT repeat('a', 8000) || i AS body FROM range(1000) r(i)")
     cluster.sql("CREATE TABLE embeddings (id INT, v DOUBLE[3072], w DOUBLE[3072])")
     cluster.sql(f"INSERT INTO embeddings VALUES (1, '{VECTOR}', '{VECTOR}')")
 

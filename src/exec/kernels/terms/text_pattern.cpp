@@ -15,6 +15,9 @@ namespace {
 using duckdb::BoundFunctionExpression;
 using duckdb::Expression;
 
+// A search may compare the whole pattern at each byte, and sees no cancel. DuckDB's does.
+constexpr size_t kMostPatternBytes = 64;
+
 // The only others whose lower or upper case is ASCII: dotted and dotless i, long s, and the Kelvin sign.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kLookalikes = {
     {{"iI", "\u0130"}, {"iI", "\u0131"}, {"sS", "\u017f"}, {"kK", "\u212a"}}};
@@ -27,6 +30,7 @@ std::optional<TextPattern> TextPattern::For(const Expression& expression) {
   const duckdb::Value* constant = ValueOf(*call->children[1]);
   if (constant == nullptr || !IsPlainText(constant->type())) return std::nullopt;
   const std::string& text = duckdb::StringValue::Get(*constant);
+  if (text.size() > kMostPatternBytes) return std::nullopt;
   TextPattern pattern;
   const Expression* column = call->children[0].get();
   if (const BoundFunctionExpression* recased = AsCall(*column)) {
