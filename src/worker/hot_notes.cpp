@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "base/hash.h"
 #include "base/in_parallel.h"
@@ -19,6 +20,7 @@ namespace {
 using scan::pb::HotFile;
 using scan::pb::HotNote;
 
+constexpr const char* kPrefix = "meta/hot/";
 constexpr size_t kMostNotes = 2048;
 constexpr size_t kReadsAtOnce = 32;
 // Beside the newest. Until then, the note of a worker that has left serves a warehouse that grows again.
@@ -26,7 +28,7 @@ constexpr Duration kOutdatedAfter = 24h;
 constexpr size_t kDigestBytes = 16;
 
 std::string Digest(std::string_view bytes) { return fmt::format("{:016x}", HashBytes(bytes)); }
-std::string FolderOf(std::string_view warehouse) { return fmt::format("meta/hot/{}/", Digest(warehouse)); }
+std::string FolderOf(std::string_view warehouse) { return fmt::format("{}{}/", kPrefix, Digest(warehouse)); }
 
 // Empty if it is damaged.
 HotNote Decode(std::string_view stored) {
@@ -76,6 +78,15 @@ std::vector<HotFile> HotNotes::Read() const {
   auto files = std::ranges::to<std::vector>(merged | std::views::values | std::views::as_rvalue);
   std::ranges::sort(files, std::greater(), scan::ReadsPerByte);
   return files;
+}
+
+void HotNotes::KeepOnly(store::ObjectStore& store, const std::vector<std::string>& warehouses) {
+  const auto folders = warehouses | std::views::transform(FolderOf) | std::ranges::to<std::set>();
+  std::vector<std::string> gone;
+  for (const store::ObjectInfo& note : store.List(kPrefix, "", SIZE_MAX)) {
+    if (!folders.contains(note.key.substr(0, note.key.rfind('/') + 1))) gone.push_back(note.key);
+  }
+  if (!gone.empty()) store.Delete(gone);
 }
 
 }  // namespace varve::worker

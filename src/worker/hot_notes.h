@@ -20,6 +20,9 @@ class HotNotes {
   // the notes that are long outdated.
   std::vector<scan::pb::HotFile> Read() const;
 
+  // Deletes those of all other warehouses.
+  static void KeepOnly(store::ObjectStore& store, const std::vector<std::string>& warehouses);
+
  private:
   store::ObjectStore& store_;
   const std::string database_;

@@ -238,7 +238,7 @@ Duration TableHistory::Retention(Duration by_default) const {
   const Duration longest_default = std::max(default_at_drop_.value_or(by_default), by_default);
   const Duration own = options.has_retention_us() ? Duration(options.retention_us()) : longest_default;
   // A view's is that of its tables, and only ever lengthens the default.
-  return states_.back().definition->kind == pb::VIEW ? std::max(own, by_default) : own;
+  return states_.back().definition->kind == pb::VIEW ? std::max(own, by_default) : std::max(own, retention_of_heir_);
 }
 
 const google::protobuf::RepeatedPtrField<pb::TableRef>& TableHistory::Sources() const {
@@ -265,6 +265,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
     saved.mutable_dropped_as()->set_name(dropped_as_->name);
   }
   if (options_at_drop_) *saved.mutable_options_at_drop() = *options_at_drop_;
+  saved.set_retention_of_heir_us(retention_of_heir_.count());
   if (default_at_drop_) saved.set_default_at_drop_us(default_at_drop_->count());
   saved.set_rows_changed(rows_changed_);
   for (const Compaction& compaction : compactions_.items()) {
@@ -317,6 +318,7 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs,
   table.heir_ = saved.heir();
   if (saved.has_dropped_as()) table.dropped_as_ = {saved.dropped_as().schema(), saved.dropped_as().name()};
   if (saved.has_options_at_drop()) table.options_at_drop_ = saved.options_at_drop();
+  table.retention_of_heir_ = Duration(saved.retention_of_heir_us());
   if (saved.has_default_at_drop_us()) table.default_at_drop_ = Duration(saved.default_at_drop_us());
   table.rows_changed_ = saved.rows_changed();
   for (const auto& in : saved.compactions()) table.compactions_.Push({in.version(), in.inputs(), in.outputs()});

@@ -44,6 +44,7 @@ class TableHistory {
   }
   // A dropped table keeps the retention that it had, also if that was the default.
   void set_default_at_drop(Duration retention) { default_at_drop_ = retention; }
+  void set_retention_of_heir(Duration retention) { retention_of_heir_ = retention; }
   void set_heir(TableId heir) { heir_ = heir; }
   // For a table that has just been dropped.
   void SetSources(std::vector<IdentifiedSource> sources);
@@ -114,6 +115,7 @@ class TableHistory {
   Version dropped_ = kNever;
   std::optional<pb::TableOptions> options_at_drop_;  // If the transaction that dropped it changed it first.
   std::optional<Duration> default_at_drop_;
+  Duration retention_of_heir_{};
   bool undropped_ = false;
   Version undropped_in_ = 0;
   TableId heir_ = 0;

@@ -124,6 +124,7 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   if (rules > 0 && change.succeeds != 0) tables_.at(change.succeeds).set_heir(id);
   definition_bytes_ -= table.definition_bytes();
   table.Apply(change, version);
+  if (rules > 3) PassRetentionBack(id, change, default_retention);
   if (change.dropped) IdentifySources(table);
   if (change.base) tied_views_.Remove(change.base->definition());
   if (!change.dropped && !TiesOf(change.definition).empty()) tied_views_.Add(table.At(version)->definition());
@@ -153,6 +154,29 @@ bool Tables::IsView(TableId id) const {
   const TableHistory* table = Find(id);
   if (table && table->dropped() == kNever) return table->At(kStaged)->definition().kind == pb::VIEW;
   return table && table->remains() && table->remains()->definition->kind == pb::VIEW;
+}
+
+// A new retention applies to the whole past, part of which is that of the tables that were replaced or undropped.
+void Tables::PassRetentionBack(TableId heir, const TableChange& change, Duration default_retention) {
+  const auto own = [](const TableDefinition& of) {
+    return of.options.has_retention_us() ? std::optional(of.options.retention_us()) : std::nullopt;
+  };
+  if (change.base ? own(change.base->definition()) == own(change.definition) : change.undrops == 0) return;
+  const Duration retention = tables_.at(heir).Retention(default_retention);
+  if (!change.base && retention == tables_.at(change.undrops).Retention(default_retention)) return;
+  std::multimap<TableId, TableId> by_heir;
+  for (const auto& [id, other] : tables_) {
+    if (other.heir() != 0) by_heir.emplace(other.heir(), id);
+  }
+  for (std::vector<TableId> heirs = {heir}; !heirs.empty();) {
+    const auto earlier = by_heir.extract(heirs.back());
+    if (earlier.empty()) {
+      heirs.pop_back();
+    } else {
+      tables_.at(earlier.mapped()).set_retention_of_heir(retention);
+      heirs.push_back(earlier.mapped());
+    }
+  }
 }
 
 void Tables::IdentifySources(TableHistory& dropped) const {

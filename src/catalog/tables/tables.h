@@ -97,6 +97,7 @@ class Tables {
   TableId GuessHeir(const TableHistory& table, const TableName& name, Version newest) const;
   bool WasUndropped(const TableHistory& table, const TableName& name, Version at) const;
   std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
+  void PassRetentionBack(TableId heir, const TableChange& change, Duration default_retention);
   // For a dropped table, by the names that its last version had.
   void IdentifySources(TableHistory& dropped) const;
   IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;

@@ -38,14 +38,17 @@ void DeletionNews::Send(const placement::Roster& roster) {
   std::map<std::string, Worker> earlier = std::exchange(workers_, {});
   for (const Member& member : roster.members) {
     if (member.role() != Member::WORKER) continue;
-    Worker& worker = workers_[member.address()] = std::move(earlier[member.address()]);
+    // What an earlier coordinator still had to tell it ended with that one.
+    const bool is_older = std::cmp_less(member.incarnation(), started_.time_since_epoch().count());
+    Worker& known = earlier.try_emplace(member.address(), Worker{.has_gap = is_older}).first->second;
+    Worker& worker = workers_[member.address()] = std::move(known);
     SendTo(member.address(), worker, files, total);
   }
 }
 
 void DeletionNews::SendTo(const std::string& address, Worker& worker, std::span<const catalog::FileId> newest,
                           uint64_t total) {
-  bool has_gap = worker.files_sent + newest.size() < total;
+  bool has_gap = std::exchange(worker.has_gap, false) || worker.files_sent + newest.size() < total;
   for (auto& calls = worker.calls; !calls.empty() && calls.front().wait_for(0s) == std::future_status::ready;
        calls.pop_front()) {
     try {

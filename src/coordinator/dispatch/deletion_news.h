@@ -30,6 +30,7 @@ class DeletionNews {
 
  private:
   struct Worker {
+    bool has_gap = false;
     uint64_t files_sent = 0;
     std::deque<std::future<std::string>> calls;
   };
@@ -37,6 +38,7 @@ class DeletionNews {
   void SendTo(const std::string& address, Worker& worker, std::span<const catalog::FileId> newest, uint64_t total);
 
   const std::string coordinator_;
+  const Timestamp started_ = WallNow();
   net::Caller caller_;
   std::map<std::string, Worker> workers_;  // By address.
   std::mutex mutex_;

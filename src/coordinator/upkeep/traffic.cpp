@@ -12,6 +12,7 @@
 #include "coordinator/services/own_tables.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/upkeep/planning_limit.h"
+#include "worker/hot_notes.h"
 
 namespace varve::coordinator {
 namespace {
@@ -189,6 +190,9 @@ void Traffic::Sweep(const Cancellation& cancel) {
            std::ranges::to<std::set>();
     return live;
   });
+  const catalog::Catalog newest = services_.meta.CopyCatalog();
+  const auto names = newest.warehouses() | std::views::transform(&catalog::pb::Warehouse::name);
+  worker::HotNotes::KeepOnly(store_, {std::from_range, names});
   next_listing_ = Now() + kListingPeriod;
   const std::lock_guard lock(mutex_);
   std::erase_if(tables_, [&](const auto& entry) { return !live.contains(entry.first); });

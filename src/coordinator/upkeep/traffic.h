@@ -18,7 +18,8 @@ namespace varve::coordinator {
 // those of the other coordinators in the store. Thread-safe.
 class Traffic {
  public:
-  Traffic(const Services& services, store::ObjectStore& store) : services_(services), pool_(store, services.meta) {}
+  Traffic(const Services& services, store::ObjectStore& store)
+      : services_(services), store_(store), pool_(store, services.meta) {}
 
   void Start();
   void Stop() { thread_ = {}; }
@@ -70,6 +71,7 @@ class Traffic {
   void Sweep(const Cancellation& cancel);
 
   const Services& services_;
+  store::ObjectStore& store_;
   const SamplePool pool_;
 
   std::mutex mutex_;

@@ -8,7 +8,10 @@ import pytest
 
 from tests.integration.derived.test_choices import pooled
 from tests.integration.derived.test_sample_pool import BY_SHOP, TABLE
+from tests.integration.store.test_full_store import outcome
+from tests.support.bucket import Bucket
 from tests.support.cluster import wait_until
+from tests.support.sessions import commit, rows
 
 CLUSTER_OPTIONS = {"workers": 1, "retention": "1s", "gc_interval": "1s"}
 ERASED = [hashlib.sha256(str(i).encode()).digest() for i in range(0, 20000, 100)]
@@ -22,8 +25,9 @@ def count_erased_in(folder):
     return sum(value in content for value in ERASED)
 
 
-@pytest.mark.parametrize("restarts", [True, False])
-def test_erased_rows_leave_the_cache_of_a_worker_that_missed_their_collection(cluster, restarts):
+@pytest.mark.parametrize("restarted", ["worker", "coordinator", "nothing"])
+def test_erased_rows_leave_the_cache_of_a_worker_that_missed_their_collection(cluster, restarted):
+    restarts = restarted == "worker"
     worker, store = cluster.node("worker-main-0"), cluster.node("store")
     with cluster.connect(options="-c dialect=duckdb -c result_reuse=off") as db:
         db.execute("DROP TABLE IF EXISTS people")
@@ -40,6 +44,15 @@ def test_erased_rows_leave_the_cache_of_a_worker_that_missed_their_collection(cl
         db.execute("ALTER TABLE people SET (retention = 0)")
     wait_until(lambda: count_erased_in(store.dir) < 10, "the collection")
     time.sleep(2 if restarts else 8)  # The news goes out within a second, and waits five for an answer.
+    if restarted == "coordinator":
+        with cluster.connect() as db:
+            for n in range(600):  # So that all start from a checkpoint, and none replays the deletion.
+                db.execute(f"COMMENT ON TABLE people IS '{n}'")
+        core = ["coordinator-0", "meta-0", "meta-1", "meta-2"]
+        for name in core:
+            cluster.stop_node(name)
+        for name in reversed(core):
+            cluster.start_node(name)
     (cluster.kill if restarts else cluster.resume)(worker.name)
     wait_until(lambda: count_erased_in(worker.dir) == 0, "the cache to drop them")
     assert cluster.sql("SELECT count(secret) FROM people WHERE id % 2 = 0") == [(9800,)]
@@ -52,3 +65,40 @@ def test_a_dropped_tables_samples_go_after_a_restart(cluster):
     cluster.stop_node("coordinator-0")
     cluster.up().sql("DROP TABLE t")
     wait_until(lambda: not pooled(cluster), "them to go")
+
+
+def test_a_dropped_warehouses_notes_go_after_a_restart(make_cluster):
+    own = make_cluster(workers=1)
+    own.sql("CREATE WAREHOUSE other SIZE = 1")
+    own.sql("CREATE TABLE t AS SELECT hash(range) AS h FROM range(300000)")
+    for warehouse in ["main", "other"] * 10:
+        with own.connect(options=f"-c result_reuse=off -c warehouse={warehouse}") as db:
+            db.execute("SELECT count(DISTINCT h) FROM t")
+
+    def noted():
+        return {key.split("/")[-2] for key in Bucket(own, "varve").list("") if "meta/hot/" in key}
+
+    own.down()  # A worker notes its hot files when it leaves.
+    own.up()
+    assert len(noted()) == 2
+    own.sql("DROP WAREHOUSE other")
+    wait_until(lambda: len(own.nodes("worker")) == 1, "its worker to end")
+    own.stop_node("coordinator-0")
+    own.up()
+    wait_until(lambda: len(noted()) == 1, "them to go")
+
+
+@pytest.mark.parametrize("rebuild", ["CREATE OR REPLACE TABLE {0} AS SELECT 2 AS n", "DROP TABLE {0}|UNDROP TABLE {0}"])
+def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster, rebuild):
+    table = rebuild.split()[0].lower() + "d_table"
+    with cluster.connect() as db:
+        first = commit(db, f"CREATE TABLE {table} WITH (retention = '10s') AS SELECT 1 AS n")
+        for statement in rebuild.format(table).split("|") * 2:
+            db.execute(statement)
+        db.execute(f"ALTER TABLE {table} SET (retention = '30d')")
+        later = commit(db, "CREATE OR REPLACE TABLE clock WITH (retention = '10s') AS SELECT 1")
+        db.execute("TRUNCATE clock")
+        wait_until(lambda: outcome(db, f"FROM clock AT (VERSION => {later})") == "72000", "the old retention to end")
+        assert rows(db, f"{table} AT (VERSION => {first})") == [(1,)]
+        db.execute(f"ALTER TABLE {table} SET (retention = 0)")
+        wait_until(lambda: outcome(db, f"FROM {table} AT (VERSION => {first})") == "72000", "the past to go")
