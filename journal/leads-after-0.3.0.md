@@ -30,14 +30,10 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 ## From reading the code
 
 - A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.
-- A host that is cut off from only the store or the coordinators keeps its claims. A coordinator that is cut off gives logins
-  stale defaults and limits: that did not show, since it refused the logins.
-- A worker that misses a deletion keeps erased rows for up to six hours if the coordinators restart before it is back.
+- A coordinator that is cut off gives logins stale defaults and limits: that did not show, since it refused the logins.
 - `MOVE` should fail on ragged arrays.
 - A large statement may make a build of upkeep, and so `OPTIMIZE`, get `53200`. That is a refusal which overload allows;
   it was not tried.
-- Unnamed texts and portals are bounded only for each connection, and the bounds of loaded objects and requests' hashes do not
-  follow the memory flag.
 - Other rules that run after `ComputeOnce` and look for a call by its name may miss it, as in bug 2565.
 
 ## Not tried by a tester

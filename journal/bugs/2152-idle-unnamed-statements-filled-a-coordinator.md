@@ -7,5 +7,4 @@
   text or portal that has run is closed if there is no room for it. Refusing them when they come would refuse large
   statements on an idle node.
 - **Test:** `test_idle_unnamed_statements_leave_room` in tests/integration/limits/test_prepared_memory.py.
-- **Cost:** a client that binds such a closed statement again gets `26000`. Still bounded only for each connection: one
-  unnamed text that was never run, and one unnamed portal that has not ended.
+- **Cost:** a client that binds such a closed statement again gets `26000`. What had not run yet was bug 3201.

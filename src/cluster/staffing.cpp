@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "placement/cut_off.h"
 
 namespace varve::cluster {
 namespace {
@@ -70,6 +71,11 @@ void GiveUpLastWorker(const catalog::pb::Warehouse& warehouse, std::vector<Host>
   }
 }
 
+bool HasRoomBeside(const Member& host, const Member& other) {
+  return other.role() == Member::HOST && other.name() != host.name() &&
+         std::cmp_less(other.claimed_workers_size(), other.worker_slots());
+}
+
 }  // namespace
 
 std::string WorkerName(const std::string& warehouse, uint32_t index) {
@@ -94,7 +100,8 @@ Workers AssignWorkers(const placement::Roster& roster, const Member& host) {
   }
   for (const auto& warehouse : roster.warehouses) GiveUpLastWorker(warehouse, hosts, open);
   for (const Member& member : roster.members) {
-    if (member.role() == Member::WORKER && member.state() != Member::DRAINING) open.erase(member.name());
+    if (member.role() != Member::WORKER || member.state() == Member::DRAINING) continue;
+    if (open.contains(member.name()) && !placement::IsUnusable(member.name(), roster)) open.erase(member.name());
   }
   for (const auto& [worker, warehouse] : wanted) {
     if (!open.contains(worker)) continue;
@@ -105,11 +112,29 @@ Workers AssignWorkers(const placement::Roster& roster, const Member& host) {
   return std::ranges::find(hosts, &host, &Host::member)->workers;
 }
 
+std::set<std::string> CutOffWorkers(const placement::Roster& roster, const Member& host) {
+  const auto can_take_over = [&](const Member& other) { return HasRoomBeside(host, other) && !other.misses_store(); };
+  if (std::ranges::none_of(roster.members, can_take_over)) return {};
+  std::vector<const Member*> own;
+  std::set<std::string> served_elsewhere;
+  for (const Member& member : roster.members) {
+    if (member.role() != Member::WORKER) continue;
+    if (std::ranges::contains(host.claimed_workers(), member.name())) {
+      own.push_back(&member);
+    } else {
+      served_elsewhere.insert(member.warehouse());
+    }
+  }
+  std::set<std::string> cut_off;
+  for (const Member* worker : own) {
+    const bool is_useless = host.misses_store() || placement::IsUnusable(worker->name(), roster);
+    if (is_useless && !served_elsewhere.contains(worker->warehouse())) cut_off.insert(worker->name());
+  }
+  return cut_off;
+}
+
 bool HasRoomElsewhere(const placement::Roster& roster, const Member& host) {
-  return std::ranges::any_of(roster.members, [&](const Member& other) {
-    return other.role() == Member::HOST && other.name() != host.name() &&
-           std::cmp_less(other.claimed_workers_size(), other.worker_slots());
-  });
+  return std::ranges::any_of(roster.members, [&](const Member& other) { return HasRoomBeside(host, other); });
 }
 
 }  // namespace varve::cluster

@@ -13,6 +13,7 @@
 #include "cluster/process.h"
 #include "cluster/resize_pace.h"
 #include "cluster/staffing.h"
+#include "placement/cut_off.h"
 
 namespace varve::cluster {
 namespace {
@@ -33,8 +34,9 @@ constexpr int kMostStartsInVain = 7;
 constexpr Duration kLongestStart = 40s;
 constexpr Duration kPauseOfOffers = 30s;
 // Time is counted in checks, so that a pause of this process is not taken for the disk's.
-constexpr Duration kStuckCheckPeriod = 1s;
+constexpr Duration kCheckPeriod = 1s;
 constexpr int kChecksOfStuckStep = 10;
+constexpr int kChecksOfLastingCut = placement::kLastingCut / kCheckPeriod;
 
 }  // namespace
 
@@ -51,8 +53,8 @@ Supervisor::Supervisor(SupervisorOptions options)
   self_.set_name(options_.name);
   self_.set_role(placement::pb::Member::HOST);
   self_.set_incarnation(WallNow().time_since_epoch().count());
-  if (!options_.alone)
-    loop_.Every(kStuckCheckPeriod, [this, without_slots = self_] { WithdrawIfStuck(without_slots); });
+  if (!options_.alone) loop_.Every(kCheckPeriod, [this, without_slots = self_] { WithdrawIfStuck(without_slots); });
+  if (!options_.alone && options_.own_store.store) store_watch_.emplace(options_.own_store.store);
   self_.set_worker_slots(options_.worker_slots);
   try {
     Claim(site_.LoadWorkers());
@@ -180,7 +182,19 @@ bool Supervisor::FailsToJoin(const std::string& name, Worker& worker) {
   return worker.starts >= kMostStartsInVain || Now() - worker.first_start > kLongestStart * (1 + hand_overs_);
 }
 
+void Supervisor::CheckForCuts() {
+  if (Now() < next_check_for_cuts_) return;
+  next_check_for_cuts_ = Now() + kCheckPeriod;
+  if (store_watch_ && store_watch_->IsSilent() != self_.misses_store()) {
+    self_.set_misses_store(!self_.misses_store());
+    directory_.Announce(self_);
+  }
+  const std::set<std::string> cut_off = CutOffWorkers(*roster_, self_);
+  for (auto& [name, worker] : workers_) worker.checks_cut_off = cut_off.contains(name) ? worker.checks_cut_off + 1 : 0;
+}
+
 void Supervisor::HandOverFailingWorkers() {
+  CheckForCuts();
   if (offers_slots_at_ && Now() >= *offers_slots_at_) {
     offers_slots_at_.reset();
     self_.set_worker_slots(options_.worker_slots);
@@ -188,12 +202,12 @@ void Supervisor::HandOverFailingWorkers() {
   }
   std::set<std::string> failing;
   for (auto& [name, worker] : workers_) {
-    if (FailsToJoin(name, worker)) failing.insert(name);
+    if (FailsToJoin(name, worker) || worker.checks_cut_off >= kChecksOfLastingCut) failing.insert(name);
   }
   if (failing.empty() || !HasRoomElsewhere(*roster_, self_)) return;
   for (const std::string& name : failing) {
-    spdlog::error("{} does not come up on this host, so it is left to another", name);
-    workers_.at(name).starts = 0;
+    spdlog::error("{} does not come up on this host, or is cut off there, so it is left to another", name);
+    workers_.at(name).starts = workers_.at(name).checks_cut_off = 0;
   }
   ++hand_overs_;
   offers_slots_at_ = Now() + kPauseOfOffers;

@@ -17,6 +17,7 @@
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "placement/directory_client.h"
+#include "store/store_watch.h"
 
 namespace varve::cluster {
 
@@ -60,7 +61,8 @@ class Supervisor {
     bool has_joined = false;
     int starts = 0;  // Since the roster last had it.
     Instant first_start{};
-    Instant turn{};  // To start or to leave, in a resize.
+    int checks_cut_off = 0;  // In a row.
+    Instant turn{};          // To start or to leave, in a resize.
     Instant started{};
     Duration restart_delay{};
     size_t sharers = 0;  // That its process was sized for.
@@ -71,6 +73,7 @@ class Supervisor {
   void Claim(const Workers& claims);
   // A host that cannot run a worker offers no slot, so that another host does.
   void HandOverFailingWorkers();
+  void CheckForCuts();
   bool FailsToJoin(const std::string& name, Worker& worker);
   void KeepOnlyClaims(const std::function<bool(const std::string&)>& is_kept);
   // On the loop, since a disk that hangs holds up Step.
@@ -96,6 +99,8 @@ class Supervisor {
   std::shared_ptr<const placement::Roster> roster_;  // The last that was followed.
   std::optional<Instant> offers_slots_at_;           // While it offers none.
   int hand_overs_ = 0;                               // Since a worker last joined.
+  std::optional<store::StoreWatch> store_watch_;
+  Instant next_check_for_cuts_;
 
   std::mutex mutex_;
   // These three are guarded by mutex_.

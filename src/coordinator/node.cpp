@@ -9,9 +9,12 @@
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/checksum_recorder.h"
 #include "coordinator/write/compactor.h"
+#include "pgwire/limits.h"
 #include "pgwire/scram.h"
 #include "pgwire/server.h"
+#include "placement/cut_off.h"
 #include "placement/new_member.h"
+#include "store/store_watch.h"
 #include "worker/handover/owner_warmer.h"
 
 namespace varve::coordinator {
@@ -21,7 +24,7 @@ namespace {
 constexpr Duration kLongestWaitForPrefix = 2s;
 constexpr Duration kHealthPatience = 900ms;
 constexpr size_t kThreadsPerReserved = 8;
-constexpr const char* kFailedDisk = "this coordinator's disk has failed";
+constexpr int64_t kSamplesOfLastingCut = placement::kLastingCut / schedule::kSamplePeriod;
 constexpr double kOwnPartOfCores = 0.5;  // Workers may share its host.
 
 // A thread's stack and its allocator's pages take a third of a megabyte, which stopping its statement does not free.
@@ -72,7 +75,8 @@ struct Node::State : pgwire::Backend {
                  upkeep,
                  options.copy_locations,
                  [this] { return SendsClientsAway(); }},
-        upkeep(services, store) {}
+        upkeep(services, store),
+        store_watch(store) {}
 
   // Sessions end first, since their scans need the loop.
   ~State() override {
@@ -95,9 +99,15 @@ struct Node::State : pgwire::Backend {
     meta.Pin(std::move(holder), meta::PinScope::kTablesRead, *cancel);
   }
 
+  // Empty if it has none.
+  std::string_view Ailment() const {
+    if (disk.HasFailed()) return "this coordinator's disk has failed";
+    return samples_cut_off >= kSamplesOfLastingCut ? "this coordinator is cut off from the store or the workers" : "";
+  }
+
   // Unless they would lose their reads too.
   bool SendsClientsAway() const {
-    if (!disk.HasFailed()) return false;
+    if (Ailment().empty()) return false;
     const auto roster = cluster.roster();
     return std::ranges::any_of(roster->members, [&](const placement::pb::Member& member) {
       return member.role() == placement::pb::Member::COORDINATOR && member.name() != cluster.name() &&
@@ -108,7 +118,7 @@ struct Node::State : pgwire::Backend {
   std::optional<std::string> FindVerifier(const std::string& user) override {
     // Refused at this step, a client goes on to its next host.
     if (meta.IsCutOff()) RequireMajority("login");
-    if (SendsClientsAway()) throw Error(sqlstate::kUnavailable, "{}; connect to another", kFailedDisk);
+    if (SendsClientsAway()) throw Error(sqlstate::kUnavailable, "{}; connect to another", Ailment());
     if (user == catalog::kAdminUser) return verifier;
     const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
     const catalog::pb::User* found = users->Find(user);
@@ -138,10 +148,17 @@ struct Node::State : pgwire::Backend {
 
   void AnnounceIfChanged() {
     const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
-    const bool takes_no_writers = disk.HasFailed() || draining;
+    const bool takes_no_writers = !Ailment().empty() || draining;
+    const bool misses_store = store_watch.IsSilent();
     const auto woken_before = std::exchange(woken, monitor.WokenWarehouses());
-    if (prefix == self.pid_prefix() && takes_no_writers == self.takes_no_writers() && woken == woken_before) return;
+    const std::vector<std::string> unusable = dispatcher.FindUnusableWorkers();
+    if (prefix == self.pid_prefix() && takes_no_writers == self.takes_no_writers() && woken == woken_before &&
+        misses_store == self.misses_store() && std::ranges::equal(unusable, self.unusable_workers())) {
+      return;
+    }
+    self.mutable_unusable_workers()->Assign(unusable.begin(), unusable.end());
     *self.mutable_woken_warehouses() = {woken.begin(), woken.end()};
+    self.set_misses_store(misses_store);
     self.set_takes_no_writers(takes_no_writers);
     self.set_pid_prefix(current_pid_prefix = prefix);
     directory->Announce(self);
@@ -172,11 +189,13 @@ struct Node::State : pgwire::Backend {
   TemporarySchemas temporary_schemas;
   const Services services;
   Upkeep upkeep;
+  store::StoreWatch store_watch;
 
   placement::pb::Member self;
   std::map<std::string, uint64_t> woken;
   std::atomic<uint32_t> current_pid_prefix = 0;
   Instant end_of_wait_for_prefix;
+  std::atomic<int64_t> samples_cut_off = 0;  // In a row.
   std::atomic<bool> draining = false;
   std::optional<net::Server> server;
   std::optional<placement::DirectoryClient> directory;
@@ -220,14 +239,19 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   });
   state.loop.Every(schedule::kSamplePeriod, [&state] {
     state.monitor.Tick(state.dispatcher.TakeScannedWarehouses());
+    const bool is_cut_off = placement::IsCoordinatorCutOff(state.self, *state.cluster.roster());
+    state.samples_cut_off = is_cut_off ? state.samples_cut_off + 1 : 0;
     state.AnnounceIfChanged();
   });
   state.loop.Every(TableHolds::kRenewalPeriod, [&state] { state.table_holds.Renew(); });
   state.loop.Every(DeletionNews::kPeriod, [&state] { state.deletions.Send(*state.cluster.roster()); });
   state.end_of_wait_for_prefix = Now() + kLongestWaitForPrefix;
+  const size_t input_bytes =
+      std::clamp(options.memory_bytes / 4, pgwire::kMaxMessageBytes, pgwire::ServerOptions().max_input_bytes);
   state.clients.emplace(pgwire::ServerOptions{.listen = options.sql_listen,
                                               .tls = TlsFor(options),
                                               .max_running_statements = StatementThreads(options.memory_bytes),
+                                              .max_input_bytes = input_bytes,
                                               .idle_pin_limit = options.idle_pin_limit,
                                               .spool_folders = &state.spool_folders},
                         state);
@@ -238,7 +262,7 @@ Node::~Node() = default;
 
 std::string Node::Trouble() {
   if (state_->draining) return "draining";
-  if (state_->disk.HasFailed()) return kFailedDisk;
+  if (const std::string_view ailment = state_->Ailment(); !ailment.empty()) return std::string(ailment);
   try {
     state_->RequireMajority("health");
     return "";

@@ -241,6 +241,7 @@ bool Connection::Converse() {
     in_.FreeIfLarge();
     CountInput(in_.capacity());
     out_.FreeIfLarge();
+    conversation_->KeepWhileIdle();
     pinned = conversation_->holds_pin() || !out_.unsent().empty();
   } while (!Park(pinned));
   return true;
@@ -288,7 +289,7 @@ size_t Connection::Receive() {
 
 // Short messages are left out, so that long ones cannot keep them from being read.
 void Connection::CountInput(size_t bytes) {
-  if (bytes <= kUncountedInputBytes) bytes = 0;
+  bytes = bytes <= kUncountedInputBytes ? 0 : std::min(bytes, kMaxMessageBytes);
   const size_t before = std::exchange(counted_input_bytes_, bytes);
   if (bytes == before) return;
   const size_t total = commons_.input_bytes += bytes - before;

@@ -84,6 +84,7 @@ Conversation::Conversation(std::unique_ptr<Session> session, Channel channel, Ca
 }
 
 Conversation::Next Conversation::Advance() {
+  idle_share_.reset();
   for (flush_ = false; !flush_ && channel_.out.unsent().size() < kFlushBytes;) {
     std::optional<Message> message;
     if (!delivery_ && !script_) {
@@ -224,6 +225,18 @@ void Conversation::DropUnnamedWithoutRoom() {
   if (has_ended && !KeepUnnamed(*portal)) runner_.portals().Remove("");
   const std::shared_ptr<Prepared> prepared = runner_.statements().Find("");
   if (prepared && prepared->has_run && !KeepUnnamedText(*prepared)) runner_.statements().Remove("");
+}
+
+void Conversation::KeepWhileIdle() {
+  const auto keep = [this] {
+    idle_share_.reset();
+    idle_share_ = KeepUnfinished(runner_.statements().Find("").get(), runner_.portals().Find("").get());
+    return idle_share_.has_value();
+  };
+  if (keep()) return;
+  DropUnusedTrees();
+  if (!keep())
+    throw Error(sqlstate::kOutOfMemory, "this coordinator's clients have left too many statements unfinished");
 }
 
 void Conversation::OnBind(pgtypes::FieldReader& reader) {

@@ -29,6 +29,8 @@ class Conversation {
   Next Advance();
   // After kReceive: answers the next message if it is a query that the session refuses at once. Never blocks.
   bool RefuseNext();
+  // Before waiting for the client. Throws 53200 if there is no room for what it has left unfinished.
+  void KeepWhileIdle();
 
   Interrupt& interrupt() { return interrupt_; }
   // Whether the client keeps old versions from being collected.
@@ -94,6 +96,7 @@ class Conversation {
   // Of a write outside BEGIN, until the next message. If that is the Sync, the write may still be run again.
   std::optional<std::string> held_tag_;
   std::vector<std::weak_ptr<Prepared>> parsed_again_;
+  std::optional<KeptMemory::Share> idle_share_;
   uint64_t turn_ = 1;  // See Prepared.
   bool skipping_to_sync_ = false;
   bool flush_ = false;

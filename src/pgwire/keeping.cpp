@@ -6,6 +6,7 @@ namespace {
 constexpr int64_t kBytesPerEntry = 512;
 constexpr size_t kLittle = 256 << 10;
 constexpr int64_t kSmallUnnamed = 32 << 10;
+constexpr int64_t kPartsForUnfinished = 4;
 // An estimate, since the measure misses a tree that the parser had remembered.
 constexpr int64_t kTreeOverText = 40;
 
@@ -13,6 +14,7 @@ constinit KeptMemory kept_named;
 constinit KeptMemory kept_trees;
 constinit KeptMemory kept_unnamed;
 constinit KeptMemory kept_unnamed_texts;  // Apart, since only these cannot be made again.
+constinit KeptMemory kept_unfinished;
 
 KeptMemory::Share TakeForNamed(int64_t bytes, size_t connection_bytes, std::string_view things) {
   bytes += kBytesPerEntry;
@@ -31,6 +33,12 @@ int64_t BytesHeldBy(const Portal& portal) {
   const int64_t tree =
       prepared.tree_share || !prepared.statement ? 0 : kTreeOverText * std::ssize(prepared.statement->text);
   return static_cast<int64_t>(portal.bytes()) + tree;
+}
+
+int64_t BytesWithoutShare(const Prepared& prepared) {
+  if (prepared.tree_share) return 0;
+  const size_t text = prepared.text_share ? 0 : prepared.bytes();
+  return static_cast<int64_t>(text) + (prepared.statement ? std::max<int64_t>(prepared.tree_bytes, 0) : 0);
 }
 
 }  // namespace
@@ -66,5 +74,18 @@ bool KeepUnnamedText(Prepared& prepared) {
 }
 
 bool KeepUnnamed(Portal& portal) { return TakeForUnnamed(kept_unnamed, BytesHeldBy(portal), portal.share); }
+
+std::optional<KeptMemory::Share> KeepUnfinished(const Prepared* prepared, const Portal* portal) {
+  int64_t bytes = prepared ? BytesWithoutShare(*prepared) : 0;
+  if (portal && !portal->share) {
+    bytes += static_cast<int64_t>(portal->bytes() - portal->prepared->bytes());
+    if (portal->prepared.get() != prepared) bytes += BytesWithoutShare(*portal->prepared);
+  }
+  if (bytes <= kSmallUnnamed) return KeptMemory::Share();
+  const int64_t parts = std::cmp_less_equal(bytes, kLittle) ? kPartsForUnfinished + 1 : kPartsForUnfinished;
+  // One alone always has room, since it is no more than any running statement has.
+  KeptMemory::Share share = kept_unfinished.Take(std::min(bytes, KeptMemory::BytesOf(parts)), parts);
+  return share ? std::optional(std::move(share)) : std::nullopt;
+}
 
 }  // namespace varve::pgwire

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "pgwire/portal.h"
@@ -18,5 +19,9 @@ void KeepWithinMemory(Portal& portal, size_t connection_bytes);
 bool KeepUnnamedTree(Prepared& prepared, std::string text, int64_t tree_bytes);
 bool KeepUnnamedText(Prepared& prepared);
 bool KeepUnnamed(Portal& portal);
+
+// For an unnamed statement and portal, either null, that have no share but that their client may still want.
+// Empty if there is no room.
+std::optional<KeptMemory::Share> KeepUnfinished(const Prepared* prepared, const Portal* portal);
 
 }  // namespace varve::pgwire

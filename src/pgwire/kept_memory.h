@@ -17,9 +17,11 @@ class KeptMemory {
 
   static constexpr int64_t kPartsOfNode = 16;
 
+  static int64_t BytesOf(int64_t parts) { return memory::totals.limit / kPartsOfNode * parts; }
+
   // Null if all together would then have more than so many `parts`.
   Share Take(int64_t bytes, int64_t parts = 1) {
-    const bool fits = (taken_ += bytes) <= memory::totals.limit / kPartsOfNode * parts;
+    const bool fits = (taken_ += bytes) <= BytesOf(parts);
     Share share(this, [bytes](KeptMemory* all) { all->taken_ -= bytes; });
     return fits ? std::move(share) : nullptr;
   }

@@ -13,6 +13,7 @@ class Scheduler : ScanRunner {
   explicit Scheduler(StageEffects& effects) : effects_(effects) {}
 
   void AddWorker(WorkerId id, Worker worker, Instant now);
+  bool IsStalled(WorkerId id) const { return workers_.at(id).stalled; }
   void SetWarming(WorkerId id, bool warming) { workers_.at(id).warming = warming; }
   void RemoveWorker(WorkerId id, Instant now);
   void Receive(WorkerId from, pb::FromWorker message, Instant now);

@@ -17,6 +17,7 @@ constexpr uint64_t kMostSpooledBytes = uint64_t{32} << 30;
 // Of a scan's buffer, for the part of such a result that stays in memory.
 constexpr uint64_t kHeldInMemoryDivisor = 8;
 constexpr size_t kFetchesAtOnce = 8;
+constexpr Duration kLongestHitch = 5s;
 // Freeing the list of a scan with more would hold up every other query.
 constexpr size_t kMostFilesFreedOnLoop = 10'000;
 // While so little waits for a scan's reader, a batch is credited at once and need not wake the reader before the next
@@ -255,6 +256,20 @@ void Dispatcher::OnRoster(const placement::Roster& roster) {
 std::set<std::string> Dispatcher::TakeScannedWarehouses() {
   for (const auto& [scan, inbox] : inboxes_) scanned_warehouses_.insert(inbox->warehouse);
   return std::exchange(scanned_warehouses_, {});
+}
+
+std::vector<std::string> Dispatcher::FindUnusableWorkers() {
+  std::vector<std::string> names;
+  for (auto& [name, connection] : connections_) {
+    if (connection.id != schedule::kNobody && !scheduler_.IsStalled(connection.id)) {
+      connection.unusable_since.reset();
+    } else if (!connection.unusable_since) {
+      connection.unusable_since = Now();
+    } else if (Now() - *connection.unusable_since > kLongestHitch) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
 void Dispatcher::NoteColdScans(const schedule::pb::FromWorker::Status& status) {

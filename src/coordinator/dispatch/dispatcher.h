@@ -41,6 +41,8 @@ class Dispatcher : schedule::StageEffects {
   void OnRoster(const placement::Roster& roster);
   // On the loop too. Those that have had a scan since the last call.
   std::set<std::string> TakeScannedWarehouses();
+  // On the loop too. See Member.unusable_workers.
+  std::vector<std::string> FindUnusableWorkers();
   // The rest is thread-safe. A fragment's inputs come from StartShuffle, and need `folders` for a result that is held.
   std::unique_ptr<sql::BatchStream> Start(schedule::ScanRequest request, std::shared_ptr<const Cancellation> cancel,
                                           Watcher watcher = {}, ScratchPool* folders = nullptr);
@@ -63,6 +65,7 @@ class Dispatcher : schedule::StageEffects {
     placement::pb::Member member;
     std::unique_ptr<net::Peer> peer;
     schedule::WorkerId id = schedule::kNobody;  // While the link is open.
+    std::optional<Instant> unusable_since;
   };
 
   void Send(schedule::WorkerId worker, const schedule::pb::ToWorker& message) override;

@@ -1,7 +1,9 @@
-"""Work leaves a host whose disk has failed or hangs, and one that comes back displaces nobody."""
+"""Work leaves a host that is cut off or whose disk has failed or hangs, and one that comes back displaces nobody."""
 
 import contextlib
 import os
+import socket
+import threading
 
 import psycopg
 import pytest
@@ -11,8 +13,8 @@ from tests.support.cluster import wait_until
 WORKER = "worker-main-0"
 
 
-def add_host(hosts, name, number):
-    hosts.start("host", name, worker_slots=2, listen=hosts.host(number), cache_size="1GB", worker_memory="1GB")
+def add_host(hosts, name, number, **flags):
+    hosts.start("host", name, worker_slots=2, listen=hosts.host(number), cache_size="1GB", worker_memory="1GB", **flags)
 
 
 @contextlib.contextmanager
@@ -49,6 +51,78 @@ def test_a_host_that_cannot_start_a_worker_leaves_it_to_another(hosts, fault, pa
         add_host(hosts, "host-b", 41)
         hosts.await_workers([WORKER])
         assert hosts.workers_of("host-b") == {WORKER}
+
+
+@contextlib.contextmanager
+def relayed(address, target):
+    links = [socket.create_server(address)]
+
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                sink.sendall(data)
+
+    def accept():
+        with contextlib.suppress(OSError):
+            while True:
+                links.extend(ends := (links[0].accept()[0], socket.create_connection(target)))
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+
+    (acceptor := threading.Thread(target=accept)).start()
+    try:
+        yield
+    finally:
+        for link in links:
+            with link, contextlib.suppress(OSError):
+                link.shutdown(socket.SHUT_RDWR)
+            acceptor.join()
+
+
+@pytest.mark.parametrize("lost", ["store", "coordinators"])
+def test_a_host_that_is_cut_off_leaves_its_worker_to_another(hosts, lost):
+    hosts.start_core(workers=1)
+    elsewhere = hosts.host(50)
+    flags = {"store_endpoint": f"http://{elsewhere}:9000"} if lost == "store" else {"advertise": elsewhere}
+    with relayed((elsewhere, 9000), (hosts.host(1), 9000)):
+        add_host(hosts, "host-a", 40, **flags)
+        wait_until(lambda: hosts.workers_of("host-a"), "its worker")
+        hosts.await_workers([WORKER])
+    add_host(hosts, "host-b", 41)
+    wait_until(lambda: hosts.workers_of("host-b"), "the other host to take over")
+    hosts.sql("CREATE TABLE t AS SELECT * FROM generate_series(1, 1000) g(n)")
+    assert hosts.sql("SELECT sum(n % 2) FROM t") == [(500,)]
+
+
+def test_a_worker_whose_disk_hangs_for_good_moves_to_another_host(hosts):
+    add_host(hosts, "host-a", 40)
+    hosts.start_core(workers=1)
+    hosts.await_workers([WORKER])
+    add_host(hosts, "host-b", 41)
+    [probe] = wait_until(lambda: list((hosts.folder / "host-a" / WORKER).rglob("probe")), "the disk's probe")
+    os.mkfifo(pipe := probe.with_name("pipe"))
+    with open(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as full:
+        full.write(bytes(1 << 20))  # The next write waits.
+        pipe.rename(probe)
+        wait_until(lambda: hosts.workers_of("host-b"), "the other host to take over")
+
+
+def test_a_coordinator_without_the_store_sends_clients_to_another(hosts):
+    def refusal():
+        try:
+            hosts.connect(host=21).close()
+        except psycopg.OperationalError as error:
+            return str(error)
+
+    hosts.start_core()
+    way_to_store = (hosts.host(50), 9000), (hosts.host(1), 9000)
+    with relayed(*way_to_store):
+        hosts.start_coordinator("cut", name="cut", host=21, store_endpoint=f"http://{hosts.host(50)}:9000")
+        hosts.await_workers([], host=21)
+    wait_until(lambda: "cut off from the store" in (refusal() or ""), "a refusal")
+    hosts.sql("CREATE TABLE t AS SELECT 1")
+    with relayed(*way_to_store):
+        wait_until(lambda: not refusal(), "it to heal")
 
 
 def test_a_host_that_returns_does_not_start_what_another_has_taken_over(hosts):

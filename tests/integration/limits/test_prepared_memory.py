@@ -1,8 +1,12 @@
 """What idle connections keep prepared leaves room for everybody's statements."""
 
 import contextlib
+import os
+import socket
+import struct
 
 import psycopg
+import pytest
 
 from tools.node_memory import private_bytes
 
@@ -81,3 +85,38 @@ def test_cursors_over_long_texts_are_not_refused(cluster):
             sql = f"DECLARE {name} CURSOR FOR SELECT length('{'x' * 1_000_000}')"
             db.execute(sql, binary=name == "extended")
             assert db.execute(f"FETCH ALL FROM {name}").fetchall() == [(1_000_000,)]
+
+
+def message(kind, body=b""):
+    return kind + struct.pack("!i", len(body) + 4) + body
+
+
+def parse(sql):
+    return message(b"P", b"\0" + sql + b"\0\0\0")
+
+
+LONG = b"x" * 4_000_000
+UNFINISHED = {
+    "statement": parse(b"SELECT 1 -- " + LONG) + message(b"S"),
+    "portal": parse(b"SELECT $1::text")
+    + message(b"B", b"\0\0" + struct.pack("!hhi", 0, 1, len(LONG)) + LONG + b"\0\0")
+    + message(b"H"),
+    "message": parse(LONG + LONG)[:-1],
+}
+
+
+@pytest.mark.parametrize("kind", UNFINISHED)
+def test_what_idle_clients_leave_unfinished_is_bounded(make_cluster, kind):
+    own = make_cluster(**CLUSTER_OPTIONS)
+    with contextlib.ExitStack() as stack:
+        for _ in range(100):
+            db = stack.enter_context(contextlib.closing(own.connect()))
+            with socket.socket(fileno=os.dup(db.fileno())) as link, contextlib.suppress(ConnectionError):
+                link.settimeout(60)
+                link.sendall(UNFINISHED[kind])
+                if kind != "message":
+                    link.recv(1)
+        assert private_bytes(own.node("coordinator-0").pid) < FLAG_MB * 3 // 4 << 20
+        with own.connect() as modest:
+            assert prepare(modest, "", f"SELECT 7 -- {'x' * 100_000}") is None
+            assert modest.pgconn.exec_prepared(b"", []).get_value(0, 0) == b"7"
