@@ -169,6 +169,7 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
     committed = work.Commit(state_.user().name, receipt, cancel);
   } catch (const Error& error) {
     if (error.code() == sqlstate::kOutcomeUnknown) guard.NoteUnknownOutcome();
+    if (error.code() == sqlstate::kInvalidParameter) guard.NoteOvertaken();
     throw;
   }
   guard.NoteCommitted(committed);

@@ -250,6 +250,15 @@ void RequestGuard::NoteUnknownOutcome() {
   if (!id_.empty() && id_of_writes() == id_) open_tries_.insert(try_.began_at);
 }
 
+// After an error under a savepoint, the tries may have gone different ways. The next will be led the first one's.
+void RequestGuard::NoteOvertaken() const {
+  if (!try_.had_savepoint || id_of_writes().empty()) return;
+  throw Error(sqlstate::kWriteConflict,
+              "request_id \"{}\" was committed meanwhile, with other writes; run this again with the same request_id "
+              "to learn whether it is a repeat",
+              id_of_writes());
+}
+
 void RequestGuard::EndTransaction(bool committed) {
   if (!committed) RollBackTo({});
   if (committed && try_.has_other_statement && !try_.has_write) EndBatch();

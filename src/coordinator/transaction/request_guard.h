@@ -60,7 +60,10 @@ class RequestGuard {
   // It is empty while the session has none.
   void set_temporary_schema(std::string name) { temporary_schema_ = std::move(name); }
   // Without a savepoint, an error ends the try.
-  void set_has_savepoint(bool has_one) { try_.has_savepoint = has_one; }
+  void set_has_savepoint(bool has_one) {
+    try_.has_savepoint = has_one;
+    try_.had_savepoint |= has_one;
+  }
 
   // Before anything can fail.
   void NoteWriteSent(const Request::Write& write);
@@ -96,11 +99,13 @@ class RequestGuard {
   bool BeginCommit();
   // If is_repeat(), this is all of the commit. It gives the first one's version.
   catalog::Version CommitRepeat();
-  // Otherwise the caller commits with this, and then calls one of the next two unless the commit was refused.
+  // Otherwise the caller commits with this, and then calls one of the next three if that was the outcome.
   Transaction::Receipt Receipt(TemporaryChanges temporary, std::optional<Timestamp> began_at);
   // A try that overlapped the first one is refused here if a repeat would have been.
   void NoteCommitted(const meta::Committed& committed);
   void NoteUnknownOutcome();
+  // The ID has been committed meanwhile, with other writes. Throws 40001 if this may still be the same request.
+  void NoteOvertaken() const;
   void EndTransaction(bool committed);
 
  private:
@@ -115,6 +120,7 @@ class RequestGuard {
     bool has_used_id = false;  // It has had a write under id_, if only one that it took back.
     Timestamp began_at;        // It is the epoch for a single statement.
     bool has_savepoint = false;
+    bool had_savepoint = false;
     bool has_write = false;  // If only one that was refused.
     bool awaits_admission = false;
     bool has_other_statement = false;

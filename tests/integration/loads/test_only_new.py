@@ -357,6 +357,16 @@ def test_a_load_loses_to_a_restore_that_takes_back_what_it_passed_over(cluster, 
     assert (feed.copy(), feed.numbers()) == (1 + len(new), [1, *new])
 
 
+def test_a_request_that_found_nothing_new_loses_to_a_restore(cluster, feed):
+    empty = commit(feed.db, "SELECT count(*) FROM t")
+    feed.put(1)
+    feed.copy()
+    feed.db.execute(f"BEGIN; SET LOCAL request_id = 'after {empty}'")
+    assert feed.copy() == 0
+    cluster.sql(f"RESTORE TABLE t TO VERSION {empty}")
+    assert sqlstate(feed.db, "COMMIT") == "40001"
+
+
 def test_a_past_version_keeps_what_was_forgotten_later(owner):
     owner.put(1, 2)
     good = commit(owner.db, owner.sql())

@@ -354,6 +354,14 @@ def test_a_repeat_whose_own_copy_broke_off_is_not_called_another_request(job, db
     assert (copy_if_possible(job, breaks_off=False), rows(db, "t")) == (made, [(2,), (3,)])
 
 
+def test_a_repeat_that_overlaps_a_try_with_a_failure_is_told_to_run_again(job, db):
+    db.execute(f"{job.set_id}; BEGIN; SAVEPOINT s")
+    assert send_copy(db, breaks_off=False)
+    made = copy_if_possible(job, breaks_off=True)
+    assert sqlstate(db, "INSERT INTO t VALUES (3); COMMIT") == "40001"
+    assert (copy_if_possible(job, breaks_off=False), rows(db, "t")) == (made, [(3,)])
+
+
 def test_a_first_try_that_its_repeat_overtook_cannot_go_on_with_the_batch(job, db):
     first, second = inserts(range(2))
     db.execute(job.set_id)
