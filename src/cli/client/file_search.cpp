@@ -1,13 +1,16 @@
 #include "cli/client/file_search.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <regex>
 #include <set>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "load/sources/export_markers.h"
 #include "load/sources/folders.h"
+#include "load/sources/stream_log.h"
 #include "load/sources/table_formats.h"
 
 namespace varve::cli {
@@ -28,6 +31,19 @@ void RefuseTableFormats(const std::vector<std::filesystem::path>& files) {
       }
     }
     load::RefuseTableFormat(path.string(), table_folders);
+  }
+}
+
+void RefuseUncommittedParts(const std::vector<std::filesystem::path>& files) {
+  std::map<std::string, std::vector<std::string>> by_log;
+  for (const auto& file : files)
+    by_log[load::PossibleStreamLogOf(weakly_canonical(absolute(file)).native())].push_back(file);
+  by_log.erase("");
+  for (const auto& [folder, parts] : by_log) {
+    std::vector<std::string> log;
+    std::error_code absent;
+    for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) log.push_back(entry.path());
+    load::RefuseUncommittedParts(parts, log, ReadFile);
   }
 }
 
@@ -167,6 +183,7 @@ FoundFiles FindFiles(const std::vector<std::filesystem::path>& named) {
   if (files.empty()) throw Error(sqlstate::kMissingFile, "there is no file to load in {}", named.front().string());
   RefuseTableFormats(files);
   RefuseUnfinishedExports(files);
+  RefuseUncommittedParts(files);
   std::ranges::sort(found.hidden);
   for (const auto& file : files) {
     if (!doubtful && exists(file)) doubtful = FolderOfPossibleAttempt(file);

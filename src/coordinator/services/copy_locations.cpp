@@ -13,6 +13,7 @@
 #include "coordinator/services/key_pattern.h"
 #include "load/sources/export_markers.h"
 #include "load/sources/folders.h"
+#include "load/sources/stream_log.h"
 #include "load/sources/table_formats.h"
 #include "meta/own_objects.h"
 
@@ -65,6 +66,7 @@ class Search {
       load::RefuseTableFormat(object.key, table_folders_);
       if (has_wildcard() && IsOfUnfinishedExport(object.key)) load::RefuseUnfinishedExport(object.key);
     }
+    if (has_wildcard()) RefuseUncommittedParts();
     if (hidden_ == 0) return;
     listing_.notice = fmt::format(
         "{}{} left out, since wildcards pass over names that start with _ or a dot; to load one, spell such a name "
@@ -116,6 +118,7 @@ class Search {
     if (const auto table = load::FolderOfLog(key)) table_folders_.insert(*table);
     // A listing that has shown the second marker shows all the parts that sort after it.
     const std::string folder = FolderOf(key);
+    if (folder.ends_with(load::kStreamLog)) stream_logs_.insert(folder);
     if (key == folder + kStarted) {
       unfinished_exports_.insert(folder);
       has_late_marker_ |= last_key_.starts_with(folder) && last_key_ != folder;
@@ -133,6 +136,29 @@ class Search {
       listing_.objects.push_back(object);
     } else if (object.bytes > 0 && !load::IsLeftByJob(below) && ++hidden_ == 1) {
       first_hidden_ = listing_.NameOf(object);
+    }
+  }
+
+  // Each log is listed after its parts, so that it has the batches that were committed meanwhile.
+  void RefuseUncommittedParts() const {
+    std::map<std::string, std::vector<std::string>> by_log;
+    for (const ObjectInfo& object : listing_.objects) {
+      const std::string log = load::PossibleStreamLogOf(object.key);
+      const size_t folder = log.size() - load::kStreamLog.size();
+      const bool is_above = !log.empty() && folder >= allowed_from_ && folder < prefix_.size();
+      if (is_above || stream_logs_.contains(log)) by_log[log].push_back(object.key);
+    }
+    for (const auto& [folder, parts] : by_log) {
+      std::vector<std::string> log;
+      for (size_t asked = 0; log.size() == asked; asked += kKeysPerPage) {
+        cancel_.ThrowIfCanceled();
+        for (const ObjectInfo& object : bucket_.List(folder, log.empty() ? "" : log.back(), kKeysPerPage))
+          log.push_back(object.key);
+      }
+      load::RefuseUncommittedParts(parts, log, [&](const std::string& key) {
+        cancel_.ThrowIfCanceled();
+        return bucket_.Get(key).value_or("");
+      });
     }
   }
 
@@ -203,6 +229,7 @@ class Search {
   const std::string prefix_ = listing_.pattern.key.substr(0, listing_.pattern.key.find_first_of("*?"));
   const std::string folder_ = FolderOf(prefix_);
   std::set<std::string> table_folders_;
+  std::set<std::string> stream_logs_;
   std::set<std::string> unfinished_exports_;
   std::set<std::string> finished_exports_;
   std::optional<std::set<std::string>> finished_earlier_;  // By the end of the first listing, during a second.

@@ -1,5 +1,7 @@
 #include "load/sources/parquet_footer.h"
 
+#include <nlohmann/json.hpp>
+
 #include <algorithm>
 #include <cstdio>
 #include <map>
@@ -121,6 +123,23 @@ std::vector<std::string> PlacesOfColumns(const duckdb::ParquetReader& reader) {
     if (runs != keys.end() && AreRunsOf(runs->second, reader.NumRows())) places[i] = runs->second;
   }
   return places;
+}
+
+std::optional<RangeIndex> RangeIndexOf(const duckdb::ParquetReader& reader) try {
+  const auto& notes = reader.GetFileMetadata()->key_value_metadata;
+  const auto note = std::ranges::find(notes, "pandas", &duckdb_parquet::KeyValue::key);
+  if (note == notes.end()) return std::nullopt;
+  const auto pandas = nlohmann::json::parse(note->value);
+  const auto& range = pandas.at("index_columns").at(0);
+  const RangeIndex index{range.at("name").get<std::string>(), range.at("start").get<int64_t>(),
+                         range.at("step").get<int64_t>()};
+  if (index.step == 0 || index.name.empty()) return std::nullopt;
+  // The parts of a dataset have the note of the whole, and pandas passes over it there too.
+  const __int128_t span = __int128_t{range.at("stop").get<int64_t>()} - index.start;
+  const __int128_t rows = (span + index.step - (index.step > 0 ? 1 : -1)) / index.step;
+  return rows == reader.NumRows() ? std::optional(index) : std::nullopt;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;  // Any other index is a stored column, or has no name.
 }
 
 std::string RepeatedFieldOf(const duckdb::ParquetColumnSchema& column, const duckdb_parquet::FileMetaData& footer) {

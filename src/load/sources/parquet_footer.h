@@ -16,6 +16,14 @@ std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const
 // For each column, the runs that an export of ours has noted, or nothing.
 std::vector<std::string> PlacesOfColumns(const duckdb::ParquetReader& reader);
 
+// For an index of evenly spaced integers, pandas stores this in place of a column.
+struct RangeIndex {
+  std::string name;
+  int64_t start = 0;
+  int64_t step = 0;
+};
+std::optional<RangeIndex> RangeIndexOf(const duckdb::ParquetReader& reader);
+
 // A name that two fields of a struct at any depth share, whatever their case, or nothing.
 std::string RepeatedFieldOf(const duckdb::ParquetColumnSchema& column, const duckdb_parquet::FileMetaData& footer);
 

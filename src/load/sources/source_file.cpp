@@ -228,6 +228,18 @@ class SourceOpener {
           RepeatedFieldOf(stored, *reader.GetFileMetadata());
       source.layout.types.push_back(column.type);
     }
+    if (const auto index = RangeIndexOf(reader); index && format().kind != Kind::kIceberg) AddIndex(*index, source);
+  }
+
+  void AddIndex(const RangeIndex& index, SourceFile& source) const {
+    SourceLayout& layout = source.layout;
+    if (std::ranges::contains(layout.names, Lowercase(index.name), Lowercase)) return;
+    if (!by_name_.empty() && !IsColumn(index.name)) return layout.left_out.push_back(index.name);
+    layout.names.push_back(index.name);
+    layout.types.emplace_back(duckdb::LogicalType::BIGINT);
+    layout.forms.emplace_back();
+    source.places.emplace_back();
+    layout.computed_column = fmt::format("({} + {} * file_row_number::HUGEINT)::BIGINT", index.start, index.step);
   }
 
   void OpenCsv(SourceFile& source, bool is_named_tsv) {
@@ -364,9 +376,12 @@ std::string ScanSql(std::span<const SourceFile> files) {
   const SourceLayout& layout = files.front().layout;
   if (!layout.is_parquet()) return CsvScanSql(files);
   if (layout.expressions.empty()) {
-    std::string scan = ParquetScanSql(files, 'c', layout.names.size());
-    if (layout.set_aside.empty()) return scan;
-    return fmt::format("(SELECT *, file_index, file_row_number FROM {} WHERE NOT {})", scan,
+    const bool computes = !layout.computed_column.empty();
+    const size_t stored = layout.names.size() - (computes ? 1 : 0);
+    std::string scan = ParquetScanSql(files, 'c', stored);
+    if (layout.set_aside.empty() && !computes) return scan;
+    return fmt::format("(SELECT *, {}file_index, file_row_number FROM {} WHERE NOT {})",
+                       computes ? fmt::format("{} AS c{}, ", layout.computed_column, stored) : "", scan,
                        IsAmongSql("file_row_number + 1", layout.set_aside));
   }
   std::string list;

@@ -30,6 +30,7 @@ struct SourceLayout {
   std::vector<size_t> defaulted;           // These two are as in JsonFields.
   std::vector<std::string> left_out;
   std::vector<uint64_t> set_aside;  // The rows of Parquet that are passed over, from 1 and in order.
+  std::string computed_column;  // If not empty, SQL for the last of Parquet's `names`, which the file does not store.
   // If any, SQL for each of `names` over the file's own columns s0, s1 and so on.
   std::vector<std::string> expressions;
   // Those columns as a struct. DuckDB matches each file of a scan to the first by name, so they must all be alike.
