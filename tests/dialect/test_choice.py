@@ -40,7 +40,6 @@ def test_a_set_holds_for_the_rest_of_its_message(cluster):
     assert answers == [("postgres",), ("duckdb",), ("postgres",)]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3315")
 def test_the_rest_of_a_message_may_be_valid_only_in_the_new_dialect(cluster):
     with cluster.connect(options=DUCKDB) as connection:
         connection.execute("SET dialect = postgres; CREATE TEMP TABLE bare (n numeric); INSERT INTO bare VALUES (1.50)")

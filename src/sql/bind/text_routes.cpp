@@ -153,6 +153,11 @@ const Expression& AsWritten(const Expression& value) {
   return cast != nullptr && cast->GetQueryLocation() == cast->child->GetQueryLocation() ? *cast->child : value;
 }
 
+bool IsReference(const Expression& value) {
+  return value.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF ||
+         value.GetExpressionClass() == ExpressionClass::BOUND_REF;
+}
+
 bool IsLiteral(const Expression& value) {
   const Expression& written = AsWritten(value);
   const ExpressionClass kind = written.GetExpressionClass();

@@ -49,6 +49,8 @@ bool KeepsDeclaredLength(duckdb::Expression& expression);
 duckdb::BoundFunctionExpression* AsCall(duckdb::Expression& expression, std::initializer_list<std::string_view> names);
 // Looks through a cast that the binder has added.
 const duckdb::Expression& AsWritten(const duckdb::Expression& value);
+// To a column, or to what a lambda is given.
+bool IsReference(const duckdb::Expression& value);
 // Whether it has no type of its own.
 bool IsLiteral(const duckdb::Expression& value);
 // It is NULL, an error or an empty array.

@@ -12,7 +12,6 @@ namespace {
 
 using dialect::Spaces;
 using duckdb::LogicalType;
-using Shapes = std::vector<TextShape>;
 
 Shapes FieldOfEach(const Shapes& rows, size_t place) {
   return {std::from_range, rows | std::views::transform([&](const TextShape& row) { return row.Field(place); })};
@@ -84,6 +83,14 @@ TextShape CommonShape(const Shapes& alternatives) {
   common.length = first->length;
   if (!std::ranges::all_of(alternatives, agrees)) common.length.characters = embedded::TextLength::kAny;
   return common;
+}
+
+TextShape TakenOut(const TextShape& inside, const duckdb::LogicalType& type) {
+  if (!dialect::IsText(type) && !type.IsNested()) return {};
+  TextShape shape = inside.Settled();
+  shape.has_spaces = dialect::IsText(type) && shape.length.is_padded;
+  if (shape.length && !shape.length.is_padded) shape.length.characters = embedded::TextLength::kAny;
+  return shape;
 }
 
 ExpressionPtr Converted(duckdb::ClientContext& connection, ExpressionPtr value, const TextShape& shape,

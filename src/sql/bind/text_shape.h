@@ -33,9 +33,14 @@ struct TextShape {
   std::vector<TextShape> fields = {};  // Of a row. Empty if they are all plain text, or all literals.
 };
 
+using Shapes = std::vector<TextShape>;
+
 // Of the operands of a choice, the sides of a set operation or the rows of VALUES. The first that is no literal says
 // whether all are char, varchar or text.
 TextShape CommonShape(const std::vector<TextShape>& alternatives);
+
+// Of an element or a field of that type, once it has left its array or row.
+TextShape TakenOut(const TextShape& inside, const duckdb::LogicalType& type);
 
 // Each of these takes an array or a row of the given shape.
 

@@ -130,6 +130,9 @@ std::vector<Statement> ParseAll(std::string_view text, Dialect dialect, size_t& 
       tree_tokens += CheckTreeSize(reader);
       StatementBody body = ParseBody(reader);
       statements.push_back({WithoutPassword(own, body), std::move(body), dialect});
+      // The rest may be valid only in the new dialect. It is read again if the session has another by then.
+      const auto* set = std::get_if<Set>(&statements.back().body);
+      if (set && set->name == kDialectSetting && set->value) dialect = DialectNamed(Lowercase(*set->value));
     }
     rest = rest.subspan(closed ? count + 1 : count);
   }
