@@ -10,11 +10,10 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - A bare `numeric` loses its last zeros in binary `COPY`, in a whole row, and in an export in `duckdb`. That repeats, and is
   as in any result.
 - `real = ANY($1)` of numerics differed from PostgreSQL. It did not show in six spellings.
-- In a subquery, a hidden `s.column` gets `42P01`, with the outer query's tables, in place of `42703`.
-- Views of 0.3.0 get the new answers of bug 2091 for rows and `oid`, and one with `'44-03-15 BC'` fails.
-  `to_json` of a whole row with a sized array dropped a `char(n)[]`'s padding.
-- `AT TIME ZONE current_setting('timezone')` after `SET TIME ZONE 5`, the option `timezone=5`,
-  a cast of two dimensions to `oid[]`, and `on` in a `COPY` were refused.
+- In a subquery, `s.column` reads an outer `s` if the inner `s` lacks it. PostgreSQL refuses that, so it breaks no promise.
+- Views of 0.3.0 get the mended answers, and the new refusals. Of 603 views that it made from the dialect's cases, 22 failed after
+  the upgrade, each of which had given other rows or another order than PostgreSQL. That refuses `'44-03-15 BC'` too.
+- The option `timezone=5` at login, and a cast of two dimensions to `oid[]`, are refused. That repeats, and both are rare.
 - `'"2"'::jsonb::numeric(5,1)` gives 2.0, which PostgreSQL refuses. That repeats, but breaks no promise.
 - `CREATE TEMP TABLE c CLONE t` was refused.
 - On two cores, `test_no_row_leaves_while_a_lost_worker_would_have_a_copy_read_again[500]` failed, also with 0.3.0.
@@ -34,7 +33,8 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - `MOVE` should fail on ragged arrays.
 - A large statement may make a build of upkeep, and so `OPTIMIZE`, get `53200`. That is a refusal which overload allows;
   it was not tried.
-- Other rules that run after `ComputeOnce` and look for a call by its name may miss it, as in bug 2565.
+- Other rules that run after `ComputeOnce` might miss a call, as in bug 2565. None did in 2,768 random statements that each got a
+  random operand; 8 were refused for their places.
 
 ## Not tried by a tester
 

@@ -6,4 +6,5 @@
 - **Cause:** DuckDB finds a common type in pairs, and lacks the other spellings. It skips the date of a `timetz`. The
   setting took any value.
 - **Fix:** each has PostgreSQL's meaning, but for the setting, which takes only the values that need no rounding.
+- **Checked later:** no driver was found that sends 0 by itself. JDBC's code sends 2 or 3. So 0 stays refused at login too.
 - **Test:** tests/dialect/cases/rare_spellings.sql.

@@ -14,6 +14,7 @@
 #include "pgtypes/nested_text.h"
 #include "pgtypes/numeric.h"
 #include "pgtypes/oids.h"
+#include "pgtypes/truth.h"
 #include "pgtypes/types.h"
 
 namespace varve::pgtypes {
@@ -34,7 +35,9 @@ constexpr size_t kShownCharacters = 200;
 Value Convert(const Value& value, const LogicalType& type, ClientContext& context) {
   Value converted;
   std::string error;
-  if (!value.TryCastAs(context, type, converted, &error)) FailInput(value.ToString(), type);
+  const bool is_truth = type == LogicalType::BOOLEAN && value.type() == LogicalType::VARCHAR && !value.IsNull();
+  const Value& given = is_truth ? Value(std::string(RespellTruth(duckdb::StringValue::Get(value)))) : value;
+  if (!given.TryCastAs(context, type, converted, &error)) FailInput(value.ToString(), type);
   return converted;
 }
 

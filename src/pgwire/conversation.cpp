@@ -7,6 +7,7 @@
 #include "pgtypes/changed_result.h"
 #include "pgtypes/oids.h"
 #include "pgwire/keeping.h"
+#include "sql/parse/later_statements.h"
 
 namespace varve::pgwire {
 namespace {
@@ -398,7 +399,10 @@ void Conversation::OnClose(pgtypes::FieldReader& reader) {
 void Conversation::ContinueScript() {
   if (script_->next == script_->statements.size()) return Sync();
   if (script_->statements[script_->next].dialect != runner_.dialect()) {
-    script_->statements = sql::Parse(script_->text, runner_.dialect());
+    auto rest = sql::Parse(sql::TextAfterStatements(script_->text, script_->next), runner_.dialect());
+    script_->statements.resize(script_->next);
+    script_->statements.append_range(std::move(rest));
+    return ContinueScript();
   }
   auto prepared = std::make_shared<Prepared>(Prepared{.statement = std::move(script_->statements[script_->next++])});
   auto portal = std::make_shared<Portal>(Portal{.prepared = std::move(prepared)});

@@ -46,6 +46,14 @@ def test_the_rest_of_a_message_may_be_valid_only_in_the_new_dialect(cluster):
         assert connection.execute("SELECT n::text FROM bare").fetchall() == [("1.50",)]
 
 
+def test_a_load_reads_on_and_off(cluster):
+    with cluster.connect() as connection:
+        connection.execute("CREATE TEMP TABLE switches (id int, is_set boolean)")
+        with connection.cursor().copy("COPY switches FROM STDIN") as copy:
+            copy.write("1\ton\n2\tOFF\n")
+        assert connection.execute("SELECT is_set FROM switches ORDER BY id").fetchall() == [(True,), (False,)]
+
+
 def test_a_prepared_statement_keeps_its_dialect(cluster):
     statement = f"SELECT {WHICH}, 7::float8::text"
     with cluster.connect() as connection:

@@ -12,6 +12,7 @@
 #include "load/values/number_marks.h"
 #include "pgtypes/datetime.h"
 #include "pgtypes/nested_text.h"
+#include "pgtypes/truth.h"
 
 namespace varve::load {
 namespace {
@@ -50,6 +51,7 @@ std::optional<std::string> RespellOne(std::string_view text, const LogicalType& 
   if (type.id() == LogicalTypeId::INTERVAL) {
     if (text.contains(" +")) return absl::StrReplaceAll(text, {{" +", " "}});
   } else if (type.id() == LogicalTypeId::BOOLEAN) {
+    if (absl::StartsWithIgnoreCase(text, "o")) return std::string(pgtypes::RespellTruth(text));
     if (text.contains(' ')) return std::string(absl::StripAsciiWhitespace(text));
   } else if (type.IsTemporal()) {
     if (text.ends_with(" BC")) return pgtypes::WithInnerEra(text);

@@ -77,6 +77,7 @@ bool IsText(const duckdb::LogicalType& type) { return type.id() == duckdb::Logic
 
 bool HaveSameParts(const duckdb::LogicalType& from, const duckdb::LogicalType& to) {
   using duckdb::StructType;
+  if (from.id() == duckdb::LogicalTypeId::ARRAY && to == duckdb::ArrayType::ConvertToList(from)) return true;
   if (!from.IsNested() || from.id() != to.id()) return !to.IsNested() || from.id() == duckdb::LogicalTypeId::SQLNULL;
   if (from.id() == duckdb::LogicalTypeId::LIST)
     return HaveSameParts(duckdb::ListType::GetChildType(from), duckdb::ListType::GetChildType(to));

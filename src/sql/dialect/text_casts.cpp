@@ -13,6 +13,7 @@
 #include "embedded/row_check.h"
 #include "pgtypes/nested_text.h"
 #include "pgtypes/parameter.h"
+#include "pgtypes/truth.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/nested_spaces.h"
 #include "sql/dialect/results.h"
@@ -33,8 +34,11 @@ using Id = duckdb::LogicalTypeId;
 constexpr const char* kInput = "pg_input";
 
 // DuckDB counts no decimal type as complete.
-bool IsComplete(const LogicalType& list) {
-  return list.IsComplete() || (list.AuxInfo() && duckdb::ListType::GetChildType(list).id() == Id::DECIMAL);
+bool IsComplete(const LogicalType& type) {
+  if (type.id() == Id::LIST && type.AuxInfo()) return IsComplete(duckdb::ListType::GetChildType(type));
+  if (type.id() == Id::STRUCT && type.AuxInfo())
+    return std::ranges::all_of(duckdb::StructType::GetChildTypes(type) | std::views::values, IsComplete);
+  return type.id() == Id::DECIMAL ? type.AuxInfo() != nullptr : type.IsComplete();
 }
 
 // Whether it is a cast of each element of an array, of any number of dimensions.
@@ -74,23 +78,13 @@ void RefuseFewerDimensions(ClientContext&, Bound& operand, const LogicalType& ta
 
 constexpr const char* kRespellTruth = "pg_respell_truth";
 
-// PostgreSQL also reads on, off and the start of each word, between any spaces.
-std::string_view RespellTruth(std::string_view text) {
-  const std::string_view written = absl::StripAsciiWhitespace(text);
-  const auto starts = [&](std::string_view word, size_t least = 1) {
-    return written.size() >= least && absl::StartsWithIgnoreCase(word, written);
-  };
-  if (starts("true") || starts("yes") || starts("on", 2) || starts("1")) return "true";
-  return starts("false") || starts("no") || starts("off", 2) || starts("0") ? "false" : text;
-}
-
 void CastToBoolean(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   if (target != LogicalType::BOOLEAN || tries || !IsText(operand->return_type)) return;
   auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(operand.get());
   if (constant == nullptr) {
     operand = BindCall(connection, kRespellTruth, std::move(operand));
   } else if (!constant->value.IsNull()) {
-    constant->value = std::string(RespellTruth(duckdb::StringValue::Get(constant->value)));
+    constant->value = std::string(pgtypes::RespellTruth(duckdb::StringValue::Get(constant->value)));
   }
 }
 
@@ -233,7 +227,7 @@ void AddTextCasts(Rules& rules) {
   rules.OnCast(RefuseFewerDimensions);
   rules.OnCast(CastToBoolean);
   rules.Add(ByRow(kRespellTruth, {LogicalType::VARCHAR}, LogicalType::VARCHAR,
-                  [](Row row) { return RespellTruth(row.Text(0)); }));
+                  [](Row row) { return pgtypes::RespellTruth(row.Text(0)); }));
   rules.OnCast(CastToText);
   rules.OnCast(CastFromText);
   rules.OnExpression(ReadBytesLater);

@@ -9,6 +9,7 @@
 #include "catalog/names.h"
 #include "embedded/instance.h"
 #include "sql/parse/grammar.h"
+#include "sql/parse/later_statements.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
 #include "sql/syntax/parsed_query.h"
@@ -171,6 +172,16 @@ catalog::TableName TargetName(const std::string& database, const std::string& sc
     return {catalog::kTemporarySchema, std::move(name)};
   if (IsReservedSchema(schema)) throw Error(sqlstate::kNotAllowed, "the schema {} is reserved and read-only", schema);
   return {schema, std::move(name)};
+}
+
+std::string TextAfterStatements(const std::string& text, size_t count) {
+  std::string plain;
+  if (!duckdb::Parser::StripUnicodeSpaces(text, plain)) plain = text;
+  for (bool is_in_statement = false; const Token& token : Tokenize(plain)) {
+    if (!is_in_statement && token.text != ";" && count-- == 0) return plain.substr(token.text.data() - plain.data());
+    is_in_statement = token.text != ";";
+  }
+  return "";
 }
 
 std::vector<Statement> Parse(std::string_view text, Dialect dialect) {

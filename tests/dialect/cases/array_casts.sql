@@ -7,3 +7,11 @@ SELECT '{1.0,2,NULL}'::numeric[]::text, '{}'::numeric[], coalesce(tiers, '{}'::n
 SELECT u::text FROM unnest('{1.0,2}'::numeric[]) u;
 SELECT '{{a},{abcd}}'::varchar(3)[][], ARRAY['abcd']::varchar(3)[1], ARRAY[['a']]::varchar[][];
 SELECT '{{a},{abcd}}'::char(3)[][];
+SELECT '{on,off}'::bool[], ARRAY['on']::bool[], ARRAY[ROW(amount, ok)] FROM sales;
+CREATE TABLE sized (codes char(3)[], pair int[2]);
+INSERT INTO sized VALUES ('{a}', '{1,2}');
+SELECT to_json(sized), sized::text FROM sized;
+-- bug 3110
+SELECT ARRAY[ARRAY[]::int[]];
+-- bug 3110
+SELECT ('1 2'::int2vector)[0];

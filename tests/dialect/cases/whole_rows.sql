@@ -47,3 +47,7 @@ SELECT ROW(b.*), ROW(b.*) IS NULL, ROW(a.*) IS DISTINCT FROM ROW(b.*), count(ROW
 SELECT a.g FROM t a, t b WHERE a.* = b.*;
 SELECT array_agg(g ORDER BY t.* DESC), json_agg(t.* ORDER BY g)::jsonb FROM t;
 SELECT g FROM t WHERE t.* IN (SELECT u FROM t u);
+-- bug 3110
+SELECT ROW(t.*) = ROW(t.*) FROM t;
+-- bug 3110
+SELECT to_json(q) FROM (SELECT 1 AS a_name_that_goes_on_for_more_than_the_sixty_three_bytes_of_a_name) q;

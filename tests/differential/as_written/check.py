@@ -19,9 +19,9 @@ from tests.differential.verdicts import SHOWN_ROWS, Outcome, Verdict, agreement,
 LEAST_ANSWERED_SHARE = 0.95
 # A client reads the types of one kind alike.
 KINDS = {"int2": "integer", "int4": "integer", "int8": "integer", "varchar": "text", "bpchar": "text", "name": "text"}
-# Relative, then absolute. A numeric ends at its 20th place, and has a double's digits after a root or a variance.
-# Floats are added up in another order.
-TOLERANCES = {"numeric": (1e-12, 1e-17), "float8": (1e-12, 1e-12), "float4": (0, 0), "integer": (0, 0)}
+# Relative, then absolute. A numeric ends at its 20th place, and a percentage of it two places earlier. Floats are added
+# up in another order.
+TOLERANCES = {"numeric": (0, Decimal("1e-17")), "float8": (1e-12, 1e-12), "float4": (0, 0), "integer": (0, 0)}
 TOLERANCES["sum of float4"] = (1e-5, 1e-5)
 # Without one of these, a statement's numerics must agree in every digit.
 ROUNDS = re.compile(r"[/^]|float\S* AS numeric\)|\b(avg|sqrt|stddev\w*|var\w*|pow\w*|ln|log\w*|exp)\(", re.IGNORECASE)
@@ -94,8 +94,10 @@ def same_cell(kind, expected, actual, is_exact=False):
     if kind == "float4" and None not in (expected, actual):  # One real can have two shortest spellings.
         return struct.pack("f", expected) == struct.pack("f", actual) or expected == actual
     relative, absolute = (0, 0) if is_exact and kind == "numeric" else TOLERANCES.get(kind, (0, 0))
-    if not relative or None in (expected, actual):
+    if not absolute or None in (expected, actual):
         return expected == actual or str(expected) == str(actual) == "NaN"
+    if kind == "numeric" and expected.is_finite() and actual.is_finite():
+        return abs(expected - actual) <= absolute
     return str(expected) == str(actual) or math.isclose(expected, actual, rel_tol=relative, abs_tol=absolute)
 
 
