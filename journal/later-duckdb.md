@@ -21,8 +21,20 @@ catalogs and transactions were again left out.
 
 Release 1.4.5 was not taken. Its 31 commits to the parts that Varve compiles were read by their titles and files, and mostly
 concern storage, indexes, Arrow and secrets. Those to `ASOF` joins, `fill` and casts of text have tests, which the run
-above includes unless they are slow ones. Two fixes of counts in hash joins, and one of casts to arrays, have none, and were
-not tried.
+above includes unless they are slow ones. Two fixes of counts in hash joins, and one of casts to arrays, have none.
+The first two are bug [3155](bugs/3155-a-row-wider-than-a-block-ended-a-node.md). The cast did not show in five spellings.
+
+A third pass took the commits without a test that change at most three files, all of them in 1.4.4's planner, operators or
+functions, and whose title speaks of a fix or an overflow. Those are 113. Most mend code that came later, to judge by their
+titles. 21 were read, and these were tried with data of our own:
+
+| Their commits | In Varve |
+|---|---|
+| 155434bc, the sizes of `list_resize` | [3154](bugs/3154-list-resize-ended-a-node.md) |
+| e6819d9e and 1d6f8ceb, `list_reduce` of decimals | It keeps the type of its elements or first value, which later DuckDB widens |
+| 3a3468bb, dates beside infinite times; 5c0154b0, `ntile` with its own order; 641ae479, `fill`; b1ead9c1, rows under `ANY` | Right |
+| 50751385, ca2ae721 and a3e07433, overflows of `gcd` and times | Refused rightly |
+| 8207038b and 4a51b3cb, `BIGNUM`; 04d7190e, `list_where`; 6102aebf, casts of enums; fc980f6c, structs in a lateral call | Right |
 
 ## What Varve had
 
@@ -56,5 +68,6 @@ not tried.
 
 ## What later DuckDB refuses, and Varve still takes
 
-- A name before an argument of a lateral `range`, and one before `ifnull` or `date`, is ignored.
-- A subquery may use a window that another `SELECT` names.
+A subquery may use a window that a query around it names. It gets that window's meaning, so no answer is wrong.
+Names before the arguments of a lateral `range` are now refused ([3153](bugs/3153-a-lateral-series-ignored-names.md)), as are
+those of `ifnull` and `date`.

@@ -141,7 +141,8 @@ void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {
     if (portal.formats.empty()) portal.formats = cursor->formats;
     return;
   }
-  const std::vector formats(cursor->rows->columns().size(), pgtypes::Format::kBinary);
+  // Every value has a text, but not a binary format.
+  const std::vector formats(cursor->rows->columns().size(), pgtypes::Format::kText);
   uint64_t moved = 0;
   absl::Cleanup lose_place = [&] { cursor->Fail(); };
   for (std::string skipped; moved < portal.rows_allowed; skipped.clear()) {

@@ -179,3 +179,12 @@ SELECT #1 AS n, (SELECT n) FROM t;
 --> ERROR 42000
 FROM t LIMIT (SELECT 18446744073709551615);
 --> ERROR 42000
+
+-- case: the new sizes of lists do not wrap around in their sum
+SELECT list_resize([i], 4611686018427387904) FROM range(4) s(i);
+--> ERROR 22003
+
+-- case: a series that reads a column takes no names for its arguments
+-- only in duckdb
+SELECT * FROM (VALUES (3)) v(n), generate_series(stop := n, start := 1);
+--> ERROR 42883
