@@ -17,6 +17,7 @@
 #include "sql/bind/sized_text.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
+#include "sql/dialect/list_of_any.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/numbers/lost_places.h"
@@ -104,6 +105,7 @@ void SpellOutList(SyntaxVisitor::Expression& expression, const ParameterValues& 
     auto in = make_uniq<duckdb::OperatorExpression>(duckdb::ExpressionType::COMPARE_IN, std::move(any.child));
     for (const duckdb::Value& element : elements)
       in->children.push_back(make_uniq<duckdb::ConstantExpression>(element));
+    in->children.back()->SetAlias(dialect::kListOfAny);
     return in;
   });
 }

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "pgtypes/dimensions.h"
+#include "sql/dialect/list_of_any.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/walk.h"
@@ -19,9 +20,6 @@ using duckdb::Value;
 using embedded::TextLength;
 
 constexpr const char* kTypedText = "pg_typed_text";
-// The binder gives this alias to the unnest of x = ANY(array), which has no place in the text, and then takes a NULL
-// array for one NULL. It would not find one that is an operand.
-constexpr const char* kListOfAny = "__list_of_any";
 
 // pg_typed_text(value, characters, is_padded)
 Bound ResolveTypedText(duckdb::ClientContext& connection, Arguments& arguments) {
@@ -53,6 +51,7 @@ void PassType(Syntax& operand, Syntax& element) {
   duckdb::vector<Syntax> operands = std::move(typed->children);
   array = std::move(operands[0]);
   std::string alias = std::exchange(element->alias, {});
+  // The binder would not find the unnest of an ANY once it is an operand.
   if (AsCall(element, {"unnest"}) && !element->GetQueryLocation().IsValid()) element->SetAlias(kListOfAny);
   operands[0] = std::move(element);
   element = duckdb::make_uniq<duckdb::FunctionExpression>(kTypedText, std::move(operands));
