@@ -201,3 +201,11 @@ SELECT a, (SELECT sum(v) FROM ((SELECT id::BIGINT * 10 + a AS v FROM w ORDER BY 
 SELECT a, (SELECT sum(v) FROM (SELECT 20::BIGINT + id AS v FROM w WHERE id <= a INTERSECT (SELECT id::BIGINT * 10 + a FROM w ORDER BY 1 LIMIT 2)) kept) FROM n;
 --> 1 | 21
 --> 2 | 22
+
+-- case: a column that a subquery's table lacks is a missing column
+SELECT (SELECT s.nothing FROM w s) FROM n;
+--> ERROR 42703
+SELECT (SELECT (SELECT s.nothing) FROM (SELECT 1 AS one) s) FROM n;
+--> ERROR 42703
+SELECT (SELECT nowhere.id FROM w) FROM n;
+--> ERROR 42P01

@@ -69,3 +69,5 @@ SELECT floor(ln(1000.0) / ln(10.0)), floor(log(10, 1000)), log(1000.0), sqrt(2.0
   ln(1.1), exp(1.0), exp(0.0), exp(-10.0), exp(80.0);
 SELECT 2.0 ^ 10, power(2.0, 100), power(0.0, 0), power(0.0, 0.5), power(10.0, -3), power(4.0, 0.5), power(100.0, 0.5),
   power(1000.0, 2), power(0.1, 3), sqrt(NULL::numeric);
+-- refused 0A000
+SELECT date_part(CASE WHEN random() < 2 THEN 'month' END, date '2026-03-09') / 2;

@@ -31,7 +31,8 @@ constexpr int kEpochDigits = 12;
 // Empty unless it is one constant.
 std::optional<DatePartSpecifier> FieldOf(ClientContext& connection, const Arguments& arguments) {
   const std::optional<duckdb::Value> name = arguments.size() == 2 ? ValueOf(connection, *arguments[0]) : std::nullopt;
-  if (arguments.size() == 2 && IsText(arguments[0]->return_type) && !arguments[0]->IsScalar()) {
+  if (arguments.size() == 2 && IsText(arguments[0]->return_type) &&
+      (!arguments[0]->IsScalar() || arguments[0]->IsVolatile())) {
     throw Error(sqlstate::kNotSupported, "the field of date_part must be a constant");
   }
   DatePartSpecifier field{};
