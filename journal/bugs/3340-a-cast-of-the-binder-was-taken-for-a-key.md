@@ -4,4 +4,4 @@
 - **Shown:** under `GROUPING SETS ((ts), (ts::date))`, `to_char(ts, 'YYYY-MM-DD')` read the key `ts::date`.
 - **Cause:** the first fix of bug 2936 compared bound expressions with the keys. Those hold casts and calls that nobody wrote.
 - **Fix:** expressions are compared as they were written, and only their literals are bound.
-- **Test:** the last statements of tests/dialect/cases/group_keys.sql.
+- **Test:** tests/dialect/cases/group_keys.sql.

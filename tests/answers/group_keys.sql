@@ -115,3 +115,19 @@ WHERE store = 1 GROUP BY ROLLUP ('x'::TEXT, store);
 --> x | 1 | 1 | 2
 --> x | NULL | 2 | 2
 --> NULL | NULL | 1 | 3
+
+-- case: the alias of a constant key is NULL in the total
+SELECT 'web' ch, count(*) FROM range(3) GROUP BY ROLLUP (1) HAVING ch IS NOT NULL;
+--> web | 3
+SELECT 'web' ch, coalesce(ch, 'all') FROM range(3) GROUP BY ROLLUP (1) ORDER BY ch IS NULL;
+--> web | web
+--> NULL | all
+SELECT 1 + 1 two, count(*) OVER () FROM range(3) GROUP BY ROLLUP (1 + 1) QUALIFY two IS NULL;
+--> NULL | 2
+
+-- case: a collated key with a subquery groups by its collation, and shows a value
+SELECT (SELECT 'A' || i % 2) COLLATE NOCASE, count(*) FROM range(3) s(i) GROUP BY 1;
+--> A0 | 2
+--> A1 | 1
+SELECT n FROM (SELECT (SELECT chr(65 + 32 * i::INT)) COLLATE NOCASE, count(*) n FROM range(2) s(i) GROUP BY ALL) q;
+--> 2

@@ -43,3 +43,11 @@ SELECT a, count(a + 1) OVER () FROM t GROUP BY a, ROLLUP (a + '01'::int) HAVING 
 -- A cast or call that only the binder adds is no key.
 SELECT to_char(ts, 'YYYY-MM-DD') FROM (SELECT timestamp '2024-01-01 10:00' ts) v GROUP BY GROUPING SETS ((ts), (ts::date));
 SELECT concat(a, '!'), a + count(*) g, mod(a, 2) FROM t GROUP BY a, ROLLUP (a::text, a::bigint, a % 2);
+
+CREATE TABLE padded AS SELECT 'x'::char(3) c, '[1]'::jsonb j;
+
+-- Quoted text without a type is no `text`.
+SELECT c = 'x ' g, c = 'x '::text h FROM padded GROUP BY ROLLUP (1, 2);
+SELECT c = 'x ' g, bool_or(c = 'x '::text) FROM padded GROUP BY ROLLUP (1);
+SELECT j || '2' g, max(j || '2'::text) FROM padded GROUP BY ROLLUP (1);
+SELECT j || '2' g, max(j || '2'::text) FROM padded GROUP BY 1;

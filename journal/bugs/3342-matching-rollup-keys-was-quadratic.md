@@ -1,0 +1,7 @@
+# Matching `ROLLUP` keys took quadratic time
+
+- **Found by** the tester of the fixes to SQL, a model. No release has it.
+- **Shown:** two `CASE`s of 1,000 branches under a `ROLLUP` took over 15 s, and 0.2 s before.
+- **Cause:** the first fix of bug 2936 copied the whole key for each part of each column that had its type.
+- **Fix:** that of bug 3340, which compares only parts of the same kind. The tester confirmed it.
+- **Test:** none, since it would depend on the clock.
