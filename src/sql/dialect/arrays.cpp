@@ -168,10 +168,18 @@ Bound ResolveSubscript(ClientContext& connection, Arguments& arguments) {
                   std::move(arguments));
 }
 
+// An int2vector is held as its text, so DuckDB would take a character of that.
+bool IsVector(const duckdb::Expression& value) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value);
+  return value.return_type.GetAlias() == "int2vector" || (cast && IsText(value.return_type) && IsVector(*cast->child));
+}
+
 // It encloses the last of a value's subscripts. With too few, DuckDB gives an inner array and PostgreSQL NULL.
 Bound ResolveElement(ClientContext&, Arguments& arguments) {
   if (arguments.size() != 1) return nullptr;
   const auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(arguments[0].get());
+  if (call && call->function.name == "array_extract" && IsVector(*call->children[0]))
+    throw Error(sqlstate::kNotSupported, "only the vectors of pg_index take a subscript");
   if (call && call->function.name == "array_extract" && IsArray(call->return_type) && HasOwnOutput(*call)) {
     throw Error(sqlstate::kNotSupported,
                 "give a subscript for each of the array's dimensions, or take an inner array with list_extract");

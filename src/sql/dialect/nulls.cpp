@@ -4,7 +4,9 @@
 
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_binder.hpp>
 
+#include "base/error.h"
 #include "sql/dialect/results.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
@@ -77,6 +79,73 @@ Bound ResolveTest(ExpressionType test, duckdb::ClientContext& connection, Argume
   return TestAll(test, *columns);
 }
 
+constexpr const char* kCompareFields = "pg_compare_fields";
+
+// The binder compares ROW(...) field by field while it is syntax, when the fields of ROW(t.*) are not known yet.
+void CompareFieldsLater(Syntax& expression) {
+  auto* test = dynamic_cast<duckdb::ComparisonExpression*>(expression.get());
+  const ExpressionType type = expression->GetExpressionType();
+  if (!test || type == ExpressionType::COMPARE_DISTINCT_FROM || type == ExpressionType::COMPARE_NOT_DISTINCT_FROM)
+    return;
+  const auto are_both = [&](std::initializer_list<std::string_view> names) {
+    return AsCall(test->left, names) != nullptr && AsCall(test->right, names) != nullptr;
+  };
+  if (!are_both({"row", "pg_row_of_columns"}) || are_both({"row"}) || !test->GetQueryLocation().IsValid()) return;
+  expression = MakeCall(kCompareFields, std::move(test->left), std::move(test->right),
+                        MakeConstant(duckdb::ExpressionTypeToOperator(type)));
+}
+
+int64_t CountFields(const duckdb::Expression& row) {
+  const bool is_row = row.return_type.id() == duckdb::LogicalTypeId::STRUCT;
+  return is_row ? std::ssize(duckdb::StructType::GetChildTypes(row.return_type)) : 0;
+}
+
+// `place` counts from 1. A literal stays one.
+Bound FieldOf(duckdb::ClientContext& connection, const duckdb::Expression& row, int64_t place) {
+  const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(&row);
+  if (call && call->function.name == "row") return call->children[place - 1]->Copy();
+  return BindCall(connection, "struct_extract_at", row.Copy(), BindConstant(duckdb::Value::BIGINT(place)));
+}
+
+// pg_compare_fields(row, row, operator). The first pair that is unequal or has a NULL decides an order.
+Bound ResolveComparison(duckdb::ClientContext& connection, Arguments& arguments) {
+  using enum ExpressionType;
+  const auto sign = arguments.size() == 3 ? ValueOf(connection, *arguments[2]) : std::nullopt;
+  const ExpressionType type = sign ? duckdb::OperatorToExpressionType(sign->ToString()) : INVALID;
+  if (type == INVALID || CountFields(*arguments[0]) == 0 || CountFields(*arguments[0]) != CountFields(*arguments[1]))
+    throw Error(sqlstate::kSyntaxError, "only rows with equally many fields can be compared");
+  const auto compare = [&](int64_t place, ExpressionType comparison) -> Bound {
+    Arguments fields =
+        ArgumentsOf(FieldOf(connection, *arguments[0], place), FieldOf(connection, *arguments[1], place));
+    for (const size_t side : {0, 1}) {
+      if (fields[side]->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT)
+        fields[side] = BindBeside(connection, std::move(fields[side]), fields[1 - side]->return_type);
+    }
+    const auto common = duckdb::BoundComparisonExpression::BindComparison(connection, fields[0]->return_type,
+                                                                          fields[1]->return_type, comparison);
+    for (Bound& field : fields) {
+      field = BindCast(connection, std::move(field), common);
+      duckdb::ExpressionBinder::PushCollation(connection, field, common);
+    }
+    return duckdb::make_uniq<duckdb::BoundComparisonExpression>(comparison, std::move(fields[0]), std::move(fields[1]));
+  };
+  const auto join = [](ExpressionType conjunction, Bound left, Bound right) -> Bound {
+    return duckdb::make_uniq<duckdb::BoundConjunctionExpression>(conjunction, std::move(left), std::move(right));
+  };
+  int64_t place = CountFields(*arguments[0]);
+  Bound result = compare(place, type);
+  const bool is_less = type == COMPARE_LESSTHAN || type == COMPARE_LESSTHANOREQUALTO;
+  while (--place > 0) {
+    if (type == COMPARE_EQUAL || type == COMPARE_NOTEQUAL) {
+      result = join(type == COMPARE_EQUAL ? CONJUNCTION_AND : CONJUNCTION_OR, compare(place, type), std::move(result));
+    } else {
+      result = join(CONJUNCTION_OR, compare(place, is_less ? COMPARE_LESSTHAN : COMPARE_GREATERTHAN),
+                    join(CONJUNCTION_AND, compare(place, COMPARE_EQUAL), std::move(result)));
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 Bound BindTestOfFields(duckdb::ClientContext& connection, ExpressionType test, const duckdb::Expression& row) {
@@ -108,6 +177,8 @@ void AddNulls(Rules& rules) {
   rules.OnQuery(OrderNullsInResult);
   rules.OnExpression(TestLater);
   rules.OnExpression(KeepRowsWhole);
+  rules.OnExpression(CompareFieldsLater);
+  rules.Add(kCompareFields, ResolveComparison);
   for (const auto test : {ExpressionType::OPERATOR_IS_NULL, ExpressionType::OPERATOR_IS_NOT_NULL}) {
     rules.Add(FunctionFor(test), std::bind_front(ResolveTest, test));
   }

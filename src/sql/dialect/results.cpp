@@ -11,7 +11,6 @@
 #include <ranges>
 #include <set>
 
-#include "pgtypes/dimensions.h"
 #include "sql/dialect/column_facts.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/nulls.h"
@@ -21,7 +20,6 @@ namespace varve::sql::dialect {
 namespace {
 
 using duckdb::LogicalType;
-using pgtypes::InnermostElement;
 
 constexpr size_t kLongestName = 63;
 

@@ -13,5 +13,5 @@ INSERT INTO sized VALUES ('{a}', '{1,2}');
 SELECT to_json(sized), sized::text FROM sized;
 -- bug 3110
 SELECT ARRAY[ARRAY[]::int[]];
--- bug 3110
+-- refused 0A000
 SELECT ('1 2'::int2vector)[0];

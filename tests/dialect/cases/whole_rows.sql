@@ -47,7 +47,10 @@ SELECT ROW(b.*), ROW(b.*) IS NULL, ROW(a.*) IS DISTINCT FROM ROW(b.*), count(ROW
 SELECT a.g FROM t a, t b WHERE a.* = b.*;
 SELECT array_agg(g ORDER BY t.* DESC), json_agg(t.* ORDER BY g)::jsonb FROM t;
 SELECT g FROM t WHERE t.* IN (SELECT u FROM t u);
--- bug 3110
-SELECT ROW(t.*) = ROW(t.*) FROM t;
+SELECT ROW(a.*) = ROW(b.*), ROW(a.*) <> ROW(b.*), ROW(a.*) <= ROW(b.*), ROW(a.*) > ROW(b.*), ROW(a.*) = (1, 'a'), (2, NULL) > ROW(a.*) FROM t a, t b;
+SELECT a.id, b.id, ROW(a.*) = ROW(b.*), ROW(a.*) >= ROW(b.*) FROM sales a, sales b;
+SELECT ROW(s.*) = (1, 'north', 'a ', 'a', date '2026-01-01') FROM stores s;
+SELECT ROW(s.*) = (1, 'north', 'a', 'a', '2026-01-01') FROM stores s;
+SELECT a.g FROM t a JOIN t b ON ROW(a.*) = ROW(b.*);
 -- bug 3110
 SELECT to_json(q) FROM (SELECT 1 AS a_name_that_goes_on_for_more_than_the_sixty_three_bytes_of_a_name) q;
