@@ -11,6 +11,7 @@
 #include <ranges>
 #include <set>
 
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/column_facts.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/nulls.h"
