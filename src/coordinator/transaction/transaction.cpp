@@ -250,6 +250,15 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
     for (const catalog::TableId table : policies->TablesRead()) NoteRead(table, {});
   }
   write_.mutable_objects_read()->Assign(objects_read_.begin(), objects_read_.end());
+  for (const catalog::pb::Operation& operation : write_.operations()) {
+    while (const auto query = queries_.extract(operation.table().id()))
+      NoteRead(query.key(), query.mapped()(query.key()));
+    const auto read = rows_read_.extract(operation.table().id());
+    if (!read || read.key() == 0) continue;
+    auto& noted = *write_.add_reads();
+    noted.set_table_id(read.key());
+    *noted.mutable_rows() = catalog::ToCondition(read.mapped());
+  }
   try {
     return meta_.Commit(write_, cancel);
   } catch (const Error& error) {
