@@ -5,10 +5,10 @@
   constant and only the second is a key, a window over that constant reads the key.
 - **Cause:** keys were found by their spelling, and literals by their value only if nothing stood between cast and text. The
   dialect puts a call there to read a date. A window's key looked for an equal key, where PostgreSQL looks for an equal column.
-- **Fix:** with several grouping sets, an expression is compared with the keys as it was written, but with each literal as its value
+- **Fix:** with several grouping sets, an expression is a key if only their literals are written otherwise, and those have
+  the same types and values once they are bound
   (`zzz-keys-of-sets-go-by-their-meaning.patch`). That covers literals inside expressions too. A window's constant reads the
   group of the first column that equals it.
 - **Left:** a second spelling of a key whose columns are not grouped themselves gets `42803`, as under a plain `GROUP BY`.
-  Quoted text without a type is not taken for the same literal with one.
-- **What failed:** comparing bound expressions, which was bug 3340.
+- **What failed:** comparing only the bound expressions (bug 3340), and binding literals by themselves (bug 3345).
 - **Test:** the last statements of tests/dialect/cases/group_keys.sql.

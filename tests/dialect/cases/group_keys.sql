@@ -39,6 +39,7 @@ SELECT '{"a":1}'::jsonb g, 'a'::bytea h FROM t GROUP BY ROLLUP ('{"a": 1}'::json
 SELECT 1 + 1 g, upper('a') h FROM t GROUP BY ROLLUP ('2'::int, 'A'::text);
 SELECT a, (date '2024-01-01' + a)::text g FROM t GROUP BY a, ROLLUP ('2024-1-1'::date + a);
 SELECT a, count(a + 1) OVER () FROM t GROUP BY a, ROLLUP (a + '01'::int) HAVING a + 1 IS DISTINCT FROM 2;
+SELECT d > '2024-01-01' g, d > '2024-01-02' h FROM (SELECT date '2024-01-01' + a d FROM t) v GROUP BY d, ROLLUP (d > date '2024-1-1');
 
 -- A cast or call that only the binder adds is no key.
 SELECT to_char(ts, 'YYYY-MM-DD') FROM (SELECT timestamp '2024-01-01 10:00' ts) v GROUP BY GROUPING SETS ((ts), (ts::date));
