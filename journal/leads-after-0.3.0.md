@@ -9,7 +9,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - `'t'::regclass` in a view followed the reader's `search_path`. Only `'t'::text::regclass` does, which PostgreSQL documents too.
 - A bare `numeric` loses its last zeros in binary `COPY`, in a whole row, and in an export in `duckdb`. That repeats, and is
   as in any result.
-- `real = ANY($1)` of numerics differed from PostgreSQL. It did not show in six spellings.
 - In a subquery, `s.column` reads an outer `s` if the inner `s` lacks it. PostgreSQL refuses that, so it breaks no promise.
 - Views of 0.3.0 get the mended answers, and the new refusals. Of 603 views that it made from the dialect's cases, 22 failed after
   the upgrade, each of which had given other rows or another order than PostgreSQL. That refuses `'44-03-15 BC'` too.
@@ -30,7 +29,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 - A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.
 - A coordinator that is cut off gives logins stale defaults and limits: that did not show, since it refused the logins.
-- `MOVE` should fail on ragged arrays.
 - A large statement may make a build of upkeep, and so `OPTIMIZE`, get `53200`. That is a refusal which overload allows;
   it was not tried.
 - Other rules that run after `ComputeOnce` might miss a call, as in bug 2565. None did in 2,768 random statements that each got a

@@ -7,4 +7,5 @@
 - **Fix:** each of the parser's comparisons was read against its node. They now have a window's function, the place of NULLs,
   the kind of a join, `WITH ORDINALITY`, `GROUP BY ALL`, and the names in subqueries, `WITH` and `PIVOT`
   (`zzz-written-expressions-differ-in-every-part.patch`).
+- **Cost:** a key with a subquery that spells out `NULLS LAST` in only one of its places now gets `42803`.
 - **Test:** tests/dialect/cases/equal_expressions.sql.

@@ -192,3 +192,9 @@ SELECT n, CASE WHEN n = 3 THEN (SELECT count(*) FROM generate_series(1, code::IN
 FROM codes;
 --> 1 | NULL | NULL | NULL | NULL
 --> 3 | 2 | t | 5 | 2
+
+-- case: a subquery in a select list without rows does not fail
+-- open bug 3157
+CREATE TABLE few AS SELECT i FROM range(1, 4) s(i);
+SELECT (SELECT i FROM few) FROM few WHERE i * i % 7 = 3;
+--> NO ROWS

@@ -8,3 +8,8 @@ SELECT store, CASE WHEN avg(n) > 0 THEN avg(a) ELSE 0 END || '' FROM s GROUP BY 
 SELECT (avg(a) OVER (PARTITION BY store))::text, (coalesce(d, 0) * 2)::text, (a / 3 / 7)::text, (1 + n / 8.0)::text FROM s;
 SELECT (SELECT avg(a) || '' FROM s i WHERE i.n > o.n) FROM s o;
 SELECT DISTINCT avg(a)::text FROM s WHERE n = 0 ORDER BY avg(a)::text;
+
+-- An integer that is rounded by a column is a numeric.
+SELECT (round(n, p) / 2)::float8, (trunc(n::bigint, p) / 4)::float8 FROM (VALUES (7, 1), (155, -1)) v(n, p);
+-- bug 3158
+SELECT round(n, p)::text FROM (VALUES (7, 1), (155, -1)) v(n, p);

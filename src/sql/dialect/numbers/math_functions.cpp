@@ -26,6 +26,10 @@ Bound RoundNumeric(ClientContext& connection, const std::string& name, Arguments
   if (arguments.size() == 2) Settle(connection, arguments[1], LogicalType::INTEGER);
   const std::optional<Decimal> wanted = arguments.size() == 2 ? ConstantDecimal(connection, arguments[1]) : Decimal();
   const Digits before = DigitsOf(arguments[0]);
+  if (!wanted && arguments[0]->return_type.IsIntegral()) {
+    return BindCast(connection, BindCall(connection, name, std::move(arguments)),
+                    DecimalWith({.whole = before.whole + 1}));
+  }
   if (!wanted || (arguments.size() == 1 && arguments[0]->return_type.IsIntegral())) return nullptr;
   const auto places =
       static_cast<int>(std::clamp<Int128>(wanted->digits, 0, std::max(before.places, embedded::kNumericPlaces)));
