@@ -7,5 +7,8 @@
   DuckDB and pyarrow, which read this one rightly, and a refusal would stop exports that work for them.
 - **No fix exists** that keeps the value. Spark demands some text after the `=`, and no escape stands for nothing. Putting
   the column into the files under NULL's folder would make Spark read NULL in silence, since there the folder wins.
+- **Tried with Spark 4.1.2:** with the column in the file, NULL's folder gives NULL, no folder loses the row in silence, and a
+  folder without `=` fails the read. `%`, `%00` and `%22%22` come back as other texts. So today's error is the one outcome that
+  misleads no reader.
 - **Test:** `test_an_export_tells_of_a_folder_that_spark_cannot_read` in
   tests/integration/loads/test_exports_for_others.py.

@@ -8,8 +8,11 @@
 - **Withdrawn, not fixed:** the manual no longer offers it, and says why. The tested set-up resets the connection after each transaction.
 - **Rejected:** reporting settings with a dot, which PostgreSQL does not either. A new connection has no value to
   report, so a client that set none would still get the last one's.
-- **No fix exists in the server.** A relay behind pgbouncer 1.18 recorded a `SET` and a query from one client, and then from
+- **No fix exists in a server that answers as PostgreSQL does.** A relay behind pgbouncer 1.18 recorded a `SET` and a query from one client, and then from
   two. The server got the same bytes on the same connection, so whatever forgets the setting for the second client also
   forgets it for the first, and for any session that is not pooled.
+- **Checked by** the fixer of files, a model. pgbouncer does set each client's reported `TimeZone` again, so a server could hide
+  a session's settings in that value. Drivers parse it, and every session would get it, pooled or not, so that was not built.
+  `application_name` would not do: a client that has none gets the last one's.
 - **Test:** `test_settings_do_not_pass_to_the_next_client` in tests/clients/test_pgbouncer.py covers that set-up.
   `test_a_tenant_does_not_pass_to_the_next_client` is expected to fail without the reset.

@@ -9,7 +9,7 @@
   table of the name is asked, and not only the last.
 - **Not taken:** knowing Varve's own exports. One to `STDOUT` that a client uploads would pass.
 - **Cost:** a reload in several statements gets `55000` once it has taken a new object, or if it goes in another order than the
-  first time. Without `ONLY_NEW`, it loads and records the same. An entry has a bit for a first load.
+  first time. Without `ONLY_NEW`, it loads and records the same. See bugs 3400 and 3401 too.
 - **Tests:** `test_a_new_export_in_a_folder_that_the_earlier_table_loaded_is_no_repeat` in
   tests/integration/loads/test_rebuilds_and_nested_values.py. The test of grown folders in test_only_new.py expected the guess
   that caused this bug, and now expects the refusal.

@@ -6,6 +6,5 @@
 - **Cause:** the name kept the record as it was at the renaming.
 - **Fix:** that record follows its table until one with the name is filled (`EarlierTables::Following`).
 - **Not taken:** following for ever, which would stop two tables that share a feed.
-- **Limit:** it stops following once the table forgets objects or is restored, since a copy may already have their rows.
 - **Test:** `test_what_a_table_loaded_after_its_renaming_is_in_doubt_under_the_old_name` and the next, in
   tests/integration/loads/test_rebuilds_and_nested_values.py.

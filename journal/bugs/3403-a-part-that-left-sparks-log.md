@@ -1,9 +1,8 @@
-# 3403. A loaded part that has left Spark's log stops a feed
+# 3403. A loaded part that had left Spark's log stopped its feed
 
 - **Found by** the tester of the fixes to loads and repeats, a model.
-- **Shown:** with a handwritten log whose compacted batch lacks an old part, as the sink's `retention` should leave it.
-  `ONLY_NEW` and `MARK_LOADED` get `55000`. 0.3.0 goes on.
-- **Cause:** the check of bug 3289 covers all listed parts, and not only the new ones.
-- **Fix:** none has been tried.
+- **Shown:** with a log as the sink's `retention` leaves it, `ONLY_NEW` and `MARK_LOADED` got `55000`. It was never released.
+- **Cause:** the check of bug 3289 preceded the choice of new objects.
+- **Fix:** only the objects that are read are checked.
 - **Test:** `test_a_feed_goes_on_once_a_loaded_part_has_left_sparks_log` in
-  tests/integration/loads/test_reloads_and_streams.py, which is expected to fail.
+  tests/integration/loads/test_reloads_and_streams.py.

@@ -6,7 +6,7 @@ import pytest
 from tests.stored_formats import forgotten, rebuilt, renamed, unrecorded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
-from tests.support.sessions import commit, rows
+from tests.support.sessions import commit, rows, sqlstate
 
 CLUSTER_OPTIONS = {"workers": 1}
 LOAD = "COPY t FROM 's3://landing/*.csv' (FORMAT csv)"
@@ -69,7 +69,18 @@ def test_a_table_that_left_its_name_before_the_upgrade_is_an_earlier_table(clust
     renamed.deliver(cluster)
     options = {"old_replicas_stopped": True, **bucket.cluster_options("renamed")}
     db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
-    for name in renamed.NAMES:
+    reloaded, *copied = renamed.NAMES
+
+    # That release's entry could be of a mark, so a rebuild by two loads is in doubt until it has run once.
+    Bucket(cluster, "landing").request("PUT", "seed.csv", body=b"n\n0\n")
+    seed = f"CREATE OR REPLACE TABLE {reloaded} (n INT); COPY {reloaded} FROM 's3://landing/seed.csv'"
+    rebuild = f"{seed}; {renamed.LOAD.format(reloaded)}"
+    assert sqlstate(db, rebuild) == "55000"
+    db.execute(rebuild.replace("ONLY_NEW", "ONLY_NEW false"))
+    db.execute(rebuild)
+    assert rows(db, reloaded) == [(0,), (1,)]
+
+    for name in copied:
         load = renamed.LOAD.format(name)
         db.execute(f"CREATE TABLE IF NOT EXISTS {name} AS FROM {name}_old")
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="earlier table of this name"):

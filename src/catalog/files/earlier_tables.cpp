@@ -45,23 +45,19 @@ EarlierTables EarlierTables::At(Version version) const {
 
 void EarlierTables::Add(const TableName& name, TableId table, Version left,
                         std::shared_ptr<const ObjectRecord> record) {
-  tables_.push_back({KeyOf(name), table, left, std::move(record)});
+  tables_.push_back({KeyOf(name), 0, left, record});
+  if (table != 0) tables_.push_back({KeyOf(name), table, left, std::move(record)});
 }
 
 std::shared_ptr<const EarlierTables> EarlierTables::Following(
-    TableId table, const std::shared_ptr<const ObjectRecord>& record,
+    TableId before, TableId now, const std::shared_ptr<const ObjectRecord>& record,
     const std::function<bool(const NameKey&)>& is_filled) const {
   std::shared_ptr<EarlierTables> changed;
   for (size_t i = 0; i < tables_.size(); ++i) {
-    if (tables_[i].id != table || is_filled(tables_[i].name)) continue;
+    if (tables_[i].id != before || is_filled(tables_[i].name)) continue;
     if (!changed) changed = std::make_shared<EarlierTables>(*this);
-    Earlier& earlier = changed->tables_[i];
-    // A copy may already have the rows of what it has forgotten or taken back, so the name keeps those.
-    if (record->last_forgot() > earlier.left) {
-      earlier.id = 0;
-    } else {
-      earlier.record = record;
-    }
+    changed->tables_[i].id = now;
+    changed->tables_[i].record = record;
   }
   return changed;
 }
@@ -112,34 +108,35 @@ Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const Object
   if (!own.has_other_rows() && !own.has_objects()) earlier_.clear();
 }
 
-const Doubts::Completion& Doubts::CompletionIn(const ObjectRecord& earlier) {
+Doubts::Moment Doubts::CompletionIn(const ObjectRecord& earlier) {
   const auto [found, is_new] = completions_.try_emplace(&earlier);
-  Completion& completion = found->second;
-  if (!is_new) return completion;
+  Moment& last = found->second;
+  if (!is_new) return last;
   for (const Entry& source : *sources_) {
     std::optional<Entry> had = earlier.FindOldest(source.name);
     if (had && had->content() != source.content()) had = earlier.Find(source.name);
     // Release 0.3.0 stored no digest, and did not note other rows either.
-    if (source.digest == 0 || !had || had->content() != source.content()) return completion = {kNever};
-    if (had->version > completion.version) completion = {had->version};
-    if (had->version == completion.version) completion.patterns.insert(had->pattern());
+    if (source.digest == 0 || !had || had->content() != source.content()) return last = {kNever, 0};
+    last = std::max(last, Moment{had->version, had->first_load != 0 ? had->first_load : UINT64_MAX});
   }
-  return completion;
+  return last;
 }
 
 bool Doubts::Cover(const ObjectName& object) {
-  return std::ranges::any_of(earlier_, [&](const auto& earlier) {
-    if (!earlier->Find(object) && !earlier->Find(ObjectRecord::kGap)) return false;
+  bool has_proof = false;
+  for (const auto& earlier : earlier_) {
+    if (!earlier->Find(object) && !earlier->Find(ObjectRecord::kGap)) continue;
     if (own_.has_other_rows()) return true;
     if (!sources_) std::erase_if(sources_.emplace(own_.Entries()), std::mem_fn(&Entry::is_unread));
     if (sources_->empty()) return false;
     const std::optional<Entry> first = earlier->FindOldest(object);
-    if (!first || !first->is_first_load) return true;
-    const Completion& completion = CompletionIn(*earlier);
-    // Within one transaction, only objects of the same pattern are known to have come together.
-    if (first->version == completion.version) return completion.patterns != std::set{first->pattern()};
-    return first->version < completion.version;
-  });
+    // An entry of 0.3.0 may be of a load or of a mark, so it neither gives a proof nor speaks against a later one.
+    if (has_proof && first && first->digest == 0) continue;
+    if (!first || first->first_load == 0 || Moment{first->version, first->first_load} < CompletionIn(*earlier))
+      return true;
+    has_proof = true;
+  }
+  return false;
 }
 
 }  // namespace varve::catalog

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -30,11 +29,13 @@ class EarlierTables {
   std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name) const;
   EarlierTables At(Version version) const;
 
-  // `left` must be no older than any before.
+  // `left` must be no older than any before. `table` is 0 unless it lives on. The name then also gets a record that
+  // follows it, beside the one that stays as it is, since a copy may have the rows of what the table takes back later.
   void Add(const TableName& name, TableId table, Version left, std::shared_ptr<const ObjectRecord> record);
-  // What a renamed table loads may still be copied to its old name, until a table there is filled. Returns these
-  // tables with its new record under such names, or null if there is none.
-  std::shared_ptr<const EarlierTables> Following(TableId table, const std::shared_ptr<const ObjectRecord>& record,
+  // What a renamed table or its replacement loads may still be copied to its old name, until a table there is filled.
+  // Returns these tables with its new ID and record under such names, or null if there is none.
+  std::shared_ptr<const EarlierTables> Following(TableId before, TableId now,
+                                                 const std::shared_ptr<const ObjectRecord>& record,
                                                  const std::function<bool(const NameKey&)>& is_filled) const;
   // For a table whose replacement goes on with its record. It takes only what this commit added, since older records
   // lose their identity in a checkpoint, and all replicas must do the same.
@@ -46,7 +47,7 @@ class EarlierTables {
  private:
   struct Earlier {
     NameKey name;
-    TableId id = 0;
+    TableId id = 0;  // Of the table that it follows.
     Version left = 0;
     std::shared_ptr<const ObjectRecord> record;
   };
@@ -63,23 +64,21 @@ class Doubts {
   static constexpr std::string_view kRemedy =
       "COPY just the objects whose rows it has with MARK_LOADED, and the others without ONLY_NEW";
 
+  // `earlier` has the newest first.
   Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier);
 
   bool Cover(const ObjectName& object);
 
  private:
-  // When an earlier table had got all the sources.
-  struct Completion {
-    Version version = 0;
-    std::set<uint64_t> patterns;  // Of those that it got in that version.
-  };
+  using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
 
-  const Completion& CompletionIn(const ObjectRecord& earlier);
+  // When that table had got all the sources.
+  Moment CompletionIn(const ObjectRecord& earlier);
 
   const ObjectRecord& own_;
   std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
   std::optional<std::vector<ObjectRecord::Entry>> sources_;  // Of all the table's rows.
-  std::map<const ObjectRecord*, Completion> completions_;
+  std::map<const ObjectRecord*, Moment> completions_;
 };
 
 }  // namespace varve::catalog

@@ -230,17 +230,17 @@ void ObjectRecords::Collect(const std::function<std::optional<Version>(TableId)>
   }
 }
 
-void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change) {
+void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number) {
   Forget(record, ForgottenBy(change));
   Renew(record, change);
-  const bool has_gap = record.Find(ObjectRecord::kGap).has_value();
+  const bool is_ordered = keeps_past_ && number <= ObjectRecord::kMostOrderedLoads && !record.Find(ObjectRecord::kGap);
   std::vector<Entry> taken;
   for (Entry& entry : TakenBy(change)) {
     const std::optional<Entry> had = record.Find(entry.name);
     if (had && change.must_be_new()) {
       throw Error(sqlstate::kWriteConflict, "another load took some of these objects meanwhile; nothing was committed");
     }
-    entry.is_first_load = keeps_past_ && !has_gap && !entry.is_unread() && !record.FindOldest(entry.name);
+    if (is_ordered && !entry.is_unread() && !record.FindOldest(entry.name)) entry.first_load = number;
     // A mark does not undo that rows came from the object.
     if (had && entry.is_unread() && !had->is_unread())
       entry.digest = had->content() == entry.content() ? had->digest : 0;
@@ -257,7 +257,7 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change) 
 
 void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
   std::vector<Entry> way = record.WayTo(past);
-  for (Entry& entry : way) entry.is_first_load = false;
+  for (Entry& entry : way) entry.first_load = 0;
   if (keeps_past_) {
     const auto lacking = std::ranges::stable_partition(way, &Entry::is_had);
     Forget(record, std::ranges::to<std::vector>(lacking));

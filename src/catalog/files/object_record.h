@@ -31,6 +31,9 @@ class ObjectRecord {
   // The digest of an object that MARK_LOADED recorded.
   static constexpr uint32_t kUnread = kContentBits;
 
+  // The order of a transaction's later loads is not recorded.
+  static constexpr uint64_t kMostOrderedLoads = 15;
+
   struct Entry {
     bool is_had() const { return tag != 0 && tag != kForgotten; }
     bool is_unread() const { return digest == kUnread; }
@@ -39,9 +42,10 @@ class ObjectRecord {
 
     ObjectName name;
     uint64_t tag = 0;
-    Version version : 39 = 0;
-    uint64_t is_first_load : 1 = 0;  // The table got the object's rows in that version, and never before.
-    uint64_t digest : 24 = 0;        // Of the content that was read, if that is known.
+    Version version : 36 = 0;
+    // If the table got the object's rows in that version, and never before: by which of its loads there, from 1.
+    uint64_t first_load : 4 = 0;
+    uint64_t digest : 24 = 0;  // Of the content that was read, if that is known.
   };
   // A table has had this if it may have had objects for which there was no room.
   static constexpr ObjectName kGap{};
@@ -153,7 +157,8 @@ class ObjectRecorder {
       : entries_(entries), version_(version), keeps_past_(keeps_past) {}
 
   // Throws 40001 or 54000 only for objects that must be new. If there is no room for others, it records a gap.
-  void Load(ObjectRecord& record, const pb::ObjectChange& change);
+  // `number` counts the write's loads into this table, from 1.
+  void Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number);
   void Restore(ObjectRecord& record, const ObjectRecord& past);
 
  private:

@@ -206,7 +206,7 @@ void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId
   }
 }
 
-void FollowRenamed(State& state, TableId table) {
+void FollowRenamed(State& state, TableId old_id, TableId table) {
   const auto is_filled = [&](const NameKey& name) {
     const std::optional<Tables::Naming> last = state.tables.LastNaming({name.first, name.second});
     const auto record = last && last->to == kNever ? state.object_records.Of(last->table) : nullptr;
@@ -216,7 +216,7 @@ void FollowRenamed(State& state, TableId table) {
     const ObjectRecord past = record->At(before);
     return last->table == table || (last->from <= before && (past.has_other_rows() || past.has_objects()));
   };
-  if (auto changed = state.earlier_tables->Following(table, state.object_records.Of(table), is_filled))
+  if (auto changed = state.earlier_tables->Following(old_id, table, state.object_records.Of(table), is_filled))
     state.earlier_tables = std::move(changed);
 }
 
@@ -235,6 +235,7 @@ void NoteArrivals(State& state, const pb::Write& write, const std::map<TableId, 
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   std::map<TableId, const TableChange*> with_grants;
+  std::map<TableId, TableId> with_objects;  // By their IDs before a replacement.
   std::map<TableId, const TableChange*> named;
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
@@ -243,7 +244,10 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     if (!change.base || change.is_renamed) named[row.table_id()] = &change;
     if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
-    if (change.objects) state.object_records.Set(row.table_id(), change.objects);
+    if (change.objects) {
+      state.object_records.Set(row.table_id(), change.objects);
+      with_objects[change.base ? row.table_id() : change.succeeds] = row.table_id();
+    }
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
     row.set_rows_removed(change.rows_removed);
@@ -254,8 +258,8 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
-  for (const TableChange& change : draft.tables) {
-    if (change.objects && change.base) FollowRenamed(state, change.definition.id);
+  for (const auto& [old_id, table] : with_objects) {
+    if (old_id != 0) FollowRenamed(state, old_id, table);
   }
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));

@@ -310,7 +310,7 @@ class Drafter {
       tables_.RequireEmpty(change.definition.name.schema);
       access_.OnDropped(OnSchema(change.definition.name.schema));
     }
-    objects_.OnLeavingName(change);
+    objects_.OnLeavingName(change, /*lives_on=*/false);
     tables_.ReleaseName(change);
     if (rules_ > 1) before_drop_ = std::make_shared<TableChange>(change);
     change.Truncate();
@@ -321,7 +321,7 @@ class Drafter {
   }
 
   void Rename(TableChange& change, const TableName& name) {
-    objects_.OnLeavingName(change);
+    objects_.OnLeavingName(change, /*lives_on=*/true);
     const TableName before = change.definition.name;
     tables_.Rename(change, name);
     objects_.NoteOldRows(change);

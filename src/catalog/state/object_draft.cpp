@@ -30,10 +30,11 @@ std::shared_ptr<const EarlierTables> ObjectDraft::FinishEarlierTables() && {
   return earlier_ ? std::make_shared<EarlierTables>(*std::move(earlier_)) : nullptr;
 }
 
-void ObjectDraft::OnLeavingName(const TableChange& change) {
+void ObjectDraft::OnLeavingName(const TableChange& change, bool lives_on) {
   const auto record = is_of_release_0_3() ? nullptr : Of(change);
   if (record && record->has_objects())
-    EarlierToChange().Add(change.definition.name, change.base ? change.definition.id : 0, new_version(), record);
+    EarlierToChange().Add(change.definition.name, lives_on && change.base ? change.definition.id : 0, new_version(),
+                          record);
 }
 
 void ObjectDraft::NoteOldRows(TableChange& change) {
@@ -73,7 +74,7 @@ void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
     RequireNoneForgotten(base_.ObjectsOf(change.base->definition()).get(), writer_saw_);
   ObjectRecord& record = ToChange(change);
   const ObjectRecord before = record;
-  recorder().Load(record, objects);
+  recorder().Load(record, objects, ++loads_[&change]);
   if (is_of_release_0_3()) return;
   if (objects.must_be_new()) RequireNoDoubts(change.definition.name, before, objects);
   Forget(change, before, objects);

@@ -22,7 +22,7 @@ class ObjectDraft {
   std::shared_ptr<const EarlierTables> FinishEarlierTables() &&;
 
   // Before it is dropped or renamed.
-  void OnLeavingName(const TableChange& change);
+  void OnLeavingName(const TableChange& change, bool lives_on);
   void OnReplaced(const TableChange& created, const TableChange& replaced);
   // Earlier releases did not note other rows, but a table without objects can have no others.
   void NoteOldRows(TableChange& change);
@@ -47,6 +47,7 @@ class ObjectDraft {
   const uint32_t rules_;
   std::optional<ObjectRecorder> recorder_;
   std::optional<EarlierTables> earlier_;
+  std::map<const TableChange*, uint64_t> loads_;
   // By the replacement, until that gets the rows of its query.
   std::map<const TableChange*, std::shared_ptr<const ObjectRecord>> of_replaced_;
 };

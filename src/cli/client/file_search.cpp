@@ -43,7 +43,7 @@ void RefuseUncommittedParts(const std::vector<std::filesystem::path>& files) {
     std::vector<std::string> log;
     std::error_code absent;
     for (const auto& entry : std::filesystem::directory_iterator(folder, absent)) log.push_back(entry.path());
-    load::RefuseUncommittedParts(parts, log, ReadFile);
+    if (!absent) load::RefuseUncommittedParts(parts, log, ReadFile);
   }
 }
 

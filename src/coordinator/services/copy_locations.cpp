@@ -66,7 +66,7 @@ class Search {
       load::RefuseTableFormat(object.key, table_folders_);
       if (has_wildcard() && IsOfUnfinishedExport(object.key)) load::RefuseUnfinishedExport(object.key);
     }
-    if (has_wildcard()) RefuseUncommittedParts();
+    if (has_wildcard()) AddStreamLogsAbove();
     if (hidden_ == 0) return;
     listing_.notice = fmt::format(
         "{}{} left out, since wildcards pass over names that start with _ or a dot; to load one, spell such a name "
@@ -118,7 +118,7 @@ class Search {
     if (const auto table = load::FolderOfLog(key)) table_folders_.insert(*table);
     // A listing that has shown the second marker shows all the parts that sort after it.
     const std::string folder = FolderOf(key);
-    if (folder.ends_with(load::kStreamLog)) stream_logs_.insert(folder);
+    if (folder.ends_with(load::kStreamLog)) listing_.stream_logs.insert(folder);
     if (key == folder + kStarted) {
       unfinished_exports_.insert(folder);
       has_late_marker_ |= last_key_.starts_with(folder) && last_key_ != folder;
@@ -139,26 +139,11 @@ class Search {
     }
   }
 
-  // Each log is listed after its parts, so that it has the batches that were committed meanwhile.
-  void RefuseUncommittedParts() const {
-    std::map<std::string, std::vector<std::string>> by_log;
-    for (const ObjectInfo& object : listing_.objects) {
-      const std::string log = load::PossibleStreamLogOf(object.key);
-      const size_t folder = log.size() - load::kStreamLog.size();
-      const bool is_above = !log.empty() && folder >= allowed_from_ && folder < prefix_.size();
-      if (is_above || stream_logs_.contains(log)) by_log[log].push_back(object.key);
-    }
-    for (const auto& [folder, parts] : by_log) {
-      std::vector<std::string> log;
-      for (size_t asked = 0; log.size() == asked; asked += kKeysPerPage) {
-        cancel_.ThrowIfCanceled();
-        for (const ObjectInfo& object : bucket_.List(folder, log.empty() ? "" : log.back(), kKeysPerPage))
-          log.push_back(object.key);
-      }
-      load::RefuseUncommittedParts(parts, log, [&](const std::string& key) {
-        cancel_.ThrowIfCanceled();
-        return bucket_.Get(key).value_or("");
-      });
+  // The listing cannot have passed these.
+  void AddStreamLogsAbove() {
+    for (size_t end = allowed_from_; end < prefix_.size(); ++end) {
+      if (end == 0 || prefix_[end - 1] == '/')
+        listing_.stream_logs.insert(prefix_.substr(0, end).append(load::kStreamLog));
     }
   }
 
@@ -229,7 +214,6 @@ class Search {
   const std::string prefix_ = listing_.pattern.key.substr(0, listing_.pattern.key.find_first_of("*?"));
   const std::string folder_ = FolderOf(prefix_);
   std::set<std::string> table_folders_;
-  std::set<std::string> stream_logs_;
   std::set<std::string> unfinished_exports_;
   std::set<std::string> finished_exports_;
   std::optional<std::set<std::string>> finished_earlier_;  // By the end of the first listing, during a second.
@@ -272,6 +256,28 @@ std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location&
   const auto owner = meta::FolderOfPossibleOwner(target.key);
   if (owner && meta::HoldsDatabase(*bucket, *owner)) throw refusal();
   return bucket;
+}
+
+// Each log is listed after its parts, so that it has the batches that were committed meanwhile.
+void Listing::RefuseUncommittedParts(const Cancellation& cancel) const {
+  std::map<std::string, std::vector<std::string>> by_log;
+  for (const ObjectInfo& object : objects) {
+    if (const std::string log = load::PossibleStreamLogOf(object.key); stream_logs.contains(log))
+      by_log[log].push_back(object.key);
+  }
+  for (const auto& [folder, parts] : by_log) {
+    std::vector<std::string> log;
+    for (size_t asked = 0; log.size() == asked; asked += kKeysPerPage) {
+      cancel.ThrowIfCanceled();
+      for (const ObjectInfo& object : bucket->List(folder, log.empty() ? "" : log.back(), kKeysPerPage))
+        log.push_back(object.key);
+    }
+    if (log.empty()) continue;
+    load::RefuseUncommittedParts(parts, log, [&](const std::string& key) {
+      cancel.ThrowIfCanceled();
+      return bucket->Get(key).value_or("");
+    });
+  }
 }
 
 void CopyLocations::RequireReadable(const Location& start, std::string_view as_written) const {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,7 +35,8 @@ struct Location {
 struct Listing {
   std::string NameOf(const store::ObjectInfo& object) const { return Location(pattern.bucket, object.key).ToString(); }
   uint64_t bytes() const;
-
+  // Throws 55000 if the log of Spark's stream lacks one of them.
+  void RefuseUncommittedParts(const Cancellation& cancel) const;
   Location pattern;
   std::shared_ptr<store::ObjectStore> bucket;
   std::vector<store::ObjectInfo> objects;  // In the order of their keys. Those with content have an ETag.
@@ -42,6 +44,7 @@ struct Listing {
   // If the objects are an Iceberg table's data files: how to read them, and the digest of its metadata file.
   std::shared_ptr<const load::iceberg::pb::Snapshot> snapshot;
   std::string snapshot_digest;
+  std::set<std::string> stream_logs;  // Where Spark may have one for the objects.
 };
 
 // Throws 58030 for an object that was replaced or removed between a load's listing and its reading.

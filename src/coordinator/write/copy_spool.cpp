@@ -93,6 +93,7 @@ void CopySpool::FillFor(const LoadHistory& history, const CopyLocations& locatio
 }
 
 std::string CopySpool::Take(Listing listing, const Cancellation& cancel) {
+  listing.RefuseUncommittedParts(cancel);
   CheckFileCount(listing.objects.size());
   notice_ = listing.notice;
   if (listing.bytes() < kLeastBulkBytes) {

@@ -44,7 +44,7 @@ void RefuseUncommittedParts(std::span<const std::string> parts, std::span<const 
     }
     if (unlisted.empty() || batch.ends_with(kCompacted)) break;
   }
-  if (unlisted.empty() || batches.empty()) return;
+  if (unlisted.empty()) return;
   throw Error("55000",
               "{} is not in the log of Spark's stream, in {}, so another part may have its rows too; wait until its "
               "batch is committed, or delete it if that failed",

@@ -169,8 +169,8 @@ TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
     EXPECT_TRUE(Record(table)->Find({1, 1}));
     return db.Pin()->earlier_tables()->Of({"", table}).size();
   };
-  EXPECT_EQ(earlier_after_replacement("running", false), 1);
-  EXPECT_EQ(earlier_after_replacement("restarted", true), 1);
+  EXPECT_EQ(earlier_after_replacement("running", false), 2);
+  EXPECT_EQ(earlier_after_replacement("restarted", true), 2);
 }
 
 }  // namespace
