@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "catalog/limits.h"
 #include "catalog/tables/view_ties.h"
+#include "catalog/view_sources.pb.h"
 
 namespace varve::catalog {
 namespace {
@@ -39,6 +40,15 @@ std::vector<pb::Policy::Condition*> ConditionsOf(pb::Policy& policy) {
   if (policy.has_old_rows()) conditions.push_back(policy.mutable_old_rows());
   if (policy.has_new_rows()) conditions.push_back(policy.mutable_new_rows());
   return conditions;
+}
+
+std::set<uint64_t> RolesOf(const pb::Policy& policy) {
+  std::set<uint64_t> roles(std::from_range, policy.role_ids());
+  for (const pb::Policy::Condition* condition : {&policy.old_rows(), &policy.new_rows()}) {
+    if (pb::ViewSources found; found.ParseFromString(condition->found()))
+      roles.insert_range(found.roles() | std::views::transform(&pb::ViewSources::Role::id));
+  }
+  return roles;
 }
 
 bool AreSame(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {

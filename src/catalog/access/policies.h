@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -12,6 +13,9 @@ namespace varve::catalog {
 
 // Those that it has.
 std::vector<pb::Policy::Condition*> ConditionsOf(pb::Policy& policy);
+
+// Those that it applies to, and those that its conditions name.
+std::set<uint64_t> RolesOf(const pb::Policy& policy);
 
 bool AreSame(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b);
 bool HaveSameRule(const TableDefinition& a, const TableDefinition& b);

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "catalog/access/rights.h"
 #include "catalog/limits.h"
+#include "catalog/state/definition_reads.h"
 #include "catalog/state/draft.h"
 #include "catalog/state/protected_names.h"
 
@@ -310,6 +311,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     if (const auto first = state.requests.Check(write); first) return Success(*first, true);
     state.batches.Check(write);
     CheckReads(state, write);
+    CheckDefinitionReads(state.tables, write, state.timeline.version());
     CheckUndrops(state, write);
     CheckFiles(state, files);
     draft = CheckedDraft(state, write);

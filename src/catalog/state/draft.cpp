@@ -40,6 +40,7 @@ class Drafter {
   void Add(const pb::Operation& operation) {
     ties_.BeforeOperation(operation);
     access_.Authorize(operation);
+    if (rules_ > 3) conflicts_.RequireSameUsers(operation);
     if (operation.has_change_user()) {
       if (rules_ > 3 && operation.change_user().verb() == pb::UserChange::DROP) {
         RequireUnnamed(operation.change_user());
@@ -138,7 +139,7 @@ class Drafter {
     }
     for (const TableChange& table : tables_.changes()) {
       for (const pb::Policy& policy : table.definition.options.row_security().policies()) {
-        if (!table.dropped && std::ranges::contains(policy.role_ids(), role->id()))
+        if (!table.dropped && RolesOf(policy).contains(role->id()))
           RefuseToDropRole(role->name(), policy, table.definition);
       }
     }

@@ -49,4 +49,23 @@ void DraftConflicts::RequireSameHeir(const Lineage& lineage) const {
   if (!seen || !AreSame(seen->options.row_security(), now->options.row_security())) RefuseChangedPolicies(*now);
 }
 
+void DraftConflicts::RequireSameUsers(const pb::Operation& operation) const {
+  if (!base_.is_commit()) return;
+  const auto users = base_.users();
+  if (users->rights_changed() <= writer_saw_) return;
+  const auto is_new = [&](const std::string& name) {
+    const pb::User* user = users->Find(name);
+    return user && user->created() > writer_saw_;
+  };
+  const auto lacks_a_role = [&](const pb::Policy& policy) {
+    return std::ranges::any_of(RolesOf(policy), [&](uint64_t id) { return users->WasDropped(id); });
+  };
+  if (is_new(operation.change_user().name()) || is_new(operation.change_grant().user()) ||
+      is_new(operation.change_role().role()) || is_new(operation.change_role().user()) ||
+      std::ranges::any_of(operation.set_row_security().policies(), lacks_a_role)) {
+    throw Error(sqlstate::kWriteConflict,
+                "a user or role that this write names was dropped or created meanwhile; nothing was committed");
+  }
+}
+
 }  // namespace varve::catalog

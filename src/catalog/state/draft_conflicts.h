@@ -15,6 +15,8 @@ class DraftConflicts {
   void RequireSamePolicies(const TableChange& change) const;
   void RequireSameOptions(const TableChange& replaced) const;
   void RequireSameHeir(const Lineage& lineage) const;
+  // The users and roles that it names.
+  void RequireSameUsers(const pb::Operation& operation) const;
 
  private:
   const DraftBase& base_;

@@ -41,6 +41,7 @@ using ReadableRanges = std::map<TableId, std::pair<Version, Version>>;
 ReadableRanges FindReadableRanges(const State& state) {
   ReadableRanges ranges{{0, {state.timeline.AgedBy(Duration(state.settings.default_retention_us())), kNever}}};
   for (const auto& [id, table] : state.tables.all()) ranges[id] = {table.horizon(), table.dropped()};
+  for (auto& [id, range] : ranges) range.first = std::max(range.first, state.tables.first_version());
   return ranges;
 }
 

@@ -27,6 +27,12 @@ std::vector<const pb::TableRef*> TiesOf(const TableDefinition& object) {
   return ties;
 }
 
+std::vector<const pb::TableRef*> AllSourcesOf(const TableDefinition& object) {
+  const auto& sources = object.options.sources();
+  return sources.empty() ? TiesOf(object)
+                         : std::vector<const pb::TableRef*>(sources.pointer_begin(), sources.pointer_end());
+}
+
 pb::TableRef ViewTies::Live(const TableName& name) {
   pb::TableRef source;
   source.set_schema(name.schema);

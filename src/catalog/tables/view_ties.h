@@ -24,6 +24,8 @@ inline bool IsTied(const TableDefinition& view) {
 // The sources of a tied view, or those of a table's policies, which are tied alike.
 std::vector<pb::TableRef*> TiesOf(TableDefinition& object);
 std::vector<const pb::TableRef*> TiesOf(const TableDefinition& object);
+// Also those of a view that finds them by name.
+std::vector<const pb::TableRef*> AllSourcesOf(const TableDefinition& object);
 
 // A dropped source has no name, so that no other table is taken for it. UNDROP finds it by its ID.
 inline bool IsDropped(const pb::TableRef& source) { return source.name().empty(); }

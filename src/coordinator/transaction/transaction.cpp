@@ -160,6 +160,21 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   rows_read_.clear();
   queries_.clear();
   objects_read_.clear();
+  policies_read_.clear();
+  policies_copied_.clear();
+  dependents_read_.clear();
+}
+
+void Transaction::NotePoliciesRead(catalog::TableId table) {
+  if (table != 0) policies_read_.insert(table);
+}
+
+void Transaction::NotePoliciesCopied(catalog::TableId table) {
+  if (table != 0) policies_copied_.insert(table);
+}
+
+void Transaction::NoteDependentsRead(catalog::TableId table) {
+  if (table != 0) dependents_read_.insert(table);
 }
 
 void Transaction::NameWriter() {
@@ -245,6 +260,8 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
   if (receipt.trace.ByteSizeLong() > 0) *write_.mutable_request_trace() = receipt.trace;
   write_.set_later_milestones(receipt.later_milestones);
   if (receipt.batch) *write_.mutable_batch() = *receipt.batch;
+  write_.mutable_policies_read()->Assign(policies_read_.begin(), policies_read_.end());
+  write_.mutable_dependents_read()->Assign(dependents_read_.begin(), dependents_read_.end());
   if (const auto policies = base_->policy_use()) {
     write_.set_rests_on_rights(policies->has_asked_rights);
     for (const catalog::TableId table : policies->TablesRead()) NoteRead(table, {});
@@ -258,6 +275,7 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
     auto& noted = *write_.add_reads();
     noted.set_table_id(read.key());
     *noted.mutable_rows() = catalog::ToCondition(read.mapped());
+    if (policies_copied_.erase(operation.table().id()) > 0) write_.add_policies_read(operation.table().id());
   }
   try {
     return meta_.Commit(write_, cancel);

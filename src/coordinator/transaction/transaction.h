@@ -79,6 +79,10 @@ class Transaction {
   void NoteRead(catalog::TableId table, const catalog::Predicate& rows);
   // A load has passed over the objects in its record, even if it found no others.
   void NoteObjectsRead(catalog::TableId table) { objects_read_.insert(table); }
+  // See pb::Write. These pass over a table that the transaction has made.
+  void NotePoliciesRead(catalog::TableId table);
+  void NotePoliciesCopied(catalog::TableId table);  // A read only if the transaction also changes that table.
+  void NoteDependentsRead(catalog::TableId table);
   // All or none: throws if the catalog would refuse them, or 54000 if the transaction would be too large.
   void Stage(std::vector<catalog::pb::Operation> operations);
   meta::Upload& upload();
@@ -119,6 +123,9 @@ class Transaction {
   std::map<catalog::TableId, catalog::Predicate> rows_read_;  // Each a kOr.
   std::multimap<catalog::TableId, RowsRead> queries_;
   std::set<catalog::TableId> objects_read_;
+  std::set<catalog::TableId> policies_read_;
+  std::set<catalog::TableId> policies_copied_;
+  std::set<catalog::TableId> dependents_read_;
   std::unique_ptr<meta::Upload> upload_;
 };
 

@@ -8,7 +8,6 @@
 #include "catalog/tables/lineage.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/column_changes.h"
-#include "coordinator/write/policy_changes.h"
 #include "pgwire/scram.h"
 
 namespace varve::coordinator {
@@ -118,7 +117,6 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statemen
   const bool exists = transaction.snapshot()->users()->Find(change.name()) != nullptr ||
                       (change.has_setting() && change.name() == catalog::kAdminUser);
   if (statement.optional && exists == (change.verb() == UserChange::CREATE)) return;
-  if (exists && change.verb() == UserChange::DROP) RequireInNoCondition(transaction, change.name());
   Operation operation;
   operation.set_label(UserChange::Verb_Name(change.verb()) + (change.name().empty() ? " DATABASE" : " USER"));
   *operation.mutable_change_user() = change;

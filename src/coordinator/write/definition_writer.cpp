@@ -77,6 +77,7 @@ void DefinitionWriter::StageColumns(const TableDefinition& table, const std::vec
   operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
   transaction_.Stage({operation});
   if (!reaches_views) return;
+  transaction_.NoteDependentsRead(table.id);
   for (const catalog::NameKey& name : BrokenViewsOf(table.name)) {
     const auto view = broken_before.contains(name) ? nullptr : transaction_.Find({name.first, name.second});
     if (view && drop->restricts)
@@ -210,6 +211,7 @@ Operation::Clone DefinitionWriter::CloneSource(const sql::CloneTable& statement)
   if (!statement.at) {
     const TableDefinition source = transaction_.Require(statement.source);
     transaction_.NoteReads({source.id});
+    transaction_.NotePoliciesCopied(source.id);
     *clone.mutable_source() = RefOf(source);
     if (transaction_.Find(source.name)->last_change()) clone.set_version(transaction_.version());
     return clone;

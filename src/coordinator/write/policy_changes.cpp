@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "catalog/access/policies.h"
 #include "catalog/tables/view_ties.h"
-#include "catalog/view_sources.pb.h"
 #include "coordinator/transaction/operations.h"
 
 namespace varve::coordinator {
@@ -68,6 +67,7 @@ void FollowStagedSources(const Transaction& transaction, const std::vector<Table
 }  // namespace
 
 void StagePolicyChange(Transaction& transaction, const TableDefinition& table, const sql::ChangePolicy& statement) {
+  transaction.NotePoliciesRead(table.id);  // It may stage nothing.
   RowSecurity security = table.options.row_security();
   auto& policies = *security.mutable_policies();
   const auto named = std::ranges::find(policies, statement.policy.name(), &Policy::name);
@@ -97,10 +97,11 @@ void StagePolicyChange(Transaction& transaction, const TableDefinition& table, c
   Stage(transaction, table, std::move(security), statement.verb == Verb::kDisable);
 }
 
-RowSecurity TodaysSecurity(const Transaction& transaction, const TableDefinition& past) {
+RowSecurity TodaysSecurity(Transaction& transaction, const TableDefinition& past) {
   catalog::Lineages lineages(transaction.committed(), transaction.version());
   const catalog::Lineage* lineage = lineages.Of(past.id);
   if (!lineage) return past.options.row_security();
+  if (lineage->last.fate.dropped == catalog::kNever) transaction.NotePoliciesCopied(lineage->last.id);
   const std::vector<TableDefinition> staged = transaction.snapshot()->ListObjects(transaction.snapshot()->now());
   if (const auto heir = std::ranges::find(staged, lineage->last.id, &TableDefinition::id); heir != staged.end()) {
     return catalog::WithColumns(heir->options.row_security(), catalog::SameColumns(*heir, past));
@@ -143,22 +144,6 @@ bool PoliciesMayReadHeldRows(const Transaction& transaction, const TableDefiniti
     const bool checks_inserts = policy.command() == Policy::ALL || policy.command() == Policy::INSERT;
     return checks_inserts && std::ranges::any_of(check.sources(), may_read);
   });
-}
-
-void RequireInNoCondition(const Transaction& transaction, const std::string& role) {
-  if (!transaction.rights().is_admin()) return;  // The catalog refuses the drop.
-  const uint64_t id = transaction.snapshot()->users()->Require(role).id();
-  for (const TableDefinition& table : transaction.snapshot()->ListTables(transaction.snapshot()->now())) {
-    for (const Policy& policy : table.options.row_security().policies()) {
-      for (const Policy::Condition* condition : {&policy.old_rows(), &policy.new_rows()}) {
-        catalog::pb::ViewSources found;
-        if (found.ParseFromString(condition->found()) &&
-            std::ranges::contains(found.roles(), id, &catalog::pb::ViewSources::Role::id)) {
-          catalog::RefuseToDropRole(role, policy, table);
-        }
-      }
-    }
-  }
 }
 
 void DropPoliciesOn(Transaction& transaction, const catalog::TableName& name, catalog::ColumnId column, bool cascade) {

@@ -12,7 +12,7 @@ void StagePolicyChange(Transaction& transaction, const catalog::TableDefinition&
                        const sql::ChangePolicy& statement);
 
 // Those that govern a version of a table, with its column IDs.
-catalog::pb::RowSecurity TodaysSecurity(const Transaction& transaction, const catalog::TableDefinition& past);
+catalog::pb::RowSecurity TodaysSecurity(Transaction& transaction, const catalog::TableDefinition& past);
 
 // For a table that has just been created or restored. It keeps the policies that it had `before`. If it had none, or
 // only those of its rows' source are enabled, it gets these. Throws 2BP01 if one needs a column that it lacks.
@@ -22,10 +22,6 @@ void KeepPolicies(Transaction& transaction, const catalog::TableName& name, cons
 
 // For a table as its writer sees it. False only if every subquery reads plain tables of which no rows are held.
 bool PoliciesMayReadHeldRows(const Transaction& transaction, const catalog::TableDefinition& table);
-
-// Before a role is dropped. Throws 2BP01 if a condition names it, which the catalog cannot see. A condition that slips
-// past this fails when it is evaluated.
-void RequireInNoCondition(const Transaction& transaction, const std::string& role);
 
 // Before a column is dropped. Without `cascade`, throws 2BP01 if a policy needs it.
 void DropPoliciesOn(Transaction& transaction, const catalog::TableName& name, catalog::ColumnId column, bool cascade);

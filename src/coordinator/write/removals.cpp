@@ -46,6 +46,8 @@ void StageDrop(Transaction& transaction, const TableDefinition& object, bool cas
   }
   while (!open.empty()) {
     const auto [first, end] = readers.equal_range(KeyOf(open.back()->name));
+    if (reaches_views && !catalog::IsTemporary(open.back()->name.schema))
+      transaction.NoteDependentsRead(open.back()->id);
     open.pop_back();
     if (reaches_views) std::ranges::for_each(std::ranges::subrange(first, end) | std::views::values, reach);
   }
@@ -53,10 +55,10 @@ void StageDrop(Transaction& transaction, const TableDefinition& object, bool cas
   transaction.Stage(std::move(drops));
 }
 
-void RequireUnread(const Transaction& transaction, const TableDefinition& object) {
+void RequireUnread(Transaction& transaction, const TableDefinition& object) {
+  transaction.NoteDependentsRead(object.id);
   for (const TableDefinition& other : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
-    std::vector<const catalog::pb::TableRef*> sources = catalog::TiesOf(other);
-    for (const catalog::pb::TableRef& source : other.options.sources()) sources.push_back(&source);
+    const std::vector<const catalog::pb::TableRef*> sources = catalog::AllSourcesOf(other);
     const auto is_object = [&](const catalog::pb::TableRef* source) { return KeyOf(*source) == KeyOf(object.name); };
     if (KeyOf(other.name) == KeyOf(object.name) || std::ranges::none_of(sources, is_object)) continue;
     throw Error(sqlstate::kDependentObjects, "cannot drop \"{}\", because \"{}\" needs it", object.name.name,

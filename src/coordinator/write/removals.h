@@ -13,7 +13,7 @@ bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& n
 void StageDrop(Transaction& transaction, const catalog::TableDefinition& object, bool cascade,
                bool reaches_views = true);
 // Throws 2BP01 if a view, or a policy of another table, reads it.
-void RequireUnread(const Transaction& transaction, const catalog::TableDefinition& object);
+void RequireUnread(Transaction& transaction, const catalog::TableDefinition& object);
 // Throws 0A000 if another table has a foreign key to it. A key that is not enforced must not cost that table its rows.
 void RefuseCascadeToRows(const Transaction& transaction, const catalog::TableDefinition& table);
 

@@ -33,6 +33,7 @@ using Kind = Predicate::Kind;
 
 // A longer IN list of an expression prunes by its lowest and highest value alone.
 constexpr size_t kMaxListedValues = 64;
+constexpr size_t kLongestKey = embedded::kMaxBoundBytes + 1;
 // Listing a range costs about as much as judging this many files.
 constexpr uint64_t kFilesPerRange = 4;
 constexpr uint64_t kAlwaysListedRanges = 64;
@@ -48,12 +49,16 @@ constexpr uint64_t kMostTriedValues = 1 << 18;
 Predicate AllOf(std::vector<Predicate> children) { return {.kind = Kind::kAnd, .children = std::move(children)}; }
 Predicate AnyOf(std::vector<Predicate> children) { return {.kind = Kind::kOr, .children = std::move(children)}; }
 
-// For a condition that the real one implies but does not equal.
-Predicate Loosely(Predicate implied) {
+// A list in braces would be copied, and a predicate may be large.
+Predicate Both(Predicate first, Predicate second) {
   std::vector<Predicate> both(2);
-  both[0] = std::move(implied);
+  both[0] = std::move(first);
+  both[1] = std::move(second);
   return AllOf(std::move(both));
 }
+
+// For a condition that the real one implies but does not equal.
+Predicate Loosely(Predicate implied) { return Both(std::move(implied), {}); }
 
 Predicate Between(catalog::ColumnId column, const std::string& lowest, const std::string& highest) {
   return {
@@ -62,13 +67,35 @@ Predicate Between(catalog::ColumnId column, const std::string& lowest, const std
 
 std::string KeyOf(int64_t value) { return embedded::OrderKey(Value::BIGINT(value)); }
 
+// No statistic has so long a key, so none can tell it from the others with its beginning.
+bool IsLong(const std::string& key) { return key.size() > kLongestKey; }
+std::string ShortKeyBelow(const std::string& key) { return key.substr(0, kLongestKey); }
+std::string ShortKeyAbove(const std::string& key) {
+  return IsLong(key) ? embedded::KeyAfterPrefix(ShortKeyBelow(key)).value_or(key) : key;
+}
+
+Predicate WithShortKeys(Predicate range) {
+  const bool cuts_lower = range.lower && IsLong(range.lower->key);
+  const bool cuts_upper = range.upper && IsLong(range.upper->key);
+  if (cuts_lower) range.lower = {ShortKeyBelow(range.lower->key)};
+  if (cuts_upper) range.upper = {ShortKeyAbove(range.upper->key)};
+  return cuts_lower || cuts_upper ? Loosely(std::move(range)) : range;
+}
+
 Predicate AmongKeys(catalog::ColumnId column, std::vector<std::string> keys) {
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   std::vector<Predicate> ranges;
   ranges.reserve(keys.size());
-  for (const std::string& key : keys) ranges.push_back(Between(column, key, key));
-  return catalog::SortedRanges(column, std::move(ranges));
+  for (const std::string& key : keys) {
+    if (!ranges.empty() && ShortKeyBelow(key) <= ranges.back().upper->key) {
+      ranges.back().upper->key = std::max(ranges.back().upper->key, ShortKeyAbove(key));
+    } else {
+      ranges.push_back(Between(column, ShortKeyBelow(key), ShortKeyAbove(key)));
+    }
+  }
+  Predicate among = catalog::SortedRanges(column, std::move(ranges));
+  return std::ranges::any_of(keys, IsLong) ? Loosely(std::move(among)) : std::move(among);
 }
 
 // Neighbours are taken together if there are too many for a table of so many files.
@@ -240,10 +267,10 @@ class Translator {
     const auto to_bound = [](const End& end) {
       return Predicate::Bound{embedded::OrderKey(*end.value), end.inclusive};
     };
-    return {.kind = Kind::kRange,
-            .column = *column,
-            .lower = lower.transform(to_bound),
-            .upper = upper.transform(to_bound)};
+    return WithShortKeys({.kind = Kind::kRange,
+                          .column = *column,
+                          .lower = lower.transform(to_bound),
+                          .upper = upper.transform(to_bound)});
   }
   Predicate Range(const Expression& input, End lower, End upper) const {
     return Range(input, std::optional(lower), std::optional(upper));
@@ -398,7 +425,7 @@ struct Pruner {
   std::vector<catalog::LiveFile> WithMixedFiles(const TableScanData& data, Predicate conditions,
                                                 bool is_changed) const {
     const Predicate& visible = data.visible.value();
-    std::vector<catalog::LiveFile> matching = data.table->Prune(AllOf({std::move(conditions), visible}));
+    std::vector<catalog::LiveFile> matching = data.table->Prune(Both(std::move(conditions), visible));
     // A change that catches up has already done some of the matching files, and must not read those again.
     if (is_changed && StatementState::Find(connection)->context.change->only_files) return matching;
     std::unordered_set<catalog::FileId> ids;
@@ -424,7 +451,7 @@ struct Pruner {
       return NoteFiles(get, *data);
     }
     if (enabled && !is_changed) {
-      data->conditions = data->visible ? AllOf({std::move(conditions), *data->visible}) : std::move(conditions);
+      data->conditions = data->visible ? Both(std::move(conditions), *data->visible) : std::move(conditions);
       data->unlisted = {.files = data->table->file_count(), .rows = data->table->row_count()};
       return;
     }
@@ -482,12 +509,12 @@ std::optional<catalog::ColumnId> PrunableColumn(duckdb::LogicalGet& scan, duckdb
 
 std::vector<catalog::LiveFile> FindFiles(duckdb::LogicalGet& scan, Predicate further) {
   const TableScanData& data = *AsTableScan(scan);
-  return data.table->Prune(AllOf({data.conditions.value(), std::move(further)}));
+  return data.table->Prune(Both(data.conditions.value(), std::move(further)));
 }
 
 catalog::FileCount CountFiles(duckdb::LogicalGet& scan, Predicate further) {
   const TableScanData& data = *AsTableScan(scan);
-  return Unwatched(data.table)->Count(AllOf({data.conditions.value(), std::move(further)}));
+  return Unwatched(data.table)->Count(Both(data.conditions.value(), std::move(further)));
 }
 
 void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files) {

@@ -21,6 +21,7 @@ def test_a_restored_database_undrops_a_table_that_it_never_changed(cluster, make
     cluster.varve("backup", "--to", "s3://backups/quiet")
     assert restore(cluster, "s3://backups/quiet", "s3://restored/quiet").returncode == 0
     with make_cluster(workers=1, **Bucket(cluster, "restored").cluster_options("quiet")).connect() as copy:
+        assert outcome(copy, "SELECT readable FROM sys.history WHERE table_name = 'quiet'") == [False]
         copy.execute("DROP TABLE quiet")
         assert outcome(copy, "UNDROP TABLE quiet") is None
         assert outcome(copy, "FROM quiet") == [1]

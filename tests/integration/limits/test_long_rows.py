@@ -63,7 +63,6 @@ def test_a_policy_over_long_texts_stays_within_the_flag(cluster):
     assert peaks.by_name["coordinator-0"] < 1.25 * (FLAG_MB << 20)
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="bug 2805: the texts take far more room")
 def test_a_policy_may_have_as_much_text_as_the_limit_says(make_cluster):
     cluster = make_cluster(workers=1, coordinator_memory=f"{FLAG_MB}MB")
     cluster.sql("""CREATE TABLE allowed AS SELECT i || repeat('x', 4000) AS code FROM range(1000) r(i);
@@ -71,6 +70,16 @@ def test_a_policy_may_have_as_much_text_as_the_limit_says(make_cluster):
         ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON sales USING (code IN (FROM allowed))""")
     with cluster.connect(user="ada", password="p") as ada:
         assert ada.execute("SELECT count(*) FROM sales a JOIN sales b USING (code)").fetchone() == (3,)
+
+
+def test_long_texts_that_begin_alike_are_told_apart(cluster):
+    texts = sorted(f"{start * length}{end}" for start in "ab" for length in (63, 64, 65, 90) for end in ("", "c", "d"))
+    cluster.sql(f"CREATE TABLE alike WITH (file_rows = 2, auto_compact = false) AS SELECT unnest(ARRAY{texts}) AS s")
+    with cluster.connect() as db:
+        for place, text in enumerate(texts):
+            due = {f"= '{text}'": 1, f"< '{text}'": place, f"<> '{text}'": 23, f"> '{text}'": 23 - place}
+            for test, count in (due | {f"IN {(*texts[:place], 'x', 'y')}": place}).items():
+                assert db.execute(f"SELECT count(*) FROM alike WHERE s {test}").fetchone() == (count,), test
 
 
 def test_kept_definitions_leave_a_small_coordinator_room(make_cluster):
