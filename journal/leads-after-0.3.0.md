@@ -17,13 +17,7 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - `CREATE TEMP TABLE c CLONE t` was refused.
 - On two cores, `test_no_row_leaves_while_a_lost_worker_would_have_a_copy_read_again[500]` failed, also with 0.3.0.
   It passed in one run by itself on two busy cores.
-- A new user can end the open session of a dropped namesake, which could only get `28000` by then.
-- `CREATE OR REPLACE TABLE ... CLONE` kept the table's own looser policy. A grant on a dropped column cannot be revoked by
-  that column's name, and returns with `RESTORE`. So does an index or summary whose name has been taken meanwhile.
-- A policy with `schema.table.column` was refused. One with `#2` was accepted, and then failed every read.
-- Kin to bug 2972: a closed past opened after its successor was collected and the cluster restarted, and a view's past stayed
-  open after a swap and a `REVOKE`. A past closed although the two tables' policies only differed in spelling or order.
-- A role that a policy names as `lower('R')` could be dropped.
+- An index whose name has been taken meanwhile returns with `RESTORE`, which repeats. So may a summary.
 
 ## From reading the code
 

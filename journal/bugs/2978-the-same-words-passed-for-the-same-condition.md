@@ -9,4 +9,5 @@
   columns that it does not name. All else counts. The order of policies, and those for writes, no longer do.
 - **Of the same kind:** the same words in another time zone, over columns that an alias list takes by position, and after the
   successor's own columns had swapped names.
+- **Left:** another spelling counts as another condition, which docs/security.md now says.
 - **Test:** in tests/integration/access/test_rebuilds_and_drops.py.

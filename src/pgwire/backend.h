@@ -57,6 +57,8 @@ class Session {
   // Called for every error that the client is sent, wherever it arose. To throw ends the connection instead.
   virtual void Fail(const Error& error) = 0;
 
+  // Tells its user from earlier and later namesakes.
+  virtual uint64_t user_id() const { return 0; }
   virtual TransactionStatus status() const = 0;
   // The innermost one's number, or 0. A later savepoint has a higher number.
   virtual uint64_t savepoint() const { return 0; }
@@ -95,6 +97,7 @@ struct Order {
   std::optional<std::string> user;  // Applies only to a connection of this user.
   bool cut_off = false;      // The socket is shut at once, since the statement's thread is stuck and cannot say why.
   Instant given_at = Now();  // A cancel is not meant for statements that the client sent after this.
+  uint64_t user_id = 0;      // Of `user`, as Session gives it.
 };
 
 class Backend {

@@ -75,8 +75,8 @@ void Connection::OnTick(Instant now) {
 
 bool Connection::Obey(const Order& order) {
   const std::lock_guard lock(mutex_);
-  if (order.secret.value_or(key_.secret) != key_.secret || order.user.value_or(user_) != user_ || !conversation_)
-    return false;
+  const bool is_anothers = order.user && (*order.user != user_ || order.user_id != user_id_);
+  if (order.secret.value_or(key_.secret) != key_.secret || is_anothers || !conversation_) return false;
   if (order.cut_off) shutdown(socket_.descriptor(), SHUT_RDWR);
   if (order.terminate) {
     AbortLocked(Error(sqlstate::kShutdown, "terminating connection due to administrator command"));
@@ -208,8 +208,10 @@ void Connection::OpenSession(Login login) {
   }
   handshake_.reset();  // From here on, Close gives the slot back.
   login.process_id = key_.process_id;
+  auto session = commons_.backend.OpenSession(login);
+  const uint64_t user_id = session->user_id();
   auto conversation = std::make_unique<Conversation>(
-      commons_.backend.OpenSession(login),
+      std::move(session),
       Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders,
               [this](Duration patience) { Listen(patience); }},
       key_);
@@ -217,6 +219,7 @@ void Connection::OpenSession(Login login) {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);
     user_ = login.user;
+    user_id_ = user_id;
     deadline_ = Instant::max();
     if (hung_up_) throw ClientGone();
   }

@@ -98,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Only the borrowed thread sets this, so it may read it without the lock.
   std::unique_ptr<Conversation> conversation_;
   std::string user_;
+  uint64_t user_id_ = 0;
   Activity activity_ = Activity::kParked;
   bool has_news_ = false;  // Something happened while it was running.
   bool waiting_ = true;    // For the client, so the deadline counts.

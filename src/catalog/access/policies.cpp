@@ -84,6 +84,19 @@ void CheckRowSecurity(const pb::RowSecurity& security) {
   }
 }
 
+void DateNewSchemas(pb::RowSecurity& security, Version version) {
+  for (pb::Policy& policy : *security.mutable_policies()) {
+    for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
+      pb::ViewSources found;
+      if (!found.ParseFromString(condition->found()) || found.schemas().empty()) continue;
+      for (pb::ViewSources::Schema& schema : *found.mutable_schemas()) {
+        if (schema.made_by() == 0) schema.set_made_by(version);
+      }
+      condition->set_found(found.SerializeAsString());
+    }
+  }
+}
+
 pb::RowSecurity WithColumns(pb::RowSecurity security, const ColumnPairs& pairs) {
   for (pb::Policy& policy : *security.mutable_policies()) {
     for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
@@ -139,12 +152,16 @@ std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& 
                                    policy.name(), table.name.name));
     }
     if (std::ranges::none_of(policy.role_ids(), [&](uint64_t id) { return rights.HasRoleWithId(id); })) continue;
-    for (pb::Policy::Condition* condition : ConditionsOf(*rule.add_policies() = policy)) {
-      for (auto [column, name] : std::views::zip(*condition->mutable_columns(), condition->column_names()))
-        column = PlaceIn(rule, table, column, name);
-    }
+    AddToRule(rule, policy, table);
   }
   return rule;
+}
+
+void AddToRule(pb::RowRule& rule, const pb::Policy& policy, const TableDefinition& table) {
+  for (pb::Policy::Condition* condition : ConditionsOf(*rule.add_policies() = policy)) {
+    for (auto [column, name] : std::views::zip(*condition->mutable_columns(), condition->column_names()))
+      column = PlaceIn(rule, table, column, name);
+  }
 }
 
 void RequireObeyed(const pb::Operation& operation, const TableDefinition& table, const Rights& rights) {

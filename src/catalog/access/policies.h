@@ -26,6 +26,9 @@ std::string DatabaseZoneOf(const Users& users);
 // Throws for repeated or long names, and past the limit on size.
 void CheckRowSecurity(const pb::RowSecurity& security);
 
+// Those that its conditions name, and that the commit of this version makes.
+void DateNewSchemas(pb::RowSecurity& security, Version version);
+
 // With the column IDs of another definition, which are 0 where that lacks a column.
 pb::RowSecurity WithColumns(pb::RowSecurity security, const ColumnPairs& pairs);
 
@@ -40,6 +43,7 @@ std::optional<pb::RowSecurity> TodaysSecurity(Snapshot& snapshot, Version today,
 // Empty if all rows are open. The first is for a table of the present, whose ADMIN is never bound.
 std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& table);
 std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& table, const pb::RowSecurity& security);
+void AddToRule(pb::RowRule& rule, const pb::Policy& policy, const TableDefinition& table);
 
 // For an operation that changes rows. Throws unless no policy binds its writer, or it has obeyed just those that do.
 void RequireObeyed(const pb::Operation& operation, const TableDefinition& table, const Rights& rights);

@@ -246,9 +246,10 @@ class Drafter {
     if (operation.has_restore()) RestoreTable(change, operation.restore());
   }
 
-  void SetRowSecurity(TableChange& change, const pb::RowSecurity& security) {
+  void SetRowSecurity(TableChange& change, pb::RowSecurity security) {
     conflicts_.RequireSamePolicies(change);
     CheckRowSecurity(security);
+    DateNewSchemas(security, version_);
     change.definition.options.clear_row_security();
     if (security.ByteSizeLong() > 0) *change.definition.options.mutable_row_security() = security;
     change.redefined = true;

@@ -193,8 +193,8 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
           .began_at = now,
           .settings = std::move(values),
           .signal =
-              [&signals = services_.signals, only_user](int32_t pid, bool terminate) {
-                return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user});
+              [&signals = services_.signals, only_user, id = user_.id](int32_t pid, bool terminate) {
+                return signals.Send({.process_id = pid, .terminate = terminate, .user = only_user, .user_id = id});
               },
           .count_reused =
               [run, snapshot, warehouse](const sql::ScanCounters& counters) {

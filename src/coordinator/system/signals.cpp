@@ -38,6 +38,7 @@ void Signals::Serve(net::Server& server) {
     const auto secret = signal.has_secret() ? std::optional(signal.secret()) : std::nullopt;
     const auto user = signal.has_user() ? std::optional(signal.user()) : std::nullopt;
     pgwire::Order order{signal.process_id(), signal.terminate(), secret, user};
+    order.user_id = signal.user_id();
     if (!order.terminate) order.given_at = TimeHere(signal.sender(), Instant(Duration(signal.given_at_us())));
     return std::string(DeliverHere(order) ? "found" : "");
   });
@@ -67,6 +68,7 @@ bool Signals::Send(const pgwire::Order& order) {
   signal.set_given_at_us(order.given_at.time_since_epoch().count());
   if (order.secret) signal.set_secret(*order.secret);
   if (order.user) signal.set_user(*order.user);
+  signal.set_user_id(order.user_id);
   const auto is_home = [&](const Member& member) { return member.pid_prefix() == pgwire::PidPrefix(order.process_id); };
   auto calls = cluster_.CallCoordinators(kSignalService, signal.SerializeAsString(), is_home);
   return std::ranges::any_of(calls, [](auto& call) { return !call.get().empty(); });

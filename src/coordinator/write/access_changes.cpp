@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "catalog/names.h"
+#include "catalog/tables/column_origins.h"
 #include "catalog/tables/lineage.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/column_changes.h"
@@ -34,6 +35,20 @@ bool Reaches(const sql::ChangeGrants& statement, const Grant& grant, catalog::Sn
     return std::to_string(column.id()) == grant.name() &&
            std::ranges::contains(statement.columns, Lowercase(column.name()), Lowercase);
   });
+}
+
+// Their grants would come back with a RESTORE.
+std::set<catalog::ColumnId> DroppedColumnsCalled(const std::string& name, const catalog::TableDefinition& table,
+                                                 catalog::Snapshot& committed) {
+  std::set<catalog::ColumnId> columns;
+  for (const catalog::DatedDefinition& earlier : committed.DefinitionsOf(table.id, 0, committed.version())) {
+    for (const catalog::pb::Column& column : earlier.definition->columns) {
+      if (earlier.definition->epoch == table.epoch && Lowercase(column.name()) == Lowercase(name))
+        columns.insert(column.id());
+    }
+  }
+  for (const catalog::pb::Column& column : table.columns) columns.erase(column.id());
+  return columns;
 }
 
 // An empty one passes no name.
@@ -158,9 +173,15 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statem
     if (statement.columns.empty()) add_for_users();
     for (const std::string& name : statement.columns) {
       const catalog::TableDefinition table = transaction.Require(object);
-      *change.mutable_grant() = catalog::OnColumn(table.id, IdOfColumn(table, name));
-      change.mutable_grant()->set_level(statement.level);
-      add_for_users();
+      std::set<catalog::ColumnId> columns =
+          statement.revoke ? DroppedColumnsCalled(name, table, transaction.committed()) : std::set<catalog::ColumnId>();
+      if (columns.empty() || catalog::OriginsByName(table).contains(Lowercase(name)))
+        columns.insert(IdOfColumn(table, name));
+      for (const catalog::ColumnId column : columns) {
+        *change.mutable_grant() = catalog::OnColumn(table.id, column);
+        change.mutable_grant()->set_level(statement.level);
+        add_for_users();
+      }
     }
   }
   if (statement.revoke && statement.all_tables && !ChangesNothing(statement))

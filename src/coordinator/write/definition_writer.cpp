@@ -6,6 +6,7 @@
 #include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "catalog/tables/sort_order.h"
+#include "catalog/tables/view_ties.h"
 #include "coordinator/settings/setting_defaults.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
@@ -21,6 +22,17 @@
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
+namespace {
+
+bool LacksColumn(const std::function<void()>& bind) try {
+  bind();
+  return false;
+} catch (const Error& error) {
+  if (!error.code().starts_with("42") && error.code() != sqlstate::kUndefinedSchema) throw;
+  return error.code() == sqlstate::kUndefinedColumn;
+}
+
+}  // namespace
 
 using catalog::TableDefinition;
 using catalog::TableName;
@@ -73,11 +85,14 @@ void DefinitionWriter::StageColumns(const TableDefinition& table, const std::vec
                                     const sql::ColumnChange* drop) {
   const bool reaches_views = drop && (drop->cascade || drop->restricts) && drop->dialect == sql::Dialect::kPostgres;
   const auto broken_before = reaches_views ? BrokenViewsOf(table.name) : std::set<catalog::NameKey>();
+  const int broken_policies = reaches_views && drop->restricts ? CountBrokenPolicies(table.name) : 0;
   Operation operation = NewOperation(table, "ALTER TABLE");
   operation.mutable_set_columns()->mutable_columns()->Assign(columns.begin(), columns.end());
   transaction_.Stage({operation});
   if (!reaches_views) return;
   transaction_.NoteDependentsRead(table.id);
+  if (drop->restricts && CountBrokenPolicies(table.name) > broken_policies)
+    throw Error(sqlstate::kDependentObjects, "cannot drop a column that a policy's subquery needs");
   for (const catalog::NameKey& name : BrokenViewsOf(table.name)) {
     const auto view = broken_before.contains(name) ? nullptr : transaction_.Find({name.first, name.second});
     if (view && drop->restricts)
@@ -95,13 +110,22 @@ std::set<catalog::NameKey> DefinitionWriter::BrokenViewsOf(const TableName& tabl
     if (std::ranges::none_of(view.options.sources(), is_table)) continue;
     const std::string text = fmt::format("CREATE VIEW trial AS FROM {}.{}", sql::QuotedName(view.name.schema),
                                          sql::QuotedName(view.name.name));
-    try {
+    const auto bind = [&] {
       engine_.DefineView(std::get<sql::CreateView>(std::get<sql::Definition>(sql::Parse(text).at(0).body).action),
                          context_());
-    } catch (const Error& error) {
-      if (!error.code().starts_with("42")) throw;
-      if (error.code() == sqlstate::kUndefinedColumn) broken.insert(KeyOf(view.name));
-    }
+    };
+    if (LacksColumn(bind)) broken.insert(KeyOf(view.name));
+  }
+  return broken;
+}
+
+int DefinitionWriter::CountBrokenPolicies(const TableName& table) {
+  const auto is_table = [&](const auto* tie) { return catalog::KeyOf({tie->schema(), tie->name()}) == KeyOf(table); };
+  int broken = 0;
+  for (const TableDefinition& other : transaction_.snapshot()->ListTables(transaction_.snapshot()->now())) {
+    if (std::ranges::none_of(catalog::TiesOf(other), is_table)) continue;
+    for (const catalog::pb::Policy& policy : other.options.row_security().policies())
+      broken += LacksColumn([&] { engine_.BindPolicy(policy, other, context_()); });
   }
   return broken;
 }

@@ -42,6 +42,8 @@ class DefinitionWriter {
                     const sql::ColumnChange* drop);
   // The views of a table that the user can see, and that need a column which it lacks.
   std::set<catalog::NameKey> BrokenViewsOf(const catalog::TableName& table);
+  // Those whose subqueries need a column that it lacks.
+  int CountBrokenPolicies(const catalog::TableName& table);
   catalog::Version Evaluate(const sql::PastVersion& version);
   catalog::pb::Operation::Clone CloneSource(const sql::CloneTable& statement);
   void KeepOptions(const catalog::TableDefinition& replaced, const catalog::TableDefinition& clone);

@@ -34,9 +34,9 @@ bool IsWrittenText(const duckdb::Expression& operand) {
   return duckdb::TypeVisitor::Contains(operand.return_type, duckdb::LogicalTypeId::VARCHAR) && IsWrittenOut(operand);
 }
 
-std::optional<std::string> RoleNamedBy(duckdb::ClientContext& connection, const duckdb::Expression& operand,
-                                       const duckdb::LogicalType& target) {
-  const bool is_constant_name = target.GetAlias() == "regrole" &&
+std::optional<std::string> ConstantNameOf(std::string_view reference, duckdb::ClientContext& connection,
+                                          const duckdb::Expression& operand, const duckdb::LogicalType& target) {
+  const bool is_constant_name = target.GetAlias() == reference &&
                                 operand.return_type.id() == duckdb::LogicalTypeId::VARCHAR && operand.IsFoldable();
   duckdb::Value name;
   if (!is_constant_name || !duckdb::ExpressionExecutor::TryEvaluateScalar(connection, operand, name) || name.IsNull())
@@ -62,7 +62,8 @@ void ShowEachName(duckdb::ClientContext& connection, duckdb::LiteralScope& scope
   using duckdb::LogicalType;
   if (target.id() != duckdb::LogicalTypeId::LIST || !IsWrittenText(*operand)) return;
   const LogicalType& element = duckdb::ListType::GetChildType(target);
-  if (element.GetAlias() != "regclass" && element.GetAlias() != "regrole") return;
+  if (element.GetAlias() != "regclass" && element.GetAlias() != "regrole" && element.GetAlias() != "regnamespace")
+    return;
   const auto texts =
       duckdb::BoundCastExpression::AddCastToType(connection, operand->Copy(), LogicalType::LIST(LogicalType::VARCHAR));
   duckdb::Value written;

@@ -14,9 +14,9 @@ bool DependsOnZone(const duckdb::LogicalType& type);
 // Whether it is a quoted value, or an array or row of nothing but constants with one among them.
 bool IsWrittenText(const duckdb::Expression& operand);
 
-// The constant name that becomes a role here.
-std::optional<std::string> RoleNamedBy(duckdb::ClientContext& connection, const duckdb::Expression& operand,
-                                       const duckdb::LogicalType& target);
+// The constant name that becomes such a reference here, as "regrole" is one.
+std::optional<std::string> ConstantNameOf(std::string_view reference, duckdb::ClientContext& connection,
+                                          const duckdb::Expression& operand, const duckdb::LogicalType& target);
 
 // Replaces the literal by the value of that type which it has in the zone. An invalid one is left to its cast.
 void ReadInZone(duckdb::ClientContext& connection, const std::string& zone,

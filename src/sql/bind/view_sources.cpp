@@ -310,6 +310,18 @@ std::optional<catalog::TableName> TableNamedBy(ClientContext& connection, const 
   return catalog::TableName{name.schema, name.name};
 }
 
+// The one that a policy's constant names as a regnamespace. Null for any other operand, and for what is built in.
+std::shared_ptr<const catalog::Table> SchemaNamedBy(ClientContext& connection, const duckdb::Expression& operand,
+                                                    const LogicalType& target) {
+  const StatementState& state = *StatementState::Find(connection);
+  const auto written =
+      state.evaluates_policies ? ConstantNameOf("regnamespace", connection, operand, target) : std::nullopt;
+  if (!written) return nullptr;
+  catalog::Snapshot& snapshot = *state.context.snapshot;
+  const std::string name = written->starts_with('"') ? duckdb::QualifiedName::Parse(*written).name : *written;
+  return embedded::FromDuckDb([&] { return snapshot.FindTable(catalog::NameOfSchema(name), snapshot.now()); });
+}
+
 void Qualify(duckdb::Expression& literal, const catalog::TableName& table) {
   literal.Cast<duckdb::BoundConstantExpression>().value = QuotedName(table.schema) + "." + QuotedName(table.name);
 }
@@ -339,12 +351,14 @@ class SourcesShown : public duckdb::ViewScope,
     } else if (auto name = TableNamedBy(connection_, *literal, target, tries)) {
       if (name->schema.empty()) name->schema = SchemaOf(name->name, nullptr);
       if (!name->schema.empty()) Qualify(*literal, embedded::FromDuckDb([&] { return NameInCatalog(*name, nullptr); }));
-    } else if (const auto role = RoleNamedBy(connection_, *literal, target);
+    } else if (const auto role = ConstantNameOf("regrole", connection_, *literal, target);
                role && state.evaluates_policies && roles_.contains(*role)) {
       embedded::FromDuckDb([&] {
         if (!state.context.snapshot->users()->WasDropped(roles_.at(*role))) return;
         throw Error(sqlstate::kUndefinedObject, "a row policy names the role \"{}\", which was dropped", *role);
       });
+    } else if (const auto schema = schemas_.empty() ? nullptr : SchemaNamedBy(connection_, *literal, target)) {
+      embedded::FromDuckDb([&] { RequireSameSchema(schema->definition(), *state.context.snapshot); });
     }
   }
 
@@ -352,8 +366,17 @@ class SourcesShown : public duckdb::ViewScope,
   ClientContext& connection_;
   std::optional<std::string> time_zone_;
   std::map<std::string, uint64_t> roles_;
+  std::map<std::string, catalog::Version> schemas_;  // As in ViewSources.
 
  private:
+  void RequireSameSchema(const catalog::TableDefinition& schema, catalog::Snapshot& snapshot) const {
+    const auto named = schemas_.find(Lowercase(schema.name.schema));
+    const auto fate = snapshot.FateOf(schema.id, snapshot.version());
+    if (named == schemas_.end() || (fate ? fate->created : snapshot.version() + 1) <= named->second) return;
+    throw Error(sqlstate::kUndefinedSchema, "a row policy names the schema \"{}\", which was dropped",
+                schema.name.schema);
+  }
+
   duckdb::PostgresDialect dialect_;
 };
 
@@ -365,6 +388,7 @@ class RecordedSources : public SourcesShown {
     keeps_earlier_scopes = !sources.has_time_zone();
     if (sources.has_time_zone()) time_zone_ = sources.time_zone();
     for (const catalog::pb::ViewSources::Role& role : sources.roles()) roles_[role.written()] = role.id();
+    for (const auto& schema : sources.schemas()) schemas_[schema.name()] = schema.made_by();
     for (const auto& [source, tie] : std::views::zip(sources.sources(), options.sources())) {
       if (source.is_tied()) ties_[&source] = &tie;
     }
@@ -571,7 +595,7 @@ void SourceRecorder::Parse(duckdb::Parser& parser, const std::string& text) {
 void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const LogicalType& target, bool tries) {
   const StatementState& state = *StatementState::Find(connection_);
   ShowEachName(connection_, *this, literal, target, tries);
-  if (const auto role = RoleNamedBy(connection_, *literal, target)) {
+  if (const auto role = ConstantNameOf("regrole", connection_, *literal, target)) {
     const auto users = state.context.snapshot->users();
     const catalog::pb::User* known = users->Find(*role);
     if (known == nullptr) known = users->Find(Lowercase(duckdb::QualifiedName::Parse(*role).name));
@@ -579,6 +603,11 @@ void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const L
     catalog::pb::ViewSources::Role& noted = *found_.add_roles();
     noted.set_written(*role);
     noted.set_id(known->id());
+  }
+  if (const auto schema = SchemaNamedBy(connection_, *literal, target)) {
+    catalog::pb::ViewSources::Schema& noted = *found_.add_schemas();
+    noted.set_name(Lowercase(schema->definition().name.schema));
+    if (schema->definition().id != 0) noted.set_made_by(state.context.snapshot->version());
   }
   const auto written = TableNamedBy(connection_, *literal, target, tries);
   if (!written) return;
@@ -604,12 +633,15 @@ void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const L
 void SourceRecorder::Finish(const std::string& text) {
   // current_user is bound to a constant, which looks like a written name.
   const std::string maker = StatementState::Find(connection_)->context.client.user();
-  const auto is_unwritten = [&](const catalog::pb::ViewSources::Role& role) {
-    return !text.contains(role.written() == maker ? duckdb::Value(maker).ToSQLString()
-                                                  : absl::StrReplaceAll(role.written(), {{"'", "''"}}));
+  const auto is_unwritten = [&, lower = Lowercase(text)](const std::string& name) {
+    return !lower.contains(Lowercase(EqualsIgnoreCase(name, maker) ? duckdb::Value(maker).ToSQLString()
+                                                                   : absl::StrReplaceAll(name, {{"'", "''"}})));
   };
+  using Found = catalog::pb::ViewSources;
   auto& roles = *found_.mutable_roles();
-  roles.erase(std::ranges::remove_if(roles, is_unwritten).begin(), roles.end());
+  roles.erase(std::ranges::remove_if(roles, is_unwritten, &Found::Role::written).begin(), roles.end());
+  auto& schemas = *found_.mutable_schemas();
+  schemas.erase(std::ranges::remove_if(schemas, is_unwritten, &Found::Schema::name).begin(), schemas.end());
   found_.set_time_zone(embedded::TimeZoneOf(connection_));
   if (spreads_structs_) return;
   for (catalog::pb::ViewSource& source : *found_.mutable_sources()) {

@@ -412,6 +412,12 @@ void Engine::DefineCondition(catalog::pb::Policy::Condition& condition, const ca
   workspace->Run([&] { sql::DefineCondition(workspace->connection(), condition, table); });
 }
 
+void Engine::BindPolicy(const catalog::pb::Policy& policy, const catalog::TableDefinition& table,
+                        StatementContext context) {
+  const auto workspace = state_->Open(std::move(context));
+  workspace->Run([&] { sql::BindPolicy(workspace->connection(), policy, table); });
+}
+
 catalog::Version Engine::Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
                                   StatementContext context) {
   const auto workspace = state_->Open(std::move(context), *version.value.parsed);

@@ -56,6 +56,8 @@ class Engine {
   // Completes a condition that has only its text and dialect. Throws whatever binding it does.
   void DefineCondition(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
                        StatementContext context);
+  // Only to throw whatever binding its conditions does.
+  void BindPolicy(const catalog::pb::Policy& policy, const catalog::TableDefinition& table, StatementContext context);
   // Throws 22023 for a time in the future, but leaves it to the reader of a table to check a version.
   catalog::Version Evaluate(const PastVersion& version, std::span<const pgtypes::Parameter> parameters,
                             StatementContext context);

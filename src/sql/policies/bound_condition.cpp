@@ -19,6 +19,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "embedded/column_type.h"
 #include "sql/bind/sized_text.h"
@@ -65,12 +66,20 @@ void CompareWithElements(dialect::Syntax& expression) {
   dialect::Syntax* array = dialect::ArrayOfAny(*expression);
   if (array == nullptr || (*array)->IsScalar() || (*array)->HasSubquery()) return;
   auto& any = expression->Cast<duckdb::SubqueryExpression>();
-  if (any.child->HasSubquery()) return;
+  // A lambda can hold no subquery, so one gets its value from outside.
+  const std::string sought = "varve sought";
+  dialect::Syntax outside =
+      any.child->HasSubquery() ? std::exchange(any.child, make_uniq<duckdb::ColumnRefExpression>(sought)) : nullptr;
   const std::string element = "varve element";
   dialect::Syntax tests =
       dialect::MakeTransform(std::move(*array), element,
                              make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
                                                                      make_uniq<duckdb::ColumnRefExpression>(element)));
+  if (outside) {
+    tests = MakeCall("list_extract",
+                     dialect::MakeTransform(MakeCall("list_value", std::move(outside)), sought, std::move(tests)),
+                     dialect::MakeConstant(duckdb::Value::BIGINT(1)));
+  }
   const auto truth = [](bool value) { return dialect::MakeConstant(duckdb::Value::BOOLEAN(value)); };
   auto choice = make_uniq<duckdb::CaseExpression>();
   choice->case_checks.push_back({MakeCall("list_contains", tests->Copy(), truth(true)), truth(true)});
@@ -115,9 +124,13 @@ class RowBinder : public duckdb::WhereBinder {
 
  protected:
   duckdb::BindResult BindExpression(dialect::Syntax& written, duckdb::idx_t depth, bool is_root) override {
+    const bool is_positional = written->GetExpressionClass() == ExpressionClass::POSITIONAL_REFERENCE;
     duckdb::BindResult result = WhereBinder::BindExpression(written, depth, is_root);
     const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(result.expression.get());
-    if (column != nullptr && column->binding.table_index == row_) resolved_.insert(column->binding.column_index);
+    if (column == nullptr || column->binding.table_index != row_) return result;
+    // A position means the same only after the same columns.
+    const size_t place = column->binding.column_index;
+    resolved_.insert_range(std::views::iota(is_positional ? 0 : place, place + 1));
     return result;
   }
 
@@ -142,6 +155,7 @@ class ConditionBinder {
       types.push_back(embedded::ParseType((*data->scan.add_columns() = ColumnOfRule(rule, place)).type()));
     const duckdb::vector<std::string> names(condition.column_names().begin(), condition.column_names().end());
     binder_->bind_context.AddGenericBinding(row_, condition.table_name(), names, types);
+    binder_->bind_context.GetBindingsList().back()->alias = {condition.table_schema(), condition.table_name()};
     auto scan = make_uniq<duckdb::LogicalGet>(row_, TableScanFunction(), std::move(data), types, names,
                                               TableScanFunction().get_virtual_columns(connection, nullptr));
     for (size_t i = 0; i < types.size(); ++i) scan->AddColumnId(i);
@@ -332,9 +346,19 @@ BoundCondition BindCondition(duckdb::ClientContext& connection, const Condition&
   return ConditionBinder(connection, condition, rule).Bind();
 }
 
+void BindPolicy(duckdb::ClientContext& connection, const catalog::pb::Policy& policy,
+                const catalog::TableDefinition& table) {
+  StatementState::Find(connection)->evaluates_policies = true;
+  catalog::pb::RowRule rule;
+  catalog::AddToRule(rule, policy, table);
+  for (const Condition* condition : catalog::ConditionsOf(*rule.mutable_policies(0)))
+    BindCondition(connection, *condition, rule);
+}
+
 void DefineCondition(duckdb::ClientContext& connection, Condition& condition, const catalog::TableDefinition& table) {
   StatementState::Find(connection)->evaluates_policies = true;
   condition.set_table_name(table.name.name);
+  condition.set_table_schema(table.name.schema);
   Condition over_all = condition;
   catalog::pb::RowRule rule;
   for (const catalog::pb::Column& column : table.columns) {

@@ -33,7 +33,9 @@ catalog::pb::ViewSources SourcesOf(const catalog::pb::Policy::Condition& conditi
 BoundCondition BindCondition(duckdb::ClientContext& connection, const catalog::pb::Policy::Condition& condition,
                              const catalog::pb::RowRule& rule);
 
-// See Engine::DefineCondition.
+// See those of Engine.
+void BindPolicy(duckdb::ClientContext& connection, const catalog::pb::Policy& policy,
+                const catalog::TableDefinition& table);
 void DefineCondition(duckdb::ClientContext& connection, catalog::pb::Policy::Condition& condition,
                      const catalog::TableDefinition& table);
 
