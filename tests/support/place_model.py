@@ -12,6 +12,7 @@ class Place:
     taker: object = None
     since: int = 0
     takers_columns: dict | None = None
+    relieves: bool = True  # Not once the table is back under an earlier name.
 
     def continued(self, column):
         if self.columns is None:
@@ -43,9 +44,14 @@ class Places:
 
     def arrive(self, version, table, columns, earlier):
         last = earlier[-1]
-        if table in self.seen or (last.left == version and last.table.heir is not table):
+        is_new = table not in self.seen and not any(other.heir is table for other in self.seen)
+        if last.table.heir is not table and (last.left == version or not is_new):
             last.taker, last.since, last.takers_columns = table, version, columns
-        self.places = [place for place in self.places if not (place.table is table and place in earlier)]
+        for own in [place for place in earlier if place.table is table and place in self.places]:
+            meanwhile = [place for place in self.places if place.table is table and place.first >= own.left]
+            for place in meanwhile:
+                place.relieves = False
+            self.places = [p for p in self.places if p is not own and (p not in meanwhile or p.taker)]
 
     def taken(self, table):
         return [place for place in self.places if place.table is table and place.taker]
@@ -54,14 +60,34 @@ class Places:
         """Each with a function that tells which of its columns continues one of the table's."""
         for own in {table, table.last}:
             for place in self.taken(own):
-                is_spare = place.left == own.dropped and any(other.left == place.first for other in self.taken(own))
-                if is_spare and version < place.first:
-                    continue
-                way = [place]
-                while further := [later for later in self.taken(way[-1].taker) if later.left > way[-1].since]:
-                    way.append(min(further, key=lambda later: later.left))
-                if way[-1].taker is not table.last:
-                    yield way[-1].taker, lambda column, way=way: follow(column, way)
+                for way in () if self.is_passing(place, version) else self.ways([place]):
+                    if way[-1].taker is not table.last:
+                        yield way[-1].taker, lambda column, way=way: follow(column, way)
+
+    def is_passing(self, place, version):
+        dropped = place.table.dropped
+        since_then = (other for other in self.taken(place.table) if other.left > version and other.relieves)
+        main = min(since_then, key=lambda other: other.left, default=None)
+        if (
+            not main
+            or main.since > main.left == dropped
+            or place.columns is None
+            or place.since == place.left != dropped
+        ):
+            return False
+        return place.since > main.since and not version < place.left <= main.left
+
+    def ways(self, way):
+        entered = way[-1].since
+        later = [place for place in self.taken(way[-1].taker) if place.left > entered]
+        ends = [
+            place.left for place in later if place.relieves and (place.first == entered or place.since == place.left)
+        ]
+        if not ends:
+            yield way
+        for place in later:
+            if all(place.left <= end for end in ends):
+                yield from self.ways([*way, place])
 
 
 def follow(column, way):

@@ -256,6 +256,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     state.files.Refer(std::move(change.references));
   }
   NoteArrivals(state, write, named);
+  if (write.rules() > 3) NoteSpareNames(state.tables, draft);
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;

@@ -23,12 +23,39 @@ bool WasProtectedAs(const TableHistory* table, const Tables::Naming& naming, Ver
   return IsProtected(last->definition()) && (then ? IsProtected(then->definition()) : naming.ended_protected);
 }
 
+std::set<const TableChange*> MovedAside(const Draft& draft) {
+  std::set<NameKey> taken;
+  for (const TableChange& change : draft.tables) {
+    if (change.is_renamed && !change.dropped) taken.insert(KeyOf(change.definition.name));
+  }
+  std::set<const TableChange*> moved;
+  for (const TableChange& change : draft.tables) {
+    if (!change.base || !change.is_renamed || change.dropped) continue;
+    const NameKey before = KeyOf(change.base->definition().name);
+    if (before != KeyOf(change.definition.name) && taken.contains(before)) moved.insert(&change);
+  }
+  return moved;
+}
+
 }  // namespace
 
+void NoteSpareNames(Tables& tables, const Draft& draft) {
+  for (const TableChange* change : MovedAside(draft)) {
+    // In an exchange of names, either may be the one that is read.
+    const std::vector<Tables::Naming> namings = tables.NamingsOf(change->definition.name);
+    const bool displaces = std::ranges::any_of(
+        namings, [&](const Tables::Naming& earlier) { return earlier.to == namings.back().from && !earlier.is_spare; });
+    if (IsProtected(change->base->definition()) && !displaces) tables.MarkSpare(change->definition.name);
+  }
+}
+
 void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newest) {
+  const std::set<const TableChange*> moved_aside = MovedAside(draft);
   std::set<TableId> opened;
+  std::set<TableId> dropped;
   for (const TableChange& change : draft.tables) {
     if (change.opens_rows) opened.insert(change.definition.id);
+    if (change.dropped) dropped.insert(change.definition.id);
   }
   for (const TableChange& change : draft.tables) {
     const TableDefinition& table = change.definition;
@@ -42,7 +69,10 @@ void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newes
           return one.ended_protected || one.ended_as_table || !MayBeView(tables.Find(one.table), newest);
         }).begin();
     if (naming == namings.end() || naming->table == table.id || opened.contains(naming->table)) continue;
-    if (!WasProtectedAs(tables.Find(naming->table), *naming, newest)) continue;
+    const TableHistory* last = tables.Find(naming->table);
+    const bool is_gone = !last || last->dropped() != kNever || dropped.contains(naming->table);
+    if (naming->is_spare && is_gone && moved_aside.contains(&change)) continue;
+    if (!WasProtectedAs(last, *naming, newest)) continue;
     throw Error("55000",
                 "a table without row security would take the place of \"{}\", which has it; nothing was committed. Use "
                 "CREATE OR REPLACE, or ENABLE or DISABLE ROW LEVEL SECURITY on the new table in the same transaction",

@@ -10,4 +10,8 @@ namespace varve::catalog {
 // for either. A table takes a place if it gets the name in the commit that frees it, or is later renamed to it.
 void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newest);
 
+// A rebuild moves a table aside, and renames another to its name. Once a protected table has been dropped under such a
+// spare name, other rebuilds may move their tables there. Call this when the draft has been applied.
+void NoteSpareNames(Tables& tables, const Draft& draft);
+
 }  // namespace varve::catalog

@@ -40,7 +40,7 @@ Successions SuccessionsOfEarlierRelease(const Tables& tables) {
                    .version = naming.from,
                    .definition = first.get(),
                    .is_created = is_created,
-                   .is_new = is_created && was_free,
+                   .is_new = is_created && was_free && replaced[naming.table] == 0,
                    .replaces = replaced[naming.table],
                    // Nobody knows who renamed a table to a free name.
                    .writer_administers = [&](TableId) { return is_created || !was_free; },

@@ -37,10 +37,13 @@ ColumnPairs ContinuedColumns(const TableDefinition& later, const TableDefinition
 
 Places::Onward Places::Since(Version since, Version newest) const {
   Version until = kNever;
+  Onward onward;
   for (const Place& place : all) {
-    if (place.left > since && place.handed_on <= newest) until = std::min(until, place.left);
+    if (place.left <= since || place.left > until || place.handed_on > newest) continue;
+    if (place.from != since && !place.is_taken_at_once()) continue;
+    onward.keeps_it = place.is_taken_by_view && (place.left < until || onward.keeps_it);
+    until = place.left;
   }
-  Onward onward{.keeps_it = until == kNever};
   for (const Place& place : all) {
     if (place.left > since && place.left <= until) onward.places.push_back(&place);
   }

@@ -21,6 +21,8 @@ ColumnLinks Agreed(const ColumnLinks& a, const ColumnLinks& b);
 ColumnPairs ContinuedColumns(const TableDefinition& later, const TableDefinition& earlier, const ColumnLinks& links);
 
 struct Place {
+  bool is_taken_at_once() const { return taken == left; }
+
   // The table had the name in the versions [from, left). The place that leads to its heir has no name.
   NameKey name;
   Version from = 0;
@@ -29,6 +31,7 @@ struct Place {
   Version taken = kNever;
   // When someone who administers the table had it taken. Nobody else's act may cut a table off from its predecessors.
   Version handed_on = kNever;
+  bool is_taken_by_view = false;  // From a table, which then goes on counting, since a view has no policies.
   // Once a taker has been collected, this is whichever table followed it, so `taker_since` may be after `taken`.
   TableId taker = 0;
   Version taker_since = 0;
@@ -47,7 +50,8 @@ struct Places {
     bool keeps_it = true;  // It has handed on no place since, wherever it has been renamed to.
   };
 
-  // As of the version `newest`.
+  // As of the version `newest`. A name that the table had only later may have been one in passing, so the place moves
+  // on with that only if it is taken at once.
   Onward Since(Version since, Version newest) const;
 
   std::vector<Place> all;

@@ -58,6 +58,7 @@ void SavePlace(const Place& place, Saved::Place& saved) {
   saved.set_left(place.left);
   saved.set_taken(place.taken);
   saved.set_handed_on(place.handed_on);
+  saved.set_is_taken_by_view(place.is_taken_by_view);
   saved.set_taker(place.taker);
   saved.set_taker_since(place.taker_since);
   SaveName(place.vacant_name, *saved.mutable_vacant_name());
@@ -80,6 +81,7 @@ Place LoadPlace(const Saved::Place& saved) {
               .left = saved.left(),
               .taken = saved.taken(),
               .handed_on = saved.handed_on(),
+              .is_taken_by_view = saved.is_taken_by_view(),
               .taker = saved.taker(),
               .taker_since = saved.taker_since(),
               .vacant_name = LoadName(saved.vacant_name()),
@@ -175,14 +177,25 @@ void Successions::Reuse(const NameKey& name, Version version) {
 
 void Successions::Arrive(const Arrival& arrival) {
   if (arrival.is_created) Reuse(arrival.name, arrival.version);
-  std::vector<Place> own = PlacesOf(arrival.table)->all;
-  const auto is_regained = [&](const Place& place) {
-    return place.name == arrival.name || place.vacant_name == arrival.name;
-  };
-  if (std::erase_if(own, is_regained) > 0) Set(arrival.table, std::move(own));
+  Regain(arrival.table, arrival.name);
   if (const auto owners = vacant_.extract(arrival.name)) {
     for (const TableId owner : owners.mapped()) Fill(owner, arrival);
   }
+}
+
+// The names that it has had meanwhile were only in passing.
+void Successions::Regain(TableId table, const NameKey& name) {
+  std::vector<Place> places = PlacesOf(table)->all;
+  const auto own = std::ranges::find(places, name, &Place::name);
+  const Version left = own == places.end() ? kNever : own->left;
+  const auto is_over = [&](const Place& place) {
+    return place.name == name || place.vacant_name == name || (place.from >= left && place.taker == 0);
+  };
+  if (std::erase_if(places, is_over) == 0) return;
+  for (Place& place : places) {
+    if (place.from >= left) place.handed_on = kNever;
+  }
+  Set(table, std::move(places));
 }
 
 void Successions::Fill(TableId owner, const Arrival& arrival) {
@@ -199,13 +212,14 @@ void Successions::Fill(TableId owner, const Arrival& arrival) {
     if (!is_by_admin) places.emplace_back(place).awaits_admin = true;
     if (place.awaits_admin && !is_by_admin) continue;
     if (owner == arrival.replaces || (arrival.is_new && !is_at_once)) continue;
-    // A view has no policies, so it does not relieve a table.
-    const bool hands_on = is_by_admin && (!arrival.is_view(arrival.table) || arrival.is_view(owner));
     places.push_back({.name = place.name,
                       .from = place.from,
                       .left = place.left,
-                      .taken = arrival.version,
-                      .handed_on = std::min(place.handed_on, hands_on ? arrival.version : kNever),
+                      .taken = std::min(place.taken, arrival.version),
+                      .handed_on = std::min(place.handed_on, is_by_admin ? arrival.version : kNever),
+                      .is_taken_by_view = place.taken != kNever
+                                              ? place.is_taken_by_view
+                                              : arrival.is_view(arrival.table) && !arrival.is_view(owner),
                       .taker = arrival.table,
                       .taker_since = arrival.version,
                       .links = LinksToNamesakes(place, arrival.definition)});

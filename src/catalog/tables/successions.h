@@ -14,8 +14,8 @@ namespace varve::catalog {
 // The one record of which table or view has taken the place of which, and which of its columns continue which. Each
 // commit writes its part, and nothing is inferred from names afterwards. No commit's outcome rests on it.
 //
-// Once a name is free, the next holder takes the last one's place if it is renamed to it, or gets it in the commit that
-// freed it. One that is created under a free name is new.
+// Once a name is free, the next holder takes the last one's place if it is renamed or undropped to it, or gets it in
+// the commit that freed it. One that is created under a free name is new.
 class Successions {
  public:
   // A table gets a name.
@@ -61,6 +61,7 @@ class Successions {
 
   void Set(TableId table, std::vector<Place> places);
   void Add(TableId table, Place place);
+  void Regain(TableId table, const NameKey& name);
   void Fill(TableId owner, const Arrival& arrival);
   bool HasMovedOn(const Place& place) const;
   std::vector<Place> PastTaker(const Place& place) const;

@@ -14,19 +14,31 @@ void AddThrough(const Place& place, const Successors::Found& further, Successors
   }
 }
 
-// A rebuild moves a table aside to a name that other rebuilds may use too, and drops it there.
-bool IsSpare(const Place& place, const Fate& table, Version newest) {
-  return place.left == table.dropped && std::ranges::any_of(table.places->all, [&](const Place& before) {
-           return before.left == place.from && before.handed_on <= newest;
-         });
+// The first that was handed on, of the places that the table had in version `at` or later. May be null.
+const Place* MainPlace(const Places& places, Version at, Version newest) {
+  const Place* first = nullptr;
+  for (const Place& place : places.all) {
+    if (place.left > at && place.handed_on <= newest && (!first || place.left < first->left)) first = &place;
+  }
+  return first;
+}
+
+// A table is staged and moved aside under names that other rebuilds may use too.
+bool IsPassing(const Place& place, const Place& main, const Fate& table, Version at) {
+  const bool leads_to_heir = place.name == NameKey();
+  const bool is_rebuild = place.is_taken_at_once() && place.left != table.dropped;
+  return (place.left <= at || place.left > main.left) && place.taken > main.handed_on && !leads_to_heir && !is_rebuild;
 }
 
 }  // namespace
 
 Successors::Found Successors::Of(const Fate& table, Version at) {
   Found found;
+  const Place* main = MainPlace(*table.places, at, newest_);
+  // Whatever takes the name of a table that has been dropped may itself be passing.
+  if (main && main->left == table.dropped && !main->is_taken_at_once()) main = nullptr;
   for (const Place& place : table.places->all) {
-    if (IsTaken(place) && !(at < place.from && IsSpare(place, table, newest_)))
+    if (IsTaken(place) && !(main && IsPassing(place, *main, table, at)))
       AddThrough(place, From({place.taker, place.taker_since}), found);
   }
   return found;

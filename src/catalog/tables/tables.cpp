@@ -38,6 +38,7 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
     binding.to = in.to();
     binding.ended_protected = in.ended_protected();
     binding.ended_as_table = in.ended_as_table();
+    binding.is_spare = in.is_spare();
     if (in.held_since() != 0) binding.held_since = in.held_since();
   }
   for (const auto& names : saved.forgotten_names()) hashes_known_from_[names.hash()] = names.known_from();
@@ -85,6 +86,7 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
       out.set_to(binding.to);
       out.set_ended_protected(binding.ended_protected);
       out.set_ended_as_table(binding.ended_as_table);
+      out.set_is_spare(binding.is_spare);
       out.set_held_since(binding.held_since);
     }
   }
@@ -144,11 +146,13 @@ void Tables::NoteArrival(TableId id, const TableChange& change, Version version,
        .version = version,
        .definition = &table->definition(),
        .is_created = !change.base,
-       .is_new = !change.base && !change.is_renamed && change.succeeds == change.undrops,
+       .is_new = !change.base && !change.is_renamed && change.succeeds == 0,
        .replaces = change.succeeds != 0 && tables_.at(change.succeeds).heir() == id ? change.succeeds : 0,
        .writer_administers = writer_administers,
        .is_view = std::bind_front(&Tables::IsView, this)});
 }
+
+void Tables::MarkSpare(const TableName& name) { bindings_.at(KeyOf(name)).back().is_spare = true; }
 
 bool Tables::IsView(TableId id) const {
   const TableHistory* table = Find(id);
@@ -416,8 +420,8 @@ std::optional<Tables::Naming> Tables::LastNaming(const TableName& name) const {
 std::vector<Tables::Naming> Tables::NamingsOf(const TableName& name) const {
   std::vector<Naming> namings;
   for (const Binding& binding : BindingsAfter(name, 0))
-    namings.push_back(
-        {KeyOf(name), binding.table, binding.from, binding.to, binding.ended_protected, binding.ended_as_table});
+    namings.push_back({KeyOf(name), binding.table, binding.from, binding.to, binding.ended_protected,
+                       binding.ended_as_table, binding.is_spare});
   return namings;
 }
 

@@ -27,6 +27,7 @@ class Tables {
     Version to;
     bool ended_protected = false;  // The table then had row security. Releases up to 0.3.0 did not note that.
     bool ended_as_table = false;   // Nor that it was no view.
+    bool is_spare = false;         // See protected_names.h.
   };
 
   Tables() = default;
@@ -38,6 +39,8 @@ class Tables {
   // For each change that Apply has returned `id` for, once all of the commit's are applied.
   void NoteArrival(TableId id, const TableChange& change, Version version,
                    const std::function<bool(TableId)>& writer_administers);
+  // For its present holder.
+  void MarkSpare(const TableName& name);
   // Whatever the retention.
   void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
@@ -85,6 +88,7 @@ class Tables {
     Version to = kNever;
     bool ended_protected = false;
     bool ended_as_table = false;
+    bool is_spare = false;
     Version held_since = 0;  // As Fate's. It never decides a commit's outcome.
   };
 

@@ -13,6 +13,7 @@
 #include "sql/logical/expression_parts.h"
 #include "sql/policies/condition_zone.h"
 #include "sql/syntax/syntax_tree.h"
+#include "sql/table_scan.h"
 
 namespace varve::sql {
 namespace {
@@ -54,6 +55,9 @@ bool MayNeedZone(BoundCondition& bound) {
   for (PolicyLookUp& look_up : bound.look_ups) {
     note(&look_up.test);
     ForEachOperator(*look_up.query.plan, [&](duckdb::LogicalOperator& op) {
+      // Binding has made constants of their arguments.
+      using enum duckdb::LogicalOperatorType;
+      may_need |= op.type == LOGICAL_LIMIT || (op.type == LOGICAL_GET && !AsTableScan(op));
       duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, note);
     });
   }
@@ -64,8 +68,9 @@ bool MayNeedZone(BoundCondition& bound) {
 
 catalog::pb::ViewSources::Needs NeedsOf(const std::string& text, duckdb::SQLStatement& parsed, BoundCondition& bound) {
   catalog::pb::ViewSources::Needs needs;
-  // A setting's value is bound to a plain constant, and a name in U&"..." is not in the text as it is.
-  needs.set_no_time_zone(!MayNeedZone(bound) && !Lowercase(text).contains(kTimeZoneSetting));
+  // The setting timezone and AT (TIMESTAMP) leave no trace in a plan, and a name in U&"..." is not in the text as it
+  // is.
+  needs.set_no_time_zone(!MayNeedZone(bound) && !Lowercase(text).contains("time"));
   needs.set_only_named_columns(NamesEachColumn(parsed) && !Lowercase(text).contains("u&\""));
   return needs;
 }

@@ -1,0 +1,79 @@
+"""A name that a table had only in passing does not decide who reads the past of another name."""
+
+import pytest
+
+from tests.integration.access.bound_sessions import ENABLE, PROTECT, outcome
+
+CLUSTER_OPTIONS = {"workers": 1}
+GRANT = "GRANT SELECT ON sales TO {0}"
+RENAMES = "CREATE TABLE new AS FROM sales; ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales"
+REBUILD = f"{RENAMES}; {GRANT} | DROP TABLE old"
+AS_VIEW = REBUILD.replace("TABLE new AS FROM sales", "VIEW new AS SELECT 1 AS amount")
+TAKEN_BACK = f"{RENAMES} | DROP TABLE sales; ALTER TABLE old RENAME TO sales"
+REBUILD_ANOTHER = f"CREATE TABLE sales (x int); {GRANT} | {REBUILD}".replace("sales", "items")
+
+
+def grant_only_the_table(sales):
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales, access TO {{0}}")
+
+
+def test_a_table_that_is_back_under_its_name_keeps_its_place(sales):
+    grant_only_the_table(sales)
+    past = sales.past()
+    sales.run(f"{REBUILD} | {TAKEN_BACK} | {PROTECT}")
+    assert sales.amounts(past) == "42501"
+    sales.run(REBUILD_ANOTHER)
+    assert sales.amounts(past) == "42501"
+
+
+@pytest.mark.parametrize(
+    ("rebuild", "stranger"),
+    [
+        (f"{REBUILD} | {AS_VIEW}", "ALTER TABLE other RENAME TO old"),
+        (REBUILD, "ALTER TABLE other RENAME TO staged"),
+        (f"{RENAMES}; {GRANT} | ALTER TABLE old RENAME TO older | DROP TABLE older", "ALTER TABLE other RENAME TO old"),
+    ],
+    ids=["view", "staged", "rotated"],
+)
+def test_a_stranger_under_a_passing_name_leaves_the_past_open(sales, rebuild, stranger):
+    sales.run("CREATE TABLE other (x int); CREATE TABLE staged AS FROM sales")
+    sales.run("DROP TABLE sales; ALTER TABLE staged RENAME TO sales")
+    grant_only_the_table(sales)
+    past = sales.past()
+    sales.run(rebuild)
+    assert sales.amounts(past) == [10, 20]
+    sales.run(stranger)
+    assert sales.amounts(past) == [10, 20]
+
+
+def test_the_arguments_of_a_series_depend_on_the_time_zone(sales):
+    day = "extract(day FROM to_timestamp(80000))::int"
+    hook = f"{ENABLE}; CREATE POLICY own ON sales USING (shop IN (SELECT g FROM generate_series({day}, {day}) g))"
+    sales.run(hook)
+    past = sales.past()
+    sales.run(f"SET timezone = 'Asia/Tokyo' | {RENAMES}; {hook} | DROP TABLE old")
+    assert sales.amounts() == [20]
+    assert sales.amounts(past) == "42501"
+
+
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        "CREATE OR REPLACE TABLE sales AS FROM sales LIMIT 0",
+        "CREATE TABLE new AS FROM sales LIMIT 0; DROP TABLE sales; ALTER TABLE new RENAME TO sales",
+    ],
+    ids=["replaced", "swapped"],
+)
+def test_an_undropped_table_has_its_place_again(sales, mistake):
+    past = sales.past()
+    sales.run(f"{REBUILD} | {mistake} | ALTER TABLE sales RENAME TO bad | UNDROP TABLE sales | DROP TABLE bad")
+    sales.run(PROTECT)
+    assert sales.amounts(past) == "42501"
+
+
+@pytest.mark.parametrize(
+    "later", [REBUILD_ANOTHER, f"ALTER TABLE sales DISABLE ROW LEVEL SECURITY | {REBUILD}"], ids=["another", "opened"]
+)
+def test_a_spare_name_is_free_for_a_table_without_row_security(sales, later):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | DROP TABLE old")
+    assert {outcome(sales.admin, step.format(sales.name)) for step in later.split(" | ")} == {None}
