@@ -31,8 +31,8 @@ HISTORIES = {
 }
 
 
-def fill(db, place):
-    for name, statements in HISTORIES.items():
+def fill(db, place, histories=HISTORIES):
+    for name, statements in histories.items():
         db.execute(f"CREATE SCHEMA {place}_{name}; GRANT READ ON SCHEMA {place}_{name} TO ann")
         db.execute(f"SET search_path = {place}_{name}")
         db.execute(f"CREATE TABLE access {KEPT} AS SELECT 1 AS shop")
@@ -43,9 +43,9 @@ def fill(db, place):
     db.execute("RESET search_path")
 
 
-def checkpointed(db):
+def checkpointed(db, histories=HISTORIES):
     db.execute("CREATE TABLE counted (n INTEGER); CREATE USER ann PASSWORD 'p'")
-    fill(db, "checkpointed")
+    fill(db, "checkpointed", histories)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The policies that 6e2826f6 stored, as guarded.py and swapped.py saved them, open what they should or nothing."""
+"""The policies that 6e2826f6 stored, in three samples, open what they should or nothing."""
 
 import pytest
 
@@ -29,6 +29,11 @@ def opened(cluster):
 @pytest.fixture(scope="module")
 def swapped(cluster):
     yield from open_sample(cluster, "swapped")
+
+
+@pytest.fixture
+def collected(cluster):
+    yield from open_sample(cluster, "collected")
 
 
 def as_ann(opened, schema):
@@ -67,6 +72,13 @@ def test_a_name_that_passed_on_before_the_upgrade_is_followed(swapped, place, hi
         [first] = outcome(ann, "FROM first")
         assert outcome(ann, "SELECT amount FROM sales ORDER BY 1") == present
         assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first}) ORDER BY 1") == past
+
+
+def test_the_history_tells_of_a_collected_table_and_of_who_renamed_one(collected):
+    with as_ann(collected, "checkpointed_stranger") as ann:
+        [first] = outcome(ann, "FROM first")
+        sources = ["checkpointed_undropped.sales", f"sales AT (VERSION => {first})"]
+        assert [outcome(ann, f"SELECT amount FROM {source} ORDER BY 1") for source in sources] == [[10], [10, 20]]
 
 
 @each_place

@@ -58,7 +58,8 @@ Catalog Catalog::Load(const Blobs& blobs) {
   state.has_more_garbage = head.has_more_garbage();
   state.history = {head.history(), blobs};
   InferEpochs(*head.mutable_tables(), state.history);
-  state.tables = Tables(head.tables(), blobs);
+  state.tables =
+      Tables(head.tables(), blobs, head.tables().has_successions() ? EarlierCommits() : EarlierCommitsOf(state));
   DateGrants(state);
   state.requests = Requests(head.requests(), blobs);
   state.later_milestones = LaterMilestones(head, blobs);

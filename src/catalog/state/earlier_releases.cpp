@@ -20,6 +20,19 @@ Version FirstRecorded(const PackedQueue<pb::HistoryRecord>& history) {
 
 }  // namespace
 
+EarlierCommits EarlierCommitsOf(const State& state) {
+  EarlierCommits commits;
+  for (const pb::HistoryRecord& row : state.history.items()) {
+    if (row.operation().contains("RENAME")) {
+      const pb::User* user = state.users->Find(row.user_name());
+      if (row.user_name() == kAdminUser || (user && user->admin())) commits.of_administrators.insert(row.version());
+    } else if (row.operation().contains("UNDROP")) {
+      commits.made_by_undrop.emplace(row.table_id(), row.version());
+    }
+  }
+  return commits;
+}
+
 // Such a grant came with its table, or from a GRANT of 0.1.0, which was before any that has a date.
 void DateGrants(State& state) {
   pb::SavedUsers saved;

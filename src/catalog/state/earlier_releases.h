@@ -6,6 +6,7 @@
 // since replicas that start from different checkpoints may infer it differently.
 namespace varve::catalog {
 
+EarlierCommits EarlierCommitsOf(const State& state);
 // Gives each grant without a date the latest one that it may have.
 void DateGrants(State& state);
 // Gives each definition without an epoch one. Any RESTORE may have renumbered the columns.

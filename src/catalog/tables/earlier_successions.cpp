@@ -15,7 +15,7 @@ std::shared_ptr<const TableDefinition> ColumnsAt(const TableHistory& table, Vers
 
 }  // namespace
 
-Successions SuccessionsOfEarlierRelease(const Tables& tables) {
+Successions SuccessionsOfEarlierRelease(const Tables& tables, const EarlierCommits& earlier) {
   enum class Phase { kLeaving, kArriving };
   std::multimap<std::pair<Version, Phase>, std::function<void()>> events;
   Successions record;
@@ -35,6 +35,7 @@ Successions SuccessionsOfEarlierRelease(const Tables& tables) {
     if (!table) return record.Reuse(naming.name, naming.from);
     const auto first = ColumnsAt(*table, naming.from);
     const bool is_created = table->created() == naming.from;
+    const bool is_by_admin = is_created || !was_free || earlier.of_administrators.contains(naming.from);
     record.Arrive({.table = naming.table,
                    .name = naming.name,
                    .version = naming.from,
@@ -42,8 +43,7 @@ Successions SuccessionsOfEarlierRelease(const Tables& tables) {
                    .is_created = is_created,
                    .is_new = is_created && was_free && replaced[naming.table] == 0,
                    .replaces = replaced[naming.table],
-                   // Nobody knows who renamed a table to a free name.
-                   .writer_administers = [&](TableId) { return is_created || !was_free; },
+                   .writer_administers = [&](TableId) { return is_by_admin; },
                    .is_view = std::bind_front(&Tables::IsView, &tables)});
   };
   const std::vector<Tables::Naming> namings = tables.Namings();

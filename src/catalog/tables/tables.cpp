@@ -27,13 +27,19 @@ std::map<std::string, ColumnOrigin> SteadyColumns(const TableChange& change) {
 
 }  // namespace
 
-Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
+Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCommits& earlier)
     : last_id_(saved.last_id()), first_version_(saved.first_version()), names_known_from_(saved.names_known_from()) {
   std::map<TableId, TableId> undropped;  // By the table that it came back as.
   for (const auto& table : saved.tables()) {
     if (table.undropped() && table.heir() != 0) undropped[table.heir()] = table.id();
   }
+  const std::set<TableId> kept(std::from_range, saved.tables() | std::views::transform(&pb::SavedTable::id));
   for (const auto& in : saved.bindings()) {
+    // Once the dropped table is collected, only the history tells that it came back.
+    if (const auto last = LastNaming({in.schema(), in.name()});
+        last && !kept.contains(last->table) && earlier.made_by_undrop.contains({in.table_id(), in.from()})) {
+      undropped.try_emplace(in.table_id(), last->table);
+    }
     Binding& binding = Bind({in.schema(), in.name()}, in.table_id(), in.from(), undropped[in.table_id()]);
     binding.to = in.to();
     binding.ended_protected = in.ended_protected();
@@ -58,7 +64,8 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs)
   for (const auto& [id, table] : tables_) {
     if (table.dropped() == kNever) tied_views_.Add(table.At(kNever - 1)->definition());
   }
-  successions_ = saved.has_successions() ? Successions(saved.successions()) : SuccessionsOfEarlierRelease(*this);
+  successions_ =
+      saved.has_successions() ? Successions(saved.successions()) : SuccessionsOfEarlierRelease(*this, earlier);
   CountDefinitions();
 }
 

@@ -16,6 +16,12 @@
 
 namespace varve::catalog {
 
+// What the history tells of the commits before a checkpoint of an earlier release.
+struct EarlierCommits {
+  std::set<std::pair<TableId, Version>> made_by_undrop;
+  std::set<Version> of_administrators;
+};
+
 // Every table that is still kept, and which name meant which table when.
 class Tables {
  public:
@@ -31,7 +37,7 @@ class Tables {
   };
 
   Tables() = default;
-  Tables(const pb::SavedTables& saved, const Blobs& blobs);
+  Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCommits& earlier);
   void Save(pb::SavedTables& saved, BlobNumbers& blobs) const;
 
   // `rules` are those of the write.
