@@ -15,7 +15,8 @@ void Widen(Column& column, const Column& to) {
   const std::string& type = to.type();
   const auto limit = [](const Column& of) { return of.max_characters() == 0 ? UINT32_MAX : of.max_characters(); };
   // The files of an array or a bpchar hold the padding.
-  const bool stores_padding = type.ends_with("[]") || limit(column) == UINT32_MAX;
+  const bool stores_padding =
+      type.ends_with("[]") || limit(column) == UINT32_MAX || (to.is_padded() && limit(to) == UINT32_MAX);
   const bool repads =
       column.is_padded() ? stores_padding && (!to.is_padded() || limit(to) != limit(column)) : to.is_padded();
   if (limit(to) < limit(column) || repads) {

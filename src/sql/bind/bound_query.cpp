@@ -178,6 +178,9 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
   FollowTextLengths(query, statement);
   dialect::FollowRowPlaces(*query.binder, query.plan);
   dialect::RefuseTextOfLostPlaces(*query.plan);
+  if (statement.type != duckdb::StatementType::SELECT_STATEMENT ||
+      StatementState::Find(query.binder->context)->makes_table)
+    dialect::ShowPlacesInDocuments(*query.binder, query.plan);
 }
 
 void AppendPlacesOfNewTable(BoundQuery& query, bool with_arrays) {

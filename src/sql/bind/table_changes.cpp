@@ -17,6 +17,7 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/changed_files.h"
+#include "sql/bind/text_shape.h"
 #include "sql/bind/view_sources.h"
 #include "sql/hidden_columns.h"
 #include "sql/kernels/pipeline.h"
@@ -179,6 +180,7 @@ duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& con
     named.push_back(alias + " AS " + duckdb::KeywordHelper::WriteQuoted(column.name(), '"'));
     compared.push_back(alias);
     if (kernels::HasLookalikes(embedded::ParseType(column.type()))) compared.push_back(alias + "::VARCHAR");
+    if (embedded::TextLength::Of(column) == kBpchar) compared.push_back(fmt::format("[{}]::VARCHAR", alias));
   }
   // These tell 1.5 from 1.50.
   for (size_t i = columns.size(), count = catalog::AsStored(range.table).columns.size(); i < count; ++i)

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/binding.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/numbers/place_finder.h"
@@ -32,7 +33,7 @@ using embedded::TextLength;
 bool KeepsItsType(const duckdb::BoundCastExpression& cast) {
   const duckdb::LogicalType& type = cast.return_type;
   if (type.id() != duckdb::LogicalTypeId::LIST) return IsText(type) && IsText(cast.child->return_type);
-  return IsText(duckdb::ListType::GetChildType(type)) && cast.child->return_type == type;
+  return IsText(pgtypes::InnermostElement(type)) && cast.child->return_type == type;
 }
 
 // Of what `call` takes from an array or a row of that shape.

@@ -1,5 +1,7 @@
 #include "sql/bind/text_routes.h"
 
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/planner/comparison_form.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
@@ -42,6 +44,23 @@ TextRoute RouteOfFunction(std::string_view name) {
              : kUnlisted;
 }
 
+// Only how its arrays and rows are nested, without their names and their other parts' types.
+duckdb::LogicalType NestingOf(const duckdb::LogicalType& type) {
+  return duckdb::TypeVisitor::VisitReplace(type, [](const duckdb::LogicalType& part) -> duckdb::LogicalType {
+    if (!part.IsNested()) return duckdb::LogicalType::BOOLEAN;
+    if (part.id() != duckdb::LogicalTypeId::STRUCT) return part;
+    auto fields = duckdb::StructType::GetChildTypes(part);
+    for (auto& field : fields) field.first.clear();
+    return duckdb::LogicalType::STRUCT(std::move(fields));
+  });
+}
+
+// The binder compares a row with a jsonb or an interval by such a form. Mostly that leaves its texts where they are.
+bool IsFormWithSameTexts(Expression& expression) {
+  const auto* form = AsCall(expression, {duckdb::ComparisonFormFun::Name});
+  return form != nullptr && NestingOf(form->return_type) == NestingOf(form->children[0]->return_type);
+}
+
 }  // namespace
 
 Operands EachOf(Expressions& operands) {
@@ -51,6 +70,7 @@ Operands EachOf(Expressions& operands) {
 }
 
 TextRoute RouteOf(Expression& expression) {
+  if (IsFormWithSameTexts(expression)) return TextRoute::kJoins;
   if (dialect::Calls(expression, {"quantile_disc"}) &&
       expression.return_type == duckdb::LogicalType::LIST((*InputsOf(expression).at(0))->return_type))
     return TextRoute::kGathers;

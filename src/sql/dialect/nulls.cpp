@@ -3,6 +3,7 @@
 #include "sql/dialect/nulls.h"
 
 #include <duckdb/parser/expression/list.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 
@@ -83,16 +84,28 @@ constexpr const char* kCompareFields = "pg_compare_fields";
 
 // The binder compares ROW(...) field by field while it is syntax, when the fields of ROW(t.*) are not known yet.
 void CompareFieldsLater(Syntax& expression) {
-  auto* test = dynamic_cast<duckdb::ComparisonExpression*>(expression.get());
+  using enum ExpressionType;
   const ExpressionType type = expression->GetExpressionType();
-  if (!test || type == ExpressionType::COMPARE_DISTINCT_FROM || type == ExpressionType::COMPARE_NOT_DISTINCT_FROM)
-    return;
-  const auto are_both = [&](std::initializer_list<std::string_view> names) {
-    return AsCall(test->left, names) != nullptr && AsCall(test->right, names) != nullptr;
+  const bool is_operator = expression->GetExpressionClass() == ExpressionClass::COMPARISON &&
+                           expression->GetQueryLocation().IsValid() && type != COMPARE_DISTINCT_FROM &&
+                           type != COMPARE_NOT_DISTINCT_FROM;
+  if (!is_operator && type != COMPARE_IN && type != COMPARE_NOT_IN && type != COMPARE_BETWEEN) return;
+  std::vector<const Syntax*> rows;
+  duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](Syntax& row) { rows.push_back(&row); });
+  const auto are_all = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::all_of(rows, [&](const Syntax* row) { return AsCall(*row, names) != nullptr; });
   };
-  if (!are_both({"row", "pg_row_of_columns"}) || are_both({"row"}) || !test->GetQueryLocation().IsValid()) return;
-  expression = MakeCall(kCompareFields, std::move(test->left), std::move(test->right),
-                        MakeConstant(duckdb::ExpressionTypeToOperator(type)));
+  if (!are_all({"row", "pg_row_of_columns"}) || are_all({"row"})) return;
+  duckdb::vector<Syntax> tests;
+  for (const Syntax* other : rows | std::views::drop(1)) {
+    const std::string sign = is_operator               ? duckdb::ExpressionTypeToOperator(type)
+                             : type == COMPARE_BETWEEN ? (tests.empty() ? ">=" : "<=")
+                                                       : (type == COMPARE_IN ? "=" : "<>");
+    tests.push_back(MakeCall(kCompareFields, (*rows[0])->Copy(), (*other)->Copy(), MakeConstant(sign)));
+  }
+  expression = tests.size() == 1 ? std::move(tests[0])
+                                 : Syntax(duckdb::make_uniq<duckdb::ConjunctionExpression>(
+                                       type == COMPARE_IN ? CONJUNCTION_OR : CONJUNCTION_AND, std::move(tests)));
 }
 
 int64_t CountFields(const duckdb::Expression& row) {

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "catalog/stored_places.h"
+#include "embedded/text_length.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/summary/expression_text.h"
@@ -38,10 +39,11 @@ const Expression& PinnedBy(const Star::Condition& condition) {
   return pins ? *operands[0] : test;
 }
 
-// The queries that build a summary must name its keys.
+// The queries that build a summary must name its keys. The name of a bpchar gives it without its padding.
 bool HasName(duckdb::LogicalGet& scan, duckdb::ColumnBinding column) {
   const catalog::pb::Column* listed = ListedColumn(scan, column);
-  return listed != nullptr && !catalog::IsPlacesColumn(listed->id());
+  return listed != nullptr && !catalog::IsPlacesColumn(listed->id()) &&
+         embedded::TextLength::Of(*listed) != embedded::TextLength(embedded::TextLength::kAny, true);
 }
 
 // Otherwise a query that reads this column needs a class for each of the side's rows.

@@ -15,3 +15,4 @@ SELECT to_json(sized), sized::text FROM sized;
 SELECT ARRAY[ARRAY[]::int[]];
 -- refused 0A000
 SELECT ('1 2'::int2vector)[0];
+SELECT ARRAY[[code]]::text[], ARRAY[[code]]::text[][], ARRAY[[code]] FROM sales;

@@ -97,3 +97,10 @@ SELECT s.id, (u + 1)::text FROM sales s, LATERAL (SELECT unnest(tiers) / 2 u) l;
 SELECT s.id, u::text FROM sales s, LATERAL (SELECT unnest(tiers || bare) u) l;
 -- refused 0A000
 SELECT ARRAY[bare]::numeric(38,20)[]::text FROM sales;
+CREATE TABLE docs AS SELECT id, jsonb_build_object('bare', bare, 'share', id / 7000000.0) AS j FROM sales;
+INSERT INTO docs SELECT id + 10, to_jsonb(s) FROM sales s;
+INSERT INTO docs VALUES (20, jsonb_build_object('bare', 1 / 2.0));
+UPDATE docs SET j = j || jsonb_build_object('more', bare) FROM sales s WHERE s.id = docs.id;
+MERGE INTO docs USING sales s ON s.id + 12 = docs.id WHEN MATCHED THEN UPDATE SET j = jsonb_build_object('more', bare) WHEN NOT MATCHED THEN INSERT VALUES (30, to_jsonb(s));
+SELECT id, j ->> 'bare', j ->> 'more' FROM docs;
+INSERT INTO docs SELECT 40, to_jsonb(x) FROM (SELECT bare FROM sales EXCEPT ALL SELECT 1) q (x);

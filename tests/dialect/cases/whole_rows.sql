@@ -54,3 +54,10 @@ SELECT ROW(s.*) = (1, 'north', 'a', 'a', '2026-01-01') FROM stores s;
 SELECT a.g FROM t a JOIN t b ON ROW(a.*) = ROW(b.*);
 -- bug 3110
 SELECT to_json(q) FROM (SELECT 1 AS a_name_that_goes_on_for_more_than_the_sixty_three_bytes_of_a_name) q;
+SELECT ROW(a.*) IN (ROW(b.*)), ROW(a.*) NOT IN (ROW(b.*), (1, 'a')), ROW(a.*) BETWEEN ROW(b.*) AND (2, 'a') FROM t a, t b;
+SELECT a.id, b.id, a IS DISTINCT FROM b, a = b, a < b FROM sales a, sales b;
+SELECT count(DISTINCT (code, doc)), count(DISTINCT (code, id * interval '1 day')), count(DISTINCT s) FROM sales s;
+SELECT a = b, a IS DISTINCT FROM b FROM (SELECT code, doc FROM sales) a, (SELECT code::char(5), doc FROM sales) b;
+SELECT count(DISTINCT (code, doc)) FROM (SELECT code, doc FROM sales UNION ALL SELECT code::char(5), doc FROM sales) u;
+SELECT r::text, count(*) FROM (SELECT (code, doc) AS r FROM sales) q GROUP BY r;
+SELECT r::text FROM (SELECT DISTINCT (code, doc) AS r FROM sales) q;

@@ -24,6 +24,7 @@ using Id = duckdb::LogicalTypeId;
 
 constexpr const char* kPlacesOfType = "inner_places_of_type";
 constexpr const char* kPlacesFromLeast = "inner_places_from_least";
+constexpr const char* kHeldPlaces = "held_inner_places";
 constexpr const char* kLeastPlaces = "least_inner_places";
 
 LogicalType WithLeaves(const LogicalType& type, const std::function<LogicalType(const LogicalType&)>& change) {
@@ -146,6 +147,15 @@ void SpellNumbers(DataChunk& operands, ExpressionState&, Vector& result) {
   });
 }
 
+void KeepHeldPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
+  Vector given = FlatCopy(operands, 1);
+  MapShapes(operands, result, /*keeps_others=*/false, [&](Cell value, Cell all) {
+    ForEachNumber(value, {&given, value.row}, all, [&](Cell number, Cell places, Cell held) {
+      held.As<int32_t>() = places.AsPlaces() <= number.Number().places ? places.AsPlaces() : number.PlacesOfType();
+    });
+  });
+}
+
 void FindLeastPlaces(DataChunk& operands, ExpressionState&, Vector& result) {
   Vector values = FlatCopy(operands, 0);
   Vector given = FlatCopy(operands, 1);
@@ -167,6 +177,7 @@ const std::vector<duckdb::ScalarFunction>& Functions() {
     std::vector all{
         DefineForPlans(kPlacesOfType, 1, SpreadPlaces, LogicalType::ANY),
         DefineForPlans(kPlacesFromLeast, 2, SpreadPlaces, LogicalType::ANY),
+        DefineForPlans(kHeldPlaces, 2, KeepHeldPlaces, LogicalType::ANY),
         DefineForPlans(kLeastPlaces, 2, FindLeastPlaces, LogicalType::INTEGER),
         DefineForPlans(kTextsOfNumbers, 1, SpellNumbers, LogicalType::ANY),
         DefineForPlans(kTextsWithPlaces, 2, SpellNumbers, LogicalType::ANY),
@@ -225,6 +236,11 @@ Bound BindPlacesFromLeast(Bound value, Bound least) {
 
 Bound BindUnknownPlaces(Bound value) {
   return BindPlacesFromLeast(std::move(value), BindConstant(duckdb::Value::INTEGER(kUnknownPlaces)));
+}
+
+Bound BindHeldPlaces(Bound value, Bound places) {
+  const LogicalType type = places->return_type;
+  return Call(kHeldPlaces, type, std::move(value), std::move(places));
 }
 
 Bound BindLeastPlaces(Bound value, Bound places) {

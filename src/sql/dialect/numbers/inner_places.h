@@ -18,6 +18,8 @@ duckdb::LogicalType TypeOfPlaces(const duckdb::LogicalType& type);
 Bound BindPlacesOfType(Bound value);
 Bound BindPlacesFromLeast(Bound value, Bound least);
 Bound BindUnknownPlaces(Bound value);
+// Those of the type stand in where `places` are unknown, or are more than it holds.
+Bound BindHeldPlaces(Bound value, Bound places);
 
 Bound BindLeastPlaces(Bound value, Bound places);
 

@@ -156,13 +156,13 @@ class Follower {
   }
 
   // Has the documents that it makes show their numbers' places. Returns whether any has changed.
-  bool MendDocuments(Expression& expression) {
+  bool MendDocuments(Expression& expression, bool must_be_exact) {
     bool has_changed = false;
-    duckdb::ExpressionIterator::EnumerateChildren(expression,
-                                                  [&](Expression& operand) { has_changed |= MendDocuments(operand); });
-    return (Calls(expression, {kToJson}) &&
-            SpellNumbers(expression.Cast<BoundFunctionExpression>(), LogicalType::JSON())) ||
-           has_changed;
+    duckdb::ExpressionIterator::EnumerateChildren(
+        expression, [&](Expression& operand) { has_changed |= MendDocuments(operand, must_be_exact); });
+    if (Calls(expression, {kToJson}))
+      has_changed |= SpellNumbers(expression.Cast<BoundFunctionExpression>(), LogicalType::JSON(), must_be_exact);
+    return has_changed;
   }
 
   // Null unless it is a variance of numbers whose places vary.
@@ -204,11 +204,12 @@ class Follower {
   }
 
   // Gives `call` texts in place of the numbers in its operand, unless their types show their places.
-  bool SpellNumbers(BoundFunctionExpression& call, const LogicalType& spelling) {
+  bool SpellNumbers(BoundFunctionExpression& call, const LogicalType& spelling, bool must_be_exact = true) {
     Bound& value = call.children[0];
     const Places known = finder_.Of(*value);
     if (known.are_shown() || known.are_lost || !CanSpellNumbers(value->return_type)) return false;
     Bound places = PlacesOf(*value);
+    if (!must_be_exact) places = BindHeldPlaces(value->Copy(), std::move(places));
     value = BindNumbersAsTexts(std::move(value), std::move(places), spelling);
     return true;
   }
@@ -518,11 +519,18 @@ void MendNumbers(duckdb::Binder& binder, Operator& plan) {
   plan->ResolveOperatorTypes();
 }
 
+bool MakesDocument(const Expression& value) { return Calls(value, {kToJson}) || AnyOperand(value, MakesDocument); }
+
 // Returns whether any has changed. One that holds another may then be mended too.
-bool MendDocuments(duckdb::Binder& binder, Operator& plan) {
+bool MendDocuments(duckdb::Binder& binder, Operator& plan, bool must_be_exact) {
   Follower follower(binder, plan);
   bool has_changed = false;
-  for (Expression* root : ExpressionsOf(plan)) has_changed |= follower.MendDocuments(*root);
+  try {
+    for (Expression* root : ExpressionsOf(plan)) has_changed |= follower.MendDocuments(*root, must_be_exact);
+  } catch (const Error& error) {
+    if (must_be_exact || error.code() != sqlstate::kNotSupported) throw;
+    has_changed = false;
+  }
   follower.Finish();
   plan->ResolveOperatorTypes();
   return has_changed;
@@ -535,7 +543,13 @@ void FollowRowPlaces(duckdb::Binder& binder, Operator& plan) {
   if (std::ranges::any_of(ExpressionsOf(plan), [](Expression* root) { return MayDependOnPlaces(*root); }))
     MendNumbers(binder, plan);
   // A document's numbers need their places only if it becomes text.
-  for (bool may_mend = true; may_mend && HasTextOfLostPlaces(*plan);) may_mend = MendDocuments(binder, plan);
+  for (bool may_mend = true; may_mend && HasTextOfLostPlaces(*plan);)
+    may_mend = MendDocuments(binder, plan, /*must_be_exact=*/true);
+}
+
+void ShowPlacesInDocuments(duckdb::Binder& binder, Operator& plan) {
+  bool may_mend = std::ranges::any_of(ExpressionsOf(plan), [](Expression* root) { return MakesDocument(*root); });
+  while (may_mend) may_mend = MendDocuments(binder, plan, /*must_be_exact=*/false);
 }
 
 Bound PlacesToStore(duckdb::Binder& binder, Operator& plan, const Expression& number) {
