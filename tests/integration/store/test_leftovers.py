@@ -102,3 +102,14 @@ def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster, rebuild):
         assert rows(db, f"{table} AT (VERSION => {first})") == [(1,)]
         db.execute(f"ALTER TABLE {table} SET (retention = 0)")
         wait_until(lambda: outcome(db, f"FROM {table} AT (VERSION => {first})") == "72000", "the past to go")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3378")
+def test_a_retention_that_is_set_with_a_rebuild_reaches_the_past(cluster):
+    with cluster.connect() as db:
+        first = commit(db, "CREATE TABLE rebuilt AS SELECT 1 AS n")
+        db.execute("CREATE OR REPLACE TABLE rebuilt AS SELECT 2 AS n; ALTER TABLE rebuilt SET (retention = '30d')")
+        later = commit(db, "CREATE TABLE timer AS SELECT 1")
+        db.execute("TRUNCATE timer")
+        wait_until(lambda: outcome(db, f"FROM timer AT (VERSION => {later})") == "72000", "the old retention to end")
+        assert rows(db, f"rebuilt AT (VERSION => {first})") == [(1,)]

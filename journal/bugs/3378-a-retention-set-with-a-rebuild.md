@@ -1,0 +1,8 @@
+# A retention that is set with a rebuild misses the earlier past
+
+- **Found by** the tester of the fixes to access, a model.
+- **Shown:** `72000` after the old retention, if the longer one is set in the transaction of `CREATE OR REPLACE`. After
+  `WITH (retention = ...)` there, a later `SET` of the same value does not help.
+- **Cause:** not traced. The fix of bug 3311 misses these forms.
+- **Fix:** none was tried yet.
+- **Test:** expected to fail in tests/integration/store/test_leftovers.py.
