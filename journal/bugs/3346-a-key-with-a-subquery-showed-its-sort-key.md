@@ -5,5 +5,5 @@
   `GROUP BY ALL` ignored the collation of such a key.
 - **Cause:** a collated key is shown through a copy of its expression, and a bound subquery cannot be copied.
 - **Fix:** the key is bound a second time (`zzz-keys-with-subqueries-show-their-value.patch`).
-- **Cost:** its subquery runs twice.
+- **Later:** the fix of bug 3437 computes it once.
 - **Test:** tests/dialect/cases/equal_expressions.sql and tests/answers/group_keys.sql.

@@ -25,3 +25,7 @@ CREATE TABLE lines AS SELECT i % 3 AS good FROM generate_series(1, 6) i;
 SELECT (SELECT attrs -> 'c' FROM goods WHERE k = good) g, count(*) FROM lines GROUP BY 1;
 SELECT CASE WHEN k IN (SELECT good FROM lines) THEN attrs END g, count(*) FROM goods GROUP BY ROLLUP (1);
 SELECT g, count(*) FROM (SELECT (SELECT attrs -> 'c' FROM goods WHERE k = good) g FROM lines) q GROUP BY 1;
+
+-- A random key shows the value by which it was grouped.
+SELECT count(*) = count(DISTINCT k) FROM (SELECT to_jsonb((random() * 50)::int) k FROM generate_series(1, 3000) GROUP BY 1) q;
+SELECT count(*) = count(DISTINCT k) FROM (SELECT (SELECT to_jsonb((random() * 50)::int + 0 * i)) k FROM lines, generate_series(1, 500) i GROUP BY 1) q;

@@ -52,3 +52,6 @@ SELECT c = 'x ' g, c = 'x '::text h FROM padded GROUP BY ROLLUP (1, 2);
 SELECT c = 'x ' g, bool_or(c = 'x '::text) FROM padded GROUP BY ROLLUP (1);
 SELECT j || '2' g, max(j || '2'::text) FROM padded GROUP BY ROLLUP (1);
 SELECT j || '2' g, max(j || '2'::text) FROM padded GROUP BY 1;
+SELECT n + 1 g, n + '1' h FROM (SELECT a::bigint n FROM t) v GROUP BY ROLLUP (n, n + 1);
+-- bug 3438
+SELECT a + 1 g, a + '1' h FROM t GROUP BY ROLLUP (a, a + 1);
