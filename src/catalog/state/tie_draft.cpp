@@ -26,10 +26,12 @@ void TieDraft::BeforeOperation(const pb::Operation& operation) {
 }
 
 void TieDraft::OnCreated(TableDefinition& object) {
+  if (object.kind == pb::VIEW) RequireSources(object);
   if (base_.is_commit()) CheckSources(object);
 }
 
 void TieDraft::OnPoliciesChanged(TableDefinition& table) {
+  RequireSources(table);
   if (base_.is_commit()) CheckSources(table);
   ties_ = {};  // Some were in the old policies.
   changes_in_ties_ = 0;
@@ -93,6 +95,15 @@ void TieDraft::OnLastDroppedReplaced(const TableDefinition& replaced, const Tabl
   for (const auto& [view, place] : ColumnTiesTo(heir)) {
     pb::TableRef& tie = *TiesOf(*view)[place];
     FindLostColumns(tie, heir, OriginsOf(tie, replaced));
+  }
+}
+
+void TieDraft::RequireSources(const TableDefinition& object) {
+  if (rules_ < 4 || !base_.is_commit() || base_.version() == writer_saw_) return;
+  for (const pb::TableRef* tie : TiesOf(object)) {
+    if (IsDropped(*tie) || tie->columns().empty() || tables_.Find(NameOf(*tie))) continue;
+    throw Error(sqlstate::kWriteConflict, "\"{}\" was dropped or renamed meanwhile; nothing was committed",
+                tie->name());
   }
 }
 

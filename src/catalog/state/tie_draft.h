@@ -28,6 +28,7 @@ class TieDraft {
   void OnUndropped(TableId dropped, const TableName& name) { Retie(ViewTies::Dropped(dropped), ViewTies::Live(name)); }
 
  private:
+  void RequireSources(const TableDefinition& object);
   void CheckSources(TableDefinition& view);
   ViewTies::Sources Retie(const pb::TableRef& from, const pb::TableRef& to);
   std::vector<std::pair<TableDefinition*, int>> ColumnTiesTo(const TableDefinition& table);

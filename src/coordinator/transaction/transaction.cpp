@@ -268,6 +268,7 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
   }
   write_.mutable_objects_read()->Assign(objects_read_.begin(), objects_read_.end());
   for (const catalog::pb::Operation& operation : write_.operations()) {
+    if (policies_copied_.erase(operation.table().id()) > 0) write_.add_policies_read(operation.table().id());
     while (const auto query = queries_.extract(operation.table().id()))
       NoteRead(query.key(), query.mapped()(query.key()));
     const auto read = rows_read_.extract(operation.table().id());
@@ -275,7 +276,6 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
     auto& noted = *write_.add_reads();
     noted.set_table_id(read.key());
     *noted.mutable_rows() = catalog::ToCondition(read.mapped());
-    if (policies_copied_.erase(operation.table().id()) > 0) write_.add_policies_read(operation.table().id());
   }
   try {
     return meta_.Commit(write_, cancel);

@@ -6,6 +6,8 @@ import itertools
 import psycopg
 import pytest
 
+from tests.integration.access.bound_sessions import PROTECT, outcome
+
 CLUSTER_OPTIONS = {"workers": 1}
 NUMBERS = itertools.count()
 PUBLISH = "CREATE TABLE n CLONE t; GRANT READ ON n TO {reader}; %s; ALTER TABLE n RENAME TO t"
@@ -14,6 +16,7 @@ TIGHTEN = "ALTER POLICY low ON t USING (k < 1)"
 RACES = {
     "clone-and-drop": (PUBLISH % "DROP TABLE t", TIGHTEN),
     "clone-and-rename": (PUBLISH % "ALTER TABLE t RENAME TO old", TIGHTEN),
+    "past-clone": (PUBLISH.replace("CLONE t", "CLONE t AT (VERSION => @)") % "DROP TABLE t", TIGHTEN),
     "idle-enable": (
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY; INSERT INTO t VALUES (99)",
         "ALTER TABLE t DISABLE ROW LEVEL SECURITY",
@@ -40,6 +43,7 @@ def play(cluster, own, other, overlap):
     with cluster.connect(options=f"-c search_path={schema}") as db:
         db.execute(f"CREATE TABLE t AS SELECT range::INT AS k FROM range(5); GRANT READ ON t TO {reader}")
         db.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY low ON t USING (k < 3)")
+        own = own.replace("@", db.info.parameter_status("varve.version"))
         if overlap:
             db.execute(f"BEGIN; {own}")
         cluster.sql(f"SET search_path = {schema}; {other}")
@@ -77,3 +81,10 @@ def test_a_drop_and_a_new_use_of_its_object_do_not_both_commit(cluster, own, oth
         ) as e:
             play(cluster, own, other, overlap)
         assert "was dropped" not in str(e.value) or e.value.sqlstate == "40001", overlap
+
+
+@pytest.mark.parametrize("use", ["CREATE VIEW v AS FROM access", PROTECT], ids=["view", "policy"])
+def test_a_new_use_of_a_table_does_not_commit_after_its_drop(sales, use):
+    sales.run(f"BEGIN; {use}")
+    sales.cluster.sql(f"DROP TABLE {sales.schema}.access RESTRICT")
+    assert outcome(sales.admin, "COMMIT") == "40001"
