@@ -7,7 +7,7 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 ## Seen once
 
 - `'t'::regclass` in a view followed the reader's `search_path`. Only `'t'::text::regclass` does, which PostgreSQL documents too.
-- A bare `numeric` loses its last zeros in binary `COPY`, in a whole row, and in an export in `duckdb`. That repeats, and is
+- A bare `numeric` loses its last zeros in a whole row, and in an export in `duckdb`. That repeats, and is
   as in any result.
 - In a subquery, `s.column` reads an outer `s` if the inner `s` lacks it. PostgreSQL refuses that, so it breaks no promise.
 - Views of 0.3.0 get the mended answers, and the new refusals. Of 603 views that it made from the dialect's cases, 22 failed after

@@ -4,7 +4,5 @@
 - **Shown:** a statement failed under a savepoint in only one of two tries that ran together. The later commit got `22023`.
 - **Cause:** the catalog compares only digests, and that try began before it could be led the first one's way.
 - **Fix:** a try that had a savepoint gets `40001` there. The next is judged as any repeat is.
-- **Limit:** only failures of writes are recorded. A client that takes writes back because a query failed sends other
-  statements in its next try, and gets `22023`.
 - **Test:** `test_a_repeat_that_overlaps_a_try_with_a_failure_is_told_to_run_again` in
   tests/integration/sessions/test_request_ids.py.

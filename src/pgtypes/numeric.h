@@ -8,6 +8,9 @@
 // PostgreSQL's binary numeric, whose digits are in base 10,000, from and to plain decimal text such as -12.50.
 namespace varve::pgtypes {
 
+// Of a VARCHAR that holds such text, and is sent as a numeric with just its zeros.
+inline constexpr const char* kNumericTextAlias = "numeric_as_text";
+
 void AppendBinaryNumeric(std::string& out, std::string_view decimal);
 
 // A DECIMAL of up to 18 digits, which is written without being made text first.

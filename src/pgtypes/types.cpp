@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "embedded/jsonb.h"
 #include "pgtypes/dimensions.h"
+#include "pgtypes/numeric.h"
 #include "pgtypes/object_reference.h"
 #include "pgtypes/oids.h"
 
@@ -80,6 +81,7 @@ TypeOid OidOf(const LogicalType& type) {
       return oid::kTimestamp;
     case Id::VARCHAR:
       if (type.GetAlias() == "int2vector") return oid::kInt2Vector;
+      if (type.GetAlias() == kNumericTextAlias) return oid::kNumeric;
       return type.IsJSONType() ? oid::kJson : embedded::IsJsonb(type) ? oid::kJsonb : oid::kText;
     case Id::LIST:
       return OidOfList(type.GetAlias() == kDimensionsAlias ? InnermostElement(type)

@@ -23,7 +23,8 @@ void KeepPlacesInExport(BoundQuery& query, const ParsedQuery::Exported& exported
       // Equal numbers share one folder, so its name has no last zeros.
       dialect::Bound places = is_key(i) ? dialect::BindConstant(duckdb::Value::INTEGER(0))
                                         : dialect::PlacesToStore(*query.binder, query.plan, *column);
-      const duckdb::ScalarFunction& text = dialect::PlacedFunction(dialect::kExportedText);
+      const duckdb::ScalarFunction& text =
+          dialect::PlacedFunction(exported.is_binary ? dialect::kExportedDigits : dialect::kExportedText);
       return duckdb::make_uniq<duckdb::BoundFunctionExpression>(
           text.return_type, text, dialect::ArgumentsOf(std::move(column), std::move(places)), nullptr);
     });

@@ -211,8 +211,8 @@ Query ParseExported(std::string_view text, Dialect dialect, const pgtypes::CopyF
   const duckdb::PostgresSpellings spellings;
   ParsedQuery query = ParseTree(text, dialect);
   if (!query.is_select()) Unsupported("a statement other than a query in this place");
-  if (dialect == Dialect::kPostgres && format.kind != kBinary)
-    query.exported = {format.kind == kParquet || format.kind == kIceberg, format.partition_by};
+  if (dialect == Dialect::kPostgres)
+    query.exported = {format.kind == kParquet || format.kind == kIceberg, format.partition_by, format.kind == kBinary};
   return Share(std::move(query), true);
 }
 

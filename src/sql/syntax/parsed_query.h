@@ -32,6 +32,7 @@ struct ParsedQuery {
   struct Exported {
     bool is_parquet = false;
     std::vector<std::string> partition_by;  // These are text in any case.
+    bool is_binary = false;
   };
 
   bool is_select() const { return !statement || statement->type == duckdb::StatementType::SELECT_STATEMENT; }

@@ -56,7 +56,9 @@ def test_a_bare_numeric_loads_back_with_its_zeros(db, folder, options, source):
     assert rows(db, TEXTS.format("back")) == rows(db, TEXTS.format("t"))
 
 
-@pytest.mark.parametrize("options", ["FORMAT text", "FORMAT parquet", "FORMAT parquet, REJECTS_TABLE bad"])
+@pytest.mark.parametrize(
+    "options", ["FORMAT text", "FORMAT binary", "FORMAT parquet", "FORMAT parquet, REJECTS_TABLE bad"]
+)
 def test_a_bare_numeric_keeps_its_zeros_through_a_client(db, options):
     fill_with_numbers(db, 100)
     with db.cursor().copy(f"COPY (FROM t ORDER BY price) TO STDOUT ({options.partition(',')[0]})") as copy:

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "catalog/stored_places.h"
+#include "pgtypes/numeric.h"
 #include "sql/dialect/numbers/exact_column.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/parts.h"
@@ -102,6 +103,12 @@ void ExportedText(DataChunk& operands, ExpressionState&, Vector& result) {
       });
 }
 
+LogicalType NumericTextType() {
+  LogicalType type = LogicalType::VARCHAR;
+  type.SetAlias(pgtypes::kNumericTextAlias);
+  return type;
+}
+
 const std::vector<duckdb::ScalarFunction>& Functions() {
   static const std::vector functions{
       DefineForPlans(kWithPlaces, 2, WithPlacesIfKnown, PlacedType()),
@@ -112,6 +119,7 @@ const std::vector<duckdb::ScalarFunction>& Functions() {
       PlacesOfFunction(),
       DefineForPlans(kPlacesOfText, 1, PlacesOfText, LogicalType::INTEGER),
       DefineForPlans(kExportedText, 2, ExportedText, LogicalType::VARCHAR),
+      DefineForPlans(kExportedDigits, 2, ExportedText, NumericTextType()),
       DefineForPlans(kTextWithPlaces, 1, TextWithPlaces, LogicalType::VARCHAR),
   };
   return functions;

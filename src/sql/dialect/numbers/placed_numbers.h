@@ -18,6 +18,8 @@ constexpr const char* kPlacedDifference = "numeric_subtract";
 constexpr const char* kPlacedDistance = "numeric_distance";
 // (exact, places) gives a text with those places, or with no more than it needs if they are unknown.
 constexpr const char* kExportedText = "numeric_exported_text";
+// The same, of a type that is sent as a numeric.
+constexpr const char* kExportedDigits = "numeric_exported_digits";
 // These take one.
 constexpr const char* kPlacesOf = "numeric_places";
 constexpr const char* kTextWithPlaces = "numeric_text";
