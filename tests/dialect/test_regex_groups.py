@@ -34,3 +34,11 @@ def test_random_patterns(cluster, postgres_dsn, quantifiers):
             texts = ["".join(rng.choices("aabé", k=rng.randint(0, 7))) for _ in range(12)]
             expected, got = (db.execute(QUERY, {"p": pattern, "texts": texts}).fetchall() for db in (postgres, varve))
             assert got == expected, pattern
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3440")
+def test_a_long_match_is_not_read_again_for_each_character(cluster):
+    with cluster.connect() as db:
+        db.execute("SET statement_timeout = '5s'")  # Reading it again would take many minutes.
+        found = db.execute("SELECT length((regexp_match('x=' || repeat('a', 900000), '(.*)(=|:)(.*)'))[3])")
+        assert found.fetchall() == [(900000,)]

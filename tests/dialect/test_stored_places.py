@@ -255,3 +255,13 @@ def test_a_computed_column_loads_back_with_its_places(both, format):
         copy.write(exported)
     expected, got = (db.execute("SELECT x::text FROM u ORDER BY u.x").fetchall() for db in both)
     assert got == expected
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3441")
+def test_places_pass_through_a_lateral_subquery_with_a_join(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE stairs (id int, x numeric); INSERT INTO stairs VALUES (1, 1), (2, 2.50)")
+        pairs = "SELECT a.id, b.x FROM stairs a LEFT JOIN stairs b ON b.id = a.id + 1"
+        first = f"SELECT x FROM ({pairs}) p WHERE p.id >= s.id ORDER BY p.id LIMIT 1"
+        found = db.execute(f"SELECT f.x::text FROM stairs s, LATERAL ({first}) f ORDER BY s.id")
+        assert found.fetchall() == [("2.50",), (None,)]

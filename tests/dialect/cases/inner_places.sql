@@ -104,3 +104,8 @@ UPDATE docs SET j = j || jsonb_build_object('more', bare) FROM sales s WHERE s.i
 MERGE INTO docs USING sales s ON s.id + 12 = docs.id WHEN MATCHED THEN UPDATE SET j = jsonb_build_object('more', bare) WHEN NOT MATCHED THEN INSERT VALUES (30, to_jsonb(s));
 SELECT id, j ->> 'bare', j ->> 'more' FROM docs;
 INSERT INTO docs SELECT 40, to_jsonb(x) FROM (SELECT bare FROM sales EXCEPT ALL SELECT 1) q (x);
+
+CREATE TABLE steps (id integer, bare numeric);
+INSERT INTO steps VALUES (1, 1.10), (2, 2), (3, 3.000);
+-- bug 3442
+SELECT concat(a, a) FROM (SELECT ARRAY[steps] AS a FROM steps) q;

@@ -72,3 +72,7 @@ SELECT length(a), length(b), length(c), length(d), length(e), length(f) FROM m2;
 CREATE TABLE m5 AS SELECT label a, seen b FROM stores, sales WHERE false UNION ALL SELECT NULL, NULL;
 INSERT INTO m5 VALUES ('abcde  ', '2026-01-01 00:00:00.4');
 TABLE m5;
+
+CREATE TABLE tagged AS SELECT 'a'::char(5) AS code, '1'::jsonb AS doc;
+-- bug 3443
+SELECT max(ARRAY[ROW(code, doc)])::text FROM tagged;
