@@ -18,6 +18,8 @@ constexpr Duration kTakeOverReadingPeriod = 1s;
 constexpr int kRoundsPerInterval = 2;
 // A follower answers a round with a hold, which can take a few more rounds to be logged.
 constexpr int64_t kMinSilentRounds = 5;
+// From a commit until the files that it has let go are condemned, with slack for late holds.
+constexpr uint64_t kRoundsToCollect = 8;
 // Replaying the log costs more a byte than loading a checkpoint, so one is due well before the log has its size.
 constexpr size_t kCheckpointBytesPerLogByte = 8;
 
@@ -115,8 +117,20 @@ void Replica::ReleaseReserveIfStuck() {
   const std::optional<Instant> since = proposer_.running() ? proposal_.began : first_write_due_;
   if (!since || clocks_.now - *since <= Reserve::kStuckAfter || calls_.IsStoreSlow()) return;
   owes_reserve_ |= awaits_first_write;
-  if (!IsActive() || awaits_first_write || read_lease_.WasRenewedWithin(Reserve::kStuckAfter))
+  if (!reserve_.MayRelease(clocks_.now)) return;
+  if (!IsActive() || awaits_first_write || (read_lease_.WasRenewedWithin(Reserve::kStuckAfter) && DeservesRoom()))
     reserve_.Release(clocks_.now);
+}
+
+// A store may give each slot a whole block, so no room lasts an idle log. Once that has told writers to stand back, it
+// waits, and leaves the rest of the reserve to those who may free the store.
+bool Replica::DeservesRoom() const {
+  const auto is_work = [](const pb::Submission* submission) {
+    catalog::pb::Command command;
+    return command.ParseFromString(submission->command()) && !command.has_hold() &&
+           command.kind_case() != catalog::pb::Command::KIND_NOT_SET;
+  };
+  return !is_logged_full_ || catalog_.rounds() < collected_by_round_ || std::ranges::any_of(queue_.Oldest(), is_work);
 }
 
 void Replica::Advance() {
@@ -189,9 +203,11 @@ void Replica::Apply(const pb::Slot& slot) {
   if (is_logged_full_) reserve_.Suspect();
   // What a commit frees goes only by later rounds, so those come at the usual pace again at first.
   const auto frees = [](const catalog::pb::Command& command) { return MayFreeRoom(command.commit().write()); };
+  const bool may_free_room = std::ranges::any_of(slot.batch().commands(), frees);
+  if (may_free_room) collected_by_round_ = catalog_.rounds() + kRoundsToCollect;
   if (!slot.log_only_grows()) {
     round_timer_.KeepPeriod();
-  } else if (!round_timer_.is_slowing() || std::ranges::any_of(slot.batch().commands(), frees)) {
+  } else if (!round_timer_.is_slowing() || may_free_room) {
     round_timer_.SlowDown(clocks_.now);
   }
   if (!own) reserve_.Doubt();

@@ -68,6 +68,7 @@ class Replica final : public Node {
   void Advance() override;
 
   void ReleaseReserveIfStuck();
+  bool DeservesRoom() const;
   void ApplyNewSlots();
   void Apply(const pb::Slot& slot);
   void Join();
@@ -140,6 +141,7 @@ class Replica final : public Node {
   Instant read_at_;
   Reserve reserve_{calls_, config_.sizes.reserve_bytes};
   bool is_logged_full_ = false;
+  uint64_t collected_by_round_ = 0;
   Instant next_look_for_room_;
   Collector collector_;
   Task proposer_;

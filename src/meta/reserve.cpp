@@ -50,7 +50,7 @@ auto DeleteTrial(StoreCalls& calls) { return calls.Delete({kTrialKey, kTrialEndK
 }  // namespace
 
 void Reserve::Release(Instant now) {
-  if (task_.running() || now < next_release_) return;
+  if (!MayRelease(now)) return;
   next_release_ = now + kStuckAfter;
   Suspect();
   task_.Start(Delete());

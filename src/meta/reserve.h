@@ -16,6 +16,7 @@ class Reserve {
 
   static constexpr Duration kStuckAfter = 2s;
 
+  bool MayRelease(Instant now) const { return !task_.running() && now >= next_release_; }
   // The store answers, but has not taken this replica's write for that long.
   void Release(Instant now);
   // The store has just taken one, or is known to be full.

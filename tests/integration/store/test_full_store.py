@@ -247,7 +247,6 @@ def start_with_a_large_table(lake, make_cluster, block=1, kind=Quota):
     return cluster, quota, options
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3313")
 def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cluster):
     """As on MinIO's disk. The large block stands for a long wait."""
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
@@ -256,6 +255,9 @@ def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cl
     for _ in range(120):
         assert len(lake.bucket.list("database/meta/reserve")) >= 15
         time.sleep(1)  # The time of two rounds.
+    before = len(files(lake))
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: len(files(lake)) < before, "room")
 
 
 def test_the_log_has_room_though_writers_take_that_of_the_reserve(lake, make_cluster):
