@@ -16,7 +16,11 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - `'"2"'::jsonb::numeric(5,1)` gives 2.0, which PostgreSQL refuses. That repeats, but breaks no promise.
 - `CREATE TEMP TABLE c CLONE t` was refused.
 - On two cores, `test_no_row_leaves_while_a_lost_worker_would_have_a_copy_read_again[500]` failed, also with 0.3.0.
-  It passed in one run by itself on two busy cores.
+  It passed in two runs on two busy cores, and its query got the expected note there in 12 tries of 12.
+- `test_clock_steps` and a run of tests/faults failed once while the whole machine stood still. All nodes and the store were then
+  paused together for 30 s under load, with and without a step of their clocks. No statement failed, no row was lost or
+  doubled, and an open transaction committed. Some of those tests need a clock to stay 30 s or less ahead, which such a
+  standstill undoes.
 - An index whose name has been taken meanwhile returns with `RESTORE`, which repeats. So may a summary.
 
 ## From reading the code

@@ -6,5 +6,8 @@
   700 answers that were computed anew agreed, and no chosen file was dropped.
 - **A trap:** a second run of `bench.retail` restores the tables to their loaded version, which undoes the sort, and so
   measures more than a restart. This trial gave it the sorted version.
-- **Open:** the cause at the larger size, and whether upkeep catches up with a large dimension that keeps changing. No
-  test shows either.
+- **Open:** the cause at the larger size, which no test shows.
+- **Its second half repeats.** With an `UPDATE` of a dimension of 300,000 rows every 0.2 s, a summary of 3 million rows served
+  only the first of about 50 plans, in each of three runs. It served again within 0.4 s of the last change. A part is built
+  for one version of the dimension, and is outdated when it commits. No fix was tried. The test in
+  tests/integration/derived/test_changing_dimension.py is expected to fail.
