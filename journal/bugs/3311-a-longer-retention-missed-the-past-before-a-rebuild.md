@@ -6,6 +6,6 @@
 - **Fix:** a change of retention is noted in all the tables that this one succeeds, and each keeps the longer of that and its own.
   A later, shorter one takes it back. Only this release's writes do so, so the log replays as it did.
 - **Not chosen:** following the heir's retention in each round. A table whose retention was set to 0 to erase it would then
-  be kept by a replacement that merely has a longer one.
+  be kept by a replacement that merely has the default.
 - **Cost:** a checkpoint has one more field, and such a change goes through all tables once.
 - **Test:** `test_a_new_retention_reaches_the_past_before_a_rebuild` in tests/integration/store/test_leftovers.py.

@@ -4,5 +4,4 @@
 - **Shown:** `72000` after the old retention, if the longer one is set in the transaction of `CREATE OR REPLACE`. After
   `WITH (retention = ...)` there, a later `SET` of the same value does not help.
 - **Cause:** not traced. The fix of bug 3311 misses these forms.
-- **Fix:** none was tried yet.
-- **Test:** expected to fail in tests/integration/store/test_leftovers.py.
+- **Fix and test:** those of bug 3461, which is the same.

@@ -172,9 +172,13 @@ void Tables::PassRetentionBack(TableId heir, const TableChange& change, Duration
   const auto own = [](const TableDefinition& of) {
     return of.options.has_retention_us() ? std::optional(of.options.retention_us()) : std::nullopt;
   };
-  if (change.base ? own(change.base->definition()) == own(change.definition) : change.undrops == 0) return;
+  if (change.base ? own(change.base->definition()) == own(change.definition)
+                  : change.succeeds == 0 || !own(change.definition)) {
+    return;
+  }
   const Duration retention = tables_.at(heir).Retention(default_retention);
-  if (!change.base && retention == tables_.at(change.undrops).Retention(default_retention)) return;
+  // Only a change of the table itself takes back what an earlier one gave.
+  if (!change.base && retention <= tables_.at(change.succeeds).Retention(default_retention)) return;
   std::multimap<TableId, TableId> by_heir;
   for (const auto& [id, other] : tables_) {
     if (other.heir() != 0) by_heir.emplace(other.heir(), id);
@@ -184,7 +188,8 @@ void Tables::PassRetentionBack(TableId heir, const TableChange& change, Duration
     if (earlier.empty()) {
       heirs.pop_back();
     } else {
-      tables_.at(earlier.mapped()).set_retention_of_heir(retention);
+      TableHistory& table = tables_.at(earlier.mapped());
+      if (change.base || retention > table.Retention(default_retention)) table.set_retention_of_heir(retention);
       heirs.push_back(earlier.mapped());
     }
   }

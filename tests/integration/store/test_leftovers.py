@@ -88,28 +88,25 @@ def test_a_dropped_warehouses_notes_go_after_a_restart(make_cluster):
     wait_until(lambda: len(noted()) == 1, "them to go")
 
 
-@pytest.mark.parametrize("rebuild", ["CREATE OR REPLACE TABLE {0} AS SELECT 2 AS n", "DROP TABLE {0}|UNDROP TABLE {0}"])
-def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster, rebuild):
-    table = rebuild.split()[0].lower() + "d_table"
+def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster):
+    replace, lengthen = "CREATE OR REPLACE TABLE {0} AS SELECT 2 AS n", "ALTER TABLE {0} SET (retention = '30d')"
+    ways = {
+        "replaced": [replace, replace, lengthen],
+        "undropped": ["DROP TABLE {0}", "UNDROP TABLE {0}"] * 2 + [lengthen],
+        "together": ["BEGIN", replace, lengthen, "COMMIT"],
+        "repaired": [replace, lengthen, "ALTER TABLE {0} RENAME TO bad", "UNDROP TABLE {0}"],
+    }
+    pasts = {}
     with cluster.connect() as db:
-        first = commit(db, f"CREATE TABLE {table} WITH (retention = '10s') AS SELECT 1 AS n")
-        for statement in rebuild.format(table).split("|") * 2:
-            db.execute(statement)
-        db.execute(f"ALTER TABLE {table} SET (retention = '30d')")
-        later = commit(db, "CREATE OR REPLACE TABLE clock WITH (retention = '10s') AS SELECT 1")
+        for table, statements in ways.items():
+            first = commit(db, f"CREATE TABLE {table} WITH (retention = '10s') AS SELECT 1 AS n")
+            pasts[table] = f"{table} AT (VERSION => {first})"
+            for statement in statements:
+                db.execute(statement.format(table))
+        later = commit(db, "CREATE TABLE clock WITH (retention = '10s') AS SELECT 1")
         db.execute("TRUNCATE clock")
         wait_until(lambda: outcome(db, f"FROM clock AT (VERSION => {later})") == "72000", "the old retention to end")
-        assert rows(db, f"{table} AT (VERSION => {first})") == [(1,)]
-        db.execute(f"ALTER TABLE {table} SET (retention = 0)")
-        wait_until(lambda: outcome(db, f"FROM {table} AT (VERSION => {first})") == "72000", "the past to go")
-
-
-@pytest.mark.xfail(strict=True, reason="bug 3378")
-def test_a_retention_that_is_set_with_a_rebuild_reaches_the_past(cluster):
-    with cluster.connect() as db:
-        first = commit(db, "CREATE TABLE rebuilt AS SELECT 1 AS n")
-        db.execute("CREATE OR REPLACE TABLE rebuilt AS SELECT 2 AS n; ALTER TABLE rebuilt SET (retention = '30d')")
-        later = commit(db, "CREATE TABLE timer AS SELECT 1")
-        db.execute("TRUNCATE timer")
-        wait_until(lambda: outcome(db, f"FROM timer AT (VERSION => {later})") == "72000", "the old retention to end")
-        assert rows(db, f"rebuilt AT (VERSION => {first})") == [(1,)]
+        assert {table: outcome(db, f"FROM {past}") for table, past in pasts.items()} == dict.fromkeys(ways)
+        assert rows(db, pasts["replaced"]) == [(1,)]
+        db.execute("ALTER TABLE replaced SET (retention = 0)")
+        wait_until(lambda: outcome(db, f"FROM {pasts['replaced']}") == "72000", "the past to go")
