@@ -29,7 +29,7 @@ struct Host {
   // The lowest takes the next worker of `warehouse`, which has `size` of them.
   auto Rank(const std::string& warehouse, uint32_t size) {
     const double slots = member->worker_slots();
-    return std::tuple(!has_room(), size > 1 && per_warehouse[warehouse] + 1 == size,
+    return std::tuple(!has_room(), member->misses_store(), size > 1 && per_warehouse[warehouse] + 1 == size,
                       (per_warehouse[warehouse] + 1) / slots, (workers.size() + 1) / slots);
   }
 
@@ -65,7 +65,10 @@ void GiveUpLastWorker(const catalog::pb::Warehouse& warehouse, std::vector<Host>
   if (warehouse.size() < 2) return;
   for (Host& host : hosts) {
     if (host.per_warehouse[warehouse.name()] < warehouse.size()) continue;
-    if (std::ranges::none_of(hosts, [&](const Host& other) { return &other != &host && other.has_room(); })) return;
+    const auto can_take = [&](const Host& other) {
+      return &other != &host && other.has_room() && !other.member->misses_store();
+    };
+    if (std::ranges::none_of(hosts, can_take)) return;
     open.insert(host.workers.extract(WorkerName(warehouse.name(), warehouse.size() - 1)));
     --host.per_warehouse[warehouse.name()];
   }

@@ -70,6 +70,15 @@ TEST(Staffing, SpreadsAWarehouseInProportionToSlots) {
   EXPECT_THAT(fleet.Counts(), ElementsAre(4, 4, 8));
 }
 
+TEST(Staffing, PassesOverHostsThatLackTheStore) {
+  Fleet fleet({2, 2, 2});
+  fleet.roster.members[0].set_misses_store(true);
+  fleet.roster.members[1].set_misses_store(true);
+  fleet.Resize({{"main", 1}});
+  fleet.AllAct();
+  EXPECT_THAT(fleet.Counts(), ElementsAre(0, 0, 1));
+}
+
 TEST(Staffing, MovesNoWorkerOnAResizeOrForANewHost) {
   Fleet fleet({8, 8});
   fleet.Resize({{"main", 6}});
