@@ -65,3 +65,20 @@ def test_a_user_does_not_end_the_session_of_a_dropped_namesake(sales):
     with sales.connect(sales.name) as new, sales.connect(sales.name) as own:
         ended = [outcome(new, f"SELECT pg_terminate_backend({other.info.backend_pid})") for other in (sales.ann, own)]
     assert ended == [[False], [True]]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3006")
+def test_a_role_that_does_not_exist_opens_no_row(sales):
+    sales.run("CREATE ROLE temps_{0}; GRANT temps_{0} TO {0}")
+    protect(sales, "shop = 1 OR NOT pg_has_role('temps_' || current_user, 'member')")
+    sales.run("DROP ROLE temps_{0}")
+    assert sales.amounts() == "42704"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3007")
+def test_a_restored_index_does_not_share_a_name(sales):
+    sales.run("CREATE INDEX i ON sales (amount)")
+    version = sales.admin.info.parameter_status("varve.version")
+    sales.run("ALTER TABLE sales DROP amount | CREATE INDEX i ON access (shop)")
+    sales.run(f"RESTORE TABLE sales TO VERSION {version}")
+    assert outcome(sales.admin, f"SELECT indexname FROM pg_indexes WHERE schemaname = '{sales.schema}'").count("i") == 1
