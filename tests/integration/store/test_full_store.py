@@ -363,3 +363,30 @@ def test_the_files_of_a_killed_writer_go(lake, make_cluster):
     lake.intercept = lambda request: FULL if request.method == "PUT" and len(files(lake)) >= MOST_FILES else None
     cluster.kill("coordinator-0")
     wait_until(lambda: len(files(lake)) < MOST_FILES, "room", 20)
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        pytest.param("kill", marks=pytest.mark.xfail(strict=True, reason="bug 3463")),
+        pytest.param("grants", marks=pytest.mark.xfail(strict=True, reason="bug 3464")),
+    ],
+)
+def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluster, event):
+    lake.intercept = quota = Quota(lake, FULL, block=32 << 10)
+    options = lake.cluster_options() | {"store": "s3://lake/database"}
+    cluster = make_cluster(workers=1, gc_interval="250ms", lease_timeout="5s", **options)
+    cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
+    cluster.sql("CREATE USER ada PASSWORD 'p'")
+    large = files(lake)
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    quota.fill()  # Stands for a long wait.
+    if event == "kill":
+        cluster.kill("coordinator-0")
+        cluster.up()
+    else:
+        for statement in ["GRANT READ ON large TO ada", "REVOKE READ ON large FROM ada"] * 6:
+            cluster.sql(statement)
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: not large & files(lake), "room", 20)
