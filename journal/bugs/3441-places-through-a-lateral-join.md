@@ -1,7 +1,9 @@
-# 3441. Places get `XX000` in a lateral subquery over a join (open)
+# 3441. Places get `XX000` in a lateral subquery over a join
 
 - **Found by** the tester of the dialect's fixes, a model, in 11,076 random queries. 0.3.0 has it too.
 - **Shown:** the text or quotient of a bare `numeric` from `LATERAL (SELECT x FROM (a LEFT JOIN b ...) WHERE ... LIMIT 1)` gets
   "Failed to bind column reference". A `numeric(8, 2)` works. With `optimizer = off`, a `bpchar` fails in nested ones.
 - **Cause:** unknown, and no fix was tried. The missing column looks like the one that is added for places.
-- **Test:** `test_places_pass_through_a_lateral_subquery_with_a_join` is expected to fail.
+- **Fix:** the filter of a correlated `LIMIT` lists the columns that it passes on by position. Companions are now added to that list.
+- **Remains:** the tester saw the same error for a `bpchar` under `optimizer = off`. That was not mended.
+- **Test:** `test_places_pass_through_a_lateral_subquery_with_a_join`.

@@ -36,9 +36,10 @@ def test_random_patterns(cluster, postgres_dsn, quantifiers):
             assert got == expected, pattern
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3440")
 def test_a_long_match_is_not_read_again_for_each_character(cluster):
     with cluster.connect() as db:
         db.execute("SET statement_timeout = '5s'")  # Reading it again would take many minutes.
         found = db.execute("SELECT length((regexp_match('x=' || repeat('a', 900000), '(.*)(=|:)(.*)'))[3])")
         assert found.fetchall() == [(900000,)]
+        found = db.execute(r"SELECT regexp_match(repeat('ab,', 100000) || 'z', '^(\w+,?)*$')")
+        assert found.fetchall() == [(["z"],)]

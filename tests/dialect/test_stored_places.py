@@ -257,7 +257,6 @@ def test_a_computed_column_loads_back_with_its_places(both, format):
     assert got == expected
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3441")
 def test_places_pass_through_a_lateral_subquery_with_a_join(cluster):
     with cluster.connect() as db:
         db.execute("CREATE TABLE stairs (id int, x numeric); INSERT INTO stairs VALUES (1, 1), (2, 2.50)")

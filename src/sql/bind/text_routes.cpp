@@ -61,6 +61,13 @@ bool IsFormWithSameTexts(Expression& expression) {
   return form != nullptr && NestingOf(form->return_type) == NestingOf(form->children[0]->return_type);
 }
 
+// What the binder makes of min or max of such values.
+bool PicksByForm(Expression& expression) {
+  if (!dialect::Calls(expression, {"arg_min", "arg_max"})) return false;
+  const Operands inputs = InputsOf(expression);
+  return inputs.size() == 2 && IsFormWithSameTexts(**inputs[1]);
+}
+
 }  // namespace
 
 Operands EachOf(Expressions& operands) {
@@ -71,6 +78,7 @@ Operands EachOf(Expressions& operands) {
 
 TextRoute RouteOf(Expression& expression) {
   if (IsFormWithSameTexts(expression)) return TextRoute::kJoins;
+  if (PicksByForm(expression)) return TextRoute::kChooses;
   if (dialect::Calls(expression, {"quantile_disc"}) &&
       expression.return_type == duckdb::LogicalType::LIST((*InputsOf(expression).at(0))->return_type))
     return TextRoute::kGathers;
@@ -121,7 +129,7 @@ Operands KeysOf(Expression& expression) {
   // Texts that differ only in their padding are neighbours in a sorted array, so that needs no trimmed keys.
   const bool sorts_nested = dialect::Calls(expression, {"list_sort", "array_sort"}) &&
                             expression.return_type != duckdb::LogicalType::LIST(duckdb::LogicalType::VARCHAR);
-  if (is_distinct || sorts_nested ||
+  if (is_distinct || sorts_nested || PicksByForm(expression) ||
       dialect::Calls(expression, {"least", "greatest", "min", "max", "mode", "quantile_disc"})) {
     keys.append_range(InputsOf(expression));
   }

@@ -173,7 +173,9 @@ Bound ResolveJoinOfBytes(ClientContext& connection, Arguments& arguments) {
 // DuckDB's would join arrays, and write a boolean as a word.
 Bound ResolveConcat(ClientContext& connection, Arguments& arguments) {
   for (Bound& argument : arguments) {
-    if (HasOwnOutput(*argument)) argument = BindOutput(connection, std::move(argument));
+    const bool may_hold_rows =
+        argument->return_type.id() == Id::LIST && pgtypes::InnermostElement(argument->return_type).id() == Id::STRUCT;
+    if (may_hold_rows || HasOwnOutput(*argument)) argument = BindOutput(connection, std::move(argument));
   }
   return nullptr;
 }

@@ -107,5 +107,4 @@ INSERT INTO docs SELECT 40, to_jsonb(x) FROM (SELECT bare FROM sales EXCEPT ALL 
 
 CREATE TABLE steps (id integer, bare numeric);
 INSERT INTO steps VALUES (1, 1.10), (2, 2), (3, 3.000);
--- bug 3442
 SELECT concat(a, a) FROM (SELECT ARRAY[steps] AS a FROM steps) q;

@@ -74,5 +74,4 @@ INSERT INTO m5 VALUES ('abcde  ', '2026-01-01 00:00:00.4');
 TABLE m5;
 
 CREATE TABLE tagged AS SELECT 'a'::char(5) AS code, '1'::jsonb AS doc;
--- bug 3443
 SELECT max(ARRAY[ROW(code, doc)])::text FROM tagged;

@@ -29,7 +29,10 @@ class Companions {
   // query that is correlated or is a recursion without ALL.
   Bound Of(duckdb::ColumnBinding column);
   // Call it after the last of those.
-  void Finish() { KeepDuplicatesOut(plan_); }
+  void Finish() {
+    PassNewColumns(*plan_);
+    KeepDuplicatesOut(plan_);
+  }
 
  private:
   void Index(duckdb::LogicalOperator& op, duckdb::LogicalComparisonJoin* of_subquery);
@@ -37,6 +40,7 @@ class Companions {
   Bound AddToInputs(duckdb::LogicalOperator& op, size_t inputs, duckdb::ColumnBinding column, duckdb::idx_t& width);
   Bound AddToUnnestInFrom(duckdb::LogicalGet& function, size_t place);
   Bound AddFromOuterQuery(duckdb::LogicalComparisonJoin& join, duckdb::ColumnBinding column);
+  void PassNewColumns(duckdb::LogicalOperator& op) const;
   void KeepDuplicatesOut(Operator& op);
 
   duckdb::Binder& binder_;
@@ -46,6 +50,7 @@ class Companions {
   std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;              // By table index.
   std::map<duckdb::idx_t, duckdb::LogicalComparisonJoin*> outer_queries_;  // For each scan of an outer query's columns.
   std::map<const duckdb::LogicalOperator*, size_t> first_widths_;
+  std::map<const duckdb::LogicalOperator*, std::vector<duckdb::ColumnBinding>> left_out_;
   duckdb::column_binding_map_t<Bound> added_;
 };
 

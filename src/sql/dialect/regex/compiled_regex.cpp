@@ -216,7 +216,9 @@ size_t EndOfPart(const Part& part, Stretch stretch, size_t earliest) {
   for (size_t limit = stretch.end;;) {
     const size_t end = std::max(stretch.Until(limit).EndOfLongest(*part.compiled).value_or(0), earliest);
     if (end == earliest || stretch.From(end).Is(*part.following)) return end;
+    // What follows mostly fails at once, while the part would be read again from its start.
     limit = end - 1;
+    while (limit > earliest && !stretch.From(limit).Is(*part.following)) --limit;
   }
 }
 
@@ -225,6 +227,15 @@ std::optional<Stretch> LastTime(const Part& repetition, Stretch stretch) {
   const Part& atom = repetition.parts[0];
   if (stretch.begin == stretch.end)
     return atom.preference != Preference::kShortest && stretch.Is(*atom.compiled) ? stretch : std::optional<Stretch>();
+  // If the longest match of each time leads to the end, no time needs to read all that follows it.
+  Stretch rest = stretch;
+  for (size_t time = 0; time < repetition.number && atom.preference != Preference::kShortest; ++time) {
+    duckdb::StopPoint();
+    const size_t end = rest.EndOfLongest(*atom.compiled).value_or(rest.begin);
+    if (end == rest.end) return rest;
+    if (end == rest.begin) break;
+    rest = rest.From(end);
+  }
   for (size_t time = 1; time < repetition.number; ++time) {
     const size_t end = EndOfPart(atom, stretch, stretch.begin + 1);
     if (end == stretch.end) return stretch;
