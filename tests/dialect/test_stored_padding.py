@@ -41,3 +41,15 @@ def test_a_char_that_becomes_a_bpchar_keeps_its_padding_or_its_type(db):
     with contextlib.suppress(psycopg.errors.FeatureNotSupported):
         db.execute("ALTER TABLE widened ALTER code TYPE bpchar")
     assert db.execute("TABLE widened").fetchall() == [("a   ",)]
+
+
+def test_a_refreshed_summary_holds_its_chars_without_padding(db):
+    rows = "SELECT i / 1000 AS item, ('k' || i % 2)::char(4) AS code FROM generate_series(1, 100000) i"
+    db.execute(f"CREATE TABLE refreshed AS {rows}")
+    db.execute("CREATE TABLE kinds AS SELECT i AS item, i % 50 AS kind FROM generate_series(0, 100) i")
+    db.execute("CREATE SUMMARY by_kind AS SELECT count(*) FROM refreshed JOIN kinds USING (item) GROUP BY kind, code")
+    for statement in "OPTIMIZE refreshed", "UPDATE kinds SET kind = 2 WHERE item = 1", "OPTIMIZE refreshed":
+        db.execute(statement)
+    query = "SELECT length(code), count(*) FROM refreshed GROUP BY code"
+    assert checked(db, query) == {"by_kind"}
+    assert db.execute(query).fetchall() == [(2, 50000)] * 2

@@ -248,7 +248,7 @@ void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement)
   if (state.makes_table && !lengths.empty()) state.stability.stable = false;
   const auto is_changed = [&](size_t i) {
     if (query.types[i].IsNested()) return !is_sent && shapes[i].HasChar() && !lengths[i].is_padded;
-    return is_sent ? lengths[i].is_padded : lengths[i] == kBpchar;
+    return is_sent ? lengths[i].is_padded : lengths[i] == kBpchar && !state.feeds_plans;
   };
   if (std::ranges::any_of(std::views::iota(size_t{0}, lengths.size()), is_changed)) {
     LogicalOperator& rows = *query.plan;

@@ -388,7 +388,8 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
   return workspace->Run([&] {
     RequireParameters(parsed, parameters);
     auto [signature, values, texts] = ReadParameters(state_->planning.signatures, *workspace, parsed, parameters);
-    workspace->state().makes_table = true;  // Or a char(n) would be padded, and no longer a bare column.
+    // Or a char(n) would be padded, and no longer a bare column.
+    workspace->state().makes_table = workspace->state().feeds_plans = true;
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
     InlineConstantSubqueries(*bound.plan);
     return FindNeeds(*bound.binder, std::move(bound.plan));

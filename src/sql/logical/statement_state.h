@@ -39,6 +39,8 @@ struct StatementState : duckdb::ClientContextState {
   StatementContext context;
   std::string text;
   bool makes_table = false;
+  // Its result goes back into plans, which hold every char without its padding.
+  bool feeds_plans = false;
   bool evaluates_policies = false;
   std::vector<embedded::TextLength> result_lengths;  // Of what was last bound. Empty if no column has one.
   Stability stability;

@@ -64,7 +64,7 @@ StatementContext ContextBeside(const StatementContext& outer) {
 std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
   workspace.state().context.settings[kDialectSetting] = NameOf(Dialect::kDuckDb);
   workspace.state().changed_files = probe.inputs;
-  workspace.state().makes_table = true;  // Its rows stand in for a table's, so a char(n) is not padded.
+  workspace.state().makes_table = workspace.state().feeds_plans = true;  // Its rows stand in for a table's.
   return std::make_unique<Execution>(workspace, [&workspace, text = probe.text] {
     duckdb::Parser parser;
     parser.ParseQuery(text);
