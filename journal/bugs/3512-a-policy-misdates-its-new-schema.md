@@ -1,0 +1,9 @@
+# 3512. A policy misdates a schema of its own transaction
+
+- **Found by** the tester of the last fixes to access and loads, a model.
+- **Shown:** a transaction made a schema and a policy that names it, and then enabled row security. Another commit came first,
+  and the policy's readers got `3F000`. With `ENABLE` before the policy it works. No release had it.
+- **Cause:** by reading, `DateNewSchemas` (bug 3000) also dates the staged policy. The next statement copies that date, which is
+  before the commit's.
+- **Fix:** none was tried yet.
+- **Test:** expected to fail in tests/integration/access/test_exchanged_names.py.

@@ -1,0 +1,71 @@
+"""Policies and grants hold when tables exchange names, and when a condition names a schema."""
+
+import pytest
+
+from tests.integration.access.bound_sessions import ENABLE, PROTECT, outcome
+
+CLUSTER_OPTIONS = {"workers": 1}
+STAGE = "CREATE TABLE staging AS FROM sales"
+PUBLISH = "ALTER TABLE staging RENAME TO sales"
+IN_HR = "has_schema_privilege('hr_{0}', 'CREATE')"
+
+
+def failing(value, bug):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
+
+
+@pytest.mark.parametrize("aside", ["old", failing("staging", "bug 3510")])
+def test_a_policy_closes_the_past_before_an_exchange_of_names(sales, aside):
+    past = sales.past()
+    exchange = f"ALTER TABLE sales RENAME TO passing; {PUBLISH}; ALTER TABLE passing RENAME TO {aside}"
+    for _ in range(2):
+        sales.run(f"{STAGE} | {exchange} | DROP TABLE {aside}")
+    sales.run(PROTECT)
+    assert sales.amounts(past) == "42501"
+
+
+@pytest.mark.parametrize("then", [" | ", failing("; ", "bug 3511")])
+def test_a_name_that_a_staged_table_moved_up_to_stays_protected(sales, then):
+    move_up = "ALTER TABLE waiting RENAME TO staging"
+    sales.run(f"{PROTECT} | CREATE TABLE staging CLONE sales; CREATE TABLE waiting CLONE sales | DROP TABLE sales")
+    sales.run(f"{PUBLISH}{then}{move_up} | DROP TABLE staging")
+    sales.run("CREATE TABLE fresh AS FROM sales; CREATE TABLE later AS FROM sales")
+    unprotected = "DROP TABLE sales; ALTER TABLE fresh RENAME TO sales; ALTER TABLE later RENAME TO fresh"
+    assert outcome(sales.admin, unprotected) == "55000"
+
+
+@pytest.mark.parametrize("meanwhile", ["SELECT 1", failing("CREATE TABLE other (x INT)", "bug 3512")])
+def test_a_policy_finds_a_schema_of_its_own_transaction(sales, meanwhile):
+    sales.run(f"BEGIN; CREATE SCHEMA hr_{{0}}; CREATE POLICY own ON sales USING (shop = 1 OR {IN_HR}); {ENABLE}")
+    with sales.connect() as other:
+        other.execute(meanwhile)
+    sales.run("COMMIT")
+    assert sales.amounts() == [10]
+
+
+@pytest.mark.parametrize("test", [IN_HR, failing("(SELECT ok FROM in_hr)", "bug 3513")])
+def test_a_readers_schema_does_not_stand_in_under_a_policys_view(sales, test):
+    sales.run(
+        f"GRANT CREATE ON DATABASE varve TO {{0}}; CREATE SCHEMA hr_{{0}} | CREATE VIEW in_hr AS SELECT {IN_HR} ok"
+    )
+    sales.run(f"{ENABLE}; CREATE POLICY own ON sales USING (shop = 1 OR {test}) | DROP SCHEMA hr_{{0}}")
+    sales.ann.execute(f"CREATE SCHEMA hr_{sales.name}")
+    assert sales.amounts() == "3F000"
+
+
+@pytest.mark.parametrize("then", [" | ", failing("; ", "bug 3516")])
+def test_the_next_staged_table_leaves_the_past_open(sales, then):
+    rebuild = f"DROP TABLE sales; {PUBLISH}; GRANT SELECT ON sales TO {{0}}{then}{STAGE}"
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {STAGE} | {rebuild}")
+    past = sales.past()
+    sales.run(rebuild)
+    assert sales.amounts(past) == [10, 20]
+
+
+@pytest.mark.parametrize("column", ["extra", failing("overtime", "bug 3517")])
+def test_a_columns_name_does_not_tie_a_condition_to_a_time_zone(sales, column):
+    protect = f"{ENABLE}; CREATE POLICY own ON sales USING ({column} = 2)"
+    sales.run(f"ALTER TABLE sales RENAME origin TO {column} | {protect}")
+    past = sales.past()
+    sales.run(f"SET timezone = 'Asia/Tokyo' | {STAGE}; DROP TABLE sales; {PUBLISH}; {protect}")
+    assert sales.amounts(past) == [10]
