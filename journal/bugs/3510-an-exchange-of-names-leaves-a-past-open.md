@@ -4,7 +4,8 @@
 - **Shown:** `sales` and `staging` twice exchanged names in one transaction, and `staging` was dropped and made anew in others.
   A later policy on `sales` left all rows of the earlier versions readable. 0.3.0 has it too. A build from before the fix of bug
   3370 refused the read.
-- **Cause:** by reading, the older table returns to `staging`, so `Successions::Regain` takes `sales` for a passing name. It
+- **Cause:** the older table returns to `staging`, so `Successions::Regain` takes `sales` for a passing name. It
   erases that place, which the same commit has yet to fill.
-- **Fix:** none was tried yet.
-- **Test:** expected to fail in tests/integration/access/test_exchanged_names.py.
+- **Fix:** a commit first fills every place, and only then lets its tables regain their names. So the order of their IDs no
+  longer matters.
+- **Test:** `test_a_policy_closes_the_past_before_an_exchange_of_names`, in tests/integration/access/test_exchanged_names.py.

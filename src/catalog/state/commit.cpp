@@ -230,7 +230,7 @@ void NoteArrivals(State& state, const pb::Write& write, const std::map<TableId, 
     const Lineage* lineage = lineages.Of(table);
     return lineage && rights.OnTableIn(lineage->holder.fate.name.schema, lineage->holder.id) == pb::ADMIN;
   };
-  for (const auto& [id, change] : changes) state.tables.NoteArrival(id, *change, version, administers);
+  state.tables.NoteArrivals(changes, version, administers);
 }
 
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {

@@ -16,7 +16,7 @@ std::shared_ptr<const TableDefinition> ColumnsAt(const TableHistory& table, Vers
 }  // namespace
 
 Successions SuccessionsOfEarlierRelease(const Tables& tables, const EarlierCommits& earlier) {
-  enum class Phase { kLeaving, kArriving };
+  enum class Phase { kLeaving, kArriving, kRegaining };
   std::multimap<std::pair<Version, Phase>, std::function<void()>> events;
   Successions record;
   std::map<TableId, TableId> replaced;
@@ -51,6 +51,8 @@ Successions SuccessionsOfEarlierRelease(const Tables& tables, const EarlierCommi
     const TableHistory* table = tables.Find(naming.table);
     const bool was_free = i == 0 || namings[i - 1].name != naming.name || namings[i - 1].to != naming.from;
     events.emplace(std::pair(naming.from, Phase::kArriving), std::bind_front(arrive, naming, table, was_free));
+    const auto regain = [&record, naming] { record.Regain(naming.table, naming.name); };
+    events.emplace(std::pair(naming.from, Phase::kRegaining), regain);
     if (table && naming.to != kNever)
       events.emplace(std::pair(naming.to, Phase::kLeaving), std::bind_front(leave, naming, table));
   }

@@ -177,8 +177,8 @@ void Successions::Reuse(const NameKey& name, Version version) {
 
 void Successions::Arrive(const Arrival& arrival) {
   if (arrival.is_created) Reuse(arrival.name, arrival.version);
-  Regain(arrival.table, arrival.name);
   if (const auto owners = vacant_.extract(arrival.name)) {
+    owners.mapped().erase(arrival.table);
     for (const TableId owner : owners.mapped()) Fill(owner, arrival);
   }
 }

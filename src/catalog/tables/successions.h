@@ -42,6 +42,8 @@ class Successions {
   void Drop(TableId table, const NameKey& last_name);
   void PassToHeir(TableId table, TableId heir, Version version);
   void Arrive(const Arrival& arrival);
+  // For each arrival, once all have arrived: only then is it known which of the table's places the commit has filled.
+  void Regain(TableId table, const NameKey& name);
   // Something is created under the name. Arrive calls this.
   void Reuse(const NameKey& name, Version version);
 
@@ -61,7 +63,6 @@ class Successions {
 
   void Set(TableId table, std::vector<Place> places);
   void Add(TableId table, Place place);
-  void Regain(TableId table, const NameKey& name);
   void Fill(TableId owner, const Arrival& arrival);
   bool HasMovedOn(const Place& place) const;
   std::vector<Place> PastTaker(const Place& place) const;

@@ -142,21 +142,26 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   return id;
 }
 
-void Tables::NoteArrival(TableId id, const TableChange& change, Version version,
-                         const std::function<bool(TableId)>& writer_administers) {
-  const NameKey name = KeyOf(change.definition.name);
-  if (change.dropped || (change.base && KeyOf(change.base->definition().name) == name)) return;
-  const auto table = tables_.at(id).At(version);
-  successions_.Arrive(
-      {.table = id,
-       .name = name,
-       .version = version,
-       .definition = &table->definition(),
-       .is_created = !change.base,
-       .is_new = !change.base && !change.is_renamed && change.succeeds == 0,
-       .replaces = change.succeeds != 0 && tables_.at(change.succeeds).heir() == id ? change.succeeds : 0,
-       .writer_administers = writer_administers,
-       .is_view = std::bind_front(&Tables::IsView, this)});
+void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version,
+                          const std::function<bool(TableId)>& writer_administers) {
+  std::map<TableId, NameKey> arrived;
+  for (const auto& [id, change] : changes) {
+    const NameKey name = KeyOf(change->definition.name);
+    if (change->dropped || (change->base && KeyOf(change->base->definition().name) == name)) continue;
+    arrived[id] = name;
+    const auto table = tables_.at(id).At(version);
+    successions_.Arrive(
+        {.table = id,
+         .name = name,
+         .version = version,
+         .definition = &table->definition(),
+         .is_created = !change->base,
+         .is_new = !change->base && !change->is_renamed && change->succeeds == 0,
+         .replaces = change->succeeds != 0 && tables_.at(change->succeeds).heir() == id ? change->succeeds : 0,
+         .writer_administers = writer_administers,
+         .is_view = std::bind_front(&Tables::IsView, this)});
+  }
+  for (const auto& [id, name] : arrived) successions_.Regain(id, name);
 }
 
 void Tables::MarkSpare(const TableName& name) { bindings_.at(KeyOf(name)).back().is_spare = true; }

@@ -42,9 +42,9 @@ class Tables {
 
   // `rules` are those of the write.
   TableId Apply(const TableChange& change, Version version, uint32_t rules, Duration default_retention);
-  // For each change that Apply has returned `id` for, once all of the commit's are applied.
-  void NoteArrival(TableId id, const TableChange& change, Version version,
-                   const std::function<bool(TableId)>& writer_administers);
+  // Once all of a commit's changes are applied. They go by what Apply has returned.
+  void NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version,
+                    const std::function<bool(TableId)>& writer_administers);
   // For its present holder.
   void MarkSpare(const TableName& name);
   // Whatever the retention.

@@ -14,7 +14,7 @@ def failing(value, bug):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
 
 
-@pytest.mark.parametrize("aside", ["old", failing("staging", "bug 3510")])
+@pytest.mark.parametrize("aside", ["old", "staging"])
 def test_a_policy_closes_the_past_before_an_exchange_of_names(sales, aside):
     past = sales.past()
     exchange = f"ALTER TABLE sales RENAME TO passing; {PUBLISH}; ALTER TABLE passing RENAME TO {aside}"
