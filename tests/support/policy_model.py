@@ -215,7 +215,12 @@ class History:
         if self.random.random() < 1 / 3:
             return lasting
         table.expired_through = self.version
-        return self.drop(table) if self.random.random() < 1 / 2 else f"{self.rebuild(table)}; {lasting}"
+        if self.random.random() < 1 / 2:
+            return self.drop(table)
+        # A longer retention would reach the replaced table too, so it waits until that has expired.
+        statement = self.rebuild(table)
+        self.brief = self.named(table.name)
+        return statement
 
     def grant_column(self, table):
         name, (identity, _) = self.random.choice(list(table.columns.items()))
