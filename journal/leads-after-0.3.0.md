@@ -23,6 +23,22 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
   standstill undoes.
 - An index whose name has been taken meanwhile returns with `RESTORE`, which repeats. So may a summary.
 
+## From the tries of the fixes from 3000 on
+
+- After an upgrade from 0.3.0, some pasts were open that the same history closes on the new program: 7 of 5,790 reads, and 65 of
+  4,698 where one commit may create and rename. That was before the fixes of 3370 to 3377.
+- `CREATE OR REPLACE TABLE old` after a swap kept the past open despite a new policy. After an exchange of names that keeps the
+  staging table, `REVOKE` left it readable.
+- A longer retention misses the past before a swap by renames, or a drop and a new table.
+- After an outage, the reserve sometimes came back with 13 of its 17 objects.
+- `SELECT (SELECT t.n FROM (SELECT 1 AS z) t) FROM t` reads the outer `t`, where PostgreSQL gives `42703`.
+- `$1 BETWEEN` a `char(n)` column with trailing spaces differs from PostgreSQL, which also refuses Varve's binary `COPY TO` of `varchar[]`.
+- Spark's intervals and pandas' periods load as integers. The fix of 3282 changes the type of old lists, which may break loads into
+  tables that 0.3.0 made from them.
+- `table_changes(t, v, v)` of an expired version gives other columns or `42P01`, in place of `72000`.
+- A coordinator whose clock is an hour off fails its writes.
+- No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.
+
 ## From reading the code
 
 - A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.

@@ -11,3 +11,8 @@
 - **Not chosen:** slower rounds. They would use the last 64 blocks too, only later.
 - **Cost:** in that state no version expires and no silent lease closes, until a statement commits or room is added.
 - **Test:** `test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block` in tests/integration/store/test_full_store.py.
+- **Still open, sometimes.** That test failed in a run of all tests, with 12 objects left. Its mock takes 32 KB for each slot.
+  In 24 shorter runs side by side, `DROP` freed the store in 17, got `40003` in four, and freed nothing within 40 s in three.
+  The two runs whose requests were kept show several replicas proposing each slot and releasing objects, and many slots of only
+  25 bytes. So they probably disagree on whether the store is full, and each change takes a block; that is not confirmed.
+  No further fix was tried. The test is unchanged, and expected to fail, though not strictly.

@@ -247,6 +247,7 @@ def start_with_a_large_table(lake, make_cluster, block=1, kind=Quota):
     return cluster, quota, options
 
 
+@pytest.mark.xfail(strict=False, reason="bug 3313, which shows only sometimes")
 def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cluster):
     """As on MinIO's disk. The large block stands for a long wait."""
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
