@@ -50,10 +50,10 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## Not tried by a tester
 
-- The fixes of 2523, 2580, 2581, 2601, 2704, 2780 to 2782, 2880, 2902, 2910 to 2935 and 2950 to 2977, and the bound of definitions.
-- Wrong clocks, power losses and hanging disks. No recorded statement got `40000`.
-- Iceberg's bucket and day transforms, and its deletion vectors, from a real writer: handmade ones load rightly. A real MinIO's quota.
-- Real dbt, grants on warehouses, policies across midnight, and pgbouncer with several server connections.
+- The bound of definitions.
+- Power losses. No recorded statement got `40000`.
+- Iceberg's deletion vectors from a real writer: handmade ones load rightly.
+- Real dbt, and policies across midnight.
 - Sorted copies that Varve chose, on `char(n)`, `jsonb` and nested values. Tables of over 16 million rows.
 - The retail workload under the sanitizers (bug 1220), and its restart on 200 million rows (bug 2017).
 

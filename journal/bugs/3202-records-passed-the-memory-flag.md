@@ -9,3 +9,4 @@
 - **Cost:** `54000` comes sooner: for objects under 512 MB, and for request IDs under a few GB. A larger coordinator can still
   fill a smaller one of the same cluster, and the million rows of `sys.history` have no such bound.
 - **Test:** tests/unit/catalog/memory_room_test.cpp. Filling the program takes minutes, so that was run by hand.
+- **Also open:** at a flag of 192 MB, very large statements took a coordinator to 262 MB, with its program's pages; 240 are promised.

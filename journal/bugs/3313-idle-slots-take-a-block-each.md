@@ -16,3 +16,5 @@
   The two runs whose requests were kept show several replicas proposing each slot and releasing objects, and many slots of only
   25 bytes. So they probably disagree on whether the store is full, and each change takes a block; that is not confirmed.
   No further fix was tried. The test is unchanged, and expected to fail, though not strictly.
+- **Checked by** a reviewer of the changed tests, a model, who found no fault test or model weaker. But the manual had come to let
+  collection wait, against its promise. That sentence is now a known issue instead.
