@@ -13,3 +13,5 @@
 - **Tests:** `test_a_new_export_in_a_folder_that_the_earlier_table_loaded_is_no_repeat` in
   tests/integration/loads/test_rebuilds_and_nested_values.py. The test of grown folders in test_only_new.py expected the guess
   that caused this bug, and now expects the refusal.
+- **Checked** by a model that did not write it, by reading. The changed test is right to expect the refusal, but docs/loading.md
+  now promises fewer reloads than before.

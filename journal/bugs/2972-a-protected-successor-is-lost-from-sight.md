@@ -21,3 +21,5 @@
 - **Cost:** a checkpoint has the names of each dropped table's columns once more, or two origins for each after a swap.
 - **Test:** in tests/integration/access/test_rebuilds_and_drops.py, tests/stored_formats/test_stored_policies.py and
   tests/unit/catalog/lineage_test.cpp, and both models.
+- **Checked** by a model that did not write it, by reading. Both models are at least as strict as before. They share the program's
+  rule of places, so they cannot show a flaw in that rule.

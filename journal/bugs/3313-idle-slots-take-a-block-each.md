@@ -18,3 +18,4 @@
   No further fix was tried. The test is unchanged, and expected to fail, though not strictly.
 - **Checked by** a reviewer of the changed tests, a model, who found no fault test or model weaker. But the manual had come to let
   collection wait, against its promise. That sentence is now a known issue instead.
+- **Checked** by a model that did not write it, by reading. test_full_store.py has lost no assertion, limit or workload since 0.3.0.
