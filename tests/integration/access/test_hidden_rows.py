@@ -86,3 +86,24 @@ def test_a_policy_reads_the_default_of_a_column_that_grants_hide(sales, conditio
         | ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON sales USING ({condition})""")
     assert sales.amounts() == sales.amounts("sales WHERE amount > 0") == seen
     assert sales.ann.execute("SELECT count(*) FROM sales").fetchone() == (len(seen),)
+
+
+@pytest.mark.parametrize(
+    ("value", "valid"),
+    [
+        ("to_date(note, 'YYYY')", "2026"),
+        ("to_number(note, '99')", "12"),
+        ("note::jsonb", "12"),
+        ("note::int[]", "{12}"),
+        ("format('%' || note, 1)", "s"),
+        ("parse_ident(note)", "a"),
+        ("note::regtype", "int"),
+        ("has_schema_privilege(note, 'USAGE')", "public"),
+        ("has_table_privilege('access', note)", "select"),
+    ],
+)
+def test_a_row_on_which_a_policy_fails_is_hidden(sales, value, valid):
+    sales.run(f"""CREATE OR REPLACE TABLE sales AS FROM (VALUES (10, '{valid}'), (20, 'hid"den')) v(amount, note);
+        ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON sales USING ({value} IS NOT NULL)""")
+    assert sales.amounts() == [10]
+    assert sales.ann.execute("UPDATE sales SET amount = 0").rowcount == 1
