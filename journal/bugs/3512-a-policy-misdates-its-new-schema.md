@@ -5,5 +5,5 @@
   and the policy's readers got `3F000`. With `ENABLE` before the policy it works. No release had it.
 - **Cause:** by reading, `DateNewSchemas` (bug 3000) also dates the staged policy. The next statement copies that date, which is
   before the commit's.
-- **Fix:** none was tried yet.
-- **Test:** expected to fail in tests/integration/access/test_exchanged_names.py.
+- **Fix:** only the commit dates a condition. Until then it has no date, and only its own transaction can see it.
+- **Test:** `test_a_policy_finds_a_schema_of_its_own_transaction` in tests/integration/access/test_exchanged_names.py.

@@ -1,4 +1,4 @@
-"""The policies that 6e2826f6 stored, in three samples, open what they should or nothing."""
+"""The policies that 6e2826f6 stored, in four samples, open what they should or nothing."""
 
 import pytest
 
@@ -6,6 +6,7 @@ from tests.conftest import reported
 from tests.integration.access.bound_sessions import outcome
 from tests.stored_formats import guarded
 from tests.stored_formats.archives import FOLDER, upload
+from tests.stored_formats.returned import HISTORIES
 from tests.support.bucket import Bucket
 from tests.support.cluster import Cluster
 
@@ -34,6 +35,11 @@ def swapped(cluster):
 @pytest.fixture
 def collected(cluster):
     yield from open_sample(cluster, "collected")
+
+
+@pytest.fixture
+def returned(cluster):
+    yield from open_sample(cluster, "returned")
 
 
 def as_ann(opened, schema):
@@ -79,6 +85,16 @@ def test_the_history_tells_of_a_collected_table_and_of_who_renamed_one(collected
         [first] = outcome(ann, "FROM first")
         sources = ["checkpointed_undropped.sales", f"sales AT (VERSION => {first})"]
         assert [outcome(ann, f"SELECT amount FROM {source} ORDER BY 1") for source in sources] == [[10], [10, 20]]
+
+
+def test_an_old_view_follows_what_came_back_and_refuses_a_namesake(returned):
+    # Once it is collected, nothing tells of an UNDROP whose own transaction replaced the table.
+    due = {name: "42P01" if name in ("made_again", "at_once_gone") else [10] for name in HISTORIES}
+    with as_ann(returned, "checkpointed_schema") as ann:
+        assert {name: outcome(ann, f"SELECT amount FROM checkpointed_{name}.sales") for name in HISTORIES} == due
+        returned.sql("DROP SCHEMA hr; GRANT CREATE ON DATABASE varve TO ann")
+        ann.execute("CREATE SCHEMA hr")
+        assert outcome(ann, "SELECT amount FROM sales") == "3F000"
 
 
 @each_place

@@ -84,14 +84,12 @@ void CheckRowSecurity(const pb::RowSecurity& security) {
   }
 }
 
-void DateNewSchemas(pb::RowSecurity& security, Version version) {
+void DateNewConditions(pb::RowSecurity& security, Version version) {
   for (pb::Policy& policy : *security.mutable_policies()) {
     for (pb::Policy::Condition* condition : ConditionsOf(policy)) {
       pb::ViewSources found;
-      if (!found.ParseFromString(condition->found()) || found.schemas().empty()) continue;
-      for (pb::ViewSources::Schema& schema : *found.mutable_schemas()) {
-        if (schema.made_by() == 0) schema.set_made_by(version);
-      }
+      if (!found.ParseFromString(condition->found()) || !found.has_made_by() || found.made_by() != 0) continue;
+      found.set_made_by(version);
       condition->set_found(found.SerializeAsString());
     }
   }

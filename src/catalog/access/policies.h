@@ -26,8 +26,8 @@ std::string DatabaseZoneOf(const Users& users);
 // Throws for repeated or long names, and past the limit on size.
 void CheckRowSecurity(const pb::RowSecurity& security);
 
-// Those that its conditions name, and that the commit of this version makes.
-void DateNewSchemas(pb::RowSecurity& security, Version version);
+// For the commit of this version. See ViewSources.made_by.
+void DateNewConditions(pb::RowSecurity& security, Version version);
 
 // With the column IDs of another definition, which are 0 where that lacks a column.
 pb::RowSecurity WithColumns(pb::RowSecurity security, const ColumnPairs& pairs);

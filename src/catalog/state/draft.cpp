@@ -249,7 +249,8 @@ class Drafter {
   void SetRowSecurity(TableChange& change, pb::RowSecurity security) {
     conflicts_.RequireSamePolicies(change);
     CheckRowSecurity(security);
-    DateNewSchemas(security, version_);
+    // A staged date would be copied by the transaction's next statement, and the commit's may be later.
+    if (base_.is_commit()) DateNewConditions(security, version_);
     change.definition.options.clear_row_security();
     if (security.ByteSizeLong() > 0) *change.definition.options.mutable_row_security() = security;
     change.redefined = true;

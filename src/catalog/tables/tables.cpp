@@ -29,18 +29,16 @@ std::map<std::string, ColumnOrigin> SteadyColumns(const TableChange& change) {
 
 Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCommits& earlier)
     : last_id_(saved.last_id()), first_version_(saved.first_version()), names_known_from_(saved.names_known_from()) {
-  std::map<TableId, TableId> undropped;  // By the table that it came back as.
-  for (const auto& table : saved.tables()) {
-    if (table.undropped() && table.heir() != 0) undropped[table.heir()] = table.id();
-  }
-  const std::set<TableId> kept(std::from_range, saved.tables() | std::views::transform(&pb::SavedTable::id));
+  std::map<TableId, const pb::SavedTable*> kept;
+  for (const auto& table : saved.tables()) kept[table.id()] = &table;
   for (const auto& in : saved.bindings()) {
-    // Once the dropped table is collected, only the history tells that it came back.
-    if (const auto last = LastNaming({in.schema(), in.name()});
-        last && !kept.contains(last->table) && earlier.made_by_undrop.contains({in.table_id(), in.from()})) {
-      undropped.try_emplace(in.table_id(), last->table);
-    }
-    Binding& binding = Bind({in.schema(), in.name()}, in.table_id(), in.from(), undropped[in.table_id()]);
+    const TableId last = LastNaming({in.schema(), in.name()}).value_or(Naming{}).table;
+    const pb::SavedTable* before = kept[last];
+    // Once either table is collected, only the history tells that the one came back as the other.
+    const bool succeeds =
+        (before && before->heir() == in.table_id()) ||
+        ((!before || before->undropped()) && earlier.made_by_undrop.contains({in.table_id(), in.from()}));
+    Binding& binding = Bind({in.schema(), in.name()}, in.table_id(), in.from(), succeeds ? last : 0);
     binding.to = in.to();
     binding.ended_protected = in.ended_protected();
     binding.ended_as_table = in.ended_as_table();
@@ -102,10 +100,10 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
 }
 
 // Only who administers a name's holder can pass the name on in one commit, or bring that holder back.
-Tables::Binding& Tables::Bind(const NameKey& name, TableId table, Version from, TableId undropped) {
+Tables::Binding& Tables::Bind(const NameKey& name, TableId table, Version from, TableId succeeds) {
   std::vector<Binding>& bindings = bindings_[name];
-  const TableId same = undropped != 0 ? undropped : table;
-  const bool continues = !bindings.empty() && (bindings.back().to >= from || bindings.back().table == same);
+  const bool continues = !bindings.empty() && (bindings.back().to >= from || bindings.back().table == table ||
+                                               bindings.back().table == succeeds);
   const Version held_since = continues ? bindings.back().held_since : from;
   return bindings.emplace_back(Binding{.table = table, .from = from, .held_since = held_since});
 }
@@ -125,7 +123,7 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   }
   if (change.dropped) successions_.Drop(id, rules > 0 ? name : KeyOf(change.base->definition().name));
   if (rules > 0 && change.succeeds != 0) successions_.PassToHeir(change.succeeds, id, version);
-  if (!change.dropped && (!change.base || renamed)) Bind(name, id, version, change.undrops);
+  if (!change.dropped && (!change.base || renamed)) Bind(name, id, version, change.succeeds);
   if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped(rules > 0 ? version : 0);
   TableHistory& table = tables_.try_emplace(id, id, version).first->second;
   if (rules > 0 && change.dropped) table.set_dropped_as(change.definition.name);

@@ -98,7 +98,7 @@ class Tables {
     Version held_since = 0;  // As Fate's. It never decides a commit's outcome.
   };
 
-  Binding& Bind(const NameKey& name, TableId table, Version from, TableId undropped);
+  Binding& Bind(const NameKey& name, TableId table, Version from, TableId succeeds);
   const Binding* BindingAt(const NameKey& name, Version at) const;
   // The bindings of the name that last beyond that version.
   std::span<const Binding> BindingsAfter(const TableName& name, Version version) const;

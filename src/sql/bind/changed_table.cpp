@@ -7,7 +7,7 @@
 #include "catalog/files/masked_file.h"
 #include "sql/aggregates/mobility.h"
 #include "sql/bind/changed_keys.h"
-#include "sql/bind/view_sources.h"
+#include "sql/bind/source_columns.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 

@@ -17,6 +17,7 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/changed_files.h"
+#include "sql/bind/source_recorder.h"
 #include "sql/bind/text_shape.h"
 #include "sql/bind/view_sources.h"
 #include "sql/hidden_columns.h"

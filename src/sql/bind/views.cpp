@@ -19,6 +19,7 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/bound_query.h"
+#include "sql/bind/source_recorder.h"
 #include "sql/bind/stars.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
@@ -90,10 +91,11 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   std::string ToSQL() const override { return fmt::format("CREATE VIEW {} AS {}", Quoted(name), sql); }
 
   duckdb::unique_ptr<duckdb::ViewScope> Enter(duckdb::ClientContext& connection) override {
-    if (stored_.has_sources) return ShowSources(connection, stored_.sources, options_, stored_.dialect, id_);
+    const StoredText text{stored_.query, stored_.sources, id_};
+    if (stored_.has_sources) return ShowSources(connection, text, options_, stored_.dialect);
     GetQuery();
-    return ShowSources(connection,
-                       OldView{id_, {schema.name, name}, Stars(*query).may_spread_structs, !stored_.has_dialect_mark});
+    return ShowSources(connection, text,
+                       OldView{{schema.name, name}, Stars(*query).may_spread_structs, !stored_.has_dialect_mark});
   }
 
  private:
@@ -225,9 +227,9 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   catalog::pb::ViewSources sources;
   sources.set_has_standard_names(true);
   BoundQuery bound = [&] {
-    SourceRecorder recorder(connection, stars.may_spread_structs, sources);
+    SourceRecorder recorder(connection, query.text, stars.may_spread_structs, sources);
     BoundQuery result = BindQuery(connection, *query.statement, {});
-    recorder.Finish(query.text);
+    recorder.Finish();
     return result;
   }();
   if (view.is_materialized && !RuledTables(connection).empty())

@@ -5,6 +5,7 @@
 #include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/parser/parsed_data/create_scalar_function_info.hpp>
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/literal_scope.hpp>
 #include <duckdb/planner/view_scope.hpp>
 
@@ -18,6 +19,7 @@
 #include "sql/bind/views.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/pg_catalog.h"
+#include "sql/pg_catalog/policy_call.h"
 #include "sql/search_path.h"
 #include "sql/syntax/quoted_name.h"
 #include "sql/syntax/tokens.h"
@@ -176,13 +178,28 @@ struct Call {
   std::vector<Value> arguments;
 };
 
-// A view or policy takes a name in to_regrole as it does one in a cast.
-duckdb::unique_ptr<duckdb::FunctionData> ShowNameOfRole(
-    ClientContext&, duckdb::ScalarFunction& function,
-    duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
+// A view or policy takes a name in to_regrole and its like as it does one in a cast.
+duckdb::unique_ptr<duckdb::FunctionData> ShowName(ClientContext&, duckdb::ScalarFunction& function,
+                                                  duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
   if (auto* scope = dynamic_cast<duckdb::LiteralScope*>(duckdb::ViewScope::Current()))
     scope->BeforeCast(arguments.at(0), function.return_type, /*try_cast=*/true);
   return nullptr;
+}
+
+void Register(ClientContext& connection, const duckdb::ScalarFunction& function) {
+  duckdb::CreateScalarFunctionInfo info(function);
+  info.on_conflict = duckdb::OnCreateConflict::REPLACE_ON_CONFLICT;
+  duckdb::Catalog::GetSystemCatalog(connection)
+      .CreateFunction(duckdb::CatalogTransaction::GetSystemTransaction(*connection.db), info);
+}
+
+duckdb::ScalarFunction IsInPolicyFunction() {
+  duckdb::ScalarFunction function("varve_is_in_policy", {}, LogicalType::BOOLEAN, nullptr);
+  function.bind_expression = [](duckdb::FunctionBindExpressionInput& input) -> ExpressionPtr {
+    return duckdb::make_uniq<duckdb::BoundConstantExpression>(
+        Value::BOOLEAN(StatementState::Find(input.context) && StatementState::Find(input.context)->evaluates_policies));
+  };
+  return function;
 }
 
 void AddFunction(ClientContext& connection, const std::string& name, duckdb::vector<LogicalType> parameters,
@@ -196,14 +213,11 @@ void AddFunction(ClientContext& connection, const std::string& name, duckdb::vec
     }
   };
   duckdb::ScalarFunction function(name, std::move(parameters), type, run);
-  if (type.GetAlias() == kRole.type_name) function.bind = ShowNameOfRole;
+  if (type.HasAlias()) function.bind = ShowName;
   // This keeps it from the optimiser and the workers, and its answers from being reused.
   function.stability = duckdb::FunctionStability::VOLATILE;
   function.errors = duckdb::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-  duckdb::CreateScalarFunctionInfo info(function);
-  info.on_conflict = duckdb::OnCreateConflict::REPLACE_ON_CONFLICT;
-  duckdb::Catalog::GetSystemCatalog(connection)
-      .CreateFunction(duckdb::CatalogTransaction::GetSystemTransaction(*connection.db), info);
+  Register(connection, function);
 }
 
 // Whether `held` meets any of a list such as 'SELECT, INSERT'. Whoever sees an object may use it.
@@ -251,7 +265,8 @@ Value ColumnPrivilege(const Call& call) {
 
 Value HasRole(const Call& call) {
   const catalog::Principal* role = Lookup(call.objects().roles, call.oid(1));
-  return Value::BOOLEAN(role && call.objects().RightsOf(call.oid(0)).HasRole(role->name));
+  const catalog::Rights rights = call.objects().RightsOf(call.oid(0));
+  return Value::BOOLEAN(rights.is_admin() || (role && rights.HasRole(role->name)));
 }
 
 Value SchemaPrivilege(const Call& call) {
@@ -352,6 +367,8 @@ void InstallFunctions(ClientContext& connection) {
       return CastData(call.connection, reference).Cast(call.text(0)).value_or(Value());
     });
   }
+  Register(connection, IsInPolicyFunction());
+  Register(connection, PolicyCallFunction());
   add("current_schemas", Types{flag}, LogicalType::LIST(text), CurrentSchemas);
   add("pg_get_userbyid", Types{number}, text, UserName);
   add("pg_table_is_visible", Types{number}, flag, IsVisible);

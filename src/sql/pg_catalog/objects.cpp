@@ -8,12 +8,14 @@
 #include <duckdb/parser/qualified_name.hpp>
 
 #include "base/text.h"
+#include "catalog/access/policy_use.h"
 #include "catalog/names.h"
 #include "embedded/column_type.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/table_entries.h"
+#include "sql/pg_catalog/policy_call.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
 #include "sql/syntax/quoted_name.h"
@@ -68,17 +70,24 @@ std::vector<int16_t> PlacesOf(const catalog::TableDefinition& table, auto&& want
 }  // namespace
 
 const Objects& Objects::Of(duckdb::ClientContext& connection) {
-  auto& objects = StatementState::Find(connection)->pg_objects;
-  if (!objects) objects = std::make_shared<const Objects>(connection);
-  return *objects;
+  if (const Objects* of_policy = ObjectsOfPolicyCall()) return *of_policy;
+  StatementState& state = *StatementState::Find(connection);
+  if (!state.pg_objects)
+    state.pg_objects =
+        std::make_shared<const Objects>(connection, state.evaluates_policies ? Asker::kPolicy : Asker::kUser);
+  return *state.pg_objects;
 }
 
-Objects::Objects(duckdb::ClientContext& connection)
+Objects::Objects(duckdb::ClientContext& connection, Asker asker)
     : state(*StatementState::Find(connection)),
-      schemas{{11, kCatalogSchema},
-              {2200, catalog::kDefaultSchema},
-              {11'000, kInformationSchema},
-              {11'001, kSystemSchema}} {
+      schemas{
+          {11, kCatalogSchema}, {2200, catalog::kDefaultSchema}, {11'000, kInformationSchema}, {11'001, kSystemSchema}},
+      asker_(asker) {
+  // A revocation applies to the next statement. RowTests sees to that for all that needs no row.
+  if (const auto use = asker == Asker::kRowOfPolicy ? Unrecorded(state.context.snapshot)->policy_use() : nullptr) {
+    use->has_asked_rights = true;
+    if (const std::shared_ptr<const catalog::Users> newer = use->newer_users) users_ = newer;
+  }
   for (const catalog::TableDefinition& object : ListObjects(state)) {
     if (object.kind == catalog::pb::SCHEMA) AddAtFreeOid(schemas, OidOf(object), object.name.schema);
   }
@@ -171,16 +180,16 @@ void Objects::AddRelation(Oid oid, const catalog::TableDefinition& definition, b
 // and owns everything.
 void Objects::AddRoles() {
   roles[kAdminOid] = {catalog::kAdminUser};
-  const auto users = state.context.snapshot->users();
-  const catalog::pb::User* asking = users->Find(state.context.client.user());
+  const catalog::pb::User* asking = users_->Find(state.context.client.user());
   const bool sees_all =
-      state.evaluates_policies || (asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser);
+      asker_ != Asker::kUser || (asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser);
   std::vector<const catalog::pb::User*> seen;
-  if (sees_all) seen = users->All();
-  if (!sees_all && asking) seen.append_range(users->WithRoles(*asking) | std::views::keys);
+  if (sees_all) seen = users_->All();
+  if (!sees_all && asking) seen.append_range(users_->WithRoles(*asking) | std::views::keys);
   for (const catalog::pb::User* user : seen) {
     if (user->id() != 0) roles[kFirstRoleOid + user->id()] = {user->name(), user->id()};
   }
+  for (const auto& [oid, role] : roles) role_oids_[role.name] = oid;
 }
 
 std::optional<Oid> Objects::FindSchema(const std::string& name) const {
@@ -192,7 +201,7 @@ std::optional<Oid> Objects::FindRelation(const std::string& name) const {
   const auto parsed = duckdb::QualifiedName::Parse(name);
   if (!parsed.catalog.empty() && Lowercase(parsed.catalog) != kDatabaseName) return std::nullopt;
   // The names that a policy has recorded come with their schemas. No other may depend on its reader's session.
-  if (state.evaluates_policies && (parsed.schema.empty() || Lowercase(parsed.schema) == catalog::kTemporarySchema)) {
+  if (asker_ != Asker::kUser && (parsed.schema.empty() || Lowercase(parsed.schema) == catalog::kTemporarySchema)) {
     if (const auto built_in = FindRelation(kCatalogSchema, parsed.name)) return built_in;
     throw Error("42P09",
                 "a row policy has not recorded which table \"{}\" is; give it a condition that names the schema", name);
@@ -212,10 +221,7 @@ std::optional<Oid> Objects::FindRelation(const std::string& schema, const std::s
 }
 
 std::optional<Oid> Objects::FindRole(const std::string& name) const {
-  for (const auto& [oid, role] : roles) {
-    if (role.name == name || Lowercase(duckdb::QualifiedName::Parse(name).name) == role.name) return oid;
-  }
-  return std::nullopt;
+  return Lookup(role_oids_, name).or_else([&] { return Lookup(role_oids_, FoldedName(name)); });
 }
 
 bool Objects::IsVisible(const Relation& relation) const {
@@ -239,7 +245,7 @@ std::shared_ptr<const catalog::Table> Objects::StoredTable(Oid relation) const {
 
 catalog::Rights Objects::RightsOf(Oid role) const {
   if (!roles.contains(role)) throw Error(sqlstate::kUndefinedObject, "role {} does not exist", role);
-  return {state.context.snapshot->users(), roles.at(role)};
+  return {users_, roles.at(role)};
 }
 
 std::string FunctionStem(std::string_view type) {

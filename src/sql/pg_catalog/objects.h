@@ -42,9 +42,11 @@ struct Key {
 // What one statement may see, under OIDs that last from one statement to the next.
 class Objects {
  public:
+  enum class Asker { kUser, kPolicy, kRowOfPolicy };
+
   // Made at the statement's first use.
   static const Objects& Of(duckdb::ClientContext& connection);
-  explicit Objects(duckdb::ClientContext& connection);
+  Objects(duckdb::ClientContext& connection, Asker asker);
 
   // Names are as in SQL: perhaps quoted, and in any letter case.
   std::optional<Oid> FindSchema(const std::string& name) const;
@@ -76,6 +78,9 @@ class Objects {
   void AddRoles();
   void AddRelation(Oid oid, const catalog::TableDefinition& definition, bool built_in);
 
+  const Asker asker_;
+  std::shared_ptr<const catalog::Users> users_ = state.context.snapshot->users();
+  std::map<std::string, Oid> role_oids_;
   std::deque<catalog::TableDefinition> built_in_;
   std::deque<catalog::TableDefinition> indexes_;
   duckdb::case_insensitive_map_t<Oid> schema_oids_;

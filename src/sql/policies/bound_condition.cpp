@@ -23,6 +23,8 @@
 #include "catalog/names.h"
 #include "embedded/column_type.h"
 #include "sql/bind/sized_text.h"
+#include "sql/bind/source_columns.h"
+#include "sql/bind/source_recorder.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
 #include "sql/dialect/syntax.h"
@@ -341,8 +343,8 @@ BoundCondition BindCondition(duckdb::ClientContext& connection, const Condition&
   RefuseAmbiguousKeywords(condition, found);
   catalog::pb::TableOptions ties;
   *ties.mutable_sources() = condition.sources();
-  const auto scope =
-      ShowSources(connection, found, ties, condition.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb, /*view=*/0);
+  const auto scope = ShowSources(connection, {condition.text(), found}, ties,
+                                 condition.is_postgres() ? Dialect::kPostgres : Dialect::kDuckDb);
   return ConditionBinder(connection, condition, rule).Bind();
 }
 
@@ -369,10 +371,10 @@ void DefineCondition(duckdb::ClientContext& connection, Condition& condition, co
   catalog::pb::ViewSources found;
   found.set_has_standard_names(true);
   const duckdb::PostgresDialect dialect(condition.is_postgres());
-  SourceRecorder recorder(connection, /*spreads_structs=*/false, found);
+  SourceRecorder recorder(connection, condition.text(), /*spreads_structs=*/false, found);
   ConditionBinder binder(connection, over_all, rule);
   BoundCondition bound = binder.Bind();
-  recorder.Finish(condition.text());
+  recorder.Finish();
   *found.mutable_needs() = NeedsOf(condition.text(), *QueryWith(condition)->Copy(), bound);
   for (const size_t place : binder.resolved()) {
     condition.add_column_names(table.columns.at(place).name());

@@ -1,6 +1,6 @@
 #include "sql/policies/condition_needs.h"
 
-#include <duckdb/parser/expression/columnref_expression.hpp>
+#include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/tableref/basetableref.hpp>
 #include <duckdb/parser/tableref/joinref.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
@@ -10,6 +10,7 @@
 
 #include "base/text.h"
 #include "sql/bind/fixed_literals.h"
+#include "sql/logical/clock.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/policies/condition_zone.h"
 #include "sql/syntax/syntax_tree.h"
@@ -44,6 +45,32 @@ bool NamesEachColumn(duckdb::SQLStatement& parsed) {
   return names_each && std::ranges::none_of(values, [&](const std::string& name) { return rows.contains(name); });
 }
 
+bool MayAskForZone(const duckdb::FunctionExpression& call) {
+  const std::string name = Lowercase(call.function_name);
+  if (name != "current_setting") return IsClockFunction(name) || name.contains("timestamp") || name == kTimeZoneSetting;
+  const duckdb::ParsedExpression* argument = call.children.empty() ? nullptr : call.children[0].get();
+  // pg_dump writes the name with a cast.
+  if (const auto* cast = dynamic_cast<const duckdb::CastExpression*>(argument)) argument = cast->child.get();
+  const auto* setting = dynamic_cast<const duckdb::ConstantExpression*>(argument);
+  return setting == nullptr || Lowercase(setting->value.ToString()) == kTimeZoneSetting;
+}
+
+// Binding makes constants of settings, versions and some arguments, which then leave no trace in a plan.
+bool MayNeedZone(duckdb::SQLStatement& parsed) {
+  bool may_need = false;
+  const auto note_expression = [&](const SyntaxVisitor::Expression& part) {
+    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(part.get());
+    const auto* cast = dynamic_cast<const duckdb::CastExpression*>(part.get());
+    may_need |= (call && MayAskForZone(*call)) || (cast && DependsOnZone(cast->cast_type));
+  };
+  const auto note_table = [&](const duckdb::TableRef& from) {
+    const auto* table = dynamic_cast<const duckdb::BaseTableRef*>(&from);
+    may_need |= table ? table->at_clause != nullptr : from.type == duckdb::TableReferenceType::TABLE_FUNCTION;
+  };
+  SyntaxVisitor{.before_children = note_expression, .table = note_table}.Visit(parsed);
+  return may_need;
+}
+
 bool MayNeedZone(BoundCondition& bound) {
   bool may_need = false;
   const auto note = [&](const ExpressionPtr* root) {
@@ -68,9 +95,8 @@ bool MayNeedZone(BoundCondition& bound) {
 
 catalog::pb::ViewSources::Needs NeedsOf(const std::string& text, duckdb::SQLStatement& parsed, BoundCondition& bound) {
   catalog::pb::ViewSources::Needs needs;
-  // The setting timezone and AT (TIMESTAMP) leave no trace in a plan, and a name in U&"..." is not in the text as it
-  // is.
-  needs.set_no_time_zone(!MayNeedZone(bound) && !Lowercase(text).contains("time"));
+  needs.set_no_time_zone(!MayNeedZone(bound) && !MayNeedZone(parsed));
+  // A name in U&"..." is not in the text as it is.
   needs.set_only_named_columns(NamesEachColumn(parsed) && !Lowercase(text).contains("u&\""));
   return needs;
 }

@@ -24,7 +24,7 @@ bool MayReadZone(const duckdb::Expression& part) {
     if (embedded::KeySetOf(part)) return false;
     const auto* lambda = dynamic_cast<const duckdb::ListLambdaBindData*>(call->bind_info.get());
     if (lambda && lambda->lambda_expr && HasPart(*lambda->lambda_expr, MayReadZone)) return true;
-    if (IsClockFunction(call->function.name)) return true;
+    if (IsClockFunction(call->function.name) || IsCallOf(part, std::array{"current_date", "today"})) return true;
   } else if (part.GetExpressionClass() != duckdb::ExpressionClass::BOUND_CAST) {
     return false;
   }

@@ -19,6 +19,7 @@
 #include "sql/dialect/binding.h"
 #include "sql/keys/contents.h"
 #include "sql/logical/expression_parts.h"
+#include "sql/pg_catalog/policy_call.h"
 #include "sql/policies/bound_condition.h"
 #include "sql/policies/condition_zone.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -172,13 +173,18 @@ ExpressionPtr RunLookUp(Workspace& workspace, const std::function<PolicyLookUp()
   return Operator(ExpressionType::OPERATOR_COALESCE, std::move(operands));
 }
 
-// The optimiser would leave functions of the catalog, such as pg_has_role.
-void Evaluate(duckdb::ClientContext& connection, ExpressionPtr& part) {
-  if (part->IsScalar()) {
+// The optimiser would leave functions of the catalog, such as pg_has_role, and today's date in the body of a lambda.
+// Nothing else of a body is computed, since it may fail only for elements that no array has.
+void Evaluate(duckdb::ClientContext& connection, ExpressionPtr& part, bool is_in_lambda = false) {
+  if (part->IsScalar() && (!is_in_lambda || (!part->IsConsistent() && !part->IsVolatile()))) {
     part = BindConstant(duckdb::ExpressionExecutor::EvaluateScalar(connection, *part, /*allow_unfoldable=*/true));
-  } else {
-    duckdb::ExpressionIterator::EnumerateChildren(*part, [&](ExpressionPtr& child) { Evaluate(connection, child); });
+    return;
   }
+  const auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(part.get());
+  auto* lambda = call ? dynamic_cast<duckdb::ListLambdaBindData*>(call->bind_info.get()) : nullptr;
+  if (lambda && lambda->lambda_expr) Evaluate(connection, lambda->lambda_expr, /*is_in_lambda=*/true);
+  duckdb::ExpressionIterator::EnumerateChildren(
+      *part, [&](ExpressionPtr& child) { Evaluate(connection, child, is_in_lambda); });
 }
 
 bool IsConstant(const Expression& part, const Value& value) {
@@ -252,6 +258,7 @@ std::string ResolvePolicies(Workspace& workspace, const RowQuestion& question, c
   duckdb::Optimizer(*duckdb::Binder::CreateBinder(connection), connection).rewriter.VisitOperator(holder);
   TakeNullForFalse(test);
   ForgetWording(*test);
+  pg::KeepPolicysCatalog(test);
   return SerializeNode(*test);
 }
 

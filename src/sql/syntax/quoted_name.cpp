@@ -3,6 +3,7 @@
 #include <duckdb/parser/keyword_helper.hpp>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -25,6 +26,11 @@ std::string QuotedName(const std::string& name) {
                        (category == KEYWORD_NONE || category == KEYWORD_UNRESERVED) &&
                        !std::ranges::contains(kReservedOnlyByPostgres, name);
   return is_bare ? name : duckdb::KeywordHelper::WriteQuoted(name, '"');
+}
+
+std::string FoldedName(const std::string& written) {
+  if (written.size() < 2 || !written.starts_with('"') || !written.ends_with('"')) return absl::AsciiStrToLower(written);
+  return absl::StrReplaceAll(written.substr(1, written.size() - 2), {{"\"\"", "\""}});
 }
 
 }  // namespace varve::sql

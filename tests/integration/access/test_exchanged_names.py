@@ -34,7 +34,7 @@ def test_a_name_that_a_staged_table_moved_up_to_stays_protected(sales, then):
     assert outcome(sales.admin, unprotected) == "55000"
 
 
-@pytest.mark.parametrize("meanwhile", ["SELECT 1", failing("CREATE TABLE other (x INT)", "bug 3512")])
+@pytest.mark.parametrize("meanwhile", ["SELECT 1", "CREATE TABLE other (x INT)"])
 def test_a_policy_finds_a_schema_of_its_own_transaction(sales, meanwhile):
     sales.run(f"BEGIN; CREATE SCHEMA hr_{{0}}; CREATE POLICY own ON sales USING (shop = 1 OR {IN_HR}); {ENABLE}")
     with sales.connect() as other:
@@ -43,7 +43,7 @@ def test_a_policy_finds_a_schema_of_its_own_transaction(sales, meanwhile):
     assert sales.amounts() == [10]
 
 
-@pytest.mark.parametrize("test", [IN_HR, failing("(SELECT ok FROM in_hr)", "bug 3513")])
+@pytest.mark.parametrize("test", [IN_HR, "(SELECT ok FROM in_hr)"])
 def test_a_readers_schema_does_not_stand_in_under_a_policys_view(sales, test):
     sales.run(
         f"GRANT CREATE ON DATABASE varve TO {{0}}; CREATE SCHEMA hr_{{0}} | CREATE VIEW in_hr AS SELECT {IN_HR} ok"
@@ -62,7 +62,7 @@ def test_the_next_staged_table_leaves_the_past_open(sales, then):
     assert sales.amounts(past) == [10, 20]
 
 
-@pytest.mark.parametrize("column", ["extra", failing("overtime", "bug 3517")])
+@pytest.mark.parametrize("column", ["extra", "overtime", "timezone"])
 def test_a_columns_name_does_not_tie_a_condition_to_a_time_zone(sales, column):
     protect = f"{ENABLE}; CREATE POLICY own ON sales USING ({column} = 2)"
     sales.run(f"ALTER TABLE sales RENAME origin TO {column} | {protect}")

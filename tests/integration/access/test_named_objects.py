@@ -67,12 +67,81 @@ def test_a_user_does_not_end_the_session_of_a_dropped_namesake(sales):
     assert ended == [[False], [True]]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3006")
-def test_a_role_that_does_not_exist_opens_no_row(sales):
-    sales.run("CREATE ROLE temps_{0}; GRANT temps_{0} TO {0}")
-    protect(sales, "shop = 1 OR NOT pg_has_role('temps_' || current_user, 'member')")
+@pytest.mark.parametrize(
+    ("is_temp", "seen"),
+    [
+        ("pg_has_role('temps_' || current_user, 'member')", "42704"),
+        ("EXISTS (SELECT FROM access WHERE pg_has_role('temps_' || name, 'member'))", "42704"),
+        ("pg_has_role(barred, 'member')", [10]),
+        ("pg_has_role(to_regrole(barred), 'member')", [10]),
+    ],
+)
+def test_a_role_that_does_not_exist_opens_no_row(sales, is_temp, seen):
+    sales.run("CREATE ROLE temps_{0}; ALTER TABLE sales ADD barred text DEFAULT 'temps_{0}'")
+    protect(sales, f"shop = 1 OR NOT {is_temp}")
+    assert sales.amounts() == [10, 20]
+    sales.run("GRANT temps_{0} TO {0}")
+    assert sales.amounts() == [10]
     sales.run("DROP ROLE temps_{0}")
-    assert sales.amounts() == "42704"
+    assert sales.amounts() == seen
+
+
+def test_a_policy_asks_about_the_user_of_each_row(sales):
+    sales.run("""CREATE ROLE staff_{0}; CREATE ROLE bob_{0}; CREATE ROLE "Bob_{0}"; GRANT staff_{0} TO "Bob_{0}" """)
+    protect(sales, "pg_has_role(if(shop = 1, 'Bob_', 'bob_') || current_user, 'staff_{0}', 'member')")
+    assert sales.amounts() == [10]
+    assert [outcome(sales.ann, f"INSERT INTO sales VALUES ({shop}, 30, 0)") for shop in (1, 2)] == [None, "42501"]
+
+
+def test_a_revocation_reaches_what_a_policy_asks_about_each_row(sales):
+    sales.run("CREATE ROLE {0}_1; CREATE ROLE {0}_2; GRANT {0}_1, {0}_2 TO {0}")
+    protect(sales, "pg_has_role(current_user || '_' || shop, 'member')")
+    sales.ann.execute("BEGIN")
+    assert sales.amounts() == [10, 20]
+    sales.run("REVOKE {0}_2 FROM {0}")
+    assert sales.amounts() == [10]
+
+
+@pytest.mark.parametrize("stored_in", ["policy", "postgres", "duckdb"])
+@pytest.mark.parametrize(
+    ("test", "code"),
+    [
+        ("has_schema_privilege(to_regnamespace('hr_{0}'), 'CREATE')", "3F000"),
+        ("has_schema_privilege(('{public, hr_{0}}'::regnamespace[])[2], 'CREATE')", "3F000"),
+        ("has_table_privilege('{1}.payroll', 'TRIGGER')", "42P01"),
+        ("has_table_privilege(to_regclass('{1}.payroll'), 'TRIGGER')", "42P01"),
+        ("has_table_privilege(lower($${1}.PAYROLL$$), 'TRIGGER')", "42P01"),
+    ],
+)
+def test_no_namesake_stands_in_however_a_name_is_written(sales, stored_in, test, code):
+    test = test.replace("{1}", sales.schema)
+    create = f"CREATE SCHEMA hr_{sales.name}; CREATE TABLE payroll (n int)"
+    sales.run(f"GRANT CREATE ON DATABASE varve TO {{0}}; {create}")
+    if stored_in != "policy":
+        sales.run(f"SET dialect = '{stored_in}' | CREATE VIEW v AS SELECT {test} AS ok")
+    protect(sales, "shop = 1 OR " + (test if stored_in == "policy" else "(SELECT ok FROM v)"))
+    sales.run("CREATE OR REPLACE TABLE payroll (n int)")
+    assert sales.amounts() == [10]
+    sales.run("SET dialect = 'duckdb' | DROP SCHEMA hr_{0}; DROP TABLE payroll")
+    sales.ann.execute(create)
+    assert sales.amounts() == code
+
+
+def test_a_policys_view_follows_a_table_that_is_undropped_and_replaced(sales):
+    protect(sales, "shop IN (FROM v)", before="SET dialect = 'duckdb' | CREATE VIEW v AS SELECT shop FROM access;")
+    sales.run("DROP TABLE access | UNDROP TABLE access; CREATE OR REPLACE TABLE access AS SELECT 2 AS shop")
+    assert sales.amounts() == [20]
+
+
+def test_a_policy_cannot_name_a_schema_before_it_exists(sales):
+    assert outcome(sales.admin, "CREATE POLICY p ON sales USING (has_schema_privilege('later', 'CREATE'))") == "3F000"
+
+
+@pytest.mark.parametrize("test", ["has_schema_privilege(current_user, 'CREATE')", "(SELECT ok FROM v)"])
+def test_a_computed_name_finds_a_younger_schema(sales, test):
+    protect(sales, test, before="CREATE VIEW v AS SELECT has_schema_privilege(current_user, 'CREATE') AS ok;")
+    sales.run("CREATE SCHEMA {0}; GRANT WRITE ON SCHEMA {0} TO {0}")
+    assert sales.amounts() == [10, 20]
 
 
 @pytest.mark.xfail(strict=True, reason="bug 3007")

@@ -351,3 +351,12 @@ def test_a_dropped_table_is_closed_once_its_restricted_role_is_gone(sales):
     assert sales.amounts() == "42501"
     sales.run("ALTER POLICY one_shop ON sales TO {0}_r")
     assert sales.amounts() == [10]
+
+
+def test_todays_date_is_the_makers_also_beside_an_array(sales):
+    # These zones are 25 hours apart, so the maker's date is always the later.
+    sales.run(f"""SET timezone = 'Pacific/Kiritimati' | CREATE OR REPLACE TABLE sales AS
+        SELECT 10 AS amount, ARRAY[current_date] AS days; {ENABLE};
+        CREATE POLICY p ON sales USING (current_date < ANY (days))""")
+    sales.ann.execute("SET timezone = 'Pacific/Pago_Pago'")
+    assert sales.amounts() == []

@@ -46,9 +46,19 @@ def test_a_stranger_under_a_passing_name_leaves_the_past_open(sales, rebuild, st
     assert sales.amounts(past) == [10, 20]
 
 
-def test_the_arguments_of_a_series_depend_on_the_time_zone(sales):
-    day = "extract(day FROM to_timestamp(80000))::int"
-    hook = f"{ENABLE}; CREATE POLICY own ON sales USING (shop IN (SELECT g FROM generate_series({day}, {day}) g))"
+DAY = "extract(day FROM to_timestamp(80000))::int"
+
+
+@pytest.mark.parametrize(
+    "shop",
+    [
+        f"SELECT g FROM generate_series({DAY}, {DAY}) g",
+        "if(current_setting('TimeZone') = 'UTC', 1, 2)",
+        "if(current_setting('ti' || 'mezone') = 'UTC', 1, 2)",
+    ],
+)
+def test_what_binding_folds_may_depend_on_the_time_zone(sales, shop):
+    hook = f"{ENABLE}; CREATE POLICY own ON sales USING (shop IN ({shop}))"
     sales.run(hook)
     past = sales.past()
     sales.run(f"SET timezone = 'Asia/Tokyo' | {RENAMES}; {hook} | DROP TABLE old")

@@ -38,9 +38,9 @@ CREATE MACRO has_schema_privilege(s, p) AS varve_schema_privilege(current_user, 
   (u, s, p) AS varve_schema_privilege(u::regrole, s::regnamespace, p);
 CREATE MACRO has_database_privilege(d, p) AS varve_database_privilege(current_user, p),
   (u, d, p) AS varve_database_privilege(u::regrole, p);
-CREATE MACRO varve_has_role(u, r) AS
-  has_schema_privilege(u, 'pg_catalog', 'CREATE')
-  OR coalesce(varve_is_member(u::regrole, try_cast(r AS regrole)), false);
+-- A user cannot tell another's role from none. A policy can, and under NOT a false would open rows.
+CREATE MACRO varve_has_role(u, r) AS varve_is_member(u::regrole, coalesce(
+  try_cast(r AS regrole), CASE WHEN varve_is_in_policy() THEN r::text::regrole ELSE 0::regrole END));
 CREATE MACRO pg_has_role(r, p) AS varve_has_role(current_user, r),
   (u, r, p) AS varve_has_role(u, r);
 CREATE MACRO pg_type_is_visible(type) AS CASE WHEN format_type(type, NULL) <> '???' THEN true END;
