@@ -10,10 +10,12 @@ using Entry = ObjectRecord::Entry;
 
 EarlierTables::EarlierTables(const pb::CheckpointHead& head, const Blobs& blobs) {
   for (const pb::SavedEarlierTable& saved : head.earlier_tables()) {
-    tables_.push_back({{saved.schema(), saved.name()},
-                       saved.record().table_id(),
-                       saved.left(),
-                       std::make_shared<ObjectRecord>(saved.record(), blobs)});
+    Earlier& table = tables_.emplace_back();
+    table.name = {saved.schema(), saved.name()};
+    table.left = saved.left();
+    table.goes_on = saved.goes_on();
+    if (saved.has_record()) table.record = std::make_shared<ObjectRecord>(saved.record(), blobs);
+    if (!saved.new_name().empty()) table.new_name = {saved.new_schema(), saved.new_name()};
   }
 }
 
@@ -23,17 +25,32 @@ void EarlierTables::Save(pb::CheckpointHead& head, BlobNumbers& blobs) const {
     saved.set_schema(table.name.first);
     saved.set_name(table.name.second);
     saved.set_left(table.left);
-    saved.mutable_record()->set_table_id(table.id);
-    table.record->Save(*saved.mutable_record(), blobs);
+    saved.set_goes_on(table.goes_on);
+    if (table.record) table.record->Save(*saved.mutable_record(), blobs);
+    if (table.new_name) {
+      saved.set_new_schema(table.new_name->first);
+      saved.set_new_name(table.new_name->second);
+    }
   }
 }
 
-std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableName& name) const {
+std::vector<size_t> EarlierTables::SeenBy(const TableName& name) const {
   const NameKey key = KeyOf(name);
-  std::vector<std::shared_ptr<const ObjectRecord>> records;
-  for (const Earlier& table : tables_ | std::views::reverse) {
-    if (table.name == key) records.push_back(table.record);
+  std::set<NameKey> followed;
+  std::vector<size_t> places;
+  for (const auto& [place, table] : std::views::enumerate(tables_)) {
+    if (table.name != key && !followed.contains(table.name)) continue;
+    if (table.record) places.push_back(place);
+    if (!table.new_name) continue;
+    followed.erase(table.name);
+    followed.insert(*table.new_name);
   }
+  return places;
+}
+
+std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableName& name) const {
+  std::vector<std::shared_ptr<const ObjectRecord>> records;
+  for (const size_t place : SeenBy(name) | std::views::reverse) records.push_back(tables_[place].record);
   return records;
 }
 
@@ -43,35 +60,34 @@ EarlierTables EarlierTables::At(Version version) const {
   return past;
 }
 
-void EarlierTables::Add(const TableName& name, TableId table, Version left,
-                        std::shared_ptr<const ObjectRecord> record) {
-  tables_.push_back({KeyOf(name), 0, left, record});
-  if (table != 0) tables_.push_back({KeyOf(name), table, left, std::move(record)});
+void EarlierTables::Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
+                        std::optional<NameKey> new_name) {
+  const NameKey key = KeyOf(name);
+  std::erase_if(tables_, [&](const Earlier& table) { return table.goes_on && table.name == key; });
+  if (record && !record->has_objects()) record = nullptr;
+  if (record || new_name) tables_.push_back({key, left, std::move(record), std::move(new_name)});
 }
 
-std::shared_ptr<const EarlierTables> EarlierTables::Following(
-    TableId before, TableId now, const std::shared_ptr<const ObjectRecord>& record,
-    const std::function<bool(const NameKey&)>& is_filled) const {
-  std::shared_ptr<EarlierTables> changed;
-  for (size_t i = 0; i < tables_.size(); ++i) {
-    if (tables_[i].id != before || is_filled(tables_[i].name)) continue;
-    if (!changed) changed = std::make_shared<EarlierTables>(*this);
-    changed->tables_[i].id = now;
-    changed->tables_[i].record = record;
-  }
-  return changed;
+bool EarlierTables::IsFollowed(const TableName& name) const {
+  const NameKey key = KeyOf(name);
+  return std::ranges::any_of(tables_, [&](const Earlier& table) { return table.new_name == key; });
+}
+
+void EarlierTables::AddSoFar(const TableName& name, Version version, std::shared_ptr<const ObjectRecord> record) {
+  if (!record->has_objects()) return;
+  Add(name, version, std::move(record));
+  tables_.back().goes_on = true;
 }
 
 void EarlierTables::TakeBack(const TableName& name, Version left, const ObjectRecord& record) {
   std::erase_if(tables_, [&](const Earlier& table) {
-    return table.left == left && table.record.get() == &record && table.name == KeyOf(name);
+    return table.left == left && table.record.get() == &record && !table.new_name && table.name == KeyOf(name);
   });
 }
 
 void EarlierTables::Forget(const TableName& name, std::span<const ObjectName> objects, Version version) {
-  const NameKey key = KeyOf(name);
-  for (Earlier& table : tables_) {
-    if (table.name != key) continue;
+  for (const size_t place : SeenBy(name)) {
+    Earlier& table = tables_[place];
     std::vector<Entry> forgotten;
     for (const ObjectName& object : objects) {
       if (table.record->Find(object)) forgotten.push_back({object, ObjectRecord::kForgotten});
@@ -91,6 +107,7 @@ void EarlierTables::Trim(const ObjectRecords& present, const std::function<bool(
   size_t spare_entries = 0;
   size_t spare_records = 0;
   for (Earlier& table : tables_ | std::views::reverse) {
+    if (!table.record || table.goes_on) continue;
     const size_t entries = counter.Add(*table.record);
     if (names.insert(table.name).second && is_in_use(table.name) && last_entries < ObjectRecords::kMostEntries) {
       last_entries += entries;
@@ -100,7 +117,11 @@ void EarlierTables::Trim(const ObjectRecords& present, const std::function<bool(
       table.record = nullptr;
     }
   }
-  std::erase_if(tables_, [](const Earlier& table) { return !table.record; });
+  std::erase_if(tables_, [](const Earlier& table) { return !table.record && !table.new_name; });
+  size_t renames = std::ranges::count(tables_, nullptr, &Earlier::record);
+  for (Earlier& table : std::exchange(tables_, {})) {
+    if (table.record || renames-- <= kMostRecords) tables_.push_back(std::move(table));
+  }
 }
 
 Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier)
@@ -108,33 +129,42 @@ Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const Object
   if (!own.has_other_rows() && !own.has_objects()) earlier_.clear();
 }
 
-Doubts::Moment Doubts::CompletionIn(const ObjectRecord& earlier) {
-  const auto [found, is_new] = completions_.try_emplace(&earlier);
-  Moment& last = found->second;
-  if (!is_new) return last;
-  for (const Entry& source : *sources_) {
-    std::optional<Entry> had = earlier.FindOldest(source.name);
-    if (had && had->content() != source.content()) had = earlier.Find(source.name);
-    // Release 0.3.0 stored no digest, and did not note other rows either.
-    if (source.digest == 0 || !had || had->content() != source.content()) return last = {kNever, 0};
-    last = std::max(last, Moment{had->version, had->first_load != 0 ? had->first_load : UINT64_MAX});
+const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
+  const auto [found, is_new] = ages_.try_emplace(&earlier);
+  Age& age = found->second;
+  if (!is_new) return age;
+  if (!sources_) {
+    std::erase_if(sources_.emplace(own_.Entries()),
+                  [](const Entry& entry) { return entry.is_unread() || entry.name == ObjectRecord::kOtherRows; });
   }
-  return last;
+  for (const Entry& source : *sources_) {
+    const Moment there = earlier.HadBy(source);
+    age.newest = std::max(age.newest, std::min(there, own_.HadBy(source)));
+    age.had_all = age.had_all && there[0] != kNever;
+  }
+  return age;
+}
+
+bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
+  // A marked object's rows may have come at any time before. But a restore takes back what the table's own mark said.
+  const std::optional<Entry> taken_back = own_.FindOldest(first.name);
+  const bool is_dated = first.first_load != 0 || (taken_back && taken_back->version == first.version);
+  const Moment came = is_dated ? Moment{first.version, first.first_load} : Moment{};
+  if (own_.has_other_rows() && own_.last_other_rows() >= came[0]) return true;
+  const Age& age = AgeBy(earlier);
+  // What ONLY_NEW put beside these rows is no more a copy of them than what came in the same load.
+  return age.newest > came && !(age.had_all && earlier.last_other_change() < came[0]);
 }
 
 bool Doubts::Cover(const ObjectName& object) {
   bool has_proof = false;
   for (const auto& earlier : earlier_) {
     if (!earlier->Find(object) && !earlier->Find(ObjectRecord::kGap)) continue;
-    if (own_.has_other_rows()) return true;
-    if (!sources_) std::erase_if(sources_.emplace(own_.Entries()), std::mem_fn(&Entry::is_unread));
-    if (sources_->empty()) return false;
     const std::optional<Entry> first = earlier->FindOldest(object);
     // An entry of 0.3.0 may be of a load or of a mark, so it neither gives a proof nor speaks against a later one.
     if (has_proof && first && first->digest == 0) continue;
-    if (!first || first->first_load == 0 || Moment{first->version, first->first_load} < CompletionIn(*earlier))
-      return true;
-    has_proof = true;
+    if (MayHaveCopy(*earlier, first.value_or(Entry{object}))) return true;
+    has_proof = AgeBy(*earlier).had_all && !own_.has_other_rows();
   }
   return false;
 }

@@ -14,10 +14,12 @@
 // object that an earlier table of the name had only if the present one provably lacks its rows.
 namespace varve::catalog {
 
-// The records that tables had when they were dropped or renamed. They stay with the name, also past all retention.
+// The records that tables had when they were dropped, renamed or restored, in the order of those events. They outlast
+// all retention. A name sees its own, and those left wherever one of its tables went by a rename.
 class EarlierTables {
  public:
-  // Of the newest records. The last one of a name that is in use does not count here, but against kMostEntries.
+  // Of the newest records, and again of renames without one. The last record of a name that is in use does not count
+  // here, but against kMostEntries.
   static constexpr size_t kMostRecords = 10'000;
   static constexpr size_t kMostSpareEntries = 250'000;
 
@@ -29,14 +31,13 @@ class EarlierTables {
   std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name) const;
   EarlierTables At(Version version) const;
 
-  // `left` must be no older than any before. `table` is 0 unless it lives on. The name then also gets a record that
-  // follows it, beside the one that stays as it is, since a copy may have the rows of what the table takes back later.
-  void Add(const TableName& name, TableId table, Version left, std::shared_ptr<const ObjectRecord> record);
-  // What a renamed table or its replacement loads may still be copied to its old name, until a table there is filled.
-  // Returns these tables with its new ID and record under such names, or null if there is none.
-  std::shared_ptr<const EarlierTables> Following(TableId before, TableId now,
-                                                 const std::shared_ptr<const ObjectRecord>& record,
-                                                 const std::function<bool(const NameKey&)>& is_filled) const;
+  // `left` must be no older than any before. `record` may be null.
+  void Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
+           std::optional<NameKey> new_name = std::nullopt);
+  // Whether another name sees what is loaded under this one.
+  bool IsFollowed(const TableName& name) const;
+  // As Add, for a table that goes on. The name's next record includes this one, and so takes its place.
+  void AddSoFar(const TableName& name, Version version, std::shared_ptr<const ObjectRecord> record);
   // For a table whose replacement goes on with its record. It takes only what this commit added, since older records
   // lose their identity in a checkpoint, and all replicas must do the same.
   void TakeBack(const TableName& name, Version left, const ObjectRecord& record);
@@ -47,18 +48,22 @@ class EarlierTables {
  private:
   struct Earlier {
     NameKey name;
-    TableId id = 0;  // Of the table that it follows.
     Version left = 0;
-    std::shared_ptr<const ObjectRecord> record;
+    std::shared_ptr<const ObjectRecord> record;  // Null if only the rename is known.
+    std::optional<NameKey> new_name;
+    bool goes_on = false;
   };
+
+  // The places in `tables_` of the records that the name sees.
+  std::vector<size_t> SeenBy(const TableName& name) const;
 
   std::vector<Earlier> tables_;  // The oldest first.
 };
 
 // Tells whether a table may have the rows of objects that it has not recorded. `own` must outlive it.
 //
-// Any object may be an export of an earlier table, whatever its folder. The one proof that it lacks another's rows is
-// that this table had it, as it is now, by the time when those rows first came.
+// Any row may be a copy, and any object an export, whatever its folder. But nothing is a copy of rows that came after
+// it.
 class Doubts {
  public:
   static constexpr std::string_view kRemedy =
@@ -70,15 +75,22 @@ class Doubts {
   bool Cover(const ObjectName& object);
 
  private:
-  using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
+  using Entry = ObjectRecord::Entry;
+  using Moment = ObjectRecord::Moment;
 
-  // When that table had got all the sources.
-  Moment CompletionIn(const ObjectRecord& earlier);
+  // When the newest source is known to have existed.
+  struct Age {
+    Moment newest{};
+    bool had_all = true;  // The earlier table had each source, unchanged.
+  };
+
+  const Age& AgeBy(const ObjectRecord& earlier);
+  bool MayHaveCopy(const ObjectRecord& earlier, const Entry& first);
 
   const ObjectRecord& own_;
   std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
-  std::optional<std::vector<ObjectRecord::Entry>> sources_;  // Of all the table's rows.
-  std::map<const ObjectRecord*, Moment> completions_;
+  std::optional<std::vector<Entry>> sources_;  // The objects whose rows the table has read.
+  std::map<const ObjectRecord*, Age> ages_;
 };
 
 }  // namespace varve::catalog

@@ -11,6 +11,11 @@ namespace varve::catalog {
 using Entry = ObjectRecord::Entry;
 static_assert(sizeof(Entry) == 32, "Checkpoints have these bytes.");
 
+// An entry for each INSERT would take too much room, so kOtherRows with this tag leaves the date to a field that only
+// rises. A restore brings back an older date, which it adds to the second tag.
+constexpr uint64_t kDatedByField = 1;
+constexpr uint64_t kDatedByTag = 2;
+
 ObjectRecord::Run::Run(Blob entries, Version last) : blob(std::move(entries)), through(last) {
   for (size_t i = 0; i < size(); ++i) {
     const Entry entry = (*this)[i];
@@ -48,12 +53,17 @@ std::vector<Entry> ObjectRecord::Merged(std::span<const Run> runs) {
   return merged;
 }
 
-ObjectRecord::ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs) : last_forgot_(saved.last_forgot()) {
+ObjectRecord::ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs)
+    : last_forgot_(saved.last_forgot()),
+      last_other_rows_(saved.last_other_rows()),
+      last_other_change_(saved.last_other_change()) {
   for (const pb::SavedObjectRecord::Run& run : saved.runs()) runs_.emplace_back(blobs.at(run.blob()), run.through());
 }
 
 void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const {
   saved.set_last_forgot(last_forgot_);
+  saved.set_last_other_rows(last_other_rows_);
+  saved.set_last_other_change(last_other_change_);
   for (const Run& run : runs_) {
     pb::SavedObjectRecord::Run& saved_run = *saved.add_runs();
     saved_run.set_blob(blobs.Of(run.blob));
@@ -78,6 +88,26 @@ std::optional<Entry> ObjectRecord::FindOldest(const ObjectName& name) const {
     }
   }
   return std::nullopt;
+}
+
+ObjectRecord::Moment ObjectRecord::HadBy(const Entry& object) const {
+  std::optional<Entry> had = FindOldest(object.name);
+  if (had && had->content() != object.content()) had = Find(object.name);
+  if (!had || had->content() != object.content() || object.name == kGap) return {kNever, 0};
+  const bool is_ordered = had->first_load != 0 && had->first_load != kLastLoadNumber;
+  return {had->version, is_ordered ? had->first_load : UINT64_MAX};
+}
+
+Version ObjectRecord::last_other_rows() const {
+  const std::optional<Entry> note = Find(kOtherRows);
+  if (!note) return 0;
+  return note->tag == kDatedByField ? last_other_rows_ : note->tag - kDatedByTag;
+}
+
+void ObjectRecord::NoteOtherRows(Version came, Version version) {
+  last_other_rows_ = std::max({last_other_rows_, last_other_rows(), came});
+  if (const auto note = Find(kOtherRows); !note || note->tag != kDatedByField)
+    Add({{kOtherRows, kDatedByField}}, version);
 }
 
 std::vector<Entry> ObjectRecord::Entries() const {
@@ -112,8 +142,8 @@ ObjectRecord ObjectRecord::WithoutForgotten(Version version) const {
     if (entry.tag == kForgotten && entry.version <= version) gone = entry.name;
     if (entry.name != gone) kept.push_back(entry);
   }
-  ObjectRecord smaller;
-  smaller.last_forgot_ = last_forgot_;
+  ObjectRecord smaller = *this;
+  smaller.runs_.clear();
   if (!kept.empty()) smaller.runs_ = {RunOf(kept, std::ranges::max(runs_, {}, &Run::through).through)};
   return smaller;
 }
@@ -121,6 +151,8 @@ ObjectRecord ObjectRecord::WithoutForgotten(Version version) const {
 ObjectRecord ObjectRecord::At(Version version) const {
   ObjectRecord past = *this;
   for (Run& run : past.runs_) run.through = std::min(run.through, version);
+  past.last_other_rows_ = std::min(last_other_rows_, version);
+  past.last_other_change_ = std::min(last_other_change_, version);
   return past;
 }
 
@@ -233,14 +265,15 @@ void ObjectRecords::Collect(const std::function<std::optional<Version>(TableId)>
 void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number) {
   Forget(record, ForgottenBy(change));
   Renew(record, change);
-  const bool is_ordered = keeps_past_ && number <= ObjectRecord::kMostOrderedLoads && !record.Find(ObjectRecord::kGap);
+  const bool is_ordered = keeps_past_ && !record.Find(ObjectRecord::kGap);
   std::vector<Entry> taken;
   for (Entry& entry : TakenBy(change)) {
     const std::optional<Entry> had = record.Find(entry.name);
     if (had && change.must_be_new()) {
       throw Error(sqlstate::kWriteConflict, "another load took some of these objects meanwhile; nothing was committed");
     }
-    if (is_ordered && !entry.is_unread() && !record.FindOldest(entry.name)) entry.first_load = number;
+    if (is_ordered && !entry.is_unread() && !record.FindOldest(entry.name))
+      entry.first_load = std::min(number, ObjectRecord::kLastLoadNumber);
     // A mark does not undo that rows came from the object.
     if (had && entry.is_unread() && !had->is_unread())
       entry.digest = had->content() == entry.content() ? had->digest : 0;
@@ -255,7 +288,8 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, 
   AddOrLeaveGap(record, std::move(taken));
 }
 
-void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
+void ObjectRecorder::Restore(ObjectRecord& record, ObjectRecord past) {
+  if (past.has_other_rows()) past.Add({{ObjectRecord::kOtherRows, kDatedByTag + past.last_other_rows()}}, version_);
   std::vector<Entry> way = record.WayTo(past);
   for (Entry& entry : way) entry.first_load = 0;
   if (keeps_past_) {

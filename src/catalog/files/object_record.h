@@ -31,8 +31,10 @@ class ObjectRecord {
   // The digest of an object that MARK_LOADED recorded.
   static constexpr uint32_t kUnread = kContentBits;
 
-  // The order of a transaction's later loads is not recorded.
-  static constexpr uint64_t kMostOrderedLoads = 15;
+  // A transaction's loads from this one on share its number.
+  static constexpr uint64_t kLastLoadNumber = 15;
+
+  using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
 
   struct Entry {
     bool is_had() const { return tag != 0 && tag != kForgotten; }
@@ -43,7 +45,7 @@ class ObjectRecord {
     ObjectName name;
     uint64_t tag = 0;
     Version version : 36 = 0;
-    // If the table got the object's rows in that version, and never before: by which of its loads there, from 1.
+    // If the table got the object's rows in that version, and never before: by which of that version's loads, from 1.
     uint64_t first_load : 4 = 0;
     uint64_t digest : 24 = 0;  // Of the content that was read, if that is known.
   };
@@ -59,6 +61,8 @@ class ObjectRecord {
   std::optional<Entry> Find(const ObjectName& name) const;
   // Of those that are still kept, whatever became of the object later.
   std::optional<Entry> FindOldest(const ObjectName& name) const;
+  // When the table surely had had the object with this content. The version is kNever if it had not.
+  Moment HadBy(const Entry& object) const;
   // One for each object that the table has had, in the order of their names.
   std::vector<Entry> Entries() const;
   ObjectRecord At(Version version) const;
@@ -69,6 +73,10 @@ class ObjectRecord {
   bool has_other_rows() const { return Find(kOtherRows).has_value(); }
   // Whether it has an entry other than that one.
   bool has_objects() const;
+  // None of its other rows came after this version.
+  Version last_other_rows() const;
+  // Only ONLY_NEW has changed its rows or objects after this version.
+  Version last_other_change() const { return last_other_change_; }
   // Whether that version recorded an object.
   bool HasEntryOf(Version version) const;
   // Whether WithoutForgotten has anything to do.
@@ -78,6 +86,9 @@ class ObjectRecord {
 
   // The names must differ, and `version` be no older than any before.
   void Add(std::vector<Entry> entries, Version version);
+  // In `version`, of rows that came no later than `came`.
+  void NoteOtherRows(Version came, Version version);
+  void NoteOtherChange(Version version) { last_other_change_ = version; }
   // Takes them out of the past too, as logged writes of 0.3.0 do.
   void Erase(std::vector<ObjectName> names, Version version);
 
@@ -105,6 +116,8 @@ class ObjectRecord {
 
   std::vector<Run> runs_;  // The oldest first.
   Version last_forgot_ = 0;
+  Version last_other_rows_ = 0;
+  Version last_other_change_ = 0;
 };
 
 // Throws 40001 if a restore or a load has taken objects out of it after that version. It may be null.
@@ -157,9 +170,9 @@ class ObjectRecorder {
       : entries_(entries), version_(version), keeps_past_(keeps_past) {}
 
   // Throws 40001 or 54000 only for objects that must be new. If there is no room for others, it records a gap.
-  // `number` counts the write's loads into this table, from 1.
+  // `number` counts the write's loads, from 1.
   void Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number);
-  void Restore(ObjectRecord& record, const ObjectRecord& past);
+  void Restore(ObjectRecord& record, ObjectRecord past);
 
  private:
   void Renew(ObjectRecord& record, const pb::ObjectChange& change) const;

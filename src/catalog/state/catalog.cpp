@@ -38,10 +38,13 @@ std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state) 
   std::vector<Tables::Naming> namings = state.tables.Namings();
   std::ranges::stable_sort(namings, {}, &Tables::Naming::to);
   const auto earlier = std::make_shared<EarlierTables>();
+  std::map<std::pair<TableId, Version>, NameKey> arrivals;
+  for (const Tables::Naming& naming : namings) arrivals[{naming.table, naming.from}] = naming.name;
   for (const Tables::Naming& naming : namings) {
-    const auto record = naming.to == kNever ? nullptr : state.object_records.Of(naming.table);
-    if (record && record->has_objects())
-      earlier->Add({naming.name.first, naming.name.second}, naming.table, naming.to, record);
+    if (naming.table == 0 || naming.to == kNever) continue;
+    const auto next = arrivals.find({naming.table, naming.to});
+    earlier->Add({naming.name.first, naming.name.second}, naming.to, state.object_records.Of(naming.table),
+                 next == arrivals.end() ? std::nullopt : std::optional(next->second));
   }
   return earlier;
 }

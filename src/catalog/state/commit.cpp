@@ -207,20 +207,6 @@ void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId
   }
 }
 
-void FollowRenamed(State& state, TableId old_id, TableId table) {
-  const auto is_filled = [&](const NameKey& name) {
-    const std::optional<Tables::Naming> last = state.tables.LastNaming({name.first, name.second});
-    const auto record = last && last->to == kNever ? state.object_records.Of(last->table) : nullptr;
-    if (!record) return false;
-    // This very commit may have loaded the one table, and then filled the other.
-    const Version before = state.timeline.version() - 1;
-    const ObjectRecord past = record->At(before);
-    return last->table == table || (last->from <= before && (past.has_other_rows() || past.has_objects()));
-  };
-  if (auto changed = state.earlier_tables->Following(old_id, table, state.object_records.Of(table), is_filled))
-    state.earlier_tables = std::move(changed);
-}
-
 void NoteArrivals(State& state, const pb::Write& write, const std::map<TableId, const TableChange*>& changes) {
   const Version version = state.timeline.version();
   const auto administers = [&](TableId table) {
@@ -236,7 +222,6 @@ void NoteArrivals(State& state, const pb::Write& write, const std::map<TableId, 
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   std::map<TableId, const TableChange*> with_grants;
-  std::map<TableId, TableId> with_objects;  // By their IDs before a replacement.
   std::map<TableId, const TableChange*> named;
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
@@ -245,10 +230,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     if (!change.base || change.is_renamed) named[row.table_id()] = &change;
     if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
-    if (change.objects) {
-      state.object_records.Set(row.table_id(), change.objects);
-      with_objects[change.base ? row.table_id() : change.succeeds] = row.table_id();
-    }
+    if (change.objects) state.object_records.Set(row.table_id(), change.objects);
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
     row.set_rows_removed(change.rows_removed);
@@ -260,9 +242,6 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
-  for (const auto& [old_id, table] : with_objects) {
-    if (old_id != 0) FollowRenamed(state, old_id, table);
-  }
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
   if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});

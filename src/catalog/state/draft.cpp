@@ -73,7 +73,7 @@ class Drafter {
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
     }
     draft_.users = std::move(access_).Finish();
-    draft_.earlier_tables = std::move(objects_).FinishEarlierTables();
+    draft_.earlier_tables = objects_.ChangedEarlierTables();
     return std::move(draft_);
   }
 
@@ -313,7 +313,7 @@ class Drafter {
       tables_.RequireEmpty(change.definition.name.schema);
       access_.OnDropped(OnSchema(change.definition.name.schema));
     }
-    objects_.OnLeavingName(change, /*lives_on=*/false);
+    objects_.OnDropping(change);
     tables_.ReleaseName(change);
     if (rules_ > 1) before_drop_ = std::make_shared<TableChange>(change);
     change.Truncate();
@@ -324,10 +324,9 @@ class Drafter {
   }
 
   void Rename(TableChange& change, const TableName& name) {
-    objects_.OnLeavingName(change, /*lives_on=*/true);
     const TableName before = change.definition.name;
     tables_.Rename(change, name);
-    objects_.NoteOldRows(change);
+    objects_.OnRenamed(change, before);
     ties_.OnRenamed(before, change.definition.name);
     change.redefined = change.is_renamed = true;
   }

@@ -23,29 +23,34 @@ ObjectRecorder& ObjectDraft::recorder() {
 }
 
 EarlierTables& ObjectDraft::EarlierToChange() {
-  return earlier_ ? *earlier_ : earlier_.emplace(*base_.earlier_tables());
+  if (!earlier_) earlier_ = std::make_shared<EarlierTables>(*base_.earlier_tables());
+  return *earlier_;
 }
 
-std::shared_ptr<const EarlierTables> ObjectDraft::FinishEarlierTables() && {
-  return earlier_ ? std::make_shared<EarlierTables>(*std::move(earlier_)) : nullptr;
+std::shared_ptr<const EarlierTables> ObjectDraft::ChangedEarlierTables() const {
+  return earlier_ ? std::make_shared<EarlierTables>(*earlier_) : nullptr;
 }
 
-void ObjectDraft::OnLeavingName(const TableChange& change, bool lives_on) {
+void ObjectDraft::OnDropping(const TableChange& change) {
   const auto record = is_of_release_0_3() ? nullptr : Of(change);
-  if (record && record->has_objects())
-    EarlierToChange().Add(change.definition.name, lives_on && change.base ? change.definition.id : 0, new_version(),
-                          record);
+  if (record) EarlierToChange().Add(change.definition.name, new_version(), record);
+}
+
+void ObjectDraft::OnRenamed(TableChange& change, const TableName& before) {
+  if (is_of_release_0_3() || change.definition.kind != pb::TABLE) return;
+  EarlierToChange().Add(before, new_version(), Of(change), KeyOf(change.definition.name));
+  NoteOldRows(change);
+}
+
+void ObjectDraft::TellFormerNames(const TableChange& change) {
+  const TableName& name = change.definition.name;
+  if (earlier()->IsFollowed(name)) EarlierToChange().AddSoFar(name, new_version(), change.objects);
 }
 
 void ObjectDraft::NoteOldRows(TableChange& change) {
   const auto record = Of(change);
-  if (change.files.row_count > 0 && !(record && record->has_objects())) NoteOtherRows(change);
-}
-
-void ObjectDraft::NoteOtherRows(TableChange& change) {
-  if (is_of_release_0_3()) return;
-  if (const auto record = Of(change); !record || !record->has_other_rows())
-    ToChange(change).Add({{ObjectRecord::kOtherRows, 1}}, new_version());
+  if (is_of_release_0_3() || (record && (record->has_objects() || record->has_other_rows()))) return;
+  if (change.files.row_count > 0) ToChange(change).NoteOtherRows(new_version(), new_version());
 }
 
 void ObjectDraft::OnReplaced(const TableChange& created, const TableChange& replaced) {
@@ -62,10 +67,15 @@ void ObjectDraft::Record(TableChange& change, const pb::Operation& operation) {
     if (const auto replaced = of_replaced_.extract(&change)) {
       change.objects = replaced.mapped();
       if (earlier_) earlier_->TakeBack(change.definition.name, new_version(), *change.objects);
+      TellFormerNames(change);
     }
   }
   const bool writes_rows = operation.has_append() || (operation.has_rewrite() && !operation.rewrite().same_rows());
-  if (writes_rows && operation.label() != "UPDATE" && operation.label() != "DELETE") NoteOtherRows(change);
+  if (is_of_release_0_3() || !(writes_rows || operation.has_truncate())) return;
+  ObjectRecord& record = ToChange(change);
+  record.NoteOtherChange(new_version());
+  if (writes_rows && operation.label() != "UPDATE" && operation.label() != "DELETE")
+    record.NoteOtherRows(new_version(), new_version());
 }
 
 void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
@@ -74,21 +84,26 @@ void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
     RequireNoneForgotten(base_.ObjectsOf(change.base->definition()).get(), writer_saw_);
   ObjectRecord& record = ToChange(change);
   const ObjectRecord before = record;
-  recorder().Load(record, objects, ++loads_[&change]);
+  recorder().Load(record, objects, ++loads_);
   if (is_of_release_0_3()) return;
-  if (objects.must_be_new()) RequireNoDoubts(change.definition.name, before, objects);
+  if (objects.must_be_new()) {
+    RequireNoDoubts(change.definition.name, before, objects);
+  } else {
+    record.NoteOtherChange(new_version());
+  }
   Forget(change, before, objects);
+  TellFormerNames(change);
 }
 
 // The writer has checked this too, but other rows may have come meanwhile.
 void ObjectDraft::RequireNoDoubts(const TableName& table, const ObjectRecord& before,
                                   const pb::ObjectChange& objects) const {
-  Doubts doubts(before, earlier_ ? earlier_->Of(table) : base_.earlier_tables()->Of(table));
+  Doubts doubts(before, earlier()->Of(table));
   for (const ObjectRecord::Entry& taken : TakenBy(objects)) {
     if (!doubts.Cover(taken.name)) continue;
     throw Error("55000",
-                "an earlier table of this name had some of these objects, and this one may have got their rows from "
-                "there; nothing was committed. {}",
+                "an earlier table of this name, or a version that was undone, had some of these objects, and this "
+                "table may have got their rows from there; nothing was committed. {}",
                 Doubts::kRemedy);
   }
 }
@@ -101,16 +116,25 @@ void ObjectDraft::Forget(TableChange& change, const ObjectRecord& before, const 
     if (!entry.is_had()) names.push_back(entry.name);
   }
   if (names.empty()) return;
-  if (std::ranges::any_of(names, [&](const ObjectName& name) { return before.Find(name).has_value(); }))
-    NoteOtherRows(change);
+  Version came = 0;
+  for (const ObjectName& name : names) {
+    const auto had = before.Find(name);
+    if (had && !had->is_unread())
+      came = std::max<Version>(came, name == ObjectRecord::kGap ? new_version() : had->version);
+  }
+  if (came > 0) ToChange(change).NoteOtherRows(came, new_version());
   EarlierToChange().Forget(change.definition.name, names, new_version());
 }
 
 void ObjectDraft::Restore(TableChange& change, const TableDefinition& source, Version version) {
   const auto record = base_.ObjectsOf(source);
-  const ObjectRecord past = record ? record->At(version) : ObjectRecord();
-  if (record || Of(change)) recorder().Restore(ToChange(change), past);
+  const auto undone = Of(change);
+  if (record || undone) recorder().Restore(ToChange(change), record ? record->At(version) : ObjectRecord());
+  if (is_of_release_0_3()) return;
   NoteOldRows(change);
+  ToChange(change).NoteOtherChange(new_version());
+  if (change.objects->last_forgot() == new_version())
+    EarlierToChange().Add(change.definition.name, new_version(), undone);
 }
 
 }  // namespace varve::catalog

@@ -19,10 +19,10 @@ class ObjectDraft {
   // Null for none.
   std::shared_ptr<const ObjectRecord> Of(const TableChange& change) const;
   // Null if they are unchanged.
-  std::shared_ptr<const EarlierTables> FinishEarlierTables() &&;
+  std::shared_ptr<const EarlierTables> ChangedEarlierTables() const;
 
-  // Before it is dropped or renamed.
-  void OnLeavingName(const TableChange& change, bool lives_on);
+  void OnDropping(const TableChange& change);
+  void OnRenamed(TableChange& change, const TableName& before);
   void OnReplaced(const TableChange& created, const TableChange& replaced);
   // Earlier releases did not note other rows, but a table without objects can have no others.
   void NoteOldRows(TableChange& change);
@@ -34,11 +34,12 @@ class ObjectDraft {
  private:
   bool is_of_release_0_3() const { return rules_ < 4; }
   Version new_version() const { return base_.version() + 1; }
-  void NoteOtherRows(TableChange& change);
+  void TellFormerNames(const TableChange& change);
   void Load(TableChange& change, const pb::ObjectChange& objects);
   void RequireNoDoubts(const TableName& table, const ObjectRecord& before, const pb::ObjectChange& objects) const;
   void Forget(TableChange& change, const ObjectRecord& before, const pb::ObjectChange& objects);
   ObjectRecord& ToChange(TableChange& change) const;
+  std::shared_ptr<const EarlierTables> earlier() const { return earlier_ ? earlier_ : base_.earlier_tables(); }
   EarlierTables& EarlierToChange();
   ObjectRecorder& recorder();
 
@@ -46,8 +47,8 @@ class ObjectDraft {
   const Version writer_saw_;
   const uint32_t rules_;
   std::optional<ObjectRecorder> recorder_;
-  std::optional<EarlierTables> earlier_;
-  std::map<const TableChange*, uint64_t> loads_;
+  std::shared_ptr<EarlierTables> earlier_;
+  uint64_t loads_ = 0;
   // By the replacement, until that gets the rows of its query.
   std::map<const TableChange*, std::shared_ptr<const ObjectRecord>> of_replaced_;
 };

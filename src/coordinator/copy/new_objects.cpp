@@ -112,8 +112,8 @@ void LeaveOutLoaded(Listing& listing, const LoadHistory& history, const Cancella
   });
   if (!in_doubt.empty()) {
     throw Error("55000",
-                "{} was loaded into an earlier table of this name, and this one may have got its rows from there; "
-                "nothing was loaded. {}",
+                "{} was loaded into an earlier table of this name, or in a version that was undone, and this table may "
+                "have got its rows from there; nothing was loaded. {}",
                 FirstOf(listing, in_doubt), catalog::Doubts::kRemedy);
   }
   if (!replaced.empty()) RenewOrRefuse(listing, replaced, history, cancel, change);

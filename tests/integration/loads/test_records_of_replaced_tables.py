@@ -1,18 +1,16 @@
 """ONLY_NEW doubts an object whose rows were copied out of a table before that was replaced or restored."""
 
 import itertools
+from collections import Counter
 
 import pytest
 
+from tests.support.feed_model import FeedHistory
 from tests.support.s3 import put_object
-from tests.support.sessions import commit, sqlstate
+from tests.support.sessions import commit, rows, sqlstate
 
 CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake", "copy_to": "s3://lake"}
 numbers = itertools.count()
-
-
-def failing(value, bug):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=bug))
 
 
 @pytest.fixture
@@ -30,9 +28,9 @@ def feed(cluster):
     "steps",
     [
         "{load_and_copy} | DROP TABLE aside",
-        failing("{load_and_copy} | RESTORE TABLE aside TO VERSION {renamed}", "bug 3514"),
-        failing("{load_and_copy} | CREATE OR REPLACE TABLE aside (n INT); INSERT INTO aside VALUES (9)", "bug 3514"),
-        failing("CREATE OR REPLACE TABLE aside (n INT) | {load_and_copy}", "bug 3514"),
+        "{load_and_copy} | RESTORE TABLE aside TO VERSION {renamed}",
+        "{load_and_copy} | CREATE OR REPLACE TABLE aside (n INT); INSERT INTO aside VALUES (9)",
+        "CREATE OR REPLACE TABLE aside (n INT) | {load_and_copy}",
     ],
     ids=["dropped", "restored", "replaced", "emptied first"],
 )
@@ -47,9 +45,7 @@ def test_a_name_keeps_what_its_renamed_table_loaded(feed, steps):
     assert sqlstate(db, f"COPY t FROM '{folder}/in/2.csv' (ONLY_NEW)") == "55000"
 
 
-@pytest.mark.parametrize(
-    "emptying", ["TRUNCATE t", failing("TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t", "bug 3515")]
-)
+@pytest.mark.parametrize("emptying", ["TRUNCATE t", "TRUNCATE t; CREATE OR REPLACE TABLE t AS FROM t"])
 def test_loads_keep_their_order_across_a_replacement(feed, emptying):
     db, folder = feed
     job, export = f"COPY t FROM '{folder}/in/*' (ONLY_NEW)", f"'{folder}/export.parquet'"
@@ -57,3 +53,51 @@ def test_loads_keep_their_order_across_a_replacement(feed, emptying):
         db.execute(step)
     db.execute(f"CREATE OR REPLACE TABLE t (n INT); COPY t FROM {export}")
     assert sqlstate(db, job) == "55000"
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "ALTER TABLE t RENAME TO u | CREATE TABLE t CLONE u | COPY u {job} | INSERT INTO t FROM u WHERE n = 2",
+        "COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | INSERT INTO t FROM kept WHERE n = 2",
+        "COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | DROP TABLE t; ALTER TABLE kept RENAME TO t",
+    ],
+    ids=["caught up", "put back", "swapped back"],
+)
+def test_rows_that_came_after_an_object_s_load_may_be_copies_of_it(feed, steps):
+    db, folder = feed
+    job = f"FROM '{folder}/in/2.csv' (ONLY_NEW)"
+    first = commit(db, f"COPY t FROM '{folder}/in/1.csv'")
+    for step in steps.format(job=job, restore=f"RESTORE TABLE t TO VERSION {first}").split(" | "):
+        db.execute(step)
+    assert sqlstate(db, f"COPY t {job}") == "55000"
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "{first} | {second} | DROP TABLE t | CREATE TABLE t (n INT) | {second} | {first}",
+        "CREATE TABLE green AS SELECT 0 AS n | {first} | DROP TABLE t; ALTER TABLE green RENAME TO t",
+        "{first} | INSERT INTO t VALUES (0) | {restore}",
+        "COPY t FROM '{folder}/in/*' (MARK_LOADED) | {restore}",
+        "{first} | CREATE OR REPLACE TABLE t AS FROM t | TRUNCATE t | COPY t FROM '{folder}/in/1.csv'",
+    ],
+    ids=["in another order", "beside older rows", "restored", "unmarked", "truncated"],
+)
+def test_a_table_that_cannot_have_a_copy_loads_again(feed, steps):
+    db, folder = feed
+    restore = f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (0)')}"
+    first, second, both = (f"COPY t FROM '{folder}/in/{name}.csv' (ONLY_NEW)" for name in "12*")
+    for step in [*steps.format(first=first, second=second, restore=restore, folder=folder).split(" | "), both]:
+        db.execute(step)
+    assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
+
+
+def test_no_random_history_doubles_or_drops_an_object(cluster):
+    outcomes = Counter()
+    with cluster.connect() as db:
+        for seed in range(40, 46):
+            history = FeedHistory(cluster, db, seed)
+            history.play(25)
+            outcomes += history.outcomes
+    assert outcomes.keys() == {"loaded", "reloaded beside rows", "refused"}

@@ -74,7 +74,11 @@ TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
       ++done["conflict"];
     } else {
       had.insert(names.begin(), names.end());
-      versions[Commit({Take(names, true, table)})] = had;
+      // What a restore took back may be in doubt.
+      const bool are_new = std::ranges::none_of(versions | std::views::values, [&](const Names& then) {
+        return then.contains(*names.begin()) || then.contains(*names.rbegin());
+      });
+      versions[Commit({Take(names, are_new, table)})] = had;
       ++done["load"];
     }
     for (const std::string& checked : tables) {
@@ -169,8 +173,8 @@ TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
     EXPECT_TRUE(Record(table)->Find({1, 1}));
     return db.Pin()->earlier_tables()->Of({"", table}).size();
   };
-  EXPECT_EQ(earlier_after_replacement("running", false), 2);
-  EXPECT_EQ(earlier_after_replacement("restarted", true), 2);
+  EXPECT_EQ(earlier_after_replacement("running", false), 3);
+  EXPECT_EQ(earlier_after_replacement("restarted", true), 3);
 }
 
 }  // namespace
