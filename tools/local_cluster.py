@@ -224,7 +224,11 @@ class Cluster:
             for process in processes:
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.kill()
-            wait_until(lambda: all(has_ended(process.pid) for process in processes), "every process to end")
+            # Unlike has_ended, is_running knows if another process has got the number since.
+            wait_until(
+                lambda: all(has_ended(process.pid) for process in processes if process.is_running()),
+                "every process to end",
+            )
 
     def pause(self, name: str) -> int:
         """Returns once every thread has stopped, which on a busy host is well after the signal was sent."""
