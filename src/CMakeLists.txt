@@ -37,8 +37,8 @@ set_source_files_properties(sql/aggregates/quantiles.cpp PROPERTIES
 set_source_files_properties(sql/fragment/fragment_plan.cpp PROPERTIES
   COMPILE_DEFINITIONS DUCKDB_PATCHES="${DUCKDB_PATCHES}")
 # Or clang would first find the other RE2 that pyarrow installs.
-set_source_files_properties(sql/dialect/regex/compiled_regex.cpp sql/dialect/regex/regex_syntax.cpp PROPERTIES
-  COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/re2)
+set_source_files_properties(sql/dialect/regex/backward_scan.cpp sql/dialect/regex/compiled_regex.cpp
+  sql/dialect/regex/regex_syntax.cpp PROPERTIES COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/re2)
 target_link_libraries(varve_cache PRIVATE hwy::hwy)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)

@@ -43,3 +43,26 @@ def test_a_long_match_is_not_read_again_for_each_character(cluster):
         assert found.fetchall() == [(900000,)]
         found = db.execute(r"SELECT regexp_match(repeat('ab,', 100000) || 'z', '^(\w+,?)*$')")
         assert found.fetchall() == [(["z"],)]
+
+
+@pytest.mark.parametrize(
+    ("text", "pattern", "first"),
+    [
+        ("'x.' || repeat('a', 600000)", r"(.*)([^.]*\.|:)(.*)", 1),
+        ("repeat('a', 600000) || ':'", "^(.*?)(a*=|:)$", 600000),
+        ("repeat('a', 600000)", "^(a|a.*z)*$", 1),
+    ],
+)
+def test_nor_is_one_whose_parts_read_far_before_they_fail(cluster, text, pattern, first):
+    with cluster.connect() as db:
+        db.execute("SET statement_timeout = '60s'")  # In linear time it takes under a second.
+        assert db.execute(f"SELECT length((regexp_match({text}, %s))[1])", [pattern]).fetchall() == [(first,)]
+
+
+def test_parts_see_anchors_letter_case_and_classes(cluster, postgres_dsn):
+    texts = ["Ab ab\nAB", "ab", "a\nb ba", "", "b a1 AB\n"]
+    patterns = [r"(a|ab)(\y.*|b)", r"(?n)(.*$|a)(\s*)(^.*|b)", "(?i)(A|ab)+(B|)(.*)", r"(^a|\w)*(\W|$)(b\Y|.*)"]
+    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
+        for pattern in patterns:
+            expected, got = (db.execute(QUERY, {"p": pattern, "texts": texts}).fetchall() for db in (postgres, varve))
+            assert got == expected, pattern

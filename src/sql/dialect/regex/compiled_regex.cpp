@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "re2/re2.h"
+#include "sql/dialect/regex/backward_scan.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -19,7 +20,7 @@ using duckdb_re2::RE2;
 using duckdb_re2::StringPiece;
 
 constexpr size_t kUnbounded = SIZE_MAX;
-// Each part is compiled together with all that follows it, so their cost grows with the square of their number.
+// Each part is compiled anew in all that enclose it, so their cost can grow with the square of their number.
 constexpr size_t kMostParts = 200;
 
 enum class Preference : uint8_t { kNone, kLongest, kShortest };
@@ -45,7 +46,7 @@ struct CompiledRegex::Part {
   std::vector<Part> parts = {};
 
   std::shared_ptr<const RE2> compiled = {};
-  std::shared_ptr<const RE2> following = {};  // The rest of the sequence or repetition that it is in.
+  std::shared_ptr<const BackwardPattern> backward = {};  // Only in a sequence or repetition that must be divided.
 };
 
 namespace {
@@ -169,11 +170,10 @@ std::shared_ptr<const RE2> Compile(const std::string& pattern, bool prefers_long
 void CompileParts(Part& whole, const std::string& flags) {
   if (!whole.has_groups) return;
   if (whole.parts.size() > kMostParts) throw Error(sqlstate::kTooComplex, "the regular expression is too complex");
-  std::string following = whole.kind == Kind::kRepetition ? whole.parts[0].pattern + "*" : "";
-  for (Part& part : whole.parts | std::views::reverse) {
-    if (whole.kind != Kind::kGroup) part.compiled = Compile(flags + part.pattern);
-    if (!following.empty()) part.following = Compile(flags + following);
-    if (whole.kind == Kind::kSequence) following.insert(0, part.pattern);
+  const bool is_divided = whole.kind == Kind::kRepetition ? whole.number > 1 : whole.parts.size() > 1;
+  for (Part& part : whole.parts) {
+    if (whole.kind == Kind::kRepetition || is_divided) part.compiled = Compile(flags + part.pattern);
+    if (whole.kind != Kind::kChoice && is_divided) part.backward = std::make_shared<BackwardPattern>(*part.compiled);
     CompileParts(part, flags);
   }
 }
@@ -200,26 +200,75 @@ struct Stretch {
     return *std::ranges::partition_point(std::views::iota(begin, end + 1), is_too_early);
   }
 
+  // Calls `visit` with a scan for `part` at each place, from the end to the beginning.
+  void ScanFor(const Part& part, const auto& visit) const {
+    BackwardScan scan(*part.backward, part.preference == Preference::kShortest, {text.data(), text.size()}, end);
+    for (visit(scan); scan.place() > begin; visit(scan)) scan.StepBack();
+  }
+
+  size_t size() const { return end - begin; }
+
   StringPiece text;
   size_t begin = 0;
   size_t end = 0;
 };
 
-// Where `part` ends, but not before `earliest`, if it and what follows it are all of the stretch.
-size_t EndOfPart(const Part& part, Stretch stretch, size_t earliest) {
-  if (part.preference == Preference::kShortest) {
-    for (size_t end = earliest; end < stretch.end; ++end) {
-      if (stretch.From(end).Is(*part.following) && stretch.Until(end).Is(*part.compiled)) return end;
+// Says something of each place of a stretch, by its distance from the end.
+using Places = std::vector<bool>;
+
+struct Matches {
+  Places starts;
+  size_t end_of_first = 0;  // Of the preferred one at the first of those.
+};
+
+// Those in the stretch that have one of these ends.
+Matches MatchesOf(const Part& part, Stretch stretch, const Places& ends) {
+  Matches found{.starts = Places(stretch.size() + 1), .end_of_first = stretch.end};
+  stretch.ScanFor(part, [&](BackwardScan& scan) {
+    const size_t distance = stretch.end - scan.place();
+    if (ends[distance]) scan.AllowEndHere();
+    if (const auto end = scan.EndOfMatch()) {
+      found.starts[distance] = true;
+      found.end_of_first = *end;
     }
-    return stretch.end;
+  });
+  return found;
+}
+
+// For each part of a sequence, where it may end so that those after it match the rest of the stretch.
+std::vector<Places> PossibleEnds(const Part& sequence, Stretch stretch) {
+  Places only_end(stretch.size() + 1);
+  only_end[0] = true;
+  std::vector<Places> ends{std::move(only_end)};
+  for (const Part& part : sequence.parts | std::views::drop(1) | std::views::reverse)
+    ends.push_back(MatchesOf(part, stretch, ends.back()).starts);
+  std::ranges::reverse(ends);
+  return ends;
+}
+
+// Where each part of a sequence ends.
+using Division = absl::InlinedVector<size_t, 8>;
+
+// Mostly each part can take all that it matches, which RE2 finds far faster than a scan. Empty if one cannot.
+std::optional<Division> DivideGreedily(const Part& sequence, Stretch stretch) {
+  Division ends;
+  for (const Part& part : sequence.parts) {
+    duckdb::StopPoint();
+    const auto end = part.preference == Preference::kShortest ? std::nullopt : stretch.EndOfLongest(*part.compiled);
+    if (!end) return std::nullopt;
+    stretch = stretch.From(ends.emplace_back(*end));
   }
-  for (size_t limit = stretch.end;;) {
-    const size_t end = std::max(stretch.Until(limit).EndOfLongest(*part.compiled).value_or(0), earliest);
-    if (end == earliest || stretch.From(end).Is(*part.following)) return end;
-    // What follows mostly fails at once, while the part would be read again from its start.
-    limit = end - 1;
-    while (limit > earliest && !stretch.From(limit).Is(*part.following)) --limit;
+  return stretch.size() == 0 ? std::optional(std::move(ends)) : std::nullopt;
+}
+
+Division Divide(const Part& sequence, Stretch stretch) {
+  if (auto greedy = DivideGreedily(sequence, stretch)) return *std::move(greedy);
+  Division ends;
+  for (const auto& [part, possible] : std::views::zip(sequence.parts, PossibleEnds(sequence, stretch))) {
+    ends.push_back(&part == &sequence.parts.back() ? stretch.end : MatchesOf(part, stretch, possible).end_of_first);
+    stretch = stretch.From(ends.back());
   }
+  return ends;
 }
 
 // What the last time of a repetition matches. Empty if it matches no time at all.
@@ -227,21 +276,20 @@ std::optional<Stretch> LastTime(const Part& repetition, Stretch stretch) {
   const Part& atom = repetition.parts[0];
   if (stretch.begin == stretch.end)
     return atom.preference != Preference::kShortest && stretch.Is(*atom.compiled) ? stretch : std::optional<Stretch>();
-  // If the longest match of each time leads to the end, no time needs to read all that follows it.
-  Stretch rest = stretch;
-  for (size_t time = 0; time < repetition.number && atom.preference != Preference::kShortest; ++time) {
-    duckdb::StopPoint();
-    const size_t end = rest.EndOfLongest(*atom.compiled).value_or(rest.begin);
-    if (end == rest.end) return rest;
-    if (end == rest.begin) break;
-    rest = rest.From(end);
+  if (repetition.number == 1) return stretch;
+  // By distance from the end: how much one time takes there so that further times take the rest, or 0 if none can.
+  std::vector<uint32_t> lengths(stretch.size() + 1);
+  stretch.ScanFor(atom, [&](BackwardScan& scan) {
+    const size_t length = scan.EndOfMatch().value_or(scan.place()) - scan.place();
+    lengths[stretch.end - scan.place()] = length;
+    if (length > 0 || scan.place() == stretch.end) scan.AllowEndHere();
+  });
+  for (size_t time = 1; time < repetition.number && lengths[stretch.size()] > 0; ++time) {
+    const size_t length = lengths[stretch.size()];
+    if (length == stretch.size()) return stretch;
+    stretch.begin += length;
   }
-  for (size_t time = 1; time < repetition.number; ++time) {
-    const size_t end = EndOfPart(atom, stretch, stretch.begin + 1);
-    if (end == stretch.end) return stretch;
-    stretch = stretch.From(end);
-  }
-  if (repetition.number == 1 || stretch.Is(*atom.compiled)) return stretch;
+  if (stretch.Is(*atom.compiled)) return stretch;
   throw Error(sqlstate::kNotSupported, "in a regular expression, this group under {{0,{}}} is not supported",
               repetition.number);
 }
@@ -253,13 +301,16 @@ void FindGroups(const Part& whole, Stretch stretch, std::span<std::string_view> 
     if (const auto last = LastTime(whole, stretch)) FindGroups(whole.parts[0], *last, groups);
     return;
   }
-  if (whole.kind == Kind::kGroup)
-    groups[whole.number] = {stretch.text.data() + stretch.begin, stretch.end - stretch.begin};
-  for (const Part& part : whole.parts) {
-    if (whole.kind == Kind::kChoice && !stretch.Is(*part.compiled)) continue;
-    const size_t end = part.following ? EndOfPart(part, stretch, stretch.begin) : stretch.end;
+  if (whole.kind == Kind::kGroup) groups[whole.number] = {stretch.text.data() + stretch.begin, stretch.size()};
+  if (whole.parts.size() == 1) return FindGroups(whole.parts[0], stretch, groups);
+  if (whole.kind == Kind::kChoice) {
+    for (const Part& branch : whole.parts) {
+      if (stretch.Is(*branch.compiled)) return FindGroups(branch, stretch, groups);
+    }
+    return;
+  }
+  for (const auto& [part, end] : std::views::zip(whole.parts, Divide(whole, stretch))) {
     FindGroups(part, stretch.Until(end), groups);
-    if (!part.following) return;
     stretch = stretch.From(end);
   }
 }

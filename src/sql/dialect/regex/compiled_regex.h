@@ -13,7 +13,7 @@ namespace varve::sql::dialect {
 // Both it and RE2 agree on whether a pattern matches a given stretch of text. But where it can match in several ways,
 // RE2 takes the first alternative that fits, while in PostgreSQL each part, from left to right, takes the longest text
 // that it can, or the shortest if it is non-greedy. So (Mr|Mrs)(.*) splits "Mrs" in two ways. Where those rules can
-// differ, RE2 is asked only whether parts match, and the text is divided among them here.
+// differ, RE2 finds only the whole match, which is divided among the parts here, in time linear in its length.
 class CompiledRegex {
  public:
   // Throws 2201B, or 54001 if it has too many parts.
