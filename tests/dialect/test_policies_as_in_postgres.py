@@ -48,6 +48,11 @@ CONDITIONS = [
     f"shop IN (WITH mine AS (SELECT shop {MINE}) SELECT shop FROM mine UNION SELECT shop + 1 FROM mine)",
     f"CASE WHEN n < 5 THEN shop IN (SELECT shop {MINE}) ELSE owner = current_user END",
 ]
+OF_NULL_ARRAYS = [
+    "'ann' <> ALL (string_to_array(owner, ','))",
+    "'ann' NOT IN (SELECT unnest(string_to_array(owner, ',')))",
+    "'ann' NOT IN (SELECT string_to_table(owner, ','))",
+]
 STATEMENTS = [
     "SELECT * FROM t",
     "SELECT count(*) FROM t",
@@ -108,7 +113,7 @@ def run_statements(both, rng, count):
     both("SELECT * FROM t")
 
 
-@pytest.mark.parametrize("condition", CONDITIONS)
+@pytest.mark.parametrize("condition", CONDITIONS + OF_NULL_ARRAYS)
 def test_a_condition(both, condition):
     both(TABLES)
     assert both(f"CREATE POLICY p ON t USING ({condition})") == ("CREATE POLICY", None)

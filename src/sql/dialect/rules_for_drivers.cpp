@@ -43,7 +43,7 @@ void GiveSeriesAsRows(duckdb::QueryNode& query) {
   for (Syntax& column : select->select_list) {
     if (!AsCall(column, {"generate_series"})) continue;
     const std::string name = column->HasAlias() ? std::exchange(column->alias, {}) : "generate_series";
-    column = MakeCall("unnest", std::move(column));
+    column = MakeUnnest(std::move(column));
     column->SetAlias(name);
   }
 }

@@ -58,7 +58,7 @@ void UnnestSets(const Rules& rules, Syntax& expression) {
   if (set == rules.set_returning.end()) return;
   const std::string name = call->HasAlias() ? std::exchange(call->alias, {}) : set->first;
   call->function_name = set->second;
-  expression = MakeCall("unnest", std::move(expression));
+  expression = MakeUnnest(std::move(expression));
   expression->SetAlias(name);
 }
 

@@ -48,6 +48,18 @@ Syntax* ArrayOfAny(duckdb::ParsedExpression& expression) {
   return call && call->children.size() == 1 ? call->children.data() : nullptr;
 }
 
+// As for the binder, only the parser's own unnest has no place in the text.
+bool IsWrittenAsSubquery(const duckdb::ParsedExpression& any) {
+  return any.Cast<duckdb::SubqueryExpression>().subquery->node->GetSelectList().at(0)->GetQueryLocation().IsValid();
+}
+
+Syntax MakeUnnest(Syntax list) {
+  const duckdb::optional_idx place = list->GetQueryLocation();
+  Syntax rows = MakeCall("unnest", std::move(list));
+  rows->SetQueryLocation(place.IsValid() ? place.GetIndex() : 0);
+  return rows;
+}
+
 Syntax MakeConstant(duckdb::Value value) { return duckdb::make_uniq<duckdb::ConstantExpression>(std::move(value)); }
 
 Syntax MakeTransform(Syntax list, const std::string& element, Syntax body) {

@@ -37,6 +37,10 @@ std::optional<AggregateCall> AsAggregateCall(const Syntax& expression, std::stri
 const std::string* TextOf(const duckdb::ParsedExpression& expression);
 // Of x = ANY(array), which the parser reads as a subquery of nothing but unnest(array). Null for anything else.
 Syntax* ArrayOfAny(duckdb::ParsedExpression& expression);
+// Whether that was written as a subquery, which has no rows for a NULL array. ANY(NULL) is unknown instead.
+bool IsWrittenAsSubquery(const duckdb::ParsedExpression& any);
+// Gives a row for each element, as a written unnest does, and so none for NULL.
+Syntax MakeUnnest(Syntax list);
 
 Syntax MakeConstant(duckdb::Value value);
 // list_transform(list, lambda element: body)

@@ -68,6 +68,9 @@ void CompareWithElements(dialect::Syntax& expression) {
   dialect::Syntax* array = dialect::ArrayOfAny(*expression);
   if (array == nullptr || (*array)->IsScalar() || (*array)->HasSubquery()) return;
   auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  if (dialect::IsWrittenAsSubquery(any))
+    *array = make_uniq<duckdb::OperatorExpression>(ExpressionType::OPERATOR_COALESCE, std::move(*array),
+                                                   MakeCall("list_value"));
   // A lambda can hold no subquery, so one gets its value from outside.
   const std::string sought = "varve sought";
   dialect::Syntax outside =

@@ -36,3 +36,8 @@ SELECT i FROM n WHERE EXISTS (SELECT FROM n m WHERE m.i > n.i);
 -- refused 42601
 SELECT FROM n;
 SELECT count(*) FROM n TABLESAMPLE SYSTEM (100), n m TABLESAMPLE BERNOULLI (100) REPEATABLE (1);
+
+-- A function gives no rows for NULL, whereas ANY of a NULL array is unknown.
+SELECT id FROM (VALUES (1, '{"tags": ["keep"]}'::jsonb), (2, '{"tags": ["x"]}'), (3, '{}')) v (id, doc) WHERE 'keep' NOT IN (SELECT jsonb_array_elements_text(doc -> 'tags'));
+SELECT 'a' IN (SELECT regexp_split_to_table(s, ',')), 'a' <> ALL (SELECT string_to_table(s, ',')), 'a' = ANY (string_to_array(s, ',')), 1 < ALL (SELECT generate_series(1, length(s))) FROM (VALUES ('a,b'), (NULL)) v (s);
+SELECT 1 IN (SELECT generate_subscripts(NULL::int[], 1)), 'a' IN (SELECT jsonb_object_keys(NULL::jsonb)), 'a' IN (SELECT unnest(NULL::varchar[]));
