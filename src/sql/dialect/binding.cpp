@@ -15,6 +15,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error.h"
+
 namespace varve::sql::dialect {
 
 Bound BindCall(duckdb::ClientContext& connection, const std::string& function, Arguments arguments) {
@@ -71,6 +73,12 @@ std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const du
   const bool is_known = expression.IsFoldable() && expression.IsConsistent() &&
                         duckdb::ExpressionExecutor::TryEvaluateScalar(connection, expression, value);
   return is_known ? std::optional(std::move(value)) : std::nullopt;
+}
+
+void RequireConstant(const duckdb::Expression& argument, std::string_view what) {
+  // The statement is bound again once its parameters have values.
+  if (argument.HasParameter() || (argument.IsFoldable() && argument.IsConsistent())) return;
+  throw Error(sqlstate::kNotSupported, "{} must be a constant", what);
 }
 
 bool IsText(const duckdb::LogicalType& type) { return type.id() == duckdb::LogicalTypeId::VARCHAR && !type.HasAlias(); }

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 // Builds expressions whose types are known.
 namespace varve::sql::dialect {
@@ -41,6 +42,8 @@ Bound BindTest(duckdb::ExpressionType test, Bound operand);
 
 // Empty unless it is the same for all rows and executions. A parameter that has its value is.
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const duckdb::Expression& expression);
+// For an argument whose value decides the call's type. Throws 0A000 if it may differ between rows or executions.
+void RequireConstant(const duckdb::Expression& argument, std::string_view what);
 // Text, but not JSON.
 bool IsText(const duckdb::LogicalType& type);
 // Whether a cast between them leaves each element and field at its place.

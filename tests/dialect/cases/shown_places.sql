@@ -9,7 +9,9 @@ SELECT (avg(a) OVER (PARTITION BY store))::text, (coalesce(d, 0) * 2)::text, (a 
 SELECT (SELECT avg(a) || '' FROM s i WHERE i.n > o.n) FROM s o;
 SELECT DISTINCT avg(a)::text FROM s WHERE n = 0 ORDER BY avg(a)::text;
 
--- An integer that is rounded by a column is a numeric.
-SELECT (round(n, p) / 2)::float8, (trunc(n::bigint, p) / 4)::float8 FROM (VALUES (7, 1), (155, -1)) v(n, p);
--- bug 3158
+-- The count of places decides the type, so it must be known before any row.
+SELECT round(n, 1 + 1)::text, trunc(n, -1)::text, round(n, NULL) FROM s;
+-- refused 0A000
+SELECT round(a, CASE WHEN current_date > '2000-01-01' THEN 4 END)::text FROM s;
+-- refused 0A000
 SELECT round(n, p)::text FROM (VALUES (7, 1), (155, -1)) v(n, p);

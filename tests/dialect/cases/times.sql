@@ -33,3 +33,6 @@ SELECT tz::timestamptz(0), ts::timestamptz(1) FROM e;
 SELECT ts::time(0) FROM e;
 -- refused 0A000
 SELECT span::interval day, span::interval year FROM e;
+SELECT coalesce(date_part(NULL::text, date '2024-03-05'), 3) / 2;
+-- refused 0A000
+SELECT date_part(CASE WHEN current_date > '2000-01-01' THEN 'month' END, date '2024-03-05') / 2;

@@ -23,7 +23,10 @@ bool TakesDouble(const Bound& argument) { return KindOf(argument) == Kind::kInte
 // The result shows as many places as were asked for. Its type is no wider than it must be, since kernels group by 64
 // bits faster than by 128.
 Bound RoundNumeric(ClientContext& connection, const std::string& name, Arguments& arguments) {
-  if (arguments.size() == 2) Settle(connection, arguments[1], LogicalType::INTEGER);
+  if (arguments.size() == 2) {
+    Settle(connection, arguments[1], LogicalType::INTEGER);
+    RequireConstant(*arguments[1], "for an exact number, the count of places in " + name);
+  }
   const std::optional<Decimal> wanted = arguments.size() == 2 ? ConstantDecimal(connection, arguments[1]) : Decimal();
   const Digits before = DigitsOf(arguments[0]);
   if (!wanted && arguments[0]->return_type.IsIntegral()) {

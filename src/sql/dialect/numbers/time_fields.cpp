@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/operands.h"
@@ -28,13 +27,11 @@ constexpr int kFieldDigits = 10;
 // Of the seconds since 1970, which last for 31,000 years so. With their fraction, they fit in 64 bits.
 constexpr int kEpochDigits = 12;
 
-// Empty unless it is one constant.
+// Empty for NULL, for a parameter without a value, and for DuckDB's list of fields.
 std::optional<DatePartSpecifier> FieldOf(ClientContext& connection, const Arguments& arguments) {
-  const std::optional<duckdb::Value> name = arguments.size() == 2 ? ValueOf(connection, *arguments[0]) : std::nullopt;
-  if (arguments.size() == 2 && IsText(arguments[0]->return_type) &&
-      (!arguments[0]->IsScalar() || arguments[0]->IsVolatile())) {
-    throw Error(sqlstate::kNotSupported, "the field of date_part must be a constant");
-  }
+  if (arguments.size() != 2 || arguments[0]->return_type.IsNested()) return std::nullopt;
+  RequireConstant(*arguments[0], "the field of date_part");
+  const std::optional<duckdb::Value> name = ValueOf(connection, *arguments[0]);
   DatePartSpecifier field{};
   return name && duckdb::TryGetDatePartSpecifier(name->ToString(), field) ? std::optional(field) : std::nullopt;
 }
@@ -133,7 +130,10 @@ Bound ResolveExtract(ClientContext& connection, Arguments& arguments) {
 
 Bound ResolveDatePart(ClientContext& connection, Arguments& arguments) {
   const std::optional<DatePartSpecifier> field = FieldOf(connection, arguments);
-  if (!field) return nullptr;
+  if (!field) {
+    Bound call = BindCall(connection, "date_part", std::move(arguments));
+    return call->return_type.IsNested() ? std::move(call) : BindCast(connection, std::move(call), LogicalType::DOUBLE);
+  }
   const bool has_fraction = field == DatePartSpecifier::SECOND || field == DatePartSpecifier::MILLISECONDS;
   Bound value = has_fraction ? BindSeconds(connection, *field, std::move(arguments[1]))
                              : BindWholeField(connection, *field, arguments);
