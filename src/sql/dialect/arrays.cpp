@@ -220,7 +220,8 @@ Bound ResolveJoin(ClientContext& connection, Arguments& arguments) {
     } else if (DimensionsOf(side->return_type) < dimensions) {
       const bool is_array = IsArray(side->return_type);
       side = BindCall(connection, "list_value", std::move(side));
-      if (is_array) side = BindCall(connection, "pg_unless_empty", std::move(side));
+      if (is_array)
+        side = BindCall(connection, "pg_unless_empty", BindCall(connection, "pg_unless_all_null", std::move(side)));
     }
   }
   Bound both = BindCall(connection, "list_value", std::move(arguments));
@@ -240,19 +241,37 @@ void UnlessAllNull(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::V
   if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
 
-// Of lists of one array each. An empty array has no dimensions, and so adds no row to an array of two.
-void UnlessEmpty(duckdb::DataChunk& input, duckdb::ExpressionState& state, duckdb::Vector& result) {
-  UnlessAllNull(input, state, result);
-  result.Flatten(input.size());
-  const duckdb::Vector& arrays = duckdb::ListVector::GetEntry(result);
-  if (arrays.GetType().id() != duckdb::LogicalTypeId::LIST) return;
-  auto* lists = duckdb::ListVector::GetData(result);
+// `values` must be flat. An element may be NULL, but an inner array that is NULL has none.
+bool HasElement(const duckdb::Vector& values, size_t row) {
+  if (values.GetType().id() != duckdb::LogicalTypeId::LIST) return true;
+  if (duckdb::FlatVector::IsNull(values, row)) return false;
+  const auto [offset, length] = duckdb::FlatVector::GetData<duckdb::list_entry_t>(values)[row];
+  return std::ranges::any_of(std::views::iota(offset, offset + length),
+                             [&](size_t part) { return HasElement(duckdb::ListVector::GetEntry(values), part); });
+}
+
+// Gives its array, or {} if that has no element: such an array has no dimensions.
+void UnlessEmpty(duckdb::DataChunk& input, duckdb::ExpressionState&, duckdb::Vector& result) {
+  duckdb::VectorOperations::Copy(input.data[0], result, input.size(), 0, 0);
   for (size_t row = 0; row < input.size(); ++row) {
-    if (!duckdb::FlatVector::IsNull(result, row) && lists[row].length == 1)
-      lists[row].length =
-          duckdb::FlatVector::GetData<duckdb::list_entry_t>(arrays)[lists[row].offset].length > 0 ? 1 : 0;
+    if (!HasElement(result, row)) duckdb::ListVector::GetData(result)[row] = {0, 0};
   }
   if (input.AllConstant()) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+}
+
+bool SurelyHasElement(const Bound& value) {
+  if (value->return_type.id() != duckdb::LogicalTypeId::LIST) return true;
+  if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(value.get()))
+    return DimensionsOf(cast->child->return_type) == DimensionsOf(cast->return_type) && SurelyHasElement(cast->child);
+  const auto* call = dynamic_cast<const duckdb::BoundFunctionExpression*>(value.get());
+  return call != nullptr && call->function.name == "list_value" &&
+         std::ranges::any_of(call->children, SurelyHasElement);
+}
+
+// The binder puts it around each ARRAY[...] of arrays.
+Bound ResolveArrayOfArrays(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() == 1 && SurelyHasElement(arguments[0])) return std::move(arguments[0]);
+  return BindCall(connection, "pg_unless_empty", std::move(arguments));
 }
 
 Bound ResolveCardinality(ClientContext& connection, Arguments& arguments) {
@@ -345,6 +364,7 @@ void AddArrays(Rules& rules) {
   const LogicalType list = LogicalType::LIST(LogicalType::TEMPLATE("T"));
   rules.Add(duckdb::ScalarFunction("pg_unless_all_null", {list}, list, UnlessAllNull));
   rules.Add(duckdb::ScalarFunction("pg_unless_empty", {list}, list, UnlessEmpty));
+  rules.Add("pg_array_of_arrays", ResolveArrayOfArrays);
   rules.Add(Replacing("cardinality"), ResolveCardinality);
   rules.Add(duckdb::ScalarFunction("pg_dimension", {list, number}, LogicalType::INTEGER, MeasureDimension));
   rules.AddSetReturning("generate_subscripts", "pg_subscripts");

@@ -5,17 +5,20 @@
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
+#include <duckdb/planner/postgres_names.hpp>
 
 #include <absl/strings/match.h>
 
 #include <ranges>
 #include <set>
 
+#include "base/error.h"
 #include "pgtypes/dimensions.h"
 #include "sql/dialect/column_facts.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/nulls.h"
 #include "sql/dialect/text_output.h"
+#include "sql/table_scan.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -92,8 +95,10 @@ std::optional<LogicalType> AsRecords(const LogicalType& type, const Rows& rows) 
 
 constexpr const char* kPossibleRows = "structs that may be rows";
 
-// Of a cast or a test for NULL. Null for anything else.
+// Of a cast, a conversion to JSON or a test for NULL. Null for anything else.
 duckdb::Expression* OperandOf(duckdb::Expression& use) {
+  if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&use))
+    return call->function.name == kToJson ? call->children[0].get() : nullptr;
   if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(&use)) return cast->child.get();
   using enum duckdb::ExpressionType;
   const bool is_test = use.GetExpressionType() == OPERATOR_IS_NULL || use.GetExpressionType() == OPERATOR_IS_NOT_NULL;
@@ -132,6 +137,24 @@ void WriteAsRecords(duckdb::ClientContext& connection, duckdb::BoundCastExpressi
   cast.bound_cast = duckdb::BoundCastInfo(duckdb::DefaultCasts::NopCast);
 }
 
+bool ReadsTableWithColumn(const duckdb::LogicalOperator& op, const std::string& name) {
+  const auto* scan = dynamic_cast<const duckdb::LogicalGet*>(&op);
+  if (scan && dynamic_cast<const TableScanData*>(scan->bind_data.get()))
+    return std::ranges::contains(scan->names, name);
+  return std::ranges::any_of(op.children, [&](const auto& input) { return ReadsTableWithColumn(*input, name); });
+}
+
+// PostgreSQL cuts an alias, while a loaded column may have a longer name and keeps it.
+void RefuseLongAliasesAsKeys(const duckdb::LogicalOperator& plan, const Rows& rows) {
+  for (const std::string& field : rows | std::views::join) {
+    const std::string name = duckdb::WithoutRepeatMark(field);
+    if (name.size() > kLongestName && !ReadsTableWithColumn(plan, name)) {
+      throw Error(sqlstate::kNotSupported, "the alias \"{}...\" becomes a key of JSON, so it may have at most {} bytes",
+                  CutToName(name), kLongestName);
+    }
+  }
+}
+
 }  // namespace
 
 bool IsRecord(const LogicalType& type) {
@@ -143,6 +166,13 @@ std::string_view CutToName(std::string_view text) {
   size_t end = kLongestName;
   while (end > 0 && (text[end] & 0xC0) == 0x80) --end;
   return text.substr(0, end);
+}
+
+bool HasLongFieldName(const LogicalType& type) {
+  return duckdb::TypeVisitor::Contains(type, [](const LogicalType& part) {
+    return part.id() == duckdb::LogicalTypeId::STRUCT &&
+           std::ranges::any_of(NamesOfFields(part), [](const std::string& name) { return name.size() > kLongestName; });
+  });
 }
 
 void MarkPossibleRows(duckdb::Expression& operand) {
@@ -163,6 +193,8 @@ void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperat
     const Rows rows = finder.Of(operand, given);
     if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(use->get())) {
       WriteAsRecords(connection, *cast, rows);
+    } else if ((*use)->GetExpressionClass() == duckdb::ExpressionClass::BOUND_FUNCTION) {
+      RefuseLongAliasesAsKeys(plan, rows);
     } else if (operand.return_type.id() == duckdb::LogicalTypeId::STRUCT &&
                rows.contains(NamesOfFields(operand.return_type))) {
       *use = BindTestOfFields(connection, (*use)->GetExpressionType(), operand);

@@ -14,6 +14,8 @@ bool IsRecord(const duckdb::LogicalType& type);
 
 // Its first 63 bytes, as far as they are whole characters.
 std::string_view CutToName(std::string_view text);
+// Of more than that, at any depth.
+bool HasLongFieldName(const duckdb::LogicalType& type);
 
 // The types of the plan's columns, with that of ROW(...) for each whole row of a table. To DuckDB that is a struct like
 // any other.
@@ -22,7 +24,7 @@ duckdb::vector<duckdb::LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& p
 
 // Only the finished plan tells whether the structs in a column are whole rows, which have a text of their own and are
 // NULL if their fields are. So the operand of a cast to text or of a test for NULL is marked when it is bound, and the
-// cast or test is changed later.
+// cast or test is changed later. So is a value with a long field name that becomes JSON: an alias there gets 0A000.
 void MarkPossibleRows(duckdb::Expression& operand);
 void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan);
 

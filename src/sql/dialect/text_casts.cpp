@@ -88,13 +88,17 @@ void CastToBoolean(ClientContext& connection, Bound& operand, const LogicalType&
   }
 }
 
-// The binder reads a constant by itself.
+// Such as {{},{}}, which is {} in PostgreSQL.
+bool SpellsOnlyEmptyArrays(const Value& text, const LogicalType& type) {
+  return pgtypes::DimensionsOf(type) > 1 && !text.IsNull() &&
+         duckdb::StringValue::Get(text).find_first_not_of("{}, \t\r\n") == std::string::npos;
+}
+
+// The binder reads most constants by itself.
 void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
-  using enum duckdb::ExpressionClass;
-  if (target.id() != Id::LIST || !IsComplete(target) || !IsText(operand->return_type) ||
-      operand->GetExpressionClass() == BOUND_CONSTANT) {
-    return;
-  }
+  if (target.id() != Id::LIST || !IsComplete(target) || !IsText(operand->return_type)) return;
+  const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(operand.get());
+  if (constant && !SpellsOnlyEmptyArrays(constant->value, target)) return;
   operand = BindCall(connection, kInput, std::move(operand), BindConstant(Value(target)),
                      BindConstant(Value::BOOLEAN(tries)));
 }
@@ -102,6 +106,7 @@ void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& 
 Value Read(ClientContext& connection, const Value& text, const LogicalType& type, bool tries) try {
   return embedded::IntoDuckDb([&] {
     const Value read = text.IsNull() ? Value() : pgtypes::QuotedValue(duckdb::StringValue::Get(text), type, connection);
+    if (!read.IsNull() && SpellsOnlyEmptyArrays(text, type)) return Value("[]").CastAs(connection, type);
     return (read.IsNull() ? text : read).CastAs(connection, type);
   });
 } catch (const Error& error) {

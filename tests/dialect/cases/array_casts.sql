@@ -11,8 +11,11 @@ SELECT '{on,off}'::bool[], ARRAY['on']::bool[], ARRAY[ROW(amount, ok)] FROM sale
 CREATE TABLE sized (codes char(3)[], pair int[2]);
 INSERT INTO sized VALUES ('{a}', '{1,2}');
 SELECT to_json(sized), sized::text FROM sized;
--- bug 3110
-SELECT ARRAY[ARRAY[]::int[]];
+-- An array without elements has no dimensions.
+SELECT ARRAY[ARRAY[]::int[]], ARRAY[NULL::int[]], ARRAY['{}'::int[], '{}'], ARRAY[[[]]]::int[], ARRAY[[NULL::int]];
+SELECT ARRAY[tags], ARRAY[tags, tags] = '{}', ARRAY[tiers, tiers]::text, ARRAY[tiers]::text[], ARRAY[tags] || tags FROM sales;
+SELECT ARRAY[codes], ARRAY[codes]::text[], (ARRAY[codes])[1][1] FROM sized;
+SELECT '{{},{}}'::int[][], '{ {} }'::numeric(4, 2)[][], ('{' || tags::text || '}')::text[][] FROM sales;
 -- refused 0A000
 SELECT ('1 2'::int2vector)[0];
 SELECT ARRAY[[code]]::text[], ARRAY[[code]]::text[][], ARRAY[[code]] FROM sales;

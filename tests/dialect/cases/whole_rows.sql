@@ -52,7 +52,10 @@ SELECT a.id, b.id, ROW(a.*) = ROW(b.*), ROW(a.*) >= ROW(b.*) FROM sales a, sales
 SELECT ROW(s.*) = (1, 'north', 'a ', 'a', date '2026-01-01') FROM stores s;
 SELECT ROW(s.*) = (1, 'north', 'a', 'a', '2026-01-01') FROM stores s;
 SELECT a.g FROM t a JOIN t b ON ROW(a.*) = ROW(b.*);
--- bug 3110
+SELECT to_json(q) FROM (SELECT 1 AS a_name_that_goes_on_for_more_than_the_sixty_three_bytes_of_a_na) q;
+-- refused 0A000
+SELECT jsonb_agg(q) FROM (VALUES (1)) q(a_name_that_goes_on_for_more_than_the_sixty_three_bytes_of_a_name);
+-- refused 0A000
 SELECT to_json(q) FROM (SELECT 1 AS a_name_that_goes_on_for_more_than_the_sixty_three_bytes_of_a_name) q;
 SELECT ROW(a.*) IN (ROW(b.*)), ROW(a.*) NOT IN (ROW(b.*), (1, 'a')), ROW(a.*) BETWEEN ROW(b.*) AND (2, 'a') FROM t a, t b;
 SELECT a.id, b.id, a IS DISTINCT FROM b, a = b, a < b FROM sales a, sales b;

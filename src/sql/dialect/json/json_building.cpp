@@ -11,6 +11,7 @@
 #include "pgtypes/row_encoder.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/json/parts.h"
+#include "sql/dialect/results.h"
 #include "sql/dialect/text_output.h"
 
 namespace varve::sql::dialect {
@@ -226,7 +227,10 @@ Bound BindAsJson(ClientContext& connection, Bound value) {
   if (IsJson(type) || type.id() == Id::SQLNULL) return BindCast(connection, std::move(value), LogicalType::JSON());
   const bool is_only_in_duckdb =
       duckdb::TypeVisitor::Contains(type, Id::MAP) || duckdb::TypeVisitor::Contains(type, Id::UNION);
-  return BindCall(connection, is_only_in_duckdb ? "to_json" : kToJson, BindCast(connection, std::move(value), type));
+  value = BindCast(connection, std::move(value), type);
+  if (is_only_in_duckdb) return BindCall(connection, "to_json", std::move(value));
+  if (HasLongFieldName(type)) MarkPossibleRows(*value);
+  return BindCall(connection, kToJson, std::move(value));
 }
 
 void AddJsonBuilding(Rules& rules) {
