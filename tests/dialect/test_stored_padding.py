@@ -53,3 +53,51 @@ def test_a_refreshed_summary_holds_its_chars_without_padding(db):
     query = "SELECT length(code), count(*) FROM refreshed GROUP BY code"
     assert checked(db, query) == {"by_kind"}
     assert db.execute(query).fetchall() == [(2, 50000)] * 2
+
+
+def test_a_computed_column_has_a_length_only_where_postgres_declares_one(cluster, postgres_dsn):
+    values = [
+        *("CASE WHEN id = 1 THEN x END", "CASE WHEN id = 1 THEN NULL ELSE x END", "CASE WHEN id = 1 THEN x ELSE x END"),
+        *(
+            "coalesce(x, NULL)",
+            "greatest(x, x)",
+            "least(x, NULL)",
+            "nullif(x, 'b')",
+            "lag(x) OVER ()",
+            "max(x) OVER ()",
+        ),
+        *("(SELECT x FROM given)", "(SELECT x FROM given i WHERE i.id = given.id)", "(SELECT max(x) FROM given)"),
+        *("unnest(ARRAY[x])", "(ARRAY[x])[1]", "(array_agg(x) OVER ())[1]", "(lag(x) OVER ())::char(4)"),
+    ]
+    queries = [
+        f"SELECT {', '.join(f'{value} AS c{place}' for place, value in enumerate(values))} FROM given",
+        "SELECT x FROM given UNION ALL SELECT NULL",
+        "SELECT NULL AS x UNION SELECT x FROM given",
+        "SELECT x FROM given UNION ALL SELECT NULL::char(2)",
+        "SELECT x, min(x) FROM given GROUP BY ROLLUP (x)",
+        "SELECT x FROM given FULL JOIN given other USING (x)",
+        "SELECT x, element FROM given, unnest(ARRAY[x]) element",
+        "VALUES ('a'::char(4)), (NULL)",
+    ]
+    lengths = "SELECT character_maximum_length FROM information_schema.columns WHERE table_name = 'computed'"
+    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
+        for kind in ("char(4)", "varchar(4)"):
+            for db in (postgres, varve):
+                db.execute(f"DROP TABLE IF EXISTS given; CREATE TABLE given AS SELECT 1 AS id, 'a'::{kind} AS x")
+            for query in queries:
+                for db in (postgres, varve):
+                    db.execute(f"DROP TABLE IF EXISTS computed; CREATE TABLE computed AS {query}")
+                for check in (f"{lengths} ORDER BY ordinal_position", "SELECT * FROM computed ORDER BY 1"):
+                    assert varve.execute(check).fetchall() == postgres.execute(check).fetchall(), (kind, query)
+
+
+@pytest.mark.parametrize("optimizer", ["on", "off"])
+def test_padding_passes_through_nested_lateral_limits(cluster, optimizer):
+    with cluster.connect() as db:
+        db.execute("CREATE TEMP TABLE steps (id int, x bpchar); INSERT INTO steps VALUES (1, 'a '), (2, 'b  ')")
+        db.execute(f"SET optimizer = {optimizer}")
+        rows = "SELECT * FROM steps"
+        for _ in range(2):
+            first = f"SELECT x FROM ({rows}) r WHERE r.id >= s.id ORDER BY r.id LIMIT 1"
+            rows = f"SELECT id, f.x FROM steps s, LATERAL ({first}) f"
+        assert db.execute(f"{rows} ORDER BY id").fetchall() == [(1, "a "), (2, "b  ")]

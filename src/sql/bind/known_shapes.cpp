@@ -53,7 +53,11 @@ TextShape KnownShapes::ShapeOf(Expression& value) const {
   if (value.return_type.IsNested() || value.GetExpressionClass() == ExpressionClass::BOUND_UNNEST) {
     if (const auto known = nested.find(&value); known != nested.end()) return known->second;
   }
-  return {.length = LengthOf(value), .is_literal = IsLiteral(value), .has_value = !HasNoValue(value)};
+  const TextLength length = LengthOf(value);
+  return {.length = length,
+          .is_literal = IsLiteral(value),
+          .has_value = !HasNoValue(value),
+          .is_declared = !length.is_limited() || Declares(value, length)};
 }
 
 Shapes KnownShapes::ShapesOf(const Operands& operands) const {
@@ -77,9 +81,24 @@ TextLength KnownShapes::LengthOf(Expression& value) const {
   if (TestOfNullif(value)) return {};
   const TextLength common = CommonShape(ShapesOf(ChoicesOf(value))).length;
   if (!common.is_padded && dialect::Calls(value, {"min", "max"})) return {};  // These take a varchar as text.
-  // In PostgreSQL no function's result has a length, so a column that is made from it cuts nothing.
-  const bool is_call = value.GetExpressionClass() == ExpressionClass::BOUND_AGGREGATE || value.IsWindow();
-  return is_call && common && !common.is_padded ? TextLength(TextLength::kAny) : common;
+  return common;
+}
+
+bool KnownShapes::Declares(Expression& text, TextLength length) const {
+  if (IsReference(text)) return ShapeOf(text).is_declared;
+  if (HasNoValue(text)) return LengthOf(text) == length || AsCall(text, {"error"}) != nullptr;
+  if (!KeepsDeclaredLength(text)) return false;
+  if (RouteOf(text) == TextRoute::kTakesPart) return ShapeOf(**InputsOf(text).at(0)).is_declared;
+  if (const auto* fit = AsCall(text, {embedded::kFitTextFunction})) {
+    // Around these it only trims what has left an array. A written cast cuts its operand first.
+    Expression& fitted = *fit->children[0];
+    return (!IsReference(fitted) && RouteOf(fitted) != TextRoute::kTakesPart) || Declares(fitted, length);
+  }
+  // PostgreSQL's planner drops a NULL from coalesce.
+  const bool drops_nulls = text.GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE;
+  return std::ranges::all_of(ChoicesOf(text), [&](const ExpressionPtr* choice) {
+    return (drops_nulls && HasNoValue(**choice)) || Declares(**choice, length);
+  });
 }
 
 }  // namespace varve::sql

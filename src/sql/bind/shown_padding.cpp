@@ -62,7 +62,10 @@ ExpressionPtr AddTextColumn(Expressions& columns, duckdb::idx_t table, Expressio
 
 ExpressionPtr ShownPadding::Shown(LogicalOperator& op, duckdb::ColumnBinding column) {
   if (known_.columns[column].length != kBpchar) return Padded(op, TextColumn(column));
-  if (!shown_.contains(column)) shown_.emplace(column, CarryPadding(op, column));
+  if (!shown_.contains(column)) {
+    shown_.emplace(column, CarryPadding(op, column));
+    known_.passed_columns.PassNewOnes();
+  }
   return shown_.at(column)->Copy();
 }
 

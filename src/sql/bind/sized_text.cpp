@@ -103,6 +103,7 @@ class Follower {
     known_.columns[{trimming->unnest_index, 0}] = {kBpchar};
     trimming->AddChild(std::move(outer_rows));
     outer_rows = std::move(trimming);
+    known_.passed_columns.PassNewOnes();
   }
 
   void NoteLiterals(LogicalOperator& projection) {
@@ -178,8 +179,10 @@ class Follower {
     } else if (auto* function = dynamic_cast<duckdb::LogicalGet*>(&op); function && !op.children.empty()) {
       const Shapes given = known_.ShapesOf(*op.children[0]);
       if (given.empty() || function->function.name != "unnest") return shapes;
+      TextShape element = TakenOut(given[0], function->returned_types[0]);
+      element.is_declared = false;
       for (const duckdb::ColumnIndex& column : function->GetColumnIds())
-        shapes.push_back(column.GetPrimaryIndex() == 0 ? TakenOut(given[0], function->returned_types[0]) : TextShape());
+        shapes.push_back(column.GetPrimaryIndex() == 0 ? element : TextShape());
     } else if (op.type == LOGICAL_PROJECTION) {
       shapes = known_.ShapesOf(EachOf(op.expressions));
     } else if (op.type == LOGICAL_AGGREGATE_AND_GROUP_BY) {
@@ -237,13 +240,16 @@ void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement)
   duckdb::ClientContext& connection = query.binder->context;
   StatementState& state = *StatementState::Find(connection);
   const bool is_sent = is_select && !state.makes_table;
-  KnownShapes known(*query.binder);
+  KnownShapes known(*query.binder, *query.plan);
   ShownPadding padding(known);
   Follower follower(known, padding, InsertedValues(query.plan.get(), statement));
   follower.Visit(*query.plan);
   Lengths& lengths = state.result_lengths = {};
   const Shapes shapes = is_select ? known.ShapesOf(*query.plan) : Shapes();
-  for (const auto& [shape, type] : std::views::zip(shapes, query.types)) lengths.push_back(shape.LengthAsColumn(type));
+  for (const auto& [shape, type] : std::views::zip(shapes, query.types)) {
+    // Rows that feed plans come without their padding, and nothing is written to them later.
+    lengths.push_back(state.feeds_plans && IsText(type) ? shape.length : shape.LengthAsColumn(type));
+  }
   // A kept plan would come without them.
   if (state.makes_table && !lengths.empty()) state.stability.stable = false;
   const auto is_changed = [&](size_t i) {

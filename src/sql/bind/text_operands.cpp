@@ -152,6 +152,7 @@ void TextOperands::TrimGroups(duckdb::LogicalAggregate& grouping) {
         dialect::BindTest(duckdb::ExpressionType::OPERATOR_IS_NOT_NULL, column(trimmed)), column(padded),
         BindConstant(Value(type)));
     TakeAsText({&key});
+    known_.passed_columns.PassNewOnes();
   }
 }
 
@@ -178,7 +179,9 @@ void TextOperands::RequireNoNestedChar(const Operands& operands) const {
 }
 
 // It gives its first operand as that is compared: as a char if either is one and neither is text, and else as text.
-void TextOperands::FollowNullif(LogicalOperator& op, duckdb::BoundComparisonExpression& test, ExpressionPtr& result) {
+void TextOperands::FollowNullif(LogicalOperator& op, duckdb::BoundCaseExpression& nullif) {
+  duckdb::BoundComparisonExpression& test = *TestOfNullif(nullif);
+  ExpressionPtr& result = nullif.else_expr;
   const Operands compared{&test.left, &test.right};
   for (ExpressionPtr* part : {&test.left, &test.right, &result}) MindSpaces(op, *part);
   const Shapes shapes = known_.ShapesOf(compared);
@@ -186,12 +189,15 @@ void TextOperands::FollowNullif(LogicalOperator& op, duckdb::BoundComparisonExpr
   const bool is_char =
       std::ranges::any_of(shapes, &TextShape::HasChar) && std::ranges::none_of(shapes, &TextShape::IsPlainText);
   if (is_char) result = HeldAs(std::move(result), shapes[0], {kBpchar});
+  // Unlike a written NULL, its own does not lift the length.
+  if (is_char && shapes[0].HasChar())
+    nullif.case_checks[0].then_expr =
+        duckdb::make_uniq<dialect::TypedText>(Value(result->return_type), shapes[0].length);
   result->SetAlias(is_char ? "" : dialect::kTextOfNullif);
 }
 
 void TextOperands::MindSpaces(LogicalOperator& op, ExpressionPtr& expression) {
-  if (auto* test = TestOfNullif(*expression))
-    return FollowNullif(op, *test, expression->Cast<duckdb::BoundCaseExpression>().else_expr);
+  if (TestOfNullif(*expression)) return FollowNullif(op, expression->Cast<duckdb::BoundCaseExpression>());
   duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& operand) { MindSpaces(op, operand); });
   if (NeedsEachComparison(*expression)) {
     expression = CompareWithEach(*expression);
@@ -249,7 +255,6 @@ TextShape TextOperands::FollowRoute(LogicalOperator& op, Expression& expression)
     case kGathers:
       shape = Unite(inputs);
       if (shape.length.is_padded) pad_all();
-      if (shape.length && !shape.length.is_padded) shape.length.characters = TextLength::kAny;
       return shape.has_value ? shape.Settled() : shape;  // ARRAY['a'] is a text[].
     case kJoins:
       return Unite(

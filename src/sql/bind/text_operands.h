@@ -1,5 +1,6 @@
 #pragma once
 
+#include <duckdb/planner/expression/bound_case_expression.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 
@@ -34,7 +35,7 @@ class TextOperands {
   bool HasUnevenPadding(const ExpressionPtr* key) const;
   bool PickByTrimmed(ExpressionPtr& extreme);
   void RequireNoNestedChar(const Operands& operands) const;
-  void FollowNullif(duckdb::LogicalOperator& op, duckdb::BoundComparisonExpression& test, ExpressionPtr& result);
+  void FollowNullif(duckdb::LogicalOperator& op, duckdb::BoundCaseExpression& nullif);
   TextShape FollowRoute(duckdb::LogicalOperator& op, duckdb::Expression& expression);
   TextShape FollowTypedArray(ExpressionPtr& array, embedded::TextLength length) const;
   TextShape FollowCast(duckdb::BoundCastExpression& cast) const;

@@ -23,8 +23,8 @@ TextRoute RouteOfFunction(std::string_view name) {
   const auto is = [&](std::initializer_list<std::string_view> names) { return std::ranges::contains(names, name); };
   if (is({"least", "greatest", "min", "max", "first", "last", "any_value", "mode", "quantile_disc"})) return kChooses;
   if (is({"list_value", "array_agg"})) return kGathers;
-  if (is({"flatten", "pg_unless_all_null", "array_slice", "list_slice", "list_concat", "array_cat", "list_sort",
-          "array_sort", "list_distinct", "array_distinct"}))
+  if (is({"flatten", "pg_unless_all_null", "pg_unless_empty", "array_slice", "list_slice", "list_concat", "array_cat",
+          "list_sort", "array_sort", "list_distinct", "array_distinct"}))
     return kJoins;
   if (is({"row", "struct_pack", "list_zip"})) return kMakesRow;
   if (is({"array_extract", "list_extract", "struct_extract", "struct_extract_at"})) return kTakesPart;
@@ -61,11 +61,32 @@ bool IsFormWithSameTexts(Expression& expression) {
   return form != nullptr && NestingOf(form->return_type) == NestingOf(form->children[0]->return_type);
 }
 
-// What the binder makes of min or max of such values.
-bool PicksByForm(Expression& expression) {
-  if (!dialect::Calls(expression, {"arg_min", "arg_max"})) return false;
-  const Operands inputs = InputsOf(expression);
-  return inputs.size() == 2 && IsFormWithSameTexts(**inputs[1]);
+// Of an aggregate or a window function. Empty for anything else.
+Operands ArgumentsOfRows(Expression& call) {
+  if (auto* aggregate = dynamic_cast<BoundAggregateExpression*>(&call)) return EachOf(aggregate->children);
+  auto* window = dynamic_cast<BoundWindowExpression*>(&call);
+  return window ? EachOf(window->children) : Operands();
+}
+
+// Of collated texts, and of arrays and rows that need a form, the binder turns min and max into these. Their second
+// argument only orders the rows, so it does not matter what has been put around it.
+bool PicksByKey(Expression& expression) {
+  const duckdb::LogicalType& type = expression.return_type;
+  return dialect::Calls(expression, {"arg_min", "arg_max"}) &&
+         (type.IsNested() || !duckdb::StringType::GetCollation(type).empty()) &&
+         ArgumentsOfRows(expression).size() == 2;
+}
+
+// Where values need a form, the binder gathers them in a list, and aggregates that. Unlisted for any other expression,
+// and unless it gives one of the elements or several.
+TextRoute RouteOfListAggregate(Expression& expression) {
+  const auto* call = AsCall(expression, {duckdb::ListOnFormsFun::Name, "list_aggregate"});
+  if (call == nullptr || call->children[0]->return_type.id() != duckdb::LogicalTypeId::LIST)
+    return TextRoute::kUnlisted;
+  const duckdb::LogicalType& element = duckdb::ListType::GetChildType(call->children[0]->return_type);
+  if (!element.IsNested()) return TextRoute::kUnlisted;
+  if (call->return_type == element) return TextRoute::kTakesPart;
+  return call->return_type == duckdb::LogicalType::LIST(element) ? TextRoute::kJoins : TextRoute::kUnlisted;
 }
 
 }  // namespace
@@ -78,7 +99,10 @@ Operands EachOf(Expressions& operands) {
 
 TextRoute RouteOf(Expression& expression) {
   if (IsFormWithSameTexts(expression)) return TextRoute::kJoins;
-  if (PicksByForm(expression)) return TextRoute::kChooses;
+  if (PicksByKey(expression)) return TextRoute::kChooses;
+  if (const TextRoute route = RouteOfListAggregate(expression); route != TextRoute::kUnlisted) return route;
+  if (dialect::Calls(expression, {"list"}) && (*InputsOf(expression).at(0))->return_type.IsNested())
+    return TextRoute::kGathers;
   if (dialect::Calls(expression, {"quantile_disc"}) &&
       expression.return_type == duckdb::LogicalType::LIST((*InputsOf(expression).at(0))->return_type))
     return TextRoute::kGathers;
@@ -104,8 +128,9 @@ TextRoute RouteOf(Expression& expression) {
 }
 
 Operands InputsOf(Expression& expression) {
-  if (auto* aggregate = dynamic_cast<BoundAggregateExpression*>(&expression)) return EachOf(aggregate->children);
-  if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) return EachOf(window->children);
+  if (PicksByKey(expression)) return {ArgumentsOfRows(expression)[0]};
+  if (dynamic_cast<BoundAggregateExpression*>(&expression) || dynamic_cast<BoundWindowExpression*>(&expression))
+    return ArgumentsOfRows(expression);
   Operands all;
   duckdb::ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& operand) { all.push_back(&operand); });
   return all;
@@ -126,10 +151,11 @@ Operands KeysOf(Expression& expression) {
     add(window->orders);
     add(window->arg_orders);
   }
+  if (PicksByKey(expression)) keys.push_back(ArgumentsOfRows(expression)[1]);
   // Texts that differ only in their padding are neighbours in a sorted array, so that needs no trimmed keys.
   const bool sorts_nested = dialect::Calls(expression, {"list_sort", "array_sort"}) &&
                             expression.return_type != duckdb::LogicalType::LIST(duckdb::LogicalType::VARCHAR);
-  if (is_distinct || sorts_nested || PicksByForm(expression) ||
+  if (is_distinct || sorts_nested || RouteOfListAggregate(expression) != TextRoute::kUnlisted ||
       dialect::Calls(expression, {"least", "greatest", "min", "max", "mode", "quantile_disc"})) {
     keys.append_range(InputsOf(expression));
   }
@@ -166,8 +192,12 @@ duckdb::BoundComparisonExpression* TestOfNullif(Expression& expression) {
 }
 
 bool KeepsDeclaredLength(Expression& expression) {
+  const ExpressionClass kind = expression.GetExpressionClass();
+  if (kind == ExpressionClass::BOUND_WINDOW || kind == ExpressionClass::BOUND_UNNEST) return false;
+  // The binder takes a scalar subquery's value with first.
   return dialect::NameOf(expression).empty() ||
-         dialect::Calls(expression, {"list_value", "array_slice", embedded::kFitTextFunction});
+         dialect::Calls(expression, {"list_value", "pg_unless_empty", "array_slice", "array_extract", "least",
+                                     "greatest", "first", embedded::kFitTextFunction});
 }
 
 duckdb::BoundFunctionExpression* AsCall(Expression& expression, std::initializer_list<std::string_view> names) {

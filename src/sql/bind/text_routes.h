@@ -43,7 +43,8 @@ Operands KeysOf(duckdb::LogicalOperator& op);
 Operands ChoicesOf(duckdb::Expression& value);
 // The comparison in nullif() of texts. Null for anything else.
 duckdb::BoundComparisonExpression* TestOfNullif(duckdb::Expression& expression);
-// In PostgreSQL no function's result has a declared length. Constructors, slices and casts are no functions there.
+// In PostgreSQL no function's result has a declared length. Constructors, subscripts, casts, least and greatest are no
+// functions there.
 bool KeepsDeclaredLength(duckdb::Expression& expression);
 
 duckdb::BoundFunctionExpression* AsCall(duckdb::Expression& expression, std::initializer_list<std::string_view> names);

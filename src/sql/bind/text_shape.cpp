@@ -62,7 +62,7 @@ bool TextShape::IsHeldLike(const TextShape& other) const {
 
 embedded::TextLength TextShape::LengthAsColumn(const LogicalType& type) const {
   if (!dialect::IsText(pgtypes::InnermostElement(type))) return {};
-  if (!length || is_declared || !type.IsNested()) return length;
+  if (!length || is_declared) return length;
   return {embedded::TextLength::kAny, length.is_padded};
 }
 
@@ -76,12 +76,12 @@ TextShape CommonShape(const Shapes& alternatives) {
   for (size_t place = 0; place < fields; ++place)
     common.fields.push_back(CommonShape(FieldOfEach(alternatives, place)));
   if (common.is_literal || !first->length) return common;
-  // Beside a bare NULL a varchar has no limit. A char still has its one padding.
-  const auto agrees = [&](const TextShape& other) {
-    return other.length == first->length || (!other.has_value && (first->length.is_padded || !other.is_literal));
-  };
   common.length = first->length;
-  if (!std::ranges::all_of(alternatives, agrees)) common.length.characters = embedded::TextLength::kAny;
+  for (const TextShape& other : alternatives) {
+    if (other.length == first->length) continue;
+    common.is_declared = false;
+    if (other.has_value) common.length.characters = embedded::TextLength::kAny;
+  }
   return common;
 }
 
@@ -89,7 +89,6 @@ TextShape TakenOut(const TextShape& inside, const duckdb::LogicalType& type) {
   if (!dialect::IsText(type) && !type.IsNested()) return {};
   TextShape shape = inside.Settled();
   shape.has_spaces = dialect::IsText(type) && shape.length.is_padded;
-  if (shape.length && !shape.length.is_padded) shape.length.characters = embedded::TextLength::kAny;
   return shape;
 }
 

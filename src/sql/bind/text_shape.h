@@ -29,7 +29,7 @@ struct TextShape {
   bool is_literal = false;
   bool has_value = true;               // NULL has no say in a common length.
   bool has_spaces = false;             // It has just left an array or a row, and still has its padding.
-  bool is_declared = true;             // False if an array's elements only happen to have this length.
+  bool is_declared = true;             // False if its values only happen to have this length.
   std::vector<TextShape> fields = {};  // Of a row. Empty if they are all plain text, or all literals.
 };
 

@@ -22,20 +22,20 @@ def test_a_policy_closes_the_past_before_three_exchanges_of_names(sales, then):
     assert sales.amounts(past) == "42501"
 
 
-@pytest.mark.parametrize("clause", ["", failing("FILTER (WHERE shop > 1)", "bug 3561")])
+@pytest.mark.parametrize("clause", ["", "FILTER (WHERE shop > 1)"])
 def test_a_filtered_extreme_of_rows_keeps_its_padding(sales, clause):
     sales.run("CREATE TABLE tagged AS SELECT shop, 'a'::char(4) AS code, '1'::jsonb AS doc FROM sales")
     query = f"SELECT max(ARRAY[ROW(code, doc)]) {clause}::text FROM tagged"
     assert outcome(sales.admin, query) in ([r'{"(\"a   \",1)"}'], "0A000")
 
 
-@pytest.mark.parametrize("day", ["date '2024-01-01'", failing("current_date", "bug 3562")])
+@pytest.mark.parametrize("day", ["date '2024-01-01'", "current_date"])
 def test_a_field_that_the_date_chooses_gives_a_float(sales, day):
     field = f"CASE WHEN {day} > '2000-01-01' THEN 'month' ELSE 'year' END"
     assert outcome(sales.admin, f"SELECT date_part({field}, timestamp '2024-03-05') / 2") in ([1.5], "0A000")
 
 
-@pytest.mark.parametrize("null", ["NULL::char(4)", failing("NULL", "bug 3563")])
+@pytest.mark.parametrize("null", ["NULL::char(4)", "NULL"])
 def test_a_union_with_a_bare_null_lifts_a_chars_length(sales, null):
     sales.run("CREATE TABLE codes AS SELECT 'a'::char(4) AS code")
     sales.run(f"CREATE TABLE united AS SELECT code FROM codes UNION ALL SELECT {null}")

@@ -29,14 +29,6 @@ bool RemovesDuplicates(const LogicalOperator& op) {
   return op.type == LOGICAL_DISTINCT || (sides && !sides->setop_all);
 }
 
-// Null unless it leaves out some of its input's columns, as after the rows of a correlated LIMIT were numbered.
-duckdb::vector<idx_t>* PassedColumns(LogicalOperator& op) {
-  duckdb::vector<idx_t>* passed = nullptr;
-  if (auto* filter = dynamic_cast<duckdb::LogicalFilter*>(&op)) passed = &filter->projection_map;
-  if (auto* order = dynamic_cast<duckdb::LogicalOrder*>(&op)) passed = &order->projection_map;
-  return passed && !passed->empty() ? passed : nullptr;
-}
-
 Bound OverEqualRows(duckdb::ClientContext& connection, const char* name, Bound value, const Arguments& keys) {
   Bound call = BindAggregate(connection, name, ArgumentsOf(std::move(value)));
   auto& aggregate = call->Cast<duckdb::BoundAggregateExpression>();
@@ -53,7 +45,7 @@ Bound OverEqualRows(duckdb::ClientContext& connection, const char* name, Bound v
 }  // namespace
 
 Companions::Companions(duckdb::Binder& binder, Operator& plan, Describe describe, Read read)
-    : binder_(binder), plan_(plan), describe_(std::move(describe)), read_(read) {
+    : binder_(binder), plan_(plan), describe_(std::move(describe)), read_(read), passed_(*plan) {
   Index(*plan, nullptr);
 }
 
@@ -66,21 +58,6 @@ void Companions::Index(LogicalOperator& op, duckdb::LogicalComparisonJoin* of_su
   for (const idx_t table : op.GetTableIndex()) sources_[table] = &op;
   if (const auto* with = dynamic_cast<duckdb::LogicalCTE*>(&op)) sources_[with->table_index] = &op;
   if (RemovesDuplicates(op)) first_widths_[&op] = op.GetColumnBindings().size();
-  if (PassedColumns(op)) {
-    auto& left_out = left_out_[&op] = op.children[0]->GetColumnBindings();
-    for (const ColumnBinding& passed : op.GetColumnBindings()) std::erase(left_out, passed);
-  }
-}
-
-// Those operators name their columns by position, so they would leave the new ones out too.
-void Companions::PassNewColumns(LogicalOperator& op) const {
-  for (const Operator& child : op.children) PassNewColumns(*child);
-  duckdb::vector<idx_t>* passed = PassedColumns(op);
-  if (passed == nullptr) return;
-  passed->clear();
-  for (const auto [place, column] : op.children[0]->GetColumnBindings() | std::views::enumerate) {
-    if (!std::ranges::contains(left_out_.at(&op), column)) passed->push_back(place);
-  }
 }
 
 Bound Companions::Of(ColumnBinding column) {

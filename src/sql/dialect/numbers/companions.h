@@ -8,6 +8,7 @@
 #include <map>
 
 #include "sql/dialect/keyed_sets.h"
+#include "sql/logical/passed_columns.h"
 
 namespace varve::sql::dialect {
 
@@ -30,7 +31,7 @@ class Companions {
   Bound Of(duckdb::ColumnBinding column);
   // Call it after the last of those.
   void Finish() {
-    PassNewColumns(*plan_);
+    passed_.PassNewOnes();
     KeepDuplicatesOut(plan_);
   }
 
@@ -40,17 +41,16 @@ class Companions {
   Bound AddToInputs(duckdb::LogicalOperator& op, size_t inputs, duckdb::ColumnBinding column, duckdb::idx_t& width);
   Bound AddToUnnestInFrom(duckdb::LogicalGet& function, size_t place);
   Bound AddFromOuterQuery(duckdb::LogicalComparisonJoin& join, duckdb::ColumnBinding column);
-  void PassNewColumns(duckdb::LogicalOperator& op) const;
   void KeepDuplicatesOut(Operator& op);
 
   duckdb::Binder& binder_;
   Operator& plan_;
   Describe describe_;
   Read read_;
+  PassedColumns passed_;
   std::map<duckdb::idx_t, duckdb::LogicalOperator*> sources_;              // By table index.
   std::map<duckdb::idx_t, duckdb::LogicalComparisonJoin*> outer_queries_;  // For each scan of an outer query's columns.
   std::map<const duckdb::LogicalOperator*, size_t> first_widths_;
-  std::map<const duckdb::LogicalOperator*, std::vector<duckdb::ColumnBinding>> left_out_;
   duckdb::column_binding_map_t<Bound> added_;
 };
 
