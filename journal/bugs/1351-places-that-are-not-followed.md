@@ -1,4 +1,4 @@
-# 1351. Some uses of a quotient are refused, because its places are not followed (open)
+# 1351. Some uses of a quotient are refused, because its places are not followed
 
 - **Found by** a model that read [the rewrite for places](../row-places.md), which brought these refusals.
 - **Shown:** a quotient, average or text of a number whose places vary gets `0A000` if it came through `EXCEPT ALL`,
@@ -14,5 +14,7 @@
 - **Wrong guess:** DuckDB's rewrite of a lateral `unnest` was blamed for [bug 3100](3100-a-sort-beside-jsonb-gave-garbage.md). It
   drops columns by position, so it now checks them first, but no wrong answer of it was seen.
 - **Not tried:** following places before decorrelation, where a companion would be one more correlated column.
-- **Test:** `test_places_are_followed_everywhere` in tests/dialect/test_row_places.py is expected to fail for the `WITH` queries.
-  tests/dialect/cases/inner_places.sql has what is mended.
+- **The rest is not mended, and is now a documented limit** in docs/sql.md. The forms are rare, the dialect's promise allows a
+  refusal, and the error names a remedy.
+- **Test:** `test_where_they_are_not_the_error_names_a_remedy_that_works` in tests/dialect/test_row_places.py. Its two `WITH`
+  queries were expected to fail before. tests/dialect/cases/inner_places.sql has what is mended.

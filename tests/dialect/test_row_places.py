@@ -196,31 +196,34 @@ def test_a_summary_keeps_the_places_of_a_bare_numeric(both):
     assert_same(both, query)
 
 
-UNFOLLOWED = pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 1351: not followed")
-
-
 @pytest.mark.parametrize(
     "query",
     [
         "SELECT z FROM t, LATERAL (SELECT n / 7.0 AS y) l, LATERAL (SELECT y / 3 AS z) m",
         "SELECT (SELECT c::text) FROM (SELECT coalesce(a, 0) AS c FROM t) s",
-        pytest.param(
-            "SELECT (WITH c AS (SELECT n / 7.0 AS x FROM t WHERE g = o.g) SELECT avg(x) FROM c) FROM t o",
-            marks=UNFOLLOWED,
-        ),
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n / 7.0) / 3 FROM t",
         "SELECT mode() WITHIN GROUP (ORDER BY n / 7.0) / 3 FROM t",
         "SELECT x / 3 FROM (SELECT n / 7.0 AS x FROM t EXCEPT SELECT 2.000) s",
         "SELECT (SELECT max(x / (id + 1)) FROM t WHERE id < s.id) FROM (SELECT id, n / 7.0 AS x FROM t) s",
-        pytest.param(
-            "WITH RECURSIVE r(i, x) AS (SELECT 1, 100 / 7.0 UNION SELECT i + 1, x / 2 FROM r WHERE i < 4) "
-            "SELECT * FROM r",
-            marks=UNFOLLOWED,
-        ),
     ],
 )
 def test_places_are_followed_everywhere(both, query):
     assert_same(both, query)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (WITH c AS (SELECT n / 7.0 AS x FROM t WHERE g = o.g) SELECT avg({}) FROM c) FROM t o",
+        "WITH RECURSIVE r(i, x) AS (SELECT 1, 100 / 7.0 UNION SELECT i + 1, {} / 2 FROM r WHERE i < 4) SELECT * FROM r",
+        "SELECT {} / 3 FROM (SELECT n / 7.0 AS x FROM t EXCEPT ALL SELECT 2.000) s",
+        "SELECT {}::text FROM (SELECT n / 7.0 AS x FROM t INTERSECT ALL SELECT n / 7.0 FROM t) s",
+    ],
+)
+def test_where_they_are_not_the_error_names_a_remedy_that_works(both, query):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=r"round\(x, "):
+        both[1].execute(query.format("x"))
+    assert_same(both, query.format("round(x, 10)"))
 
 
 @pytest.mark.parametrize(
