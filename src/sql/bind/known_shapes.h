@@ -8,7 +8,7 @@
 
 #include "sql/bind/text_routes.h"
 #include "sql/bind/text_shape.h"
-#include "sql/logical/passed_columns.h"
+#include "sql/dialect/added_columns/passed_columns.h"
 
 namespace varve::sql {
 
@@ -30,7 +30,7 @@ struct KnownShapes {
 
   duckdb::Binder& binder;
   // Whoever adds a column to an operator tells it at once.
-  PassedColumns passed_columns;
+  dialect::PassedColumns passed_columns;
   duckdb::column_binding_map_t<TextShape> columns;
   duckdb::column_binding_map_t<TextShape> literals;
   std::map<duckdb::idx_t, duckdb::LogicalCTE*> with_queries;

@@ -10,7 +10,7 @@
 
 #include "sql/bind/text_operands.h"
 #include "sql/bind/written_values.h"
-#include "sql/dialect/keyed_sets.h"
+#include "sql/dialect/added_columns/keyed_sets.h"
 #include "sql/dialect/typed_text.h"
 #include "sql/logical/statement_state.h"
 

@@ -7,8 +7,8 @@
 
 #include <map>
 
-#include "sql/dialect/keyed_sets.h"
-#include "sql/logical/passed_columns.h"
+#include "sql/dialect/added_columns/keyed_sets.h"
+#include "sql/dialect/added_columns/passed_columns.h"
 
 namespace varve::sql::dialect {
 

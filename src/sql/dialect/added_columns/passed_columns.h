@@ -4,7 +4,7 @@
 
 #include <vector>
 
-namespace varve::sql {
+namespace varve::sql::dialect {
 
 // Some operators name the columns that they pass on by position, as after the rows of a correlated LIMIT were numbered.
 // A column that is added below one would be left out, or would shift the others.
@@ -27,4 +27,4 @@ class PassedColumns {
   std::vector<Narrowing> narrowings_;  // Inputs come first.
 };
 
-}  // namespace varve::sql
+}  // namespace varve::sql::dialect

@@ -1,4 +1,4 @@
-#include "sql/logical/passed_columns.h"
+#include "sql/dialect/added_columns/passed_columns.h"
 
 #include <duckdb/planner/operator/logical_filter.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
-namespace varve::sql {
+namespace varve::sql::dialect {
 namespace {
 
 // Null unless it leaves out some of its input's columns.
@@ -36,4 +36,4 @@ void PassedColumns::PassNewOnes() const {
   }
 }
 
-}  // namespace varve::sql
+}  // namespace varve::sql::dialect

@@ -1,4 +1,4 @@
-#include "sql/dialect/keyed_sets.h"
+#include "sql/dialect/added_columns/keyed_sets.h"
 
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/list.hpp>
