@@ -7,8 +7,9 @@
 
 namespace varve::coordinator {
 
-std::jthread NameDatabase(meta::Client& meta, std::shared_ptr<store::ObjectStore> store) {
-  return std::jthread([&meta, store = std::move(store)](const std::stop_token& stop) {
+std::jthread NameDatabase(meta::Client& meta, std::shared_ptr<store::ObjectStore> store,
+                          std::function<void(std::string)> on_named) {
+  return std::jthread([&meta, store = std::move(store), on_named = std::move(on_named)](const std::stop_token& stop) {
     constexpr Duration kPauseAfterFailure = 250ms;
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
@@ -17,7 +18,7 @@ std::jthread NameDatabase(meta::Client& meta, std::shared_ptr<store::ObjectStore
       try {
         // Until a replica vouches for it, the store may be awaiting a restore, or belong to an earlier release.
         meta.Pin("naming", meta::PinScope::kTablesRead, *cancel);
-        store::DatabaseId(*store);
+        on_named(store::DatabaseId(*store));
         return;
       } catch (...) {
         if (stop.stop_requested()) return;

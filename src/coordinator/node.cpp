@@ -229,7 +229,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::IsHurried, &state.upkeep));
   state.upkeep.Start();
   state.checksum_recorder.emplace(state.meta, store);
-  state.namer = NameDatabase(state.meta, store);
+  state.namer = NameDatabase(state.meta, store, std::bind_front(&QueryHistory::SetDatabase, &state.history));
   state.AnnounceIfChanged();
   state.loop.Every(QueryLog::kSweepPeriod, [&state] {
     for (const int32_t pid : state.queries.Sweep()) {

@@ -60,8 +60,14 @@ QueryHistory::QueryHistory(const std::filesystem::path& dir) : older_(dir / "que
   writer_ = std::jthread(std::bind_front(&QueryHistory::KeepWriting, this));
 }
 
+void QueryHistory::SetDatabase(std::string id) {
+  const std::lock_guard lock(mutex_);
+  database_ = std::move(id);
+}
+
 void QueryHistory::Add(pb::QueryRecord record) {
   const std::lock_guard lock(mutex_);
+  record.set_database(database_);
   unwritten_.push_back(std::move(record));
   if (unwritten_.size() > kKeptQueries) unwritten_.pop_front();
   if (!earlier_.empty() && earlier_.size() + ++added_ > kKeptQueries) earlier_.pop_front();
@@ -69,7 +75,11 @@ void QueryHistory::Add(pb::QueryRecord record) {
 
 void QueryHistory::ReportEarlier(pb::Activity& activity) const {
   const std::lock_guard lock(mutex_);
-  activity.mutable_queries()->Add(earlier_.begin(), earlier_.end());
+  for (const pb::QueryRecord& record : earlier_) {
+    pb::QueryRecord& shown = *activity.add_queries() = record;
+    if (!record.database().empty() && record.database() != database_) shown.clear_user_id();
+    shown.clear_database();
+  }
 }
 
 void QueryHistory::KeepWriting(const std::stop_token& stop) {

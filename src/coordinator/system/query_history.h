@@ -17,6 +17,8 @@ class QueryHistory {
 
   explicit QueryHistory(const std::filesystem::path& dir);
 
+  // Users' IDs start over in another database, and go back in a restored one. So a record of another is no user's.
+  void SetDatabase(std::string id);
   // Does no I/O.
   void Add(pb::QueryRecord record);
   // Those of earlier processes that are still among the most recent.
@@ -32,6 +34,7 @@ class QueryHistory {
   bool has_failed_ = false;
   mutable std::mutex mutex_;
   std::deque<pb::QueryRecord> earlier_;
+  std::string database_;
   size_t added_ = 0;
   std::deque<pb::QueryRecord> unwritten_;
   std::jthread writer_;

@@ -158,7 +158,7 @@ Rows Queries(const SystemScope& scope) {
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Queries()) {
     for (const pb::QueryRecord& query : activity.queries()) {
-      if (scope.only_user && query.user_id() != scope.user_id) continue;
+      if (scope.only_user && (query.user_id() != scope.user_id || query.user_name() != *scope.only_user)) continue;
       rows.push_back(Row(query.query_id(), query.user_name(), query.warehouse(), query.sql(),
                          query.has_version() ? ToCell(query.version()) : Cell(), query.state(),
                          static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),

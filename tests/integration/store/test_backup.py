@@ -1,6 +1,7 @@
 """varve backup and varve restore."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import threading
@@ -12,6 +13,7 @@ import pytest
 from tests.support.bucket import Bucket
 from tests.support.cluster import CommandError, default_binary, to_flags, wait_until
 from tests.support.damage import flipped
+from tests.support.hosts import KEYS
 from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.sessions import commit, rows, sqlstate, version
 
@@ -245,3 +247,26 @@ def test_a_worker_that_starts_early_leaves_the_prefix_to_the_restore(cluster, ho
         hosts.start_coordinator()
         hosts.await_workers(["w"])
         assert hosts.sql("SELECT sum(range) FROM early") == [(10,)]
+
+
+def test_a_new_user_of_a_restored_database_sees_nobody_elses_queries(hosts):
+    def run(command, flags):
+        subprocess.run([default_binary(), command, *to_flags(flags)], env=os.environ | KEYS, check=True)
+
+    hosts.start_core()
+    hosts.await_workers([])
+    run("backup", hosts.cluster | {"to": "s3://backups/users"})
+    hosts.sql("CREATE USER ada PASSWORD 'p'")
+    hosts.sql("SELECT 'a secret'", user="ada", password="p")
+    kept = hosts.folder / "coordinator/data/queries"
+    wait_until(lambda: kept.exists() and b"a secret" in kept.read_bytes(), "her query to be kept")
+    hosts.kill("coordinator", "meta-0", "meta-1", "meta-2")
+
+    hosts.cluster["store"] = "s3://bucket/restored"
+    run("restore", hosts.store | {"from": "s3://backups/users", "store": hosts.cluster["store"]})
+    hosts.kill("store")
+    hosts.start_core()
+    hosts.await_workers([])
+    hosts.sql("CREATE USER ada PASSWORD 'p'")
+    ask = "SELECT count(*) FROM sys.queries WHERE sql LIKE 'SELECT _a secret_'"
+    assert (hosts.sql(ask, user="ada", password="p"), hosts.sql(ask)) == ([(0,)], [(1,)])
