@@ -92,11 +92,19 @@ std::vector<std::string> ReadyWorkers(const Services& services, const std::strin
   return names;
 }
 
-Loaded LoadOnWorkers(sql::Exchange& exchange, std::span<const std::string> workers, const Listing& listing,
-                     exec::pb::WritePlan plan, const load::InputOptions& options, const load::Notify& notify) {
+size_t CountLoadingWorkers(const Services& services, const std::string& warehouse) {
+  if (const size_t ready = ReadyWorkers(services, warehouse).size(); ready > 0) return ready;
+  const auto roster = services.cluster.roster();
+  const auto found = std::ranges::find(roster->warehouses, warehouse, &catalog::pb::Warehouse::name);
+  if (found == roster->warehouses.end() || found->suspend_after_us() == 0) return 0;
+  return std::max(found->size(), found->size_when_resumed());
+}
+
+Loaded LoadOnWorkers(sql::Exchange& exchange, size_t workers, const Listing& listing, exec::pb::WritePlan plan,
+                     const load::InputOptions& options, const load::Notify& notify) {
   *plan.mutable_store_input() = exec::StoreInputOf(options);
   plan.mutable_store_input()->set_bucket(listing.pattern.bucket);
-  const size_t lanes = std::min(kLanesPerWorker * workers.size(), kMostLanes);
+  const size_t lanes = std::min(kLanesPerWorker * workers, kMostLanes);
   const std::vector<Share> shares = CutIntoShares(listing, lanes);
   std::vector<exec::pb::Written> results(shares.size());
   std::mutex starting;

@@ -18,10 +18,12 @@ struct Loaded {
 };
 
 std::vector<std::string> ReadyWorkers(const Services& services, const std::string& warehouse);
+// The ready ones, or those that a scan would wake.
+size_t CountLoadingWorkers(const Services& services, const std::string& warehouse);
 
-// Has `workers` load the objects, in shares of neighbouring keys. Each share is a scan of one unit, so its files are
-// those of the one batch that the ledger accepts, whoever dies or repeats it.
-Loaded LoadOnWorkers(sql::Exchange& exchange, std::span<const std::string> workers, const Listing& listing,
-                     exec::pb::WritePlan plan, const load::InputOptions& options, const load::Notify& notify);
+// Has that many workers load the objects, in shares of neighbouring keys. Each share is a scan of one unit, so its
+// files are those of the one batch that the ledger accepts, whoever dies or repeats it.
+Loaded LoadOnWorkers(sql::Exchange& exchange, size_t workers, const Listing& listing, exec::pb::WritePlan plan,
+                     const load::InputOptions& options, const load::Notify& notify);
 
 }  // namespace varve::coordinator

@@ -187,8 +187,8 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   if (spool_->notice()) notify(*spool_->notice());
   const bool changes_record = spool_->objects().ByteSizeLong() > 0;
   if (spool_->depends_on_table() && !changes_record) return 0;
-  const std::vector<std::string> workers = ReadyWorkers(tools_.services, tools_.warehouse);
-  if (spool_->bulk() && workers.empty()) spool_->FetchBulk(cancel_);
+  const size_t workers = CountLoadingWorkers(tools_.services, tools_.warehouse);
+  if (spool_->bulk() && workers == 0) spool_->FetchBulk(cancel_);
   load::InputOptions options = spool_->options();
   load::Rejects rejects(options.format.reject_limit);
   if (rejects_table) options.rejects = &rejects;

@@ -81,6 +81,16 @@ def test_a_warehouse_without_workers_leaves_it_to_the_coordinator(cluster, lake,
     assert table() == RIGHT
 
 
+def test_a_suspended_warehouse_is_woken_for_it(cluster, lake, table):
+    cluster.sql("CREATE WAREHOUSE nightly SIZE = 1, SUSPEND_AFTER = '1s'")
+    wait_until(lambda: cluster.sql("SELECT size FROM sys.warehouses WHERE name = 'nightly'") == [(0,)], "suspension")
+    cluster.wait_for_workers(0, "nightly")
+    cluster.sql(f"SET warehouse = nightly; COPY t FROM {lake}")
+    cluster.sql("DROP WAREHOUSE nightly")
+    assert table() == RIGHT
+    assert cluster.sql("SELECT max(files_counted) > 0 FROM sys.queries WHERE warehouse = 'nightly'") == [(True,)]
+
+
 def test_options_reach_the_workers_and_a_bad_row_commits_nothing(cluster):
     cluster.sql("CREATE TABLE prices (seen TIMESTAMPTZ, price DECIMAL(8, 2), note TEXT, unused INT)")
     lines = "31.01.2026 01:00;1.234,5;'é;'\n01.02.2026 01:00;-;-\n"
