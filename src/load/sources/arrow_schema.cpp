@@ -17,6 +17,9 @@ constexpr size_t kSchemaFields = 1;
 constexpr size_t kFieldTypeTag = 2;
 constexpr size_t kFieldType = 3;
 constexpr size_t kFieldChildren = 5;
+constexpr size_t kFieldNotes = 6;
+constexpr size_t kNoteKey = 0;
+constexpr size_t kNoteValue = 1;
 constexpr size_t kTimestampZone = 1;
 constexpr size_t kDurationUnit = 0;
 constexpr size_t kIntBits = 0;
@@ -29,6 +32,7 @@ constexpr size_t kDefaultUnit = 1;
 
 constexpr uint32_t kContinuationMark = 0xFFFFFFFF;
 constexpr size_t kMostDepth = 100;
+constexpr size_t kLongestNote = 100;
 
 // Throws std::out_of_range for a malformed one.
 class SchemaWalk {
@@ -67,6 +71,18 @@ class SchemaWalk {
   // Of a vector or a string.
   uint32_t Length(size_t slot) const { return slot == 0 ? 0 : At<uint32_t>(Follow(slot)); }
 
+  std::string_view Text(size_t slot) const { return slot == 0 ? "" : bytes_.substr(Follow(slot) + 4, Length(slot)); }
+
+  std::string_view NoteOf(size_t field, std::string_view key) {
+    const size_t notes = Slot(field, kFieldNotes);
+    for (size_t i = 0; i < Length(notes); ++i) {
+      if (++visited_ > bytes_.size()) throw std::out_of_range("notes are shared");
+      const size_t note = Follow(Follow(notes) + 4 + 4 * i);
+      if (Text(Slot(note, kNoteKey)) == key) return Text(Slot(note, kNoteValue)).substr(0, kLongestNote);
+    }
+    return "";
+  }
+
   void AddFields(size_t slot, size_t depth) {
     for (size_t i = 0; i < Length(slot); ++i) {
       if (depth > kMostDepth || ++visited_ > bytes_.size()) throw std::out_of_range("fields are shared");
@@ -82,6 +98,8 @@ class SchemaWalk {
       if (tag == kIntTag && Scalar<int32_t>(Slot(type, kIntBits)) == 128) {
         leaf.int128_is_signed = Scalar<uint8_t>(Slot(type, kIntIsSigned)) != 0;
       }
+      if (NoteOf(field, "ARROW:extension:name") == "pandas.period")
+        leaf.pandas_period = NoteOf(field, "ARROW:extension:metadata");
       if (tag != kDurationTag) continue;
       const size_t unit = Slot(type, kDurationUnit);
       leaf.duration_places = kPlacesOfUnits.at(unit == 0 ? kDefaultUnit : At<uint16_t>(unit));

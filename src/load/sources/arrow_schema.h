@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -12,6 +13,7 @@ struct ArrowLeaf {
   bool has_zone = false;                    // Of a timestamp. INT96 itself cannot say so.
   std::optional<uint32_t> duration_places;  // Of a second. Parquet has a plain integer.
   std::optional<bool> int128_is_signed;     // Of Polars' integers of 128 bits. Parquet has plain bytes.
+  std::string pandas_period;                // The note of that type, if it has it. Parquet has a plain integer.
 };
 
 // Empty if `base64` is no such schema.

@@ -149,8 +149,8 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
 }
 
 // Adds the paths of the fields of `wanted`, at any depth, that a cast from `given` would fill with NULL.
-void FindMissingFields(const LogicalType& given, const LogicalType& wanted, const std::string& path,
-                       std::vector<std::string>& missing) {
+void FindMissingFields(const ValueForm& form, const LogicalType& given, const LogicalType& wanted,
+                       const std::string& path, std::vector<std::string>& missing) {
   using duckdb::LogicalTypeId;
   using duckdb::StructType;
   const auto element_of = [](const LogicalType& type) -> const LogicalType* {
@@ -158,14 +158,17 @@ void FindMissingFields(const LogicalType& given, const LogicalType& wanted, cons
     return type.InternalType() == duckdb::PhysicalType::LIST ? &duckdb::ListType::GetChildType(type) : nullptr;
   };
   if (element_of(given) != nullptr && element_of(wanted) != nullptr) {
-    FindMissingFields(*element_of(given), *element_of(wanted), path, missing);
+    const LogicalType& element = *element_of(given);
+    const bool is_field = form.has_old_lists && IsWantedAsItsField(element, *element_of(wanted));
+    FindMissingFields(form, is_field ? StructType::GetChildType(element, 0) : element, *element_of(wanted), path,
+                      missing);
   } else if (given.id() == LogicalTypeId::STRUCT && wanted.id() == LogicalTypeId::STRUCT) {
     std::map<std::string, LogicalType> fields;
     for (const auto& [name, type] : StructType::GetChildTypes(given)) fields.emplace(Lowercase(name), type);
     for (const auto& [name, type] : StructType::GetChildTypes(wanted)) {
       const std::string inner = fmt::format("{}.{}", path, name);
       if (const auto found = fields.find(Lowercase(name)); found != fields.end()) {
-        FindMissingFields(found->second, type, inner, missing);
+        FindMissingFields(form, found->second, type, inner, missing);
       } else {
         missing.push_back(inner);
       }
@@ -306,7 +309,7 @@ void NoticeUnmatched(const std::vector<SourceFile>& files, const std::vector<Col
     std::vector<std::string> missing;
     for (const auto& [input, column] : std::views::zip(match.inputs, columns)) {
       if (!input.is_given()) missing.push_back(column.name());
-      FindMissingFields(input.type, embedded::ParseType(column.type()), column.name(), missing);
+      FindMissingFields(input.form, input.type, embedded::ParseType(column.type()), column.name(), missing);
     }
     if (missing.empty() && match.left_out.empty() && match.defaulted.empty()) continue;
     if (++noticed > kMostNoticedLayouts) return notify("further files do not have just the table's columns either");

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <cstdio>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "load/sources/arrow_schema.h"
+#include "load/sources/counted_times.h"
 #include "load/values/exported_places.h"
 
 namespace varve::load {
@@ -27,6 +29,7 @@ struct Writer {
   bool julian_int96 = false;
   std::string zone;
   std::vector<ArrowLeaf> arrow_leaves;
+  std::map<std::string, std::vector<LeafForm>> spark_intervals;
 };
 
 Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& session_zone) {
@@ -45,6 +48,7 @@ Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& s
     writer.zone = "UTC";
     return writer;
   }
+  writer.spark_intervals = SparkIntervals(keys["org.apache.spark.sql.parquet.row.metadata"]);
   std::pair version(0, 0);
   // NOLINTNEXTLINE(cert-err34-c,bugprone-unchecked-string-to-number-conversion): a missing number stays 0.
   std::sscanf(keys["org.apache.spark.version"].c_str(), "%4d.%4d", &version.first, &version.second);
@@ -54,13 +58,17 @@ Writer WriterOf(const duckdb_parquet::FileMetaData& footer, const std::string& s
 }
 
 LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parquet::SchemaElement& element,
-                    const Writer& writer) {
+                    const Writer& writer, const LeafForm& interval) {
   const bool has_logical_type = element.logicalType.__isset.TIMESTAMP;
   const Zone stated = has_logical_type && element.logicalType.TIMESTAMP.isAdjustedToUTC ? Zone::kStated : Zone::kNone;
   const ArrowLeaf arrow =
       leaf.column_index < writer.arrow_leaves.size() ? writer.arrow_leaves[leaf.column_index] : ArrowLeaf();
   switch (leaf.type.id()) {
+    case LogicalTypeId::INTEGER:
+      return interval.kind == Kind::kMonths ? interval : LeafForm();
     case LogicalTypeId::BIGINT:
+      if (!arrow.pandas_period.empty()) return PandasPeriod(arrow.pandas_period);
+      if (interval.kind == Kind::kDuration) return interval;
       return arrow.duration_places ? LeafForm{.kind = Kind::kDuration, .scale = *arrow.duration_places} : LeafForm();
     case LogicalTypeId::BLOB: {
       if (leaf.type_info == ParquetExtraTypeInfo::DECIMAL_BYTE_ARRAY) {
@@ -91,21 +99,30 @@ LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parque
 }
 
 void AddLeaves(const duckdb::ParquetColumnSchema& node, const duckdb_parquet::FileMetaData& footer,
-               const Writer& writer, std::vector<LeafForm>& leaves) {
-  if (!node.type.IsNested()) return leaves.push_back(FormOfLeaf(node, footer.schema.at(node.schema_index), writer));
-  for (const duckdb::ParquetColumnSchema& child : node.children) AddLeaves(child, footer, writer, leaves);
+               const Writer& writer, std::span<const LeafForm> intervals, ValueForm& form) {
+  const duckdb_parquet::SchemaElement& element = footer.schema.at(node.schema_index);
+  if (!node.type.IsNested()) {
+    const size_t place = form.leaves.size();
+    return form.leaves.push_back(
+        FormOfLeaf(node, element, writer, place < intervals.size() ? intervals[place] : LeafForm()));
+  }
+  form.has_old_lists |= node.type.id() == LogicalTypeId::STRUCT && node.children.size() == 1 &&
+                        element.repetition_type == duckdb_parquet::FieldRepetitionType::REPEATED;
+  for (const duckdb::ParquetColumnSchema& child : node.children) AddLeaves(child, footer, writer, intervals, form);
 }
 
 }  // namespace
 
 std::vector<ValueForm> FormsOfColumns(const duckdb::ParquetReader& reader, const std::string& session_zone) {
   const duckdb_parquet::FileMetaData& footer = *reader.GetFileMetadata();
-  const Writer writer = WriterOf(footer, session_zone);
+  Writer writer = WriterOf(footer, session_zone);
   std::vector<ValueForm> forms;
   for (const duckdb::ParquetColumnSchema& column : reader.root_schema->children) {
     ValueForm& form = forms.emplace_back();
-    AddLeaves(column, footer, writer, form.leaves);
-    if (std::ranges::all_of(form.leaves, [](const LeafForm& leaf) { return leaf == LeafForm(); })) form.leaves.clear();
+    AddLeaves(column, footer, writer, writer.spark_intervals[column.name], form);
+    if (!form.has_old_lists &&
+        std::ranges::all_of(form.leaves, [](const LeafForm& leaf) { return leaf == LeafForm(); }))
+      form.leaves.clear();
     if (std::ranges::any_of(form.leaves, &LeafForm::is_julian)) form.writer_zone = writer.zone;
   }
   return forms;

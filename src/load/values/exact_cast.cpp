@@ -28,8 +28,8 @@
 
 namespace varve::load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LeafForm, kind, zone, is_julian, scale)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueForm, date_format, decimal_comma, leaves, writer_zone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LeafForm, kind, zone, is_julian, scale, origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValueForm, date_format, decimal_comma, leaves, writer_zone, has_old_lists)
 
 namespace {
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "embedded/jsonb.h"
 #include "load/support/vector_leaves.h"
 #include "load/values/exact_cast.h"
 #include "load/values/julian.h"
@@ -34,11 +35,18 @@ constexpr size_t kMagnitudeBits = 8 * kLongestDecimalBytes + 1;
 using Magnitude = boost::multiprecision::number<
     boost::multiprecision::cpp_int_backend<kMagnitudeBits, kMagnitudeBits, boost::multiprecision::unsigned_magnitude>>;
 
+bool IsPeriod(const LeafForm& leaf) {
+  return leaf.kind == Kind::kPeriodOfMonths || leaf.kind == Kind::kPeriodOfSeconds;
+}
+
 // Without a survey of the values.
 LogicalType UsualType(const LeafForm& leaf, const LogicalType& stored) {
   if (leaf.zone == Zone::kStated || leaf.zone == Zone::kImplied) return LogicalType::TIMESTAMP_TZ;
   if (leaf.kind == Kind::kInt96) return LogicalType::TIMESTAMP;
   if (leaf.kind == Kind::kTimeNanos) return LogicalType::TIME;
+  if (leaf.kind == Kind::kMonths) return LogicalType::INTERVAL;
+  if (leaf.kind == Kind::kPeriodOfSeconds && leaf.scale < duckdb::Interval::SECS_PER_DAY) return LogicalType::TIMESTAMP;
+  if (IsPeriod(leaf)) return LogicalType::DATE;
   if (leaf.kind == Kind::kInt128) return LogicalType::HUGEINT;
   if (leaf.kind == Kind::kUint128) return LogicalType::UHUGEINT;
   return leaf.kind == Kind::kWideDecimal ? LogicalType::VARCHAR : stored;
@@ -130,6 +138,18 @@ std::optional<int64_t> DurationMicros(int64_t units, uint32_t places) {
   return units;
 }
 
+// In microseconds from 1970.
+std::optional<int64_t> StartOfPeriod(int64_t number, const LeafForm& leaf) {
+  using namespace std::chrono;
+  constexpr years kFarthest{30'000};
+  const __int128_t units = __int128_t{number} * leaf.scale + leaf.origin;
+  const int64_t most = leaf.kind == Kind::kPeriodOfMonths ? months(kFarthest).count() : seconds(kFarthest).count();
+  if (units < -most || units > most) return std::nullopt;
+  const auto count = static_cast<int64_t>(units);
+  if (leaf.kind == Kind::kPeriodOfSeconds) return microseconds(seconds(count)).count();
+  return microseconds(sys_days(1970y / January / 1 + months(count)).time_since_epoch()).count();
+}
+
 class LeafReader {
  public:
   LeafReader(duckdb::ClientContext& context, const ValueForm& form) : context_(context), form_(form) {}
@@ -149,6 +169,11 @@ class LeafReader {
     if (leaf.kind == Kind::kDuration) {
       return type == LogicalType::INTERVAL ? Intervals(stored, count, leaf) : Cast(stored, count, type);
     }
+    // The tables that earlier releases made of these go on getting their numbers.
+    if (leaf.kind == Kind::kMonths)
+      return type == LogicalType::INTERVAL ? Months(stored, count) : Cast(stored, count, type);
+    if (IsPeriod(leaf))
+      return type.IsTemporal() ? StartsOfPeriods(stored, count, leaf, type) : Cast(stored, count, type);
     if (leaf.kind == Kind::kInt128 || leaf.kind == Kind::kUint128) return WideIntegers(stored, count, leaf, type);
     if (leaf.kind == Kind::kWideDecimal) return Decimals(stored, count, leaf, type);
     return leaf.kind == Kind::kDate ? JulianDates(stored, count, type) : Times(stored, count, leaf, type);
@@ -194,7 +219,9 @@ class LeafReader {
                               : wanted.id() == LogicalTypeId::ARRAY       ? duckdb::ArrayType::GetChildType(wanted)
                                                                           : LogicalType();
     const idx_t size = duckdb::ListVector::GetListSize(stored);
-    Read elements = Any(duckdb::ListVector::GetEntry(stored), size, place);
+    Vector& entry = duckdb::ListVector::GetEntry(stored);
+    const bool is_field = form_.has_old_lists && IsWantedAsItsField(entry.GetType(), place);
+    Read elements = Any(is_field ? *duckdb::StructVector::GetEntries(entry)[0] : entry, size, place);
     if (!elements) return elements;
     Vector result(ListLike(stored.GetType(), elements->GetType()), std::max<idx_t>(count, 1));
     duckdb::ListVector::Append(result, *elements, size);
@@ -235,6 +262,27 @@ class LeafReader {
     });
     if (!fits) return std::unexpected("does not fit INTERVAL: it is too long, or has nanoseconds");
     return intervals;
+  }
+
+  static Read Months(Vector& stored, idx_t count) {
+    Vector intervals(LogicalType::INTERVAL, count);
+    ForEachRow(stored, count, intervals, [&](idx_t row) {
+      FlatVector::GetData<duckdb::interval_t>(intervals)[row] = {
+          .months = FlatVector::GetData<int32_t>(stored)[row], .days = 0, .micros = 0};
+    });
+    return intervals;
+  }
+
+  Read StartsOfPeriods(Vector& stored, idx_t count, const LeafForm& leaf, const LogicalType& type) {
+    Vector starts(LogicalType::TIMESTAMP, count);
+    bool fits = true;
+    ForEachRow(stored, count, starts, [&](idx_t row) {
+      const auto micros = StartOfPeriod(FlatVector::GetData<int64_t>(stored)[row], leaf);
+      fits &= micros.has_value();
+      FlatVector::GetData<int64_t>(starts)[row] = micros.value_or(0);
+    });
+    if (!fits) return std::unexpected(fmt::format("does not fit {}: it is out of range", type.ToString()));
+    return Cast(starts, count, type);
   }
 
   Read JulianDates(Vector& stored, idx_t count, const LogicalType& type) {
@@ -301,6 +349,16 @@ bool DependsOnValues(const LeafForm& leaf) {
 }
 
 }  // namespace
+
+bool IsWantedAsItsField(const LogicalType& element, const LogicalType& place) {
+  using duckdb::StructType;
+  if (element.id() != LogicalTypeId::STRUCT || StructType::GetChildCount(element) != 1) return false;
+  if (place.id() != LogicalTypeId::STRUCT)
+    return place.id() != LogicalTypeId::INVALID && !place.IsJSONType() && !embedded::IsJsonb(place);
+  return std::ranges::none_of(StructType::GetChildTypes(place), [&](const auto& field) {
+    return duckdb::StringUtil::CIEquals(field.first, StructType::GetChildName(element, 0));
+  });
+}
 
 Read ReadLeaves(duckdb::ClientContext& context, Vector& stored, idx_t count, const ValueForm& form,
                 const LogicalType& wanted) {

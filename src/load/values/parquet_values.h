@@ -15,6 +15,9 @@ namespace varve::load {
 // Of a column that cannot keep its scale; it leaves room for later loads either side of the point.
 inline constexpr size_t kUsualPlaces = 9;
 
+// Whether `element` is a struct of one field, and `place` could hold only that field.
+bool IsWantedAsItsField(const duckdb::LogicalType& element, const duckdb::LogicalType& place);
+
 // `stored` with each leaf that is not plain in the type that `wanted` has in its place. Otherwise why one would change,
 // as the end of a sentence about it.
 std::expected<duckdb::Vector, std::string> ReadLeaves(duckdb::ClientContext& context, duckdb::Vector& stored,

@@ -19,7 +19,10 @@ struct LeafForm {
     kDuration,
     kWideDecimal,
     kInt128,
-    kUint128
+    kUint128,
+    kMonths,
+    kPeriodOfMonths,
+    kPeriodOfSeconds
   };
   // A timestamp is an instant if its type says so, or if that is implied by who wrote it. Parquet's older annotation
   // should mean one too, but some programs used it for local times, so it counts only for a column with a zone.
@@ -28,7 +31,8 @@ struct LeafForm {
   Kind kind = Kind::kPlain;
   Zone zone = Zone::kNone;
   bool is_julian = false;  // Before 15 October 1582.
-  uint32_t scale = 0;      // The places of a decimal, or of a duration in seconds.
+  uint32_t scale = 0;      // The places of a decimal, or of a duration in seconds. Or the length of a period.
+  int32_t origin = 0;      // Where period 0 starts, in months or seconds from 1970.
 
   bool operator==(const LeafForm&) const = default;
 };
@@ -39,6 +43,7 @@ struct ValueForm {
   bool decimal_comma = false;
   std::vector<LeafForm> leaves;  // In the order of ForEachLeaf, or empty if all are plain.
   std::string writer_zone;       // In which Julian timestamps have their dates.
+  bool has_old_lists = false;    // Of structs with one field, which releases up to 0.3.0 read as that field.
   std::string repeated_field;    // If not empty, a struct has two of this name, and DuckDB's reader has renamed one.
 
   bool operator==(const ValueForm&) const = default;

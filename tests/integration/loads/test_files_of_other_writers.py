@@ -74,6 +74,68 @@ def test_an_old_list_keeps_its_structs_of_one_field(loads):
     assert loads.cluster.sql(f"FROM {loads.table}") == [([{"sku": 7}, {"sku": 8}],)]
 
 
+@pytest.mark.parametrize(
+    ("kind", "items"), [("BIGINT[]", [7, None]), ("TEXT[]", ["a"]), ("STRUCT(a INT, b INT)[]", [{"a": 1, "b": 2}])]
+)
+def test_an_old_list_still_fills_the_table_that_0_3_0_made_of_it(loads, kind, items):
+    loads.create(f"(items {kind})")
+    path = loads.parquet({"items": [items, [], None]}, store_schema=False)
+    assert "lacks" not in loads.load(edited(path, (b"\x04list", b"\x05array"), (b"\x07element", b"\x03sku")))
+    assert loads.cluster.sql(f"FROM {loads.table}") == [(items,), ([],), (None,)]
+
+
+def test_sparks_intervals_are_intervals(loads):
+    def fields(**types):
+        return {"type": "struct", "fields": [{"name": name, "type": kind} for name, kind in types.items()]}
+
+    pairs = {"type": "map", "keyType": "interval month", "valueType": "interval second"}
+    schema = fields(days="interval day to second", s=fields(n="long", age="interval year to month"), pairs=pairs)
+    columns = {
+        "days": [3_723_500_000],
+        "s": pa.array([(1, -14)], pa.struct({"n": pa.int64(), "age": pa.int32()})),
+        "pairs": pa.array([[(1, 2_000_000)]], pa.map_(pa.int32(), pa.int64())),
+    }
+    file = loads.parquet(columns, footer={"org.apache.spark.sql.parquet.row.metadata": json.dumps(schema)})
+    loads.load(file)
+    ask = f"""SELECT concat_ws('|', days, s.n, s.age, map_keys(pairs)[1], map_values(pairs)[1]) FROM {loads.table}"""
+    assert loads.cluster.sql(ask) == [("01:02:03.5|1|-1 years -2 mons|1 mon|00:00:02",)]
+    loads.cluster.sql(f"DROP TABLE {loads.table}")
+    loads.create("(days BIGINT, s STRUCT(n BIGINT, age INT), pairs MAP(INT, BIGINT))")
+    loads.load(file)
+    assert loads.cluster.sql(ask) == [("3723500000|1|-14|1|2000000",)]
+
+
+# The numbers and starts that pandas gives to the periods around 31 January 2026.
+PERIODS = {
+    "Y-MAR": (56, "2025-04-01"),
+    "Q-DEC": (224, "2026-01-01"),
+    "2M": (672, "2026-01-01"),
+    "W-SUN": (2927, "2026-01-26"),
+    "D": (20484, "2026-01-31"),
+    "h": (491616, "2026-01-31 00:00:00"),
+}
+
+
+def periods(loads, numbers):
+    def field(frequency):
+        note = {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": json.dumps({"freq": frequency})}
+        return pa.field(frequency, pa.int64(), metadata=note)
+
+    return loads.parquet(pa.Table.from_pylist([numbers], pa.schema(map(field, numbers))))
+
+
+def test_a_period_of_pandas_is_its_start(loads):
+    loads.load(periods(loads, {frequency: number for frequency, (number, _) in PERIODS.items()}))
+    assert loads.texts() == ["|".join(start for _, start in PERIODS.values())]
+    assert "out of range" in loads.refusal(periods(loads, {"2M": 2**62}))
+
+
+def test_a_period_of_pandas_is_its_number_in_a_column_of_numbers(loads):
+    loads.create("(m BIGINT)")
+    loads.load(periods(loads, {"M": 672}))
+    assert loads.texts() == ["672"]
+
+
 @pytest.mark.parametrize(("stop", "stored"), [(97, [(5, 100), (6, 98)]), (0, [(5,), (6,)])])
 def test_a_named_range_index_of_pandas_is_a_column_if_it_is_of_this_file(loads, stop, stored):
     index = {"kind": "range", "name": "order_id", "start": 100, "stop": stop, "step": -2}
