@@ -32,9 +32,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - A longer retention misses the past before a swap by renames, or a drop and a new table.
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
 - `SELECT (SELECT t.n FROM (SELECT 1 AS z) t) FROM t` reads the outer `t`, where PostgreSQL gives `42703`.
-- `$1 BETWEEN` a `char(n)` column with trailing spaces differs from PostgreSQL, which also refuses Varve's binary `COPY TO` of `varchar[]`.
-- Spark's intervals and pandas' periods load as integers. The fix of 3282 changes the type of old lists, which may break loads into
-  tables that 0.3.0 made from them.
 - `table_changes(t, v, v)` of an expired version gives other columns or `42P01`, in place of `72000`.
 - A coordinator whose clock is an hour off fails its writes.
 - No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.

@@ -57,7 +57,8 @@ size_t ResultEncoder::Encode(size_t limit, std::span<const Format> formats, std:
 }
 
 size_t ResultEncoder::EncodeSome(Piece& piece, size_t limit, std::span<const Format> formats, std::string& out) const {
-  const size_t rows = EncodeRows(context_, *piece.chunk, piece.rows_done, limit, formats, rewriter_, out);
+  const size_t rows =
+      EncodeRows(context_, *piece.chunk, piece.rows_done, limit, formats, rewriter_, out, copied_elements_);
   piece.rows_done += rows;
   return rows;
 }

@@ -21,7 +21,9 @@ class ResultEncoder {
   // Gives the next rows, or null from the end on. They stay valid when it is called again.
   using ChunkSource = std::move_only_function<duckdb::unique_ptr<duckdb::DataChunk>()>;
 
-  ResultEncoder(duckdb::ClientContext& context, ChunkSource& source) : context_(context), source_(source) {}
+  // See EncodeRows for `copied_elements`.
+  ResultEncoder(duckdb::ClientContext& context, ChunkSource& source, std::vector<TypeOid> copied_elements = {})
+      : context_(context), source_(source), copied_elements_(std::move(copied_elements)) {}
   ~ResultEncoder();
 
   size_t Encode(size_t limit, std::span<const Format> formats, std::string& out);
@@ -39,6 +41,7 @@ class ResultEncoder {
 
   duckdb::ClientContext& context_;
   ChunkSource& source_;
+  const std::vector<TypeOid> copied_elements_;
   Rewriter rewriter_;
   Piece current_;
   size_t chunk_bytes_ = 0;  // Of the current piece, so far.

@@ -326,6 +326,11 @@ class ColumnEncoder {
     }
   }
 
+  // PostgreSQL loads an array only if it names the very type of the column's elements.
+  void NameTextsAs(TypeOid type) {
+    if (element_type_ == oid::kText) element_type_ = type;
+  }
+
   // Its first `count` rows, or as many as take about kEncodeBytes.
   void Write(idx_t count, Cells& out) {
     out.Reset(count);
@@ -513,7 +518,8 @@ class ColumnEncoder {
 }  // namespace
 
 size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size_t offset, size_t limit,
-                  std::span<const Format> formats, const Rewriter& rewriter, std::string& out) {
+                  std::span<const Format> formats, const Rewriter& rewriter, std::string& out,
+                  std::span<const TypeOid> copied_elements) {
   VARVE_CHECK(formats.size() == chunk.ColumnCount() && offset <= chunk.size());
   const size_t wanted = std::min<size_t>(limit, chunk.size() - offset);
   const size_t full = out.size() + kEncodeBytes;
@@ -522,7 +528,9 @@ size_t EncodeRows(duckdb::ClientContext& context, duckdb::DataChunk& chunk, size
   while (done < wanted && out.size() < full) {
     idx_t count = std::min<idx_t>(kBatchRows, wanted - done);
     for (size_t i = 0; i < formats.size(); ++i) {
-      ColumnEncoder(context, chunk.data[i], offset + done, count, formats[i]).Write(count, columns[i]);
+      ColumnEncoder column(context, chunk.data[i], offset + done, count, formats[i]);
+      if (formats[i] == Format::kCopyBinary && i < copied_elements.size()) column.NameTextsAs(copied_elements[i]);
+      column.Write(count, columns[i]);
       count = columns[i].rows;
     }
     rewriter ? rewriter(columns, count, out) : AppendSizedRows(out, 'D', columns, count);

@@ -342,8 +342,7 @@ Outcome Session::Run(const sql::Savepoint& command, const Call&) {
 
 Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   if (!transaction().is_implicit()) throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
-  state_.Set({.name = "all"}, call);
-  state_.DiscardTemporarySchema();
+  state_.DiscardAll(call);
   return {"DISCARD ALL"};
 }
 

@@ -230,7 +230,9 @@ void SessionState::NoteTemporarySchemaCommitted() {
   had_temporary_schema_ = temporary_schema_ && work()->HasSchema(*temporary_schema_);
 }
 
-void SessionState::DiscardTemporarySchema() {
+void SessionState::DiscardAll(const Call& call) {
+  Set({.name = "all"}, call);
+  settings_.Commit();  // A pool may send its next client's statement before the Sync, and that may fail.
   temporary_schema_ = nullptr;
   had_temporary_schema_ = false;
   guard_.set_temporary_schema("");

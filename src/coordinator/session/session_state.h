@@ -73,7 +73,7 @@ class SessionState {
   void NameTemporarySchema();
   // Call this after work() has been committed, so that the schema's loss is noticed.
   void NoteTemporarySchemaCommitted();
-  void DiscardTemporarySchema();
+  void DiscardAll(const Call& call);
 
  private:
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,

@@ -90,13 +90,16 @@ void UnnestInsertedRow(const Rules& rules, duckdb::SQLStatement& statement) {
 
 // A series of dates has times in the session's zone, and text takes the type of what is beside it.
 void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
-  if (arguments.size() != 3) return;
   const auto whole = std::ranges::find_if(arguments, [](const Bound& one) { return one->return_type.IsIntegral(); });
   for (Bound& argument : arguments) {
     if (whole != arguments.end() && IsText(argument->return_type)) {
-      argument = BindCast(connection, std::move(argument), (*whole)->return_type);
+      argument = BindCast(connection, std::move(argument),
+                          LogicalType::ForceMaxLogicalType((*whole)->return_type, LogicalType::INTEGER));
+    } else if (arguments.size() == 2 && IsText(argument->return_type) && argument->IsFoldable()) {
+      argument = BindCast(connection, std::move(argument), LogicalType::BIGINT);
     }
   }
+  if (arguments.size() != 3) return;
   const auto has = [&](const LogicalType& type) {
     return arguments[0]->return_type == type || arguments[1]->return_type == type;
   };
@@ -111,11 +114,15 @@ void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
   arguments[2] = BindCast(connection, std::move(arguments[2]), LogicalType::INTERVAL);
 }
 
-// A function in FROM cannot be resolved as a whole. pg_series_argument(start, stop, step, i) is its argument i.
+// A function in FROM cannot be resolved as a whole. pg_series_argument(start, stop [, step], i) is its argument i.
 Bound ResolveSeriesArgument(duckdb::ClientContext& connection, Arguments& arguments) {
-  const auto place = arguments.size() == 4 ? ValueOf(connection, *arguments[3]) : std::nullopt;
-  if (!place || place->IsNull() || place->GetValue<uint64_t>() > 2) return nullptr;
-  TypeSeries(connection, std::span(arguments).first(3));
+  const auto place = arguments.size() > 2 ? ValueOf(connection, *arguments.back()) : std::nullopt;
+  if (!place || place->IsNull() || place->GetValue<uint64_t>() >= arguments.size() - 1) return nullptr;
+  TypeSeries(connection, std::span(arguments).first(arguments.size() - 1));
+  // The function would refuse it only after a parameter had been told that it may be one.
+  if (std::ranges::contains(arguments, duckdb::LogicalTypeId::DECIMAL,
+                            [](const Bound& one) { return one->return_type.id(); }))
+    throw Error(sqlstate::kUndefinedFunction, "generate_series takes no numeric; cast it to an integer");
   return std::move(arguments[place->GetValue<uint64_t>()]);
 }
 
@@ -137,6 +144,7 @@ Bound ResolveSeries(duckdb::ClientContext& connection, Arguments& arguments) {
 // pg_series_value(value, start, stop [, step]) is a value of that series, with its proper type.
 Bound ResolveSeriesValue(duckdb::ClientContext& connection, Arguments& arguments) {
   if (arguments.empty()) return nullptr;
+  TypeSeries(connection, std::span(arguments).subspan(1));
   if (!IsOfIntegers(std::span(arguments).subspan(1))) return std::move(arguments[0]);
   return BindCast(connection, std::move(arguments[0]), LogicalType::INTEGER);
 }
@@ -173,9 +181,14 @@ void TypeSeriesLater(Table& table, duckdb::vector<Syntax>& arguments) {
   if (value->HasSubquery() && value->ToString().size() > kLongestBounds) {
     throw Error(sqlstate::kTooComplex, "the bounds of generate_series are too complex; compute them in a WITH query");
   }
-  for (int place = 0; arguments.size() == 3 && place < 3; ++place) {
-    arguments[place] =
-        MakeCall("pg_series_argument", written[1]->Copy(), written[2]->Copy(), written[3]->Copy(), MakeConstant(place));
+  const bool may_lack_types = arguments.size() == 3 || std::ranges::any_of(arguments, [](const Syntax& argument) {
+                                return argument->GetExpressionClass() == duckdb::ExpressionClass::PARAMETER;
+                              });
+  for (int place = 0; may_lack_types && place < std::ssize(arguments); ++place) {
+    duckdb::vector<Syntax> all;
+    for (size_t i = 1; i < written.size(); ++i) all.push_back(written[i]->Copy());
+    all.push_back(MakeConstant(place));
+    arguments[place] = duckdb::make_uniq<FunctionExpression>("pg_series_argument", std::move(all));
   }
   ReplaceValue(table, std::move(value));
 }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/fallback.h"
 #include "embedded/jsonb.h"
 #include "pgtypes/changed_result.h"
 #include "pgtypes/dimensions.h"
@@ -9,6 +10,8 @@
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 #include "sql/dialect/numbers/array_places.h"
+#include "sql/parameters/compared_text.h"
+#include "sql/parse/trees.h"
 
 namespace varve::sql {
 namespace {
@@ -68,6 +71,7 @@ class Reader {
     }
     // Without a trailing space, a varchar is like a literal.
     if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
+    if (signature && query_.dialect == Dialect::kPostgres) TypeSpacedTexts(*signature, values, texts);
     // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
     if (signature && std::ranges::none_of(parameters_, &pgtypes::Parameter::described) &&
         std::ranges::any_of(signature->parameters, &Signature::Parameter::takes_fraction)) {
@@ -85,6 +89,27 @@ class Reader {
       // With values in their places, the binder will report any other mistake.
       if (error.code() == kInconsistentParameter && std::ranges::equal(declared, declared_)) throw;
       return std::nullopt;
+    }
+  }
+
+  // As a literal, such a text would lose its spaces beside a char and keep them elsewhere.
+  void TypeSpacedTexts(const Signature& signature, const ParameterValues& values,
+                       dialect::TextParameters& texts) const {
+    const auto bind = [&](const duckdb::SQLStatement& tree) {
+      return BindQuery(workspace_.connection(), tree, values);
+    };
+    for (size_t i = 0; i < query_.parameter_count; ++i) {
+      if (signature.parameters[i].written_uses < 2 || signature.parameters[i].type ||
+          !pgtypes::oid::IsOpen(declared_[i]))
+        continue;
+      const std::string number = std::to_string(i + 1);
+      if (!EndsWithSpace(values.at(number).GetValue())) continue;
+      try {
+        if (const auto type = TypeOfComparedText(*TreeOf(query_), number, bind)) texts.emplace(number, *type);
+      } catch (const Error& error) {
+        // So it is if the marked use is a key of GROUP BY. Any other mistake comes again.
+        if (!IsRefusal(error)) throw;
+      }
     }
   }
 

@@ -163,14 +163,15 @@ class FirstUseTyping::Call {
   }
 
   // In PostgreSQL's order of preference: text, the type of another argument, and then the commonest of each kind.
-  std::vector<Value> Samples() const {
+  std::vector<Value> Samples(size_t position) const {
     std::vector<Value> samples = {Value("day"), Value("UTC")};
     for (const Bound& other : arguments_) {
       const LogicalType& type = other->return_type;
       if (type.id() == LogicalTypeId::VARCHAR || type.id() == LogicalTypeId::SQLNULL) continue;
-      // || would take text beside these too, and make text of them.
-      samples.insert(type.id() == LogicalTypeId::LIST || type == LogicalType::BLOB ? samples.begin() : samples.end(),
-                     SampleOf(type));
+      // || would take text beside these too, and make text of them. A function such as format makes text of anything.
+      const bool is_joined = (type.id() == LogicalTypeId::LIST || type == LogicalType::BLOB) &&
+                             ResultWith(position, SampleOf(type)).value_or(type).id() != LogicalTypeId::VARCHAR;
+      samples.insert(is_joined ? samples.begin() : samples.end(), SampleOf(type));
       if (type.id() == LogicalTypeId::LIST) samples.push_back(SampleOf(duckdb::ListType::GetChildType(type)));
       if (type.id() == LogicalTypeId::ARRAY) samples.push_back(SampleOf(duckdb::ArrayType::GetChildType(type)));
       if (type.id() == LogicalTypeId::MAP) samples.push_back(SampleOf(duckdb::MapType::KeyType(type)));
@@ -334,7 +335,7 @@ void FirstUseTyping::BeforeCall(duckdb::Binder& binder, duckdb::ScalarFunctionCa
   for (const auto& [place, text] : call.TextsThatFit()) arguments[place] = make_uniq<Typed>(text);
   for (size_t i = 0; i < arguments.size(); ++i) {
     if (!AsUntyped(arguments[i])) continue;
-    const std::vector<Value> samples = call.Samples();
+    const std::vector<Value> samples = call.Samples(i);
     const auto fit =
         std::ranges::find_if(samples, [&](const Value& one) { return call.ResultWith(i, one).has_value(); });
     if (fit == samples.end()) continue;

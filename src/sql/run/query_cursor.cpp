@@ -7,9 +7,17 @@
 #include "pgtypes/result_encoder.h"
 #include "pgtypes/types.h"
 #include "sql/bind/bound_query.h"
+#include "sql/dialect/text_lengths.h"
 
 namespace varve::sql {
 namespace {
+
+std::vector<pgtypes::TypeOid> TypesOfTexts(std::span<const embedded::TextLength> lengths) {
+  std::vector<pgtypes::TypeOid> types;
+  for (const embedded::TextLength length : lengths)
+    types.push_back(dialect::OidOfText(length, duckdb::LogicalType::VARCHAR));
+  return types;
+}
 
 class QueryCursor : public Cursor, public pgtypes::Rewritable {
  public:
@@ -86,7 +94,7 @@ class QueryCursor : public Cursor, public pgtypes::Rewritable {
   duckdb::vector<duckdb::LogicalType> types_;
   std::vector<pgtypes::ResultColumn> columns_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
-  pgtypes::ResultEncoder encoder_{workspace_->connection(), source_};
+  pgtypes::ResultEncoder encoder_{workspace_->connection(), source_, TypesOfTexts(workspace_->state().result_lengths)};
   std::optional<Error> failure_;
 };
 

@@ -157,7 +157,7 @@ def test_a_function_refuses_a_fraction_for_a_whole_number(db):
         ("SELECT sold_at::date - $1 FROM described", "date", "int4"),
         ("SELECT name || $1 FROM described", "text", "text"),
         ("SELECT $1 || name || $1 FROM described", "text", "text"),
-        ("FROM generate_series(1, $1)", "int8", "int8"),
+        ("FROM generate_series(1, $1)", "int4", "int4"),
         ("SELECT date_trunc($1, sold_at) FROM described", "text", "timestamp"),
         ("SELECT $1::INTEGER IS NULL OR id = $1 FROM described", "int4", "bool"),
         ("SELECT id * $1, amount * $1 FROM described", "numeric", "numeric"),
