@@ -191,6 +191,9 @@ duckdb::interval_t ReadBinaryInterval(FieldReader& reader) {
   interval.micros = reader.Int<int64_t>();
   interval.days = reader.Int<int32_t>();
   interval.months = reader.Int<int32_t>();
+  const std::tuple parts(interval.micros, interval.days, interval.months);
+  if (parts == std::tuple(INT64_MAX, INT32_MAX, INT32_MAX) || parts == std::tuple(INT64_MIN, INT32_MIN, INT32_MIN))
+    throw Error(sqlstate::kNotSupported, "infinite intervals are not supported");
   return interval;
 }
 

@@ -1,6 +1,7 @@
 """What drivers send besides plain statements means the same as in PostgreSQL."""
 
 import contextlib
+import struct
 
 import psycopg
 import pytest
@@ -12,8 +13,8 @@ def both(cluster, postgres_dsn):
         yield varve, postgres
 
 
-def answer(connection, statement, values):
-    result = connection.pgconn.exec_params(statement.encode(), [value.encode() for value in values])
+def answer(connection, statement, values, types=None):
+    result = connection.pgconn.exec_params(statement.encode(), [value and value.encode() for value in values], types)
     assert not result.error_message
     return [result.get_value(row, 0) for row in range(result.ntuples)]
 
@@ -30,6 +31,17 @@ def answer(connection, statement, values):
         ("SELECT format($1, 'a'::bytea)", ["%s"]),
         ("SELECT concat_ws($1, 'b', 'a'::bytea)", [","]),
         ("SELECT concat_ws($1, 'b', ARRAY[1, 2])", [","]),
+        ("SELECT 1999 * $1 / $2", ["19", "100"]),
+        ("SELECT (7 + $1 + $2) / $3", ["1", "1", "2"]),
+        ("SELECT (row_number() OVER () + $1) / $2", ["2", "2"]),
+        ("SELECT greatest(7 - $1, $2) / 2", ["2", "0"]),
+        ("SELECT $1 / nullif(2, $2)", ["7", "0"]),
+        ("SELECT CASE WHEN true THEN 7 * $1 ELSE $2 END / 2", ["1", "0"]),
+        ("SELECT (2.5 * $1 / $2)::float8", ["1", "2"]),
+        ("SELECT round($1, $2)", ["1.005", "2"]),
+        ("SELECT trunc($1, $2)", ["0.29", "2"]),
+        ("SELECT round($1, 2)", ["1.005"]),
+        ("SELECT log($1, $2)::int", ["2", "8"]),
         ("SELECT $1 || 'a'::bytea", ["b"]),
         ("SELECT $1 || ARRAY[1]", ["{2}"]),
     ],
@@ -37,6 +49,42 @@ def answer(connection, statement, values):
 def test_untyped_parameters(both, statement, values):
     own, expected = (answer(db, statement, values) for db in both)
     assert own == expected
+
+
+def test_a_second_parameter_in_arithmetic_keeps_its_fraction_too(both):
+    assert float(*answer(both[0], "SELECT 10 * $1 / $2", ["1", "0.8"])) == 12.5
+
+
+@pytest.mark.parametrize(
+    ("statement", "kind", "value"),
+    [
+        ("UPDATE beside SET doc = jsonb_build_object('tags', tags, 'items', $1)", "jsonb", '[1, {"z": 1}]'),
+        ("UPDATE beside SET doc = jsonb_build_array(tags, $1)", "json", "{}"),
+        ("UPDATE beside SET doc = $1, spelled = $1", "json", '{"b":1,"a":2}'),
+        ("SELECT to_jsonb(ROW(tags, $1)) FROM beside", "jsonb", "[1]"),
+        ("SELECT $1 #> ARRAY['0']", "jsonb", "[2.50]"),
+        ("SELECT $1 - tags FROM beside", "jsonb", '["x", 1]'),
+        ("SELECT $1 ?| tags FROM beside", "jsonb", '{"x": 1}'),
+        ("SELECT coalesce($1, code) LIKE 'US' FROM beside", "varchar", None),
+        ("SELECT CASE WHEN true THEN code ELSE $1 END FROM beside", "varchar", "a"),
+        ("SELECT $1 UNION ALL SELECT code FROM beside ORDER BY 1", "varchar", "a"),
+        ("SELECT coalesce($1, 'US'::char(4))", "varchar", None),
+    ],
+)
+def test_a_declared_type_holds_beside_a_column(both, statement, kind, value):
+    answers = []
+    for db in both:
+        db.execute("CREATE TEMP TABLE beside (tags text[], code char(4), doc jsonb, spelled json)")
+        db.execute("INSERT INTO beside VALUES ('{x}', 'US', NULL, NULL)")
+        given = answer(db, statement, [value], [psycopg.postgres.types[kind].oid])
+        answers.append((given, answer(db, "SELECT concat(doc, spelled) FROM beside", [])))
+    assert answers[0] == answers[1]
+
+
+def test_a_binary_infinite_interval_is_refused(both):
+    infinity = struct.pack("!qii", 2**63 - 1, 2**31 - 1, 2**31 - 1)
+    result = both[0].pgconn.exec_params(b"SELECT $1", [infinity], [psycopg.postgres.types["interval"].oid], [1])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"0A000"
 
 
 @pytest.mark.parametrize(

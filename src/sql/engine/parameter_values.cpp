@@ -66,10 +66,11 @@ class Reader {
         values.emplace(dialect::NameOfPlaces(number), *std::move(places));
       if (const auto type = TextTypeOf(declared_[i])) {
         texts.emplace(number, *type);
-        types_matter |= type->is_padded || EndsWithSpace(value);
+        types_matter |=
+            type->is_padded || EndsWithSpace(value) || (signature && signature->chosen_beside_char.contains(i));
       }
     }
-    // Without a trailing space, a varchar is like a literal.
+    // Otherwise a varchar is like a literal.
     if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
     if (signature && query_.dialect == Dialect::kPostgres) TypeSpacedTexts(*signature, values, texts);
     // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
@@ -129,7 +130,8 @@ class Reader {
       std::ranges::replace_if(declared, MayYieldToUse, pgtypes::oid::kOpen);
       uses_ = Infer(declared).value_or(Signature()).parameters;
     }
-    return (index < uses_->size() ? (*uses_)[index].type : std::nullopt).value_or(LogicalType::VARCHAR);
+    const bool is_one = index < uses_->size() && !(*uses_)[index].is_stored_in_two_types;
+    return (is_one ? (*uses_)[index].type : std::nullopt).value_or(LogicalType::VARCHAR);
   }
 
   static bool IsJson(pgtypes::TypeOid type) { return type == pgtypes::oid::kJson || type == pgtypes::oid::kJsonb; }

@@ -20,6 +20,7 @@
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/dialect/binding.h"
+#include "sql/dialect/syntax.h"
 
 namespace varve::sql {
 namespace {
@@ -73,9 +74,10 @@ std::optional<size_t> PlaceOf(const duckdb::Expression& use) {
   return place.IsValid() ? std::optional(place.GetIndex()) : std::nullopt;
 }
 
-// Whether `target` keeps what `type` drops of a text: a code's zeros, or a time of day.
+// Whether `target` keeps what `type` drops of a text: a code's zeros, a time of day, or JSON's spelling.
 bool KeepsMore(const LogicalType& target, const LogicalType& type) {
-  return dialect::IsText(target) || (type == LogicalType::DATE && target != type);
+  return dialect::IsText(target) || (type == LogicalType::DATE && target != type) ||
+         (embedded::IsJsonb(type) && target.IsJSONType());
 }
 
 const Untyped* AsUntyped(const Bound& expression) { return dynamic_cast<const Untyped*>(expression.get()); }
@@ -168,16 +170,19 @@ class FirstUseTyping::Call {
     for (const Bound& other : arguments_) {
       const LogicalType& type = other->return_type;
       if (type.id() == LogicalTypeId::VARCHAR || type.id() == LogicalTypeId::SQLNULL) continue;
-      // || would take text beside these too, and make text of them. A function such as format makes text of anything.
-      const bool is_joined = (type.id() == LogicalTypeId::LIST || type == LogicalType::BLOB) &&
-                             ResultWith(position, SampleOf(type)).value_or(type).id() != LogicalTypeId::VARCHAR;
+      // || would take text beside these too, and make text of them. But format and ROW take anything.
+      const auto takes_anything = [&] {
+        const LogicalTypeId result = ResultWith(position, SampleOf(type)).value_or(type).id();
+        return result == LogicalTypeId::VARCHAR || result == LogicalTypeId::STRUCT;
+      };
+      const bool is_joined = (type.id() == LogicalTypeId::LIST || type == LogicalType::BLOB) && !takes_anything();
       samples.insert(is_joined ? samples.begin() : samples.end(), SampleOf(type));
       if (type.id() == LogicalTypeId::LIST) samples.push_back(SampleOf(duckdb::ListType::GetChildType(type)));
       if (type.id() == LogicalTypeId::ARRAY) samples.push_back(SampleOf(duckdb::ArrayType::GetChildType(type)));
       if (type.id() == LogicalTypeId::MAP) samples.push_back(SampleOf(duckdb::MapType::KeyType(type)));
     }
     const bool is_operator = !absl::ascii_isalnum(function_.name.back());
-    samples.push_back(is_operator ? SampleNumber() : Value::DOUBLE(1));
+    samples.push_back(is_operator || TakesOnlyNumeric(position) ? SampleNumber() : Value::DOUBLE(1));
     for (const LogicalTypeId type : {LogicalType::INTEGER, LogicalType::TIMESTAMP_TZ, LogicalType::INTERVAL,
                                      LogicalType::BOOLEAN, LogicalType::BLOB}) {
       samples.push_back(SampleOf(type));
@@ -223,6 +228,13 @@ class FirstUseTyping::Call {
   }
 
  private:
+  // PostgreSQL has no such function of floats. In DuckDB's dialect, a function keeps its written name.
+  bool TakesOnlyNumeric(size_t position) const {
+    const std::string_view name = dialect::WrittenName(function_.name);
+    return name != function_.name && arguments_.size() == 2 &&
+           (name == "log" || (position == 0 && (name == "round" || name == "trunc")));
+  }
+
   duckdb::Binder& binder_;
   duckdb::ScalarFunctionCatalogEntry& function_;
   const duckdb::vector<Bound>& arguments_;

@@ -29,6 +29,7 @@ struct Slot : Signature::Parameter {
   size_t uses = 0;               // That have been bound.
   std::set<size_t> stored_uses;  // Those in a write with nothing around them, counted like typed_at.
   bool is_in_arithmetic = false;
+  bool is_chosen = false;  // Among values of a common type, as in coalesce or UNION.
   // Some use has nothing but parameters, and so no reason to make it text.
   bool meets_only_parameters = false;
   size_t typed_at = 0;          // Which use of the statement's parameters gave it its type, from 1.

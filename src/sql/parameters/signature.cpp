@@ -7,6 +7,9 @@
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
 
 #include <ranges>
 
@@ -18,6 +21,7 @@
 #include "sql/bind/dialect_scope.h"
 #include "sql/dialect/results.h"
 #include "sql/dialect/syntax.h"
+#include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parameters/first_use.h"
 #include "sql/parameters/text_read_as_bytes.h"
@@ -190,6 +194,19 @@ void CountBothComparisons(const ParsedExpression& expression, Slots& slots) {
   if (slot) ++slot->written_uses;
 }
 
+void NoteChoices(const ExpressionPointer& expression, Slots& slots) {
+  if (expression->GetExpressionClass() != ExpressionClass::CASE &&
+      expression->GetExpressionType() != duckdb::ExpressionType::OPERATOR_COALESCE &&
+      expression->GetExpressionType() != duckdb::ExpressionType::ARRAY_CONSTRUCTOR) {
+    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
+    const std::string_view name = call ? dialect::WrittenName(call->function_name) : "";
+    if (name != "greatest" && name != "least" && name != "nullif" && name != "list_value") return;
+  }
+  duckdb::ParsedExpressionIterator::EnumerateChildren(std::as_const(*expression), [&](const ParsedExpression& part) {
+    if (Slot* slot = SlotOf(part, slots)) slot->is_chosen = true;
+  });
+}
+
 // The binder would compute LIMIT $1 - 5 from a sample, and refuse the result. It leaves a subquery alone.
 void PutOffLimits(duckdb::QueryNode& query) {
   for (const auto& modifier : query.modifiers) {
@@ -233,10 +250,12 @@ void Survey(duckdb::ClientContext& connection, duckdb::SQLStatement& statement, 
       if (SlotOf(part, slots)) operands.insert(&part);
     });
     CountBothComparisons(*expression, slots);
+    NoteChoices(expression, slots);
     if (Slot* slot = SlotOf(*expression, slots)) {
       ++slot->written_uses;
-      if (operands.erase(expression.get()) == 0 && is_write)
-        slot->stored_uses.insert(expression->GetQueryLocation().GetIndex());
+      const bool is_bare = operands.erase(expression.get()) == 0;
+      if (is_bare && is_write) slot->stored_uses.insert(expression->GetQueryLocation().GetIndex());
+      slot->is_chosen |= is_bare && !is_write;
     }
     in_aggregate(dynamic_cast<duckdb::FunctionExpression*>(expression.get()));
     in_aggregate(dynamic_cast<duckdb::WindowExpression*>(expression.get()));
@@ -311,6 +330,49 @@ void TypeByFirstUses(duckdb::ClientContext& connection, const duckdb::SQLStateme
   }
 }
 
+// In cents * $1 / $2, only the sample of $1 would make $2 a numeric. It gets the type that it has beside whole numbers.
+// Returns whether any has changed, and then leaves the others as in `before`.
+bool TypeAsBesideWholes(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement, const Slots& before,
+                        Slots& slots) {
+  std::vector<size_t> numerics;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (!before[i].type && slots[i].type.value_or(LogicalType()).id() == duckdb::LogicalTypeId::DECIMAL)
+      numerics.push_back(i);
+  }
+  if (numerics.empty() || std::ranges::none_of(slots, &Slot::takes_fraction)) return false;
+  Slots whole = before;
+  try {
+    const auto scope = DialectScope(connection);
+    FirstUseTyping(connection, whole).BindStatement(statement, true);
+  } catch (const Error& error) {
+    if (!IsRefusal(error)) throw;
+  }
+  std::erase_if(numerics, [&](size_t i) {
+    const LogicalType type = whole[i].type.value_or(LogicalType());
+    return !type.IsIntegral() && !type.IsFloating();
+  });
+  if (numerics.empty()) return false;
+  slots = before;
+  for (const size_t i : numerics) {
+    slots[i].type = whole[i].type;
+    slots[i].takes_fraction = whole[i].type.value().IsIntegral();
+    slots[i].typed_at = whole[i].typed_at;
+  }
+  return true;
+}
+
+bool MayHaveChar(duckdb::LogicalOperator& op) {
+  const TableScanData* table = AsTableScan(op);
+  bool found = table && std::ranges::any_of(table->scan.columns(), &catalog::pb::Column::is_padded);
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](auto* root) {
+    duckdb::ExpressionIterator::EnumerateExpression(*root, [&](duckdb::Expression& part) {
+      const auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&part);
+      found |= call && call->function.name == embedded::kFitTextFunction;
+    });
+  });
+  return found || std::ranges::any_of(op.children, [](const auto& child) { return MayHaveChar(*child); });
+}
+
 }  // namespace
 
 pgtypes::TypeOid Signature::Parameter::oid() const {
@@ -342,7 +404,9 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
          has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt);
 
   TypeByFirstUses(connection, *statement, slots);
+  const Slots before = slots;
   duckdb::BoundStatement bound = BindAndType(connection, *statement, slots);
+  if (TypeAsBesideWholes(connection, *statement, before, slots)) bound = BindAndType(connection, *statement, slots);
   const TextReadAsBytes casts = FindTextReadAsBytes(*bound.plan);
   if (Slots as_bytes = slots; TypeBytes(casts, as_bytes)) {
     const duckdb::BoundStatement again = BindAndType(connection, *statement, as_bytes);
@@ -354,6 +418,10 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
     bound.types = dialect::WithRowsAsRecords(*bound.plan, bound.types);
   Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
   signature.parameters.assign(slots.begin(), slots.end());
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (slots[i].is_text && slots[i].is_chosen) signature.chosen_beside_char.insert(i);
+  }
+  if (!signature.chosen_beside_char.empty() && !MayHaveChar(*bound.plan)) signature.chosen_beside_char.clear();
   return signature;
 }
 
