@@ -52,7 +52,9 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
   if (rights_.is_admin()) return;
   const bool changes_only_rows =
       operation.has_append() || operation.has_rewrite() || operation.has_truncate() || operation.has_restore();
-  if (changes_only_rows) {
+  // A RESTORE also numbers the keys and summaries that it brings back to taken names.
+  const bool frees_name = operation.label() == "RESTORE" && (operation.has_set_key() || operation.has_set_derived());
+  if (changes_only_rows || frees_name) {
     rights_.RequireToWrite(operation.label(), table);
     return RequireObeyed(operation, table, rights_);
   }

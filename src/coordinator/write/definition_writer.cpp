@@ -164,7 +164,7 @@ void DefinitionWriter::Stage(const sql::Rename& statement) {
   if (moves && catalog::IsTemporary(object.name.schema)) {
     throw Error(sqlstate::kNotSupported, "a temporary table cannot move to another schema");
   }
-  if (moves) StageFreeKeyNames(transaction_, object, statement.to.schema);
+  if (moves) StageFreeNames(transaction_, object, statement.to.schema, "RENAME");
   operation.mutable_rename()->set_schema(moves ? statement.to.schema : object.name.schema);
   operation.mutable_rename()->set_name(moves ? object.name.name : statement.to.name);
   transaction_.Stage({operation});
@@ -182,6 +182,7 @@ void DefinitionWriter::Stage(const sql::RestoreTable& statement) {
   operation.mutable_restore()->set_source_id(source->definition().id);
   operation.mutable_restore()->set_version(version);
   transaction_.Stage({operation});
+  StageFreeNames(transaction_, transaction_.Require(table.name), table.name.schema, "RESTORE");
   const bool is_own = source->definition().id == table.id;
   KeepPolicies(transaction_, table.name, &table,
                is_own ? table.options.row_security() : TodaysSecurity(transaction_, source->definition()),
@@ -282,7 +283,7 @@ void DefinitionWriter::Stage(const sql::UndropTable& statement) {
     operation.mutable_clone()->set_version(dropped->last_change().value_or(0));
     operation.mutable_clone()->set_undrop(true);
     transaction_.Stage({operation});
-    StageFreeKeyNames(transaction_, transaction_.Require(name), name.schema);
+    StageFreeNames(transaction_, transaction_.Require(name), name.schema, "UNDROP");
     return KeepPolicies(transaction_, name, nullptr, TodaysSecurity(transaction_, dropped->definition()));
   }
   if (expired) std::rethrow_exception(expired);

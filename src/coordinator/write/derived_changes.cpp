@@ -15,7 +15,7 @@ bool IsSummary(const sql::DeclareDerived& statement) {
 }
 const char* KindOf(const sql::DeclareDerived& statement) { return IsSummary(statement) ? "summary" : "sorted copy"; }
 
-// Several only if a table has moved into the schema, or has been brought back.
+// Several only if their makers could not see each other's, or an earlier release moved or brought back a table.
 std::vector<std::pair<catalog::TableDefinition, DerivedDeclaration>> FindDeclared(const Transaction& transaction,
                                                                                   const catalog::TableName& name) {
   std::vector<std::pair<catalog::TableDefinition, DerivedDeclaration>> found;

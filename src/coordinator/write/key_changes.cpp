@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "catalog/find_column.h"
 #include "catalog/names.h"
 #include "coordinator/transaction/operations.h"
@@ -14,6 +16,7 @@ using catalog::TableDefinition;
 using catalog::pb::Column;
 using catalog::pb::Key;
 using catalog::pb::Operation;
+using catalog::pb::TableOptions;
 
 // The table of each key in the schema, by the key's name in lowercase.
 std::multimap<std::string, catalog::TableName> KeysIn(const Transaction& transaction, const std::string& schema) {
@@ -25,10 +28,29 @@ std::multimap<std::string, catalog::TableName> KeysIn(const Transaction& transac
   return tables;
 }
 
-std::string Numbered(const std::string& stem, const auto& taken) {
+std::string NumberedName(const std::string& stem, const std::set<std::string>& taken) {
   std::string name = stem;
   for (int number = 1; taken.contains(Lowercase(name)); ++number) name = stem + std::to_string(number);
   return name;
+}
+
+// The new name for each of the table's declarations of one kind that has the name of a neighbour's.
+std::map<std::string, std::string> NewNames(const TableDefinition& table,
+                                            const std::vector<TableDefinition>& neighbours, const auto& declared_in) {
+  std::set<std::string> of_others;
+  for (const TableDefinition& other : neighbours) {
+    for (const auto& declared : declared_in(other.options)) of_others.insert(Lowercase(declared.name()));
+  }
+  std::set<std::string> taken = of_others;
+  for (const auto& declared : declared_in(table.options)) taken.insert(Lowercase(declared.name()));
+  std::map<std::string, std::string> names;
+  for (const auto& declared : declared_in(table.options)) {
+    if (!of_others.contains(Lowercase(declared.name()))) continue;
+    // The cut leaves room for the number.
+    names[declared.name()] = NumberedName(fmt::format("{:.60}", declared.name()), taken);
+    taken.insert(Lowercase(names[declared.name()]));
+  }
+  return names;
 }
 
 // As PostgreSQL makes it up.
@@ -39,7 +61,8 @@ std::string FreeName(const std::string& table, const sql::DeclaredKey& key, cons
                                                            {Key::INDEX, "idx"},
                                                            {Key::UNIQUE_INDEX, "idx"}};
   const std::string start = key.kind == Key::PRIMARY ? table : fmt::format("{}_{}", table, fmt::join(key.columns, "_"));
-  return Numbered(fmt::format("{:.58}_{}", start, endings.at(key.kind)), taken);
+  return NumberedName(fmt::format("{:.58}_{}", start, endings.at(key.kind)),
+                      {std::from_range, taken | std::views::keys});
 }
 
 void SetReference(Key& key, const TableDefinition& referenced, const std::vector<std::string>& columns) {
@@ -110,18 +133,31 @@ bool StageKeyRemoval(Transaction& transaction, const TableDefinition& table, con
   return true;
 }
 
-void StageFreeKeyNames(Transaction& transaction, const TableDefinition& table, const std::string& schema) {
-  if (table.options.keys().empty()) return;
-  auto taken = KeysIn(transaction, schema);
-  std::erase_if(taken, [&](const auto& entry) { return KeyOf(entry.second) == KeyOf(table.name); });
-  for (const Key& key : table.options.keys()) taken.emplace(Lowercase(key.name()), table.name);
-  for (Key key : table.options.keys()) {
-    if (key.kind() == Key::FOREIGN || taken.count(Lowercase(key.name())) == 1) continue;
-    StageKeyRemoval(transaction, table, key.name());
-    key.set_name(Numbered(key.name(), taken));
-    taken.emplace(Lowercase(key.name()), table.name);
-    transaction.Stage({SetKey(table, key)});
+void StageFreeNames(Transaction& transaction, const TableDefinition& table, const std::string& schema,
+                    std::string_view label) {
+  if (table.options.keys().empty() && table.options.derived().empty()) return;
+  std::vector<TableDefinition> neighbours = transaction.snapshot()->ListTables(transaction.snapshot()->now());
+  std::erase_if(neighbours, [&](const TableDefinition& other) {
+    return Lowercase(other.name.schema) != Lowercase(schema) || KeyOf(other.name) == KeyOf(table.name);
+  });
+  std::vector<Operation> operations;
+  // A declaration with nothing but its name removes it.
+  const auto rename = [&](auto declared, const std::map<std::string, std::string>& names, auto part_of) {
+    if (!names.contains(declared.name())) return;
+    (operations.emplace_back(NewOperation(table, label)).*part_of)()->set_name(declared.name());
+    declared.set_name(names.at(declared.name()));
+    *(operations.emplace_back(NewOperation(table, label)).*part_of)() = declared;
+  };
+  const auto of_keys = NewNames(table, neighbours, [](const TableOptions& options) -> auto& { return options.keys(); });
+  for (const Key& key : table.options.keys()) {
+    // PostgreSQL lets the foreign keys of two tables share a name.
+    if (key.kind() != Key::FOREIGN) rename(key, of_keys, &Operation::mutable_set_key);
   }
+  const auto of_derived =
+      NewNames(table, neighbours, [](const TableOptions& options) -> auto& { return options.derived(); });
+  for (const catalog::pb::DerivedDeclaration& derived : table.options.derived())
+    rename(derived, of_derived, &Operation::mutable_set_derived);
+  if (!operations.empty()) transaction.Stage(std::move(operations));
 }
 
 void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement) {

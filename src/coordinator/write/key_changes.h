@@ -13,7 +13,9 @@ void StageNewKey(Transaction& transaction, const catalog::TableName& table, cons
 // Gives whether the table has one of that name.
 bool StageKeyRemoval(Transaction& transaction, const catalog::TableDefinition& table, const std::string& name);
 void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement);
-// For a table that comes into the schema: each key whose name another table has there gets a number.
-void StageFreeKeyNames(Transaction& transaction, const catalog::TableDefinition& table, const std::string& schema);
+// For a table that comes back or is about to move into the schema: each key, sorted copy or summary whose name another
+// table has there gets a number. `label` is that of the operation which brings it.
+void StageFreeNames(Transaction& transaction, const catalog::TableDefinition& table, const std::string& schema,
+                    std::string_view label);
 
 }  // namespace varve::coordinator

@@ -144,10 +144,20 @@ def test_a_computed_name_finds_a_younger_schema(sales, test):
     assert sales.amounts() == [10, 20]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3007")
-def test_a_restored_index_does_not_share_a_name(sales):
-    sales.run("CREATE INDEX i ON sales (amount)")
+@pytest.mark.parametrize(
+    ("loss", "repair"),
+    [
+        ("ALTER TABLE sales DROP amount", "RESTORE TABLE sales TO VERSION {}"),
+        ("CREATE OR REPLACE TABLE sales (n int)", "RESTORE TABLE sales TO VERSION {}"),
+        ("GRANT ADMIN ON sales TO {0}; DROP TABLE sales", "UNDROP TABLE sales"),
+    ],
+)
+def test_an_index_or_summary_that_comes_back_does_not_share_a_name(sales, loss, repair):
+    declare = "CREATE INDEX i ON {0} ({1}); CREATE SUMMARY s AS SELECT {1}, count(*) FROM {0} GROUP BY 1"
+    sales.run(declare.format("sales", "amount"))
     version = sales.admin.info.parameter_status("varve.version")
-    sales.run("ALTER TABLE sales DROP amount | CREATE INDEX i ON access (shop)")
-    sales.run(f"RESTORE TABLE sales TO VERSION {version}")
-    assert outcome(sales.admin, f"SELECT indexname FROM pg_indexes WHERE schemaname = '{sales.schema}'").count("i") == 1
+    sales.run(f"{loss} | {declare.format('access', 'shop')}")
+    sales.ann.execute(repair.format(version))
+    listed = f"SELECT indexname FROM pg_indexes WHERE schemaname = '{sales.schema}' ORDER BY tablename"
+    assert outcome(sales.admin, listed) == ["i", "i1"]
+    assert [outcome(sales.admin, f"DROP SUMMARY {name}") for name in ("s", "s", "s1")] == [None, "42704", None]
