@@ -54,14 +54,11 @@ catalog::Version VersionArgument(const duckdb::Value& value) {
   throw Error(sqlstate::kInvalidParameter, "{} is not a version", value.ToString());
 }
 
-// It has no rows, whatever has expired. At the present, it is also how parameters for the versions are described.
+// It has no rows, even if the table did not exist yet. At the present, it is also how parameters for the versions are
+// described.
 std::shared_ptr<const catalog::Table> TableOfEmptyRange(catalog::Snapshot& snapshot, const catalog::TableName& name,
                                                         catalog::Version at) {
-  try {
-    if (auto table = snapshot.FindTable(name, at == snapshot.version() ? snapshot.now() : at)) return table;
-  } catch (const Error& error) {
-    if (error.code() != sqlstate::kVersionExpired) throw;
-  }
+  if (auto table = snapshot.FindTable(name, at == snapshot.version() ? snapshot.now() : at)) return table;
   return snapshot.FindTable(name, snapshot.now());
 }
 

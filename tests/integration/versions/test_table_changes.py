@@ -2,9 +2,11 @@
 
 import pytest
 
+from tests.integration.access.bound_sessions import outcome
+from tests.support.cluster import wait_until
 from tests.support.sessions import commit, rows, version
 
-CLUSTER_OPTIONS = {"workers": 1}
+CLUSTER_OPTIONS = {"workers": 1, "gc_interval": "500ms"}
 
 
 @pytest.fixture
@@ -87,6 +89,14 @@ def test_an_empty_range_has_the_columns_of_its_version(db, change):
     result = db.execute(f"FROM table_changes('t', {then}, {then}) WHERE b > 0")
     assert [column.name for column in result.description][:2] == ["a", "b"]
     assert result.fetchall() == []
+
+
+@pytest.mark.parametrize("change", ["ALTER TABLE t DROP b", "DROP TABLE t"])
+def test_an_empty_range_must_be_in_retention(db, change):
+    then = commit(db, "CREATE TABLE t WITH (retention = 0) AS SELECT 1 AS a, 2 AS b")
+    db.execute(change)
+    wait_until(lambda: outcome(db, f"FROM t AT (VERSION => {then})") == "72000", "that version to expire")
+    assert outcome(db, f"FROM table_changes('t', {then}, {then})") == "72000"
 
 
 def test_versions_are_parameters_in_a_transaction_that_has_written(db):
