@@ -21,7 +21,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
   paused together for 30 s under load, with and without a step of their clocks. No statement failed, no row was lost or
   doubled, and an open transaction committed. Some of those tests need a clock to stay 30 s or less ahead, which such a
   standstill undoes.
-- An index whose name has been taken meanwhile returns with `RESTORE`, which repeats. So may a summary.
 
 ## From the tries of the fixes from 3000 on
 
@@ -29,10 +28,8 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
   4,698 where one commit may create and rename. That was before the fixes of 3370 to 3377.
 - `CREATE OR REPLACE TABLE old` after a swap kept the past open despite a new policy. After an exchange of names that keeps the
   staging table, `REVOKE` left it readable.
-- A longer retention misses the past before a swap by renames, or a drop and a new table.
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
 - `SELECT (SELECT t.n FROM (SELECT 1 AS z) t) FROM t` reads the outer `t`, where PostgreSQL gives `42703`.
-- `table_changes(t, v, v)` of an expired version gives other columns or `42P01`, in place of `72000`.
 - A coordinator whose clock is an hour off fails its writes.
 - No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.
 

@@ -207,16 +207,23 @@ void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId
   }
 }
 
-void NoteArrivals(State& state, const pb::Write& write, const std::map<TableId, const TableChange*>& changes) {
+// What a commit means for the earlier holders of its tables' names.
+void NoteSuccessors(State& state, const pb::Write& write, const Draft& draft,
+                    const std::map<TableId, const TableChange*>& named) {
   const Version version = state.timeline.version();
+  Lineages lineages([&](TableId id) { return state.tables.FateOf(id, version - 1); });
   const auto administers = [&](TableId table) {
     const Rights rights(state.users, {write.user_name(), write.user_id()});
     if (rights.is_admin()) return true;
-    Lineages lineages([&](TableId id) { return state.tables.FateOf(id, version - 1); });
     const Lineage* lineage = lineages.Of(table);
     return lineage && rights.OnTableIn(lineage->holder.fate.name.schema, lineage->holder.id) == pb::ADMIN;
   };
-  state.tables.NoteArrivals(changes, version, administers);
+  state.tables.NoteArrivals(named, version, administers);
+  if (write.rules() <= 3) return;
+  for (const auto* changes : {&draft.tables, &draft.passing_heirs}) {
+    for (const TableChange& change : *changes)
+      state.tables.PassRetentionBack(change, version, Duration(state.settings.default_retention_us()), administers);
+  }
 }
 
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
@@ -237,7 +244,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     AddHistory(state, write, change.labels, std::move(row));
     state.files.Refer(std::move(change.references));
   }
-  NoteArrivals(state, write, named);
+  NoteSuccessors(state, write, draft, named);
   if (write.rules() > 3) NoteSpareNames(state.tables, draft);
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);

@@ -70,6 +70,7 @@ class Drafter {
           change.labels.emplace_back(IsTied(change.definition) ? "ALTER VIEW" : "ALTER POLICY");
       }
       const bool leaves_no_trace = change.labels.empty() || (change.dropped && !change.base);
+      if (leaves_no_trace && change.succeeds != 0) draft_.passing_heirs.push_back(change);
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
     }
     draft_.users = std::move(access_).Finish();

@@ -13,6 +13,7 @@ namespace varve::catalog {
 // A write that has been checked and can no longer fail, ready to be committed or shown to its own transaction.
 struct Draft {
   std::vector<TableChange> tables;
+  std::vector<TableChange> passing_heirs;  // Each succeeded a table, and was dropped by the same write.
   std::vector<pb::Warehouse> warehouses;
   bool changes_warehouses = false;
   std::optional<Users> users;                           // Empty if they are unchanged.

@@ -1,11 +1,9 @@
 #include "catalog/tables/tables.h"
 
 #include <algorithm>
-#include <queue>
 
 #include "base/hash.h"
 #include "base/text.h"
-#include "catalog/containers/range_readers.h"
 #include "catalog/limits.h"
 #include "catalog/tables/column_origins.h"
 #include "catalog/tables/definition.h"
@@ -43,6 +41,7 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCo
     binding.ended_protected = in.ended_protected();
     binding.ended_as_table = in.ended_as_table();
     binding.is_spare = in.is_spare();
+    binding.retention = Duration(in.retention_us());
     if (in.held_since() != 0) binding.held_since = in.held_since();
   }
   for (const auto& names : saved.forgotten_names()) hashes_known_from_[names.hash()] = names.known_from();
@@ -93,6 +92,7 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
       out.set_ended_as_table(binding.ended_as_table);
       out.set_is_spare(binding.is_spare);
       out.set_held_since(binding.held_since);
+      out.set_retention_us(binding.retention.count());
     }
   }
   successions_.Save(*saved.mutable_successions());
@@ -131,7 +131,6 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   if (rules > 0 && change.succeeds != 0) tables_.at(change.succeeds).set_heir(id);
   definition_bytes_ -= table.definition_bytes();
   table.Apply(change, version);
-  if (rules > 3) PassRetentionBack(id, change, default_retention);
   if (change.dropped) IdentifySources(table);
   if (change.base) tied_views_.Remove(change.base->definition());
   if (!change.dropped && !TiesOf(change.definition).empty()) tied_views_.Add(table.At(version)->definition());
@@ -170,34 +169,6 @@ bool Tables::IsView(TableId id) const {
   return table && table->remains() && table->remains()->definition->kind == pb::VIEW;
 }
 
-// A new retention applies to the whole past, part of which is that of the tables that were replaced or undropped.
-void Tables::PassRetentionBack(TableId heir, const TableChange& change, Duration default_retention) {
-  const auto own = [](const TableDefinition& of) {
-    return of.options.has_retention_us() ? std::optional(of.options.retention_us()) : std::nullopt;
-  };
-  if (change.base ? own(change.base->definition()) == own(change.definition)
-                  : change.succeeds == 0 || !own(change.definition)) {
-    return;
-  }
-  const Duration retention = tables_.at(heir).Retention(default_retention);
-  // Only a change of the table itself takes back what an earlier one gave.
-  if (!change.base && retention <= tables_.at(change.succeeds).Retention(default_retention)) return;
-  std::multimap<TableId, TableId> by_heir;
-  for (const auto& [id, other] : tables_) {
-    if (other.heir() != 0) by_heir.emplace(other.heir(), id);
-  }
-  for (std::vector<TableId> heirs = {heir}; !heirs.empty();) {
-    const auto earlier = by_heir.extract(heirs.back());
-    if (earlier.empty()) {
-      heirs.pop_back();
-    } else {
-      TableHistory& table = tables_.at(earlier.mapped());
-      if (change.base || retention > table.Retention(default_retention)) table.set_retention_of_heir(retention);
-      heirs.push_back(earlier.mapped());
-    }
-  }
-}
-
 void Tables::IdentifySources(TableHistory& dropped) const {
   if (!dropped.remains() || dropped.remains()->definition->kind != pb::TABLE) return;
   std::vector<IdentifiedSource> sources;
@@ -219,66 +190,6 @@ IdentifiedSource Tables::Identify(const pb::TableRef& tie, Version at) const {
 
 void Tables::ExpirePast(Version current, Slot slot) {
   for (auto& [id, table] : tables_) table.AdvanceHorizon(current, slot);
-}
-
-// For each view, the longest among what any of its kept versions reads, also through other views.
-std::map<const TableHistory*, Duration> Tables::RetentionsOfSources(Duration default_retention) const {
-  using Readers = RangeReaders<const TableHistory*>;
-  // The holders of a name that can lengthen a retention, in order.
-  struct Holders {
-    std::vector<Binding> bindings;
-    Readers readers;
-  };
-  struct Reads {
-    std::vector<std::pair<Readers*, size_t>> by_name;
-    std::vector<const TableHistory*> by_id;
-  };
-  std::map<NameKey, Holders> names;
-  std::map<const TableHistory*, Reads> sources;
-  for (const TableHistory& view : tables_ | std::views::values) {
-    for (const pb::TableRef& read : view.Sources()) {
-      if (const TableHistory* source = Find(read.id())) sources[source].by_id.push_back(&view);
-      const TableName name{read.schema(), read.name()};
-      const auto [known, is_new] = names.try_emplace(KeyOf(name));
-      auto& [bindings, readers] = known->second;
-      for (const Binding& binding : is_new ? BindingsAfter(name, 0) : std::span<const Binding>()) {
-        const TableHistory* source = Find(binding.table);
-        if (source && (source->Retention(default_retention) > default_retention || !source->Sources().empty())) {
-          sources[source].by_name.emplace_back(&readers, bindings.size());
-          bindings.push_back(binding);
-        }
-      }
-      if (is_new) readers = Readers(bindings.size());
-      readers.Add(&view, std::ranges::upper_bound(bindings, view.horizon(), {}, &Binding::to) - bindings.begin(),
-                  std::ranges::lower_bound(bindings, view.dropped(), {}, &Binding::from) - bindings.begin());
-    }
-  }
-  std::priority_queue<std::pair<Duration, const TableHistory*>> longest;
-  for (const TableHistory* source : sources | std::views::keys)
-    longest.emplace(source->Retention(default_retention), source);
-  std::map<const TableHistory*, Duration> retentions;
-  while (!longest.empty()) {
-    const auto [retention, source] = longest.top();
-    longest.pop();
-    const auto reads = sources.extract(source);
-    if (!reads) continue;
-    const auto retain = [&](const TableHistory* view) {
-      if (retentions.emplace(view, retention).second) longest.emplace(retention, view);
-    };
-    for (const auto& [readers, place] : reads.mapped().by_name) readers->Take(place, retain);
-    std::ranges::for_each(reads.mapped().by_id, retain);
-  }
-  return retentions;
-}
-
-void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot) {
-  const auto of_sources = RetentionsOfSources(default_retention);
-  for (auto& [id, table] : tables_) {
-    Duration retention = table.Retention(default_retention);
-    if (of_sources.contains(&table)) retention = std::max(retention, of_sources.at(&table));
-    Version aged = timeline.AgedBy(retention);
-    table.AdvanceHorizon(aged, slot);
-  }
 }
 
 Garbage Tables::Collect(const Holds& holds) {
@@ -540,12 +451,6 @@ Error Tables::Expired(const TableName& name, Version at) const {
           name.name,
           oldest,
           BindingAt(key, oldest) ? "" : ", which has no such table"};
-}
-
-Duration Tables::LongestRetention(Duration default_retention) const {
-  Duration longest = default_retention;
-  for (const auto& [id, table] : tables_) longest = std::max(longest, table.Retention(default_retention));
-  return longest;
 }
 
 }  // namespace varve::catalog

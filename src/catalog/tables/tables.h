@@ -47,6 +47,9 @@ class Tables {
                     const std::function<bool(TableId)>& writer_administers);
   // For its present holder.
   void MarkSpare(const TableName& name);
+  // For each of a commit's changes, once all are applied.
+  void PassRetentionBack(const TableChange& change, Version version, Duration default_retention,
+                         const std::function<bool(TableId)>& writer_administers);
   // Whatever the retention.
   void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
@@ -96,6 +99,7 @@ class Tables {
     bool ended_as_table = false;
     bool is_spare = false;
     Version held_since = 0;  // As Fate's. It never decides a commit's outcome.
+    Duration retention{};    // That a later holder of the name gave to these versions.
   };
 
   Binding& Bind(const NameKey& name, TableId table, Version from, TableId succeeds);
@@ -107,7 +111,7 @@ class Tables {
   TableId GuessHeir(const TableHistory& table, const TableName& name, Version newest) const;
   bool WasUndropped(const TableHistory& table, const TableName& name, Version at) const;
   std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
-  void PassRetentionBack(TableId heir, const TableChange& change, Duration default_retention);
+  std::map<TableId, Duration> RetentionsOfNames() const;
   // For a dropped table, by the names that its last version had.
   void IdentifySources(TableHistory& dropped) const;
   IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;

@@ -90,15 +90,25 @@ def test_a_dropped_warehouses_notes_go_after_a_restart(make_cluster):
 
 def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster):
     replace, lengthen = "CREATE OR REPLACE TABLE {0} AS SELECT 2 AS n", "ALTER TABLE {0} SET (retention = '30d')"
+    stage, publish = "CREATE TABLE {0}_new AS SELECT 2 AS n", "ALTER TABLE {0}_new RENAME TO {0}"
+    drop, swap = "DROP TABLE {0}", ["ALTER TABLE {0} RENAME TO old", publish, "DROP TABLE old"]
     ways = {
         "replaced": [replace, replace, lengthen],
         "undropped": ["DROP TABLE {0}", "UNDROP TABLE {0}"] * 2 + [lengthen],
         "together": ["BEGIN", replace, lengthen, "COMMIT"],
         "repaired": [replace, lengthen, "ALTER TABLE {0} RENAME TO bad", "UNDROP TABLE {0}"],
+        "passing": [drop, "BEGIN", "UNDROP TABLE {0}", lengthen, drop, "COMMIT"],
+        "swapped": [stage, *swap, stage, *swap, lengthen],
+        "brought": [stage, lengthen.format("{0}_new"), *swap],
+        "remade": [drop, replace, lengthen],
+    }
+    expiring = {
+        "fresh": [drop, "CREATE TABLE {0} (n INT) WITH (retention = '30d')"],
+        "aside": ["ALTER TABLE {0} RENAME TO kept", "TRUNCATE kept", replace, lengthen],
     }
     pasts = {}
     with cluster.connect() as db:
-        for table, statements in ways.items():
+        for table, statements in (expiring | ways).items():
             first = commit(db, f"CREATE TABLE {table} WITH (retention = '10s') AS SELECT 1 AS n")
             pasts[table] = f"{table} AT (VERSION => {first})"
             for statement in statements:
@@ -106,7 +116,9 @@ def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster):
         later = commit(db, "CREATE TABLE clock WITH (retention = '10s') AS SELECT 1")
         db.execute("TRUNCATE clock")
         wait_until(lambda: outcome(db, f"FROM clock AT (VERSION => {later})") == "72000", "the old retention to end")
-        assert {table: outcome(db, f"FROM {past}") for table, past in pasts.items()} == dict.fromkeys(ways)
+        due = dict.fromkeys(ways) | dict.fromkeys(expiring, "72000")
+        assert {table: outcome(db, f"FROM {past}") for table, past in pasts.items()} == due
         assert rows(db, pasts["replaced"]) == [(1,)]
-        db.execute("ALTER TABLE replaced SET (retention = 0)")
-        wait_until(lambda: outcome(db, f"FROM {pasts['replaced']}") == "72000", "the past to go")
+        for table in "replaced", "swapped":
+            db.execute(f"ALTER TABLE {table} SET (retention = 0)")
+            wait_until(lambda past=pasts[table]: outcome(db, f"FROM {past}") == "72000", "the past to go")
