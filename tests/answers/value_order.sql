@@ -181,3 +181,16 @@ SELECT map_from_entries([(k COLLATE NOCASE, 1), ('oak', 2)]) FROM t WHERE id = 1
 --> ERROR 22000
 SELECT MAP {[id * INTERVAL '1 day']: 9}[[INTERVAL '24 hours']] FROM t WHERE id = 1;
 --> 9
+
+-- case: a join by an inequality minds trailing zero bytes
+CREATE TABLE bytes AS SELECT unhex(h) AS b, i FROM unnest(['010000', '0100', '01', '02', '0200', '03']) u(h), range(100) r(i);
+SELECT count(*) FROM bytes WHERE b > ANY (SELECT b FROM bytes);
+--> 500
+SELECT count(*) FROM bytes x JOIN bytes y ON x.b < y.b;
+--> 150000
+SELECT count(*) FROM bytes x JOIN bytes y ON x.b >= y.b AND x.i < y.i;
+--> 103950
+SELECT count(*), count(DISTINCT y.b) FROM bytes x ASOF JOIN bytes y ON x.b > y.b;
+--> 500 | 5
+SELECT count(*) FILTER (x.b = y.b AND x.i = y.i + 1), count(*) FROM bytes x ASOF JOIN bytes y ON x.b = y.b AND x.i > y.i;
+--> 594 | 594
