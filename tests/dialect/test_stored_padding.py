@@ -101,3 +101,23 @@ def test_padding_passes_through_nested_lateral_limits(cluster, optimizer):
             first = f"SELECT x FROM ({rows}) r WHERE r.id >= s.id ORDER BY r.id LIMIT 1"
             rows = f"SELECT id, f.x FROM steps s, LATERAL ({first}) f"
         assert db.execute(f"{rows} ORDER BY id").fetchall() == [(1, "a "), (2, "b  ")]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT kind, sum(n) FROM facts JOIN kinds ON facts.code::text = kinds.code GROUP BY 1",
+        "SELECT sum(CASE WHEN code::text = typed THEN n ELSE 0 END), max(greatest(code::text, typed)) FROM facts",
+        "SELECT sum(CASE WHEN code::text = 'a ' THEN n ELSE 0 END), max(code), max(typed) FROM facts",
+    ],
+)
+def test_a_summary_compares_texts_as_its_query_does(db, query):
+    db.execute("""
+        DROP TABLE IF EXISTS facts; DROP TABLE IF EXISTS kinds;
+        CREATE TABLE facts (code char(3), typed varchar(3), n int); CREATE TABLE kinds (code varchar(3), kind int);
+        INSERT INTO facts SELECT chr(97 + i % 2), 'b ', 1 FROM generate_series(1, 100000) i;
+        INSERT INTO kinds VALUES ('a', 1), ('a ', 2), ('b ', 1)""")
+    db.execute(f"CREATE SUMMARY exact AS {query}")
+    db.execute("OPTIMIZE facts")
+    assert checked(db, query) == {"exact"}
+    checked(db, "SELECT sum(n) FROM facts")

@@ -85,6 +85,7 @@ class SummaryBuilder : public Builder {
     const sql::SummaryWork work(tools.services.engine, context, *tools.table, summary);
     catalog::pb::DerivedPart part;
     const catalog::DerivedPart* earlier = PartOfSameFiles(job);
+    if (earlier && sql::MayHaveMiscomparedTexts(summary, *earlier, tools.table->definition())) earlier = nullptr;
     const std::optional<std::string> outdated = earlier ? work.FindOutdated(*earlier, job.sources) : std::nullopt;
     if (earlier && !outdated && !HasSources(*earlier, job.sources)) earlier = nullptr;
     std::optional<sql::pb::SummaryFacts> facts = work.FindFacts(earlier);
@@ -118,6 +119,7 @@ class SummaryBuilder : public Builder {
 
   double Decay(const catalog::DerivedSet& set, const catalog::DerivedPart& part,
                const std::vector<catalog::pb::DataFile>& live, const BuildTools& tools) override {
+    if (sql::MayHaveMiscomparedTexts(sql::SummaryOf(set), part, tools.table->definition())) return 1;
     const bool looks_up = !sql::FactsOf(part).digests().empty() || part.stored.files().empty();
     const bool counts =
         std::ranges::contains(sql::SummaryOf(set).measures(), sql::Measure::DISTINCT_COUNT, &sql::Measure::kind);

@@ -169,6 +169,7 @@ class Follower {
     using enum LogicalOperatorType;
     Shapes shapes;
     if (const TableScanData* table = AsTableScan(op)) {
+      if (StatementState::Find(connection_)->reads_texts_as_stored) return shapes;
       for (const duckdb::ColumnIndex& column : op.Cast<duckdb::LogicalGet>().GetColumnIds()) {
         const auto place = column.GetPrimaryIndex();
         const bool is_stored = std::cmp_less(place, table->scan.columns_size());

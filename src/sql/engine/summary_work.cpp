@@ -57,7 +57,7 @@ std::optional<pb::SummaryFacts> SummaryWork::FindFacts(const catalog::DerivedPar
   Check({}, [&](PartCheck& check) {
     const auto& digests = check.DigestsOf(summary_);
     if (!digests) return;
-    facts.emplace();
+    facts.emplace().set_read_texts_as_stored(true);
     for (const auto& digest : *digests) facts->add_digests(*digest);
   });
   for (const Measure& measure : summary_.measures()) {

@@ -41,6 +41,8 @@ struct StatementState : duckdb::ClientContextState {
   bool makes_table = false;
   // Its result goes back into plans, which hold every char without its padding.
   bool feeds_plans = false;
+  // It was written from a plan, which compares texts by their bytes. So no column is a char or a varchar to it.
+  bool reads_texts_as_stored = false;
   bool evaluates_policies = false;
   std::vector<embedded::TextLength> result_lengths;  // Of what was last bound. Empty if no column has one.
   Stability stability;

@@ -65,6 +65,7 @@ std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
   workspace.state().context.settings[kDialectSetting] = NameOf(Dialect::kDuckDb);
   workspace.state().changed_files = probe.inputs;
   workspace.state().makes_table = workspace.state().feeds_plans = true;  // Its rows stand in for a table's.
+  workspace.state().reads_texts_as_stored = true;
   return std::make_unique<Execution>(workspace, [&workspace, text = probe.text] {
     duckdb::Parser parser;
     parser.ParseQuery(text);

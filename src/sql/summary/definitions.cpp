@@ -10,6 +10,8 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "catalog/files/masked_file.h"
+#include "catalog/find_column.h"
+#include "catalog/stored_places.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/queries.h"
@@ -228,6 +230,27 @@ const pb::Summary& SummaryOf(const catalog::DerivedSet& set) {
 }
 
 const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part) { return part.Decoded(DecodePart).facts; }
+
+// Any text may have been a char(n) then. The types of a further look-up's keys were not recorded at all.
+bool MayHaveMiscomparedTexts(const pb::Summary& summary, const catalog::DerivedPart& part,
+                             const catalog::TableDefinition& table) {
+  if (FactsOf(part).read_texts_as_stored() || part.stored.files().empty()) return false;
+  const auto is_text = [&](catalog::ColumnId id) {
+    return catalog::ColumnWithId(table.columns, id).type() == "VARCHAR";
+  };
+  const auto joins_texts = [&](const SummaryKey& key) {
+    return std::ranges::any_of(key.look_ups(), [&](const SummaryLookUp& look_up) {
+      return is_text(key.column_id()) || !look_up.further().empty();
+    });
+  };
+  const auto computes_with_text = [&](const Measure& measure) {
+    return std::ranges::any_of(measure.column_ids(), [&](catalog::ColumnId id) {
+      return measure.argument() != TextOfColumn(id) && is_text(catalog::ListedId(id));
+    });
+  };
+  return std::ranges::any_of(summary.keys(), joins_texts) ||
+         std::ranges::any_of(summary.measures(), computes_with_text);
+}
 
 const catalog::pb::DataFile* FindSource(const catalog::DerivedPart& part, catalog::FileId data_file) {
   const auto& sources = part.Decoded(DecodePart).sources;

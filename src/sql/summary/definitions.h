@@ -41,6 +41,9 @@ catalog::pb::DerivedDefinition DefineSummary(pb::Summary summary, const catalog:
 pb::Summary SummaryOf(const catalog::pb::DerivedDefinition& definition);
 const pb::Summary& SummaryOf(const catalog::DerivedSet& set);
 const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part);
+// Whether 0.3.0 built its cells, and may have compared texts for them. They must be neither read nor kept.
+bool MayHaveMiscomparedTexts(const pb::Summary& summary, const catalog::DerivedPart& part,
+                             const catalog::TableDefinition& table);
 // The entry of the same data file, as the part saw it. Null if it was not made from that.
 const catalog::pb::DataFile* FindSource(const catalog::DerivedPart& part, catalog::FileId data_file);
 

@@ -43,6 +43,8 @@ std::expected<PartCheck::Gap, std::string> PartCheck::GapOf(const pb::Summary& s
                                                             const std::vector<const File*>& sources,
                                                             const catalog::DerivedSet* counting) {
   constexpr const char* kTableChanged = "a table that it looks up has changed";
+  if (MayHaveMiscomparedTexts(summary, part, table_.definition()))
+    return std::unexpected("an earlier release built it");
   std::vector<Doubt> doubts;
   size_t moved_members = 0;
   if (!AddMoved(summary, part, doubts, moved_members)) return std::unexpected(kTableChanged);

@@ -37,6 +37,31 @@ TEST_F(PartCheckTest, APartServesNoFileThatItWasNotMadeFrom) {
   EXPECT_FALSE(check.GapOf(summary, part, {&live[0].file, &live[1].file}));
 }
 
+TEST_F(PartCheckTest, AnOlderPartDoesNotServeIfItMayHaveComparedTexts) {
+  Create("CREATE TABLE facts (code char(3), typed varchar(3))");
+  AddFile("facts", 10, {});
+  const auto table = Facts();
+  const DataFile file = table->Prune({}).at(0).file;
+  const auto serves = [&](const std::string& argument, bool is_new) {
+    pb::Summary summary;
+    summary.add_measures()->set_argument(argument);
+    summary.mutable_measures(0)->add_column_ids(1);
+    pb::SummaryFacts facts;
+    facts.set_read_texts_as_stored(is_new);
+    catalog::pb::DerivedPart stored;
+    *stored.add_sources() = file;
+    stored.add_files();
+    stored.set_facts(facts.SerializeAsString());
+    Probes probes(answers_, nullptr, nullptr, 0s);
+    return PartCheck(probes, *table, {&file}, nullptr)
+        .GapOf(summary, catalog::DerivedPart(stored), {&file})
+        .has_value();
+  };
+  EXPECT_TRUE(serves("\"#1\"", /*is_new=*/false));
+  EXPECT_FALSE(serves("greatest(\"#1\", 'a ')", /*is_new=*/false));
+  EXPECT_TRUE(serves("greatest(\"#1\", 'a ')", /*is_new=*/true));
+}
+
 using ValuesByFile = std::map<catalog::FileId, std::set<int64_t>>;
 
 // Answers a probe for shared values as the workers would.
