@@ -73,7 +73,7 @@ bool TableReads::Lookup::Holds(const std::shared_ptr<const Table>& table, const 
   };
   if (std::ranges::any_of(contents, [&](const Content& one) { return one.columns.empty() && has_changed(one); }))
     return false;
-  if (*change == *checked_change) return true;
+  if (*change == checked_change.value) return true;
   for (const auto& [column, summary] : summaries) {
     if (!ProveTheSame(summary, CoarseSummary(*table, column))) return false;
   }
@@ -81,7 +81,7 @@ bool TableReads::Lookup::Holds(const std::shared_ptr<const Table>& table, const 
     if (pruning.ask(*table, pruning.predicate) != pruning.answer) return false;
   }
   if (std::ranges::any_of(contents, has_changed)) return false;
-  *checked_change = *change;
+  checked_change.value = *change;
   return true;
 }
 
@@ -112,8 +112,6 @@ TableReads TableReads::WithoutFiles() const {
   for (Lookup& lookup : reads.lookups_) {
     lookup.prunings.clear();
     lookup.contents.clear();
-    if (lookup.definition)
-      lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(+*lookup.checked_change);
   }
   return reads;
 }
@@ -206,7 +204,7 @@ std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableNa
     if (table) {
       const memory::WorkingFor kept_results(memory::kNobody);
       lookup.definition = Shared(table->definition());
-      lookup.checked_change = std::make_shared<std::atomic<catalog::Version>>(*table->last_change());
+      lookup.checked_change.value = *table->last_change();
     }
     *reads_ = std::move(reads);
   }

@@ -46,6 +46,17 @@ class TableReads {
     TableColumns columns;
     std::string digest;
   };
+  // A copy has its own, since the original may go on to read more than was checked.
+  struct OwnVersion {
+    OwnVersion() = default;
+    OwnVersion(const OwnVersion& other) noexcept : value(other.value.load()) {}
+    OwnVersion& operator=(const OwnVersion& other) noexcept {
+      if (this != &other) value = other.value.load();
+      return *this;
+    }
+
+    std::atomic<catalog::Version> value;
+  };
   struct Lookup {
     bool Holds(const std::shared_ptr<const catalog::Table>& table, const ContentFinder& content_of = {}) const;
     bool is_table() const { return definition && definition->kind == catalog::pb::TABLE; }
@@ -57,7 +68,7 @@ class TableReads {
     std::vector<Pruning> prunings;
     std::vector<Content> contents;
     // A last change of the table with which all this held.
-    std::shared_ptr<std::atomic<catalog::Version>> checked_change;
+    mutable OwnVersion checked_change;
   };
 
   std::vector<std::pair<Timestamp, catalog::Version>> times_;
