@@ -9,7 +9,8 @@
   those came every 20 to 40 s.
 - **Fix:** a sort that chosen files wait for hurries, which the compactor reads from the catalog. Under ThreadSanitizer
   alone, the faults rest after each round until the layout is built. The seed, the faults, the 240 s of them and the counts
-  are as before, and reads during a rest are not counted. Ordinary and AddressSanitizer builds get no rest.
+  are as before, and reads during a rest are not counted. Ordinary builds get no rest. AddressSanitizer
+  got it with bug 3801.
 - **A wrong guess:** that the first fix would be enough. With it the sort began hurried three times in one run, and a fault
   ended it each time. Then a limit of 240 s on the rests was too short beside a load of 100 on 32 cores, so it is 900 s.
 - **Checked** by a tester, a model, who accepted the rests, but found that other work during them still counted towards the

@@ -35,9 +35,9 @@ def environment(folder):
     return {"ASAN_OPTIONS": address, "TSAN_OPTIONS": f"{log} exitcode=0"}
 
 
-def checks_threads(binary):
-    """Whether the program was built with ThreadSanitizer, under which a sort takes twenty times the CPU."""
-    return "libtsan" in subprocess.check_output(["ldd", binary], text=True)
+def is_sanitized(binary):
+    """Whether the program was built with a sanitizer, under which a sort takes up to twenty times the CPU."""
+    return bool(re.search(r"lib[at]san", subprocess.check_output(["ldd", binary], text=True)))
 
 
 def is_duckdbs(place):

@@ -8,13 +8,13 @@ import warnings
 import pytest
 
 from tests.faults.history import STALL
-from tests.faults.sanitizers import checks_threads
+from tests.faults.sanitizers import is_sanitized
 from tests.support.cluster import default_binary
 from tools.namespaces import why_no_isolation
 
 CHOSEN = ("disruptive", 3, ["--chosen"])
-if checks_threads(default_binary()):
-    # There the table's sort takes longer than the time between two faults that end it.
+if is_sanitized(default_binary()):
+    # There the table's sort and its copy each take longer than the time between two faults that end them.
     CHOSEN = pytest.param("disruptive", 3, ["--chosen", "--calm-for-choices"], marks=pytest.mark.timeout(1500))
 
 
