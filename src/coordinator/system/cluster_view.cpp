@@ -1,7 +1,10 @@
 #include "coordinator/system/cluster_view.h"
 
+#include <map>
+#include <ranges>
 #include <thread>
 
+#include "base/cancel_scope.h"
 #include "base/take_reply.h"
 #include "schedule/messages.pb.h"
 #include "worker/protocol/services.h"
@@ -12,7 +15,8 @@ namespace {
 using placement::pb::Member;
 
 constexpr const char* kActivityService = "activity";
-constexpr Duration kLongestWaitForAll = 8s;
+constexpr Duration kLongestSilence = 8s;
+constexpr Duration kLongestReport = 1min;
 constexpr Duration kPauseBetweenCalls = 50ms;
 
 template <typename Reply>
@@ -27,6 +31,7 @@ std::optional<Reply> Await(std::future<std::string>& call) {
 
 bool BecomesReady(const std::future<std::string>& call, const std::function<bool()>& may_wait) {
   while (call.wait_for(kPauseBetweenCalls) != std::future_status::ready) {
+    CancelScope::ThrowIfCanceled();
     if (!may_wait()) return false;
   }
   return true;
@@ -83,12 +88,11 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
 
 std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::string& service,
                                                                     const std::string& request,
-                                                                    const std::function<bool(const Member&)>& wanted,
-                                                                    Duration patience) {
+                                                                    const std::function<bool(const Member&)>& wanted) {
   std::vector<std::future<std::string>> calls;
   for (const auto known = roster(); const Member& member : known->members) {
     if (member.role() != Member::COORDINATOR || member.name() == name_ || (wanted && !wanted(member))) continue;
-    calls.push_back(caller_.Call(net::Address::Parse(member.address()), service, request, patience));
+    calls.push_back(caller_.Call(net::Address::Parse(member.address()), service, request, kPatience));
   }
   return calls;
 }
@@ -102,11 +106,16 @@ std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic)
     return member.role() == Member::COORDINATOR && !has_answered(member.name());
   };
   // One that has stopped soon leaves the roster. Until then it may be running statements and holding pins.
-  for (const Instant deadline = Now() + kLongestWaitForAll;; std::this_thread::sleep_for(kPauseBetweenCalls)) {
-    const auto asked = roster();
-    for (auto& call : CallCoordinators(kActivityService, topic, is_missing, kLongestWaitForAll)) {
-      // Asking again would only make a busy one start over, so a call is given up for nothing but a new roster.
-      if (!BecomesReady(call, [&] { return roster() == asked && Now() < deadline; })) continue;
+  const Instant deadline = Now() + kLongestSilence;
+  // A silent node's link fails within seconds, and its calls with it. So only a busy one uses up the patience.
+  for (Duration patience = kLongestReport;; patience = deadline - Now()) {
+    std::map<std::string, std::future<std::string>> calls;
+    for (const auto asked = roster(); const Member& member : asked->members | std::views::filter(is_missing))
+      calls[member.address()] = caller_.Call(net::Address::Parse(member.address()), kActivityService, topic, patience);
+    for (auto& [address, call] : calls) {
+      // Asking again would only make a busy one start over, so a call is given up only if its node leaves.
+      const auto is_member = [&] { return std::ranges::contains(roster()->members, address, &Member::address); };
+      if (!BecomesReady(call, is_member)) continue;
       auto activity = Await<pb::Activity>(call);
       if (activity && !has_answered(activity->coordinator())) activities.push_back(std::move(*activity));
     }
@@ -117,6 +126,7 @@ std::vector<pb::Activity> ClusterView::AskCoordinators(const std::string& topic)
       throw Error(sqlstate::kUnavailable, "sys.{} would be incomplete: the coordinator {} does not answer", topic,
                   missing->name());
     }
+    std::this_thread::sleep_for(kPauseBetweenCalls);
   }
 }
 

@@ -33,12 +33,12 @@ class ClusterView {
   // Calls a service of the other coordinators, or of those among them that are `wanted`.
   std::vector<std::future<std::string>> CallCoordinators(
       const std::string& service, const std::string& request,
-      const std::function<bool(const placement::pb::Member&)>& wanted = {}, Duration patience = kPatience);
+      const std::function<bool(const placement::pb::Member&)>& wanted = {});
 
   const std::string& name() const { return name_; }
   std::shared_ptr<const placement::Roster> roster() const;
   std::vector<WorkerInfo> Workers();
-  // Of every coordinator in the roster. Throws 57P03 if one stays there and is silent.
+  // Of every coordinator in the roster. Throws 57P03 if one stays there and is silent, or is busy for a minute.
   std::vector<pb::Activity> Queries() { return AskCoordinators("queries"); }
   std::vector<pb::Activity> Pins() { return AskCoordinators("pins"); }
 
