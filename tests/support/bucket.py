@@ -2,7 +2,7 @@
 
 from xml.etree import ElementTree
 
-from tests.support.s3 import signed_request
+from tests.support.s3 import delete_object, signed_request
 
 
 class Bucket:
@@ -21,8 +21,7 @@ class Bucket:
         return [key.text for key in listing.findall(".//{*}Key")]
 
     def delete(self, key):
-        listed = f"<Delete><Object><Key>{key}</Key></Object></Delete>".encode()
-        self.request("POST", "", parameters={"delete": ""}, body=listed)
+        delete_object(self.endpoint, f"/{self.name}/{key}", self.credentials)
 
     def contents(self, prefix):
         return {key: self.request("GET", key) for key in self.list(prefix)}

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import http.client
 
-from tests.support.s3 import signed_request
+from tests.support.s3 import delete_object, signed_request
 
 MASK_MAGIC = b"VMK1"
 
@@ -19,5 +19,5 @@ def spoil_derived(endpoint, path, keys, random):
         if (found := request("GET")) and not found.startswith(MASK_MAGIC):
             content = bytearray(found)
             content[random.randrange(len(content))] ^= 1 << random.randrange(8)
-            request("PUT", body=bytes(content)) if random.random() < 0.5 else request("DELETE")
+            request("PUT", body=bytes(content)) if random.random() < 0.5 else delete_object(endpoint, path, keys)
     return content is not None

@@ -1,5 +1,6 @@
 """Speaks to a test's object store directly."""
 
+import base64
 import hashlib
 import hmac
 import time
@@ -35,10 +36,19 @@ def signed_request(
         key = hmac.digest(key, part.encode(), "sha256")
     credential = f"{keys['AWS_ACCESS_KEY_ID']}/{scope}"
     headers["authorization"] = f"AWS4-HMAC-SHA256 Credential={credential}, SignedHeaders={names}, Signature={key.hex()}"
+    if body:
+        headers["content-md5"] = base64.b64encode(hashlib.md5(body).digest()).decode()
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     signed = urllib.request.Request(f"{endpoint}{path}?{query}", body, headers, method=method)
     with direct.open(signed, timeout=TIMEOUT_S) as reply:
         return bytes(reply.read())
+
+
+def delete_object(endpoint: str, path: str, keys: Mapping[str, str]) -> None:
+    """The stand-in deletes only by lists, as Varve does."""
+    bucket, key = path.removeprefix("/").split("/", 1)
+    listed = f"<Delete><Object><Key>{key}</Key></Object></Delete>".encode()
+    signed_request("POST", endpoint, f"/{bucket}/", keys, parameters={"delete": ""}, body=listed)
 
 
 def stand_in_request(

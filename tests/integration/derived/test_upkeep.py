@@ -1,12 +1,14 @@
 """Derived files are built, chosen, mended and collected without being asked."""
 
 import itertools
+import random
 
 import pytest
 
 from tests.integration.store.test_backup import restore
 from tests.support.bucket import Bucket
 from tests.support.damage import flipped
+from tests.support.derived_loss import spoil_derived
 from tools.local_cluster import wait_until
 
 pytestmark = pytest.mark.usefixtures("without_reuse")
@@ -174,3 +176,13 @@ def test_a_restored_backup_builds_them_again(make_cluster):
     restored = make_cluster(workers=1, **Bucket(cluster, "restored").cluster_options("one"))
     for table in tables:
         wait_until(lambda t=table: served_by(restored, t.query) == t.derived, table.derived)
+
+
+def test_the_spoiler_of_the_fault_runs_both_deletes_and_damages(cluster):
+    bucket, choices = Bucket(cluster, "varve"), random.Random(1)
+    for number in range(12):
+        bucket.request("PUT", f"spoilt/{number}", body=b"whole")
+        assert spoil_derived(bucket.endpoint, f"/varve/spoilt/{number}", bucket.credentials, choices)
+    left = bucket.contents("spoilt/")
+    assert 0 < len(left) < 12
+    assert b"whole" not in left.values()
