@@ -88,25 +88,33 @@ void CastToBoolean(ClientContext& connection, Bound& operand, const LogicalType&
   }
 }
 
-// Such as {{},{}}, which is {} in PostgreSQL.
-bool SpellsOnlyEmptyArrays(const Value& text, const LogicalType& type) {
-  return pgtypes::DimensionsOf(type) > 1 && !text.IsNull() &&
-         duckdb::StringValue::Get(text).find_first_not_of("{}, \t\r\n") == std::string::npos;
+// In PostgreSQL an array without elements, such as {{},{}}, is {}. Any other text stays as it is, also a malformed one.
+Value WithoutEmptyDimensions(ClientContext& connection, const Value& text, const LogicalType& type) try {
+  if (pgtypes::DimensionsOf(type) < 2 || text.IsNull()) return text;
+  const std::string& written = duckdb::StringValue::Get(text);
+  const bool has_no_element = written.find_first_not_of("{}, \t\r\n") == std::string::npos;
+  return has_no_element && !pgtypes::QuotedValue(written, type, connection).IsNull() ? Value("{}") : text;
+} catch (const Error& error) {
+  if (!error.code().starts_with("22")) throw;
+  return text;
 }
 
-// The binder reads most constants by itself.
+// The binder reads a constant by itself.
 void CastFromText(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   if (target.id() != Id::LIST || !IsComplete(target) || !IsText(operand->return_type)) return;
-  const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(operand.get());
-  if (constant && !SpellsOnlyEmptyArrays(constant->value, target)) return;
+  if (auto* constant = dynamic_cast<duckdb::BoundConstantExpression*>(operand.get())) {
+    constant->value = WithoutEmptyDimensions(connection, constant->value, target);
+    return;
+  }
   operand = BindCall(connection, kInput, std::move(operand), BindConstant(Value(target)),
                      BindConstant(Value::BOOLEAN(tries)));
 }
 
 Value Read(ClientContext& connection, const Value& text, const LogicalType& type, bool tries) try {
   return embedded::IntoDuckDb([&] {
-    const Value read = text.IsNull() ? Value() : pgtypes::QuotedValue(duckdb::StringValue::Get(text), type, connection);
-    if (!read.IsNull() && SpellsOnlyEmptyArrays(text, type)) return Value("[]").CastAs(connection, type);
+    const Value given = WithoutEmptyDimensions(connection, text, type);
+    const Value read =
+        given.IsNull() ? Value() : pgtypes::QuotedValue(duckdb::StringValue::Get(given), type, connection);
     return (read.IsNull() ? text : read).CastAs(connection, type);
   });
 } catch (const Error& error) {

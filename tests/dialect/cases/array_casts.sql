@@ -16,6 +16,9 @@ SELECT ARRAY[ARRAY[]::int[]], ARRAY[NULL::int[]], ARRAY['{}'::int[], '{}'], ARRA
 SELECT ARRAY[tags], ARRAY[tags, tags] = '{}', ARRAY[tiers, tiers]::text, ARRAY[tiers]::text[], ARRAY[tags] || tags FROM sales;
 SELECT ARRAY[codes], ARRAY[codes]::text[], (ARRAY[codes])[1][1] FROM sized;
 SELECT '{{},{}}'::int[][], '{ {} }'::numeric(4, 2)[][], ('{' || tags::text || '}')::text[][] FROM sales;
+CREATE TABLE grids (id int, cells char(2)[][]);
+INSERT INTO grids VALUES (1, '{{a}}'), (2, '{{},{}}'), (3, '{}');
+SELECT '{}' AS cells UNION ALL SELECT cells FROM grids;
 -- refused 0A000
 SELECT ('1 2'::int2vector)[0];
 SELECT ARRAY[[code]]::text[], ARRAY[[code]]::text[][], ARRAY[[code]] FROM sales;
