@@ -9,7 +9,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - `'t'::regclass` in a view followed the reader's `search_path`. Only `'t'::text::regclass` does, which PostgreSQL documents too.
 - A bare `numeric` loses its last zeros in a whole row, and in an export in `duckdb`. That repeats, and is
   as in any result.
-- In a subquery, `s.column` reads an outer `s` if the inner `s` lacks it. PostgreSQL refuses that, so it breaks no promise.
 - Views of 0.3.0 get the mended answers, and the new refusals. Of 603 views that it made from the dialect's cases, 22 failed after
   the upgrade, each of which had given other rows or another order than PostgreSQL. That refuses `'44-03-15 BC'` too.
 - The option `timezone=5` at login, and a cast of two dimensions to `oid[]`, are refused. That repeats, and both are rare.
@@ -29,7 +28,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - `CREATE OR REPLACE TABLE old` after a swap kept the past open despite a new policy. After an exchange of names that keeps the
   staging table, `REVOKE` left it readable.
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
-- `SELECT (SELECT t.n FROM (SELECT 1 AS z) t) FROM t` reads the outer `t`, where PostgreSQL gives `42703`.
 - A coordinator whose clock is an hour off fails its writes.
 - No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.
 

@@ -9,6 +9,7 @@
   the same types and values once they are bound
   (`zzz-keys-of-sets-go-by-their-meaning.patch`). That covers literals inside expressions too. A window's constant reads the
   group of the first column that equals it.
-- **Left:** a second spelling of a key whose columns are not grouped themselves gets `42803`, as under a plain `GROUP BY`.
+- **The rest:** a second spelling still got `42803` under a plain `GROUP BY` and in `grouping()`. Keys are now compared where the
+  binder looks one up, and no longer in a pass over the columns. Bug 3438 has the rule.
 - **What failed:** comparing only the bound expressions (bug 3340), and binding literals by themselves (bug 3345).
 - **Test:** the last statements of tests/dialect/cases/group_keys.sql.

@@ -7,5 +7,6 @@
   `42803` or `XX000`.
 - **Fix:** in `postgres`, an aggregate that has read outer columns and none of its own is put back as it was written, and
   bound again by the next query (`zzz-outer-aggregates-look-into-subqueries.patch`). Views of earlier releases keep their meaning.
-- **Left:** in `HAVING`, such a subquery of a column that is not grouped still gets `42803`.
-- **Test:** tests/dialect/cases/outer_aggregates.sql.
+- **The rest:** in `HAVING`, such a subquery of a column that is not grouped got `42803` before its aggregate could move. That
+  column is now refused only once all of `HAVING` is bound.
+- **Test:** tests/dialect/cases/outer_aggregates.sql, and tests/dialect/test_scopes.py for what stays refused.

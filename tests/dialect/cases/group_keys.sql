@@ -53,5 +53,20 @@ SELECT c = 'x ' g, bool_or(c = 'x '::text) FROM padded GROUP BY ROLLUP (1);
 SELECT j || '2' g, max(j || '2'::text) FROM padded GROUP BY ROLLUP (1);
 SELECT j || '2' g, max(j || '2'::text) FROM padded GROUP BY 1;
 SELECT n + 1 g, n + '1' h FROM (SELECT a::bigint n FROM t) v GROUP BY ROLLUP (n, n + 1);
--- bug 3438
 SELECT a + 1 g, a + '1' h FROM t GROUP BY ROLLUP (a, a + 1);
+
+CREATE TABLE kinds AS SELECT a, a::bigint n, a::smallint s, a::float8 f, a::numeric(9, 2) x, date '2024-01-01' + a d FROM t;
+
+-- Beside a column, constants are compared as their operators get them.
+SELECT f + 1.0 g, f + '1' h, f + (3 - 2) i, f + 2 j FROM kinds GROUP BY ROLLUP (f, f + 1);
+SELECT n + '1' g, n + 1 h FROM kinds GROUP BY ROLLUP (n, n + 1::bigint);
+SELECT s = '1' g, s = 1 h FROM kinds GROUP BY ROLLUP (s, s = 1);
+SELECT x + '1' g, x + 1.0 h FROM kinds GROUP BY ROLLUP (x, x + 1);
+SELECT coalesce(n, '0') g, coalesce(n, 0::bigint) h, coalesce(n, 1) i FROM kinds GROUP BY ROLLUP (n, coalesce(n, 0));
+SELECT round(x, '1') g, round(x, 0) h FROM kinds GROUP BY ROLLUP (x, round(x, 1));
+-- bug 3438
+SELECT x + 1::bigint g FROM kinds GROUP BY ROLLUP (x, x + 1);
+
+-- A key's columns need not be grouped themselves.
+SELECT d > '2024-01-02' g, grouping(d > '2024-01-02'), count(*) FROM kinds GROUP BY ROLLUP (d > date '2024-1-2');
+SELECT a + '1' g, count(*) FROM kinds GROUP BY a + 1 HAVING a + '01' > 2 ORDER BY a + 1::int;

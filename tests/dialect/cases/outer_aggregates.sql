@@ -20,3 +20,8 @@ SELECT (SELECT sum((SELECT u.k + t.id)) FROM u) FROM t;
 SELECT (SELECT sum(u.k + (SELECT t.id)) FROM u) FROM t;
 SELECT (SELECT sum((SELECT 1)) + t.id FROM u WHERE k < t.id) FROM t;
 SELECT (SELECT bool_or(id = ANY (ARRAY[k, h])) FROM u) FROM t;
+
+-- In HAVING, its columns need not be grouped.
+SELECT g FROM t GROUP BY g HAVING (SELECT sum((SELECT t.id))) > 10;
+SELECT g FROM t GROUP BY g HAVING (SELECT count(*) FILTER (WHERE EXISTS (SELECT FROM u WHERE k + 1 = id))) > 0 AND g < 2;
+SELECT g FROM t GROUP BY g HAVING EXISTS (SELECT FROM u WHERE k = min((SELECT t.id)) + g);
