@@ -41,6 +41,10 @@ def answer(connection, statement, values, types=None):
         ("SELECT round($1, $2)", ["1.005", "2"]),
         ("SELECT trunc($1, $2)", ["0.29", "2"]),
         ("SELECT round($1, 2)", ["1.005"]),
+        ("SELECT power(1.1::real, $1)", ["2.1"]),
+        ("SELECT array_prepend($1, ARRAY['US'::char(4)])", ["a"]),
+        ("SELECT array_prepend($1, ARRAY['1'::jsonb])", ["{}"]),
+        ("SELECT jsonb_extract_path_text($1, 'a')", ['{"a": 1}']),
         ("SELECT log($1, $2)::int", ["2", "8"]),
         ("SELECT $1 || 'a'::bytea", ["b"]),
         ("SELECT $1 || ARRAY[1]", ["{2}"]),
@@ -49,6 +53,11 @@ def answer(connection, statement, values, types=None):
 def test_untyped_parameters(both, statement, values):
     own, expected = (answer(db, statement, values) for db in both)
     assert own == expected
+
+
+def test_a_parameter_that_is_rounded_by_a_column_is_no_integer(both):
+    result = both[0].pgconn.exec_params(b"SELECT i / round($1, i) FROM (SELECT 7 AS i) t", [b"10"])
+    assert b"must be a constant" in result.error_message
 
 
 def test_a_second_parameter_in_arithmetic_keeps_its_fraction_too(both):

@@ -49,7 +49,9 @@ void TypeNewElement(Syntax& expression) {
   duckdb::FunctionExpression* call = AsCall(expression, {"array_append", "array_prepend"});
   if (call == nullptr || call->children.size() != 2) return;
   const bool appends = call->function_name == "array_append";
-  if (TextOf(*call->children[appends ? 1 : 0])) call->function_name = appends ? kAppendQuoted : kPrependQuoted;
+  // Only in the first place would a parameter's text decide the common type.
+  const bool leads = !appends && call->children[0]->GetExpressionClass() == duckdb::ExpressionClass::PARAMETER;
+  if (leads || TextOf(*call->children[appends ? 1 : 0])) call->function_name = appends ? kAppendQuoted : kPrependQuoted;
 }
 
 Bound ResolveNewElement(size_t place, duckdb::ClientContext& connection, Arguments& arguments) {

@@ -166,6 +166,9 @@ class FirstUseTyping::Call {
 
   // In PostgreSQL's order of preference: text, the type of another argument, and then the commonest of each kind.
   std::vector<Value> Samples(size_t position) const {
+    if (TakesOnlyNumeric(position)) return {SampleNumber()};
+    // It would cast any sample to a document.
+    if (position == 0 && function_.name.starts_with("jsonb_extract_path")) return {SampleOf(embedded::JsonbType())};
     std::vector<Value> samples = {Value("day"), Value("UTC")};
     for (const Bound& other : arguments_) {
       const LogicalType& type = other->return_type;
@@ -182,7 +185,7 @@ class FirstUseTyping::Call {
       if (type.id() == LogicalTypeId::MAP) samples.push_back(SampleOf(duckdb::MapType::KeyType(type)));
     }
     const bool is_operator = !absl::ascii_isalnum(function_.name.back());
-    samples.push_back(is_operator || TakesOnlyNumeric(position) ? SampleNumber() : Value::DOUBLE(1));
+    samples.push_back(is_operator ? SampleNumber() : Value::DOUBLE(1));
     for (const LogicalTypeId type : {LogicalType::INTEGER, LogicalType::TIMESTAMP_TZ, LogicalType::INTERVAL,
                                      LogicalType::BOOLEAN, LogicalType::BLOB}) {
       samples.push_back(SampleOf(type));
@@ -219,9 +222,10 @@ class FirstUseTyping::Call {
       return position < overload.arguments.size() && overload.arguments[position] == LogicalType::DATE;
     };
     const LogicalType result = ResultWith(position, sample).value();
-    if (sample.type() != LogicalType::DATE && !(sample.type().IsIntegral() && result.IsFloating())) return sample;
+    const bool is_coarse_number = sample.type().IsIntegral() || sample.type() == LogicalType::FLOAT;
+    if (sample.type() != LogicalType::DATE && !(is_coarse_number && result.IsFloating())) return sample;
     Value finer =
-        SampleOf(sample.type().IsIntegral()                                       ? LogicalType::DOUBLE
+        SampleOf(is_coarse_number                                                 ? LogicalType::DOUBLE
                  : std::ranges::any_of(function_.functions.functions, takes_date) ? LogicalType::TIMESTAMP
                                                                                   : LogicalType::TIMESTAMP_TZ);
     return ResultWith(position, finer) == result ? finer : sample;

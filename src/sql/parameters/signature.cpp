@@ -145,9 +145,10 @@ class NamedAsBefore : public duckdb::OperatorExpression {
 
 // These macros first make a list of the new element alone, which would be text. In coalesce($1, list[1]), it is not.
 void PairWithElement(const ExpressionPointer& expression) {
-  auto* call = dialect::AsCall(expression, {"array_append", "list_append", "array_prepend", "list_prepend"});
+  auto* call = dialect::AsCall(expression,
+                               {"array_append", "list_append", "array_prepend", "list_prepend", "pg_prepend_quoted"});
   if (call == nullptr || call->children.size() != 2) return;
-  const size_t place = call->function_name.ends_with("prepend") ? 0 : 1;
+  const size_t place = call->function_name.contains("prepend") ? 0 : 1;
   ExpressionPointer& element = call->children[place];
   if (element->GetExpressionClass() != ExpressionClass::PARAMETER) return;
   element = duckdb::make_uniq<NamedAsBefore>(

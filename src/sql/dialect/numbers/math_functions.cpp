@@ -46,6 +46,8 @@ Bound RoundNumeric(ClientContext& connection, const std::string& name, Arguments
 
 Bound ResolveRounding(ClientContext& connection, const std::string& name, Arguments& arguments) {
   if (arguments.empty()) return nullptr;
+  if (arguments.size() == 2 && IsText(arguments[0]->return_type) && KindOf(arguments[0]) == Kind::kUntyped)
+    Settle(connection, arguments[0], WidestDecimal(0));
   if (arguments.size() == 2 ? IsExact(KindOf(arguments[0])) : KindOf(arguments[0]) == Kind::kNumeric)
     return RoundNumeric(connection, name, arguments);
   if (arguments.size() != 1 || !TakesDouble(arguments[0])) return nullptr;
