@@ -23,10 +23,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## From the tries of the fixes from 3000 on
 
-- After an upgrade from 0.3.0, some pasts were open that the same history closes on the new program: 7 of 5,790 reads, and 65 of
-  4,698 where one commit may create and rename. That was before the fixes of 3370 to 3377.
-- `CREATE OR REPLACE TABLE old` after a swap kept the past open despite a new policy. After an exchange of names that keeps the
-  staging table, `REVOKE` left it readable.
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
 - A coordinator whose clock is an hour off fails its writes.
 - No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.

@@ -1,14 +1,16 @@
-"""The policies that 6e2826f6 stored, in four samples, open what they should or nothing."""
+"""The policies that 6e2826f6 stored open what they should or nothing."""
 
 import pytest
 
 from tests.conftest import reported
 from tests.integration.access.bound_sessions import outcome
+from tests.integration.access.test_random_rebuilds import play
 from tests.stored_formats import guarded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.stored_formats.returned import HISTORIES
 from tests.support.bucket import Bucket
 from tests.support.cluster import Cluster
+from tests.support.rebuild_model import History
 
 CLUSTER_OPTIONS = {"workers": 1}
 each_place = pytest.mark.parametrize("place", guarded.PLACES)
@@ -40,6 +42,11 @@ def collected(cluster):
 @pytest.fixture
 def returned(cluster):
     yield from open_sample(cluster, "returned")
+
+
+@pytest.fixture
+def republished(cluster):
+    yield from open_sample(cluster, "republished")
 
 
 def as_ann(opened, schema):
@@ -78,6 +85,14 @@ def test_a_name_that_passed_on_before_the_upgrade_is_followed(swapped, place, hi
         [first] = outcome(ann, "FROM first")
         assert outcome(ann, "SELECT amount FROM sales ORDER BY 1") == present
         assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first}) ORDER BY 1") == past
+
+
+def test_rebuilds_that_began_before_the_upgrade_neither_open_nor_close_a_past(republished):
+    histories = [History.loaded(text) for (text,) in republished.sql("SELECT saved FROM histories ORDER BY seed")]
+    assert len(histories) == 8
+    for seed, history in enumerate(histories):
+        play(republished, history, seed, 0)
+        play(republished, history, seed, 3)
 
 
 def test_the_history_tells_of_a_collected_table_and_of_who_renamed_one(collected):

@@ -7,7 +7,7 @@ import itertools
 from collections import Counter
 from dataclasses import dataclass, field, replace
 
-from tests.support.place_model import Places
+from tests.support.name_model import Names
 
 LEVELS = ("READ", "WRITE", "ADMIN")
 ADMIN = LEVELS.index("ADMIN")
@@ -75,7 +75,7 @@ class History:
     """Each change gives its SQL, which must make `version`, or None if it has nothing to work on."""
 
     def __init__(self, random, prefix, swaps=0):
-        self.random, self.swaps, self.places = random, swaps, Places()
+        self.random, self.swaps, self.names = random, swaps, Names()
         self.schemas = [f"{prefix}_s{n}" for n in range(3)]
         self.users = [f"{prefix}_u{n}" for n in range(2)]
         self.roles = [f"{prefix}_r{n}" for n in range(2)]
@@ -106,7 +106,7 @@ class History:
             (change,) = self.random.choices(list(weights), weights.values())
             if statement := change(self.random.choice(self.live)) if self.live else self.create(None):
                 origins = {table: {n: table.state.origin(n) for n in table.state.columns} for table in self.live}
-                self.places.note(version, {table.state.path: (table, origins[table]) for table in self.live})
+                self.names.note(version, {table.state.path: (table, origins[table]) for table in self.live})
                 return statement
 
     @property
@@ -310,9 +310,11 @@ class History:
             if member == user:
                 yield from self.held(role, grants, target, max(since, joined))
 
-    def unreadable_successors(self, user, table, version):
-        """As Places gives them. The user may still have grants on their columns."""
-        for other, continued in self.places.successors(table, version) if table.last.dropped != NEVER else ():
+    def unreadable_successors(self, user, table, version, in_doubt):
+        """As Names gives them. The user may still have grants on their columns."""
+        doubtful = self.names.may_also_bind(table, version, by_policies=False) if in_doubt else ()
+        successors = self.names.surely_bind(table, version) | dict.fromkeys(doubtful, lambda _: None)
+        for other, continued in successors.items() if table.last.dropped != NEVER else ():
             if not [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]:
                 yield other, continued
 
@@ -320,14 +322,16 @@ class History:
         columns = [column for column in table.state.columns.values() if table.state.origins[column] is origin]
         return any(list(self.held(user, table.grants, column)) for column in columns)
 
-    def open_columns(self, user, table, version):
-        """The names that are open, and those whose values are: table_changes shows a column under its last name."""
+    def open_columns(self, user, table, version, in_doubt=False):
+        """The names that are open, and those whose values are: table_changes shows a column under its last name.
+
+        `in_doubt` leaves only those that no table may close."""
         state, last = table.at(version), table.last
         on_table = list(self.held(user, last.grants, None))
         on_schema = list(self.held(user, self.schema_grants, last.state.schema))
         if any(level == ADMIN for level, _ in on_table + on_schema):
             return list(state.columns), list(state.columns)
-        unreadable = list(self.unreadable_successors(user, table, version))
+        unreadable = list(self.unreadable_successors(user, table, version, in_doubt))
         rests = last.name_reused or unreadable
         must, may = set(), set()
         for later, end in table.spans(version):

@@ -8,7 +8,7 @@ import copy
 import itertools
 from dataclasses import dataclass, field
 
-from tests.support.place_model import Places
+from tests.support.name_model import Names
 
 NEVER = float("inf")
 NAMES = "abcd"
@@ -51,7 +51,7 @@ class History:
     """Each change gives its SQL, or None if it has nothing to work on. The user has the role `role`."""
 
     def __init__(self, random, role, swaps=0):
-        self.random, self.role, self.swaps, self.places = random, role, swaps, Places()
+        self.random, self.role, self.swaps, self.names = random, role, swaps, Names()
         self.tables, self.version, self.number = [], 0, 0
         # The policies' source. Its column `key` opens rows, and both its other column and its namesakes open the rest.
         self.source, self.key, self.other, self.source_is_dropped = "keys", "k", "o", False
@@ -81,7 +81,7 @@ class History:
             return "; ".join([*statements, refusal.args[1]]), refusal.args[0]
         for table in self.live:
             table.states[version] = table.name, dict(table.columns)
-        self.places.note(version, {t.name: (t, {n: own for n, (own, _) in t.columns.items()}) for t in self.live})
+        self.names.note(version, {t.name: (t, {n: own for n, (own, _) in t.columns.items()}) for t in self.live})
         return "; ".join(statements), None
 
     @property
@@ -305,13 +305,14 @@ class History:
                 yield table, next(same)[0]
 
     def is_closed_by_successors(self, table, version):
-        """Whether a table in a dropped one's place binds the user by other conditions."""
+        """Whether a later table of its name binds the user by other conditions."""
         own = table.last
-        for other, continued in self.places.successors(table, version) if own.dropped != NEVER else ():
+        for other, continued in self.names.surely_bind(table, version).items():
             is_alike = not self.is_member or (own.words, continued(own.policy)) == (other.words, other.policy)
             if other.policy and not (own.policy and is_alike):
                 return True
-        return False
+        protected = (other for other in self.names.replaced_by(table, version) if other.policy)
+        return any(not own.policy or (self.is_member and own.words != other.words) for other in protected)
 
     def open_rows(self, table, version):
         """The rows that a reader must get unless she is refused, or None; and the SQLSTATEs that may refuse her."""
@@ -324,6 +325,8 @@ class History:
         if policy:
             rows = [row for row in rows if self.is_member and tested and row[tested][0] == "o"]
         possible = {"72000"} if version <= table.expired_through else set()
+        if any(other.policy for other in self.names.may_also_bind(table, version, by_policies=True)):
+            possible.add("42501")
         return None if due else rows, due | possible
 
     def granted_columns(self, table, version):

@@ -30,42 +30,33 @@ Visibility::Visibility(Snapshot& snapshot, Version today, Rights rights)
       today_(today),
       rights_(std::move(rights)),
       lineages_(snapshot, today),
-      successors_(snapshot, today) {}
+      successors_(snapshot, today, lineages_) {}
 
 const Lineage* Visibility::LineageOf(TableId table) {
   const std::lock_guard lock(mutex_);
   return lineages_.Of(table);
 }
 
-std::vector<Visibility::Successor> Visibility::SuccessorsOf(TableId table, Version at, const Lineage& lineage) {
-  if (lineage.last.fate.dropped == kNever) return {};
+Successors::Found Visibility::SuccessorsOf(TableId table, Version at) {
   const std::lock_guard lock(mutex_);
-  std::vector<Successor> successors;
-  const auto add = [&](const Fate& fate) {
-    for (const auto& [id, links] : successors_.Of(fate, at)) {
-      const Lineage* other = lineages_.Of(id);
-      if (!other || other->last.id != lineage.last.id) successors.push_back({other, links});
-    }
-  };
-  add(lineage.last.fate);
-  if (const auto own = table == lineage.last.id ? std::nullopt : snapshot_.FateOf(table, today_)) add(*own);
-  return successors;
+  return successors_.Of(table, at);
 }
 
-// Below ADMIN, which could undrop it, grants on a dropped table rest once a new table has been given its name, or one
-// that the user may not read has taken its place.
+// Below ADMIN, grants on a table rest once a new table has the name under which it was dropped, or the user may not
+// read a successor.
 bool Visibility::GrantsRest(TableId table, Version at, const Lineage& lineage, Purpose purpose) {
   const auto is_closed = [&](const Successor& other) {
-    return !other.lineage || rights_.On(*other.lineage) == pb::NONE;
+    return !other.lineage || (other.needs_grant && rights_.On(*other.lineage) == pb::NONE);
   };
   return purpose != Purpose::kKeepReading &&
-         (lineage.last.fate.name_reused || std::ranges::any_of(SuccessorsOf(table, at, lineage), is_closed));
+         (lineage.last.fate.name_reused ||
+          std::ranges::any_of(SuccessorsOf(table, at) | std::views::values, is_closed));
 }
 
 std::set<ColumnId> Visibility::ReadableIn(const Successor& successor, const TableDefinition& table) {
   if (!successor.lineage) return {};
   const Lineage& other = *successor.lineage;
-  if (rights_.On(other) != pb::NONE) return AllColumns(table);
+  if (!successor.needs_grant || rights_.On(other) != pb::NONE) return AllColumns(table);
   const auto last = LastDefinition(snapshot_, today_, other.last);
   if (!last) return {};
   const std::set<ColumnId> granted = rights_.ColumnsOf(other.last.id);
@@ -130,7 +121,7 @@ std::set<ColumnId> Visibility::GrantedColumns(const TableDefinition& table, Vers
     if (purpose != Purpose::kRead || then->second->name() == now.name()) open.insert(then->second->id());
   }
   if (!may_rest) return open;
-  for (const Successor& successor : SuccessorsOf(table.id, at, lineage)) {
+  for (const Successor& successor : SuccessorsOf(table.id, at) | std::views::values) {
     const std::set<ColumnId> readable = ReadableIn(successor, table);
     std::erase_if(open, [&](ColumnId id) { return !readable.contains(id); });
   }
@@ -145,8 +136,8 @@ std::optional<pb::RowRule> Visibility::RuleOf(const TableDefinition& table, Vers
   const auto security = TodaysSecurity(snapshot_, today_, *lineage, table);
   if (!security) return Closed(table, "are no longer known");
   std::optional<pb::RowRule> rule = RuleFor(rights_, table, *security);
-  for (const Successor& successor : SuccessorsOf(table.id, at, *lineage)) {
-    if (AsksMore(successor, table, rule)) return Closed(table, "are not those of the table that took its place");
+  for (const Successor& successor : SuccessorsOf(table.id, at) | std::views::values) {
+    if (AsksMore(successor, table, rule)) return Closed(table, "are not those of a later table of one of its names");
   }
   return rule;
 }

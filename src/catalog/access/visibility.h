@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "catalog/access/rights.h"
+#include "catalog/access/successors.h"
 #include "catalog/tables/lineage.h"
-#include "catalog/tables/successors.h"
 
 namespace varve::catalog {
 
@@ -36,15 +36,8 @@ class Visibility {
   [[noreturn]] void Refuse(const TableDefinition& table, Version at);
 
  private:
-  struct Successor {
-    const Lineage* lineage = nullptr;  // Null if it is forgotten.
-    ColumnLinks links;
-  };
-
   const Lineage* LineageOf(TableId table);
-  // No statement reaches a dropped table, so its version `at` is no more open than the tables that have taken its
-  // place, as in a rebuild by renames.
-  std::vector<Successor> SuccessorsOf(TableId table, Version at, const Lineage& lineage);
+  Successors::Found SuccessorsOf(TableId table, Version at);
   bool GrantsRest(TableId table, Version at, const Lineage& lineage, Purpose purpose);
   // Those of `table` that are continued by columns which the user may read.
   std::set<ColumnId> ReadableIn(const Successor& successor, const TableDefinition& table);

@@ -23,9 +23,11 @@ Version FirstRecorded(const PackedQueue<pb::HistoryRecord>& history) {
 EarlierCommits EarlierCommitsOf(const State& state) {
   EarlierCommits commits;
   for (const pb::HistoryRecord& row : state.history.items()) {
+    const pb::User* user = state.users->Find(row.user_name());
+    if (row.user_name() == kAdminUser || (user && user->admin())) commits.of_administrators.insert(row.version());
+    commits.writers[row.version()] = row.user_name();
     if (row.operation().contains("RENAME")) {
-      const pb::User* user = state.users->Find(row.user_name());
-      if (row.user_name() == kAdminUser || (user && user->admin())) commits.of_administrators.insert(row.version());
+      commits.renamed.emplace(row.table_id(), row.version());
     } else if (row.operation().contains("UNDROP")) {
       commits.made_by_undrop.emplace(row.table_id(), row.version());
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/error.h"
 
@@ -23,6 +24,14 @@ bool WasProtectedAs(const TableHistory* table, const Tables::Naming& naming, Ver
   return IsProtected(last->definition()) && (then ? IsProtected(then->definition()) : naming.ended_protected);
 }
 
+// A view that has stood in for a table leaves the name as protected as it was. May be null.
+const Tables::Naming* LastOfTable(const Tables& tables, std::span<const Tables::Naming> namings, Version newest) {
+  const auto last = std::ranges::find_last_if(namings, [&](const Tables::Naming& one) {
+    return one.ended_protected || one.ended_as_table || !MayBeView(tables.Find(one.table), newest);
+  });
+  return last.empty() ? nullptr : &last.front();
+}
+
 std::set<const TableChange*> MovedAside(const Draft& draft) {
   std::set<NameKey> taken;
   for (const TableChange& change : draft.tables) {
@@ -41,11 +50,15 @@ std::set<const TableChange*> MovedAside(const Draft& draft) {
 
 void NoteSpareNames(Tables& tables, const Draft& draft) {
   for (const TableChange* change : MovedAside(draft)) {
-    // In an exchange of names, either may be the one that is read.
-    const std::vector<Tables::Naming> namings = tables.NamingsOf(change->definition.name);
-    const bool displaces = std::ranges::any_of(
-        namings, [&](const Tables::Naming& earlier) { return earlier.to == namings.back().from && !earlier.is_spare; });
-    if (IsProtected(change->base->definition()) && !displaces) tables.MarkSpare(change->definition.name);
+    if (!IsProtected(change->base->definition())) continue;
+    std::vector<Tables::Naming> earlier = tables.NamingsOf(change->definition.name);
+    const Version now = earlier.back().from;
+    earlier.pop_back();
+    if (const Tables::Naming* last = LastOfTable(tables, earlier, now); last && !last->is_spare) {
+      // In an exchange of names, either may be the one that is read.
+      if (last->to == now || WasProtectedAs(tables.Find(last->table), *last, now)) continue;
+    }
+    tables.MarkSpare(change->definition.name);
   }
 }
 
@@ -63,12 +76,8 @@ void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newes
     if (IsTemporary(table.name.schema) || (change.base && !change.is_renamed)) continue;
     const std::vector<Tables::Naming> namings = tables.NamingsOf(table.name);
     if (namings.empty() || (namings.back().to != kNever && !change.is_renamed)) continue;
-    // A view that has stood in for a table leaves the name as protected as it was.
-    const auto naming =
-        std::ranges::find_last_if(namings, [&](const Tables::Naming& one) {
-          return one.ended_protected || one.ended_as_table || !MayBeView(tables.Find(one.table), newest);
-        }).begin();
-    if (naming == namings.end() || naming->table == table.id || opened.contains(naming->table)) continue;
+    const Tables::Naming* naming = LastOfTable(tables, namings, newest);
+    if (!naming || naming->table == table.id || opened.contains(naming->table)) continue;
     const TableHistory* last = tables.Find(naming->table);
     const bool is_gone = !last || last->dropped() != kNever || dropped.contains(naming->table);
     if (naming->is_spare && is_gone && moved_aside.contains(&change)) continue;

@@ -13,17 +13,22 @@ std::shared_ptr<const TableDefinition> ColumnsAt(const TableHistory& table, Vers
   return kept.empty() || kept.front().definition->columns_changed > at ? nullptr : kept.front().definition;
 }
 
+// Of the name's last holder. Whoever freed the name was one. In doubt, that holder goes on counting.
+bool IsByAdministrator(const EarlierCommits& earlier, Version freed, Version taken) {
+  return earlier.of_administrators.contains(taken) ||
+         (earlier.writers.contains(freed) && earlier.writers.contains(taken) &&
+          earlier.writers.at(freed) == earlier.writers.at(taken));
+}
+
 }  // namespace
 
 Successions SuccessionsOfEarlierRelease(const Tables& tables, const EarlierCommits& earlier) {
-  enum class Phase { kLeaving, kArriving, kRegaining };
+  enum class Phase { kLeaving, kArriving };
   std::multimap<std::pair<Version, Phase>, std::function<void()>> events;
   Successions record;
   std::map<TableId, TableId> replaced;
   for (const auto& [id, table] : tables.all()) {
-    const TableHistory* heir = tables.Find(table.heir());
-    if (heir) record.PassToHeir(id, table.heir(), heir->created());
-    if (heir) replaced[table.heir()] = id;
+    if (table.heir() != 0) replaced[table.heir()] = id;
   }
   const auto leave = [&](const Tables::Naming& naming, const TableHistory* table) {
     const auto last = ColumnsAt(*table, naming.to - 1);
@@ -31,28 +36,26 @@ Successions SuccessionsOfEarlierRelease(const Tables& tables, const EarlierCommi
     if (table->dropped() == naming.to)
       record.Drop(naming.table, table->dropped_as() ? KeyOf(*table->dropped_as()) : naming.name);
   };
-  const auto arrive = [&](const Tables::Naming& naming, const TableHistory* table, bool was_free) {
+  const auto arrive = [&](const Tables::Naming& naming, const TableHistory* table, Version freed) {
     if (!table) return record.Reuse(naming.name, naming.from);
     const auto first = ColumnsAt(*table, naming.from);
     const bool is_created = table->created() == naming.from;
-    const bool is_by_admin = is_created || !was_free || earlier.of_administrators.contains(naming.from);
+    const bool is_renamed = earlier.renamed.contains({naming.table, naming.from});
     record.Arrive({.table = naming.table,
                    .name = naming.name,
                    .version = naming.from,
                    .definition = first.get(),
                    .is_created = is_created,
-                   .is_new = is_created && was_free && replaced[naming.table] == 0,
+                   .is_new = is_created && !is_renamed && replaced[naming.table] == 0,
                    .replaces = replaced[naming.table],
-                   .writer_administers = [&](TableId) { return is_by_admin; },
-                   .is_view = std::bind_front(&Tables::IsView, &tables)});
+                   .writer_administers = [&](TableId) { return IsByAdministrator(earlier, freed, naming.from); }});
   };
   const std::vector<Tables::Naming> namings = tables.Namings();
   for (const auto& [i, naming] : namings | std::views::enumerate) {
     const TableHistory* table = tables.Find(naming.table);
-    const bool was_free = i == 0 || namings[i - 1].name != naming.name || namings[i - 1].to != naming.from;
-    events.emplace(std::pair(naming.from, Phase::kArriving), std::bind_front(arrive, naming, table, was_free));
-    const auto regain = [&record, naming] { record.Regain(naming.table, naming.name); };
-    events.emplace(std::pair(naming.from, Phase::kRegaining), regain);
+    const bool follows = i > 0 && namings[i - 1].name == naming.name && tables.Find(namings[i - 1].table);
+    const Version freed = follows ? namings[i - 1].to : kNever;
+    events.emplace(std::pair(naming.from, Phase::kArriving), std::bind_front(arrive, naming, table, freed));
     if (table && naming.to != kNever)
       events.emplace(std::pair(naming.to, Phase::kLeaving), std::bind_front(leave, naming, table));
   }

@@ -13,17 +13,6 @@ ColumnLinks Chained(const ColumnLinks& first, const ColumnLinks& second) {
   return chained;
 }
 
-ColumnLinks Agreed(const ColumnLinks& a, const ColumnLinks& b) {
-  if (a == b) return a;
-  const ColumnLinks& other = a ? b : a;
-  const auto agreed = std::make_shared<std::map<ColumnOrigin, ColumnOrigin>>();
-  for (const auto& [earlier, later] : a ? *a : *b) {
-    if (other ? other->contains(earlier) && other->at(earlier) == later : earlier == later)
-      agreed->emplace(earlier, later);
-  }
-  return agreed;
-}
-
 ColumnPairs ContinuedColumns(const TableDefinition& later, const TableDefinition& earlier, const ColumnLinks& links) {
   if (!links) return SameColumns(later, earlier);
   const auto columns = ColumnsByOrigin(later);
@@ -35,19 +24,9 @@ ColumnPairs ContinuedColumns(const TableDefinition& later, const TableDefinition
   return pairs;
 }
 
-Places::Onward Places::Since(Version since, Version newest) const {
-  Version until = kNever;
-  Onward onward;
-  for (const Place& place : all) {
-    if (place.left <= since || place.left > until || place.handed_on > newest) continue;
-    if (place.from != since && !place.is_taken_at_once()) continue;
-    onward.keeps_it = place.is_taken_by_view && (place.left < until || onward.keeps_it);
-    until = place.left;
-  }
-  for (const Place& place : all) {
-    if (place.left > since && place.left <= until) onward.places.push_back(&place);
-  }
-  return onward;
+const Place* Places::From(Version from) const {
+  const auto found = std::ranges::lower_bound(all, from, {}, &Place::from);
+  return found != all.end() && found->from == from ? &*found : nullptr;
 }
 
 }  // namespace varve::catalog

@@ -15,46 +15,33 @@ namespace varve::catalog {
 using ColumnLinks = std::shared_ptr<const std::map<ColumnOrigin, ColumnOrigin>>;
 
 ColumnLinks Chained(const ColumnLinks& first, const ColumnLinks& second);
-// Where two ways lead to one table, the links that both have.
-ColumnLinks Agreed(const ColumnLinks& a, const ColumnLinks& b);
 // From the IDs of `later` to those of `earlier`.
 ColumnPairs ContinuedColumns(const TableDefinition& later, const TableDefinition& earlier, const ColumnLinks& links);
 
+// A name that a table had in the versions [from, left), and who had it next.
 struct Place {
-  bool is_taken_at_once() const { return taken == left; }
-
-  // The table had the name in the versions [from, left). The place that leads to its heir has no name.
   NameKey name;
   Version from = 0;
   Version left = 0;
 
   Version taken = kNever;
-  // When someone who administers the table had it taken. Nobody else's act may cut a table off from its predecessors.
-  Version handed_on = kNever;
-  bool is_taken_by_view = false;  // From a table, which then goes on counting, since a view has no policies.
+  // By someone who administers the table. Nobody else's act may end the table's say in its predecessors' past.
+  bool is_handed_on = false;
   // Once a taker has been collected, this is whichever table followed it, so `taker_since` may be after `taken`.
   TableId taker = 0;
   Version taker_since = 0;
+  bool is_taker_new = false;  // It was created under the name while that was free.
   ColumnLinks links;
 
-  // While it has no taker: the name by which it is taken, and the columns that their namesakes will continue.
-  NameKey vacant_name;
+  // While it has no taker: the columns that their namesakes will continue.
   std::map<std::string, ColumnOrigin> vacant_columns;
-  bool awaits_admin = false;  // Someone else has had the name since.
 };
 
 struct Places {
-  // Those that lead on from a place which the table took in version `since`.
-  struct Onward {
-    std::vector<const Place*> places;
-    bool keeps_it = true;  // It has handed on no place since, wherever it has been renamed to.
-  };
+  // Null if the table has not left the name that it got in that version, or the name is forgotten.
+  const Place* From(Version from) const;
 
-  // As of the version `newest`. A name that the table had only later may have been one in passing, so the place moves
-  // on with that only if it is taken at once.
-  Onward Since(Version since, Version newest) const;
-
-  std::vector<Place> all;
+  std::vector<Place> all;  // Oldest first.
 };
 
 }  // namespace varve::catalog

@@ -19,30 +19,16 @@ ColumnLinks LinksToNamesakes(const Place& vacant, const TableDefinition* taker) 
   return links;
 }
 
-std::map<std::string, ColumnOrigin> TracedBack(const std::map<std::string, ColumnOrigin>& columns,
-                                               const ColumnLinks& links) {
-  if (!links || columns.empty()) return columns;
-  std::map<ColumnOrigin, ColumnOrigin> back;
-  for (const auto& [earlier, later] : *links) back[later] = earlier;
-  std::map<std::string, ColumnOrigin> traced;
-  for (const auto& [name, later] : columns) {
-    if (back.contains(later)) traced[name] = back.at(later);
-  }
-  return traced;
+void LeadPast(Place& place, const Place& next) {
+  place.taker = next.taker;
+  place.taker_since = next.taker_since;
+  place.is_taker_new = next.is_taker_new;
+  place.links = Chained(place.links, next.links);
 }
 
-// Ways that part and meet again would otherwise multiply.
-std::vector<Place> WithoutRepeats(const std::vector<Place>& places) {
-  std::map<std::tuple<Version, NameKey, Version, TableId, Version, NameKey, bool>, Place> unique;
-  for (const Place& place : places) {
-    const auto [known, is_new] = unique.try_emplace(
-        {place.left, place.name, place.taken, place.taker, place.taker_since, place.vacant_name, place.awaits_admin},
-        place);
-    if (is_new) continue;
-    known->second.links = Agreed(known->second.links, place.links);
-    if (known->second.vacant_columns != place.vacant_columns) known->second.vacant_columns.clear();
-  }
-  return {std::from_range, unique | std::views::values};
+bool WasDroppedProtected(const Lineage& table) {
+  const auto& remains = table.last.fate.remains;
+  return remains && remains->definition->options.row_security().is_enabled();
 }
 
 void SaveName(const NameKey& name, pb::SavedTable::Name& saved) {
@@ -57,12 +43,10 @@ void SavePlace(const Place& place, Saved::Place& saved) {
   saved.set_from(place.from);
   saved.set_left(place.left);
   saved.set_taken(place.taken);
-  saved.set_handed_on(place.handed_on);
-  saved.set_is_taken_by_view(place.is_taken_by_view);
+  saved.set_is_handed_on(place.is_handed_on);
   saved.set_taker(place.taker);
   saved.set_taker_since(place.taker_since);
-  SaveName(place.vacant_name, *saved.mutable_vacant_name());
-  saved.set_awaits_admin(place.awaits_admin);
+  saved.set_is_taker_new(place.is_taker_new);
   for (const auto& [name, origin] : place.vacant_columns) {
     saved.add_vacant_column_names(name);
     SaveOrigin(origin, *saved.add_vacant_columns());
@@ -80,12 +64,10 @@ Place LoadPlace(const Saved::Place& saved) {
               .from = saved.from(),
               .left = saved.left(),
               .taken = saved.taken(),
-              .handed_on = saved.handed_on(),
-              .is_taken_by_view = saved.is_taken_by_view(),
+              .is_handed_on = saved.is_handed_on(),
               .taker = saved.taker(),
               .taker_since = saved.taker_since(),
-              .vacant_name = LoadName(saved.vacant_name()),
-              .awaits_admin = saved.awaits_admin()};
+              .is_taker_new = saved.is_taker_new()};
   for (const auto& [name, origin] : std::views::zip(saved.vacant_column_names(), saved.vacant_columns()))
     place.vacant_columns[name] = LoadOrigin(origin);
   if (!saved.has_links()) return place;
@@ -142,32 +124,23 @@ Version Successions::NameReused(TableId table) const {
 void Successions::Set(TableId table, std::vector<Place> places) {
   const auto before = PlacesOf(table);
   for (const Place& old : before->all) {
-    const auto owners = vacant_.find(old.vacant_name);
-    if (owners != vacant_.end() && owners->second.erase(table) > 0 && owners->second.empty()) vacant_.erase(owners);
+    if (old.taker == 0) vacant_.erase(old.name);
   }
   for (const Place& place : places) {
-    if (place.taker == 0) vacant_[place.vacant_name].insert(table);
+    if (place.taker == 0) vacant_[place.name] = table;
   }
   places_.erase(table);
   if (!places.empty()) places_[table] = std::make_shared<const Places>(std::move(places));
 }
 
-void Successions::Add(TableId table, Place place) {
+void Successions::Leave(TableId table, const NameKey& name, Version from, Version left,
+                        std::map<std::string, ColumnOrigin> columns) {
   std::vector<Place> places = PlacesOf(table)->all;
-  places.push_back(std::move(place));
+  places.push_back({.name = name, .from = from, .left = left, .vacant_columns = std::move(columns)});
   Set(table, std::move(places));
 }
 
-void Successions::Leave(TableId table, const NameKey& name, Version from, Version left,
-                        std::map<std::string, ColumnOrigin> columns) {
-  Add(table, {.name = name, .from = from, .left = left, .vacant_name = name, .vacant_columns = std::move(columns)});
-}
-
 void Successions::Drop(TableId table, const NameKey& last_name) { dropped_[last_name].insert(table); }
-
-void Successions::PassToHeir(TableId table, TableId heir, Version version) {
-  Add(table, {.left = version, .taken = version, .handed_on = version, .taker = heir, .taker_since = version});
-}
 
 void Successions::Reuse(const NameKey& name, Version version) {
   if (const auto dropped = dropped_.extract(name)) {
@@ -177,112 +150,88 @@ void Successions::Reuse(const NameKey& name, Version version) {
 
 void Successions::Arrive(const Arrival& arrival) {
   if (arrival.is_created) Reuse(arrival.name, arrival.version);
-  if (const auto owners = vacant_.extract(arrival.name)) {
-    owners.mapped().erase(arrival.table);
-    for (const TableId owner : owners.mapped()) Fill(owner, arrival);
-  }
-}
-
-// The names that it has had meanwhile were only in passing.
-void Successions::Regain(TableId table, const NameKey& name) {
-  std::vector<Place> places = PlacesOf(table)->all;
-  const auto own = std::ranges::find(places, name, &Place::name);
-  const Version left = own == places.end() ? kNever : own->left;
-  const auto is_over = [&](const Place& place) {
-    return place.name == name || place.vacant_name == name || (place.from >= left && place.taker == 0);
-  };
-  if (std::erase_if(places, is_over) == 0) return;
-  for (Place& place : places) {
-    if (place.from >= left) place.handed_on = kNever;
-  }
-  Set(table, std::move(places));
-}
-
-void Successions::Fill(TableId owner, const Arrival& arrival) {
-  const auto before = PlacesOf(owner);
-  std::vector<Place> places;
-  for (const Place& place : before->all) {
-    if (place.vacant_name != arrival.name) {
-      places.push_back(place);
-      continue;
-    }
-    const bool is_at_once = place.left == arrival.version;
-    const bool is_by_admin = is_at_once || arrival.writer_administers(owner);
-    // Or a reader who has had the free name for a moment would keep the true successor from counting.
-    if (!is_by_admin) places.emplace_back(place).awaits_admin = true;
-    if (place.awaits_admin && !is_by_admin) continue;
-    if (owner == arrival.replaces || (arrival.is_new && !is_at_once)) continue;
-    places.push_back({.name = place.name,
-                      .from = place.from,
-                      .left = place.left,
-                      .taken = std::min(place.taken, arrival.version),
-                      .handed_on = std::min(place.handed_on, is_by_admin ? arrival.version : kNever),
-                      .is_taken_by_view = place.taken != kNever
-                                              ? place.is_taken_by_view
-                                              : arrival.is_view(arrival.table) && !arrival.is_view(owner),
-                      .taker = arrival.table,
-                      .taker_since = arrival.version,
-                      .links = LinksToNamesakes(place, arrival.definition)});
-  }
-  Set(owner, std::move(places));
-}
-
-bool Successions::HasMovedOn(const Place& place) const {
-  return !PlacesOf(place.taker)->Since(place.taker_since, kStaged).keeps_it;
-}
-
-std::vector<Place> Successions::PastTaker(const Place& place) const {
-  const auto of_taker = PlacesOf(place.taker);
-  std::vector<Place> further;
-  for (const Places::Onward onward = of_taker->Since(place.taker_since, kStaged); const Place* next : onward.places) {
-    Place& joined = further.emplace_back(place);
-    joined.taker = next->taker;
-    joined.taker_since = next->taker_since;
-    joined.links = next->taker == 0 ? nullptr : Chained(place.links, next->links);
-    joined.vacant_name = next->vacant_name;
-    joined.vacant_columns = TracedBack(next->vacant_columns, place.links);
-    joined.awaits_admin = next->awaits_admin;
-  }
-  return further;
+  if (!vacant_.contains(arrival.name)) return;
+  const TableId last = vacant_.at(arrival.name);
+  std::vector<Place> places = PlacesOf(last)->all;
+  Place& place = std::ranges::find_last(places, arrival.name, &Place::name).front();
+  const bool is_at_once = place.left == arrival.version;
+  place.taken = place.taker_since = arrival.version;
+  place.is_handed_on = is_at_once || arrival.writer_administers(last);
+  place.taker = arrival.table;
+  place.is_taker_new = arrival.is_new && !is_at_once;
+  if (last != arrival.table && last != arrival.replaces) place.links = LinksToNamesakes(place, arrival.definition);
+  place.vacant_columns.clear();
+  Set(last, std::move(places));
 }
 
 void Successions::ForgetName(const NameKey& name) {
-  const auto owners = vacant_.extract(name);
-  if (!owners) return;
-  for (const TableId owner : owners.mapped()) {
-    std::vector<Place> places = PlacesOf(owner)->all;
-    std::erase_if(places, [&](const Place& place) { return place.vacant_name == name; });
-    Set(owner, std::move(places));
-  }
+  if (!vacant_.contains(name)) return;
+  const TableId last = vacant_.at(name);
+  std::vector<Place> places = PlacesOf(last)->all;
+  std::erase_if(places, [&](const Place& place) { return place.name == name && place.taker == 0; });
+  Set(last, std::move(places));
 }
 
-std::set<TableId> Successions::Collect(const std::function<bool(TableId)>& is_kept) {
-  const auto is_collected = [&](const Place& place) { return place.taker != 0 && !is_kept(place.taker); };
-  const auto is_detour = [&](const Place& place) { return is_collected(place) && HasMovedOn(place); };
-  std::set<TableId> last_takers;
-  std::vector<TableId> unvisited(std::from_range, places_ | std::views::keys | std::views::filter(std::cref(is_kept)));
+// Whether the taker of `entered` has ceased to count, and the next holder leads to the same other names.
+bool Successions::IsSuperseded(const Place& entered, const Place& left, Lineages& lineages) const {
+  const Lineage* own = lineages.Of(entered.taker);
+  const Lineage* next = lineages.Of(left.taker);
+  if (!own || !next) return false;
+  const auto of_next = PlacesOf(left.taker);
+  const auto leads_elsewhere = [&](const Place& place) {
+    return place.taker != 0 && place.name != left.name &&
+           !std::ranges::contains(of_next->all, place.name, &Place::name);
+  };
+  if (std::ranges::any_of(PlacesOf(entered.taker)->all, leads_elsewhere)) return false;
+  if (own->last.id == next->last.id) return true;
+  if (own->last.fate.dropped == kNever || std::ranges::any_of(own->last.fate.places->all, leads_elsewhere))
+    return false;
+  // Open tables that several users make under one scratch name must not pile up.
+  return WasDroppedProtected(*own) ? left.is_handed_on && WasDroppedProtected(*next)
+                                   : left.is_handed_on || entered.is_taker_new;
+}
+
+std::set<TableId> Successions::Collect(const std::function<Version(TableId)>& oldest_kept, Lineages lineages) {
+  const auto is_kept = [&](TableId table) { return oldest_kept(table) != kNever; };
+  // Tables that exchange their names again and again would otherwise gather places.
+  const auto is_repeated = [&](TableId table, const Place& place) {
+    return place.left <= oldest_kept(table) &&
+           std::ranges::find_last(PlacesOf(table)->all, place.name, &Place::name).front().from > place.from;
+  };
+  const auto next_of = [&](const Place& place) { return PlacesOf(place.taker)->From(place.taker_since); };
+  const auto is_detour = [&](const Place& place) {
+    const Place* next = next_of(place);
+    return next && next->taker != 0 &&
+           (is_repeated(place.taker, *next) || (!is_kept(place.taker) && IsSuperseded(place, *next, lineages)));
+  };
+  std::set<TableId> needed;
+  std::vector<TableId> unvisited(std::from_range, places_ | std::views::keys | std::views::filter(is_kept));
+  const auto need = [&](TableId table) {
+    if (table != 0 && !is_kept(table) && needed.insert(table).second) unvisited.push_back(table);
+  };
   while (!unvisited.empty()) {
     const TableId table = unvisited.back();
     unvisited.pop_back();
-    auto places = PlacesOf(table);
-    for (; std::ranges::any_of(places->all, is_detour); places = PlacesOf(table)) {
-      std::vector<Place> shorter;
-      for (const Place& place : places->all)
-        shorter.append_range(is_detour(place) ? PastTaker(place) : std::vector{place});
-      Set(table, WithoutRepeats(shorter));
+    if (std::ranges::any_of(PlacesOf(table)->all, is_detour)) {
+      std::vector<Place> shorter = PlacesOf(table)->all;
+      for (Place& place : shorter) {
+        while (is_detour(place)) LeadPast(place, *next_of(place));
+      }
+      Set(table, std::move(shorter));
     }
-    for (const Place& place : places->all) {
-      if (is_collected(place) && last_takers.insert(place.taker).second) unvisited.push_back(place.taker);
-    }
+    std::ranges::for_each(PlacesOf(table)->all, need, &Place::taker);
+    if (const Lineage* lineage = lineages.Of(table)) need(lineage->last.id);
   }
-  const auto is_unneeded = [&](TableId table) { return !is_kept(table) && !last_takers.contains(table); };
-  for (const TableId table :
-       places_ | std::views::keys | std::views::filter(is_unneeded) | std::ranges::to<std::vector>())
-    Set(table, {});
+  const auto is_unneeded = [&](TableId table) { return !is_kept(table) && !needed.contains(table); };
+  for (const auto& [table, places] : auto(places_)) {
+    const auto stays = [&](const Place& place) { return !is_unneeded(table) && !is_repeated(table, place); };
+    if (!std::ranges::all_of(places->all, stays))
+      Set(table, {std::from_range, places->all | std::views::filter(stays)});
+  }
   for (std::set<TableId>& tables : dropped_ | std::views::values) std::erase_if(tables, is_unneeded);
   std::erase_if(dropped_, [](const auto& entry) { return entry.second.empty(); });
   std::erase_if(name_reused_, [&](const auto& entry) { return is_unneeded(entry.first); });
-  return last_takers;
+  return needed;
 }
 
 }  // namespace varve::catalog

@@ -122,7 +122,6 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
     successions_.Leave(id, KeyOf(change.base->definition().name), ended.from, version, SteadyColumns(change));
   }
   if (change.dropped) successions_.Drop(id, rules > 0 ? name : KeyOf(change.base->definition().name));
-  if (rules > 0 && change.succeeds != 0) successions_.PassToHeir(change.succeeds, id, version);
   if (!change.dropped && (!change.base || renamed)) Bind(name, id, version, change.succeeds);
   if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped(rules > 0 ? version : 0);
   TableHistory& table = tables_.try_emplace(id, id, version).first->second;
@@ -141,11 +140,9 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
 
 void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version,
                           const std::function<bool(TableId)>& writer_administers) {
-  std::map<TableId, NameKey> arrived;
   for (const auto& [id, change] : changes) {
     const NameKey name = KeyOf(change->definition.name);
     if (change->dropped || (change->base && KeyOf(change->base->definition().name) == name)) continue;
-    arrived[id] = name;
     const auto table = tables_.at(id).At(version);
     successions_.Arrive(
         {.table = id,
@@ -155,19 +152,11 @@ void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, 
          .is_created = !change->base,
          .is_new = !change->base && !change->is_renamed && change->succeeds == 0,
          .replaces = change->succeeds != 0 && tables_.at(change->succeeds).heir() == id ? change->succeeds : 0,
-         .writer_administers = writer_administers,
-         .is_view = std::bind_front(&Tables::IsView, this)});
+         .writer_administers = writer_administers});
   }
-  for (const auto& [id, name] : arrived) successions_.Regain(id, name);
 }
 
 void Tables::MarkSpare(const TableName& name) { bindings_.at(KeyOf(name)).back().is_spare = true; }
-
-bool Tables::IsView(TableId id) const {
-  const TableHistory* table = Find(id);
-  if (table && table->dropped() == kNever) return table->At(kStaged)->definition().kind == pb::VIEW;
-  return table && table->remains() && table->remains()->definition->kind == pb::VIEW;
-}
 
 void Tables::IdentifySources(TableHistory& dropped) const {
   if (!dropped.remains() || dropped.remains()->definition->kind != pb::TABLE) return;
@@ -202,8 +191,8 @@ Garbage Tables::Collect(const Holds& holds) {
   return garbage;
 }
 
-// The last heir of a kept table stays, and so does the last table in each of its places, as their schemas, grants and
-// policies decide who reads it. So do the sources of those policies, which lead to their own heirs.
+// The last heir of a kept table stays, and so do the later holders of its names that count, as their schemas, grants
+// and policies decide who reads it. So do the sources of those policies, which lead to their own heirs.
 void Tables::EraseCollected() {
   std::set<TableId> last_heirs;
   for (auto& [id, table] : tables_ | std::views::reverse) {
@@ -212,10 +201,11 @@ void Tables::EraseCollected() {
     if (heir->heir() != 0) table.set_heir(heir->heir());
     if (!table.collected()) last_heirs.insert(table.heir());
   }
-  last_heirs.merge(successions_.Collect([&](TableId id) {
+  const auto oldest_kept = [&](TableId id) {
     const TableHistory* table = Find(id);
-    return table && (!table->collected() || last_heirs.contains(id));
-  }));
+    return table && !table->collected() ? table->oldest_kept() : kNever;
+  };
+  last_heirs.merge(successions_.Collect(oldest_kept, Lineages([&](TableId id) { return FateOf(id, kNever - 1); })));
   std::set<TableId> needed = last_heirs;
   for (const auto& [id, table] : tables_) {
     if (!table.remains() || table.heir() != 0 || (table.collected() && !last_heirs.contains(id))) continue;

@@ -19,6 +19,8 @@ namespace varve::catalog {
 // What the history tells of the commits before a checkpoint of an earlier release.
 struct EarlierCommits {
   std::set<std::pair<TableId, Version>> made_by_undrop;
+  std::set<std::pair<TableId, Version>> renamed;
+  std::map<Version, std::string> writers;
   std::set<Version> of_administrators;
 };
 
@@ -62,8 +64,6 @@ class Tables {
   // At the newest version.
   const TiedViews& tied_views() const { return tied_views_; }
   const TableHistory* Find(TableId id) const;
-  // False if that is forgotten.
-  bool IsView(TableId id) const;
   // As Snapshot::FateOf.
   std::optional<Fate> FateOf(TableId id, Version newest) const;
   // Null if no table had the name at that version, or it is forgotten.

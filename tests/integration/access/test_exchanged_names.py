@@ -24,7 +24,24 @@ def test_a_policy_closes_the_past_before_an_exchange_of_names(sales, aside):
     assert sales.amounts(past) == "42501"
 
 
-@pytest.mark.parametrize("then", [" | ", failing("; ", "bug 3511")])
+@pytest.mark.parametrize(
+    "rebuild",
+    [
+        f"{STAGE}; ALTER TABLE sales RENAME TO old; {PUBLISH} | CREATE OR REPLACE TABLE old (x INT)",
+        f"{STAGE}; ALTER TABLE sales RENAME TO old; {PUBLISH}; ALTER TABLE old RENAME TO staging | TRUNCATE staging",
+        "DROP TABLE sales | CREATE TABLE sales (shop INT)",
+    ],
+    ids=["replaced", "kept", "dropped"],
+)
+def test_a_policy_closes_the_past_of_its_name_whatever_became_of_the_table(sales, rebuild):
+    past = sales.past()
+    sales.run(rebuild)
+    assert sales.amounts(past) == [10, 20]
+    sales.run(PROTECT)
+    assert sales.amounts(past) == "42501"
+
+
+@pytest.mark.parametrize("then", [" | ", "; "])
 def test_a_name_that_a_staged_table_moved_up_to_stays_protected(sales, then):
     move_up = "ALTER TABLE waiting RENAME TO staging"
     sales.run(f"{PROTECT} | CREATE TABLE staging CLONE sales; CREATE TABLE waiting CLONE sales | DROP TABLE sales")
@@ -53,7 +70,7 @@ def test_a_readers_schema_does_not_stand_in_under_a_policys_view(sales, test):
     assert sales.amounts() == "3F000"
 
 
-@pytest.mark.parametrize("then", [" | ", failing("; ", "bug 3516")])
+@pytest.mark.parametrize("then", [" | ", "; "])
 def test_the_next_staged_table_leaves_the_past_open(sales, then):
     rebuild = f"DROP TABLE sales; {PUBLISH}; GRANT SELECT ON sales TO {{0}}{then}{STAGE}"
     sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {STAGE} | {rebuild}")

@@ -11,7 +11,7 @@ def failing(value, bug):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
 
 
-@pytest.mark.parametrize("then", ["; ", failing(" | ", "bug 3560")])
+@pytest.mark.parametrize("then", ["; ", " | "])
 def test_a_policy_closes_the_past_before_three_exchanges_of_names(sales, then):
     past = sales.past()
     sales.run("CREATE TABLE staging AS FROM sales")

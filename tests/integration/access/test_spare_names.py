@@ -87,3 +87,24 @@ def test_an_undropped_table_has_its_place_again(sales, mistake):
 def test_a_spare_name_is_free_for_a_table_without_row_security(sales, later):
     sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | DROP TABLE old")
     assert {outcome(sales.admin, step.format(sales.name)) for step in later.split(" | ")} == {None}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3374")
+def test_a_spare_name_is_free_for_a_rename_that_commits_alone(sales):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | DROP TABLE old | CREATE TABLE items (x int)")
+    assert outcome(sales.admin, "ALTER TABLE items RENAME TO old") is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3511")
+def test_a_name_to_which_tables_only_ever_moved_up_is_protected(sales):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | CREATE TABLE fresh (x int); CREATE TABLE later (x int)")
+    move_up = "DROP TABLE old; ALTER TABLE fresh RENAME TO old; ALTER TABLE later RENAME TO fresh"
+    assert outcome(sales.admin, move_up) == "55000"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3700")
+def test_an_earlier_backup_stays_closed_once_the_published_table_is_dropped(sales):
+    sales.run(RENAMES)
+    backup = sales.past().replace("sales", "old")
+    sales.run(f"DROP TABLE old; {RENAMES} | {PROTECT} | DROP TABLE sales")
+    assert sales.amounts(backup) == "42501"

@@ -2,8 +2,8 @@
 
 #include <ctime>
 
+#include "catalog/access/successors.h"
 #include "catalog/limits.h"
-#include "catalog/tables/successors.h"
 #include "writes.h"
 
 namespace varve::catalog {
@@ -61,13 +61,23 @@ TEST_F(LineageTest, OfCollectedSuccessorsOnlyTheLastIsKept) {
     const Version now = snapshot->version();
     for (TableId id = 2; id < kLast - 1; ++id) EXPECT_FALSE(snapshot->FateOf(id, now));
     const Fate first = *snapshot->FateOf(1, now);
-    const Successors::Found found = Successors(*snapshot, now).Of(first, made);
-    ASSERT_EQ(found.size(), 1);
+    Lineages lineages(*snapshot, now);
+    const Successors::Found found = Successors(*snapshot, now, lineages).Of(1, made);
+    ASSERT_EQ(found.size(), 2);  // The last of each name.
     const auto last = snapshot->FateOf(kLast, now)->remains->definition;
-    EXPECT_EQ(ContinuedColumns(*last, *first.remains->definition, found.at(kLast)).size(), last->columns.size());
+    EXPECT_EQ(ContinuedColumns(*last, *first.remains->definition, found.at(kLast).links).size(), last->columns.size());
   }
   db.Age(48h);
   EXPECT_FALSE(db.Pin()->FateOf(kLast, db.replica.version()));
+}
+
+TEST_F(LineageTest, ExchangesOfNamesLeaveOnePlaceForEachOnceTheyExpire) {
+  Commit({Create("t"), Create("u")});
+  for (TableId i = 0; i < 20; ++i)
+    Commit({Rename("t", 1 + i % 2, "x"), Rename("u", 2 - i % 2, "t"), Rename("x", 1 + i % 2, "u")});
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  EXPECT_EQ(LineageOf(1).last.fate.places->all.size(), 2);
 }
 
 TEST_F(LineageTest, WhatAnEarlierReleaseReplacedHasOnlyAGuessedHeir) {

@@ -1,0 +1,115 @@
+#include "catalog/access/successors.h"
+
+#include <algorithm>
+#include <deque>
+#include <ranges>
+
+#include "catalog/access/policies.h"
+
+namespace varve::catalog {
+
+Successors::Found Successors::Of(TableId table, Version at) {
+  const Holder& own = HolderOf(table);
+  if (!own.lineage) return {{table, {}}};
+  const auto read = std::ranges::upper_bound(own.places->all, std::min(at, own.lineage->dropped - 1), {}, &Place::left);
+  if (read == own.places->all.end() || read->left > newest_ || (own.last == table && own.Has(read->name))) return {};
+
+  Found found;
+  const auto add = [&](const Counting& later, const ColumnLinks& so_far, bool needs_grant) {
+    const Holder& other = *later.holder;
+    needs_grant = needs_grant && own.is_dropped;  // A grant follows its table through renames.
+    if (other.last == own.last || !(needs_grant || other.is_protected)) return;
+    // Of two ways to one table, the shorter links the columns.
+    if (!found.contains(other.last)) found[other.last] = {other.lineage, Chained(so_far, later.links), false};
+    found.at(other.last).needs_grant |= needs_grant;
+  };
+  const Line line = LineOf(own, read->name, TakenPlace(table, read->from), false);
+  for (const Counting& later : line.counting | std::views::values) add(later, nullptr, true);
+
+  std::deque<OtherName> names;
+  for (const auto& [key, other] : line.other_names) {
+    const bool is_discarded = key.second;
+    if (!line.is_in_use || (!is_discarded && HasProtectedHolder(*other.place))) names.push_back(other);
+  }
+  for (std::map<NameKey, Version> followed_from; !names.empty(); names.pop_front()) {
+    const Place* place = names.front().place;
+    if (followed_from.contains(place->name) && followed_from.at(place->name) <= place->left) continue;
+    followed_from[place->name] = place->left;
+    const ColumnLinks links = Chained(names.front().links, place->links);
+    const Line& other = LineOfTaker(*place);
+    for (const Counting& later : other.counting | std::views::values) {
+      if (!line.is_in_use || later.holder->Has(place->name)) add(later, links, !line.is_in_use && !later.is_new);
+    }
+    if (line.is_in_use || other.is_in_use) continue;
+    for (const OtherName& further : other.other_names | std::views::values)
+      names.push_back({further.place, Chained(links, further.links)});
+  }
+  return found;
+}
+
+const Successors::Holder& Successors::HolderOf(TableId table) {
+  if (holders_.contains(table)) return holders_.at(table);
+  Holder& holder = holders_[table] = {.last = table};
+  const std::optional<Fate> fate = snapshot_.FateOf(table, newest_);
+  holder.lineage = fate ? lineages_.Of(table) : nullptr;
+  if (!fate || !holder.lineage) return holder;
+  const Lineage::Member& last = holder.lineage->last;
+  const auto definition = LastDefinition(snapshot_, newest_, last);
+  holder.last = last.id;
+  holder.is_dropped = last.fate.dropped != kNever;
+  holder.is_protected = !definition || definition->options.row_security().is_enabled();
+  holder.places = fate->places;
+  const auto add = [&](const Places& places) {
+    for (const Place& place : places.all) {
+      if (place.taken <= newest_) holder.taken.push_back(&place);
+    }
+  };
+  add(*fate->places);
+  if (last.id != table) add(*last.fate.places);
+  return holder;
+}
+
+const Place* Successors::TakenPlace(TableId table, Version from) {
+  const Place* place = HolderOf(table).places->From(from);
+  return place && place->taken <= newest_ ? place : nullptr;
+}
+
+bool Successors::HasProtectedHolder(const Place& place) {
+  const auto [known, is_new] = has_protected_holder_.try_emplace(place.name);
+  for (const Place* next = is_new ? &place : nullptr; next; next = TakenPlace(next->taker, next->taker_since))
+    known->second = HolderOf(next->taker).is_protected && HolderOf(next->taker).Has(place.name);
+  return known->second;
+}
+
+Successors::Line Successors::LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new) {
+  Line line = place ? LineOfTaker(*place) : Line{.is_in_use = holder.Has(name)};
+  const bool is_handed_on = place && place->is_handed_on;
+  if (place) {
+    for (Counting& later : line.counting | std::views::values) later.links = Chained(place->links, later.links);
+    for (OtherName& other : line.other_names | std::views::values) other.links = Chained(place->links, other.links);
+    line.is_in_use &= is_handed_on;
+  }
+  const auto is_protected = [](const Counting& later) { return later.holder->is_protected; };
+  if (!holder.is_dropped || !is_handed_on ||
+      (holder.is_protected && std::ranges::none_of(line.counting | std::views::values, is_protected))) {
+    line.counting[holder.last] = {.holder = &holder, .is_new = is_new};
+  }
+  for (const Place* other : holder.taken | std::views::reverse) {
+    const bool is_discarded = is_handed_on && !place->is_taker_new && place->taken <= other->left &&
+                              other->left == holder.lineage->last.fate.dropped;
+    if (other->name != name) line.other_names[{other->name, is_discarded}] = {.place = other};
+  }
+  return line;
+}
+
+// Each step goes to a later version, so there is no cycle. A name may have had too many holders for recursion.
+const Successors::Line& Successors::LineOfTaker(const Place& first) {
+  const auto next = [&](const Place* place) { return TakenPlace(place->taker, place->taker_since); };
+  std::vector<const Place*> unknown;
+  for (const Place* place = &first; place && !lines_.contains(place); place = next(place)) unknown.push_back(place);
+  for (const Place* place : unknown | std::views::reverse)
+    lines_.emplace(place, LineOf(HolderOf(place->taker), place->name, next(place), place->is_taker_new));
+  return lines_.at(&first);
+}
+
+}  // namespace varve::catalog

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "catalog/tables/lineage.h"
+#include "catalog/tables/places.h"
+
+namespace varve::catalog {
+
+// A table or view that has a say in the past of another.
+struct Successor {
+  const Lineage* lineage = nullptr;  // Null if it is forgotten.
+  ColumnLinks links;
+  bool needs_grant = true;  // Otherwise only its policies count.
+};
+
+// The rule of "Later tables of the same name" in docs/security.md. It goes by the name under which a version is read,
+// and by who has had that name since. Follows each link once. For one thread at a time.
+class Successors {
+ public:
+  using Found = std::map<TableId, Successor>;  // By the last of each lineage.
+
+  // As of the version `newest`, like `lineages`. Both references must outlive it.
+  Successors(Snapshot& snapshot, Version newest, Lineages& lineages)
+      : snapshot_(snapshot), newest_(newest), lineages_(lineages) {}
+
+  // Those that have a say in version `at` of the table, or in its last.
+  Found Of(TableId table, Version at);
+
+ private:
+  // A table, and what has become of its last heir. The defaults are for one that is forgotten.
+  struct Holder {
+    bool Has(const NameKey& name) const { return !is_dropped && (!lineage || KeyOf(lineage->last.fate.name) == name); }
+
+    const Lineage* lineage = nullptr;
+    TableId last = 0;
+    bool is_dropped = false;
+    bool is_protected = true;
+    std::shared_ptr<const Places> places = std::make_shared<const Places>();
+    std::vector<const Place*> taken;  // Also the heir's.
+  };
+  // The links of the next two begin at the first holder of their Line.
+  struct Counting {
+    const Holder* holder = nullptr;
+    ColumnLinks links;
+    bool is_new = false;  // It was created under the free name.
+  };
+  struct OtherName {
+    const Place* place = nullptr;
+    ColumnLinks links;
+  };
+  // The holders of one name, from one of them on.
+  struct Line {
+    std::map<TableId, Counting> counting;
+    // By the name, and by whether a holder was dropped under it after another had replaced it.
+    std::map<std::pair<NameKey, bool>, OtherName> other_names;
+    bool is_in_use = false;  // It was handed on each time, up to one that has it now.
+  };
+
+  const Holder& HolderOf(TableId table);
+  // Of the name that the table got in that version. Null unless another has had it since.
+  const Place* TakenPlace(TableId table, Version from);
+  // Today. This spares most reads the line of a name under which all tables are staged.
+  bool HasProtectedHolder(const Place& place);
+  // From the holder of `place` on, which may be null as above.
+  Line LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new);
+  const Line& LineOfTaker(const Place& first);
+
+  Snapshot& snapshot_;
+  const Version newest_;
+  Lineages& lineages_;
+  std::map<TableId, Holder> holders_;
+  std::map<const Place*, Line> lines_;
+  std::map<NameKey, bool> has_protected_holder_;
+};
+
+}  // namespace varve::catalog
