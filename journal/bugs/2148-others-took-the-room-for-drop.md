@@ -2,7 +2,7 @@
 
 - **Found** by the tester of the operator's tools and by the reader of the journal, both models.
 - **Cause:** only table files and the pool of samples stood back while the store was full.
-- **Fix:** `meta/full_store.h` says what goes on. Commits without files are refused unless they may free room or concern
+- **Fix:** `meta/room/full_store.h` says what goes on. Commits without files are refused unless they may free room or concern
   access or warehouses. Exports, late checksums and the autoscaler stand back. A worker does not follow the log, so it writes
   a note only while the reserve exists.
 - **Test:** `test_only_what_frees_room_or_guards_access_is_written_to_a_full_store`, which fails on 0.3.0.

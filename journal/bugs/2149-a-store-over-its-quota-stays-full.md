@@ -15,4 +15,7 @@
   is the writers' rate times a delay that the store does not tell. A reserve that grows afterwards comes too late for that burst.
 - **What was mended:** garbage that needs no slot now goes (3200). Whatever else is large can be named by a slot that is still
   on its way, and only a write can fence that slot. Deleting it would risk acknowledged rows, so this stays open.
+- **Looked at again** with bug 3313, which moves the limit to 2 MB. A fifth way, not built: all replicas could promise in memory to propose
+  nothing of a silent lease, and then delete its files. But a restart forgets the promise, and a coordinator that was only paused
+  would then commit deleted files. A fence must outlast restarts, and this store takes no write.
 - **Test:** `test_the_files_of_a_killed_writer_go` in tests/integration/store/test_full_store.py, which is expected to fail.

@@ -5,5 +5,9 @@
   run, and two in another. With none, `DROP TABLE` got `40003` and freed nothing.
 - **Cause:** by reading, each such statement has an object released, and idle rounds then take the rest of its room. The fix of
   [3313](3313-idle-slots-take-a-block-each.md) keeps them only from releasing one themselves.
-- **Fix:** none was tried yet.
-- **Test:** expected to fail in tests/integration/store/test_full_store.py.
+- **Fix:** the second fix of 3313. Once a small object cannot be put back, such statements and reads past the log's end get `53100`.
+  The one or two that are on their way by then still commit.
+- **Cost:** in that state, access cannot be revoked until room is freed or added. An idle log no longer leads there.
+- **Test:** `test_a_drop_frees_a_store_whose_idle_log_has_used_its_room[grants]` in tests/integration/store/test_full_store.py.
+- **The test changed.** As an expected failure it asked that twelve grants succeed in a store without room, which is what uses the
+  reserve up. It now sends 90 statements, each of which must succeed or get `53100`. The `DROP` and its limit are as before.

@@ -9,6 +9,7 @@ namespace varve::meta {
 
 inline constexpr Duration kReplicaTick = 50ms;
 inline constexpr Duration kFollowerTick = 100ms;
+inline constexpr Duration kIdlePollPeriod = 1s;
 
 // How long a read or a commit waits for a majority or the store before it fails.
 inline constexpr Duration kRequestTimeout = 10s;

@@ -10,7 +10,7 @@
 #include "catalog/state/memory_room.h"
 #include "meta/driver.h"
 #include "meta/follower.h"
-#include "meta/full_store.h"
+#include "meta/room/full_store.h"
 #include "meta/witnesses.h"
 #include "net/peer.h"
 
@@ -127,7 +127,7 @@ struct Client::State final : OwnLoop, Driver {
   Node& node() override { return follower; }
   void AfterInput() override {
     cut_off = follower.IsOutOfReach();
-    store_full = follower.is_store_full();
+    room = follower.room();
     awaits_slow_store = follower.AwaitsSlowStore();
     is_busy_with_store = follower.IsReadingStore() || witnesses.IsLooking();
   }
@@ -212,7 +212,7 @@ struct Client::State final : OwnLoop, Driver {
   Follower follower;
   std::vector<std::unique_ptr<net::Peer>> peers;
   std::atomic<bool> cut_off = false;
-  std::atomic<bool> store_full = false;
+  std::atomic<Room> room = Room::kEnough;
   std::atomic<bool> awaits_slow_store = false;
   std::atomic<bool> is_busy_with_store = false;
   Cancellation failure;  // Why the follower stopped, for other threads.
@@ -270,7 +270,8 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
   state_->failure.ThrowIfCanceled();
   PackedWrite packed(write);
   // A write with files began before the store was full, and has taken its room already.
-  if (IsStoreFull() && packed.files.empty() && !GoesOnInFullStore(write, CopyCatalog())) throw StoreIsFull();
+  if (IsStoreFull() && packed.files.empty() && !GoesOnInFullStore(write, CopyCatalog(), state_->room))
+    throw StoreIsFull();
   state_->registry.Inspect(
       [&](const catalog::Catalog& now) { catalog::RequireRoomFor(write, now, memory::totals.limit); });
   Reply<Committed> reply = state_->Ask<Committed>(
@@ -288,7 +289,7 @@ bool Client::IsCutOff() const { return state_->cut_off; }
 
 bool Client::IsBusyWithStore() const { return state_->is_busy_with_store; }
 
-bool Client::IsStoreFull() const { return state_->store_full; }
+bool Client::IsStoreFull() const { return state_->room != Room::kEnough; }
 
 catalog::Catalog Client::CopyCatalog() const { return state_->registry.Copy(); }
 

@@ -9,8 +9,9 @@
 #include "catalog/limits.h"
 #include "catalog/stored_messages.h"
 #include "catalog/tables/timeline.h"
-#include "meta/full_store.h"
 #include "meta/majority.h"
+#include "meta/room/full_store.h"
+#include "meta/room/sparing_rounds.h"
 
 namespace varve::meta {
 namespace {
@@ -20,7 +21,6 @@ using catalog::pb::Outcome;
 
 // Reads that arrive while this many rounds are under way share the next one.
 constexpr uint64_t kMaxRoundsInFlight = 2;
-constexpr Duration kIdlePollPeriod = 1s;
 // A time this little ahead of the log's clock is waited for: the client's "now" may come from a faster clock.
 constexpr Duration kMaxClockLead = 1s;
 // By then the replicas' heartbeats have told each other of a step of their clocks.
@@ -116,7 +116,7 @@ void Follower::FinishReadsByTime() {
     if (!have_kept_up && clocks_.now < read.began + kStepSpreadsIn) return;
     if (have_kept_up && registry_.time() >= time) {
       read.done(applied_);
-    } else if (log_only_grows_) {
+    } else if (log_only_grows_ || room_ == Room::kForFreeing) {
       read.done(std::unexpected(StoreIsFull()));
     } else {
       LogNoOp(clocks_.now, read.began + kRequestTimeout, time, std::move(read.done));
@@ -144,7 +144,7 @@ void Follower::NewFileId(Clocks clocks, Callback<catalog::FileId> done) {
   // The read waits for a lease, and finds out if it has been closed.
   Read(clocks, [this, done = std::move(done)](std::expected<Slot, Error> slot) mutable {
     if (!slot) return done(std::unexpected(slot.error()));
-    if (is_store_full_) return done(std::unexpected(StoreIsFull()));
+    if (room_ != Room::kEnough) return done(std::unexpected(StoreIsFull()));
     const catalog::FileId file = catalog::MakeFileId(lease_, next_file_number_++);
     uncommitted_files_.insert(file);
     unsent_files_.insert(file);
@@ -169,6 +169,10 @@ void Follower::Close(Clocks clocks, Callback<Outcome> done) {
   command.mutable_close_lease();
   submissions_.Add(clocks.now, clocks.now + kRequestTimeout, std::move(command), std::move(done));
   Advance();
+}
+
+void Follower::Describe(pb::Message& status) const {
+  if (lease_ != 0) status.add_live_leases(lease_);
 }
 
 void Follower::OnMessage(NodeId from, const pb::Message& message) {
@@ -201,6 +205,7 @@ void Follower::OnTick() {
   constexpr Duration kEarly = 2 * kFollowerTick;
   submissions_.Expire(clocks_.now + kEarly - (AwaitsSlowStore() ? kSlowStoreTimeout - kRequestTimeout : 0s));
   silence_.Tick();
+  if (room_ != Room::kEnough && !holding_ && clocks_.now >= next_look_at_pins_) LookForReleasedPins();
   const Duration timeout = IsCutOff() ? kCutOffReadTimeout : kRequestTimeout - kEarly;
   while (!reads_.empty() && clocks_.now >= reads_.front().began + timeout) {
     reads_.front().done(std::unexpected(WhyReadTimedOut(reads_.front())));
@@ -249,7 +254,7 @@ void Follower::ApplyConfirmedSlots() {
     const std::vector<Outcome> outcomes = registry_.Apply(slot->number(), slot->batch());
     applied_ = slot->number();
     if (slot->has_batch()) last_reading_ = Timestamp(Duration(slot->batch().timestamp_us()));
-    is_store_full_ = slot->store_is_full();
+    room_ = RoomAfter(*slot);
     log_only_grows_ = slot->log_only_grows();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
     hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);
@@ -269,6 +274,14 @@ void Follower::NoticeClosedLease() {
   files_to_give_up_.clear();
   unsent_files_.clear();
   submissions_.LeaseClosed();
+}
+
+void Follower::LookForReleasedPins() {
+  const catalog::pb::Hold fresh = registry_.MakeHold(applied_);
+  registry_.Inspect([&](const catalog::Catalog& catalog) {
+    hold_due_ |= LetsFilesGo(catalog, lease_, fresh);
+    next_look_at_pins_ = clocks_.now + Duration(catalog.settings().round_period_us());
+  });
 }
 
 void Follower::TendLease() {

@@ -11,6 +11,7 @@
 #include "meta/committed.h"
 #include "meta/node.h"
 #include "meta/read_rounds.h"
+#include "meta/room/full_store.h"
 #include "meta/silence.h"
 #include "meta/submissions.h"
 
@@ -61,7 +62,7 @@ class Follower final : public Node {
   bool IsOutOfReach() const { return silence_.IsOutOfReach(); }
   bool AwaitsSlowStore() const;
   bool IsReadingStore() const { return reader_.running(); }
-  bool is_store_full() const { return is_store_full_; }
+  Room room() const { return room_; }
 
  private:
   struct WaitingRead {
@@ -80,7 +81,7 @@ class Follower final : public Node {
 
   bool IsActive() const override { return true; }
   catalog::Catalog CopyCatalog() const override { return registry_.Copy(); }
-  void Describe(pb::Message& /*status*/) const override {}
+  void Describe(pb::Message& status) const override;
   void OnMessage(NodeId from, const pb::Message& message) override;
   void OnTick() override;
   void OnConnected(NodeId peer) override;
@@ -89,6 +90,7 @@ class Follower final : public Node {
 
   void ApplyConfirmedSlots();
   void NoticeClosedLease();
+  void LookForReleasedPins();
   void TendLease();
   Task DeleteUnsentFiles();
   void FinishReads();
@@ -127,8 +129,9 @@ class Follower final : public Node {
   std::set<catalog::FileId> files_to_give_up_;
   std::set<catalog::FileId> unsent_files_;  // Of those two, the ones that have been in no commit.
   Task deleter_;
+  Instant next_look_at_pins_;
+  Room room_ = Room::kEnough;
   bool log_only_grows_ = false;  // Then slots for reads would use up the room of the reserve.
-  bool is_store_full_ = false;
   bool hold_due_ = false;
   bool opening_ = false;
   bool holding_ = false;

@@ -97,6 +97,10 @@ bool Peers::HaveBetterProposer(Instant now) const {
                              [now](const Peer& peer) { return peer.IsLive(now) && peer.can_propose; });
 }
 
+int64_t Peers::LiveCountBefore(Instant now) const {
+  return std::ranges::count_if(peers_ | std::views::take(self_), [now](const Peer& peer) { return peer.IsLive(now); });
+}
+
 Timestamp Peers::AgreedClock(Instant now) const {
   return agreed_.wall == Timestamp() ? Timestamp() : agreed_.wall + (now - agreed_.now);
 }

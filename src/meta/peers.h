@@ -34,6 +34,7 @@ class Peers {
   Duration ReadLeaseOfMajority(Instant now, Duration own, Duration logged) const;
   // Whether a live replica that comes before this one can propose.
   bool HaveBetterProposer(Instant now) const;
+  int64_t LiveCountBefore(Instant now) const;
   // The highest wall time that a majority of the clocks has reached, so that no single clock can drag the log into the
   // future. Needs HaveMajority.
   Timestamp MedianClock(Clocks own) const;

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "catalog/tables/timeline.h"
-#include "meta/full_store.h"
+#include "meta/room/full_store.h"
 
 namespace varve::meta {
 namespace {
@@ -18,8 +18,6 @@ constexpr Duration kTakeOverReadingPeriod = 1s;
 constexpr int kRoundsPerInterval = 2;
 // A follower answers a round with a hold, which can take a few more rounds to be logged.
 constexpr int64_t kMinSilentRounds = 5;
-// From a commit until the files that it has let go are condemned, with slack for late holds.
-constexpr uint64_t kRoundsToCollect = 8;
 // Replaying the log costs more a byte than loading a checkpoint, so one is due well before the log has its size.
 constexpr size_t kCheckpointBytesPerLogByte = 8;
 
@@ -38,6 +36,17 @@ catalog::pb::Settings SettingsOf(const ReplicaConfig& config) {
 catalog::pb::Command& AddCommand(pb::Slot& slot) {
   slot.add_command_ids(0);
   return *slot.mutable_batch()->add_commands();
+}
+
+const pb::Submission& CollectCommand() {
+  static const pb::Submission submission = [] {
+    catalog::pb::Command command;
+    command.mutable_collect();
+    pb::Submission made;
+    made.set_command(command.SerializeAsString());
+    return made;
+  }();
+  return submission;
 }
 
 }  // namespace
@@ -70,8 +79,11 @@ void Replica::OnMessage(NodeId from, const pb::Message& message) {
   if (from < replica_count()) {
     peers_.Heard(clocks_, from, message);
     other_clocks_.NoteReplica(from, {message.clock_id(), Duration(message.sent_us()), peers_.MadeAfter(from)});
+    lease_watch_.HeardReplica(message);
   } else {
     followers_[from] = std::max(followers_[from], message.round());
+    // One that cannot follow the log would answer no round.
+    if (IsStoreFull() && message.head() >= last_round_slot_) lease_watch_.HeardFollower(message);
   }
   for (const pb::Submission& submission : message.submissions()) queue_.Add(clocks_.now, submission);
 }
@@ -91,9 +103,13 @@ void Replica::OnTick() {
   if (confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
   // Also while no slot gets through, since it may lack the room that garbage takes.
   if (MayWrite() && !peers_.HaveBetterProposer(clocks_.now)) collector_.Tick(clocks_.now);
+  if (IsStoreFull() && CanPropose()) {
+    sparing_rounds_.Tick(clocks_.now, catalog_, round_timer_.SinceLast(clocks_.now));
+    if (read_lease_.WasRenewedWithin(Reserve::kStuckAfter) || calls_.IsStoreSlow()) lease_watch_.Tick(catalog_);
+  }
   if (!IsPreferred()) return;
   // Room may be added at any time, and the next slot may be far off.
-  if (round_timer_.is_slowing() && clocks_.now >= next_look_for_room_) {
+  if (IsStoreFull() && !proposer_.running() && clocks_.now >= next_look_for_room_) {
     next_look_for_room_ = clocks_.now + std::max<Duration>(RoundPeriod(config_), kPatience);
     reserve_.Restore(clocks_.now);
   }
@@ -112,25 +128,16 @@ void Replica::ReleaseReserveIfStuck() {
   if (awaits_first_write && !first_write_due_) first_write_due_ = clocks_.now;
   if (owes_reserve_ && IsActive() && may_write_) {
     reserve_.Restore(clocks_.now);
-    owes_reserve_ = !reserve_.IsStoreFull().has_value();
+    owes_reserve_ = !reserve_.found();
   }
   const std::optional<Instant> since = proposer_.running() ? proposal_.began : first_write_due_;
-  if (!since || clocks_.now - *since <= Reserve::kStuckAfter || calls_.IsStoreSlow()) return;
+  // All replicas are soon stuck on the same slot. The first releases for all, unless it too fails to.
+  const int64_t turn = awaits_first_write ? 1 : 1 + peers_.LiveCountBefore(clocks_.now);
+  if (!since || clocks_.now - *since <= turn * reserve_.StuckAfter() || calls_.IsStoreSlow()) return;
   owes_reserve_ |= awaits_first_write;
-  if (!reserve_.MayRelease(clocks_.now)) return;
-  if (!IsActive() || awaits_first_write || (read_lease_.WasRenewedWithin(Reserve::kStuckAfter) && DeservesRoom()))
+  if (!IsActive() || awaits_first_write || read_lease_.WasRenewedWithin(Reserve::kStuckAfter)) {
     reserve_.Release(clocks_.now);
-}
-
-// A store may give each slot a whole block, so no room lasts an idle log. Once that has told writers to stand back, it
-// waits, and leaves the rest of the reserve to those who may free the store.
-bool Replica::DeservesRoom() const {
-  const auto is_work = [](const pb::Submission* submission) {
-    catalog::pb::Command command;
-    return command.ParseFromString(submission->command()) && !command.has_hold() &&
-           command.kind_case() != catalog::pb::Command::KIND_NOT_SET;
-  };
-  return !is_logged_full_ || catalog_.rounds() < collected_by_round_ || std::ranges::any_of(queue_.Oldest(), is_work);
+  }
 }
 
 void Replica::Advance() {
@@ -180,6 +187,7 @@ void Replica::ApplyNewSlots() {
 
 void Replica::Apply(const pb::Slot& slot) {
   const uint64_t rounds = catalog_.rounds();
+  sparing_rounds_.Note(catalog_, slot.batch(), slot.log_only_grows() || slot.room_is_only_for_freeing());
   catalog_.Apply(slot.number(), slot.batch());
   previous_read_lease_ = term_.read_lease;
   if (!slot.replicas().empty()) {
@@ -198,18 +206,13 @@ void Replica::Apply(const pb::Slot& slot) {
   }
   // A slot that this replica was proposing may be from before the step.
   if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
-  if (catalog_.rounds() != rounds) round_timer_.Restart(clocks_, catalog_.rounds(), own);
-  is_logged_full_ = slot.store_is_full();
-  if (is_logged_full_) reserve_.Suspect();
-  // What a commit frees goes only by later rounds, so those come at the usual pace again at first.
-  const auto frees = [](const catalog::pb::Command& command) { return MayFreeRoom(command.commit().write()); };
-  const bool may_free_room = std::ranges::any_of(slot.batch().commands(), frees);
-  if (may_free_room) collected_by_round_ = catalog_.rounds() + kRoundsToCollect;
-  if (!slot.log_only_grows()) {
-    round_timer_.KeepPeriod();
-  } else if (!round_timer_.is_slowing() || may_free_room) {
-    round_timer_.SlowDown(clocks_.now);
+  if (catalog_.rounds() != rounds) {
+    round_timer_.Restart(clocks_, catalog_.rounds(), own);
+    last_round_slot_ = slot.number();
   }
+  reserve_.NoteLogged(RoomAfter(slot));
+  log_only_grows_ = slot.log_only_grows();
+  if (!IsStoreFull()) lease_watch_ = {};
   if (!own) reserve_.Doubt();
   if (own && IsActive()) reserve_.Restore(clocks_.now);
   if (contested && !own && IsActive()) HandCommandsTo(slot.proposer());
@@ -309,7 +312,8 @@ void Replica::Announce() {
   }
 }
 
-void Replica::SendToReplicas(const pb::Message& message) {
+void Replica::SendToReplicas(pb::Message message) {
+  lease_watch_.PassOn(message);
   next_heartbeat_ = clocks_.now + kHeartbeatPeriod;
   for (NodeId replica = 0; replica < replica_count(); ++replica) {
     if (replica != config_.index) effects_.Send(replica, message);
@@ -326,12 +330,15 @@ bool Replica::CanPropose() const {
 
 bool Replica::IsPreferred() const { return CanPropose() && !peers_.HaveBetterProposer(clocks_.now); }
 
+Instant Replica::RoundDue() const { return IsStoreFull() ? sparing_rounds_.due() : round_timer_.due(); }
+
 bool Replica::HasSlotToPropose() const {
   if (proposer_.running() || confirmed() < tail_.head() || !CanPropose()) return false;
-  const Instant due = std::min(round_timer_.due(), queue_.oldest_arrival().value_or(Instant::max()));
-  if (!IsPreferred()) return clocks_.now >= due + kPatience;
+  const Instant due = std::min(RoundDue(), queue_.oldest_arrival().value_or(Instant::max()));
+  // Slots would otherwise use up the released room before one says that the store is full.
+  if (!IsPreferred() || reserve_.IsInDoubt()) return clocks_.now - kPatience >= due;
   return clocks_.now >= due || WantedSettings() || WantedReadLease() || set_back_to_ ||
-         reserve_.IsStoreFull() == !is_logged_full_;
+         reserve_.found().value_or(reserve_.logged()) != reserve_.logged() || !lease_watch_.Silent(catalog_).empty();
 }
 
 // It takes a majority to change them, or one replica started with a wrong retention could expire history.
@@ -355,16 +362,25 @@ pb::Slot Replica::NextSlot() {
   if (const auto wanted = WantedSettings()) *AddCommand(slot).mutable_configure() = *wanted;
   if (const auto wanted = WantedReadLease()) slot.set_read_lease_us(wanted->count());
   // Before the commits, which have not happened yet at the time that the round measures.
-  if (clocks_.now >= round_timer_.due()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
+  if (clocks_.now >= RoundDue()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
+  for (const catalog::LeaseId lease : lease_watch_.Silent(catalog_)) {
+    catalog::pb::Command& command = AddCommand(slot);
+    command.set_lease(lease);
+    command.mutable_close_lease();
+  }
   return slot;
 }
 
-void Replica::Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands) {
+void Replica::Propose(pb::Slot slot, std::vector<const pb::Submission*> commands) {
   slot.set_number(tail_.head() + 1);
   slot.set_previous_hash(tail_.head_hash());
   // A replica that has just become the proposer has yet to find out, and goes by the log meanwhile.
-  slot.set_store_is_full(reserve_.IsStoreFull().value_or(is_logged_full_));
+  const Room room = reserve_.found().value_or(reserve_.logged());
+  slot.set_store_is_full(room != Room::kEnough);
+  slot.set_room_is_only_for_freeing(room == Room::kForFreeing);
   slot.set_log_only_grows(slot.store_is_full() && LacksRoomForCheckpoint());
+  // What the slot's holds and closed leases let go then needs no further round.
+  if (slot.store_is_full() && slot.has_batch()) commands.push_back(&CollectCommand());
   slot.set_proposer(config_.index);
   slot.set_proposer_seed(config_.seed);
   proposal_ = {.number = slot.number(), .began = clocks_.now};
@@ -383,14 +399,13 @@ void Replica::HandCommandsTo(NodeId winner) {
 // use a quarter of the room, since earlier ones are deleted late. Once the log says that it does not fit, that holds
 // until the store has room again.
 bool Replica::LacksRoomForCheckpoint() const {
-  return round_timer_.is_slowing() ||
-         4 * (checkpoints_.bytes() + since_checkpoint_.bytes) > config_.sizes.reserve_bytes;
+  return log_only_grows_ || 4 * (checkpoints_.bytes() + since_checkpoint_.bytes) > config_.sizes.reserve_bytes;
 }
 
 bool Replica::IsCheckpointDue() const {
   const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), checkpoints_.slot());
   if (truncator_.running() || slots < config_.sizes.checkpoint_slots) return false;
-  if (is_logged_full_ && LacksRoomForCheckpoint()) return false;
+  if (IsStoreFull() && LacksRoomForCheckpoint()) return false;
   return since_checkpoint_.bytes * kCheckpointBytesPerLogByte >= checkpoints_.bytes() ||
          since_checkpoint_.commands >= kMaxCommandsSinceCheckpoint ||
          slots >= kMaxCheckpointGap * config_.sizes.checkpoint_slots;

@@ -9,7 +9,9 @@
 #include "meta/other_clocks.h"
 #include "meta/peers.h"
 #include "meta/read_lease.h"
-#include "meta/reserve.h"
+#include "meta/room/lease_watch.h"
+#include "meta/room/reserve.h"
+#include "meta/room/sparing_rounds.h"
 #include "meta/round_timer.h"
 
 namespace varve::meta {
@@ -68,7 +70,7 @@ class Replica final : public Node {
   void Advance() override;
 
   void ReleaseReserveIfStuck();
-  bool DeservesRoom() const;
+  bool IsStoreFull() const { return reserve_.logged() != Room::kEnough; }
   void ApplyNewSlots();
   void Apply(const pb::Slot& slot);
   void Join();
@@ -81,17 +83,18 @@ class Replica final : public Node {
   Duration SinceLastReading() const;
   void WatchClock();
   void Announce();
-  void SendToReplicas(const pb::Message& message);
+  void SendToReplicas(pb::Message message);
 
   bool MayWrite() const;
   bool CanPropose() const;
   bool IsPreferred() const;
+  Instant RoundDue() const;
   bool HasSlotToPropose() const;
   // If they are not those of the log.
   std::optional<catalog::pb::Settings> WantedSettings() const;
   std::optional<Duration> WantedReadLease() const;
   pb::Slot NextSlot();
-  void Propose(pb::Slot slot, const std::vector<const pb::Submission*>& commands);
+  void Propose(pb::Slot slot, std::vector<const pb::Submission*> commands);
   void HandCommandsTo(NodeId winner);
   bool LacksRoomForCheckpoint() const;
   bool IsCheckpointDue() const;
@@ -140,8 +143,10 @@ class Replica final : public Node {
   std::optional<Duration> wait_left_;
   Instant read_at_;
   Reserve reserve_{calls_, config_.sizes.reserve_bytes};
-  bool is_logged_full_ = false;
-  uint64_t collected_by_round_ = 0;
+  bool log_only_grows_ = false;
+  SparingRounds sparing_rounds_;
+  LeaseWatch lease_watch_;
+  Slot last_round_slot_ = 0;
   Instant next_look_for_room_;
   Collector collector_;
   Task proposer_;

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <optional>
 
 #include "catalog/command.pb.h"
 #include "meta/effects.h"
@@ -16,14 +14,8 @@ class RoundTimer {
   explicit RoundTimer(Duration period) : period_(period) {}
 
   void SetPeriod(Duration period) { period_ = period; }
-  Instant due() const {
-    return start_.now + std::max(period_, slowing_since_ ? (start_.now - *slowing_since_) / kPausesInAge : 0s);
-  }
-
-  // From now on each pause is a fixed share of the time since now, so that even years take only some dozen rounds.
-  void SlowDown(Instant now) { slowing_since_ = now; }
-  void KeepPeriod() { slowing_since_.reset(); }
-  bool is_slowing() const { return slowing_since_.has_value(); }
+  Instant due() const { return start_.now + period_; }
+  Duration SinceLast(Instant now) const { return now - start_.now; }
 
   catalog::pb::Command::Round Make(Clocks clocks) {
     made_ = clocks;
@@ -42,10 +34,7 @@ class RoundTimer {
   }
 
  private:
-  static constexpr int kPausesInAge = 4;
-
   Duration period_;
-  std::optional<Instant> slowing_since_;
   uint64_t rounds_ = 0;
   Clocks made_;
   Clocks start_;

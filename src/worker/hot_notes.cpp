@@ -10,7 +10,7 @@
 #include "base/hash.h"
 #include "base/in_parallel.h"
 #include "base/time.h"
-#include "meta/full_store.h"
+#include "meta/room/full_store.h"
 #include "scan/heat_map.h"
 #include "store/database_id.h"
 

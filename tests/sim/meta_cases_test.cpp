@@ -16,16 +16,18 @@ using Fate = Store::Fate;
 
 constexpr catalog::TableId kSales = 1;
 constexpr Duration kReadLease = 2min;
+constexpr meta::LogSizes kSmallSizes{.segment_slots = 8, .checkpoint_slots = 8, .tail_slots = 8, .reserve_bytes = 16};
 
 // Three replicas, two coordinators, and a table with one file.
 struct Script {
-  explicit Script(uint64_t seed = 1, Duration retention = 5s, Duration gc_interval = 1s)
+  explicit Script(uint64_t seed = 1, Duration retention = 5s, Duration gc_interval = 1s,
+                  meta::LogSizes sizes = kSmallSizes)
       : world(seed),
         s(world, {.retention = retention,
                   .gc_interval = gc_interval,
                   .lease_timeout = 10 * gc_interval,
                   .read_lease = kReadLease,
-                  .sizes = {.segment_slots = 8, .checkpoint_slots = 8, .tail_slots = 8, .reserve_bytes = 16}}) {
+                  .sizes = sizes}) {
     cluster.Start();
     loaded = first.CreateTableWithFile("sales");
   }
@@ -516,6 +518,105 @@ TEST(MetaCase, TheOldReplicasCanTakeBackAStoreWhoseTakeOverWasGivenUp) {
   run.cluster.Start();
   run.world.RunFor(2 * kReadLease);
   EXPECT_EQ(run.ReadCurrent().first, run.loaded);
+}
+
+// The table's first file is replaced, so that it goes when its retention ends. Then the store fills.
+struct FullStore : Script {
+  static constexpr meta::LogSizes kOftenCut{.segment_slots = 8, .checkpoint_slots = 8};
+
+  FullStore(uint64_t seed, Duration retention)
+      : Script(seed, retention, 10s, seed % 2 == 0 ? kOftenCut : meta::LogSizes()) {
+    Rewrite(first);
+    world.RunFor(10s);
+    for (int minute = 0; minute < 10 && first.NewFileId().Wait(); ++minute) {
+      s.store.Fill();  // Again, if the log was cut.
+      world.RunFor(1min);
+    }
+    EXPECT_FALSE(first.NewFileId().Wait().has_value());
+  }
+
+  size_t SmallObjects() const { return s.store.Keys(meta::kReserveKey).size(); }
+  void Truncate() { EXPECT_TRUE(first.Commit(testing::Truncation("sales", kSales)).Wait().has_value()); }
+};
+
+TEST(MetaCase, AnIdleLogWritesNothingToAFullStore) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FullStore run(seed, 1h);
+    const auto slots = run.s.store.Keys(meta::kSlotPrefix);
+    run.world.RunFor(10min);
+    EXPECT_EQ(run.s.store.Keys(meta::kSlotPrefix), slots);
+    EXPECT_EQ(run.SmallObjects(), 16);
+    run.s.store.AddRoom();
+    run.world.RunFor(10s);
+    EXPECT_TRUE(run.first.NewFileId().Wait().has_value());
+  }
+}
+
+TEST(MetaCase, VersionsExpireInTimeThoughOnlyTheReserveIsLeft) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FullStore run(seed, 5min);
+    run.s.store.Fill();
+    EXPECT_TRUE(run.AwaitCleanStore(5min));
+    EXPECT_EQ(run.CodeOfReading(run.loaded), sqlstate::kVersionExpired);
+  }
+}
+
+TEST(MetaCase, AFullStoreKeepsALivingCoordinatorsPinsAndEndsADeadOnes) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FullStore run(seed, 1min);
+    const Query query = run.second.Pin().Wait().value();
+    const auto table = run.second.Find(query, "sales", query.snapshot->version()).value();
+    run.s.network.Cut(run.second.process, run.proposer.process);
+    run.Truncate();
+    EXPECT_FALSE(run.AwaitCleanStore(5min));
+    run.second.Scan(query, *table, query.snapshot->version());
+    run.s.store.Fill();
+    run.second.Crash();
+    EXPECT_FALSE(run.AwaitCleanStore(95s));
+    EXPECT_TRUE(run.AwaitCleanStore(20s));
+  }
+}
+
+TEST(MetaCase, ALongQueryTakesNoRoomInAFullStore) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FullStore run(seed, 1min);
+    std::optional<Query> query = run.second.Pin().Wait().value();
+    ASSERT_TRUE(run.second.Find(*query, "sales", query->snapshot->version()).has_value());
+    run.s.store.Fill();
+    run.Truncate();
+    EXPECT_FALSE(run.AwaitCleanStore(2min));
+    const auto slots = run.s.store.Keys(meta::kSlotPrefix);
+    EXPECT_FALSE(run.AwaitCleanStore(5min));
+    EXPECT_EQ(run.s.store.Keys(meta::kSlotPrefix), slots);
+    query.reset();
+    EXPECT_TRUE(run.AwaitCleanStore(10s));
+  }
+}
+
+TEST(MetaCase, AQueryOfAnotherTableKeepsAFullStoresFilesOnlyForItsGrace) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FullStore run(seed, 0s);
+    const Query query = run.second.Pin().Wait().value();
+    run.s.store.Fill();
+    run.Truncate();
+    EXPECT_TRUE(run.AwaitCleanStore(catalog::kLookupGrace + 20s));
+  }
+}
+
+TEST(MetaCase, AFullStoreIsFreedThoughItErrsAndReplicasRestart) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    FullStore run(seed, 1min);
+    run.s.store.Fill();
+    run.s.store.conditions.faults = 0.05;
+    for (const auto& replica : run.cluster.replicas) {
+      replica->Crash();
+      run.world.RunFor(run.world.random.Between(0s, 20s));
+      replica->Start();
+      run.world.RunFor(10s);
+    }
+    run.Truncate();
+    EXPECT_TRUE(run.AwaitCleanStore(90s)) << seed;
+  }
 }
 
 }  // namespace

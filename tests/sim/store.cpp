@@ -3,6 +3,13 @@
 #include "base/files.h"
 
 namespace varve::sim {
+namespace {
+
+constexpr size_t kBlockBytes = size_t{32} << 10;
+
+size_t BlocksOf(std::string_view bytes) { return (bytes.size() + kBlockBytes - 1) / kBlockBytes; }
+
+}  // namespace
 
 void Store::Request(Process& caller, Call call, std::move_only_function<void(bool)> done) {
   auto answer = [this, asked = world_.now(), done = std::move(done)](bool succeeded) mutable {
@@ -36,6 +43,14 @@ Duration Store::Delay() {
   const Duration stall = world_.random.Chance(conditions.stalls) ? world_.random.Between(0s, conditions.max_stall) : 0s;
   return stall + world_.random.Between(conditions.min_delay, conditions.max_delay);
 }
+
+size_t Store::Used() const {
+  size_t blocks = 0;
+  for (const auto& [key, bytes] : objects_) blocks += BlocksOf(bytes);
+  return blocks;
+}
+
+bool Store::HasRoomFor(std::string_view bytes) const { return !quota_ || Used() + BlocksOf(bytes) <= *quota_; }
 
 void Store::Change(Event change) {
   if (fate_ == Fate::kRefused) return;
@@ -88,6 +103,8 @@ std::string Store::GetRange(const std::string& key, store::ByteRange range) {
 }
 
 void Store::Put(const std::string& key, std::string_view bytes) {
+  if (!HasRoomFor(bytes)) fate_ = Fate::kRefused;
+  reports_failure_ = fate_ != Fate::kServed;
   Change([this, key, bytes = std::string(bytes)] {
     world_.Trace("put {}", key);
     objects_[key] = bytes;
@@ -98,6 +115,7 @@ void Store::PutFile(const std::string& key, const std::filesystem::path& file) {
 
 store::CreateOutcome Store::Create(const std::string& key, std::string_view bytes) {
   if (fate_of_create) fate_ = fate_of_create();
+  if (!HasRoomFor(bytes)) fate_ = Fate::kRefused;
   reports_failure_ = false;
   const bool is_sure = fate_ == Fate::kServed && !Contains(key);
   Change([this, key, bytes = std::string(bytes)] {

@@ -51,6 +51,10 @@ class Store : private store::ObjectStore {
   // Whether a caller has lately had to wait about a second or more for an answer.
   bool WasSlowWithin(Duration time) const { return last_slow_answer_ > world_.now() - time; }
 
+  // From now on it refuses to grow. Each object takes whole blocks.
+  void Fill() { quota_ = Used(); }
+  void AddRoom() { quota_.reset(); }
+
   Conditions conditions;
   bool tells_time = true;
   // If set, it and not chance decides the fate of each conditional PUT.
@@ -77,12 +81,15 @@ class Store : private store::ObjectStore {
   // Makes the change now, later or never, as the current request's fate has it.
   void Change(Event change);
   Duration Delay();
+  size_t Used() const;
+  bool HasRoomFor(std::string_view bytes) const;
 
   World& world_;
   std::map<std::string, std::string> objects_;
   std::map<std::string, Instant> deleted_at_;
   std::multiset<const Process*> cuts_;
   size_t late_writes_ = 0;
+  std::optional<size_t> quota_;
   Instant last_slow_answer_ = Instant::min();
   // Of the request being served.
   Fate fate_ = Fate::kServed;

@@ -47,6 +47,7 @@ class Leases {
   // Null unless it is open.
   Lease* Find(LeaseId lease);
   const Lease* Find(LeaseId lease) const;
+  const std::map<LeaseId, Lease>& open() const { return open_; }
 
   Holds CombineHolds(Slot now) const;
 

@@ -7,7 +7,7 @@
 #include "base/cancel_scope.h"
 #include "catalog/files/late_checksums.h"
 #include "catalog/state/ranged_files.h"
-#include "meta/full_store.h"
+#include "meta/room/full_store.h"
 
 namespace varve::coordinator {
 namespace {

@@ -7,7 +7,7 @@
 #include "load/iceberg/export.h"
 #include "load/write/parquet_export.h"
 #include "load/write/partitioned_rows.h"
-#include "meta/full_store.h"
+#include "meta/room/full_store.h"
 #include "pgtypes/bytes.h"
 #include "pgwire/copy_out.h"
 #include "pgwire/portal.h"

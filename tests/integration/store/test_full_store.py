@@ -247,7 +247,6 @@ def start_with_a_large_table(lake, make_cluster, block=1, kind=Quota):
     return cluster, quota, options
 
 
-@pytest.mark.xfail(strict=False, reason="bug 3313, which shows only sometimes")
 def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cluster):
     """As on MinIO's disk. The large block stands for a long wait."""
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
@@ -366,13 +365,7 @@ def test_the_files_of_a_killed_writer_go(lake, make_cluster):
     wait_until(lambda: len(files(lake)) < MOST_FILES, "room", 20)
 
 
-@pytest.mark.parametrize(
-    "event",
-    [
-        pytest.param("kill", marks=pytest.mark.xfail(strict=True, reason="bug 3463")),
-        pytest.param("grants", marks=pytest.mark.xfail(strict=True, reason="bug 3464")),
-    ],
-)
+@pytest.mark.parametrize("event", ["kill", "grants"])
 def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluster, event):
     lake.intercept = quota = Quota(lake, FULL, block=32 << 10)
     options = lake.cluster_options() | {"store": "s3://lake/database"}
@@ -387,7 +380,9 @@ def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluste
         cluster.kill("coordinator-0")
         cluster.up()
     else:
-        for statement in ["GRANT READ ON large TO ada", "REVOKE READ ON large FROM ada"] * 6:
-            cluster.sql(statement)
+        statements = ["GRANT READ ON large TO ada", "REVOKE READ ON large FROM ada"]
+        statements.append("SELECT count(*) FROM large AT (TIMESTAMP => now())")
+        with cluster.connect() as db:
+            assert {outcome(db, statement) for statement in statements * 30} - {None} == {"53100"}
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not large & files(lake), "room", 20)

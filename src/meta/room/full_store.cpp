@@ -1,4 +1,4 @@
-#include "meta/full_store.h"
+#include "meta/room/full_store.h"
 
 #include <algorithm>
 #include <ranges>
@@ -26,19 +26,24 @@ bool IsIdle(const Operation& operation, const catalog::Catalog& catalog) {
   return table && table->row_count() == 0;
 }
 
+// A dropped table must be brought back to get a shorter retention.
+bool HelpsToFree(const Operation& operation) {
+  const bool drops_derived = operation.has_set_derived() && !operation.set_derived().has_definition();
+  return Frees(operation) || drops_derived || operation.clone().undrop();
+}
+
 bool GoesOn(const Operation& operation) {
   // That counts the time until a lost coordinator's temporary tables go.
   const bool notes_absence = operation.has_set_comment() && operation.table().name().empty() &&
                              catalog::IsTemporary(operation.table().schema());
-  const bool drops_derived = operation.has_set_derived() && !operation.set_derived().has_definition();
   const bool is_of_access = operation.has_change_user() || operation.has_change_grant() ||
                             operation.has_change_role() || operation.has_set_row_security();
   const bool is_of_warehouse =
       operation.has_create_warehouse() || operation.has_alter_warehouse() || operation.has_drop_warehouse();
-  // A dropped table must be brought back to get a shorter retention. Its schema may be gone, or its name taken.
-  const bool undoes = operation.clone().undrop() || operation.has_restore() || operation.has_rename() ||
-                      operation.create_table().kind() == catalog::pb::SCHEMA;
-  return Frees(operation) || drops_derived || undoes || notes_absence || is_of_access || is_of_warehouse;
+  // A dropped table's schema may be gone, or its name taken.
+  const bool undoes =
+      operation.has_restore() || operation.has_rename() || operation.create_table().kind() == catalog::pb::SCHEMA;
+  return HelpsToFree(operation) || undoes || notes_absence || is_of_access || is_of_warehouse;
 }
 
 bool DropsDerivedFiles(const catalog::pb::Write& write) {
@@ -46,6 +51,11 @@ bool DropsDerivedFiles(const catalog::pb::Write& write) {
 }
 
 }  // namespace
+
+Room RoomAfter(const pb::Slot& slot) {
+  if (!slot.store_is_full()) return Room::kEnough;
+  return slot.room_is_only_for_freeing() ? Room::kForFreeing : Room::kForTheLog;
+}
 
 Error StoreIsFull() {
   return {"53100", "{}; add room, or shorten tables' retention and then drop them", store::kIsFull};
@@ -56,10 +66,10 @@ bool MayFreeRoom(const catalog::pb::Write& write) {
 }
 
 // Every operation must, since a replacement is a drop too. But those that change nothing may come along.
-bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog) {
+bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room) {
   if (write.operations().empty()) return DropsDerivedFiles(write);
   auto changes = write.operations() | std::views::filter([&](const Operation& one) { return !IsIdle(one, catalog); });
-  return !changes.empty() && std::ranges::all_of(changes, GoesOn);
+  return !changes.empty() && std::ranges::all_of(changes, room == Room::kForFreeing ? HelpsToFree : GoesOn);
 }
 
 bool HasRoomToSpare(store::ObjectStore& store) {

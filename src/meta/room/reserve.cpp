@@ -1,6 +1,7 @@
-#include "meta/reserve.h"
+#include "meta/room/reserve.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/crypto.h"
 #include "meta/format.h"
@@ -12,14 +13,14 @@ constexpr Duration kCheckPeriod = 10min;
 // Passing errors must not stop writes. Each slot is followed by half as many attempts, so that no outage counts.
 constexpr int kRefusalsOfFullStore = 8;
 constexpr int kAttempts = kRefusalsOfFullStore / 2;
-// Together they have half the reserve's size. Their keys sort after its own.
+// Together they have the reserve's size. Their keys sort after its own.
 constexpr size_t kSmallObjects = 16;
 // These sort before those, so that what a crash leaves of a trial is released early.
 constexpr const char* kTrialKey = "meta/reserve--trial";
 constexpr const char* kTrialEndKey = "meta/reserve--trial-end";
 constexpr size_t kMostObjects = kSmallObjects + 3;
 
-size_t SmallBytes(size_t reserve_bytes) { return reserve_bytes / (2 * kSmallObjects); }
+size_t SmallBytes(size_t reserve_bytes) { return reserve_bytes / kSmallObjects; }
 
 bool IsOfTrial(const std::string& key) { return key.starts_with(kTrialKey); }
 
@@ -50,9 +51,9 @@ auto DeleteTrial(StoreCalls& calls) { return calls.Delete({kTrialKey, kTrialEndK
 }  // namespace
 
 void Reserve::Release(Instant now) {
-  if (!MayRelease(now)) return;
-  next_release_ = now + kStuckAfter;
-  Suspect();
+  if (task_.running() || now < next_release_) return;
+  next_release_ = now + StuckAfter();
+  is_suspect_ = true;
   task_.Start(Delete());
 }
 
@@ -60,10 +61,20 @@ void Reserve::Restore(Instant now) {
   if (!task_.running() && now >= next_check_) task_.Start(Create(now));
 }
 
-std::optional<bool> Reserve::IsStoreFull() const {
-  if (refusals_ >= kRefusalsOfFullStore) return true;
-  return next_check_ == Instant() ? std::nullopt : std::optional(false);
+void Reserve::Doubt() {
+  next_check_ = {};
+  if (found_ == Room::kEnough) found_.reset();
 }
+
+void Reserve::NoteLogged(Room room) {
+  is_suspect_ |= room != Room::kEnough;
+  if (std::exchange(logged_, room) == room || found_ == room) return;
+  // Another replica has looked since this one did.
+  found_.reset();
+  refusals_ = room == Room::kEnough ? 0 : kRefusalsOfFullStore;
+}
+
+bool Reserve::IsInDoubt() const { return task_.running() && refusals_ > 0 && logged_ == Room::kEnough; }
 
 Task Reserve::Delete() {
   Doubt();
@@ -72,23 +83,35 @@ Task Reserve::Delete() {
 }
 
 Task Reserve::Create(Instant now) {
-  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+  bool is_there = false;
+  for (int attempt = 0; attempt < kAttempts && !is_there; ++attempt) {
     const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
     if (std::ranges::any_of(keys, IsOfTrial)) co_await DeleteTrial(calls_);
-    const std::vector<std::string> missing = SmallKeysMissingIn(keys);
-    bool is_there = std::ranges::contains(keys, kReserveKey);
-    if (!is_there && !keys.empty() && attempt == 0) Suspect();  // Another replica has released it.
-    if (!is_there && is_suspect_) co_await TryRoom(missing.size());
+    is_there = std::ranges::contains(keys, kReserveKey);
+    is_suspect_ |= !is_there && !keys.empty() && attempt == 0;  // Another replica has released it.
+    if (!is_there && is_suspect_) co_await TryRoom(SmallKeysMissingIn(keys).size());
     if (!is_there && !is_suspect_) is_there = co_await Fill(calls_, kReserveKey, bytes_);
-    if (is_there) {
-      refusals_ = 0;
-      next_check_ = now + kCheckPeriod;
-      for (const std::string& key : missing) {
-        if (!co_await Fill(calls_, key, SmallBytes(bytes_))) break;
-      }
-      co_return;
+    refusals_ = is_there ? 0 : std::min(refusals_ + 1, kRefusalsOfFullStore);
+    if (refusals_ == kRefusalsOfFullStore) break;
+  }
+  if (!is_there && refusals_ < kRefusalsOfFullStore) co_return;
+  if (is_there) {
+    next_check_ = now + kCheckPeriod;
+    found_ = Room::kEnough;
+  }
+  bool are_whole = true;
+  co_await CreateSmallObjects(are_whole);
+  if (!is_there) found_ = are_whole ? Room::kForTheLog : Room::kForFreeing;
+}
+
+Task Reserve::CreateSmallObjects(bool& are_whole) {
+  const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
+  for (const std::string& key : SmallKeysMissingIn(keys)) {
+    are_whole = false;
+    for (int attempt = 0; attempt < kAttempts && !are_whole; ++attempt) {
+      are_whole = co_await Fill(calls_, key, SmallBytes(bytes_));
     }
-    refusals_ = std::min(refusals_ + 1, kRefusalsOfFullStore);
+    if (!are_whole) break;
   }
 }
 

@@ -3,11 +3,20 @@
 #include "base/error.h"
 #include "catalog/state/catalog.h"
 #include "catalog/write.pb.h"
+#include "meta/meta.pb.h"
 #include "store/object_store.h"
 
 // What may be written while the store is full. The room of its reserve (reserve.h) is all that the log has, and only
 // the log can free more. So whatever else can wait stands back, by one of these.
 namespace varve::meta {
+
+enum class Room {
+  kEnough,
+  kForTheLog,   // The reserve's large object is released.
+  kForFreeing,  // Its room is used up too.
+};
+
+Room RoomAfter(const pb::Slot& slot);
 
 Error StoreIsFull();
 
@@ -15,8 +24,8 @@ Error StoreIsFull();
 bool MayFreeRoom(const catalog::pb::Write& write);
 
 // Of a write without new files. Besides freeing room, people must stay able to undo a drop, to end others' access, and
-// to read.
-bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog);
+// to read, while the log has room for that.
+bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room);
 
 // For a process that does not follow the log. The reserve is missing from before the log calls the store full.
 bool HasRoomToSpare(store::ObjectStore& store);

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "catalog/state/catalog.h"
+
+namespace varve::meta {
+
+// Says when a full store is to get a round. A store may give each slot whole blocks, so no room lasts a log that is
+// written for nothing. So a round is first tried on a copy of the catalog, and is due only if it would do something.
+class SparingRounds {
+ public:
+  // Call it before the batch is applied. `is_room_scarce`: the log cannot be cut, or has only the reserve left. Then a
+  // round must free files. Those may be tiny, so each pause is twice the last, until a commit may free room.
+  void Note(const catalog::Catalog& catalog, const catalog::pb::Batch& batch, bool is_room_scarce);
+  void Tick(Instant now, const catalog::Catalog& catalog, Duration since_last_round);
+  Instant due() const { return due_; }
+
+ private:
+  bool WouldDoSomething(const catalog::Catalog& catalog, Duration elapsed) const;
+
+  bool is_room_scarce_ = false;
+  int doublings_ = 0;
+  catalog::Version stamped_ = 0;  // Later versions age only from the next round.
+  Instant next_trial_;
+  Instant due_ = Instant::max();
+};
+
+// Whether the lease's logged hold keeps files that `fresh` lets go. No round asks for that in a full store.
+bool LetsFilesGo(const catalog::Catalog& catalog, catalog::LeaseId lease, const catalog::pb::Hold& fresh);
+
+}  // namespace varve::meta
