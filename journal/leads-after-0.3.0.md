@@ -24,7 +24,6 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 ## From the tries of the fixes from 3000 on
 
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
-- A coordinator whose clock is an hour off fails its writes.
 - No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.
 
 ## From reading the code

@@ -1,6 +1,7 @@
 #include "store/http_client.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/chrono.h>
 
 #include <algorithm>
 #include <exception>
@@ -103,6 +104,10 @@ class HttpClient::Transfer {
     Set(CURLOPT_USERNAME, credentials.access_key.c_str());
     Set(CURLOPT_PASSWORD, credentials.secret_key.c_str());
     AddHeader("x-amz-content-sha256: " + Hex(Sha256(body)));
+    if (const Duration lead = client.store_clock_lead_; lead != 0s) {
+      AddHeader(
+          fmt::format("X-Amz-Date: {:%Y%m%dT%H%M%SZ}", std::chrono::floor<std::chrono::seconds>(WallNow() + lead)));
+    }
     if (!credentials.session_token.empty()) AddHeader("x-amz-security-token: " + credentials.session_token);
   }
 
@@ -196,7 +201,13 @@ HttpResponse HttpClient::Send(const HttpRequest& request, const Patience& patien
   HttpResponse response = Race(channel.get(), request, patience);
   // After a network failure the channel's other connections are suspect too.
   if (response.status != 0) KeepChannel(std::move(channel));
+  if (response.status == 403 && response.body.contains("RequestTimeTooSkewed")) FollowStoreClock(response);
   return response;
+}
+
+void HttpClient::FollowStoreClock(const HttpResponse& response) {
+  const time_t date = curl_getdate(response.date.c_str(), nullptr);
+  if (date > 0) store_clock_lead_ = Timestamp(std::chrono::seconds(date)) - WallNow();
 }
 
 HttpResponse HttpClient::Race(CURLM* channel, const HttpRequest& request, const Patience& patience) {

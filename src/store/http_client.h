@@ -64,13 +64,15 @@ class HttpClient {
 
   HttpResponse Race(CURLM* channel, const HttpRequest& request, const Patience& patience);
   std::string UrlOf(const HttpRequest& request) const;
+  void FollowStoreClock(const HttpResponse& response);
   Channel TakeChannel();
   void KeepChannel(Channel channel);
 
   std::string endpoint_;
   const std::string signing_scope_;
   const std::function<Credentials()> credentials_;
-  std::atomic<int> requests_ = 0;  // Under way.
+  std::atomic<Duration> store_clock_lead_{};  // Zero until the store refuses this host's time.
+  std::atomic<int> requests_ = 0;             // Under way.
   std::atomic<int> hedges_ = 0;
   std::mutex mutex_;
   std::vector<Channel> idle_channels_;
