@@ -4,4 +4,4 @@
 - **Shown:** `varve up` on a running 0.3.0 said that it was ready, and a new coordinator used old workers.
 - **Cause:** the messages had changed, but the protocol's number was still 4.
 - **Fix:** it is 5.
-- **Test:** only the finder's script, which needs 0.3.0's program.
+- **Test:** `KeepsOutNodesOfTheLastRelease` in tests/unit/net/handshake_test.cpp.

@@ -6,4 +6,4 @@
   role still got `42501` after its condition had been given again.
 - **Cause:** the changelog listed only the cases that the fixes' own tests have.
 - **Fix:** the steps name these too. The program is unchanged, so such objects fail or go unused until they are made again.
-- **Test:** none, since only the manual changed.
+- **Test:** tests/stored_formats/test_upgrade_steps.py follows those steps on a database of 0.3.0.

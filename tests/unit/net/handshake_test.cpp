@@ -132,6 +132,12 @@ TEST_F(HandshakeTest, TellsBothSidesOfDifferentSecrets) {
   }
 }
 
+TEST_F(HandshakeTest, KeepsOutNodesOfTheLastRelease) {
+  constexpr uint32_t kOfRelease030 = 4;
+  const auto [client, server] = Meet({.secret = "s", .version = kOfRelease030}, {.secret = "s"});
+  EXPECT_THAT(server, HasSubstr("the other node speaks protocol version 4"));
+}
+
 TEST_F(HandshakeTest, TellsBothSidesOfDifferentVersions) {
   const auto [client, server] = Meet({.secret = "s", .version = 7}, {.secret = "s", .version = 8});
   EXPECT_EQ(client, "the other node speaks protocol version 8, and this one version 7");
