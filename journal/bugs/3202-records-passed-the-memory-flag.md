@@ -7,6 +7,14 @@
 - **Fix:** a coordinator refuses, before logging, a write that adds to either kind once that has a third of its memory beyond
   128 MB. A repeat, and a load that forgets as much as it adds, go on.
 - **Cost:** `54000` comes sooner: for objects under 512 MB, and for request IDs under a few GB. A larger coordinator can still
-  fill a smaller one of the same cluster, and the million rows of `sys.history` have no such bound.
+  fill a smaller one of the same cluster.
 - **Test:** tests/unit/catalog/memory_room_test.cpp. Filling the program takes minutes, so that was run by hand.
-- **Also open:** at a flag of 192 MB, very large statements took a coordinator to 262 MB, with its program's pages; 240 are promised.
+- **`sys.history`** now has a third of the flag. Each write logs that bound, so earlier ones replay as they ran. The cost is that a
+  small coordinator's write makes all nodes forget the oldest rows. The same file tests it.
+- **Very large statements** were reported at 262 MB, where 240 are promised. About 54 MB of such a figure are the program's pages,
+  which the system can drop. Without those, three parameters of 60 MB at once still reached 308 MB, and three texts of 16 MB 263 MB.
+  A message's copies, and the key of its result, were made for no statement, so nothing could refuse them. The copies now have an account,
+  and the key hashes long parts in place. Those runs then reached 170 and 200 MB.
+  `test_a_long_parameter_is_refused_before_it_is_copied` in tests/integration/limits/test_prepared_memory.py shows it.
+- **Still open:** of 24 such runs, one passed 240 MB. Three `CASE`s of 400,000 branches at once reached 242 MB before they got
+  `53200`. The parser takes its memory with `malloc`, which is counted but cannot wait or be refused.

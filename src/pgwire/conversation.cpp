@@ -73,6 +73,13 @@ bool CountsRows(const Prepared& write) {
   return write.As<sql::Change>() || write.As<sql::Insert>() || write.As<sql::CreateTable>();
 }
 
+// Copies of a long message must wait for room, or get 53200, as its statement would.
+void WithinMemory(pgtypes::FieldReader message, const std::invocable auto& copy) {
+  constexpr size_t kLongMessageBytes = 256 << 10;
+  if (message.Rest().size() < kLongMessageBytes) return copy();
+  memory::Account(std::make_shared<Cancellation>()).Charging(copy);
+}
+
 }  // namespace
 
 Conversation::Conversation(std::unique_ptr<Session> session, Channel channel, CancelKey key)
@@ -134,7 +141,7 @@ void Conversation::Dispatch(const Message& message) {
   pgtypes::FieldReader reader(message.body);
   switch (message.type) {
     case kQuery:
-      return OnQuery(reader);
+      return WithinMemory(reader, [&] { OnQuery(reader); });
     case kParse:
       return OnParse(reader);
     case kBind:
@@ -175,7 +182,8 @@ void Conversation::OnQuery(pgtypes::FieldReader& reader) {
 void Conversation::OnParse(pgtypes::FieldReader& reader) {
   const std::string name = ReadText(reader);
   if (name.empty()) runner_.statements().Remove(name);
-  std::string text = ReadText(reader);
+  std::string text;
+  WithinMemory(reader, [&] { text = ReadText(reader); });
   auto prepared = std::make_shared<Prepared>(Prepared{.named = !name.empty(), .dialect = runner_.dialect()});
   prepared->declared_types.resize(reader.Int<uint16_t>());
   for (pgtypes::TypeOid& type : prepared->declared_types) type = reader.Int<pgtypes::TypeOid>();
@@ -254,8 +262,11 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
     const size_t index = portal->parameters.size();
     const pgtypes::TypeOid type =
         index < prepared.declared_types.size() ? prepared.declared_types[index] : pgtypes::oid::kOpen;
-    portal->parameters.push_back({type, format, reader.Sized()});
+    portal->parameters.push_back({type, format});
   }
+  WithinMemory(reader, [&] {
+    for (pgtypes::Parameter& parameter : portal->parameters) parameter.bytes = reader.Sized();
+  });
   portal->formats = ReadFormats(reader);
   reader.ExpectEnd();
   // An explicit request for text, which FETCH must not take for none.

@@ -20,7 +20,7 @@ class PackedQueue {
   PackedQueue() = default;
   PackedQueue(const pb::SavedQueue& saved, const Blobs& blobs)
       : tail_(saved.tail().begin(), saved.tail().end()), popped_(saved.popped()) {
-    for (const uint32_t chunk : saved.chunks()) chunks_.push_back(blobs.at(chunk));
+    for (const uint32_t chunk : saved.chunks()) bytes_ += chunks_.emplace_back(blobs.at(chunk))->size();
   }
 
   void Save(pb::SavedQueue& saved, BlobNumbers& blobs) const {
@@ -30,6 +30,8 @@ class PackedQueue {
   }
 
   size_t size() const { return chunks_.size() * kChunk + tail_.size() - popped_; }
+  // Of its full chunks.
+  size_t bytes() const { return bytes_; }
 
   Message operator[](size_t index) const {
     const size_t chunk = (index + popped_) / kChunk;
@@ -57,12 +59,13 @@ class PackedQueue {
     Offsets offsets{sizeof(Offsets)};
     for (size_t i = 0; i < kChunk; ++i) offsets[i + 1] = chunk.append(tail_[i]).size();
     std::memcpy(chunk.data(), offsets.data(), sizeof offsets);
-    chunks_.push_back(MakeBlob(chunk));
+    bytes_ += chunks_.emplace_back(MakeBlob(chunk))->size();
     tail_.clear();
   }
 
   void Pop(size_t count) {
     popped_ += count;
+    for (const Blob& chunk : chunks_ | std::views::take(popped_ / kChunk)) bytes_ -= chunk->size();
     chunks_.erase(chunks_.begin(), chunks_.begin() + popped_ / kChunk);
     popped_ %= kChunk;
   }
@@ -79,6 +82,7 @@ class PackedQueue {
   }
 
   Blobs chunks_;
+  size_t bytes_ = 0;
   std::vector<std::string> tail_;
   size_t popped_ = 0;  // From the first chunk, or from the tail if there is none.
 };

@@ -187,6 +187,7 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   row.set_request_id(write.request_id());
   state.history.Push(row);
   if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
+  while (write.most_history_bytes() > 0 && state.history.bytes() > write.most_history_bytes()) state.history.Pop(1);
 }
 
 // For all of a commit's tables at once, since it goes through every grant of every user.

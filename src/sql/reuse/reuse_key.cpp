@@ -1,5 +1,7 @@
 #include "sql/reuse/reuse_key.h"
 
+#include <algorithm>
+
 #include "base/crypto.h"
 
 namespace varve::sql {
@@ -8,12 +10,13 @@ ReuseKey::ReuseKey(const StatementState& statement, std::string_view text,
                    std::span<const pgtypes::Parameter> parameters)
     : statement_(&statement), client_facts_(statement.context.client.read_so_far().size()) {
   constexpr size_t kUsualBytesOfSettings = 2048;
+  constexpr size_t kLongestCopied = 64 << 10;  // A key is made outside its statement's memory account.
   std::string all;
-  all.reserve(text.size() + kUsualBytesOfSettings);
+  all.reserve(std::min(text.size(), kLongestCopied) + kUsualBytesOfSettings);
   const auto add_number = [&](uint64_t number) { all.append(reinterpret_cast<const char*>(&number), sizeof(number)); };
   const auto add = [&](std::string_view field) {
     add_number(field.size());
-    all += field;
+    all += field.size() <= kLongestCopied ? field : std::string_view(Sha256(field));
   };
   add(text);
   add_number(parameters.size());

@@ -120,3 +120,18 @@ def test_what_idle_clients_leave_unfinished_is_bounded(make_cluster, kind):
         with own.connect() as modest:
             assert prepare(modest, "", f"SELECT 7 -- {'x' * 100_000}") is None
             assert modest.pgconn.exec_prepared(b"", []).get_value(0, 0) == b"7"
+
+
+def test_a_long_parameter_is_refused_before_it_is_copied(make_cluster):
+    """The message and two copies of it are more than the flag."""
+    value = b"x" * ((64 << 20) - 1000)
+    bind = message(b"B", b"\0\0" + struct.pack("!hhi", 0, 1, len(value)) + value + b"\0\0")
+    own = make_cluster(workers=1, coordinator_memory="192MB")
+    with contextlib.closing(own.connect()) as db, socket.socket(fileno=os.dup(db.fileno())) as link:
+        link.settimeout(60)
+        link.sendall(parse(b"SELECT $1::text") + bind + bind + message(b"S"))
+        replies = b""
+        while not replies.endswith(message(b"Z", b"I")) and (more := link.recv(4096)):
+            replies += more
+    assert replies.count(message(b"2")) < 2
+    assert b"C53200" in replies

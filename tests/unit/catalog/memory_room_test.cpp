@@ -1,6 +1,7 @@
 #include "catalog/state/memory_room.h"
 
 #include "catalog/limits.h"
+#include "catalog/state/state.h"
 #include "sales_fixture.h"
 
 namespace varve::catalog {
@@ -60,6 +61,20 @@ TEST_F(MemoryRoomTest, ASmallCoordinatorRemembersFewerRequests) {
   EXPECT_TRUE(HasRoom({}, kSmall));
   db.Age(kRequestIdLifetime + 1h);
   EXPECT_TRUE(HasRoom(Request(count), kSmall));
+}
+
+TEST_F(MemoryRoomTest, TheHistoryKeepsItsNewestRowsWithinAWritesBound) {
+  constexpr uint64_t kBound = 200'000;
+  const auto history = [&] { return db.replica.state().history; };
+  for (int i = 0; i < 2000; ++i) db.Commit(Request(i));
+  db.RestartFromCheckpoint();
+  EXPECT_GT(history().bytes(), 2 * kBound);
+  pb::Write last = Request(2000);
+  last.set_most_history_bytes(kBound);
+  db.Commit(last);
+  EXPECT_LE(history().bytes(), kBound);
+  EXPECT_GT(history().bytes(), kBound / 2);
+  EXPECT_EQ(history()[history().size() - 1].request_id(), last.request_id());
 }
 
 }  // namespace
