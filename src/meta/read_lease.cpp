@@ -16,6 +16,9 @@ std::string FolderPrefix(const Claimant& self) {
   return WitnessPrefixOf(self.index, fmt::format("{:016x}", self.folder_id));
 }
 
+// A node that is killed while it starts leaves its probes, which say nothing of a replica.
+bool IsProbe(std::string_view key) { return key.contains('.'); }
+
 }  // namespace
 
 std::string Claimant::Witness() const { return fmt::format("{}{:016x}", FolderPrefix(*this), seed); }
@@ -23,8 +26,7 @@ std::string Claimant::Witness() const { return fmt::format("{}{:016x}", FolderPr
 std::string Claimant::Placeholder() const { return fmt::format("{}{:016x}", WitnessPrefixOf(index, kNoFolder), seed); }
 
 bool Claimant::IsRival(std::string_view key) const {
-  const bool is_probe = key.contains('.');
-  return !is_probe && !key.starts_with(FolderPrefix(*this)) && key != Placeholder();
+  return !IsProbe(key) && !key.starts_with(FolderPrefix(*this)) && key != Placeholder();
 }
 
 void ReadLease::Tick(Clocks clocks, const Term& term, bool has_witness) {
@@ -93,7 +95,8 @@ Task TakeOver::LeaveNotice(Term term) {
   witnesses_ = co_await calls_.List(kWitnessPrefix, "", SIZE_MAX);
   size_t running = 0;
   for (size_t replica = 0; replica < replica_count; ++replica) {
-    running += std::ranges::any_of(witnesses_, [&](auto& key) { return key.starts_with(WitnessPrefixOf(replica)); });
+    running += std::ranges::any_of(
+        witnesses_, [&](auto& key) { return !IsProbe(key) && key.starts_with(WitnessPrefixOf(replica)); });
   }
   have_stopped_ = are_declared_stopped_ || running < Majority(replica_count);
 }
@@ -107,7 +110,7 @@ Task TakeOver::ReplaceWitnesses() {
   for (std::string& key : co_await calls_.List(WitnessPrefixOf(self_.index), "", SIZE_MAX)) {
     (key.starts_with(WitnessPrefixOf(self_.index, kNoFolder)) ? witnesses_ : earlier).push_back(std::move(key));
   }
-  have_stopped_ = earlier.empty() && witnesses_.size() == 1;
+  have_stopped_ = std::ranges::all_of(earlier, IsProbe) && witnesses_.size() == 1;
   if (earlier.empty()) co_return;
   co_await calls_.Delete(earlier);
   for (const std::string& key : earlier) {

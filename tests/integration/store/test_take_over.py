@@ -172,3 +172,23 @@ def test_a_take_over_under_the_same_addresses_waits_too(old):
         old.kill(name)
     old.up(take_over=True).sql("INSERT INTO t VALUES ('new')")
     assert time.monotonic() - parted > LEASE_S
+
+
+def test_a_killed_nodes_probes_do_not_delay_a_take_over_after_an_orderly_stop(hosts, lake):
+    bucket = lake.bucket
+    hosts.cluster |= {"store": "s3://lake/probed", "store_endpoint": bucket.endpoint}
+    hosts.cluster["store_keys_file"] = bucket.keys_file
+    for index, name in enumerate(REPLICAS):
+        hosts.start("meta", name, index=index)
+
+    def witnesses():
+        return [key for key in bucket.list("probed/meta/replicas/") if "." not in key]
+
+    wait_until(lambda: len(witnesses()) == len(REPLICAS), "the witnesses")
+    for witness in witnesses():
+        bucket.request("PUT", f"{witness}.probe", body=b"")
+    for name in REPLICAS:
+        hosts.stop(name)
+    hosts.start("meta", "new", index=0, take_over=True, replicas=f"{hosts.host(13)}:7400")
+    wait_until(lambda: any(text in hosts.log("new") for text in ("serving the metadata", "waiting for the old")), "it")
+    assert "waiting for the old" not in hosts.log("new")
