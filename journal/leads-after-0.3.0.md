@@ -6,6 +6,9 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## Seen once
 
+- `'\xdezz'` is stored as DuckDB reads it, and a comparison of `json` with `jsonb` depends on the order of its sides. Both repeat, and
+  PostgreSQL refuses both.
+- A cursor's later rows keep the time zone and `current_setting` from before a `SET`, where PostgreSQL's follow it. That repeats.
 - `'t'::regclass` in a view followed the reader's `search_path`. Only `'t'::text::regclass` does, which PostgreSQL documents too.
 - A bare `numeric` loses its last zeros in a whole row, and in an export in `duckdb`. That repeats, and is
   as in any result.
@@ -28,6 +31,7 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## From reading the code
 
+- A suspended warehouse may not resume while others have all slots. The manual says that it then stays below its size; it was not tried.
 - A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.
 - A coordinator that is cut off gives logins stale defaults and limits: that did not show, since it refused the logins.
 - A large statement may make a build of upkeep, and so `OPTIMIZE`, get `53200`. That is a refusal which overload allows;
