@@ -1,5 +1,7 @@
 #include "coordinator/node.h"
 
+#include <future>
+
 #include "base/thread_pool.h"
 #include "coordinator/database_namer.h"
 #include "coordinator/dispatch/deletion_news.h"
@@ -146,6 +148,7 @@ struct Node::State : pgwire::Backend {
     }
   }
 
+  // Only on the loop, where rosters change the dispatcher's connections.
   void AnnounceIfChanged() {
     const uint32_t prefix = ChoosePidPrefix(self, *cluster.roster(), RandomId());
     const bool takes_no_writers = !Ailment().empty() || draining;
@@ -230,7 +233,10 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.upkeep.Start();
   state.checksum_recorder.emplace(state.meta, store);
   state.namer = NameDatabase(state.meta, store, std::bind_front(&QueryHistory::SetDatabase, &state.history));
-  state.AnnounceIfChanged();
+  std::packaged_task<void()> announce([&state] { state.AnnounceIfChanged(); });
+  std::future<void> announced = announce.get_future();
+  state.loop.Post(std::move(announce));
+  announced.get();
   state.loop.Every(QueryLog::kSweepPeriod, [&state] {
     for (const int32_t pid : state.queries.Sweep()) {
       state.signals.DeliverHere({.process_id = pid, .terminate = true, .cut_off = true});
