@@ -10,7 +10,10 @@
 - **Fix:** the faults rest after each round under either sanitizer. The seed, the faults, their 240 s and all minimums are as
   before, and nothing that is read during a rest counts. The ordinary build gets no rest, so it still shows that a layout is
   built amid faults.
-- **Measured:** on eight cores that three runs shared, 8 of 8 runs with rests passed, with 17 to 47 reads of the copy amid the
+- **A second cause** showed under ThreadSanitizer on those cores, where two of four runs counted too few reads of the copy. The
+  client that counts them looked 10 s back, but only every 20 to 40 s. It now sees all reads of chosen files, which still
+  count by when they began.
+- **Measured:** on eight cores that three runs shared, 8 of 8 runs under AddressSanitizer passed, with 17 to 47 reads of the copy amid the
   faults, where 5 are needed. So did 8 of 8 ordinary ones, with 49 to 143.
 - **Cost:** a passing run under AddressSanitizer may have fewer faults, 14 to 16 here, since it no longer waits for the sort
   through a second round. It has every kind once, as before.

@@ -183,7 +183,9 @@ class Readers:
             )
             entry["served"] = client.execute(
                 "SELECT query_id::VARCHAR, split_part(served_by, ':', 1), epoch(started_at) FROM sys.queries "
-                "WHERE state = 'finished' AND served_by <> '' AND started_at > now() - INTERVAL 10 SECOND"
+                "WHERE state = 'finished' AND served_by <> '' "
+                # Under a sanitizer these looks can be 30 s apart, and reads of chosen files are too few to miss any.
+                f"AND (started_at > now() - INTERVAL 10 SECOND OR starts_with(served_by, '{data.VISITS}'))"
             )
             entry["savings"] = client.execute(
                 "SELECT query_id::VARCHAR, savings FROM sys.queries "
