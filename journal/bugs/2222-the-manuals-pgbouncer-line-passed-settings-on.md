@@ -14,5 +14,8 @@
 - **Checked by** the fixer of files, a model. pgbouncer does set each client's reported `TimeZone` again, so a server could hide
   a session's settings in that value. Drivers parse it, and every session would get it, pooled or not, so that was not built.
   `application_name` would not do: a client that has none gets the last one's.
+- **Checked again by** the fixer of policies, a model: no mark in a reported value closes the leak. For a client that names its own
+  `DateStyle` and `TimeZone` at login, pgbouncer sent only `SET DateStyle='ISO'` and `SET TimeZone='Europe/Berlin'`. A session that
+  is not pooled may send just those, and must keep its tenant. The other two values that pgbouncer tracks have no room for a mark.
 - **Test:** `test_settings_do_not_pass_to_the_next_client` in tests/clients/test_pgbouncer.py covers that set-up.
   `test_a_tenant_does_not_pass_to_the_next_client` is expected to fail without the reset.
