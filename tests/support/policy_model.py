@@ -206,6 +206,13 @@ class History:
 
     def shorten_retention(self, table):
         self.brief, table.expired_through = table, self.version
+        # It reaches what the table was before an UNDROP, unless another has had the name since.
+        later = table
+        for holder in filter(None, (self.holder(table.name, version) for version in reversed(range(self.version)))):
+            if holder is not later:
+                if not holder.undropped or holder.heir is not later:
+                    break
+                later, holder.expired_through = holder, holder.dropped
         return f"ALTER TABLE {table.name} SET (retention = '0s')"
 
     def end_short_retention(self):

@@ -26,6 +26,27 @@ std::vector<TableId> Succeeded(const std::map<TableId, TableHistory>& tables, Ta
 
 }  // namespace
 
+// An undropped table is the one that was dropped, so a retention that is set for it may also shorten that past. Nothing
+// else frees a dropped table sooner. But once another has had the name, or it is renamed, it is only a recovered copy.
+void Tables::PassThroughUndrops(const TableChange& change, Version version, Duration retention) {
+  const TableHistory* source = std::ranges::contains(change.labels, "UNDROP") ? Find(change.succeeds) : nullptr;
+  const TableDefinition* before = source && source->remains() ? source->remains()->definition.get() : nullptr;
+  if (change.base) before = &change.base->definition();
+  const auto holders = bindings_.find(KeyOf(change.definition.name));
+  if (!before || OwnRetention(*before) == retention || holders == bindings_.end()) return;
+  TableId later = change.definition.id;
+  for (Binding& binding : holders->second | std::views::reverse) {
+    if (binding.table == later || binding.from == version) continue;
+    const auto earlier = tables_.find(binding.table);
+    if (earlier == tables_.end()) return;
+    TableHistory& table = earlier->second;
+    if (&table != source && !(table.undropped() && table.heir() == later)) return;
+    table.ReplaceRetention(retention);
+    binding.retention = 0s;
+    later = binding.table;
+  }
+}
+
 // A change of a table's retention replaces what an earlier one gave. One that merely comes with a table only lengthens.
 void Tables::PassRetentionBack(const TableChange& change, Version version, Duration default_retention,
                                const std::function<bool(TableId)>& writer_administers) {
@@ -34,6 +55,7 @@ void Tables::PassRetentionBack(const TableChange& change, Version version, Durat
   const bool arrives = own && (!change.base || change.is_renamed);
   if (change.definition.kind != pb::TABLE || (!is_changed && !arrives)) return;
   const Duration retention = own.value_or(default_retention);
+  if (own) PassThroughUndrops(change, version, *own);
 
   if (is_changed) {
     for (const TableId id : Succeeded(tables_, change.definition.id)) tables_.at(id).set_retention_of_heir(retention);

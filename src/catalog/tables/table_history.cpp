@@ -231,10 +231,17 @@ std::vector<FileIndex> TableHistory::indexes() const {
   return generations_ | std::views::transform(&Generation::index) | std::ranges::to<std::vector>();
 }
 
+void TableHistory::ReplaceRetention(Duration retention) {
+  if (states_.empty()) return;
+  if (!options_at_drop_) options_at_drop_ = states_.back().definition->options;
+  options_at_drop_->set_retention_us(retention.count());
+  retention_of_heir_ = 0s;
+}
+
 Duration TableHistory::Retention(Duration by_default) const {
   if (states_.empty()) return 0s;
   const pb::TableOptions& options = options_at_drop_ ? *options_at_drop_ : states_.back().definition->options;
-  // No statement can give a dropped table a retention, so a new default only ever lengthens its own.
+  // A new default only ever lengthens a dropped table's.
   const Duration longest_default = std::max(default_at_drop_.value_or(by_default), by_default);
   const Duration own = options.has_retention_us() ? Duration(options.retention_us()) : longest_default;
   // A view's is that of its tables, and only ever lengthens the default.

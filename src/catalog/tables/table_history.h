@@ -44,6 +44,8 @@ class TableHistory {
   }
   // A dropped table keeps the retention that it had, also if that was the default.
   void set_default_at_drop(Duration retention) { default_at_drop_ = retention; }
+  // For a dropped table, in place of the one that it had.
+  void ReplaceRetention(Duration retention);
   void set_retention_of_heir(Duration retention) { retention_of_heir_ = retention; }
   void set_heir(TableId heir) { heir_ = heir; }
   // For a table that has just been dropped.
@@ -113,7 +115,7 @@ class TableHistory {
   TableId id_;
   Version created_;
   Version dropped_ = kNever;
-  std::optional<pb::TableOptions> options_at_drop_;  // If the transaction that dropped it changed it first.
+  std::optional<pb::TableOptions> options_at_drop_;  // If they differ from those of its last version.
   std::optional<Duration> default_at_drop_;
   Duration retention_of_heir_{};
   bool undropped_ = false;

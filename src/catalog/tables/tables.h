@@ -111,6 +111,7 @@ class Tables {
   TableId GuessHeir(const TableHistory& table, const TableName& name, Version newest) const;
   bool WasUndropped(const TableHistory& table, const TableName& name, Version at) const;
   std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
+  void PassThroughUndrops(const TableChange& change, Version version, Duration retention);
   std::map<TableId, Duration> RetentionsOfNames() const;
   // For a dropped table, by the names that its last version had.
   void IdentifySources(TableHistory& dropped) const;

@@ -10,6 +10,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "embedded/instance.h"
+#include "embedded/zoned_call.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/pg_catalog/objects.h"
 
@@ -55,6 +56,8 @@ bool NamesObject(const duckdb::LogicalType& whole) {
 }
 
 bool LooksNameUp(const Expression& part) {
+  // That call hides its functions, and runs on a connection that knows no statement.
+  if (const Expression* zoned = embedded::CallInZone(part)) return HasPart(*zoned, LooksNameUp);
   if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&part)) {
     const bool keeps_oid = part.return_type.IsNumeric() && cast->child->return_type.IsNumeric();
     return !keeps_oid && (NamesObject(part.return_type) || NamesObject(cast->child->return_type));

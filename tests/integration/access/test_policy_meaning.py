@@ -101,6 +101,7 @@ HOURS = """CREATE OR REPLACE TABLE sales AS SELECT i::int AS amount, sold, sold:
         "to_json(sold)::text LIKE '%2026-06%'",
         """from_json(to_json(written), '"TIMESTAMPTZ"') < '2026-07-01'""",
         "list_transform(times, lambda t: month(t))[1] = 6",
+        "list_transform(times, lambda t: month(t) = 6 AND pg_has_role(current_user, 'member'))[1]",
         "sold::date IN (SELECT t::date FROM night)",
         "sold < (SELECT day + 1 FROM days)",
         "EXISTS (SELECT FROM night WHERE date_trunc('day', t) = date_trunc('day', sold))",

@@ -122,3 +122,25 @@ def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster):
         for table in "replaced", "swapped":
             db.execute(f"ALTER TABLE {table} SET (retention = 0)")
             wait_until(lambda past=pasts[table]: outcome(db, f"FROM {past}") == "72000", "the past to go")
+
+
+def test_a_dropped_table_is_freed_by_undrop_and_a_shorter_retention(cluster):
+    drop, undrop, shorten = "DROP TABLE {0}", "UNDROP TABLE {0}", "ALTER TABLE {0} SET (retention = 0)"
+    kept = {
+        "recovered": [drop, undrop, "ALTER TABLE {0} RENAME TO copy", shorten.format("copy")],
+        "overwritten": [drop, f"{undrop}; CREATE OR REPLACE TABLE {{0}} (n INT) WITH (retention = 0)"],
+        "interrupted": [drop, "CREATE TABLE {0} (n INT)", "ALTER TABLE {0} RENAME TO other", undrop, shorten],
+    }
+    freed = {"stepwise": [drop, undrop, drop, undrop, shorten, drop], "at_once": [drop, f"{undrop}; {shorten}; {drop}"]}
+    keys, pasts = {}, {}
+    with cluster.connect() as db:
+        for table, statements in (kept | freed).items():
+            first = commit(db, f"CREATE TABLE {table} WITH (retention = '30d') AS SELECT 1 AS n")
+            pasts[table] = f"{table} AT (VERSION => {first})"
+            [(keys[table],)] = db.execute("SELECT object_key FROM sys.files WHERE table_name = %s", [table])
+            for statement in statements:
+                db.execute(statement.format(table))
+        gone = tuple(keys[table] for table in freed)
+        wait_until(lambda: not any(key.endswith(gone) for key in Bucket(cluster, "varve").list("")), "the files to go")
+        assert [outcome(db, f"FROM {pasts[table]}") for table in freed] == ["72000"] * len(freed)
+        assert [rows(db, pasts[table]) for table in kept] == [[(1,)]] * len(kept)
