@@ -84,3 +84,17 @@ def test_timeouts_on_reads_of_the_query_log_end_no_node(cluster, db):
         outcomes.add(run("SELECT count(*) FROM sys.queries"))
     assert "canceled" in outcomes
     assert cluster.node("coordinator-0").pid == pid
+
+
+def test_long_keys_of_a_rollup_are_matched_in_linear_work(cluster, db):
+    """Quadratic work would make the ratio 16. It is of the processor's time, so the host's speed and load cancel."""
+
+    def cpu_seconds(branches):
+        key, other = (f"CASE {' '.join(f'WHEN n = {i} THEN {i + k}' for i in range(branches))} END" for k in (0, 1))
+        coordinator = psutil.Process(cluster.node("coordinator-0").pid)
+        before = sum(coordinator.cpu_times()[:2])
+        assert db.execute(f"SELECT {key}, {other} FROM range(2) r(n) GROUP BY ROLLUP (n, {key})").rowcount == 5
+        return sum(coordinator.cpu_times()[:2]) - before
+
+    sizes = range(117, 133)
+    assert cpu_seconds(sum(sizes)) < 6 * sum(map(cpu_seconds, sizes))
