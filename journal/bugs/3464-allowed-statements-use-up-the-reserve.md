@@ -7,7 +7,7 @@
   [3313](3313-idle-slots-take-a-block-each.md) keeps them only from releasing one themselves.
 - **Fix:** the second fix of 3313. Once a small object cannot be put back, such statements and reads past the log's end get `53100`.
   The one or two that are on their way by then still commit.
-- **Cost:** in that state, access cannot be revoked until room is freed or added. An idle log no longer leads there.
+- **Cost:** in that state, no access can be granted until room is freed or added. At first none could be revoked either (3860).
 - **Test:** `test_a_drop_frees_a_store_whose_idle_log_has_used_its_room[grants]` in tests/integration/store/test_full_store.py.
 - **The test changed.** As an expected failure it asked that twelve grants succeed in a store without room, which is what uses the
   reserve up. It now sends 90 statements, each of which must succeed or get `53100`. The `DROP` and its limit are as before.

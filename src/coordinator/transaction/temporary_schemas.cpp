@@ -71,15 +71,18 @@ std::vector<catalog::pb::Operation> TemporarySchemas::Sweep(const std::vector<ca
   std::map<std::string, Absence> absences;
   for (const auto& [prefix, record] : records) {
     const auto known = absences_.find(prefix);
-    const bool is_same = known != absences_.end() && known->second.recorded == RecordedAbsence(*record);
-    const Absence absence = absences[prefix] = is_same ? known->second : Absence{RecordedAbsence(*record), now};
+    const Duration recorded = RecordedAbsence(*record);
+    const bool is_same = known != absences_.end() && known->second.recorded == recorded;
+    const bool is_own = known != absences_.end() && recorded > 0s && known->second.noted == recorded;
+    Absence& absence = absences[prefix] = {recorded, now};
+    if (is_same) absence = known->second;
+    if (is_own) absence.since = known->second.since + (recorded - known->second.recorded);
     const auto seen = std::chrono::floor<std::chrono::seconds>(now - absence.since);
-    if (seen < kAbsenceStep) continue;
-    if (absence.recorded + seen > kLongestAbsence) {
+    if (recorded + seen > kLongestAbsence && seen >= kAbsenceStep) {
       lost.insert(prefix);
-    } else {
-      operations.push_back(RecordAbsence(*record, absence.recorded + seen));
-      absences[prefix] = {absence.recorded + seen, absence.since + seen};
+    } else if (recorded + seen >= std::max(recorded, absence.noted) + kAbsenceStep) {
+      absence.noted = recorded + seen;
+      operations.push_back(RecordAbsence(*record, absence.noted));
     }
   }
   absences_ = std::move(absences);

@@ -34,7 +34,8 @@ class TemporarySchemas {
   // it back. It is added up from spans that one process measured, so that no two clocks are compared.
   struct Absence {
     Duration recorded{};
-    Instant since;  // When this process first saw that record.
+    Instant since;     // When this process first saw that record.
+    Duration noted{};  // What it last tried to record since. A full store may have refused that.
   };
 
   bool IsUnused(const std::string& own_schema);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/limits.h"
 #include "catalog/names.h"
 #include "catalog/state/state.h"
 #include "meta/format.h"
@@ -26,24 +27,56 @@ bool IsIdle(const Operation& operation, const catalog::Catalog& catalog) {
   return table && table->row_count() == 0;
 }
 
-// A dropped table must be brought back to get a shorter retention.
-bool HelpsToFree(const Operation& operation) {
+// A dropped table must be brought back to get a shorter retention. Its schema may be gone, or its name taken.
+bool FreesOrUndoes(const Operation& operation) {
   const bool drops_derived = operation.has_set_derived() && !operation.set_derived().has_definition();
-  return Frees(operation) || drops_derived || operation.clone().undrop();
+  const bool undoes = operation.clone().undrop() || operation.has_restore() || operation.has_rename() ||
+                      operation.create_table().kind() == catalog::pb::SCHEMA;
+  return Frees(operation) || drops_derived || undoes;
+}
+
+bool IsOfUsers(const Operation& operation) {
+  return operation.has_change_user() || operation.has_change_grant() || operation.has_change_role();
 }
 
 bool GoesOn(const Operation& operation) {
   // That counts the time until a lost coordinator's temporary tables go.
   const bool notes_absence = operation.has_set_comment() && operation.table().name().empty() &&
                              catalog::IsTemporary(operation.table().schema());
-  const bool is_of_access = operation.has_change_user() || operation.has_change_grant() ||
-                            operation.has_change_role() || operation.has_set_row_security();
   const bool is_of_warehouse =
       operation.has_create_warehouse() || operation.has_alter_warehouse() || operation.has_drop_warehouse();
-  // A dropped table's schema may be gone, or its name taken.
-  const bool undoes =
-      operation.has_restore() || operation.has_rename() || operation.create_table().kind() == catalog::pb::SCHEMA;
-  return HelpsToFree(operation) || undoes || notes_absence || is_of_access || is_of_warehouse;
+  return FreesOrUndoes(operation) || notes_absence || IsOfUsers(operation) || operation.has_set_row_security() ||
+         is_of_warehouse;
+}
+
+std::shared_ptr<const catalog::Users> UsersAfter(const catalog::pb::Write& write, catalog::Catalog copy) {
+  catalog::pb::Batch batch;
+  catalog::pb::Command& command = *batch.add_commands();
+  command.mutable_open_lease();
+  command.set_lease(copy.Apply(copy.slot() + 1, batch).front().lease());
+  command.mutable_commit()->set_sequence(1);
+  *command.mutable_commit()->mutable_write() = write;
+  command.mutable_commit()->mutable_write()->set_rules(catalog::kRules);
+  copy.Apply(copy.slot() + 1, batch);
+  return copy.users();
+}
+
+size_t CountRights(const catalog::Users& users) {
+  size_t count = 0;
+  for (const catalog::pb::User* user : users.Unordered()) count += 1 + user->grants_size() + user->roles_size();
+  return count;
+}
+
+// A job that keeps granting and revoking soon has nothing left that passes.
+bool MayEndAccess(const catalog::pb::Write& write, const catalog::Catalog& catalog) {
+  if (!std::ranges::all_of(write.operations(), IsOfUsers)) return false;
+  const auto after = UsersAfter(write, catalog);
+  const auto has_changed = [&](const catalog::pb::User* user) {
+    const catalog::pb::User* later = after->Find(user->name());
+    return !later || later->SerializeAsString() != user->SerializeAsString();
+  };
+  return CountRights(*after) <= CountRights(*catalog.users()) &&
+         std::ranges::any_of(catalog.users()->Unordered(), has_changed);
 }
 
 bool DropsDerivedFiles(const catalog::pb::Write& write) {
@@ -69,7 +102,9 @@ bool MayFreeRoom(const catalog::pb::Write& write) {
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room) {
   if (write.operations().empty()) return DropsDerivedFiles(write);
   auto changes = write.operations() | std::views::filter([&](const Operation& one) { return !IsIdle(one, catalog); });
-  return !changes.empty() && std::ranges::all_of(changes, room == Room::kForFreeing ? HelpsToFree : GoesOn);
+  if (changes.empty()) return false;
+  if (room != Room::kForFreeing) return std::ranges::all_of(changes, GoesOn);
+  return std::ranges::all_of(changes, FreesOrUndoes) || MayEndAccess(write, catalog);
 }
 
 bool HasRoomToSpare(store::ObjectStore& store) {

@@ -24,7 +24,7 @@ Error StoreIsFull();
 bool MayFreeRoom(const catalog::pb::Write& write);
 
 // Of a write without new files. Besides freeing room, people must stay able to undo a drop, to end others' access, and
-// to read, while the log has room for that.
+// to read. In the reserve's last room, only the first two are left.
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room);
 
 // For a process that does not follow the log. The reserve is missing from before the log calls the store full.

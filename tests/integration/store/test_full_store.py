@@ -386,3 +386,26 @@ def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluste
             assert {outcome(db, statement) for statement in statements * 30} - {None} == {"53100"}
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not large & files(lake), "room", 20)
+
+
+def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    db = cluster.connect()
+    db.execute("CREATE SCHEMA shop; CREATE TABLE shop.sales AS SELECT 1")
+    db.execute("CREATE USER ada PASSWORD 'p'; CREATE ROLE staff; GRANT staff TO ada; GRANT READ ON large TO ada")
+    fill(cluster, quota)
+
+    def is_in_the_last_room():
+        if len(lake.bucket.list("database/meta/reserve-")) == RESERVE_OBJECTS - 1:
+            quota.fill()
+        return outcome(db, "SELECT count(*) FROM large AT (TIMESTAMP => now())") == "53100"
+
+    wait_until(is_in_the_last_room, "the log's room to be used up")
+    for statement in ["DROP SCHEMA shop CASCADE", "CREATE SCHEMA shop", "UNDROP TABLE shop.sales"]:
+        db.execute(statement)
+    assert rows(db, "shop.sales") == [(1,)]
+    for statement in ["REVOKE READ ON large FROM ada", "REVOKE staff FROM ada", "ALTER USER ada PASSWORD 'q'"]:
+        db.execute(statement)
+    for statement in ["GRANT READ ON large TO ada", "GRANT staff TO ada", "CREATE USER bob PASSWORD 'p'"]:
+        assert sqlstate(db, statement) == "53100"
+    db.execute("DROP USER ada")

@@ -23,6 +23,7 @@ class Absences : public ::testing::Test {
     for (const Instant end = now + time; now < end; now += 5s) {
       for (const catalog::pb::Operation& operation : sweeper->Sweep(objects, roster, now)) {
         if (operation.has_drop_table()) return objects.clear();
+        if (are_notes_refused) continue;
         objects.front().options.clear_comments();
         if (!operation.set_comment().text().empty()) *objects.front().options.add_comments() = operation.set_comment();
       }
@@ -33,6 +34,7 @@ class Absences : public ::testing::Test {
                                           {.id = 2, .name = {"pg_temp_a_1", "scratch"}}};
   placement::Roster roster;
   Instant now = Now();
+  bool are_notes_refused = false;
   std::optional<TemporarySchemas> sweeper;
 };
 
@@ -43,6 +45,15 @@ TEST_F(Absences, AddUpThroughRestarts) {
     Restart();
   }
   Pass(90s);
+  EXPECT_TRUE(objects.empty());
+}
+
+TEST_F(Absences, AreCountedThoughAFullStoreRefusesTheirNotes) {
+  Pass(1min);
+  are_notes_refused = true;
+  Pass(8min);
+  EXPECT_FALSE(objects.empty());
+  Pass(2min);
   EXPECT_TRUE(objects.empty());
 }
 
