@@ -172,6 +172,7 @@ void SetOptions(TableChange& change, const pb::Operation::SetOptions& set) {
   pb::TableOptions& options = change.definition.options;
   if (set.cluster_by() && !(set.options().order_is_chosen() && HasDeclaredOrder(options)))
     CopyOrder(set.options(), options);
+  change.sets_retention |= set.retention();
   if (set.retention()) options.clear_retention_us();
   if (set.retention() && set.options().has_retention_us()) options.set_retention_us(set.options().retention_us());
   if (set.file_rows()) options.set_file_rows(set.options().file_rows());

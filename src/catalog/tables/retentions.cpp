@@ -52,8 +52,8 @@ void Tables::PassRetentionBack(const TableChange& change, Version version, Durat
                                const std::function<bool(TableId)>& writer_administers) {
   const std::optional<Duration> own = OwnRetention(change.definition);
   const bool is_changed = change.base && OwnRetention(change.base->definition()) != own;
-  const bool arrives = own && (!change.base || change.is_renamed);
-  if (change.definition.kind != pb::TABLE || (!is_changed && !arrives)) return;
+  const bool is_given = own && (!change.base || change.is_renamed || change.sets_retention);
+  if (change.definition.kind != pb::TABLE || (!is_changed && !is_given)) return;
   const Duration retention = own.value_or(default_retention);
   if (own) PassThroughUndrops(change, version, *own);
 
@@ -75,7 +75,7 @@ void Tables::PassRetentionBack(const TableChange& change, Version version, Durat
   const auto holders = bindings_.find(KeyOf(change.definition.name));
   if (holders == bindings_.end()) return;
   // A table that is created under a free name is new.
-  if (!is_changed && !change.is_renamed && change.succeeds == 0 &&
+  if (!change.sets_retention && !change.is_renamed && change.succeeds == 0 &&
       !std::ranges::contains(holders->second, version, &Binding::to))
     return;
   for (Binding& binding : holders->second) {
@@ -89,12 +89,12 @@ void Tables::PassRetentionBack(const TableChange& change, Version version, Durat
 
 // For each dropped table, the longest that a later holder of one of its names has given to versions which it still
 // keeps. A live table goes by its own.
-std::map<TableId, Duration> Tables::RetentionsOfNames() const {
-  std::map<TableId, Duration> retentions;
+std::map<const TableHistory*, Duration> Tables::RetentionsOfNames() const {
+  std::map<const TableHistory*, Duration> retentions;
   for (const Binding& binding : bindings_ | std::views::values | std::views::join) {
     const TableHistory* table = binding.retention > 0s ? Find(binding.table) : nullptr;
     if (table && table->dropped() != kNever && table->horizon() < binding.to)
-      retentions[binding.table] = std::max(retentions[binding.table], binding.retention);
+      retentions[table] = std::max(retentions[table], binding.retention);
   }
   return retentions;
 }
@@ -111,6 +111,9 @@ std::map<const TableHistory*, Duration> Tables::RetentionsOfSources(Duration def
     std::vector<std::pair<Readers*, size_t>> by_name;
     std::vector<const TableHistory*> by_id;
   };
+  const auto retention_of = [&, of_names = RetentionsOfNames()](const TableHistory* source) {
+    return std::max(source->Retention(default_retention), of_names.contains(source) ? of_names.at(source) : 0s);
+  };
   std::map<NameKey, Holders> names;
   std::map<const TableHistory*, Reads> sources;
   for (const TableHistory& view : tables_ | std::views::values) {
@@ -121,7 +124,7 @@ std::map<const TableHistory*, Duration> Tables::RetentionsOfSources(Duration def
       auto& [bindings, readers] = known->second;
       for (const Binding& binding : is_new ? BindingsAfter(name, 0) : std::span<const Binding>()) {
         const TableHistory* source = Find(binding.table);
-        if (source && (source->Retention(default_retention) > default_retention || !source->Sources().empty())) {
+        if (source && (retention_of(source) > default_retention || !source->Sources().empty())) {
           sources[source].by_name.emplace_back(&readers, bindings.size());
           bindings.push_back(binding);
         }
@@ -132,8 +135,7 @@ std::map<const TableHistory*, Duration> Tables::RetentionsOfSources(Duration def
     }
   }
   std::priority_queue<std::pair<Duration, const TableHistory*>> longest;
-  for (const TableHistory* source : sources | std::views::keys)
-    longest.emplace(source->Retention(default_retention), source);
+  for (const TableHistory* source : sources | std::views::keys) longest.emplace(retention_of(source), source);
   std::map<const TableHistory*, Duration> retentions;
   while (!longest.empty()) {
     const auto [retention, source] = longest.top();
@@ -155,7 +157,7 @@ void Tables::AdvanceHorizons(const Timeline& timeline, Duration default_retentio
   for (auto& [id, table] : tables_) {
     Duration retention = table.Retention(default_retention);
     if (of_sources.contains(&table)) retention = std::max(retention, of_sources.at(&table));
-    if (of_names.contains(id)) retention = std::max(retention, of_names.at(id));
+    if (of_names.contains(&table)) retention = std::max(retention, of_names.at(&table));
     Version aged = timeline.AgedBy(retention);
     table.AdvanceHorizon(aged, slot);
   }

@@ -48,7 +48,8 @@ struct TableChange {
   bool dropped = false;
   bool changes_rows = false;
   bool is_renamed = false;
-  bool opens_rows = false;  // See Operation.opens_rows.
+  bool sets_retention = false;  // Perhaps to what it was.
+  bool opens_rows = false;      // See Operation.opens_rows.
   TableId undrops = 0;
   TableId succeeds = 0;  // The table that it replaces or undrops.
   NewGrants grants;      // While it has no ID.

@@ -112,7 +112,7 @@ class Tables {
   bool WasUndropped(const TableHistory& table, const TableName& name, Version at) const;
   std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
   void PassThroughUndrops(const TableChange& change, Version version, Duration retention);
-  std::map<TableId, Duration> RetentionsOfNames() const;
+  std::map<const TableHistory*, Duration> RetentionsOfNames() const;
   // For a dropped table, by the names that its last version had.
   void IdentifySources(TableHistory& dropped) const;
   IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;

@@ -2,7 +2,7 @@
 
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
 #include <duckdb/parser/qualified_name.hpp>
-#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/list.hpp>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -39,10 +39,13 @@ bool Quotes(const std::string& token, const std::string& name) {
 std::optional<std::string> WrittenName(std::string_view reference, ClientContext& connection, const NameCast& cast,
                                        std::string_view text) {
   auto name = ConstantNameOf(reference, connection, cast.operand, cast.target);
-  if (!name || std::ranges::all_of(*name, absl::ascii_isdigit)) return std::nullopt;
+  if (!name || name->empty()) return std::nullopt;
   const auto has_it = [lower = Lowercase(*name)](const Token& token) {
-    return token.kind == Token::Kind::kString &&
-           Quotes(absl::StrReplaceAll(Lowercase(token.text), {{"''", "'"}}), lower);
+    if (token.kind != Token::Kind::kString) return false;
+    const bool has_escapes = absl::ascii_tolower(token.text.front()) == 'e';
+    return Quotes(Lowercase(has_escapes ? fmt::format("'{}'", TokenReader({&token, 1}, token.text).Value())
+                                        : absl::StrReplaceAll(token.text, {{"''", "'"}})),
+                  lower);
   };
   return std::ranges::any_of(Tokenize(text), has_it) ? name : std::nullopt;
 }
@@ -99,6 +102,20 @@ void RequireKeptName(const StatementState& state, const TableName& name, const S
                                     : "which is not the one that it named; give it its condition again");
 }
 
+// Each of them names something too.
+std::vector<NameCast> BranchesOf(const NameCast& cast) {
+  std::vector<NameCast> branches;
+  const auto add = [&](const auto& branch) { branches.push_back({*branch, cast.target, cast.tries}); };
+  if (!cast.target.HasAlias()) return branches;
+  if (auto* choice = dynamic_cast<duckdb::BoundCaseExpression*>(&cast.operand)) {
+    for (const duckdb::BoundCaseCheck& check : choice->case_checks) add(check.then_expr);
+    add(choice->else_expr);
+  } else if (cast.operand.GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE) {
+    std::ranges::for_each(cast.operand.Cast<duckdb::BoundOperatorExpression>().children, add);
+  }
+  return branches;
+}
+
 void NoteRole(const catalog::Users& users, const std::string& written, catalog::pb::ViewSources& found) {
   const catalog::pb::User* role = users.Find(written);
   if (role == nullptr) role = users.Find(FoldedName(written));
@@ -129,6 +146,7 @@ void NoteNamedObject(ClientContext& connection, const NameCast& cast, std::strin
                      catalog::pb::ViewSources& found) {
   StatementState& state = *StatementState::Find(connection);
   catalog::Snapshot& snapshot = *state.context.snapshot;
+  for (const NameCast& branch : BranchesOf(cast)) NoteNamedObject(connection, branch, text, found);
   embedded::FromDuckDb([&] {
     if (const auto role = WrittenName("regrole", connection, cast, text)) NoteRole(*snapshot.users(), *role, found);
     const auto name = state.evaluates_policies ? WrittenObject(connection, cast, text, "") : std::nullopt;
@@ -148,6 +166,7 @@ void RequireSameObject(ClientContext& connection, const NameCast& cast, const St
                        const std::string& schema) {
   StatementState& state = *StatementState::Find(connection);
   if (!state.evaluates_policies) return;
+  for (const NameCast& branch : BranchesOf(cast)) RequireSameObject(connection, branch, stored, schema);
   embedded::FromDuckDb([&] {
     const auto role = ConstantNameOf("regrole", connection, cast.operand, cast.target);
     for (const catalog::pb::ViewSources::Role& noted : stored.found.roles()) {

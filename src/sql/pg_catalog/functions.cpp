@@ -110,8 +110,11 @@ struct CastData : duckdb::BoundCastData {
       return reference.name(connection, oid).value_or(oid == 0 ? "-" : std::to_string(oid));
     }
     const std::string& text = duckdb::StringValue::Get(value);
-    if (absl::SimpleAtoi(text, &oid)) return Value::BIGINT(oid);
-    return reference.find(connection, text).transform(Value::BIGINT);
+    if (!absl::SimpleAtoi(text, &oid)) return reference.find(connection, text).transform(Value::BIGINT);
+    if (reference.find != kRole.find && reference.find != kSchema.find) return Value::BIGINT(oid);
+    // Digits may be a user's name. A policy never takes them for an OID, which would be another role's.
+    const std::optional<Oid> named = reference.find(connection, text);
+    return named || Objects::Of(connection).is_for_policy() ? named.transform(Value::BIGINT) : Value::BIGINT(oid);
   }
 
   ClientContext& connection;

@@ -182,7 +182,7 @@ void Objects::AddRoles() {
   roles[kAdminOid] = {catalog::kAdminUser};
   const catalog::pb::User* asking = users_->Find(state.context.client.user());
   const bool sees_all =
-      asker_ != Asker::kUser || (asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser);
+      is_for_policy() || (asking ? asking->admin() : state.context.client.user() == catalog::kAdminUser);
   std::vector<const catalog::pb::User*> seen;
   if (sees_all) seen = users_->All();
   if (!sees_all && asking) seen.append_range(users_->WithRoles(*asking) | std::views::keys);
@@ -201,7 +201,7 @@ std::optional<Oid> Objects::FindRelation(const std::string& name) const {
   const auto parsed = duckdb::QualifiedName::Parse(name);
   if (!parsed.catalog.empty() && Lowercase(parsed.catalog) != kDatabaseName) return std::nullopt;
   // The names that a policy has recorded come with their schemas. No other may depend on its reader's session.
-  if (asker_ != Asker::kUser && (parsed.schema.empty() || Lowercase(parsed.schema) == catalog::kTemporarySchema)) {
+  if (is_for_policy() && (parsed.schema.empty() || Lowercase(parsed.schema) == catalog::kTemporarySchema)) {
     if (const auto built_in = FindRelation(kCatalogSchema, parsed.name)) return built_in;
     throw Error("42P09",
                 "a row policy has not recorded which table \"{}\" is; give it a condition that names the schema", name);

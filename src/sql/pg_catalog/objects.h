@@ -48,6 +48,7 @@ class Objects {
   static const Objects& Of(duckdb::ClientContext& connection);
   Objects(duckdb::ClientContext& connection, Asker asker);
 
+  bool is_for_policy() const { return asker_ != Asker::kUser; }
   // Names are as in SQL: perhaps quoted, and in any letter case.
   std::optional<Oid> FindSchema(const std::string& name) const;
   std::optional<Oid> FindRelation(const std::string& name) const;

@@ -86,6 +86,20 @@ def test_a_role_that_does_not_exist_opens_no_row(sales, is_temp, seen):
     assert sales.amounts() == seen
 
 
+def test_a_role_of_digits_is_no_oid(sales):
+    sales.run('CREATE ROLE "4100"; GRANT "4100" TO {0}')
+    protect(sales, "shop = 1 OR NOT pg_has_role('4100', 'member')")
+    assert (sales.amounts(), outcome(sales.admin, 'DROP ROLE "4100"')) == ([10], "2BP01")
+
+
+@pytest.mark.parametrize("user", ["10", "1042"])
+def test_a_reader_of_digits_is_no_oid(sales, user):
+    sales.run(f"""CREATE USER "{user}" PASSWORD 'p'; CREATE ROLE boss_{{0}}; GRANT READ ON sales TO PUBLIC""")
+    protect(sales, "shop = 1 OR pg_has_role('boss_{0}', 'member')")
+    with sales.connect(user) as session:
+        assert outcome(session, "SELECT amount FROM sales") == [10]
+
+
 def test_a_policy_asks_about_the_user_of_each_row(sales):
     sales.run("""CREATE ROLE staff_{0}; CREATE ROLE bob_{0}; CREATE ROLE "Bob_{0}"; GRANT staff_{0} TO "Bob_{0}" """)
     protect(sales, "pg_has_role(if(shop = 1, 'Bob_', 'bob_') || current_user, 'staff_{0}', 'member')")
@@ -108,6 +122,8 @@ def test_a_revocation_reaches_what_a_policy_asks_about_each_row(sales):
     [
         ("has_schema_privilege(to_regnamespace('hr_{0}'), 'CREATE')", "3F000"),
         ("has_schema_privilege(('{public, hr_{0}}'::regnamespace[])[2], 'CREATE')", "3F000"),
+        ("(SELECT has_schema_privilege(CASE shop WHEN 1 THEN 'hr_{0}' END, 'CREATE') FROM access)", "3F000"),
+        (r"has_schema_privilege(E'hr\x5f{0}', 'CREATE')", "3F000"),
         ("has_table_privilege('{1}.payroll', 'TRIGGER')", "42P01"),
         ("has_table_privilege(to_regclass('{1}.payroll'), 'TRIGGER')", "42P01"),
         ("has_table_privilege(lower($${1}.PAYROLL$$), 'TRIGGER')", "42P01"),

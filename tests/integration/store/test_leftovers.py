@@ -101,6 +101,8 @@ def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster):
         "swapped": [stage, *swap, stage, *swap, lengthen],
         "brought": [stage, lengthen.format("{0}_new"), *swap],
         "remade": [drop, replace, lengthen],
+        "remade_at_once": [drop, f"{replace}; {lengthen}"],
+        "viewed": ["DROP VIEW viewed_by", stage, *swap, lengthen],
     }
     expiring = {
         "fresh": [drop, "CREATE TABLE {0} (n INT) WITH (retention = '30d')"],
@@ -111,6 +113,8 @@ def test_a_new_retention_reaches_the_past_before_a_rebuild(cluster):
         for table, statements in (expiring | ways).items():
             first = commit(db, f"CREATE TABLE {table} WITH (retention = '10s') AS SELECT 1 AS n")
             pasts[table] = f"{table} AT (VERSION => {first})"
+            if table == "viewed":
+                pasts[table] = f"viewed_by AT (VERSION => {commit(db, 'CREATE VIEW viewed_by AS FROM viewed')})"
             for statement in statements:
                 db.execute(statement.format(table))
         later = commit(db, "CREATE TABLE clock WITH (retention = '10s') AS SELECT 1")
