@@ -89,6 +89,19 @@ def test_a_table_that_left_its_name_before_the_upgrade_is_an_earlier_table(clust
         assert (db.execute(load).rowcount, rows(db, name)) == (0, [(1,)])
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ObjectNotInPrerequisiteState, reason="bug 3881")
+def test_a_restore_keeps_the_age_of_rows_from_before_the_upgrade(cluster, make_cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "steps", FOLDER / "samples" / "steps-6e2826f6.tar.xz")
+    renamed.deliver(cluster)
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("steps")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    loaded = commit(db, renamed.LOAD.format("plans"))
+    db.execute(f"RESTORE TABLE plans TO VERSION {loaded - 1}")
+    db.execute(renamed.LOAD.format("plans"))
+    assert rows(db, "plans") == [(1,), (2,)]
+
+
 def test_the_second_release_s_requests_never_commit_again(cluster, make_cluster):
     """That recorded no user, so only a repeat that reaches its commit is known for one."""
     bucket = Bucket(cluster, "stored")

@@ -5,6 +5,7 @@ import struct
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from tests.support.s3 import put_object
@@ -103,6 +104,26 @@ def test_sparks_intervals_are_intervals(loads):
     loads.create("(days BIGINT, s STRUCT(n BIGINT, age INT), pairs MAP(INT, BIGINT))")
     loads.load(file)
     assert loads.cluster.sql(ask) == [("3723500000|1|-14|1|2000000",)]
+
+
+@pytest.mark.parametrize("unit", ["us", pytest.param("s", marks=pytest.mark.xfail(strict=True, reason="bug 3885"))])
+def test_an_interval_of_spark_that_arrow_rewrote_has_arrows_unit(loads, unit):
+    schema = {"type": "struct", "fields": [{"name": "took", "type": "interval day to second"}]}
+    footer = {"org.apache.spark.sql.parquet.row.metadata": json.dumps(schema)}
+    path = loads.parquet({"took": [3_600_000_000]}, footer=footer, store_schema=False)
+    table = pq.read_table(path)
+    pq.write_table(table.set_column(0, "took", table[0].cast(pa.duration("us")).cast(pa.duration(unit))), path)
+    loads.load(path)
+    assert loads.texts() == ["01:00:00"]
+
+
+@pytest.mark.parametrize("name", ["code", pytest.param("sku", marks=pytest.mark.xfail(strict=True, reason="bug 3886"))])
+def test_an_old_lists_field_may_have_a_field_of_its_own_name(loads, name):
+    loads.create(f"(items STRUCT({name} TEXT, n BIGINT)[])")
+    items = [{name: "a", "n": 2}]
+    path = loads.parquet({"items": [items]}, store_schema=False)
+    loads.load(edited(path, (b"\x04list", b"\x05array"), (b"\x07element", b"\x03sku")))
+    assert loads.cluster.sql(f"FROM {loads.table}") == [(items,)]
 
 
 # The numbers and starts that pandas gives to the periods around 31 January 2026.

@@ -101,3 +101,55 @@ def test_no_random_history_doubles_or_drops_an_object(cluster):
             history.play(25)
             outcomes += history.outcomes
     assert outcomes.keys() == {"loaded", "reloaded beside rows", "refused"}
+
+
+def failing(steps, bug):
+    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, reason=f"bug {bug}"))
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "{first} | {second} | {restore} | {first}",
+        failing("{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW)", 3880),
+        failing("{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded}", 3887),
+    ],
+    ids=["two feeds", "two feeds, of which one has grown", "restored across a replacement"],
+)
+def test_a_restored_table_loads_again(cluster, feed, steps):
+    db, folder = feed
+    put_object(cluster, f"{folder.removeprefix('s3://')}/late/1.csv", b"n\n0\n")
+    first, second, both = (f"COPY t FROM '{folder}/in/{name}.csv' (ONLY_NEW)" for name in "12*")
+    restore = f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (0)')}"
+    loaded = commit(db, first)
+    for step in steps.format(first=first, second=second, restore=restore, loaded=loaded, folder=folder).split(" | "):
+        db.execute(step)
+    db.execute(both)
+    assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "COPY t {job} | {staged} | DROP TABLE t",
+        failing("{staged} | COPY t {job} | DROP TABLE t", 3882),
+        "{replaced_aside} | DROP TABLE aside | CREATE TABLE aside (n INT) | {copied}",
+        failing("{replaced_aside} | ALTER TABLE aside RENAME TO other | UNDROP TABLE aside | {copied}", 3883),
+        failing("COPY t FROM '{folder}/in/1.csv' (MARK_LOADED) | {restore} | ALTER TABLE t RENAME TO green", 3884),
+    ],
+    ids=["staged later", "staged earlier", "made again", "undropped", "unmarked"],
+)
+def test_an_object_whose_rows_the_table_has_is_refused(feed, steps):
+    db, folder = feed
+    job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    parts = {
+        "restore": f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (1)')}",
+        "staged": f"CREATE TABLE stage (n INT) | COPY stage {job} | CREATE TABLE green AS FROM stage",
+        "replaced_aside": "TRUNCATE t | ALTER TABLE t RENAME TO aside | CREATE OR REPLACE TABLE aside (n INT)",
+        "copied": f"COPY aside {job} | CREATE TABLE green AS FROM aside",
+    }
+    for step in steps.format(job=job, folder=folder, **parts).split(" | "):
+        db.execute(step)
+    db.execute("ALTER TABLE green RENAME TO t")
+    assert rows(db, "t") == [(1,)]
+    assert sqlstate(db, f"COPY t {job}") == "55000"

@@ -1,0 +1,12 @@
+# 3883. A name loses its undropped table's loads
+
+- **Found by** a tester of the fixes of loads, a model.
+- **Shown:** a table was renamed and replaced. The replacement was renamed, and the table undropped. It loaded an object,
+  and a copy took its first name, where `ONLY_NEW` doubled the rows. 0.3.0 doubles them; a build from before the fix of bug
+  3514 refused. After an upgrade, rows are also doubled if they are a copy of what 0.3.0 undid by a restore, or loaded into
+  a renamed table's replacement.
+- **Cause,** by reading: `EarlierTables::SeenBy` stops following a name when any table is renamed from it.
+  `EarlierTablesAtUpgrade` knows neither restores nor the records of tables that go on.
+- **Open.** No fix has been tried.
+- **Test,** expected to fail: `test_an_object_whose_rows_the_table_has_is_refused` in
+  tests/integration/loads/test_records_of_replaced_tables.py. None has the upgrade.
