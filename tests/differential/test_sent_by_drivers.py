@@ -130,6 +130,23 @@ def test_the_first_use_of_a_text_decides_whether_its_spaces_count(both, statemen
     assert answers[0] == answers[1]
 
 
+READ_AS_LITERAL = pytest.mark.xfail(strict=True, reason="bug 3831")
+
+
+@pytest.mark.parametrize("stored", ["ab", pytest.param("ab ", marks=READ_AS_LITERAL)])
+def test_a_parameter_that_first_meets_a_char_ignores_stored_spaces(both, stored):
+    rows = f"SELECT 'x'::char(4) AS c, '{stored}'::varchar(5) AS v"
+    own, expected = (answer(db, f"SELECT v FROM ({rows}) t WHERE c = $1 OR v = $1", ["ab"]) for db in both)
+    assert own == expected
+
+
+@pytest.mark.parametrize("sent", ["ab", pytest.param("ab ", marks=READ_AS_LITERAL)])
+def test_a_parameter_that_is_first_chosen_beside_a_char_loses_its_spaces(both, sent):
+    statement = "SELECT coalesce($1, c) || coalesce($1, x) FROM (SELECT 'x'::char(4) AS c, 'x'::text AS x) t"
+    own, expected = (answer(db, statement, [sent]) for db in both)
+    assert own == expected
+
+
 def test_discard_all_outlasts_the_rest_of_its_pipeline(both):
     for db in both:
         db.execute("SET app.tenant = 'earlier'")

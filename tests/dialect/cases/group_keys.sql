@@ -66,6 +66,11 @@ SELECT coalesce(n, '0') g, coalesce(n, 0::bigint) h, coalesce(n, 1) i FROM kinds
 SELECT round(x, '1') g, round(x, 0) h FROM kinds GROUP BY ROLLUP (x, round(x, 1));
 -- bug 3438
 SELECT x + 1::bigint g FROM kinds GROUP BY ROLLUP (x, x + 1);
+SELECT coalesce(w, 'x') g, concat(w, 1) h FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (coalesce(w, 'x'), concat(w, '2'));
+-- bug 3832
+SELECT coalesce(w, 'x') g FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (coalesce(w, 'x'::text));
+-- bug 3832
+SELECT concat(w, 1) g FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (concat(w, '1'));
 
 -- A key's columns need not be grouped themselves.
 SELECT d > '2024-01-02' g, grouping(d > '2024-01-02'), count(*) FROM kinds GROUP BY ROLLUP (d > date '2024-1-2');

@@ -1,0 +1,9 @@
+# 3832. Constants of text in a `ROLLUP` key are matched otherwise than in PostgreSQL
+
+- **Found by** a tester of the fixes of SQL, a model, while trying that of bug 3438.
+- **Shown:** under `GROUP BY w, ROLLUP (coalesce(w, 'x'::text))`, `coalesce(w, 'x')` keeps its value in the totals.
+  `concat(w, 1)` is NULL in those of `concat(w, '1')`, where 0.3.0 is right.
+- **Cause:** by reading, `WithoutConstants` keeps every cast to text, also that of a constant. And `TraitsOfConstants` does not
+  keep the type of a constant that a function such as `concat` takes as it is.
+- **Open.** No fix has been tried.
+- **Test:** two statements in tests/dialect/cases/group_keys.sql, which are expected to fail.
