@@ -95,3 +95,12 @@ def test_another_tables_backup_opens_no_past(sales, spare):
     backup = sales.past().replace("sales", "old")
     sales.run(f"DROP TABLE old | ALTER TABLE access RENAME TO {spare}")
     assert sales.amounts(backup) == "42501"
+
+
+@pytest.mark.parametrize("begin", ["SELECT 1", failing("BEGIN", "bug 3818")])
+def test_two_sessions_do_not_give_two_indexes_one_name(sales, begin):
+    sales.run(f"{begin}; CREATE INDEX i ON sales (amount)")
+    with sales.connect() as other:
+        outcome(other, "CREATE INDEX i ON access (shop)")
+    outcome(sales.admin, "COMMIT")
+    assert outcome(sales.admin, f"SELECT indexname FROM pg_indexes WHERE schemaname = '{sales.schema}'") == ["i"]
