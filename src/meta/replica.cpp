@@ -69,6 +69,10 @@ void Replica::Describe(pb::Message& status) const {
   status.set_clock_id(config_.clock_id);
   status.set_can_propose(CanPropose());
   status.set_store_is_slow(calls_.IsStoreSlow());
+  if (IsStoreFull() && IsActive()) {
+    status.set_rounds(catalog_.rounds());
+    status.set_since_round_us(round_timer_.SinceLast(clocks_.now).count());
+  }
   status.set_read_lease_us(config_.read_lease.count());
   *status.mutable_settings() = settings_;
   peers_.Stamp(clocks_.now, status);
@@ -80,6 +84,7 @@ void Replica::OnMessage(NodeId from, const pb::Message& message) {
     peers_.Heard(clocks_, from, message);
     other_clocks_.NoteReplica(from, {message.clock_id(), Duration(message.sent_us()), peers_.MadeAfter(from)});
     lease_watch_.HeardReplica(message);
+    round_timer_.NoteOthers(clocks_.now, message.rounds(), Duration(message.since_round_us()));
   } else {
     followers_[from] = std::max(followers_[from], message.round());
     // One that cannot follow the log would answer no round.

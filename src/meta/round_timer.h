@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "catalog/command.pb.h"
@@ -31,6 +32,11 @@ class RoundTimer {
   void Restart(Clocks clocks, uint64_t rounds, bool own) {
     rounds_ = rounds;
     start_ = own ? made_ : clocks;
+  }
+
+  // Another replica has measured `elapsed` since that round, which may have come long before this one started.
+  void NoteOthers(Instant now, uint64_t rounds, Duration elapsed) {
+    if (rounds == rounds_) start_.now = std::min(start_.now, now - elapsed);
   }
 
  private:

@@ -577,6 +577,16 @@ TEST(MetaCase, AFullStoreKeepsALivingCoordinatorsPinsAndEndsADeadOnes) {
   }
 }
 
+TEST(MetaCase, AFullStoresIdleTimeOutlastsRestartsInTurn) {
+  FullStore run(1, 10min);
+  for (const auto& replica : run.cluster.replicas) {
+    run.world.RunFor(2min);
+    replica->Crash();
+    replica->Start();
+  }
+  EXPECT_TRUE(run.AwaitCleanStore(4min));
+}
+
 TEST(MetaCase, ALongQueryTakesNoRoomInAFullStore) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     FullStore run(seed, 1min);
