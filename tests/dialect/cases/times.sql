@@ -36,3 +36,8 @@ SELECT span::interval day, span::interval year FROM e;
 SELECT coalesce(date_part(NULL::text, date '2024-03-05'), 3) / 2;
 -- refused 0A000
 SELECT date_part(CASE WHEN current_date > '2000-01-01' THEN 'month' END, date '2024-03-05') / 2;
+
+-- In a repeated hour, the later instant can show the earlier time.
+CREATE TABLE instants (z timestamptz);
+INSERT INTO instants VALUES ('2024-11-03 01:40-04'), ('2024-11-03 01:10:20.5-05'), ('2024-03-10 03:30-04'), ('2024-02-29 23:00-05'), ('1969-12-31 23:59:59.9995+00'), ('1500-03-01 12:00+00'), ('0044-03-15 12:00+00 BC'), (NULL);
+SELECT age(a.z, b.z), age(a.z, b.z::date), age(a.z::date, b.z), age(a.z::timestamp, b.z), age(a.z, b.z::timestamp), age(a.z, '2024-01-31 12:00') FROM instants a, instants b;

@@ -22,6 +22,7 @@ using duckdb::Value;
 constexpr const char* kZone = "pg_zone";
 constexpr const char* kInUtc = "pg_in_utc";
 constexpr const char* kFinite = "pg_finite";
+constexpr const char* kFiniteInstant = "pg_finite_instant";
 
 // A bare offset counts westward, as it does after the name UTC.
 std::string ZoneOfText(Row row) {
@@ -120,10 +121,15 @@ Bound ResolveShift(const char* sign, ClientContext& connection, Arguments& argum
   return BindCall(connection, sign, std::move(arguments));
 }
 
-// age compares what the clocks showed. This gives that for the first of its arguments.
+// age compares what the clocks showed. This gives that for the first of its arguments. Two instants stay instants,
+// since in a repeated hour only they tell which is the later.
 Bound ResolveOnTheClock(ClientContext& connection, Arguments& arguments) {
   if (arguments.empty()) return nullptr;
+  const bool has_date =
+      std::ranges::contains(arguments, LogicalType(LogicalType::DATE), &duckdb::Expression::return_type);
   if (arguments[0]->return_type != LogicalType::DATE) GiveCommonTimeType(connection, arguments);
+  if (arguments.size() == 2 && !has_date && arguments[0]->return_type == LogicalType::TIMESTAMP_TZ)
+    return BindCall(connection, kFiniteInstant, std::move(arguments[0]));
   return BindCall(connection, kFinite, BindCast(connection, std::move(arguments[0]), LogicalType::TIMESTAMP));
 }
 
@@ -164,6 +170,7 @@ void AddZones(Rules& rules) {
 
   rules.Add("pg_on_the_clock", ResolveOnTheClock);
   rules.Add(ByRow(kFinite, {LogicalType::TIMESTAMP}, LogicalType::TIMESTAMP, &RequireFinite));
+  rules.Add(ByRow(kFiniteInstant, {LogicalType::TIMESTAMP_TZ}, LogicalType::TIMESTAMP_TZ, &RequireFinite));
   rules.AddMacros(R"(CREATE MACRO "pg:age"(a) AS age(pg_on_the_clock(a)),
     (a, b) AS age(pg_on_the_clock(a, b), pg_on_the_clock(b, a)))");
 }
