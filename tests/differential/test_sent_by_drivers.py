@@ -166,3 +166,12 @@ def test_a_binary_copy_names_the_type_of_its_arrays_of_text(both, source):
             with db.cursor().copy(f"COPY {source} TO STDOUT (FORMAT binary)") as copy:
                 copies.append(b"".join(copy))
     assert copies == copies[-1:] * 6
+
+
+@pytest.mark.parametrize("time", ["seen", "(SELECT seen)"])
+def test_a_cast_unit_is_described_beside_a_subquery(both, time):
+    statement = f"SELECT date_trunc($1::text, {time}) FROM (SELECT timestamp '2024-03-10' AS seen) t"
+    for db in both:
+        assert not db.pgconn.prepare(b"", statement.encode()).error_message
+        assert not db.pgconn.describe_prepared(b"").error_message
+        assert db.pgconn.exec_prepared(b"", [b"month"]).get_value(0, 0) == b"2024-03-01 00:00:00"

@@ -145,11 +145,9 @@ class FirstUseTyping::Call {
   std::optional<LogicalType> ResultWith(size_t position = SIZE_MAX, Bound sample = nullptr) const {
     duckdb::vector<Bound> copies;
     for (const Bound& argument : arguments_) {
-      const bool is_constant = argument->IsFoldable();
       copies.push_back(copies.size() == position ? std::exchange(sample, nullptr)
                        : AsUntyped(argument)     ? make_uniq<BoundConstantExpression>(Value("1"))
-                       : is_constant ? argument->Copy()
-                                     : make_uniq<duckdb::BoundReferenceExpression>(argument->return_type, 0));
+                                                 : StandInFor(*argument));
     }
     try {
       duckdb::ErrorData refusal;
@@ -197,6 +195,12 @@ class FirstUseTyping::Call {
     return samples;
   }
 
+  // Of an argument that is no constant only the type matters, and a subquery cannot be copied.
+  static Bound StandInFor(const duckdb::Expression& argument) {
+    return argument.IsFoldable() ? argument.Copy()
+                                 : make_uniq<duckdb::BoundReferenceExpression>(argument.return_type, 0);
+  }
+
   // A function may read a constant text when it is bound, as a unit, a pattern or flags. Gives other samples in the
   // places of those that it refuses, or nothing if it needs none or takes none.
   std::map<size_t, Value> TextsThatFit() const {
@@ -208,7 +212,7 @@ class FirstUseTyping::Call {
     for (const Value& text : {Value("day"), Value("UTC"), Value("i"), Value(LogicalType::VARCHAR)}) {
       std::map<size_t, Value> texts;
       duckdb::vector<Bound> copies;
-      for (const Bound& argument : arguments_) copies.push_back(argument->Copy());
+      for (const Bound& argument : arguments_) copies.push_back(StandInFor(*argument));
       for (const size_t place : places) copies[place] = make_uniq<Typed>(texts[place] = text);
       if (Call(binder_, function_, copies).ResultWith()) return texts;
     }
