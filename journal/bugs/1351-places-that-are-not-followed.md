@@ -1,4 +1,4 @@
-# 1351. Some uses of a quotient are refused, because its places are not followed
+# 1351. Some uses of a quotient are refused, because its places are not followed (open)
 
 - **Found by** a model that read [the rewrite for places](../row-places.md), which brought these refusals.
 - **Shown:** a quotient, average or text of a number whose places vary gets `0A000` if it came through `EXCEPT ALL`,
@@ -14,7 +14,8 @@
 - **Wrong guess:** DuckDB's rewrite of a lateral `unnest` was blamed for [bug 3100](3100-a-sort-beside-jsonb-gave-garbage.md). It
   drops columns by position, so it now checks them first, but no wrong answer of it was seen.
 - **Not tried:** following places before decorrelation, where a companion would be one more correlated column.
-- **The rest is not mended, and is now a documented limit** in docs/sql.md. The forms are rare, the dialect's promise allows a
-  refusal, and the error names a remedy.
-- **Test:** `test_where_they_are_not_the_error_names_a_remedy_that_works` in tests/dialect/test_row_places.py. Its two `WITH`
-  queries were expected to fail before. tests/dialect/cases/inner_places.sql has what is mended.
+- **A documented limit now:** `EXCEPT ALL`, `INTERSECT ALL` and the `WITH` queries. They are rare, the dialect's promise allows a
+  refusal, and the error names a remedy. The tester of the fixes to SQL agreed.
+- **Still open:** arrays, since those are the ordinary uses of a `numeric[]` column. Its files would have to store each element's places.
+- **Test:** in tests/dialect/test_row_places.py, `test_a_declared_array_keeps_its_places` is expected to fail, and the test before it
+  has the limits. tests/dialect/cases/inner_places.sql has what is mended.

@@ -226,6 +226,13 @@ def test_where_they_are_not_the_error_names_a_remedy_that_works(both, query):
     assert_same(both, query.format("round(x, 10)"))
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 1351")
+def test_a_declared_array_keeps_its_places(both):
+    for db in both:
+        db.execute("CREATE TABLE tiered (tiers numeric[]); INSERT INTO tiered VALUES ('{1.50,5}')")
+    assert_same(both, "SELECT array_to_string(tiers, ',') FROM tiered")
+
+
 @pytest.mark.parametrize(
     ("name", "measure"), [("idle", "a::numeric(12, 2)"), ("filled", "coalesce(a, 0)::numeric(12, 2)")]
 )
