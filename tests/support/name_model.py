@@ -60,7 +60,7 @@ class Names:
         """As `later`: the name's last holder, and all that have had it since and still exist."""
         own = self.read(table, version)
         last = self.of(own.name)[-1]
-        if last.table is table and last.left == NEVER:
+        if last.table is table.last and last.left == NEVER:
             return {}
         return {
             other: on for other, on in self.later(own).items() if other.dropped == NEVER or other is last.table.last

@@ -24,12 +24,14 @@ Successors::Found Successors::Of(TableId table, Version at) {
     found.at(other.last).needs_grant |= needs_grant;
   };
   const Line line = LineOf(own, read->name, TakenPlace(table, read->from), false);
-  for (const Counting& later : line.counting | std::views::values) add(later, nullptr, true);
+  for (const Counting& later : line.counting | std::views::values) {
+    if (!own.Has(read->name)) add(later, nullptr, true);
+  }
 
   std::deque<OtherName> names;
   for (const auto& [key, other] : line.other_names) {
     const bool is_discarded = key.second;
-    if (!line.is_in_use || (!is_discarded && HasProtectedHolder(*other.place))) names.push_back(other);
+    if (!line.is_table_in_use() || (!is_discarded && HasProtectedHolder(*other.place))) names.push_back(other);
   }
   for (std::map<NameKey, Version> followed_from; !names.empty(); names.pop_front()) {
     const Place* place = names.front().place;
@@ -38,13 +40,20 @@ Successors::Found Successors::Of(TableId table, Version at) {
     const ColumnLinks links = Chained(names.front().links, place->links);
     const Line& other = LineOfTaker(*place);
     for (const Counting& later : other.counting | std::views::values) {
-      if (!line.is_in_use || later.holder->Has(place->name)) add(later, links, !line.is_in_use && !later.is_new);
+      if (!line.is_table_in_use() || later.holder->Has(place->name))
+        add(later, links, !line.is_in_use && !later.is_new);
     }
-    if (line.is_in_use || other.is_in_use) continue;
+    if (line.is_table_in_use() || other.is_table_in_use()) continue;
     for (const OtherName& further : other.other_names | std::views::values)
       names.push_back({further.place, Chained(links, further.links)});
   }
   return found;
+}
+
+Version Successors::Holder::LastGot(const NameKey& name) const {
+  if (Has(name)) return kStaged;
+  const auto place = std::ranges::find_last(lineage->last.fate.places->all, name, &Place::name);
+  return place.empty() ? 0 : place.front().from;
 }
 
 const Successors::Holder& Successors::HolderOf(TableId table) {
@@ -58,6 +67,7 @@ const Successors::Holder& Successors::HolderOf(TableId table) {
   holder.last = last.id;
   holder.is_dropped = last.fate.dropped != kNever;
   holder.is_protected = !definition || definition->options.row_security().is_enabled();
+  holder.is_view = definition && definition->kind == pb::VIEW;
   holder.places = fate->places;
   const auto add = [&](const Places& places) {
     for (const Place& place : places.all) {
@@ -82,17 +92,22 @@ bool Successors::HasProtectedHolder(const Place& place) {
 }
 
 Successors::Line Successors::LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new) {
-  Line line = place ? LineOfTaker(*place) : Line{.is_in_use = holder.Has(name)};
+  Line line = place ? LineOfTaker(*place) : Line{.is_in_use = holder.Has(name), .ends_in_view = holder.is_view};
   const bool is_handed_on = place && place->is_handed_on;
   if (place) {
     for (Counting& later : line.counting | std::views::values) later.links = Chained(place->links, later.links);
     for (OtherName& other : line.other_names | std::views::values) other.links = Chained(place->links, other.links);
     line.is_in_use &= is_handed_on;
+    const Version regained = holder.LastGot(name);
+    std::erase_if(line.counting, [&](const auto& entry) {
+      return entry.second.holder->is_dropped && entry.second.handed_on <= regained;
+    });
   }
   const auto is_protected = [](const Counting& later) { return later.holder->is_protected; };
   if (!holder.is_dropped || !is_handed_on ||
       (holder.is_protected && std::ranges::none_of(line.counting | std::views::values, is_protected))) {
-    line.counting[holder.last] = {.holder = &holder, .is_new = is_new};
+    line.counting[holder.last] = {
+        .holder = &holder, .is_new = is_new, .handed_on = is_handed_on ? place->taken : kNever};
   }
   for (const Place* other : holder.taken | std::views::reverse) {
     const bool is_discarded = is_handed_on && !place->is_taker_new && place->taken <= other->left &&

@@ -33,11 +33,14 @@ class Successors {
   // A table, and what has become of its last heir. The defaults are for one that is forgotten.
   struct Holder {
     bool Has(const NameKey& name) const { return !is_dropped && (!lineage || KeyOf(lineage->last.fate.name) == name); }
+    // Later than any version if it has the name now, and 0 if its last heir never had it.
+    Version LastGot(const NameKey& name) const;
 
     const Lineage* lineage = nullptr;
     TableId last = 0;
     bool is_dropped = false;
     bool is_protected = true;
+    bool is_view = false;
     std::shared_ptr<const Places> places = std::make_shared<const Places>();
     std::vector<const Place*> taken;  // Also the heir's.
   };
@@ -46,6 +49,7 @@ class Successors {
     const Holder* holder = nullptr;
     ColumnLinks links;
     bool is_new = false;  // It was created under the free name.
+    Version handed_on = kNever;
   };
   struct OtherName {
     const Place* place = nullptr;
@@ -53,10 +57,14 @@ class Successors {
   };
   // The holders of one name, from one of them on.
   struct Line {
+    // A view has no policies, so it cannot stand in for those of the table behind it.
+    bool is_table_in_use() const { return is_in_use && !ends_in_view; }
+
     std::map<TableId, Counting> counting;
     // By the name, and by whether a holder was dropped under it after another had replaced it.
     std::map<std::pair<NameKey, bool>, OtherName> other_names;
     bool is_in_use = false;  // It was handed on each time, up to one that has it now.
+    bool ends_in_view = false;
   };
 
   const Holder& HolderOf(TableId table);

@@ -104,3 +104,31 @@ def test_two_sessions_do_not_give_two_indexes_one_name(sales, begin):
         outcome(other, "CREATE INDEX i ON access (shop)")
     outcome(sales.admin, "COMMIT")
     assert outcome(sales.admin, f"SELECT indexname FROM pg_indexes WHERE schemaname = '{sales.schema}'") == ["i"]
+
+
+@pytest.mark.parametrize(
+    "later",
+    [
+        "CREATE OR REPLACE TABLE sales AS FROM sales",
+        "DROP TABLE sales | UNDROP TABLE sales",
+        f"{STAGE}; DROP TABLE sales; {PUBLISH}",
+    ],
+)
+def test_a_swap_that_was_undone_leaves_the_past_open(sales, later):
+    first = sales.past()
+    sales.run(f"{STAGE}; DROP TABLE sales; {PUBLISH}")
+    second = sales.past()
+    sales.run(f"ALTER TABLE sales RENAME TO old; CREATE TABLE sales AS FROM old; {PROTECT}")
+    sales.run("DROP TABLE sales; ALTER TABLE old RENAME TO sales; ALTER TABLE sales DISABLE ROW LEVEL SECURITY")
+    sales.run(later)
+    assert sales.amounts(first) == sales.amounts(second) == [10, 20]
+
+
+@pytest.mark.parametrize(("then", "later"), [("; ", "SELECT 1"), (" | ", "ALTER TABLE moved RENAME TO third")])
+def test_a_policy_closes_the_past_of_a_name_that_a_view_has_now(sales, then, later):
+    past = sales.past()
+    sales.run(f"ALTER TABLE sales RENAME TO moved{then}CREATE VIEW sales AS FROM moved")
+    sales.run("CREATE TABLE staging AS FROM moved; DROP TABLE moved; ALTER TABLE staging RENAME TO moved")
+    assert sales.amounts(past) == [10, 20]
+    sales.run(f"ALTER TABLE moved ENABLE ROW LEVEL SECURITY | {later}")
+    assert sales.amounts(past) == "42501"
