@@ -5,5 +5,6 @@
   `concat(w, 1)` is NULL in those of `concat(w, '1')`, where 0.3.0 is right.
 - **Cause:** by reading, `WithoutConstants` keeps every cast to text, also that of a constant. And `TraitsOfConstants` does not
   keep the type of a constant that a function such as `concat` takes as it is.
-- **Open.** No fix has been tried.
-- **Test:** two statements in tests/dialect/cases/group_keys.sql, which are expected to fail.
+- **Fix:** `concat` and `format` keep their constants' types.
+- **Open:** the cast to text. Beside a `char(n)` it changes the answer (bug 3345), and the binder cannot tell that type from `text`.
+- **Test:** two statements in tests/dialect/cases/group_keys.sql, of which one is expected to fail.

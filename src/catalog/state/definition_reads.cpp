@@ -42,12 +42,51 @@ void RequireNoNewDependents(const Tables& tables, const pb::Write& write, Versio
   }
 }
 
+// With whether it is a key's. The foreign keys of two tables may share one.
+using DeclaredNames = std::set<std::pair<NameKey, bool>>;
+
+DeclaredNames NamesIn(const TableDefinition& table) {
+  DeclaredNames names;
+  for (const pb::Key& key : table.options.keys()) {
+    if (key.kind() != pb::Key::FOREIGN) names.emplace(KeyOf({table.name.schema, key.name()}), true);
+  }
+  for (const pb::DerivedDeclaration& derived : table.options.derived())
+    names.emplace(KeyOf({table.name.schema, derived.name()}), false);
+  return names;
+}
+
+DeclaredNames NamesGained(const Table* before, const TableDefinition& after) {
+  DeclaredNames names = NamesIn(after);
+  for (const auto& name : before ? NamesIn(before->definition()) : DeclaredNames()) names.erase(name);
+  return names;
+}
+
 }  // namespace
 
 void CheckDefinitionReads(const Tables& tables, const pb::Write& write, Version newest) {
   if (write.base_version() >= newest) return;
   for (const TableId id : write.policies_read()) RequireSamePolicies(tables, id, write.base_version(), newest);
   if (!write.dependents_read().empty()) RequireNoNewDependents(tables, write, newest);
+}
+
+void CheckDeclaredNames(const Tables& tables, const Draft& draft, Version seen, Version newest) {
+  if (seen >= newest) return;
+  DeclaredNames given;
+  std::set<TableId> own;
+  for (const TableChange& change : draft.tables) {
+    own.insert(change.definition.id);
+    if (!change.dropped) given.merge(NamesGained(change.base.get(), change.definition));
+  }
+  if (given.empty()) return;
+  for (const auto& [id, table] : tables.all()) {
+    const auto now = own.contains(id) ? nullptr : table.At(newest);
+    if (!now || now->last_change() <= seen) continue;
+    for (const auto& name : NamesGained(table.At(seen).get(), now->definition())) {
+      if (given.contains(name))
+        throw Error(sqlstate::kWriteConflict, "the name \"{}\" was taken meanwhile; nothing was committed",
+                    name.first.second);
+    }
+  }
 }
 
 }  // namespace varve::catalog

@@ -69,7 +69,6 @@ SELECT x + 1::bigint g FROM kinds GROUP BY ROLLUP (x, x + 1);
 SELECT coalesce(w, 'x') g, concat(w, 1) h FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (coalesce(w, 'x'), concat(w, '2'));
 -- bug 3832
 SELECT coalesce(w, 'x') g FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (coalesce(w, 'x'::text));
--- bug 3832
 SELECT concat(w, 1) g FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (concat(w, '1'));
 
 -- A key's columns need not be grouped themselves.

@@ -97,7 +97,7 @@ def test_another_tables_backup_opens_no_past(sales, spare):
     assert sales.amounts(backup) == "42501"
 
 
-@pytest.mark.parametrize("begin", ["SELECT 1", failing("BEGIN", "bug 3818")])
+@pytest.mark.parametrize("begin", ["SELECT 1", "BEGIN"])
 def test_two_sessions_do_not_give_two_indexes_one_name(sales, begin):
     sales.run(f"{begin}; CREATE INDEX i ON sales (amount)")
     with sales.connect() as other:
