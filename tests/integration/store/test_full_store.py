@@ -409,3 +409,17 @@ def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluste
     for statement in ["GRANT READ ON large TO ada", "GRANT staff TO ada", "CREATE USER bob PASSWORD 'p'"]:
         assert sqlstate(db, statement) == "53100"
     db.execute("DROP USER ada")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3864")
+def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
+    large = files(lake)
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    with cluster.connect() as db:
+        for number in range(100):
+            if outcome(db, f"CREATE SCHEMA job_{number}"):
+                break
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: not large & files(lake), "room")
