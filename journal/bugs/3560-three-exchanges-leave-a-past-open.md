@@ -8,7 +8,7 @@
   only the next commit would fill.
 - **Fix:** this was the third leak of one kind, so the rule was replaced. The record no longer erases or skips anything: it says who
   had each name next, however that table came by it. `Successors` starts from the name under which a version is read, and counts its
-  later holders, by the four points of "Later tables of the same name" in docs/security.md. `Regain`, `Fill`, `Since`, `MainPlace` and
+  later holders, by the first four points of "Later tables of the same name" in docs/security.md. `Regain`, `Fill`, `Since`, `MainPlace` and
   `IsPassing` are gone. Points 1 and 2 do not depend on how statements are grouped into commits.
 - **Of the same kind,** and closed by it: a new policy missed the past if the old table had been replaced under its spare name, lived
   on as the staging table, or had been dropped in a commit before its namesake was created. A checkpoint of 0.3.0 took a table that one
@@ -18,7 +18,7 @@
 - **Rejected:** counting only the name's present holder. A reader opens the past with a table of her own, and `old AT (...)` shows the rows
   that `sales AT (...)` hides. Counting every holder for ever: one failed rebuild would close the past for good.
 - **The models:** tests/support/rebuild_model.py knows which names are published, and asks only that no row gets past today's rights and
-  that rebuilds close nothing. 200 seeds hold, and so do eight histories that 0.3.0 began. Its two exceptions are those of bug 3516.
+  that rebuilds close nothing. It also goes on with eight histories that 0.3.0 began. Its exceptions are those of bugs 3516 and 3700.
   place_model.py, a copy of the old rule, gave way to name_model.py. That says which tables must close a past and which may, so the two
   older models now demand more refusals under the name that is read, and leave open some under a table's other names.
 - **Cost:** more pasts are closed. Those before `DROP` and `CREATE` need the same policies. Where tables with different rights share a

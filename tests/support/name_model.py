@@ -74,15 +74,11 @@ class Names:
             if tenure.table is table and tenure.left <= own.first and last.left == NEVER and before.left == last.first:
                 yield last.table
 
-    def is_given_up(self, table, version):
-        return self.of(self.read(table, version).name)[-1].left != NEVER
-
-    def may_also_bind(self, table, version, by_policies):
-        """While the name is in use, only the policies of tables that shared a name with one of its holders."""
+    def may_also_bind(self, table, version):
+        """Those that are tied to it by a chain of names, each of which one table had after another."""
         own = self.read(table, version)
-        if own.left == NEVER or not (by_policies or self.is_given_up(table, version)):
-            return set()
-        holders = {table.last, *self.later(own)}
-        names = {tenure.name for tenure in self.tenures if tenure.table.last in holders}
-        related = (tenure for tenure in self.tenures if tenure.name in names or self.is_given_up(table, version))
-        return {tenure.table.last for tenure in related} - {table.last, *self.surely_bind(table, version)}
+        related, count = {table.last}, 0
+        while own.left != NEVER and count != (count := len(related)):
+            for tenure in self.tenures:
+                related |= set(self.later(tenure)) if tenure.table.last in related else set()
+        return related - {table.last, *self.surely_bind(table, version)}

@@ -312,7 +312,7 @@ class History:
 
     def unreadable_successors(self, user, table, version, in_doubt):
         """As Names gives them. The user may still have grants on their columns."""
-        doubtful = self.names.may_also_bind(table, version, by_policies=False) if in_doubt else ()
+        doubtful = self.names.may_also_bind(table, version) if in_doubt else ()
         successors = self.names.surely_bind(table, version) | dict.fromkeys(doubtful, lambda _: None)
         for other, continued in successors.items() if table.last.dropped != NEVER else ():
             if not [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]:

@@ -332,7 +332,7 @@ class History:
         if policy:
             rows = [row for row in rows if self.is_member and tested and row[tested][0] == "o"]
         possible = {"72000"} if version <= table.expired_through else set()
-        if any(other.policy for other in self.names.may_also_bind(table, version, by_policies=True)):
+        if any(other.policy for other in self.names.may_also_bind(table, version)):
             possible.add("42501")
         return None if due else rows, due | possible
 

@@ -134,15 +134,24 @@ class History:
         table = self.tables[own]
         return table if table.heir is None else self.last_heir(table.heir)
 
-    def looks_published(self, name, published, table):
+    def looks_published(self, name, published, own):
         """Whether the same history would be an ordinary rebuild of `name`. The journal of bug 3516 shows why."""
-        return name in self.holders and (published not in self.holders or table.dropped_as == published)
+        was_made_anew = any(self.names_of(later)[:1] == [published] for later in range(own + 1, len(self.tables)))
+        is_cut_off = (was_made_anew and published not in self.holders) or self.last_heir(own).dropped_as == published
+        return name in self.holders and is_cut_off
+
+    def names_of(self, own):
+        return [name for name, _, table in self.pasts if table == own]
+
+    def has_shared_exchange(self):
+        """Whether a shared name was used as a published one is: a table was renamed to `new`, or on from `old`."""
+        return any("new" in names[1:] or "old" in names[:-1] for names in map(self.names_of, range(len(self.tables))))
 
     def allowed(self, user, name, own):
         """The shops that today's rights let her have: those on the table, and on the published one."""
         table = self.last_heir(own)
         judge = self.tables[own].published
-        if not judge or self.holders.get(name) == own or self.looks_published(name, judge, table):
+        if not judge or self.holders.get(name) == own or self.looks_published(name, judge, own):
             judge = name
         published = self.last_heir(self.last_holders[judge])
         needs_both = table.dropped_as and name in PUBLISHED  # A grant follows a table that is only renamed.
@@ -154,6 +163,9 @@ class History:
         """Whether she must get them: the table is there, and nothing but rebuilds has happened to it since."""
         name, _, own = self.pasts[place]
         if name not in PUBLISHED or name not in self.holders or place < self.rights_changed[name]:
+            return False
+        since_then = (self.names_of(table) for other, _, table in self.pasts[place:] if other == name)
+        if any({"new", "old"} & set(names) for names in since_then) and self.has_shared_exchange():
             return False
         # A table with other policies under one of its spare names might be the published one.
         spares = self.holders.keys() & {"new", "old", f"{name}_new", f"{name}_old"}

@@ -7,6 +7,17 @@
 #include "catalog/access/policies.h"
 
 namespace varve::catalog {
+namespace {
+
+bool WasSwapped(const Place& place) { return place.is_handed_on && !place.is_taker_new; }
+
+// Whether the name was only reused, once another table had been swapped in under the one that is read.
+bool IsSpare(const Place& place, const Place& read, Version dropped) {
+  const bool was_rebuilt = WasSwapped(read) && (read.left != dropped || read.taken == read.left);
+  return was_rebuilt && place.taken > read.taken && (place.taken != place.left || place.left == dropped);
+}
+
+}  // namespace
 
 Successors::Found Successors::Of(TableId table, Version at) {
   const Holder& own = HolderOf(table);
@@ -15,17 +26,23 @@ Successors::Found Successors::Of(TableId table, Version at) {
   if (read == own.places->all.end() || read->left > newest_ || (own.last == table && own.Has(read->name))) return {};
 
   Found found;
-  const auto add = [&](const Counting& later, const ColumnLinks& so_far, bool needs_grant) {
+  const auto add = [&](const Counting& later, const ColumnLinks& so_far, Version grants_before) {
     const Holder& other = *later.holder;
-    needs_grant = needs_grant && own.is_dropped;  // A grant follows its table through renames.
-    if (other.last == own.last || !(needs_grant || other.is_protected)) return;
+    if (!own.is_dropped) grants_before = 0;  // A grant follows its table through renames.
+    if (other.last == own.last || (grants_before == 0 && !other.is_protected)) return;
     // Of two ways to one table, the shorter links the columns.
-    if (!found.contains(other.last)) found[other.last] = {other.lineage, Chained(so_far, later.links), false};
-    found.at(other.last).needs_grant |= needs_grant;
+    if (!found.contains(other.last)) found[other.last] = {other.lineage, Chained(so_far, later.links), 0};
+    found.at(other.last).grants_before = std::max(found.at(other.last).grants_before, grants_before);
   };
   const Line line = LineOf(own, read->name, TakenPlace(table, read->from), false);
   for (const Counting& later : line.counting | std::views::values) {
-    if (!own.Has(read->name)) add(later, nullptr, true);
+    if (!own.Has(read->name)) add(later, nullptr, kNever);
+  }
+  for (const Place* place : own.taken) {
+    if (!own.is_dropped || IsSpare(*place, *read, own.lineage->dropped)) continue;
+    // A grant from after the table was published does not depend on the next one that is staged.
+    const Version grants_before = line.is_in_use && place->left <= read->from ? place->left : kNever;
+    for (const Counting& later : SwappedIn(*place) | std::views::values) add(later, place->links, grants_before);
   }
 
   std::deque<OtherName> names;
@@ -41,13 +58,49 @@ Successors::Found Successors::Of(TableId table, Version at) {
     const Line& other = LineOfTaker(*place);
     for (const Counting& later : other.counting | std::views::values) {
       if (!line.is_table_in_use() || later.holder->Has(place->name))
-        add(later, links, !line.is_in_use && !later.is_new);
+        add(later, links, line.is_in_use || later.is_new ? 0 : kNever);
     }
     if (line.is_table_in_use() || other.is_table_in_use()) continue;
     for (const OtherName& further : other.other_names | std::views::values)
       names.push_back({further.place, Chained(links, further.links)});
   }
   return found;
+}
+
+// Each step goes to a later version, as in LineOfTaker.
+const std::map<TableId, Successors::Counting>& Successors::SwappedIn(const Place& first) {
+  for (std::vector<const Place*> path{&first}; !swapped_in_.contains(&first);) {
+    const Place& place = *path.back();
+    const Holder& taker = HolderOf(place.taker);
+    const Place* next = TakenPlace(place.taker, place.taker_since);
+    const bool is_new = place.is_taker_new && place.is_handed_on;
+    const bool is_relieved = next && WasSwapped(*next) && !taker.WentBack(place.taker_since);
+    const auto leads_on = [&](const Place* other) {
+      return !is_new && (is_relieved ? other == next : other->left > place.taker_since);
+    };
+    auto onward = taker.taken | std::views::filter(leads_on);
+    const auto unknown = std::ranges::find_if(onward, [&](const Place* other) { return !swapped_in_.contains(other); });
+    if (unknown != onward.end()) {
+      path.push_back(*unknown);
+      continue;
+    }
+    std::map<TableId, Counting>& found = swapped_in_[&place];
+    if (!is_new && (!is_relieved || (!taker.is_view && HolderOf(next->taker).is_view)))
+      found[taker.last] = {.holder = &taker};
+    for (const Place* other : onward) {
+      for (const auto& [id, later] : swapped_in_.at(other))
+        found.try_emplace(id, later.holder, Chained(other->links, later.links));
+    }
+    path.pop_back();
+  }
+  return swapped_in_.at(&first);
+}
+
+bool Successors::Holder::WentBack(Version since) const {
+  const auto later = std::ranges::lower_bound(places->all, since, {}, &Place::from);
+  return std::any_of(places->all.begin(), later, [&](const Place& earlier) {
+    return Has(earlier.name) || std::ranges::contains(later, places->all.end(), earlier.name, &Place::name);
+  });
 }
 
 Version Successors::Holder::LastGot(const NameKey& name) const {

@@ -13,7 +13,7 @@ namespace varve::catalog {
 struct Successor {
   const Lineage* lineage = nullptr;  // Null if it is forgotten.
   ColumnLinks links;
-  bool needs_grant = true;  // Otherwise only its policies count.
+  Version grants_before = kNever;  // Older grants open the past only to its readers. Its policies always count.
 };
 
 // The rule of "Later tables of the same name" in docs/security.md. It goes by the name under which a version is read,
@@ -33,6 +33,8 @@ class Successors {
   // A table, and what has become of its last heir. The defaults are for one that is forgotten.
   struct Holder {
     bool Has(const NameKey& name) const { return !is_dropped && (!lineage || KeyOf(lineage->last.fate.name) == name); }
+    // To a name that it had before that version. Those between may then have been only in passing.
+    bool WentBack(Version since) const;
     // Later than any version if it has the name now, and 0 if its last heir never had it.
     Version LastGot(const NameKey& name) const;
 
@@ -70,6 +72,8 @@ class Successors {
   const Holder& HolderOf(TableId table);
   // Of the name that the table got in that version. Null unless another has had it since.
   const Place* TakenPlace(TableId table, Version from);
+  // Those that are in the place now, by way of renames and swaps alone. The links begin at its taker.
+  const std::map<TableId, Counting>& SwappedIn(const Place& first);
   // Today. This spares most reads the line of a name under which all tables are staged.
   bool HasProtectedHolder(const Place& place);
   // From the holder of `place` on, which may be null as above.
@@ -81,6 +85,7 @@ class Successors {
   Lineages& lineages_;
   std::map<TableId, Holder> holders_;
   std::map<const Place*, Line> lines_;
+  std::map<const Place*, std::map<TableId, Counting>> swapped_in_;
   std::map<NameKey, bool> has_protected_holder_;
 };
 

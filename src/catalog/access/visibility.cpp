@@ -46,7 +46,8 @@ Successors::Found Visibility::SuccessorsOf(TableId table, Version at) {
 // read a successor.
 bool Visibility::GrantsRest(TableId table, Version at, const Lineage& lineage, Purpose purpose) {
   const auto is_closed = [&](const Successor& other) {
-    return !other.lineage || (other.needs_grant && rights_.On(*other.lineage) == pb::NONE);
+    return !other.lineage ||
+           (rights_.Since(OnTable(lineage.holder.id)) < other.grants_before && rights_.On(*other.lineage) == pb::NONE);
   };
   return purpose != Purpose::kKeepReading &&
          (lineage.last.fate.name_reused ||
@@ -56,7 +57,7 @@ bool Visibility::GrantsRest(TableId table, Version at, const Lineage& lineage, P
 std::set<ColumnId> Visibility::ReadableIn(const Successor& successor, const TableDefinition& table) {
   if (!successor.lineage) return {};
   const Lineage& other = *successor.lineage;
-  if (!successor.needs_grant || rights_.On(other) != pb::NONE) return AllColumns(table);
+  if (rights_.On(other) != pb::NONE) return AllColumns(table);
   const auto last = LastDefinition(snapshot_, today_, other.last);
   if (!last) return {};
   const std::set<ColumnId> granted = rights_.ColumnsOf(other.last.id);
@@ -122,6 +123,10 @@ std::set<ColumnId> Visibility::GrantedColumns(const TableDefinition& table, Vers
   }
   if (!may_rest) return open;
   for (const Successor& successor : SuccessorsOf(table.id, at) | std::views::values) {
+    const auto is_bound = [&](ColumnId id) {
+      return rights_.Since(OnColumn(lineage.holder.id, id)) < successor.grants_before;
+    };
+    if (std::ranges::none_of(granted, is_bound)) continue;
     const std::set<ColumnId> readable = ReadableIn(successor, table);
     std::erase_if(open, [&](ColumnId id) { return !readable.contains(id); });
   }

@@ -88,7 +88,7 @@ def test_a_columns_name_does_not_tie_a_condition_to_a_time_zone(sales, column):
     assert sales.amounts(past) == [10]
 
 
-@pytest.mark.parametrize("spare", ["other", failing("old", "bug 3817")])
+@pytest.mark.parametrize("spare", ["other", "old"])
 def test_another_tables_backup_opens_no_past(sales, spare):
     sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales, access TO {{0}}")
     sales.run("ALTER TABLE sales RENAME TO old; CREATE TABLE sales AS FROM old")

@@ -102,7 +102,6 @@ def test_a_name_to_which_tables_only_ever_moved_up_is_protected(sales):
     assert outcome(sales.admin, move_up) == "55000"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3700")
 def test_an_earlier_backup_stays_closed_once_the_published_table_is_dropped(sales):
     sales.run(RENAMES)
     backup = sales.past().replace("sales", "old")
