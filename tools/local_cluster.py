@@ -167,6 +167,8 @@ class Cluster:
     def processes(self) -> list[psutil.Process]:
         """The nodes and the supervisor, found by their lock files' names without the help of `varve status`."""
         locks = str(self.dir / "run") + "/"
+        # The cache may hold an ended process under a node's number, and then no signal would reach that node.
+        psutil.process_iter.cache_clear()
         return [
             process
             for process in psutil.process_iter(["cmdline"])
@@ -224,11 +226,7 @@ class Cluster:
             for process in processes:
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.kill()
-            # Unlike has_ended, is_running knows if another process has got the number since.
-            wait_until(
-                lambda: all(has_ended(process.pid) for process in processes if process.is_running()),
-                "every process to end",
-            )
+            wait_until(lambda: all(has_ended(process.pid) for process in processes), "every process to end")
 
     def pause(self, name: str) -> int:
         """Returns once every thread has stopped, which on a busy host is well after the signal was sent."""
