@@ -24,3 +24,4 @@
 - **Tests:** tests/integration/loads/test_records_of_replaced_tables.py. Of 90 histories of tests/support/feed_model.py, 11 doubled
   rows before the fix and none after it. The test plays six, with two of those. The unit test's random loads now take what a restore
   undid without `ONLY_NEW`.
+- **Partly undone** by the fixes of bugs 3880 and 3882.

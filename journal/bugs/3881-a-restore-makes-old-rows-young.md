@@ -6,6 +6,7 @@
   object.
 - **Cause,** by reading: `ObjectDraft::NoteOldRows` dates such rows at the restore or clone, not at the version that it
   brings back.
-- **Open.** No fix has been tried.
-- **Test,** expected to fail: `test_a_restore_keeps_the_age_of_rows_from_before_the_upgrade` in
+- **Fix:** a restore dates them at the version that it brings back. See bug 3880 too.
+- **Still refused:** the clone, since its rows are as young as its name (bug 3882).
+- **Test:** `test_a_restore_keeps_the_age_of_rows_from_before_the_upgrade` in
   tests/stored_formats/test_old_requests.py.

@@ -6,6 +6,9 @@
   bug 3514 refused.
 - **Cause,** by reading: `Doubts::MayHaveCopy` takes an object's first load by a table of the name for its first load
   anywhere.
-- **Open.** No fix has been tried.
-- **Test,** expected to fail: `test_an_object_whose_rows_the_table_has_is_refused` in
+- **Fix:** a record notes when a rename or a clone brought its table to its name, and no rows count as older than that,
+  unless the earlier table had their objects.
+- **Cost:** a table that was filled under another name gets `55000` for what its predecessor loaded meanwhile, as it did before
+  the fix of bug 3514. The test of a load "beside older rows" is gone, since the catalog cannot tell its history from this one.
+- **Test:** `test_an_object_whose_rows_the_table_has_is_refused` in
   tests/integration/loads/test_records_of_replaced_tables.py.

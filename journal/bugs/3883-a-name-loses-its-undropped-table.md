@@ -7,6 +7,7 @@
   a renamed table's replacement.
 - **Cause,** by reading: `EarlierTables::SeenBy` stops following a name when any table is renamed from it.
   `EarlierTablesAtUpgrade` knows neither restores nor the records of tables that go on.
-- **Open.** No fix has been tried.
-- **Test,** expected to fail: `test_an_object_whose_rows_the_table_has_is_refused` in
+- **Fix:** after an `UNDROP`, each name that ever followed that name follows it again.
+- **Open** if 0.3.0 renamed and replaced the table. No fix has been tried. For its restores, see bug 3900.
+- **Test:** `test_an_object_whose_rows_the_table_has_is_refused` in
   tests/integration/loads/test_records_of_replaced_tables.py. None has the upgrade.

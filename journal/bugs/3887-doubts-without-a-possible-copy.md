@@ -6,6 +6,8 @@
   name and dropped. 0.3.0 loads both.
 - **Cause,** by reading: restored entries have the restore's version. And a drop does not end the following of a name in
   `EarlierTables::SeenBy`.
-- **Open.** No fix has been tried.
-- **Test,** expected to fail: `test_a_restored_table_loads_again` in
-  tests/integration/loads/test_records_of_replaced_tables.py. None has the spare name.
+- **Fix:** that of bug 3880 mends the first. And a name is no longer followed once an unrelated table is renamed to it.
+- **Cost:** that table's loads are unknown to the first name, as any other table's are.
+- **Test:** `test_a_restored_table_loads_again` in
+  tests/integration/loads/test_records_of_replaced_tables.py. The spare name is in
+  `test_a_table_that_cannot_have_a_copy_loads_again`.

@@ -89,7 +89,6 @@ def test_a_table_that_left_its_name_before_the_upgrade_is_an_earlier_table(clust
         assert (db.execute(load).rowcount, rows(db, name)) == (0, [(1,)])
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.ObjectNotInPrerequisiteState, reason="bug 3881")
 def test_a_restore_keeps_the_age_of_rows_from_before_the_upgrade(cluster, make_cluster):
     bucket = Bucket(cluster, "stored")
     upload(bucket, "steps", FOLDER / "samples" / "steps-6e2826f6.tar.xz")

@@ -14,6 +14,7 @@ EarlierTables::EarlierTables(const pb::CheckpointHead& head, const Blobs& blobs)
     table.name = {saved.schema(), saved.name()};
     table.left = saved.left();
     table.goes_on = saved.goes_on();
+    table.is_own_past = saved.is_own_past();
     if (saved.has_record()) table.record = std::make_shared<ObjectRecord>(saved.record(), blobs);
     if (!saved.new_name().empty()) table.new_name = {saved.new_schema(), saved.new_name()};
   }
@@ -26,6 +27,7 @@ void EarlierTables::Save(pb::CheckpointHead& head, BlobNumbers& blobs) const {
     saved.set_name(table.name.second);
     saved.set_left(table.left);
     saved.set_goes_on(table.goes_on);
+    saved.set_is_own_past(table.is_own_past);
     if (table.record) table.record->Save(*saved.mutable_record(), blobs);
     if (table.new_name) {
       saved.set_new_schema(table.new_name->first);
@@ -37,20 +39,28 @@ void EarlierTables::Save(pb::CheckpointHead& head, BlobNumbers& blobs) const {
 std::vector<size_t> EarlierTables::SeenBy(const TableName& name) const {
   const NameKey key = KeyOf(name);
   std::set<NameKey> followed;
+  std::set<NameKey> ever_followed;
   std::vector<size_t> places;
   for (const auto& [place, table] : std::views::enumerate(tables_)) {
-    if (table.name != key && !followed.contains(table.name)) continue;
-    if (table.record) places.push_back(place);
+    const bool is_seen =
+        table.name == key || (table.new_name == table.name ? ever_followed : followed).contains(table.name);
+    if (is_seen && table.record) places.push_back(place);
     if (!table.new_name) continue;
     followed.erase(table.name);
+    followed.erase(*table.new_name);
+    if (!is_seen) continue;
     followed.insert(*table.new_name);
+    ever_followed.insert(*table.new_name);
   }
   return places;
 }
 
 std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableName& name) const {
   std::vector<std::shared_ptr<const ObjectRecord>> records;
-  for (const size_t place : SeenBy(name) | std::views::reverse) records.push_back(tables_[place].record);
+  for (const size_t place : SeenBy(name) | std::views::reverse) {
+    const Earlier& table = tables_[place];
+    if (!table.is_own_past || table.name != KeyOf(name)) records.push_back(table.record);
+  }
   return records;
 }
 
@@ -63,9 +73,24 @@ EarlierTables EarlierTables::At(Version version) const {
 void EarlierTables::Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
                         std::optional<NameKey> new_name) {
   const NameKey key = KeyOf(name);
-  std::erase_if(tables_, [&](const Earlier& table) { return table.goes_on && table.name == key; });
+  EraseSoFar(key);
+  for (Earlier& table : tables_) table.is_own_past = table.is_own_past && table.name != key;
   if (record && !record->has_objects()) record = nullptr;
   if (record || new_name) tables_.push_back({key, left, std::move(record), std::move(new_name)});
+}
+
+void EarlierTables::EraseSoFar(const NameKey& name) {
+  std::erase_if(tables_, [&](const Earlier& table) { return table.goes_on && table.name == name; });
+}
+
+void EarlierTables::AddUndone(const TableName& name, Version version, std::shared_ptr<const ObjectRecord> record) {
+  EraseSoFar(KeyOf(name));
+  if (record->has_objects())
+    tables_.push_back({.name = KeyOf(name), .left = version, .record = std::move(record), .is_own_past = true});
+}
+
+void EarlierTables::AddReturn(const TableName& name, Version version) {
+  tables_.push_back({.name = KeyOf(name), .left = version, .new_name = KeyOf(name)});
 }
 
 bool EarlierTables::IsFollowed(const TableName& name) const {
@@ -75,8 +100,8 @@ bool EarlierTables::IsFollowed(const TableName& name) const {
 
 void EarlierTables::AddSoFar(const TableName& name, Version version, std::shared_ptr<const ObjectRecord> record) {
   if (!record->has_objects()) return;
-  Add(name, version, std::move(record));
-  tables_.back().goes_on = true;
+  EraseSoFar(KeyOf(name));
+  tables_.push_back({.name = KeyOf(name), .left = version, .record = std::move(record), .goes_on = true});
 }
 
 void EarlierTables::TakeBack(const TableName& name, Version left, const ObjectRecord& record) {
@@ -109,7 +134,8 @@ void EarlierTables::Trim(const ObjectRecords& present, const std::function<bool(
   for (Earlier& table : tables_ | std::views::reverse) {
     if (!table.record || table.goes_on) continue;
     const size_t entries = counter.Add(*table.record);
-    if (names.insert(table.name).second && is_in_use(table.name) && last_entries < ObjectRecords::kMostEntries) {
+    if (!table.is_own_past && names.insert(table.name).second && is_in_use(table.name) &&
+        last_entries < ObjectRecords::kMostEntries) {
       last_entries += entries;
     } else if (++spare_records <= kMostRecords && (entries == 0 || spare_entries < kMostSpareEntries)) {
       spare_entries += entries;
@@ -139,7 +165,8 @@ const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
   }
   for (const Entry& source : *sources_) {
     const Moment there = earlier.HadBy(source);
-    age.newest = std::max(age.newest, std::min(there, own_.HadBy(source)));
+    const Moment here = std::max(own_.HadBy(source), Moment{own_.named(), UINT64_MAX});
+    age.newest = std::max(age.newest, std::min(there, here));
     age.had_all = age.had_all && there[0] != kNever;
   }
   return age;
@@ -150,7 +177,7 @@ bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
   const std::optional<Entry> taken_back = own_.FindOldest(first.name);
   const bool is_dated = first.first_load != 0 || (taken_back && taken_back->version == first.version);
   const Moment came = is_dated ? Moment{first.version, first.first_load} : Moment{};
-  if (own_.has_other_rows() && own_.last_other_rows() >= came[0]) return true;
+  if (own_.has_other_rows() && std::max(own_.last_other_rows(), own_.named()) >= came[0]) return true;
   const Age& age = AgeBy(earlier);
   // What ONLY_NEW put beside these rows is no more a copy of them than what came in the same load.
   return age.newest > came && !(age.had_all && earlier.last_other_change() < came[0]);

@@ -34,6 +34,10 @@ class EarlierTables {
   // `left` must be no older than any before. `record` may be null.
   void Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
            std::optional<NameKey> new_name = std::nullopt);
+  // For the record that a restore undid. The restored table has its version's record, so only other tables see this.
+  void AddUndone(const TableName& name, Version version, std::shared_ptr<const ObjectRecord> record);
+  // The table that UNDROP brings back may be that of any name that has followed this one.
+  void AddReturn(const TableName& name, Version version);
   // Whether another name sees what is loaded under this one.
   bool IsFollowed(const TableName& name) const;
   // As Add, for a table that goes on. The name's next record includes this one, and so takes its place.
@@ -50,10 +54,12 @@ class EarlierTables {
     NameKey name;
     Version left = 0;
     std::shared_ptr<const ObjectRecord> record;  // Null if only the rename is known.
-    std::optional<NameKey> new_name;
+    std::optional<NameKey> new_name;             // The same as `name` for an UNDROP.
     bool goes_on = false;
+    bool is_own_past = false;  // Undone by the table that still has the name.
   };
 
+  void EraseSoFar(const NameKey& name);
   // The places in `tables_` of the records that the name sees.
   std::vector<size_t> SeenBy(const TableName& name) const;
 
@@ -63,7 +69,7 @@ class EarlierTables {
 // Tells whether a table may have the rows of objects that it has not recorded. `own` must outlive it.
 //
 // Any row may be a copy, and any object an export, whatever its folder. But nothing is a copy of rows that came after
-// it.
+// it. Rows count as coming no earlier than their table's name, since loads under other names are not known.
 class Doubts {
  public:
   static constexpr std::string_view kRemedy =

@@ -56,7 +56,8 @@ std::vector<Entry> ObjectRecord::Merged(std::span<const Run> runs) {
 ObjectRecord::ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs)
     : last_forgot_(saved.last_forgot()),
       last_other_rows_(saved.last_other_rows()),
-      last_other_change_(saved.last_other_change()) {
+      last_other_change_(saved.last_other_change()),
+      named_(saved.named()) {
   for (const pb::SavedObjectRecord::Run& run : saved.runs()) runs_.emplace_back(blobs.at(run.blob()), run.through());
 }
 
@@ -64,6 +65,7 @@ void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const 
   saved.set_last_forgot(last_forgot_);
   saved.set_last_other_rows(last_other_rows_);
   saved.set_last_other_change(last_other_change_);
+  saved.set_named(named_);
   for (const Run& run : runs_) {
     pb::SavedObjectRecord::Run& saved_run = *saved.add_runs();
     saved_run.set_blob(blobs.Of(run.blob));

@@ -77,6 +77,8 @@ class ObjectRecord {
   Version last_other_rows() const;
   // Only ONLY_NEW has changed its rows or objects after this version.
   Version last_other_change() const { return last_other_change_; }
+  // When a rename or a clone brought the table's rows to its name, or 0.
+  Version named() const { return named_; }
   // Whether that version recorded an object.
   bool HasEntryOf(Version version) const;
   // Whether WithoutForgotten has anything to do.
@@ -89,6 +91,7 @@ class ObjectRecord {
   // In `version`, of rows that came no later than `came`.
   void NoteOtherRows(Version came, Version version);
   void NoteOtherChange(Version version) { last_other_change_ = version; }
+  void NoteNamed(Version version) { named_ = version; }
   // Takes them out of the past too, as logged writes of 0.3.0 do.
   void Erase(std::vector<ObjectName> names, Version version);
 
@@ -118,6 +121,7 @@ class ObjectRecord {
   Version last_forgot_ = 0;
   Version last_other_rows_ = 0;
   Version last_other_change_ = 0;
+  Version named_ = 0;
 };
 
 // Throws 40001 if a restore or a load has taken objects out of it after that version. It may be null.

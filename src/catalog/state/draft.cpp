@@ -90,7 +90,7 @@ class Drafter {
       if (operation.keeps_grants() && last_dropped_) conflicts_.RequireSamePolicies(*last_dropped_);
       if (Replaces(operation, name)) Continue(*last_dropped_, created.definition);
       access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
-      objects_.NoteOldRows(created);
+      objects_.OnCreated(created, operation.clone().undrop());
       if (operation.keeps_grants() && last_dropped_ && !operation.has_clone())
         objects_.OnReplaced(created, *last_dropped_);
       if (operation.keeps_grants() && last_dropped_)

@@ -31,6 +31,14 @@ std::shared_ptr<const EarlierTables> ObjectDraft::ChangedEarlierTables() const {
   return earlier_ ? std::make_shared<EarlierTables>(*earlier_) : nullptr;
 }
 
+void ObjectDraft::OnCreated(TableChange& created, bool is_undrop) {
+  if (is_of_release_0_3()) return;
+  if (!is_undrop) return NoteNamed(created);
+  NoteOldRows(created, new_version());
+  const TableName& name = created.definition.name;
+  if (earlier()->IsFollowed(name)) EarlierToChange().AddReturn(name, new_version());
+}
+
 void ObjectDraft::OnDropping(const TableChange& change) {
   const auto record = is_of_release_0_3() ? nullptr : Of(change);
   if (record) EarlierToChange().Add(change.definition.name, new_version(), record);
@@ -39,7 +47,12 @@ void ObjectDraft::OnDropping(const TableChange& change) {
 void ObjectDraft::OnRenamed(TableChange& change, const TableName& before) {
   if (is_of_release_0_3() || change.definition.kind != pb::TABLE) return;
   EarlierToChange().Add(before, new_version(), Of(change), KeyOf(change.definition.name));
-  NoteOldRows(change);
+  NoteNamed(change);
+}
+
+void ObjectDraft::NoteNamed(TableChange& change) {
+  NoteOldRows(change, new_version());
+  if (Of(change)) ToChange(change).NoteNamed(new_version());
 }
 
 void ObjectDraft::TellFormerNames(const TableChange& change) {
@@ -47,10 +60,10 @@ void ObjectDraft::TellFormerNames(const TableChange& change) {
   if (earlier()->IsFollowed(name)) EarlierToChange().AddSoFar(name, new_version(), change.objects);
 }
 
-void ObjectDraft::NoteOldRows(TableChange& change) {
+void ObjectDraft::NoteOldRows(TableChange& change, Version came) {
   const auto record = Of(change);
   if (is_of_release_0_3() || (record && (record->has_objects() || record->has_other_rows()))) return;
-  if (change.files.row_count > 0) ToChange(change).NoteOtherRows(new_version(), new_version());
+  if (change.files.row_count > 0) ToChange(change).NoteOtherRows(came, new_version());
 }
 
 void ObjectDraft::OnReplaced(const TableChange& created, const TableChange& replaced) {
@@ -59,7 +72,7 @@ void ObjectDraft::OnReplaced(const TableChange& created, const TableChange& repl
 
 // The kind of statement decides, and not how many rows it happens to bring.
 void ObjectDraft::Record(TableChange& change, const pb::Operation& operation) {
-  NoteOldRows(change);
+  NoteOldRows(change, new_version());
   const pb::ObjectChange& objects = operation.append().objects();
   if (objects.ByteSizeLong() > 0) return Load(change, objects);
   // No load gives an empty change. It comes with the rows of CREATE OR REPLACE ... AS.
@@ -131,10 +144,10 @@ void ObjectDraft::Restore(TableChange& change, const TableDefinition& source, Ve
   const auto undone = Of(change);
   if (record || undone) recorder().Restore(ToChange(change), record ? record->At(version) : ObjectRecord());
   if (is_of_release_0_3()) return;
-  NoteOldRows(change);
+  NoteOldRows(change, version);
   ToChange(change).NoteOtherChange(new_version());
   if (change.objects->last_forgot() == new_version())
-    EarlierToChange().Add(change.definition.name, new_version(), undone);
+    EarlierToChange().AddUndone(change.definition.name, new_version(), undone);
 }
 
 }  // namespace varve::catalog

@@ -21,11 +21,10 @@ class ObjectDraft {
   // Null if they are unchanged.
   std::shared_ptr<const EarlierTables> ChangedEarlierTables() const;
 
+  void OnCreated(TableChange& created, bool is_undrop);
   void OnDropping(const TableChange& change);
   void OnRenamed(TableChange& change, const TableName& before);
   void OnReplaced(const TableChange& created, const TableChange& replaced);
-  // Earlier releases did not note other rows, but a table without objects can have no others.
-  void NoteOldRows(TableChange& change);
   // Before the operation's files come to the table.
   void Record(TableChange& change, const pb::Operation& operation);
   // After the source's files have come to it.
@@ -34,6 +33,9 @@ class ObjectDraft {
  private:
   bool is_of_release_0_3() const { return rules_ < 4; }
   Version new_version() const { return base_.version() + 1; }
+  // Earlier releases did not note other rows, but a table without objects can have no others.
+  void NoteOldRows(TableChange& change, Version came);
+  void NoteNamed(TableChange& change);
   void TellFormerNames(const TableChange& change);
   void Load(TableChange& change, const pb::ObjectChange& objects);
   void RequireNoDoubts(const TableName& table, const ObjectRecord& before, const pb::ObjectChange& objects) const;

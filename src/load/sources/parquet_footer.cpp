@@ -68,8 +68,9 @@ LeafForm FormOfLeaf(const duckdb::ParquetColumnSchema& leaf, const duckdb_parque
       return interval.kind == Kind::kMonths ? interval : LeafForm();
     case LogicalTypeId::BIGINT:
       if (!arrow.pandas_period.empty()) return PandasPeriod(arrow.pandas_period);
-      if (interval.kind == Kind::kDuration) return interval;
-      return arrow.duration_places ? LeafForm{.kind = Kind::kDuration, .scale = *arrow.duration_places} : LeafForm();
+      // Arrow passes Spark's note on unchanged, also when it changes the unit.
+      if (arrow.duration_places) return {.kind = Kind::kDuration, .scale = *arrow.duration_places};
+      return interval.kind == Kind::kDuration ? interval : LeafForm();
     case LogicalTypeId::BLOB: {
       if (leaf.type_info == ParquetExtraTypeInfo::DECIMAL_BYTE_ARRAY) {
         return {.kind = Kind::kWideDecimal, .scale = leaf.type_scale};

@@ -348,6 +348,20 @@ bool DependsOnValues(const LeafForm& leaf) {
          (leaf.kind == Kind::kInt96 && leaf.zone == Zone::kNone);
 }
 
+// How many values of `given` find a place of their name and shape in `place`.
+size_t CountPlaced(const LogicalType& given, const LogicalType& place) {
+  if (place.IsJSONType() || embedded::IsJsonb(place)) return 1;
+  if ((given.id() == LogicalTypeId::STRUCT) != (place.id() == LogicalTypeId::STRUCT)) return 0;
+  if (given.id() != LogicalTypeId::STRUCT) return given.IsNested() == place.IsNested() ? 1 : 0;
+  size_t placed = 0;
+  for (const auto& [name, type] : duckdb::StructType::GetChildTypes(given)) {
+    for (const auto& [wanted_name, wanted] : duckdb::StructType::GetChildTypes(place)) {
+      if (duckdb::StringUtil::CIEquals(name, wanted_name)) placed += CountPlaced(type, wanted);
+    }
+  }
+  return placed;
+}
+
 }  // namespace
 
 bool IsWantedAsItsField(const LogicalType& element, const LogicalType& place) {
@@ -355,6 +369,7 @@ bool IsWantedAsItsField(const LogicalType& element, const LogicalType& place) {
   if (element.id() != LogicalTypeId::STRUCT || StructType::GetChildCount(element) != 1) return false;
   if (place.id() != LogicalTypeId::STRUCT)
     return place.id() != LogicalTypeId::INVALID && !place.IsJSONType() && !embedded::IsJsonb(place);
+  if (CountPlaced(StructType::GetChildType(element, 0), place) > CountPlaced(element, place)) return true;
   return std::ranges::none_of(StructType::GetChildTypes(place), [&](const auto& field) {
     return duckdb::StringUtil::CIEquals(field.first, StructType::GetChildName(element, 0));
   });

@@ -106,7 +106,7 @@ def test_sparks_intervals_are_intervals(loads):
     assert loads.cluster.sql(ask) == [("3723500000|1|-14|1|2000000",)]
 
 
-@pytest.mark.parametrize("unit", ["us", pytest.param("s", marks=pytest.mark.xfail(strict=True, reason="bug 3885"))])
+@pytest.mark.parametrize("unit", ["us", "s", "ns"])
 def test_an_interval_of_spark_that_arrow_rewrote_has_arrows_unit(loads, unit):
     schema = {"type": "struct", "fields": [{"name": "took", "type": "interval day to second"}]}
     footer = {"org.apache.spark.sql.parquet.row.metadata": json.dumps(schema)}
@@ -117,7 +117,7 @@ def test_an_interval_of_spark_that_arrow_rewrote_has_arrows_unit(loads, unit):
     assert loads.texts() == ["01:00:00"]
 
 
-@pytest.mark.parametrize("name", ["code", pytest.param("sku", marks=pytest.mark.xfail(strict=True, reason="bug 3886"))])
+@pytest.mark.parametrize("name", ["code", "sku"])
 def test_an_old_lists_field_may_have_a_field_of_its_own_name(loads, name):
     loads.create(f"(items STRUCT({name} TEXT, n BIGINT)[])")
     items = [{name: "a", "n": 2}]

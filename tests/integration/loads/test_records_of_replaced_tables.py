@@ -13,6 +13,10 @@ CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake", "copy_to": "s3://lake
 numbers = itertools.count()
 
 
+def failing(steps, bug):
+    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, reason=f"bug {bug}"))
+
+
 @pytest.fixture
 def feed(cluster):
     """A session with an empty table t, and a folder with two objects under in/."""
@@ -59,7 +63,7 @@ def test_loads_keep_their_order_across_a_replacement(feed, emptying):
     "steps",
     [
         "ALTER TABLE t RENAME TO u | CREATE TABLE t CLONE u | COPY u {job} | INSERT INTO t FROM u WHERE n = 2",
-        "COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | INSERT INTO t FROM kept WHERE n = 2",
+        failing("COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | INSERT INTO t FROM kept WHERE n = 2", 3900),
         "COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | DROP TABLE t; ALTER TABLE kept RENAME TO t",
     ],
     ids=["caught up", "put back", "swapped back"],
@@ -77,12 +81,14 @@ def test_rows_that_came_after_an_object_s_load_may_be_copies_of_it(feed, steps):
     "steps",
     [
         "{first} | {second} | DROP TABLE t | CREATE TABLE t (n INT) | {second} | {first}",
-        "CREATE TABLE green AS SELECT 0 AS n | {first} | DROP TABLE t; ALTER TABLE green RENAME TO t",
+        "{first} | {restore} | INSERT INTO t VALUES (0)",
+        "ALTER TABLE t RENAME TO old | DROP TABLE old | CREATE TABLE u (n INT) | COPY u FROM '{folder}/in/*'"
+        " | ALTER TABLE u RENAME TO old | DROP TABLE old | CREATE TABLE t AS SELECT 0 AS n",
         "{first} | INSERT INTO t VALUES (0) | {restore}",
         "COPY t FROM '{folder}/in/*' (MARK_LOADED) | {restore}",
         "{first} | CREATE OR REPLACE TABLE t AS FROM t | TRUNCATE t | COPY t FROM '{folder}/in/1.csv'",
     ],
-    ids=["in another order", "beside older rows", "restored", "unmarked", "truncated"],
+    ids=["in another order", "written since the restore", "shared spare name", "restored", "unmarked", "truncated"],
 )
 def test_a_table_that_cannot_have_a_copy_loads_again(feed, steps):
     db, folder = feed
@@ -103,16 +109,12 @@ def test_no_random_history_doubles_or_drops_an_object(cluster):
     assert outcomes.keys() == {"loaded", "reloaded beside rows", "refused"}
 
 
-def failing(steps, bug):
-    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, reason=f"bug {bug}"))
-
-
 @pytest.mark.parametrize(
     "steps",
     [
         "{first} | {second} | {restore} | {first}",
-        failing("{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW)", 3880),
-        failing("{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded}", 3887),
+        "{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW)",
+        "{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded}",
     ],
     ids=["two feeds", "two feeds, of which one has grown", "restored across a replacement"],
 )
@@ -132,19 +134,21 @@ def test_a_restored_table_loads_again(cluster, feed, steps):
     "steps",
     [
         "COPY t {job} | {staged} | DROP TABLE t",
-        failing("{staged} | COPY t {job} | DROP TABLE t", 3882),
+        "{staged} | COPY t {job} | DROP TABLE t",
+        "{staged} | {through_export} | COPY t {job} | DROP TABLE t",
         "{replaced_aside} | DROP TABLE aside | CREATE TABLE aside (n INT) | {copied}",
-        failing("{replaced_aside} | ALTER TABLE aside RENAME TO other | UNDROP TABLE aside | {copied}", 3883),
-        failing("COPY t FROM '{folder}/in/1.csv' (MARK_LOADED) | {restore} | ALTER TABLE t RENAME TO green", 3884),
+        "{replaced_aside} | ALTER TABLE aside RENAME TO other | UNDROP TABLE aside | {copied}",
     ],
-    ids=["staged later", "staged earlier", "made again", "undropped", "unmarked"],
+    ids=["staged later", "staged earlier", "staged by an export", "made again", "undropped"],
 )
 def test_an_object_whose_rows_the_table_has_is_refused(feed, steps):
     db, folder = feed
     job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    export = f"'{folder}/export.parquet'"
     parts = {
         "restore": f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (1)')}",
         "staged": f"CREATE TABLE stage (n INT) | COPY stage {job} | CREATE TABLE green AS FROM stage",
+        "through_export": f"COPY green TO {export} | CREATE OR REPLACE TABLE green (n INT) | COPY green FROM {export}",
         "replaced_aside": "TRUNCATE t | ALTER TABLE t RENAME TO aside | CREATE OR REPLACE TABLE aside (n INT)",
         "copied": f"COPY aside {job} | CREATE TABLE green AS FROM aside",
     }
@@ -153,3 +157,12 @@ def test_an_object_whose_rows_the_table_has_is_refused(feed, steps):
     db.execute("ALTER TABLE green RENAME TO t")
     assert rows(db, "t") == [(1,)]
     assert sqlstate(db, f"COPY t {job}") == "55000"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 3884")
+def test_an_object_whose_mark_a_restore_took_back_is_refused_beside_its_rows(feed):
+    db, folder = feed
+    inserted = commit(db, "INSERT INTO t VALUES (1)")
+    db.execute(f"COPY t FROM '{folder}/in/1.csv' (MARK_LOADED)")
+    db.execute(f"RESTORE TABLE t TO VERSION {inserted}")
+    assert sqlstate(db, f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)") == "55000"

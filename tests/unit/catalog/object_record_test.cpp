@@ -74,11 +74,7 @@ TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
       ++done["conflict"];
     } else {
       had.insert(names.begin(), names.end());
-      // What a restore took back may be in doubt.
-      const bool are_new = std::ranges::none_of(versions | std::views::values, [&](const Names& then) {
-        return then.contains(*names.begin()) || then.contains(*names.rbegin());
-      });
-      versions[Commit({Take(names, are_new, table)})] = had;
+      versions[Commit({Take(names, true, table)})] = had;
       ++done["load"];
     }
     for (const std::string& checked : tables) {
@@ -160,10 +156,13 @@ TEST_F(ObjectRecordTest, ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom)
 TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
   const auto earlier_after_replacement = [&](const std::string& table, bool restarts) {
     Commit({Create(table)});
-    Commit({Take({1}, true, table)});
+    const Version loaded = Commit({Take({1}, true, table)});
+    const TableId dropped = Now(table)->definition().id;
+    Commit({Drop(table, dropped)});
+    pb::Operation undrop = Clone(table, dropped, loaded);
+    undrop.mutable_clone()->set_undrop(true);
+    Commit({undrop});
     const TableId id = Now(table)->definition().id;
-    Commit({Rename(table, id, "aside")});
-    Commit({Rename("aside", id, table)});
     if (restarts) db.RestartFromCheckpoint();
     pb::Operation replacement = Create(table);
     replacement.set_keeps_grants(true);
@@ -173,8 +172,8 @@ TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
     EXPECT_TRUE(Record(table)->Find({1, 1}));
     return db.Pin()->earlier_tables()->Of({"", table}).size();
   };
-  EXPECT_EQ(earlier_after_replacement("running", false), 3);
-  EXPECT_EQ(earlier_after_replacement("restarted", true), 3);
+  EXPECT_EQ(earlier_after_replacement("running", false), 1);
+  EXPECT_EQ(earlier_after_replacement("restarted", true), 1);
 }
 
 }  // namespace
