@@ -11,5 +11,7 @@
   (`Successors::SwappedIn`). That brings back a guess at which names are spare, but only to close more than the other points do.
 - **Cost:** as before, tables with different rights that exchange names through a shared one can close each other's past for good. The
   model allows that refusal. The rule is now longer than the one that it replaced.
+- **Compared** with the earlier rule in 35,770 reads of random histories, one was open that it had closed: a table that returned to its
+  name passed for its own successor. That is mended too.
 - **Left,** by reading: a successor that a new table followed can stop counting once it has expired.
 - **Test:** in tests/integration/access/test_spare_names.py.

@@ -74,7 +74,8 @@ const std::map<TableId, Successors::Counting>& Successors::SwappedIn(const Place
     const Holder& taker = HolderOf(place.taker);
     const Place* next = TakenPlace(place.taker, place.taker_since);
     const bool is_new = place.is_taker_new && place.is_handed_on;
-    const bool is_relieved = next && WasSwapped(*next) && !taker.WentBack(place.taker_since);
+    const bool is_relieved =
+        next && next->taker != place.taker && WasSwapped(*next) && !taker.WentBack(place.taker_since);
     const auto leads_on = [&](const Place* other) {
       return !is_new && (is_relieved ? other == next : other->left > place.taker_since);
     };

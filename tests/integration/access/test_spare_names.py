@@ -107,3 +107,11 @@ def test_an_earlier_backup_stays_closed_once_the_published_table_is_dropped(sale
     backup = sales.past().replace("sales", "old")
     sales.run(f"DROP TABLE old; {RENAMES} | {PROTECT} | DROP TABLE sales")
     assert sales.amounts(backup) == "42501"
+
+
+def test_a_table_that_returns_to_its_name_has_not_handed_it_on(sales):
+    sales.run(RENAMES)
+    backup = sales.past().replace("sales", "old")
+    sales.run("ALTER TABLE sales RENAME TO away | ALTER TABLE away RENAME TO sales; CREATE TABLE away (x int)")
+    sales.run("DROP TABLE old | ALTER TABLE away ENABLE ROW LEVEL SECURITY")
+    assert sales.amounts(backup) == "42501"
