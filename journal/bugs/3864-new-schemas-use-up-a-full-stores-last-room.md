@@ -5,5 +5,11 @@
   gone. `DROP TABLE` then got `40003` and freed nothing. After only a few such statements, it freed the store in 2 s.
 - **Cause:** the fix of bug 3860 lets them use the small objects, and keeps none for statements that free files. That brings back
   part of bug 3464. By reading, renames and new passwords can do the same.
-- **Fix:** none was tried yet.
-- **Test:** `test_a_drop_frees_a_store_after_many_new_schemas` in tests/integration/store/test_full_store.py, expected to fail.
+- **Fix:** once over half of the small objects are gone, the log says so, and only what frees room goes on, with `UNDROP`.
+- **Also:** the test took from 14 to 72 s. A seal that had waited for room made the store count as slow, which put off the next release
+  by 8 s. A store that is known to be full no longer waits for that.
+- **Cost:** from then on, `REVOKE` and `CREATE SCHEMA` get `53100`.
+- **Still open** where each object takes 64 KB. The small objects then hold only eight slots. Five pass before half are gone, up to two
+  more before coordinators know, and a drop needs three.
+- **Test:** `test_a_drop_frees_a_store_after_many_new_schemas` in tests/integration/store/test_full_store.py.
+  It passes with blocks of 16 KB, and is expected to fail with the finder's 64 KB.

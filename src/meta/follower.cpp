@@ -118,7 +118,7 @@ void Follower::FinishReadsByTime() {
     if (!have_kept_up && clocks_.now < read.began + kStepSpreadsIn) return;
     if (have_kept_up && registry_.time() >= time) {
       read.done(applied_);
-    } else if (log_only_grows_ || room_ == Room::kForFreeing) {
+    } else if (log_only_grows_ || room_ >= Room::kScarce) {
       read.done(std::unexpected(StoreIsFull()));
     } else {
       LogNoOp(clocks_.now, read.began + kRequestTimeout, time, std::move(read.done));

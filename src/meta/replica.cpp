@@ -138,7 +138,9 @@ void Replica::ReleaseReserveIfStuck() {
   const std::optional<Instant> since = proposer_.running() ? proposal_.began : first_write_due_;
   // All replicas are soon stuck on the same slot. The first releases for all, unless it too fails to.
   const int64_t turn = awaits_first_write ? 1 : 1 + peers_.LiveCountBefore(clocks_.now);
-  if (!since || clocks_.now - *since <= turn * reserve_.StuckAfter() || calls_.IsStoreSlow()) return;
+  if (!since || clocks_.now - *since <= turn * reserve_.StuckAfter()) return;
+  // A full store seems slow whenever a seal has waited for room.
+  if (calls_.IsStoreSlow() && !IsStoreFull()) return;
   owes_reserve_ |= awaits_first_write;
   if (!IsActive() || awaits_first_write || read_lease_.WasRenewedWithin(Reserve::kStuckAfter)) {
     reserve_.Release(clocks_.now);
@@ -192,7 +194,7 @@ void Replica::ApplyNewSlots() {
 
 void Replica::Apply(const pb::Slot& slot) {
   const uint64_t rounds = catalog_.rounds();
-  sparing_rounds_.Note(catalog_, slot.batch(), slot.log_only_grows() || slot.room_is_only_for_freeing());
+  sparing_rounds_.Note(catalog_, slot.batch(), slot.log_only_grows() || slot.room_is_scarce());
   catalog_.Apply(slot.number(), slot.batch());
   previous_read_lease_ = term_.read_lease;
   if (!slot.replicas().empty()) {
@@ -382,6 +384,7 @@ void Replica::Propose(pb::Slot slot, std::vector<const pb::Submission*> commands
   // A replica that has just become the proposer has yet to find out, and goes by the log meanwhile.
   const Room room = reserve_.found().value_or(reserve_.logged());
   slot.set_store_is_full(room != Room::kEnough);
+  slot.set_room_is_scarce(room >= Room::kScarce);
   slot.set_room_is_only_for_freeing(room == Room::kForFreeing);
   slot.set_log_only_grows(slot.store_is_full() && LacksRoomForCheckpoint());
   // What the slot's holds and closed leases let go then needs no further round.

@@ -27,12 +27,16 @@ bool IsIdle(const Operation& operation, const catalog::Catalog& catalog) {
   return table && table->row_count() == 0;
 }
 
-// A dropped table must be brought back to get a shorter retention. Its schema may be gone, or its name taken.
-bool FreesOrUndoes(const Operation& operation) {
+// A dropped table must be brought back to get a shorter retention.
+bool HelpsToFree(const Operation& operation) {
   const bool drops_derived = operation.has_set_derived() && !operation.set_derived().has_definition();
-  const bool undoes = operation.clone().undrop() || operation.has_restore() || operation.has_rename() ||
-                      operation.create_table().kind() == catalog::pb::SCHEMA;
-  return Frees(operation) || drops_derived || undoes;
+  return Frees(operation) || drops_derived || operation.clone().undrop();
+}
+
+// A dropped table's schema may be gone, or its name taken.
+bool FreesOrUndoes(const Operation& operation) {
+  return HelpsToFree(operation) || operation.has_restore() || operation.has_rename() ||
+         operation.create_table().kind() == catalog::pb::SCHEMA;
 }
 
 bool IsOfUsers(const Operation& operation) {
@@ -87,7 +91,8 @@ bool DropsDerivedFiles(const catalog::pb::Write& write) {
 
 Room RoomAfter(const pb::Slot& slot) {
   if (!slot.store_is_full()) return Room::kEnough;
-  return slot.room_is_only_for_freeing() ? Room::kForFreeing : Room::kForTheLog;
+  if (slot.room_is_only_for_freeing()) return Room::kForFreeing;
+  return slot.room_is_scarce() ? Room::kScarce : Room::kForTheLog;
 }
 
 Error StoreIsFull() {
@@ -103,7 +108,8 @@ bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& 
   if (write.operations().empty()) return DropsDerivedFiles(write);
   auto changes = write.operations() | std::views::filter([&](const Operation& one) { return !IsIdle(one, catalog); });
   if (changes.empty()) return false;
-  if (room != Room::kForFreeing) return std::ranges::all_of(changes, GoesOn);
+  if (room == Room::kForFreeing) return std::ranges::all_of(changes, HelpsToFree);
+  if (room != Room::kScarce) return std::ranges::all_of(changes, GoesOn);
   return std::ranges::all_of(changes, FreesOrUndoes) || MayEndAccess(write, catalog);
 }
 

@@ -13,7 +13,8 @@ namespace varve::meta {
 enum class Room {
   kEnough,
   kForTheLog,   // The reserve's large object is released.
-  kForFreeing,  // Its room is used up too.
+  kScarce,      // Its room is used up too.
+  kForFreeing,  // And so is that of half the small ones.
 };
 
 Room RoomAfter(const pb::Slot& slot);
@@ -24,7 +25,7 @@ Error StoreIsFull();
 bool MayFreeRoom(const catalog::pb::Write& write);
 
 // Of a write without new files. Besides freeing room, people must stay able to undo a drop, to end others' access, and
-// to read. In the reserve's last room, only the first two are left.
+// to read. Those give way as the room runs out.
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room);
 
 // For a process that does not follow the log. The reserve is missing from before the log calls the store full.

@@ -22,6 +22,11 @@ constexpr size_t kMostObjects = kSmallObjects + 3;
 
 size_t SmallBytes(size_t reserve_bytes) { return reserve_bytes / kSmallObjects; }
 
+Room RoomWithout(size_t small_objects) {
+  if (small_objects > kSmallObjects / 2) return Room::kForFreeing;
+  return small_objects > 0 ? Room::kScarce : Room::kForTheLog;
+}
+
 bool IsOfTrial(const std::string& key) { return key.starts_with(kTrialKey); }
 
 std::vector<std::string> SmallKeysMissingIn(const std::vector<std::string>& keys) {
@@ -99,19 +104,22 @@ Task Reserve::Create(Instant now) {
     next_check_ = now + kCheckPeriod;
     found_ = Room::kEnough;
   }
-  bool are_whole = true;
-  co_await CreateSmallObjects(are_whole);
-  if (!is_there) found_ = are_whole ? Room::kForTheLog : Room::kForFreeing;
+  size_t missing = 0;
+  co_await CreateSmallObjects(missing);
+  if (!is_there) found_ = RoomWithout(missing);
 }
 
-Task Reserve::CreateSmallObjects(bool& are_whole) {
+Task Reserve::CreateSmallObjects(size_t& missing) {
   const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
-  for (const std::string& key : SmallKeysMissingIn(keys)) {
-    are_whole = false;
-    for (int attempt = 0; attempt < kAttempts && !are_whole; ++attempt) {
-      are_whole = co_await Fill(calls_, key, SmallBytes(bytes_));
+  const std::vector<std::string> wanted = SmallKeysMissingIn(keys);
+  missing = wanted.size();
+  for (const std::string& key : wanted) {
+    bool is_there = false;
+    for (int attempt = 0; attempt < kAttempts && !is_there; ++attempt) {
+      is_there = co_await Fill(calls_, key, SmallBytes(bytes_));
     }
-    if (!are_whole) break;
+    if (!is_there) break;
+    --missing;
   }
 }
 

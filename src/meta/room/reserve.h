@@ -14,7 +14,7 @@ namespace varve::meta {
 //
 // Those are spent only on freeing room, undoing that, and ending access. Any stuck slot may release one, since that
 // spends nothing: it is put back if it fits. If it does not, the log says so, and from then on nothing else is proposed
-// (full_store.h, sparing_rounds.h).
+// (full_store.h, sparing_rounds.h). The last half is for freeing alone.
 class Reserve {
  public:
   Reserve(StoreCalls& calls, size_t bytes) : calls_(calls), bytes_(bytes) {}
@@ -40,7 +40,7 @@ class Reserve {
   Task Delete();
   Task Create(Instant now);
   Task TryRoom(size_t missing_small_objects);
-  Task CreateSmallObjects(bool& are_whole);
+  Task CreateSmallObjects(size_t& missing);
 
   StoreCalls& calls_;
   const size_t bytes_;

@@ -411,9 +411,11 @@ def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluste
     db.execute("DROP USER ada")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3864")
-def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster):
-    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
+@pytest.mark.parametrize(
+    "block", [16 << 10, pytest.param(64 << 10, marks=pytest.mark.xfail(strict=True, reason="bug 3864"))]
+)
+def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster, block):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=block)
     large = files(lake)
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
