@@ -14,4 +14,4 @@ python tools/check_layers.py
 python tools/check_links.py
 python tools/duckdb_patches.py check
 # What is in duckdb/ belongs to DuckDB's build, whose flags this one lacks.
-sources "${@:-.}" ':!duckdb' | { grep '\.cpp$' || true; } | xargs -r python tools/tidy.py "$build" "${JOBS:-1}"
+sources "${@:-.}" | awk '/\.cpp$/ && !/^duckdb\//' | xargs -r python tools/tidy.py "$build" "${JOBS:-1}"

@@ -8,8 +8,12 @@
 #include <memory>
 
 #include "base/error.h"
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wunused-parameter"
 #include "re2/prog.h"
 #include "re2/regexp.h"
+#pragma GCC diagnostic pop
 
 namespace varve::sql::dialect {
 namespace {
