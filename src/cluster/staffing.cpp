@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -24,6 +25,11 @@ struct Host {
   void Take(const std::string& worker, const std::string& warehouse) {
     workers[worker] = warehouse;
     ++per_warehouse[warehouse];
+  }
+
+  Workers::node_type GiveUp(const std::string& worker) {
+    --per_warehouse[workers.at(worker)];
+    return workers.extract(worker);
   }
 
   // The lowest takes the next worker of `warehouse`, which has `size` of them.
@@ -69,8 +75,28 @@ void GiveUpLastWorker(const catalog::pb::Warehouse& warehouse, std::vector<Host>
       return &other != &host && other.has_room() && !other.member->misses_store();
     };
     if (std::ranges::none_of(hosts, can_take)) return;
-    open.insert(host.workers.extract(WorkerName(warehouse.name(), warehouse.size() - 1)));
-    --host.per_warehouse[warehouse.name()];
+    open.insert(host.GiveUp(WorkerName(warehouse.name(), warehouse.size() - 1)));
+  }
+}
+
+// The warehouse with the most workers gives up its last, unless that is its only one. A slot on a host that lacks the
+// store would be of no use to a new worker.
+void FreeOneSlot(const std::vector<std::pair<std::string, std::string>>& wanted, std::vector<Host>& hosts) {
+  std::map<std::string, size_t> staff;
+  std::map<std::string, Host*> holders;
+  for (Host& host : hosts) {
+    for (const auto& [worker, warehouse] : host.workers) {
+      if (host.member->misses_store()) continue;
+      ++staff[warehouse];
+      holders[worker] = &host;
+    }
+  }
+  const auto largest = std::ranges::max_element(staff, {}, [](const auto& entry) { return entry.second; });
+  if (largest == staff.end() || largest->second < 2) return;
+  for (const auto& [worker, warehouse] : wanted | std::views::reverse) {
+    if (warehouse != largest->first || !holders.contains(worker)) continue;
+    holders[worker]->GiveUp(worker);
+    return;
   }
 }
 
@@ -106,12 +132,22 @@ Workers AssignWorkers(const placement::Roster& roster, const Member& host) {
     if (member.role() != Member::WORKER || member.state() == Member::DRAINING) continue;
     if (open.contains(member.name()) && !placement::IsUnusable(member.name(), roster)) open.erase(member.name());
   }
-  for (const auto& [worker, warehouse] : wanted) {
-    if (!open.contains(worker)) continue;
+  const auto deal = [&](const std::string& worker, const std::string& warehouse) {
+    if (open.erase(worker) == 0) return;
     const uint32_t size = std::ranges::find(roster.warehouses, warehouse, &catalog::pb::Warehouse::name)->size();
     Host& next = *std::ranges::min_element(hosts, {}, [&](Host& other) { return other.Rank(warehouse, size); });
     if (next.has_room()) next.Take(worker, warehouse);
+  };
+  std::set<std::string> staffed;
+  for (const auto& [worker, warehouse] : wanted) {
+    if (!open.contains(worker)) staffed.insert(warehouse);
   }
+  for (const auto& [worker, warehouse] : wanted) {
+    if (!staffed.insert(warehouse).second) continue;
+    if (std::ranges::none_of(hosts, &Host::has_room)) FreeOneSlot(wanted, hosts);
+    deal(worker, warehouse);
+  }
+  for (const auto& [worker, warehouse] : wanted) deal(worker, warehouse);
   return std::ranges::find(hosts, &host, &Host::member)->workers;
 }
 

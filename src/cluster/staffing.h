@@ -21,8 +21,9 @@ Workers WantedWorkers(const std::vector<catalog::pb::Warehouse>& warehouses);
 //
 // A worker stays with the host that claims it, where its cache is; of two such hosts, with the older. One that runs
 // without a host is left alone while it is of use. The rest are dealt out, each to the host with the smallest share of
-// its warehouse for that host's slots. No host has all of a warehouse's several workers while another has room. Hosts
-// that see the same roster reach the same result.
+// its warehouse for that host's slots. No host has all of a warehouse's several workers while another has room. A
+// warehouse without any worker is served first, if need be with a slot of the one that has the most. Hosts that see the
+// same roster reach the same result.
 Workers AssignWorkers(const placement::Roster& roster, const placement::pb::Member& host);
 
 // The host's workers that another host with room could run to more use: no coordinator can use them, or it has

@@ -141,9 +141,12 @@ struct Node::State : pgwire::Backend {
     return usable ? prefix : 0;
   }
 
-  void NoteDroppedWarehouses(const placement::Roster& next) {
-    for (const auto known = cluster.roster(); const catalog::pb::Warehouse& warehouse : known->warehouses) {
-      if (std::ranges::contains(next.warehouses, warehouse.name(), &catalog::pb::Warehouse::name)) continue;
+  // The roster changes first, so a statement that comes to a dropped warehouse either sees that or is ended here.
+  void TakeRoster(const std::shared_ptr<const placement::Roster>& next) {
+    const auto known = cluster.roster();
+    cluster.OnRoster(next);
+    for (const catalog::pb::Warehouse& warehouse : known->warehouses) {
+      if (std::ranges::contains(next->warehouses, warehouse.name(), &catalog::pb::Warehouse::name)) continue;
       queries.OnWarehouseDropped(warehouse.name());
     }
   }
@@ -219,11 +222,10 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.monitor.Serve(*state.server);
   state.upkeep.Serve(*state.server);
   state.directory.emplace(state.loop, options.replicas, options.secret,
-                          [&state](std::shared_ptr<const placement::Roster> roster) {
+                          [&state](const std::shared_ptr<const placement::Roster>& roster) {
                             state.dispatcher.OnRoster(*roster);
                             state.warmer.OnRoster(roster);
-                            state.NoteDroppedWarehouses(*roster);
-                            state.cluster.OnRoster(std::move(roster));
+                            state.TakeRoster(roster);
                           });
   state.self = placement::NewMember(placement::pb::Member::COORDINATOR, options.name, state.server->address(),
                                     options.advertised_host);

@@ -21,6 +21,19 @@ double DepthFor(const AdmissionQueue::Capacity& capacity) {
   return std::clamp(std::max(by_threads, by_workers), 1.0, kMostDepth);
 }
 
+// Of the user with the fewest running, the one that is due first. It then counts as running.
+auto TakeNext(auto& waiting, std::map<AdmissionQueue::User, size_t>& running, const auto& due) {
+  const auto next = std::ranges::min_element(
+      waiting, {}, [&](auto entry) { return std::pair(running[entry->second.user], due(entry)); });
+  const auto entry = *next;
+  waiting.erase(next);
+  ++running[entry->second.user];
+  return entry;
+}
+
+constexpr auto kByArrival = [](auto entry) { return entry->first; };
+constexpr auto kByTimeAndSize = [](auto entry) { return entry->second.since + entry->second.setback; };
+
 }  // namespace
 
 bool AdmissionQueue::HasRoomFor(User user, bool is_light, size_t besides, Instant now) {
@@ -67,10 +80,8 @@ void AdmissionQueue::Enqueue(Entries::iterator entry, Instant now) {
   const ScanSize size = entry->second.size;
   constexpr double kLongestRanked = 30;  // Times a short one. It bounds how long a huge statement is overtaken.
   const double length = static_cast<double>(size.rows) / static_cast<double>(MostShortRows());
-  const bool is_long = IsLong(size);
-  if (is_long && !size.is_write && In(Stage::kLongWaiting).size() >= kMostLongWaiting) return Refuse(entry);
   entry->second = {
-      .stage = is_long ? Stage::kLongWaiting : Stage::kShortWaiting,
+      .stage = IsLong(size) ? Stage::kLongWaiting : Stage::kShortWaiting,
       .user = entry->second.user,
       .is_light = size.is_light,
       .width = WidthOf(size),
@@ -144,6 +155,7 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
 // cannot take, besides those that they wait for like any statement, and no queue of queries refuses them.
 void AdmissionQueue::StartWrites(Instant now) {
   double width = 0;
+  std::map<User, size_t> running;
   std::vector<Entries::iterator> waiting;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     const Stage stage = entry->second.stage;
@@ -152,10 +164,11 @@ void AdmissionQueue::StartWrites(Instant now) {
       waiting.push_back(entry);
     } else {
       width += entry->second.width;
+      ++running[entry->second.user];
     }
   }
-  for (const auto next : waiting) {
-    if (width >= kWidthForWrites * capacity_.share) return;
+  while (!waiting.empty() && width < kWidthForWrites * capacity_.share) {
+    const auto next = TakeNext(waiting, running, kByArrival);
     width += next->second.width;
     Start(next, next->second.stage == Stage::kLongWaiting ? Stage::kLongRunning : Stage::kShortRunning, now);
   }
@@ -188,33 +201,34 @@ void AdmissionQueue::StartShort(Instant now) {
     if (entry->second.is_light) return width - of_runaways >= limit;
     return width - (with_runaways.contains(entry->second.user) ? 0 : std::min(of_runaways, limit)) >= limit;
   };
-  const auto due = [&](Entries::iterator entry) {
-    return std::pair(running[entry->second.user], entry->second.since + entry->second.setback);
-  };
   for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
-    const auto next = std::ranges::min_element(waiting, {}, due);
-    width += (*next)->second.width;
-    ++running[(*next)->second.user];
-    Start(*next, Stage::kShortRunning, now);
+    const auto next = TakeNext(waiting, running, kByTimeAndSize);
+    width += next->second.width;
+    Start(next, Stage::kShortRunning, now);
     recent_starts_.push_back(now);
-    waiting.erase(next);
   }
 }
 
 void AdmissionQueue::StartLong(Instant now) {
   auto waiting = In(Stage::kLongWaiting);
   if (waiting.empty()) return;
-  std::ranges::stable_sort(waiting, {}, [](auto entry) { return entry->second.since + entry->second.setback; });
   const double usual = std::min(kLongWidth * DepthFor(capacity_), kWidestLong - kLongWidth);
   // A write's own place passes straight to the next write, so a query that waited for it would starve.
   double of_writes = 0;
-  for (const auto entry : In(Stage::kLongRunning)) of_writes += entry->second.size.is_write ? entry->second.width : 0;
+  std::map<User, size_t> running;
+  for (const auto entry : In(Stage::kLongRunning)) {
+    of_writes += entry->second.size.is_write ? entry->second.width : 0;
+    ++running[entry->second.user];
+  }
   const double limit = usual * capacity_.share + std::min(of_writes, kWidthForWrites * capacity_.share);
   double width = Width(Stage::kLongRunning);
-  for (const auto next : waiting) {
+  const auto must_wait = [&](Entries::iterator entry) {
     const bool stuck = now - last_long_start_ >= kLongPatience;
-    const double own_limit = next->second.size.is_write ? usual * capacity_.share : limit;
-    if (width >= (stuck ? kWidestLong * capacity_.share : own_limit)) continue;
+    const double own_limit = entry->second.size.is_write ? usual * capacity_.share : limit;
+    return width >= (stuck ? kWidestLong * capacity_.share : own_limit);
+  };
+  for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
+    const auto next = TakeNext(waiting, running, kByTimeAndSize);
     width += next->second.width;
     Start(next, Stage::kLongRunning, now);
     last_long_start_ = now;
@@ -226,12 +240,15 @@ void AdmissionQueue::StartLong(Instant now) {
 void AdmissionQueue::Shed(Instant now) {
   while (!recent_starts_.empty() && now - recent_starts_.front() > kLongestRush) recent_starts_.pop_front();
   std::vector<Entries::iterator> writes;
+  std::vector<Entries::iterator> long_queries;
   std::vector<Entries::iterator> queries;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
     const Stage stage = entry->second.stage;
     if (entry->second.size.is_write) {
       if (stage == Stage::kShortWaiting || stage == Stage::kLongWaiting) writes.push_back(entry);
+    } else if (stage == Stage::kLongWaiting) {
+      long_queries.push_back(entry);
     } else if (stage == Stage::kShortWaiting) {
       now - entry->second.since >= kLongestWait ? Refuse(entry) : queries.push_back(entry);
     }
@@ -250,6 +267,7 @@ void AdmissionQueue::Shed(Instant now) {
     }
   };
   keep(writes, capacity_.statements * 3 / 4);  // Or one user's writes could shut everybody out.
+  keep(long_queries, kMostLongWaiting);
   const size_t others = entries_.size() - queries.size();
   keep(queries, std::min(Room(now), capacity_.statements - std::min(capacity_.statements, others)));
 }

@@ -88,11 +88,6 @@ void Admission::Ticket::Judge(const schedule::AdmissionQueue& queue) {
   threads_ = std::clamp<uint64_t>(size_.units, 1, queue.threads());
 }
 
-bool Admission::Ticket::IsAt(const std::string& warehouse) const {
-  const std::lock_guard lock(admission_.mutex_);
-  return id_ != 0 && warehouse == warehouse_;
-}
-
 bool Admission::Ticket::waiting() const {
   const std::lock_guard lock(admission_.mutex_);
   return id_ != 0 && !waited_;

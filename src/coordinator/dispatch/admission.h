@@ -59,8 +59,9 @@ class Admission {
     bool is_long() const { return is_long_; }
     // How many of the warehouse's threads it could keep busy; at least 1.
     uint64_t threads() const { return threads_; }
-    // Whether it has entered that warehouse's queue.
-    bool IsAt(const std::string& warehouse) const;
+    void NoteAtWarehouse() { is_at_warehouse_ = true; }
+    // Whether it has asked that warehouse for a scan, through the queue or past it.
+    bool IsAt(const std::string& warehouse) const { return is_at_warehouse_ && warehouse == warehouse_; }
     bool has_place() const { return admitted_ && !away_; }
     bool waiting() const;
     Duration waited() const;
@@ -75,6 +76,7 @@ class Admission {
     const schedule::AdmissionQueue::User user_;
     bool is_long_ = false;
     std::atomic<bool> is_write_ = false;
+    std::atomic<bool> is_at_warehouse_ = false;
     std::atomic<uint64_t> threads_ = 1;
     std::atomic<Instant> last_cold_ = Instant();
     // These change only under the admission's lock.

@@ -95,8 +95,18 @@ class DispatchingExchange : public sql::Exchange {
   Pace pace = Pace::kAsQueries;
 
  private:
-  schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
+  // The snapshot may be from before a drop, and the roster from before a creation, so the newest catalog decides.
+  void ComeToWarehouse() {
     if (snapshot_) RequireWarehouse(*snapshot_, warehouse_);
+    run_->ticket().NoteAtWarehouse();  // From here on, a drop cancels the statement.
+    if (std::ranges::contains(services_.cluster.roster()->warehouses, warehouse_, &catalog::pb::Warehouse::name))
+      return;
+    const auto newest = services_.meta.PinEvenUnleased("warehouse", meta::PinScope::kTablesRead, *run_->cancel());
+    RequireWarehouse(*newest, warehouse_);
+  }
+
+  schedule::ScanRequest Admit(sql::Fragment fragment, bool is_stage) {
+    ComeToWarehouse();
     // Other statements wait for a probe, and read rows if it comes late. In a queue it would keep an overload going.
     const bool is_probe =
         is_admitted && fragment.is_background &&

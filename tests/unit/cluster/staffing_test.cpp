@@ -115,6 +115,54 @@ TEST(Staffing, SharesTooFewSlotsBetweenWarehouses) {
   EXPECT_THAT(fleet.roster.members[0].claimed_workers(), ElementsAre("worker-etl-0", "worker-etl-1", "worker-main-0"));
 }
 
+TEST(Staffing, AWarehouseWithoutWorkersBorrowsOneSlotOfTheLargest) {
+  Fleet fleet({3, 3});
+  fleet.Resize({{"bi", 2}, {"etl", 4}, {"main", 0}});
+  fleet.AllAct();
+  const auto before = fleet.HostsByWorker();
+  auto expected = before;
+  expected.emplace("worker-main-0", expected.extract("worker-etl-3").mapped());
+  fleet.Resize({{"bi", 2}, {"etl", 4}, {"main", 3}});
+  for (int round = 0; round < 3; ++round) {
+    fleet.AllAct();
+    EXPECT_EQ(fleet.HostsByWorker(), expected);
+  }
+  fleet.Resize({{"bi", 2}, {"etl", 4}, {"main", 0}});
+  fleet.AllAct();
+  EXPECT_EQ(fleet.HostsByWorker(), before);
+}
+
+TEST(Staffing, NoWarehouseLosesItsOnlyWorker) {
+  Fleet fleet({2});
+  fleet.Resize({{"etl", 2}, {"main", 2}});
+  fleet.AllAct();
+  fleet.Resize({{"bi", 1}, {"etl", 2}, {"main", 2}});
+  fleet.AllAct();
+  EXPECT_THAT(fleet.roster.members[0].claimed_workers(), ElementsAre("worker-etl-0", "worker-main-0"));
+}
+
+TEST(Staffing, TooFewSlotsEndUpServingEveryWarehouseFromAnyStaleViews) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    Fleet fleet({1, 2, 3});
+    std::vector<placement::Roster> history;
+    for (int step = 0; step < 30; ++step) {
+      fleet.Resize({{"a", random() % 9}, {"b", random() % 3}, {"c", random() % 9}, {"d", random() % 2}});
+      history.push_back(fleet.roster);
+      const placement::Roster& seen = history[random() % history.size()];
+      fleet.Act(random() % fleet.roster.members.size(), seen);
+    }
+    for (int round = 0; round < 3; ++round) fleet.AllAct();
+    const auto settled = fleet.HostsByWorker();
+    const Workers wanted = WantedWorkers(fleet.roster.warehouses);
+    std::set<std::string> unserved(std::from_range, std::views::values(wanted));
+    for (const auto& [worker, host] : settled) unserved.erase(wanted.at(worker));
+    ASSERT_THAT(unserved, testing::IsEmpty()) << "seed " << seed;
+    fleet.AllAct();
+    ASSERT_EQ(fleet.HostsByWorker(), settled) << "seed " << seed;
+  }
+}
+
 TEST(Staffing, ReplacesALostHostsWorkersOnlyOnceTheyAreGone) {
   Fleet fleet({4, 4});
   fleet.Resize({{"main", 2}});

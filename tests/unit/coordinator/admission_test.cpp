@@ -167,6 +167,27 @@ TEST_F(AdmissionQueueTest, AUserWhoFloodsItIsRefusedInPlaceOfOthers) {
   EXPECT_EQ(running.back(), modest);
 }
 
+TEST_F(AdmissionQueueTest, AFloodOfLongQueriesGivesWayToAnotherUsers) {
+  const Id newest_of_flood = Arrive(kHuge, 4 + schedule::kMostLongWaiting);
+  const Id modest = ++last_id;
+  queue.Arrive(modest, kHuge, now, 7);
+  FinishOldest();
+  EXPECT_EQ(refused, std::vector{newest_of_flood});
+  EXPECT_EQ(running.back(), modest);
+}
+
+TEST_F(AdmissionQueueTest, TheNextWriteIsOfTheUserWithTheFewestRunning) {
+  schedule::ScanSize write = kHuge;
+  write.is_write = true;
+  Arrive(write, 30);
+  const Id modest = ++last_id;
+  queue.Arrive(modest, write, now, 7);
+  ASSERT_EQ(running.size(), 5U);  // The fifth has a late place, which is not passed on.
+  FinishOldest();
+  FinishOldest();
+  EXPECT_EQ(running.back(), modest);
+}
+
 TEST_F(AdmissionQueueTest, ACoordinatorThatCannotPlanFastEnoughRefusesThoughWorkersAreIdle) {
   std::deque<Id> planning;
   for (int i = 0; i < 1000; ++i) {
