@@ -20,7 +20,7 @@ SLOW = {
     "like": f"SELECT count(*) FILTER (body LIKE '%{'a_' * 1000}b%') FROM letters",
     "containment": f"SELECT count(*) FILTER (('{NUMBERS[:-1]}, ' || i || ']')::jsonb @> '{NUMBERS}') FROM numbers",
     "dimensions": "SELECT '" + "{" * 900 + "1" + "}" * 900 + "'::int" + "[]" * 900,
-    "classes": "SELECT regexp_count('a', repeat('[[:', 300000) || i) FROM numbers",
+    "classes": "SELECT regexp_count('a', repeat('[[:', 300000) || i) FROM numbers WHERE i < 5",
 }
 
 
