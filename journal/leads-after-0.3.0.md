@@ -1,7 +1,7 @@
 # Leads that were left after 0.3.0
 
-The testers and fixers, all models, noted these while they worked on the bugs from 2001 on. None has been repeated with a
-control, so none is among the README's known issues. Some were noted on 0.3.0, and may have ended with another fix.
+The testers and fixers, all models, noted these while they worked on the bugs from 2001 on. None has been shown, with a
+control, to break a promise, so none is among the README's known issues. Some were noted on 0.3.0, and may have ended with another fix.
 DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## Seen once
@@ -26,12 +26,19 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## From the tries of the fixes from 3000 on
 
+- `pg_cursors` is missing, so closing an unused named cursor of psycopg fails.
+- A prepared statement's parameters follow the types of a table that was replaced.
+- `$1 COLLATE "C"` gets `42000` for NULL.
+- Some parameters are described with other types than in PostgreSQL, which refused `jsonb_extract_path_text($1, 'a')` and
+  `($1, interval) OVERLAPS`. That was before the fix of 3670.
+- A sort goes on after its coordinator has lost its lease.
+- The fix of 3724 does not free a table that `CREATE OR REPLACE` replaced.
+- `CREATE WAREHOUSE x; SET warehouse = x; SELECT ...` in one message waits.
+- A coordinator of 192 MB cannot count 158,000 long rows of `sys.history` (3965).
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
-- No tester has tried the fixes of 3109, 3154, 3155, 3200, 3310 and 3405, and those of 2760, 2781, 2880, 3203 and 3205 only by their tests.
 
 ## From reading the code
 
-- A suspended warehouse may not resume while others have all slots. The manual says that it then stays below its size; it was not tried.
 - A backup copies temporary tables. It does, and the restored database hides them and drops them after 10 minutes.
 - A coordinator that is cut off gives logins stale defaults and limits: that did not show, since it refused the logins.
 - A large statement may make a build of upkeep, and so `OPTIMIZE`, get `53200`. That is a refusal which overload allows;
@@ -41,10 +48,12 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## Not tried by a tester
 
+- The fixes of 3109, 3154, 3155, 3200, 3310, 3405, 3864 and 3910 to 3912. Those of 2760, 2781, 2880, 3203 and 3205 were tried only by their tests.
+- Jumps of clocks, since nodes failed to start under libfaketime. Hanging disks.
+- ODBC, ADBC and real dbt.
 - The bound of definitions.
-- Power losses. No recorded statement got `40000`.
+- A recorded statement that gets `40000`.
 - Iceberg's deletion vectors from a real writer: handmade ones load rightly.
-- Real dbt, and policies across midnight.
 - Sorted copies that Varve chose, on `char(n)`, `jsonb` and nested values. Tables of over 16 million rows.
 - The retail workload under the sanitizers (bug 1220), and its restart on 200 million rows (bug 2017).
 
@@ -52,3 +61,5 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 - `SET force_exchange` turns derived files off, so forced shuffles never test them.
 - The fault harness, unlike the independent check, forgives errors on a coordinator that was not struck.
+- The models of names excuse more refusals than before the fix of 3700. `may_also_bind` allows `42501` from any table that names tie in, and
+  `has_shared_exchange` waived 4 of 14 final reads that had to be open.

@@ -10,7 +10,7 @@
   fill a smaller one of the same cluster.
 - **Test:** tests/unit/catalog/memory_room_test.cpp. Filling the program takes minutes, so that was run by hand.
 - **`sys.history`** now has a third of the flag. Each write logs that bound, so earlier ones replay as they ran. The cost is that a
-  small coordinator's write makes all nodes forget the oldest rows. The same file tests it.
+  small coordinator's write makes all nodes forget the oldest rows (bug 3965). The same file tests it.
 - **Very large statements** were reported at 262 MB, where 240 are promised. About 54 MB of such a figure are the program's pages,
   which the system can drop. Without those, three parameters of 60 MB at once still reached 308 MB, and three texts of 16 MB 263 MB.
   A message's copies, and the key of its result, were made for no statement, so nothing could refuse them. The copies now have an account,

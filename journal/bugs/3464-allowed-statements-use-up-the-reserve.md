@@ -11,3 +11,5 @@
 - **Test:** `test_a_drop_frees_a_store_whose_idle_log_has_used_its_room[grants]` in tests/integration/store/test_full_store.py.
 - **The test changed.** As an expected failure it asked that twelve grants succeed in a store without room, which is what uses the
   reserve up. It now sends 90 statements, each of which must succeed or get `53100`. The `DROP` and its limit are as before.
+  That passed even if all were refused, so the auditor of open bugs, a model, made it stricter. A grant or a read by time may now be
+  refused only once a small object has gone, and a revocation of a grant only once over half have. A plain read must be answered.

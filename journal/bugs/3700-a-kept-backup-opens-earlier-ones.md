@@ -13,5 +13,5 @@
   model allows that refusal. The rule is now longer than the one that it replaced.
 - **Compared** with the earlier rule in 35,770 reads of random histories, one was open that it had closed: a table that returned to its
   name passed for its own successor. That is mended too.
-- **Left,** by reading: a successor that a new table followed can stop counting once it has expired.
+- **Left,** by reading: a successor that a new table followed can stop counting once it has expired (bug 3963).
 - **Test:** in tests/integration/access/test_spare_names.py.

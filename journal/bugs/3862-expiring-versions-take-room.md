@@ -1,9 +1,12 @@
-# 3862. An idle, full store took room where the manual said that it takes none
+# 3862. Expiring versions use a full store's room, and then stop expiring
 
 - **Found by** the tester of the fixes to the store, a model, with a real MinIO.
-- **Shown:** while a table's past appends kept expiring, the log used the large object's room in 30 s.
-- **Cause:** a sentence that came with the second fix of 3313 claimed too much. Those rounds keep the older promise that a version is
-  refused within two intervals of its retention's end. They stop once only the small objects are left, so `DROP` goes on.
-- **Fix:** the sentence is corrected, and the program is unchanged. Since 3860, that state still allows undoing and ending access.
+- **Shown:** while a table's past appends kept expiring, an idle log used the large object's room in 30 s. Versions past their retention
+  were then answered. In a repeat by the auditor of open bugs, a model, a retention of 8 s still gave rows after 26 s. With room
+  left, the read got `72000` after 13 s.
+- **Cause:** `SparingRounds` logs a round for each expiry until only the small objects are left, and then only those that free files, at
+  doubling pauses. By reading, a catalog of over about 200 KB is in that state from the start.
+- **Fix:** none. At first only the manual was changed. But 0.3.0 promises that a version is refused within two intervals of its
+  retention's end, so this is open. That idle rounds take room breaks no promise, since `DROP` goes on.
 - **Not chosen:** no round that frees nothing. Expired versions would then stay readable in every full store.
-- **Test:** none.
+- **Test:** `test_a_version_that_frees_no_file_expires_in_the_last_room` in tests/integration/store/test_full_store.py, expected to fail.

@@ -10,4 +10,5 @@
 - **Fix:** after an `UNDROP`, each name that ever followed that name follows it again.
 - **Open** if 0.3.0 renamed and replaced the table. No fix has been tried. For its restores, see bug 3900.
 - **Test:** `test_an_object_whose_rows_the_table_has_is_refused` in
-  tests/integration/loads/test_records_of_replaced_tables.py. None has the upgrade.
+  tests/integration/loads/test_records_of_replaced_tables.py. The upgrade is an expected failure in
+  tests/stored_formats/test_old_requests.py, which is skipped unless `VARVE_6E2826F6` names the program of 0.3.0.

@@ -1,5 +1,8 @@
 """Requests that earlier releases committed are known again, though those recorded them in other ways."""
 
+import os
+from pathlib import Path
+
 import psycopg
 import pytest
 
@@ -113,3 +116,18 @@ def test_the_second_release_s_requests_never_commit_again(cluster, make_cluster)
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="other content"):
         db.execute("SET request_id = 'dropped'; INSERT INTO counted VALUES (200)")
     assert rows(db, "counted") == [(2,), (10,), (100,)]
+
+
+@pytest.mark.skipif("VARVE_6E2826F6" not in os.environ, reason="needs the program of 0.3.0 in VARVE_6E2826F6")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 3883")
+def test_a_name_keeps_the_loads_of_a_table_that_was_renamed_and_replaced_before_the_upgrade(cluster, make_cluster):
+    upgraded = make_cluster(workers=1, copy_from="s3://landing", binary=Path(os.environ["VARVE_6E2826F6"]))
+    renamed.deliver(upgraded)
+    for step in ["CREATE TABLE t (n INT)", "ALTER TABLE t RENAME TO aside", "CREATE OR REPLACE TABLE aside (n INT)"]:
+        upgraded.sql(step)
+    upgraded.sql(renamed.LOAD.format("aside"))
+    upgraded.down()
+    upgraded.binary = cluster.binary
+    db = upgraded.up().connect()
+    db.execute("CREATE TABLE t AS FROM aside")
+    assert sqlstate(db, renamed.LOAD.format("t")) == "55000"

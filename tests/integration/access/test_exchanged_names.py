@@ -10,10 +10,6 @@ PUBLISH = "ALTER TABLE staging RENAME TO sales"
 IN_HR = "has_schema_privilege('hr_{0}', 'CREATE')"
 
 
-def failing(value, bug):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
-
-
 @pytest.mark.parametrize("aside", ["old", "staging"])
 def test_a_policy_closes_the_past_before_an_exchange_of_names(sales, aside):
     past = sales.past()

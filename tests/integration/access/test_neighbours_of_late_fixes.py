@@ -1,14 +1,10 @@
-"""Forms next to those of bugs 3510, 3443, 3156 and 3105, each with a control. Expected values are PostgreSQL's."""
+"""Forms next to those of bugs 3510, 3443, 3156, 3105 and 3110, with controls. Values but a map's are PostgreSQL's."""
 
 import pytest
 
 from tests.integration.access.bound_sessions import PROTECT, outcome
 
 CLUSTER_OPTIONS = {"workers": 1}
-
-
-def failing(value, bug):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug))
 
 
 @pytest.mark.parametrize("then", ["; ", " | "])
@@ -41,3 +37,12 @@ def test_a_union_with_a_bare_null_lifts_a_chars_length(sales, null):
     sales.run(f"CREATE TABLE united AS SELECT code FROM codes UNION ALL SELECT {null}")
     sales.run("INSERT INTO united VALUES ('q ')")
     assert outcome(sales.admin, "SELECT code FROM united WHERE code = 'q'") == ["q " if null == "NULL" else "q   "]
+
+
+@pytest.mark.parametrize(
+    "values",
+    ["[a]", pytest.param("ARRAY[a]", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3833"))],
+)
+def test_a_map_takes_an_empty_array_as_a_value(sales, values):
+    sales.run("CREATE TABLE tags AS SELECT '{}'::int[] AS a")
+    assert outcome(sales.admin, f"SELECT map(ARRAY['k'], {values})::text FROM tags") == ["{k=[]}"]

@@ -1,8 +1,10 @@
 """A name that a table had only in passing does not decide who reads the past of another name."""
 
+import time
+
 import pytest
 
-from tests.integration.access.bound_sessions import ENABLE, PROTECT, outcome
+from tests.integration.access.bound_sessions import ENABLE, PROTECT, Sales, outcome
 
 CLUSTER_OPTIONS = {"workers": 1}
 GRANT = "GRANT SELECT ON sales TO {0}"
@@ -115,3 +117,54 @@ def test_a_table_that_returns_to_its_name_has_not_handed_it_on(sales):
     sales.run("ALTER TABLE sales RENAME TO away | ALTER TABLE away RENAME TO sales; CREATE TABLE away (x int)")
     sales.run("DROP TABLE old | ALTER TABLE away ENABLE ROW LEVEL SECURITY")
     assert sales.amounts(backup) == "42501"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3962")
+@pytest.mark.parametrize(
+    "later",
+    [
+        "; CREATE TABLE staging (x int) | CREATE TABLE new CLONE sales; DROP TABLE sales;"
+        f" ALTER TABLE new RENAME TO sales | {PROTECT}",
+        f" | CREATE TABLE staging (x int) | DROP TABLE sales | CREATE TABLE sales (shop int) | {PROTECT}"
+        " | ALTER TABLE sales RENAME TO moved",
+    ],
+    ids=["swapped", "created and moved"],
+)
+def test_a_policy_closes_the_past_of_a_staging_name_that_is_in_use_again(sales, later):
+    sales.run("CREATE TABLE staging AS FROM sales")
+    staged = sales.past().replace("sales", "staging")
+    sales.run(f"DROP TABLE sales; ALTER TABLE staging RENAME TO sales{later}")
+    assert sales.amounts(staged) in ("42501", [10])
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 3963, which needs collection to come first")
+def test_a_later_holder_counts_though_the_table_between_has_expired(make_cluster):
+    sales = Sales(make_cluster(workers=1, gc_interval="100ms"))
+    past = sales.past()
+    sales.run("CREATE TABLE new WITH (retention = 0) AS FROM sales")
+    sales.run("ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales")
+    sales.run("DROP TABLE sales; ALTER TABLE old RENAME TO sales")
+    time.sleep(1)  # For collection to forget the dropped table.
+    sales.run("CREATE TABLE new AS FROM sales; ALTER TABLE new ENABLE ROW LEVEL SECURITY")
+    sales.run("DROP TABLE new | DROP TABLE sales")
+    assert sales.amounts(past) == "42501"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")
+def test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it(sales):
+    grant_only_the_table(sales)
+    stage = "CREATE TABLE staging AS FROM sales"
+    publish = f"GRANT SELECT ON staging TO {{0}} | DROP TABLE sales; ALTER TABLE staging RENAME TO sales; {stage}"
+    sales.run(f"{stage} | {publish}")
+    past = sales.past()
+    sales.run(publish)
+    assert sales.amounts(past) == [10, 20]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")
+def test_a_protected_stranger_under_a_spare_name_leaves_the_past_open(sales):
+    rebuild = "CREATE TABLE new AS FROM sales | DROP TABLE sales; ALTER TABLE new RENAME TO sales"
+    sales.run(rebuild)
+    past = sales.past()
+    sales.run(f"{rebuild} | CREATE TABLE new (x int); ALTER TABLE new ENABLE ROW LEVEL SECURITY")
+    assert sales.amounts(past) == [10, 20]

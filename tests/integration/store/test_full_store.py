@@ -23,6 +23,7 @@ from tests.support.sessions import commit, rows, sqlstate
 FULL = failure(507, "InsufficientStorage")
 MOST_FILES = 20
 RESERVE_OBJECTS = 17
+READ_BY_TIME = "SELECT count(*) FROM large AT (TIMESTAMP => now())"
 
 
 @pytest.fixture
@@ -365,9 +366,35 @@ def test_the_files_of_a_killed_writer_go(lake, make_cluster):
     wait_until(lambda: len(files(lake)) < MOST_FILES, "room", 20)
 
 
+class WatchedQuota(Quota):
+    """Counts the most of the reserve's small objects that were gone at once. They are its second half."""
+
+    released = 0
+
+    def __call__(self, request):
+        answer = super().__call__(request)
+        with self.lock:
+            if self.limit < float("inf"):
+                left = sum(key.startswith("database/meta/reserve-") for key in self.sizes)
+                self.released = max(self.released, RESERVE_OBJECTS - 1 - left)
+        return answer
+
+
+def grant_read_and_revoke(db, quota):
+    """Each may be refused only once its share of the room is used. Gives their outcomes."""
+    granted, read = outcome(db, "GRANT READ ON large TO ada"), outcome(db, READ_BY_TIME)
+    assert quota.released > 0 or (granted, read) == (None, None)
+    revoked = outcome(db, "REVOKE READ ON large FROM ada")
+    if granted is None and quota.released <= RESERVE_OBJECTS // 2:
+        assert revoked is None
+        assert db.execute("SELECT has_table_privilege('ada', 'large', 'SELECT')").fetchone() == (False,)
+    assert {granted, read, revoked} <= {None, "53100"}
+    return granted, read, revoked
+
+
 @pytest.mark.parametrize("event", ["kill", "grants"])
 def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluster, event):
-    lake.intercept = quota = Quota(lake, FULL, block=32 << 10)
+    lake.intercept = quota = WatchedQuota(lake, FULL, block=32 << 10)
     options = lake.cluster_options() | {"store": "s3://lake/database"}
     cluster = make_cluster(workers=1, gc_interval="250ms", lease_timeout="5s", **options)
     cluster.sql("CREATE TABLE large WITH (retention = 0) AS SELECT hash(range) FROM range(300000)")
@@ -375,17 +402,81 @@ def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluste
     large = files(lake)
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
+    if event == "grants":
+        with cluster.connect() as db:
+            grant_read_and_revoke(db, quota)
     quota.fill()  # Stands for a long wait.
     if event == "kill":
         cluster.kill("coordinator-0")
         cluster.up()
     else:
-        statements = ["GRANT READ ON large TO ada", "REVOKE READ ON large FROM ada"]
-        statements.append("SELECT count(*) FROM large AT (TIMESTAMP => now())")
         with cluster.connect() as db:
-            assert {outcome(db, statement) for statement in statements * 30} - {None} == {"53100"}
+            assert "53100" in [code for _ in range(30) for code in grant_read_and_revoke(db, quota)]
+            assert db.execute("SELECT count(*) FROM large").fetchone() == (300000,)
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not large & files(lake), "room", 20)
+
+
+def use_half_of_the_room(lake, db, quota):
+    numbers = itertools.count()
+
+    def is_a_new_role_refused():
+        if len(lake.bucket.list("database/meta/reserve-")) == RESERVE_OBJECTS - 1:
+            quota.fill()
+        return outcome(db, f"CREATE ROLE role_{next(numbers)}") == "53100"
+
+    wait_until(is_a_new_role_refused, "the log's room to be used up")
+
+
+def fill_beside_a_clone(lake, make_cluster, retention):
+    """Emptying the clone frees no file. Also gives a query of its present version."""
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE twin CLONE large")
+        version = commit(db, f"ALTER TABLE twin SET (retention = '{retention}')")
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    return cluster, quota, f"SELECT count(*) FROM twin AT (VERSION => {version})"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3960")
+def test_reads_by_time_go_on_in_the_last_room(lake, make_cluster):
+    cluster, quota, _ = fill_beside_a_clone(lake, make_cluster, "1d")
+    db = cluster.connect()
+    use_half_of_the_room(lake, db, quota)
+    assert outcome(db, READ_BY_TIME) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3960")
+def test_access_can_be_ended_after_many_new_schemas(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
+    db = cluster.connect()
+    db.execute("CREATE USER ada PASSWORD 'p'")
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    quota.fill()
+    numbers = itertools.count()
+    wait_until(lambda: outcome(db, f"CREATE SCHEMA job_{next(numbers)}") == "53100", "the last quarter", 120)
+    assert outcome(db, "DROP USER ada") is None
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 3862")
+def test_a_version_that_frees_no_file_expires_in_the_last_room(lake, make_cluster):
+    cluster, quota, past = fill_beside_a_clone(lake, make_cluster, "3s")
+    db = cluster.connect()
+    use_half_of_the_room(lake, db, quota)
+    db.execute("TRUNCATE twin")
+    wait_until(lambda: outcome(db, past) == "72000", "its expiry", 7)
+
+
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="bug 3961, which shows only sometimes")
+def test_a_full_store_s_idle_time_outlasts_a_restart_of_all_replicas(lake, make_cluster):
+    cluster, _, past = fill_beside_a_clone(lake, make_cluster, "12s")
+    cluster.sql("TRUNCATE twin")
+    time.sleep(10)
+    cluster.kill_all()
+    db = cluster.up().connect()
+    wait_until(lambda: outcome(db, past) == "72000", "its expiry", 6)
 
 
 def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluster):

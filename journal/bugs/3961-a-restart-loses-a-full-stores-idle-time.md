@@ -1,0 +1,10 @@
+# 3961. A restart of all replicas loses a full store's idle time
+
+- **Found by** the auditor of open bugs, a model, among exceptions that fixes had added to the manual. It is the rest of bug 3863.
+- **Shown:** with a retention of 12 s, all nodes were killed and started after 10 s. In one run of three, the version was refused only
+  after 23 s. Without the restart it was after 14 s. 0.3.0 excepts only the time in which all replicas are stopped.
+- **Cause:** since the second fix of bug 3313, a full store logs no idle round, so that time is only in the replicas' memory. Why the other
+  runs kept it was not traced.
+- **Fix:** none was tried.
+- **Test:** `test_a_full_store_s_idle_time_outlasts_a_restart_of_all_replicas` in tests/integration/store/test_full_store.py. It is
+  expected to fail, but not strictly: it did in three runs of ten.
