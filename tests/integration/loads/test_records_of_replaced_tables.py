@@ -115,8 +115,9 @@ def test_no_random_history_doubles_or_drops_an_object(cluster):
         "{first} | {second} | {restore} | {first}",
         "{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW)",
         "{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded}",
+        failing("{second} | CREATE OR REPLACE TABLE t (n INT) | {restore} | INSERT INTO t VALUES (0)", 3941),
     ],
-    ids=["two feeds", "two feeds, of which one has grown", "restored across a replacement"],
+    ids=["two feeds", "two feeds, of which one has grown", "restored across a replacement", "and written since"],
 )
 def test_a_restored_table_loads_again(cluster, feed, steps):
     db, folder = feed
@@ -166,3 +167,15 @@ def test_an_object_whose_mark_a_restore_took_back_is_refused_beside_its_rows(fee
     db.execute(f"COPY t FROM '{folder}/in/1.csv' (MARK_LOADED)")
     db.execute(f"RESTORE TABLE t TO VERSION {inserted}")
     assert sqlstate(db, f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)") == "55000"
+
+
+@pytest.mark.parametrize("mistake", ["DELETE FROM t", failing("CREATE OR REPLACE TABLE t (n INT)", 3940)])
+def test_a_restored_copy_of_staged_rows_stays_in_doubt(feed, mistake):
+    db, folder = feed
+    job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    db.execute(f"CREATE TABLE stage (n INT); COPY stage {job}; CREATE TABLE green AS FROM stage")
+    db.execute(f"COPY t {job}")
+    swapped = commit(db, "DROP TABLE t; ALTER TABLE green RENAME TO t")
+    db.execute(mistake)
+    db.execute(f"RESTORE TABLE t TO VERSION {swapped}")
+    assert sqlstate(db, f"COPY t {job}") == "55000"

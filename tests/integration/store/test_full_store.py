@@ -516,3 +516,20 @@ def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster, block):
                 break
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not large & files(lake), "room")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3942")
+def test_a_drop_frees_a_store_after_many_drops_that_free_nothing(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
+    large = files(lake)
+    tables = [f"job_{number}" for number in range(200)]
+    cluster.sql(";".join(f"CREATE TABLE {table} (n INT)" for table in tables))
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    with cluster.connect() as db:
+        for table in tables:
+            if refusal := outcome(db, f"DROP TABLE {table}"):
+                assert refusal == "53100"
+                break
+    cluster.sql("DROP TABLE large")
+    wait_until(lambda: not large & files(lake), "room")
