@@ -274,6 +274,23 @@ Bound ResolveArrayOfArrays(ClientContext& connection, Arguments& arguments) {
   return BindCall(connection, "pg_unless_empty", std::move(arguments));
 }
 
+// DuckDB's own functions know no dimensions, so to them the arrays in a written ARRAY[...] are elements, empty or not.
+void PassArraysAsLists(Syntax& expression) {
+  auto* call = dynamic_cast<duckdb::FunctionExpression*>(expression.get());
+  const std::string_view name = call ? WrittenName(call->function_name) : "";
+  if (!name.starts_with("list_") && name != "map" && name != "flatten" && name != "len") return;
+  for (Syntax& argument : call->children) {
+    if (argument->GetExpressionType() == ExpressionType::ARRAY_CONSTRUCTOR && argument->alias.empty())
+      argument = MakeCall("pg_as_list", std::move(argument));
+  }
+}
+
+Bound ResolveAsList(ClientContext&, Arguments& arguments) {
+  if (arguments.size() != 1) return nullptr;
+  auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(arguments[0].get());
+  return std::move(call && call->function.name == "pg_unless_empty" ? call->children[0] : arguments[0]);
+}
+
 Bound ResolveCardinality(ClientContext& connection, Arguments& arguments) {
   if (arguments.size() != 1 || !IsArray(arguments[0]->return_type)) return nullptr;
   return BindCast(connection, BindCall(connection, "len", Flatten(connection, std::move(arguments[0]))),
@@ -365,6 +382,8 @@ void AddArrays(Rules& rules) {
   rules.Add(duckdb::ScalarFunction("pg_unless_all_null", {list}, list, UnlessAllNull));
   rules.Add(duckdb::ScalarFunction("pg_unless_empty", {list}, list, UnlessEmpty));
   rules.Add("pg_array_of_arrays", ResolveArrayOfArrays);
+  rules.OnExpression(PassArraysAsLists);
+  rules.Add("pg_as_list", ResolveAsList);
   rules.Add(Replacing("cardinality"), ResolveCardinality);
   rules.Add(duckdb::ScalarFunction("pg_dimension", {list, number}, LogicalType::INTEGER, MeasureDimension));
   rules.AddSetReturning("generate_subscripts", "pg_subscripts");

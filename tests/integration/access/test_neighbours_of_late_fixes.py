@@ -39,10 +39,8 @@ def test_a_union_with_a_bare_null_lifts_a_chars_length(sales, null):
     assert outcome(sales.admin, "SELECT code FROM united WHERE code = 'q'") == ["q " if null == "NULL" else "q   "]
 
 
-@pytest.mark.parametrize(
-    "values",
-    ["[a]", pytest.param("ARRAY[a]", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3833"))],
-)
+@pytest.mark.parametrize("values", ["[a]", "ARRAY[a]"])
 def test_a_map_takes_an_empty_array_as_a_value(sales, values):
     sales.run("CREATE TABLE tags AS SELECT '{}'::int[] AS a")
     assert outcome(sales.admin, f"SELECT map(ARRAY['k'], {values})::text FROM tags") == ["{k=[]}"]
+    assert outcome(sales.admin, f"SELECT list_transform({values}, lambda x: len(x))[1]::text FROM tags") == ["0"]
