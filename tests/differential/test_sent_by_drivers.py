@@ -1,6 +1,7 @@
 """What drivers send besides plain statements means the same as in PostgreSQL."""
 
 import contextlib
+import itertools
 import struct
 
 import psycopg
@@ -130,20 +131,43 @@ def test_the_first_use_of_a_text_decides_whether_its_spaces_count(both, statemen
     assert answers[0] == answers[1]
 
 
-READ_AS_LITERAL = pytest.mark.xfail(strict=True, reason="bug 3831")
-
-
-@pytest.mark.parametrize("stored", ["ab", pytest.param("ab ", marks=READ_AS_LITERAL)])
+@pytest.mark.parametrize("stored", ["ab", "ab "])
 def test_a_parameter_that_first_meets_a_char_ignores_stored_spaces(both, stored):
     rows = f"SELECT 'x'::char(4) AS c, '{stored}'::varchar(5) AS v"
     own, expected = (answer(db, f"SELECT v FROM ({rows}) t WHERE c = $1 OR v = $1", ["ab"]) for db in both)
     assert own == expected
 
 
-@pytest.mark.parametrize("sent", ["ab", pytest.param("ab ", marks=READ_AS_LITERAL)])
+@pytest.mark.parametrize("sent", ["ab", "ab "])
 def test_a_parameter_that_is_first_chosen_beside_a_char_loses_its_spaces(both, sent):
     statement = "SELECT coalesce($1, c) || coalesce($1, x) FROM (SELECT 'x'::char(4) AS c, 'x'::text AS x) t"
     own, expected = (answer(db, statement, [sent]) for db in both)
+    assert own == expected
+
+
+LATER_USES = ["c = $1", "v = $1", "x = $1", "coalesce($1, c)", "coalesce($1, x)", "v IN ($1, 'z')", "$1 || '|'"]
+FIRST_USES = [
+    *LATER_USES,
+    *("coalesce($1, v)", "nullif(c, $1)", "CASE WHEN i = 1 THEN $1 ELSE c END", "ARRAY[$1, c]", "rtrim($1, 'b')"),
+    *("c LIKE $1", "$1::text", "$1::char(4)", "$1 IN (SELECT c FROM padded)", "lag(c, 1, $1) OVER (ORDER BY i)"),
+    "(SELECT min(c) FROM (SELECT c FROM padded UNION SELECT $1) u)",
+]
+
+
+@pytest.mark.parametrize("sent", ["ab", "ab ", None])
+def test_any_first_use_of_a_text_decides_for_the_others(both, sent):
+    for db in both:
+        db.execute("CREATE TEMP TABLE padded (i int, c char(4), v varchar(5), x text)")
+        db.execute("INSERT INTO padded VALUES (1, 'ab', 'ab', 'ab'), (2, 'ab', 'ab ', 'ab '), (3, 'a', 'a', 'b')")
+    for first, later in itertools.product(FIRST_USES, LATER_USES):
+        statement = f"SELECT later FROM (SELECT i, {first}, {later} AS later FROM padded) uses ORDER BY i"
+        own, expected = (answer(db, statement, [sent]) for db in both)
+        assert own == expected, statement
+
+
+def test_a_parameter_may_name_a_zone_twice_beside_a_char(both):
+    statement = "SELECT (timestamp '2024-02-02' AT TIME ZONE $1) AT TIME ZONE $1, 'x'::char(4)"
+    own, expected = (answer(db, statement, ["Europe/Berlin"]) for db in both)
     assert own == expected
 
 

@@ -36,6 +36,13 @@ bool KeepsItsType(const duckdb::BoundCastExpression& cast) {
   return IsText(pgtypes::InnermostElement(type)) && cast.child->return_type == type;
 }
 
+// PostgreSQL gives x and the constants of x IN (...) a common type, if there are several of those.
+Operands ConstantsOfOneType(const Operands& operands) {
+  const auto is_constant = [](const ExpressionPtr* item) { return (*item)->IsScalar(); };
+  const Operands constants(std::from_range, operands | std::views::drop(1) | std::views::filter(is_constant));
+  return constants.size() > 1 ? constants : Operands();
+}
+
 // Of what `call` takes from an array or a row of that shape.
 TextShape PartOf(const Expression& call, const TextShape& whole) {
   const auto* function = dynamic_cast<const duckdb::BoundFunctionExpression*>(&call);
@@ -78,13 +85,10 @@ void TextOperands::CompareAlike(const Operands& operands) const {
   }
 }
 
-// PostgreSQL gives x and the constants of x IN (...) a common type, if there are several of those.
 void TextOperands::UniteListedConstants(const Operands& operands) const {
   if (!known_.LengthOf(**operands[0]).is_padded) return;
-  const auto is_constant = [](const ExpressionPtr* item) { return (*item)->IsScalar(); };
-  const Operands constants(std::from_range, operands | std::views::drop(1) | std::views::filter(is_constant));
-  for (ExpressionPtr* item : constants) {
-    if (constants.size() > 1 && !IsLiteral(**item)) *item = BindFit(connection_, std::move(*item), kBpchar);
+  for (ExpressionPtr* item : ConstantsOfOneType(operands)) {
+    if (!IsLiteral(**item)) *item = BindFit(connection_, std::move(*item), kBpchar);
   }
 }
 
@@ -106,13 +110,16 @@ ExpressionPtr TextOperands::CompareWithEach(Expression& test) const {
   const Operands operands = InputsOf(test);
   auto all =
       duckdb::make_uniq<duckdb::BoundConjunctionExpression>(type == COMPARE_IN ? CONJUNCTION_OR : CONJUNCTION_AND);
+  const bool unites_as_varchar =
+      type != COMPARE_BETWEEN && !IsLiteral(**operands[0]) && !ConstantsOfOneType(operands).empty();
   for (size_t i = 1; i < operands.size(); ++i) {
+    const bool is_varchar = unites_as_varchar && (*operands[i])->IsScalar();
     const ExpressionType bound = i == 1 ? COMPARE_GREATERTHANOREQUALTO : COMPARE_LESSTHANOREQUALTO;
     auto one = duckdb::make_uniq<duckdb::BoundComparisonExpression>(type == COMPARE_BETWEEN ? bound
                                                                     : type == COMPARE_IN    ? COMPARE_EQUAL
                                                                                             : COMPARE_NOTEQUAL,
                                                                     (*operands[0])->Copy(), std::move(*operands[i]));
-    CompareAlike({&one->left, &one->right});
+    if (!is_varchar) CompareAlike({&one->left, &one->right});
     all->children.push_back(std::move(one));
   }
   return all->children.size() == 1 ? std::move(all->children[0]) : ExpressionPtr(std::move(all));

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/fallback.h"
+#include "embedded/instance.h"
 #include "embedded/jsonb.h"
 #include "pgtypes/changed_result.h"
 #include "pgtypes/dimensions.h"
@@ -10,7 +11,7 @@
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 #include "sql/dialect/numbers/array_places.h"
-#include "sql/parameters/compared_text.h"
+#include "sql/parameters/kind_of_text.h"
 #include "sql/parse/trees.h"
 
 namespace varve::sql {
@@ -72,7 +73,7 @@ class Reader {
     }
     // Otherwise a varchar is like a literal.
     if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
-    if (signature && query_.dialect == Dialect::kPostgres) TypeSpacedTexts(*signature, values, texts);
+    if (signature && query_.dialect == Dialect::kPostgres) TypeRepeatedTexts(*signature, values, texts);
     // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
     if (signature && std::ranges::none_of(parameters_, &pgtypes::Parameter::described) &&
         std::ranges::any_of(signature->parameters, &Signature::Parameter::takes_fraction)) {
@@ -93,9 +94,8 @@ class Reader {
     }
   }
 
-  // As a literal, such a text would lose its spaces beside a char and keep them elsewhere.
-  void TypeSpacedTexts(const Signature& signature, const ParameterValues& values,
-                       dialect::TextParameters& texts) const {
+  // As a literal, a text with several uses would be a char beside a char, and text elsewhere.
+  void TypeRepeatedTexts(const Signature& signature, ParameterValues& values, dialect::TextParameters& texts) const {
     const auto bind = [&](const duckdb::SQLStatement& tree) {
       return BindQuery(workspace_.connection(), tree, values);
     };
@@ -104,12 +104,17 @@ class Reader {
           !pgtypes::oid::IsOpen(declared_[i]))
         continue;
       const std::string number = std::to_string(i + 1);
-      if (!EndsWithSpace(values.at(number).GetValue())) continue;
+      const bool ends_with_space = EndsWithSpace(values.at(number).GetValue());
+      if (!ends_with_space && !signature.may_have_char) continue;
       try {
-        if (const auto type = TypeOfComparedText(*TreeOf(query_), number, bind)) texts.emplace(number, *type);
-      } catch (const Error& error) {
-        // So it is if the marked use is a key of GROUP BY. Any other mistake comes again.
-        if (!IsRefusal(error)) throw;
+        const auto kind = KindOfText(*TreeOf(query_), number, bind);
+        if (!kind || (!kind->is_padded && !ends_with_space && !signature.chosen_beside_char.contains(i))) continue;
+        texts.emplace(number, *kind);
+        if (values.at(number).GetValue().IsNull())
+          values.at(number) = duckdb::BoundParameterData(Value(LogicalType::VARCHAR));
+      } catch (...) {
+        // So it is if the mark is in a key of GROUP BY, or names a zone or a unit. Any other mistake comes again.
+        if (!IsRefusal(embedded::CurrentDuckDbError())) throw;
       }
     }
   }

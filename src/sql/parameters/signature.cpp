@@ -24,6 +24,7 @@
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parameters/first_use.h"
+#include "sql/parameters/kind_of_text.h"
 #include "sql/parameters/text_read_as_bytes.h"
 #include "sql/parameters/use_order.h"
 #include "sql/parse/parameter_uses.h"
@@ -196,13 +197,7 @@ void CountBothComparisons(const ParsedExpression& expression, Slots& slots) {
 }
 
 void NoteChoices(const ExpressionPointer& expression, Slots& slots) {
-  if (expression->GetExpressionClass() != ExpressionClass::CASE &&
-      expression->GetExpressionType() != duckdb::ExpressionType::OPERATOR_COALESCE &&
-      expression->GetExpressionType() != duckdb::ExpressionType::ARRAY_CONSTRUCTOR) {
-    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
-    const std::string_view name = call ? dialect::WrittenName(call->function_name) : "";
-    if (name != "greatest" && name != "least" && name != "nullif" && name != "list_value") return;
-  }
+  if (!IsChoice(*expression)) return;
   duckdb::ParsedExpressionIterator::EnumerateChildren(std::as_const(*expression), [&](const ParsedExpression& part) {
     if (Slot* slot = SlotOf(part, slots)) slot->is_chosen = true;
   });
@@ -419,10 +414,10 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
     bound.types = dialect::WithRowsAsRecords(*bound.plan, bound.types);
   Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
   signature.parameters.assign(slots.begin(), slots.end());
-  for (size_t i = 0; i < slots.size(); ++i) {
-    if (slots[i].is_text && slots[i].is_chosen) signature.chosen_beside_char.insert(i);
+  signature.may_have_char = MayHaveChar(*bound.plan);
+  for (size_t i = 0; signature.may_have_char && i < slots.size(); ++i) {
+    if (slots[i].is_chosen) signature.chosen_beside_char.insert(i);
   }
-  if (!signature.chosen_beside_char.empty() && !MayHaveChar(*bound.plan)) signature.chosen_beside_char.clear();
   return signature;
 }
 

@@ -28,7 +28,8 @@ struct Signature {
   };
 
   std::vector<Parameter> parameters;
-  // The texts whose declared type may decide whether a char keeps its padding, as in coalesce($1, c).
+  bool may_have_char = false;
+  // The texts whose type may decide whether a char keeps its padding, as in coalesce($1, c).
   std::set<size_t> chosen_beside_char;
   duckdb::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;  // If every parameter that takes a fraction has one.
