@@ -51,3 +51,15 @@ SELECT (SELECT concat(c, n) FROM k WHERE n = 1) FROM filled;
 SELECT CASE WHEN random() < 0.5 THEN code ELSE 'x' END FROM k ORDER BY 1;
 -- refused 0A000
 WITH RECURSIVE r AS (SELECT n, c FROM filled UNION ALL SELECT n + 1, c FROM r WHERE n < 2) SELECT c FROM r;
+
+CREATE TABLE unread AS SELECT i, 'ab'::char(4) AS c, 'ab '::varchar(5) AS v FROM generate_series(1, 3) i;
+
+-- A subquery has a say in the type even if no row reads it.
+SELECT coalesce('a ', (SELECT c FROM unread)) || '|', coalesce('a ', (ARRAY(SELECT c FROM unread))[1]) || '|';
+SELECT coalesce('a ', (SELECT c FROM unread o WHERE o.v::int = u.i UNION SELECT u.c)) || '|' FROM unread u;
+SELECT CASE WHEN i * i < 99 THEN 'a ' ELSE (SELECT max(c) FROM unread WHERE v::int = 1) END || '|' FROM unread;
+SELECT CASE WHEN i * i < 5 THEN 'a' ELSE (SELECT (4 / count(*))::text FROM unread o WHERE o.i < u.i) END AS reached,
+  CASE WHEN i * i > 99 THEN (SELECT max(v::int) FROM unread) END FROM unread u;
+
+-- Several constants in a list take the type of a varchar.
+SELECT v IN ('ab'::char(4), 'z'), v NOT IN ('ab'::char(4), 'z'), v IN ('ab'::char(4)), v IN (c, 'y', 'z') FROM unread;
