@@ -6,5 +6,7 @@
 - **Cause:** by reading, `WithoutConstants` keeps every cast to text, also that of a constant. And `TraitsOfConstants` does not
   keep the type of a constant that a function such as `concat` takes as it is.
 - **Fix:** `concat` and `format` keep their constants' types.
-- **Open:** the cast to text. Beside a `char(n)` it changes the answer (bug 3345), and the binder cannot tell that type from `text`.
-- **Test:** two statements in tests/dialect/cases/group_keys.sql, of which one is expected to fail.
+- **The cast to text** is refused with `0A000`, by the last rule of bug 3438. Beside a `char(n)` it changes the answer (bug 3345), and
+  the binder cannot tell that type from `text`.
+- **What failed:** ignoring the cast outside comparisons. It also decides the type of `CASE`, `least` and `ARRAY[...]` beside a `varchar`.
+- **Test:** two statements in tests/dialect/cases/group_keys.sql.

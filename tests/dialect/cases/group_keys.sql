@@ -64,13 +64,25 @@ SELECT s = '1' g, s = 1 h FROM kinds GROUP BY ROLLUP (s, s = 1);
 SELECT x + '1' g, x + 1.0 h FROM kinds GROUP BY ROLLUP (x, x + 1);
 SELECT coalesce(n, '0') g, coalesce(n, 0::bigint) h, coalesce(n, 1) i FROM kinds GROUP BY ROLLUP (n, coalesce(n, 0));
 SELECT round(x, '1') g, round(x, 0) h FROM kinds GROUP BY ROLLUP (x, round(x, 1));
--- bug 3438
+-- refused 0A000
 SELECT x + 1::bigint g FROM kinds GROUP BY ROLLUP (x, x + 1);
 SELECT coalesce(w, 'x') g, concat(w, 1) h FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (coalesce(w, 'x'), concat(w, '2'));
--- bug 3832
+-- refused 0A000
 SELECT coalesce(w, 'x') g FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (coalesce(w, 'x'::text));
 SELECT concat(w, 1) g FROM (VALUES ('a')) v(w) GROUP BY w, ROLLUP (concat(w, '1'));
 
 -- A key's columns need not be grouped themselves.
 SELECT d > '2024-01-02' g, grouping(d > '2024-01-02'), count(*) FROM kinds GROUP BY ROLLUP (d > date '2024-1-2');
 SELECT a + '1' g, count(*) FROM kinds GROUP BY a + 1 HAVING a + '01' > 2 ORDER BY a + 1::int;
+
+-- What may be a key or not is refused, but only where that would show.
+-- refused 0A000
+SELECT a = ANY('{1,2}') g FROM kinds GROUP BY a, ROLLUP (a = ANY(ARRAY[1, 2]));
+-- refused 0A000
+SELECT a NOT IN (1, 2) g FROM kinds GROUP BY a, ROLLUP (a <> ALL(ARRAY[1, 2]));
+-- refused 0A000
+SELECT coalesce(s, 1) g FROM kinds GROUP BY s, ROLLUP (coalesce(s, '1'));
+SELECT x + 1::bigint g FROM kinds GROUP BY x, x + 1, ROLLUP (a);
+SELECT a = ANY(ARRAY[1, 2]) g, a IN (1, 3) h, a = ANY(ARRAY[0]) i FROM kinds GROUP BY a, ROLLUP (a = ANY(ARRAY[1, 2]));
+SELECT a / 2 g, round(a / 2.0, 1) h, coalesce(a, 0::bigint) i FROM kinds GROUP BY a, ROLLUP (a / 2, coalesce(a, 0));
+SELECT nullif(n, 9) g, nullif(n, '9') h FROM kinds GROUP BY n, ROLLUP (nullif(n, 9::bigint));
