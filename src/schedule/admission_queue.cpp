@@ -21,13 +21,13 @@ double DepthFor(const AdmissionQueue::Capacity& capacity) {
   return std::clamp(std::max(by_threads, by_workers), 1.0, kMostDepth);
 }
 
-// Of the user with the fewest running, the one that is due first. It then counts as running.
-auto TakeNext(auto& waiting, std::map<AdmissionQueue::User, size_t>& running, const auto& due) {
+// Of the claimant with the fewest running, the one that is due first. It then counts as running.
+auto TakeNext(auto& waiting, auto& running, const auto& due) {
   const auto next = std::ranges::min_element(
-      waiting, {}, [&](auto entry) { return std::pair(running[entry->second.user], due(entry)); });
+      waiting, {}, [&](auto entry) { return std::pair(running[entry->second.claimant()], due(entry)); });
   const auto entry = *next;
   waiting.erase(next);
-  ++running[entry->second.user];
+  ++running[entry->second.claimant()];
   return entry;
 }
 
@@ -155,7 +155,7 @@ void AdmissionQueue::MoveOverdueAside(Instant now) {
 // cannot take, besides those that they wait for like any statement, and no queue of queries refuses them.
 void AdmissionQueue::StartWrites(Instant now) {
   double width = 0;
-  std::map<User, size_t> running;
+  std::map<Claimant, size_t> running;
   std::vector<Entries::iterator> waiting;
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
     const Stage stage = entry->second.stage;
@@ -164,7 +164,7 @@ void AdmissionQueue::StartWrites(Instant now) {
       waiting.push_back(entry);
     } else {
       width += entry->second.width;
-      ++running[entry->second.user];
+      ++running[entry->second.claimant()];
     }
   }
   while (!waiting.empty() && width < kWidthForWrites * capacity_.share) {
@@ -177,7 +177,7 @@ void AdmissionQueue::StartWrites(Instant now) {
 void AdmissionQueue::StartShort(Instant now) {
   auto waiting = In(Stage::kShortWaiting);
   if (waiting.empty()) return;
-  std::map<User, size_t> running;
+  std::map<Claimant, size_t> running;
   std::set<User> with_runaways;
   double width = 0;
   double of_cold = 0;
@@ -187,7 +187,7 @@ void AdmissionQueue::StartShort(Instant now) {
     const bool is_overdue = entry.stage == Stage::kOverdue || (is_running && now - entry.since >= kOverdueAfter);
     if (is_overdue && !entry.is_light) with_runaways.insert(entry.user);
     if (!is_running) continue;
-    ++running[entry.user];
+    ++running[entry.claimant()];
     if (now < entry.cold_until && of_cold < kColdWidth * capacity_.share) {
       of_cold += entry.width;
       continue;
@@ -215,10 +215,10 @@ void AdmissionQueue::StartLong(Instant now) {
   const double usual = std::min(kLongWidth * DepthFor(capacity_), kWidestLong - kLongWidth);
   // A write's own place passes straight to the next write, so a query that waited for it would starve.
   double of_writes = 0;
-  std::map<User, size_t> running;
+  std::map<Claimant, size_t> running;
   for (const auto entry : In(Stage::kLongRunning)) {
     of_writes += entry->second.size.is_write ? entry->second.width : 0;
-    ++running[entry->second.user];
+    ++running[entry->second.claimant()];
   }
   const double limit = usual * capacity_.share + std::min(of_writes, kWidthForWrites * capacity_.share);
   double width = Width(Stage::kLongRunning);

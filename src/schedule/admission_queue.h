@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -80,6 +81,10 @@ class AdmissionQueue {
  private:
   enum class Stage { kPlanning, kAwaitingWorkers, kShortWaiting, kShortRunning, kOverdue, kLongWaiting, kLongRunning };
 
+  // A user's statements of one kind: writes or queries, long or short. They wait for the same places, so only those
+  // that were due earlier can set one back. Other kinds get in by other places, and could set it back for ever.
+  using Claimant = std::tuple<User, bool, bool>;
+
   struct Entry {
     Stage stage = Stage::kShortWaiting;
     User user = 0;
@@ -90,6 +95,10 @@ class AdmissionQueue {
     ScanSize size;  // On arrival.
     Instant cold_until;
     Instant arrived;
+
+    Claimant claimant() const {
+      return {user, size.is_write, stage == Stage::kLongWaiting || stage == Stage::kLongRunning};
+    }
   };
   using Entries = std::map<Id, Entry>;
 

@@ -188,6 +188,48 @@ TEST_F(AdmissionQueueTest, TheNextWriteIsOfTheUserWithTheFewestRunning) {
   EXPECT_EQ(running.back(), modest);
 }
 
+class OvertakingTest : public AdmissionQueueTest {
+ protected:
+  static constexpr int kOthers = 8;
+
+  // Each other user always has one statement like `awaited`, and the user who awaits one always has two like `own`.
+  // Returns how many of the others' end before it starts, or gives up.
+  int OthersServedBefore(schedule::ScanSize awaited, schedule::ScanSize own) {
+    std::map<Id, schedule::AdmissionQueue::User> senders;
+    const auto send = [&](schedule::AdmissionQueue::User user) {
+      senders[++last_id] = user;
+      queue.Arrive(last_id, user == 0 ? own : awaited, now, user);
+      Pass(1ms);
+    };
+    send(0);
+    for (int user = 0; user <= kOthers; ++user) send(user);
+    const Id id = Arrive(awaited);
+    int served = 0;
+    while (!std::ranges::contains(running, id) && served < 100 * kOthers) {
+      const auto user = senders.at(running.front());
+      served += user == 0 ? 0 : 1;
+      FinishOldest();
+      send(user);
+    }
+    return served;
+  }
+
+  static schedule::ScanSize AsWrite(schedule::ScanSize size) {
+    size.is_write = true;
+    return size;
+  }
+};
+
+TEST_F(OvertakingTest, AUsersLongQueriesDoNotStarveHerNextOne) { EXPECT_LE(OthersServedBefore(kHuge, kHuge), kOthers); }
+
+TEST_F(OvertakingTest, AUsersWritesDoNotStarveHerLongQuery) {
+  EXPECT_LE(OthersServedBefore(kHuge, AsWrite(kHuge)), kOthers);
+}
+
+TEST_F(OvertakingTest, AUsersShortWritesDoNotStarveHerLongOne) {
+  EXPECT_LE(OthersServedBefore(AsWrite(kHuge), AsWrite(kTiny)), kOthers);
+}
+
 TEST_F(AdmissionQueueTest, ACoordinatorThatCannotPlanFastEnoughRefusesThoughWorkersAreIdle) {
   std::deque<Id> planning;
   for (int i = 0; i < 1000; ++i) {
