@@ -113,3 +113,16 @@ SELECT TIMESTAMPTZ '2011-12-25 12:00' + INTERVAL '10 days', TIMESTAMPTZ '2026-01
 --> 2012-01-04 12:00:00+14 | 2009-08-02 12:00:00-11 | 2011-12-31 12:00:00+14 | 2011-12-31 12:00:00+14
 SELECT TIMESTAMPTZ '2026-01-05 12:00' + INTERVAL '2147483647 days';
 --> ERROR 22008
+
+-- case: a date that the zone skipped counts in differences and buckets
+SET TimeZone = 'Pacific/Apia';
+SELECT time_bucket(INTERVAL '1 day', TIMESTAMPTZ '2026-01-07 00:00', 'Pacific/Apia'),
+  time_bucket(INTERVAL '7 days', TIMESTAMPTZ '2026-01-05 00:00', 'Pacific/Apia');
+--> 2026-01-07 00:00:00+13 | 2026-01-05 00:00:00+13
+SELECT date_sub('day', a, b), date_sub('day', b, a), date_sub('week', a, b), date_diff('day', a, b)
+FROM (VALUES (TIMESTAMPTZ '2011-12-25 12:00', TIMESTAMPTZ '2012-01-08 12:00'), ('2011-12-25 12:00', '2012-01-08 11:00'),
+  ('2011-07-01 12:00', '2012-01-01 12:00'), ('2011-12-01 12:00', '2012-07-01 12:00')) AS v(a, b);
+--> 14 | -14 | 2 | 14
+--> 13 | -13 | 1 | 14
+--> 184 | -184 | 26 | 184
+--> 213 | -213 | 30 | 213
