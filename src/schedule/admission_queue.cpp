@@ -31,6 +31,14 @@ auto TakeNext(auto& waiting, auto& running, const auto& due) {
   return entry;
 }
 
+// `users` has each statement's user.
+bool AnotherHasMore(AdmissionQueue::User user, std::vector<AdmissionQueue::User> users) {
+  const size_t own = std::erase(users, user);
+  std::ranges::sort(users);
+  const auto has_more = [&](const auto& of_one_user) { return of_one_user.size() > own + 1; };
+  return std::ranges::any_of(users | std::views::chunk_by(std::equal_to()), has_more);
+}
+
 constexpr auto kByArrival = [](auto entry) { return entry->first; };
 constexpr auto kByTimeAndSize = [](auto entry) { return entry->second.since + entry->second.setback; };
 
@@ -44,12 +52,15 @@ bool AdmissionQueue::HasRoomFor(User user, bool is_light, size_t besides, Instan
     if (entry.stage != Stage::kPlanning && entry.stage != Stage::kShortWaiting) continue;
     if (!is_light || entry.is_light) backlog.push_back(entry.user);  // Others may be waiting for runaways to end.
   }
-  if (backlog.size() + besides < Room(now) && entries_.size() + besides < capacity_.statements) return true;
-  if (entries_.size() >= capacity_.statements + kSpareForFairness) return false;
-  const size_t own = std::erase(backlog, user);
-  std::ranges::sort(backlog);
-  const auto has_more = [&](const auto& of_one_user) { return of_one_user.size() > own + 1; };
-  return std::ranges::any_of(backlog | std::views::chunk_by(std::equal_to()), has_more);
+  if (backlog.size() + besides < Room(now)) return HasPlaceFor(user, /*is_write=*/false, besides);
+  return entries_.size() < capacity_.statements + kSpareForFairness && AnotherHasMore(user, std::move(backlog));
+}
+
+// Statements that run cannot be shed, so the user with the most never gets the last spare places.
+bool AdmissionQueue::HasPlaceFor(User user, bool is_write, size_t besides) const {
+  if (entries_.size() + besides < capacity_.statements + (is_write ? kSpareForWrites : 0)) return true;
+  const auto users = entries_ | std::views::values | std::views::transform(&Entry::user);
+  return entries_.size() < capacity_.statements + kSpareForFairness && AnotherHasMore(user, {std::from_range, users});
 }
 
 bool AdmissionQueue::Expect(User user, bool is_light, Instant now) {
@@ -67,8 +78,7 @@ bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
   NoteIfEmpty(now);
-  const size_t most = capacity_.statements + (size.is_write ? kSpareForFairness : 0);
-  if (entries_.erase(id) == 0 && entries_.size() >= most) return verdicts_.push_back({id, false});
+  if (entries_.erase(id) == 0 && !HasPlaceFor(user, size.is_write, 0)) return verdicts_.push_back({id, false});
   const auto [entry, is_new] = entries_.emplace(
       id,
       Entry{.stage = Stage::kAwaitingWorkers, .user = user, .width = 1, .since = now, .size = size, .arrived = now});
@@ -269,7 +279,8 @@ void AdmissionQueue::Shed(Instant now) {
   keep(writes, capacity_.statements * 3 / 4);  // Or one user's writes could shut everybody out.
   keep(long_queries, kMostLongWaiting);
   const size_t others = entries_.size() - queries.size();
-  keep(queries, std::min(Room(now), capacity_.statements - std::min(capacity_.statements, others)));
+  const size_t places = capacity_.statements - std::min(capacity_.statements, others);
+  keep(queries, std::clamp(places, kAlwaysQueued, Room(now)));
 }
 
 void AdmissionQueue::Start(Entries::iterator entry, Stage stage, Instant now) {

@@ -103,6 +103,7 @@ class AdmissionQueue {
   using Entries = std::map<Id, Entry>;
 
   bool HasRoomFor(User user, bool is_light, size_t besides, Instant now);
+  bool HasPlaceFor(User user, bool is_write, size_t besides) const;
   void Enqueue(Entries::iterator entry, Instant now);
   void Decide(Instant now);
   void NoteIfEmpty(Instant now);

@@ -278,6 +278,7 @@ inline constexpr size_t kMostStatements = 512;
 
 // Past that, only a user with fewer statements than another is let in, in place of one of theirs.
 inline constexpr size_t kSpareForFairness = 64;
+inline constexpr size_t kSpareForWrites = 32;  // Of those, the ones that any write may take.
 
 // Autoscaling.
 

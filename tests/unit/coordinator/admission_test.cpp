@@ -188,6 +188,36 @@ TEST_F(AdmissionQueueTest, TheNextWriteIsOfTheUserWithTheFewestRunning) {
   EXPECT_EQ(running.back(), modest);
 }
 
+TEST_F(AdmissionQueueTest, AUsersRunningStatementsShutNoOtherUserOut) {
+  queue.SetCapacity({.threads = 64});
+  schedule::ScanSize write = kTiny;
+  write.is_write = true;
+  for (const schedule::ScanSize flood : {write, kTiny}) {
+    Arrive(flood, 600);
+    Arrive(write, 600);
+    EXPECT_FALSE(queue.Approach(++last_id, 0, now));
+    const size_t before = running.size();
+    ASSERT_TRUE(queue.Approach(++last_id, 7, now));
+    queue.Arrive(last_id, kTiny, now, 7);
+    queue.Arrive(++last_id, kTiny, now, 7);
+    queue.Arrive(++last_id, write, now, 7);
+    Pass(0s);
+    EXPECT_EQ(running.size(), before + 3);
+    while (!running.empty()) FinishOldest();
+  }
+}
+
+TEST_F(AdmissionQueueTest, AQueryMayWaitWhileAnotherUsersWritesHaveAllPlaces) {
+  schedule::ScanSize write = kTiny;
+  write.is_write = true;
+  Arrive(write, 600);
+  const Id modest = ++last_id;
+  ASSERT_TRUE(queue.Approach(modest, 7, now));
+  queue.Arrive(modest, kTiny, now, 7);
+  FinishOldest();
+  EXPECT_EQ(running.back(), modest);
+}
+
 class OvertakingTest : public AdmissionQueueTest {
  protected:
   static constexpr int kOthers = 8;
