@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 namespace varve::schedule {
 namespace {
@@ -188,14 +187,14 @@ void AdmissionQueue::StartShort(Instant now) {
   auto waiting = In(Stage::kShortWaiting);
   if (waiting.empty()) return;
   std::map<Claimant, size_t> running;
-  std::set<User> with_runaways;
+  std::map<User, double> runaways;  // The width of those that have not moved aside.
   double width = 0;
   double of_cold = 0;
   double of_runaways = 0;  // Overdue, and with no room to move aside.
   for (const auto& [id, entry] : entries_) {
     const bool is_running = entry.stage == Stage::kShortRunning;
     const bool is_overdue = entry.stage == Stage::kOverdue || (is_running && now - entry.since >= kOverdueAfter);
-    if (is_overdue && !entry.is_light) with_runaways.insert(entry.user);
+    if (is_overdue && !entry.is_light) runaways[entry.user] += is_running ? entry.width : 0;
     if (!is_running) continue;
     ++running[entry.claimant()];
     if (now < entry.cold_until && of_cold < kColdWidth * capacity_.share) {
@@ -205,11 +204,13 @@ void AdmissionQueue::StartShort(Instant now) {
     width += entry.width;
     if (is_overdue && !entry.is_light) of_runaways += entry.width;
   }
-  // Runaways take no place from light shapes, and few from users who have none.
+  // Runaways take no place from light shapes, and few from users who have none: one user's alone take none.
   const double limit = kShortWidth * DepthFor(capacity_) * capacity_.share;
+  const double excused =
+      std::ranges::fold_left(runaways | std::views::values, std::min(of_runaways, limit), std::ranges::max);
   const auto must_wait = [&](Entries::iterator entry) {
     if (entry->second.is_light) return width - of_runaways >= limit;
-    return width - (with_runaways.contains(entry->second.user) ? 0 : std::min(of_runaways, limit)) >= limit;
+    return width - (runaways.contains(entry->second.user) ? 0 : excused) >= limit;
   };
   for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
     const auto next = TakeNext(waiting, running, kByTimeAndSize);

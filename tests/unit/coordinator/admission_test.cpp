@@ -218,6 +218,17 @@ TEST_F(AdmissionQueueTest, AQueryMayWaitWhileAnotherUsersWritesHaveAllPlaces) {
   EXPECT_EQ(running.back(), modest);
 }
 
+TEST_F(AdmissionQueueTest, OneUsersRunawaysThatSeemedLightLeaveOthersTheirPlaces) {
+  for (int wave = 0; wave < 5; ++wave) {
+    Arrive({.rows = kTile.rows, .units = kTile.units, .is_light = true, .is_write = true}, 16);
+    Pass(schedule::kLongHold);
+  }
+  ASSERT_EQ(running.size(), 80U);
+  queue.Arrive(++last_id, kTile, now, 7);
+  Pass(0s);
+  EXPECT_EQ(running.back(), last_id);
+}
+
 class OvertakingTest : public AdmissionQueueTest {
  protected:
   static constexpr int kOthers = 8;
