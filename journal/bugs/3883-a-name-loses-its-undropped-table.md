@@ -8,7 +8,9 @@
 - **Cause,** by reading: `EarlierTables::SeenBy` stops following a name when any table is renamed from it.
   `EarlierTablesAtUpgrade` knows neither restores nor the records of tables that go on.
 - **Fix:** after an `UNDROP`, each name that ever followed that name follows it again.
-- **Open** if 0.3.0 renamed and replaced the table. No fix has been tried. For its restores, see bug 3900.
-- **Test:** `test_an_object_whose_rows_the_table_has_is_refused` in
-  tests/integration/loads/test_records_of_replaced_tables.py. The upgrade is an expected failure in
-  tests/stored_formats/test_old_requests.py, which is skipped unless `VARVE_6E2826F6` names the program of 0.3.0.
+- **Second fix,** for a table that 0.3.0 renamed and replaced: the upgrade also tells former names the records of tables that go on, as each later
+  load does. For that release's restores, see bug 3900.
+- **Tests:** `test_an_object_whose_rows_the_table_has_is_refused` in
+  tests/integration/loads/test_records_of_replaced_tables.py, and
+  `test_a_name_keeps_the_loads_of_a_table_that_was_renamed_and_replaced_before_the_upgrade` in tests/stored_formats/test_old_requests.py, on a
+  sample that 0.3.0's program stored.

@@ -4,7 +4,14 @@
 - **Shown:** a table loaded an object, was copied, and was restored to before the load. An `INSERT` from the copy brought the
   rows back, and `ONLY_NEW` doubled them. 0.3.0 does too.
 - **Cause:** a restored table has its version's record, and the catalog does not know where inserted rows come from.
-- **Open.** Doubting the undone objects once younger rows had come stopped plain reloads after any `INSERT`, or beside a second
-  feed.
-- **Test,** expected to fail: `test_rows_that_came_after_an_object_s_load_may_be_copies_of_it` in
-  tests/integration/loads/test_records_of_replaced_tables.py.
+- **Tried first:** doubting the undone objects once any younger rows had come. That stopped plain reloads after any `INSERT`, or
+  beside a second feed (bugs 3880 and 3941).
+- **Fix,** in part: an operation says whether it may copy rows, and only such a one ends what a restore has proved (bug 3941). Those are
+  an `INSERT`, `MERGE` or replacement whose text names a table, a client's load, and a plain `COPY` from a folder for exports.
+- **Wrong guess:** that an object which the undone version had loaded is no export of it. Seed 137 of tests/support/restore_model.py loaded one twice.
+- **Cost:** if such a statement brings unrelated rows between a restore and the reload, the undone objects get `55000` with the remedy. 0.3.0 loads them.
+- **Open** for rows that come back as literal values, by `ONLY_NEW` of an export, or from outside the folders for exports. Those are the very
+  commits that bugs 3880 and 3941 need to pass. Also open if 0.3.0 made the restore, for which nothing was tried.
+- **Not taken:** comparing the object's rows with the table's. It needs the right to read, misses changed copies, and refuses rows that truly repeat.
+- **Test:** `test_undone_rows_that_were_put_back_are_in_doubt` in
+  tests/integration/loads/test_records_of_replaced_tables.py, of which two cases are expected to fail.

@@ -5,6 +5,6 @@
   `ONLY_NEW` doubled the rows. It refuses if the restore undoes a `DELETE`. 0.3.0 doubles them; a build from before the fix of
   bug 3514 refused.
 - **Cause,** by reading: `ObjectRecorder::Restore` does not carry over the past record's `named`, and the new table has none.
-- **Open.** No fix was tried.
-- **Test,** expected to fail: `test_a_restored_copy_of_staged_rows_stays_in_doubt` in
+- **Fix:** a restore carries it over. The guess was right.
+- **Test:** `test_a_restored_copy_of_staged_rows_stays_in_doubt` in
   tests/integration/loads/test_records_of_replaced_tables.py.

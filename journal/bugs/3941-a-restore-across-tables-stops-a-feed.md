@@ -5,6 +5,13 @@
   or the load of a new object, `ONLY_NEW` got `55000` for the undone one. With nothing in between it loads. 0.3.0 always does.
 - **Cause,** by reading: only the record that the restore itself undid counts as the table's own past. That of the dropped table,
   whose version was restored, still raises doubts.
-- **Open.** No fix was tried.
-- **Test,** expected to fail: `test_a_restored_table_loads_again[and written since]` in
-  tests/integration/loads/test_records_of_replaced_tables.py.
+- **Fix:** one rule for this bug and bug 3900. A restored table has its version's rows, so its record notes which versions were
+  undone. What any table loaded in those raises no doubt, until a statement copies rows in or the table gets another name.
+  It no longer matters whose record has the load.
+- **Wrong first form:** a restore dropped the notes of the restores that it undid. `AgreesWithASetForEachVersion` showed that a third can bring those back.
+- **Cost:** checkpoints keep each record's last 100 restores. The open part of bug 3900 now also follows a restore across tables, as it does
+  in 0.3.0, since it has the same commits as this bug's history.
+- **Still refused,** beside younger rows: what an earlier restore undid and no load took again, after a second restore across tables.
+- **Tests:** `test_a_restored_table_loads_again` and `test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid` in
+  tests/integration/loads/test_records_of_replaced_tables.py. The histories of tests/support/restore_model.py check both that no row is doubled and
+  that such loads are not refused.

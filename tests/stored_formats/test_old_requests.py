@@ -1,12 +1,9 @@
 """Requests that earlier releases committed are known again, though those recorded them in other ways."""
 
-import os
-from pathlib import Path
-
 import psycopg
 import pytest
 
-from tests.stored_formats import forgotten, rebuilt, renamed, unrecorded
+from tests.stored_formats import forgotten, rebuilt, renamed, replaced_aside, unrecorded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
 from tests.support.sessions import commit, rows, sqlstate
@@ -118,16 +115,12 @@ def test_the_second_release_s_requests_never_commit_again(cluster, make_cluster)
     assert rows(db, "counted") == [(2,), (10,), (100,)]
 
 
-@pytest.mark.skipif("VARVE_6E2826F6" not in os.environ, reason="needs the program of 0.3.0 in VARVE_6E2826F6")
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 3883")
 def test_a_name_keeps_the_loads_of_a_table_that_was_renamed_and_replaced_before_the_upgrade(cluster, make_cluster):
-    upgraded = make_cluster(workers=1, copy_from="s3://landing", binary=Path(os.environ["VARVE_6E2826F6"]))
-    renamed.deliver(upgraded)
-    for step in ["CREATE TABLE t (n INT)", "ALTER TABLE t RENAME TO aside", "CREATE OR REPLACE TABLE aside (n INT)"]:
-        upgraded.sql(step)
-    upgraded.sql(renamed.LOAD.format("aside"))
-    upgraded.down()
-    upgraded.binary = cluster.binary
-    db = upgraded.up().connect()
-    db.execute("CREATE TABLE t AS FROM aside")
-    assert sqlstate(db, renamed.LOAD.format("t")) == "55000"
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "aside", FOLDER / "samples" / "replaced-aside-6e2826f6.tar.xz")
+    renamed.deliver(cluster)
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("aside")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    for name in replaced_aside.NAMES:
+        db.execute(f"CREATE TABLE {name} AS FROM {name}_aside")
+        assert sqlstate(db, renamed.LOAD.format(name)) == "55000"

@@ -31,20 +31,26 @@ class FeedHistory:
         self.statements, self.outcomes, self.numbers = [], Counter(), itertools.count()
         self.run(f"CREATE SCHEMA history{seed}; SET search_path = history{seed}")
 
-    def play(self, transactions):
+    def steps(self):
         steps = [self.feed] * 5 + [self.rename, self.create, self.load_export] * 2
         steps += [self.copy, self.insert, self.export, self.swap, self.restore, self.clone, self.remove, self.mark]
+        return steps
+
+    def play(self, transactions):
         self.create("t")
         for _ in range(transactions):
             self.run("BEGIN")
-            for step in self.random.choices(steps, k=self.random.choice([1, 1, 1, 5])):
+            for step in self.random.choices(self.steps(), k=self.random.choice([1, 1, 1, 5])):
                 name = self.random.choice(NAMES)
                 (step if name in self.tables else self.random.choice([self.create, self.copy]))(name)
-            self.run("COMMIT")
-            for name, table in self.tables.items():
-                table.past.append((version(self.db), name, table.record))
+            self.commit()
         for name in sorted(self.tables):
             self.try_to_double(name)
+
+    def commit(self):
+        self.run("COMMIT")
+        for name, table in self.tables.items():
+            table.past.append((version(self.db), name, table.record))
 
     def run(self, statement):
         self.statements.append(statement)
@@ -134,18 +140,25 @@ class FeedHistory:
             return False
         return True
 
-    def feed(self, name):
-        if not self.tables[name].was_t:
-            return
+    def deliver(self):
         number = next(self.numbers)
         self.objects[number] = f"{self.folder}/in/{self.random.choice(['east', 'west'])}/{number}.csv"
         put_object(self.cluster, self.objects[number], f"n\n{number}\n".encode())
+        return number
+
+    def may_refuse(self, name, new):
+        return bool(new & self.ever_recorded)
+
+    def feed(self, name):
+        if not self.tables[name].was_t:
+            return
+        self.deliver()
         key = self.random.choice(list(self.objects.values())[-4:])
         prefix = key.rsplit("/", self.random.randrange(3))[0]
         new = {n for n, other in self.objects.items() if other.startswith(prefix)} - self.tables[name].record
         before, is_reload = self.rows(name), bool(new & self.ever_recorded)
         if not self.try_only_new(name, f"s3://{key}" if prefix == key else f"s3://{prefix}/**"):
-            self.check(is_reload, "objects that no table has had are loaded")
+            self.check(self.may_refuse(name, new), "objects of which the table can have no copy are loaded")
             self.outcomes["refused"] += 1
             return
         self.check(self.rows(name) == before + Counter(new), "each unrecorded object is loaded once")

@@ -57,10 +57,7 @@ std::vector<size_t> EarlierTables::SeenBy(const TableName& name) const {
 
 std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableName& name) const {
   std::vector<std::shared_ptr<const ObjectRecord>> records;
-  for (const size_t place : SeenBy(name) | std::views::reverse) {
-    const Earlier& table = tables_[place];
-    if (!table.is_own_past || table.name != KeyOf(name)) records.push_back(table.record);
-  }
+  for (const size_t place : SeenBy(name) | std::views::reverse) records.push_back(tables_[place].record);
   return records;
 }
 
@@ -151,8 +148,19 @@ void EarlierTables::Trim(const ObjectRecords& present, const std::function<bool(
 }
 
 Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier)
-    : own_(own), earlier_(std::move(earlier)) {
+    : own_(own), undone_(own.StillUndone()), earlier_(std::move(earlier)) {
   if (!own.has_other_rows() && !own.has_objects()) earlier_.clear();
+}
+
+bool Doubts::IsUndone(const ObjectRecord& earlier, const Entry& had) const {
+  const auto undone = std::ranges::lower_bound(undone_, Version{had.version}, {}, &ObjectRecord::Undone::through);
+  if (undone == undone_.end() || earlier.Find(had.name, undone->after)) return false;
+  const Entry first = earlier.FindOldest(had.name, undone->after).value_or(had);
+  // A mark may be of rows that the restored version has, unless a load came first.
+  return !first.is_unread() || std::ranges::any_of(earlier_, [&](const auto& other) {
+    const std::optional<Entry> load = other->FindOldest(had.name, undone->after);
+    return load && load->is_had() && !load->is_unread() && load->version <= first.version;
+  });
 }
 
 const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
@@ -173,10 +181,8 @@ const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
 }
 
 bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
-  // A marked object's rows may have come at any time before. But a restore takes back what the table's own mark said.
-  const std::optional<Entry> taken_back = own_.FindOldest(first.name);
-  const bool is_dated = first.first_load != 0 || (taken_back && taken_back->version == first.version);
-  const Moment came = is_dated ? Moment{first.version, first.first_load} : Moment{};
+  // A marked object's rows may have come at any time before.
+  const Moment came = first.first_load != 0 ? Moment{first.version, first.first_load} : Moment{};
   if (own_.has_other_rows() && std::max(own_.last_other_rows(), own_.named()) >= came[0]) return true;
   const Age& age = AgeBy(earlier);
   // What ONLY_NEW put beside these rows is no more a copy of them than what came in the same load.
@@ -186,7 +192,11 @@ bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
 bool Doubts::Cover(const ObjectName& object) {
   bool has_proof = false;
   for (const auto& earlier : earlier_) {
-    if (!earlier->Find(object) && !earlier->Find(ObjectRecord::kGap)) continue;
+    const auto counts = [&](const ObjectName& name) {
+      const std::optional<Entry> had = earlier->Find(name);
+      return had && !IsUndone(*earlier, *had);
+    };
+    if (!counts(object) && !counts(ObjectRecord::kGap)) continue;
     const std::optional<Entry> first = earlier->FindOldest(object);
     // An entry of 0.3.0 may be of a load or of a mark, so it neither gives a proof nor speaks against a later one.
     if (has_proof && first && first->digest == 0) continue;

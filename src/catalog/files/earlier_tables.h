@@ -34,7 +34,7 @@ class EarlierTables {
   // `left` must be no older than any before. `record` may be null.
   void Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
            std::optional<NameKey> new_name = std::nullopt);
-  // For the record that a restore undid. The restored table has its version's record, so only other tables see this.
+  // For the record that a restore undid.
   void AddUndone(const TableName& name, Version version, std::shared_ptr<const ObjectRecord> record);
   // The table that UNDROP brings back may be that of any name that has followed this one.
   void AddReturn(const TableName& name, Version version);
@@ -70,6 +70,8 @@ class EarlierTables {
 //
 // Any row may be a copy, and any object an export, whatever its folder. But nothing is a copy of rows that came after
 // it. Rows count as coming no earlier than their table's name, since loads under other names are not known.
+// And a restored table has its version's rows, so what any table loaded between that and the restore raises no doubt
+// until a statement copies rows into it.
 class Doubts {
  public:
   static constexpr std::string_view kRemedy =
@@ -90,10 +92,12 @@ class Doubts {
     bool had_all = true;  // The earlier table had each source, unchanged.
   };
 
+  bool IsUndone(const ObjectRecord& earlier, const Entry& had) const;
   const Age& AgeBy(const ObjectRecord& earlier);
   bool MayHaveCopy(const ObjectRecord& earlier, const Entry& first);
 
   const ObjectRecord& own_;
+  const std::vector<ObjectRecord::Undone> undone_;
   std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
   std::optional<std::vector<Entry>> sources_;  // The objects whose rows the table has read.
   std::map<const ObjectRecord*, Age> ages_;

@@ -16,6 +16,9 @@ static_assert(sizeof(Entry) == 32, "Checkpoints have these bytes.");
 constexpr uint64_t kDatedByField = 1;
 constexpr uint64_t kDatedByTag = 2;
 
+// Forgetting a restore can only bring more doubts.
+constexpr size_t kMostUndone = 100;
+
 ObjectRecord::Run::Run(Blob entries, Version last) : blob(std::move(entries)), through(last) {
   for (size_t i = 0; i < size(); ++i) {
     const Entry entry = (*this)[i];
@@ -59,6 +62,8 @@ ObjectRecord::ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blob
       last_other_change_(saved.last_other_change()),
       named_(saved.named()) {
   for (const pb::SavedObjectRecord::Run& run : saved.runs()) runs_.emplace_back(blobs.at(run.blob()), run.through());
+  for (const pb::SavedObjectRecord::Undone& undone : saved.undone())
+    undone_.push_back({undone.after(), undone.through()});
 }
 
 void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const {
@@ -71,22 +76,27 @@ void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const 
     saved_run.set_blob(blobs.Of(run.blob));
     saved_run.set_through(run.through);
   }
+  for (const Undone& undone : undone_) {
+    pb::SavedObjectRecord::Undone& saved_undone = *saved.add_undone();
+    saved_undone.set_after(undone.after);
+    saved_undone.set_through(undone.through);
+  }
 }
 
-std::optional<Entry> ObjectRecord::Find(const ObjectName& name) const {
+std::optional<Entry> ObjectRecord::Find(const ObjectName& name, Version at) const {
   for (const Run& run : runs_ | std::views::reverse) {
     for (const size_t place : run.PlacesOf(name)) {
       const Entry entry = run[place];
-      if (entry.version <= run.through) return entry.is_had() ? std::optional(entry) : std::nullopt;
+      if (entry.version <= std::min(run.through, at)) return entry.is_had() ? std::optional(entry) : std::nullopt;
     }
   }
   return std::nullopt;
 }
 
-std::optional<Entry> ObjectRecord::FindOldest(const ObjectName& name) const {
+std::optional<Entry> ObjectRecord::FindOldest(const ObjectName& name, Version after) const {
   for (const Run& run : runs_) {
     for (const size_t place : run.PlacesOf(name) | std::views::reverse) {
-      if (const Entry entry = run[place]; entry.version <= run.through) return entry;
+      if (const Entry entry = run[place]; entry.version > after && entry.version <= run.through) return entry;
     }
   }
   return std::nullopt;
@@ -110,6 +120,26 @@ void ObjectRecord::NoteOtherRows(Version came, Version version) {
   last_other_rows_ = std::max({last_other_rows_, last_other_rows(), came});
   if (const auto note = Find(kOtherRows); !note || note->tag != kDatedByField)
     Add({{kOtherRows, kDatedByField}}, version);
+}
+
+void ObjectRecord::NoteNamed(Version version) {
+  named_ = version;
+  NoteCopiedRows();
+}
+
+void ObjectRecord::NoteUndone(Undone versions) {
+  if (undone_.size() == kMostUndone) undone_.erase(undone_.begin());
+  undone_.push_back(versions);
+}
+
+// A restore counts unless a later one has undone it.
+std::vector<ObjectRecord::Undone> ObjectRecord::StillUndone() const {
+  std::vector<Undone> still;
+  for (const Undone& undone : undone_ | std::views::reverse) {
+    if (still.empty() || undone.through <= still.back().after) still.push_back(undone);
+  }
+  std::ranges::reverse(still);
+  return still;
 }
 
 std::vector<Entry> ObjectRecord::Entries() const {
@@ -155,6 +185,7 @@ ObjectRecord ObjectRecord::At(Version version) const {
   for (Run& run : past.runs_) run.through = std::min(run.through, version);
   past.last_other_rows_ = std::min(last_other_rows_, version);
   past.last_other_change_ = std::min(last_other_change_, version);
+  past.named_ = std::min(named_, version);
   return past;
 }
 
@@ -292,6 +323,7 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, 
 
 void ObjectRecorder::Restore(ObjectRecord& record, ObjectRecord past) {
   if (past.has_other_rows()) past.Add({{ObjectRecord::kOtherRows, kDatedByTag + past.last_other_rows()}}, version_);
+  record.named_ = std::max(record.named_, past.named_);
   std::vector<Entry> way = record.WayTo(past);
   for (Entry& entry : way) entry.first_load = 0;
   if (keeps_past_) {

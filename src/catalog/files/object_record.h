@@ -36,6 +36,12 @@ class ObjectRecord {
 
   using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
 
+  // The versions that a restore took back.
+  struct Undone {
+    Version after = 0;
+    Version through = 0;
+  };
+
   struct Entry {
     bool is_had() const { return tag != 0 && tag != kForgotten; }
     bool is_unread() const { return digest == kUnread; }
@@ -58,9 +64,9 @@ class ObjectRecord {
   ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs);
   void Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const;
 
-  std::optional<Entry> Find(const ObjectName& name) const;
+  std::optional<Entry> Find(const ObjectName& name, Version at = kNever) const;
   // Of those that are still kept, whatever became of the object later.
-  std::optional<Entry> FindOldest(const ObjectName& name) const;
+  std::optional<Entry> FindOldest(const ObjectName& name, Version after = 0) const;
   // When the table surely had had the object with this content. The version is kNever if it had not.
   Moment HadBy(const Entry& object) const;
   // One for each object that the table has had, in the order of their names.
@@ -79,6 +85,8 @@ class ObjectRecord {
   Version last_other_change() const { return last_other_change_; }
   // When a rename or a clone brought the table's rows to its name, or 0.
   Version named() const { return named_; }
+  // The versions of which the table can have no rows, the oldest first.
+  std::vector<Undone> StillUndone() const;
   // Whether that version recorded an object.
   bool HasEntryOf(Version version) const;
   // Whether WithoutForgotten has anything to do.
@@ -91,7 +99,9 @@ class ObjectRecord {
   // In `version`, of rows that came no later than `came`.
   void NoteOtherRows(Version came, Version version);
   void NoteOtherChange(Version version) { last_other_change_ = version; }
-  void NoteNamed(Version version) { named_ = version; }
+  void NoteNamed(Version version);
+  void NoteCopiedRows() { undone_.clear(); }
+  void NoteUndone(Undone versions);
   // Takes them out of the past too, as logged writes of 0.3.0 do.
   void Erase(std::vector<ObjectName> names, Version version);
 
@@ -122,6 +132,7 @@ class ObjectRecord {
   Version last_other_rows_ = 0;
   Version last_other_change_ = 0;
   Version named_ = 0;
+  std::vector<Undone> undone_;  // By each restore since the table last got copied rows or its name, in order.
 };
 
 // Throws 40001 if a restore or a load has taken objects out of it after that version. It may be null.

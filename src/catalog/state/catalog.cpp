@@ -41,10 +41,15 @@ std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state) 
   std::map<std::pair<TableId, Version>, NameKey> arrivals;
   for (const Tables::Naming& naming : namings) arrivals[{naming.table, naming.from}] = naming.name;
   for (const Tables::Naming& naming : namings) {
-    if (naming.table == 0 || naming.to == kNever) continue;
-    const auto next = arrivals.find({naming.table, naming.to});
-    earlier->Add({naming.name.first, naming.name.second}, naming.to, state.object_records.Of(naming.table),
-                 next == arrivals.end() ? std::nullopt : std::optional(next->second));
+    if (naming.table == 0) continue;
+    const TableName name{naming.name.first, naming.name.second};
+    const auto record = state.object_records.Of(naming.table);
+    if (naming.to != kNever) {
+      const auto next = arrivals.find({naming.table, naming.to});
+      earlier->Add(name, naming.to, record, next == arrivals.end() ? std::nullopt : std::optional(next->second));
+    } else if (record && earlier->IsFollowed(name)) {
+      earlier->AddSoFar(name, state.timeline.version(), record);
+    }
   }
   return earlier;
 }

@@ -74,15 +74,17 @@ void ObjectDraft::OnReplaced(const TableChange& created, const TableChange& repl
 void ObjectDraft::Record(TableChange& change, const pb::Operation& operation) {
   NoteOldRows(change, new_version());
   const pb::ObjectChange& objects = operation.append().objects();
-  if (objects.ByteSizeLong() > 0) return Load(change, objects);
+  const bool is_load = objects.ByteSizeLong() > 0;
   // No load gives an empty change. It comes with the rows of CREATE OR REPLACE ... AS.
-  if (operation.append().has_objects()) {
+  if (!is_load && operation.append().has_objects()) {
     if (const auto replaced = of_replaced_.extract(&change)) {
       change.objects = replaced.mapped();
       if (earlier_) earlier_->TakeBack(change.definition.name, new_version(), *change.objects);
       TellFormerNames(change);
     }
   }
+  if (operation.may_copy_rows()) ToChange(change).NoteCopiedRows();
+  if (is_load) return Load(change, objects);
   const bool writes_rows = operation.has_append() || (operation.has_rewrite() && !operation.rewrite().same_rows());
   if (is_of_release_0_3() || !(writes_rows || operation.has_truncate())) return;
   ObjectRecord& record = ToChange(change);
@@ -145,9 +147,15 @@ void ObjectDraft::Restore(TableChange& change, const TableDefinition& source, Ve
   if (record || undone) recorder().Restore(ToChange(change), record ? record->At(version) : ObjectRecord());
   if (is_of_release_0_3()) return;
   NoteOldRows(change, version);
-  ToChange(change).NoteOtherChange(new_version());
-  if (change.objects->last_forgot() == new_version())
-    EarlierToChange().AddUndone(change.definition.name, new_version(), undone);
+  const TableName& name = change.definition.name;
+  ObjectRecord& restored = ToChange(change);
+  restored.NoteOtherChange(new_version());
+  // Another table's restores say nothing of this one's past, to which it may yet return.
+  if (source.id != change.definition.id) restored.NoteCopiedRows();
+  // Rows from under another name may be copies of whatever this name's tables loaded before they came to it.
+  const bool has_followed_others = KeyOf(source.name) != KeyOf(name) && !earlier()->Of(name).empty();
+  restored.NoteUndone({has_followed_others ? std::max(version, restored.named()) : version, new_version()});
+  if (restored.last_forgot() == new_version()) EarlierToChange().AddUndone(name, new_version(), undone);
 }
 
 }  // namespace varve::catalog

@@ -112,8 +112,8 @@ void LeaveOutLoaded(Listing& listing, const LoadHistory& history, const Cancella
   });
   if (!in_doubt.empty()) {
     throw Error("55000",
-                "{} was loaded into an earlier table of this name, or in a version that was undone, and this table may "
-                "have got its rows from there; nothing was loaded. {}",
+                "{} was loaded into an earlier table of this name, or recorded in a version that was undone, and this "
+                "table may have got its rows from there; nothing was loaded. {}",
                 FirstOf(listing, in_doubt), catalog::Doubts::kRemedy);
   }
   if (!replaced.empty()) RenewOrRefuse(listing, replaced, history, cancel, change);
@@ -139,6 +139,16 @@ ObjectChange WithDigests(ObjectChange change, std::span<const std::string> names
   for (int i = 0; i < change.taken_size() && !digests.empty(); i += 3)
     change.add_digests(digests[{change.taken(i), change.taken(i + 1)}]);
   return change;
+}
+
+bool MayHaveExport(std::span<const std::string> names, const CopyLocations& locations) {
+  return std::ranges::any_of(names, [&](const std::string& url) {
+    const auto holds = [&](const Location& folder) {
+      const std::string bucket = Location(folder.bucket, "").ToString();
+      return url.starts_with(bucket) && folder.Holds({folder.bucket, url.substr(bucket.size())});
+    };
+    return std::ranges::any_of(locations.for_exports, holds);
+  });
 }
 
 ObjectChange ChooseObjects(Listing& listing, const LoadHistory& history, const pgtypes::CopyFormat::Objects& wanted,

@@ -2,8 +2,10 @@
 
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 
+#include "base/text.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
@@ -47,6 +49,18 @@ class Reader {
 bool InsertsOnlyValues(const Statement& statement) {
   const auto* insert = std::get_if<Insert>(&statement.body);
   return insert && InsertsOnlyValues(*insert);
+}
+
+bool MayReadTables(const Query& query) {
+  static constexpr std::array kReaders = {"query", "query_table", "table_changes", "varve_changed_files"};
+  bool found = false;
+  const auto in_call = [&](SyntaxVisitor::Expression& expression) {
+    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
+    found |= call && std::ranges::contains(kReaders, Lowercase(call->function_name));
+  };
+  const auto in_table = [&](duckdb::TableRef& table) { found |= table.type == duckdb::TableReferenceType::BASE_TABLE; };
+  SyntaxVisitor{.before_children = in_call, .table = in_table}.Visit(*query.parsed->statement);
+  return found;
 }
 
 bool AsksForNoRows(const Query& query) {

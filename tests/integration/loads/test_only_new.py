@@ -367,6 +367,16 @@ def test_a_request_that_found_nothing_new_loses_to_a_restore(cluster, feed):
     assert sqlstate(feed.db, "COMMIT") == "40001"
 
 
+def test_a_job_goes_on_after_a_restore_and_the_load_of_a_correction(owner):
+    owner.put(1, 2)
+    loaded = commit(owner.db, owner.sql())
+    owner.db.execute(f"RESTORE TABLE t TO VERSION {loaded - 1}")
+    owner.delete(2)
+    owner.put(3, name="corrected")
+    owner.copy("ONLY_NEW false", pattern="corrected.csv")
+    assert (owner.copy(), owner.numbers()) == (1, [1, 3])
+
+
 def test_a_past_version_keeps_what_was_forgotten_later(owner):
     owner.put(1, 2)
     good = commit(owner.db, owner.sql())

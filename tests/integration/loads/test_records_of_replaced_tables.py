@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from tests.support.feed_model import FeedHistory
+from tests.support.restore_model import RestoreHistory
 from tests.support.s3 import put_object
 from tests.support.sessions import commit, rows, sqlstate
 
@@ -14,7 +15,7 @@ numbers = itertools.count()
 
 
 def failing(steps, bug):
-    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, reason=f"bug {bug}"))
+    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"bug {bug}"))
 
 
 @pytest.fixture
@@ -63,7 +64,7 @@ def test_loads_keep_their_order_across_a_replacement(feed, emptying):
     "steps",
     [
         "ALTER TABLE t RENAME TO u | CREATE TABLE t CLONE u | COPY u {job} | INSERT INTO t FROM u WHERE n = 2",
-        failing("COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | INSERT INTO t FROM kept WHERE n = 2", 3900),
+        "COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | INSERT INTO t FROM kept WHERE n = 2",
         "COPY t {job} | CREATE TABLE kept AS FROM t | {restore} | DROP TABLE t; ALTER TABLE kept RENAME TO t",
     ],
     ids=["caught up", "put back", "swapped back"],
@@ -85,10 +86,9 @@ def test_rows_that_came_after_an_object_s_load_may_be_copies_of_it(feed, steps):
         "ALTER TABLE t RENAME TO old | DROP TABLE old | CREATE TABLE u (n INT) | COPY u FROM '{folder}/in/*'"
         " | ALTER TABLE u RENAME TO old | DROP TABLE old | CREATE TABLE t AS SELECT 0 AS n",
         "{first} | INSERT INTO t VALUES (0) | {restore}",
-        "COPY t FROM '{folder}/in/*' (MARK_LOADED) | {restore}",
         "{first} | CREATE OR REPLACE TABLE t AS FROM t | TRUNCATE t | COPY t FROM '{folder}/in/1.csv'",
     ],
-    ids=["in another order", "written since the restore", "shared spare name", "restored", "unmarked", "truncated"],
+    ids=["in another order", "written since the restore", "shared spare name", "restored", "truncated"],
 )
 def test_a_table_that_cannot_have_a_copy_loads_again(feed, steps):
     db, folder = feed
@@ -99,11 +99,12 @@ def test_a_table_that_cannot_have_a_copy_loads_again(feed, steps):
     assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
 
 
-def test_no_random_history_doubles_or_drops_an_object(cluster):
+@pytest.mark.parametrize(("model", "seeds"), [(FeedHistory, range(40, 46)), (RestoreHistory, range(276, 281))])
+def test_no_random_history_doubles_or_drops_an_object(cluster, model, seeds):
     outcomes = Counter()
     with cluster.connect() as db:
-        for seed in range(40, 46):
-            history = FeedHistory(cluster, db, seed)
+        for seed in seeds:
+            history = model(cluster, db, seed)
             history.play(25)
             outcomes += history.outcomes
     assert outcomes.keys() == {"loaded", "reloaded beside rows", "refused"}
@@ -115,7 +116,7 @@ def test_no_random_history_doubles_or_drops_an_object(cluster):
         "{first} | {second} | {restore} | {first}",
         "{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW)",
         "{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded}",
-        failing("{second} | CREATE OR REPLACE TABLE t (n INT) | {restore} | INSERT INTO t VALUES (0)", 3941),
+        "{second} | CREATE OR REPLACE TABLE t (n INT) | {restore} | INSERT INTO t VALUES (0)",
     ],
     ids=["two feeds", "two feeds, of which one has grown", "restored across a replacement", "and written since"],
 )
@@ -160,7 +161,6 @@ def test_an_object_whose_rows_the_table_has_is_refused(feed, steps):
     assert sqlstate(db, f"COPY t {job}") == "55000"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 3884")
 def test_an_object_whose_mark_a_restore_took_back_is_refused_beside_its_rows(feed):
     db, folder = feed
     inserted = commit(db, "INSERT INTO t VALUES (1)")
@@ -169,7 +169,9 @@ def test_an_object_whose_mark_a_restore_took_back_is_refused_beside_its_rows(fee
     assert sqlstate(db, f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)") == "55000"
 
 
-@pytest.mark.parametrize("mistake", ["DELETE FROM t", failing("CREATE OR REPLACE TABLE t (n INT)", 3940)])
+@pytest.mark.parametrize(
+    "mistake", ["DELETE FROM t", "CREATE OR REPLACE TABLE t (n INT)", "DROP TABLE t; CREATE TABLE t (n INT)"]
+)
 def test_a_restored_copy_of_staged_rows_stays_in_doubt(feed, mistake):
     db, folder = feed
     job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
@@ -179,3 +181,94 @@ def test_a_restored_copy_of_staged_rows_stays_in_doubt(feed, mistake):
     db.execute(mistake)
     db.execute(f"RESTORE TABLE t TO VERSION {swapped}")
     assert sqlstate(db, f"COPY t {job}") == "55000"
+
+
+def test_a_mistaken_mark_can_be_taken_back(feed):
+    db, folder = feed
+    load = f"COPY t FROM '{folder}/in/*'"
+    empty = commit(db, "TRUNCATE t")
+    db.execute(f"{load} (MARK_LOADED)")
+    db.execute(f"RESTORE TABLE t TO VERSION {empty}")
+    with db.transaction(force_rollback=True):
+        assert db.execute(f"{load} (ONLY_NEW)").rowcount == 2
+
+    # Beside rows, these are the commits of a mark that was right, so the user must say which it was.
+    filled = commit(db, "INSERT INTO t VALUES (0)")
+    db.execute(f"{load} (MARK_LOADED)")
+    db.execute(f"RESTORE TABLE t TO VERSION {filled}")
+    assert sqlstate(db, f"{load} (ONLY_NEW)") == "55000"
+    db.execute(f"{load}; {load} (ONLY_NEW)")
+    assert rows(db, "t") == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        "CREATE OR REPLACE TABLE t (n INT)",
+        "DROP TABLE t | UNDROP TABLE t",
+        "CREATE TABLE u AS FROM t | ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t | {load} (MARK_LOADED)",
+    ],
+    ids=["replaced", "undropped", "swapped and marked"],
+)
+def test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid(cluster, feed, mistake):
+    db, folder = feed
+    put_object(cluster, f"{folder.removeprefix('s3://')}/late.csv", b"n\n0\n")
+    load = f"COPY t FROM '{folder}/in/*'"
+    good = commit(db, "INSERT INTO t VALUES (0)")
+    for step in [
+        f"{load} (ONLY_NEW)",
+        *mistake.format(load=load).split(" | "),
+        f"RESTORE TABLE t TO VERSION {good}",
+        "INSERT INTO t SELECT 0 FROM generate_series(1, 2)",
+        "MERGE INTO t USING (VALUES (-1)) s (n) ON s.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (s.n)",
+        "DELETE FROM t WHERE n = (SELECT min(n) FROM t)",
+        f"COPY t FROM '{folder}/late.csv' (ONLY_NEW)",
+        f"{load} (ONLY_NEW)",
+    ]:
+        db.execute(step)
+    assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    "way_back",
+    [
+        "INSERT INTO t FROM t AT (VERSION => {loaded})",
+        "INSERT INTO t SELECT n FROM table_changes('t', {loaded} - 1, {loaded})",
+        "INSERT INTO t VALUES ((SELECT n FROM kept))",
+        "MERGE INTO t USING kept ON kept.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (kept.n)",
+        "CREATE OR REPLACE TABLE t AS FROM kept",
+        "COPY t FROM {export}",
+        "COPY t FROM {export}; RESTORE TABLE t TO VERSION {empty}; COPY t FROM {export}",
+        "COPY t FROM STDIN",
+        failing("COPY t FROM {export} (ONLY_NEW)", 3900),
+        failing("INSERT INTO t VALUES (1)", 3900),
+    ],
+)
+def test_undone_rows_that_were_put_back_are_in_doubt(feed, way_back):
+    db, folder = feed
+    job, export = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)", f"'{folder}/export.parquet'"
+    loaded = commit(db, job)
+    for step in [f"COPY t TO {export}", "CREATE TABLE kept AS FROM t", f"RESTORE TABLE t TO VERSION {loaded - 1}"]:
+        db.execute(step)
+    if way_back.endswith("STDIN"):
+        with db.cursor().copy(way_back) as copy:
+            copy.write("1\n")
+    else:
+        db.execute(way_back.format(loaded=loaded, empty=loaded - 1, export=export))
+    assert rows(db, "t") == [(1,)]
+    assert sqlstate(db, job) == "55000"
+
+
+def test_a_restore_to_before_a_rename_doubts_only_the_loads_of_the_name_s_earlier_tables(feed):
+    db, folder = feed
+    job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    inserted = commit(db, "INSERT INTO t VALUES (0)")
+    db.execute(f"COPY t {job}")
+    copied = commit(db, "CREATE TABLE green AS FROM t; ALTER TABLE t RENAME TO u")
+    db.execute(f"RESTORE TABLE u TO VERSION {inserted}")
+    assert db.execute(f"COPY u {job}").rowcount == 1
+
+    db.execute(f"CREATE TABLE live (n INT); COPY live {job}")
+    db.execute("DROP TABLE live; ALTER TABLE green RENAME TO live")
+    db.execute(f"RESTORE TABLE live TO VERSION {copied}")
+    assert sqlstate(db, f"COPY live {job}") == "55000"

@@ -97,6 +97,18 @@ TEST_F(ObjectRecordTest, ASlowLoadCannotTakeWhatWasLoadedAndForgottenMeanwhile) 
   EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({1})}, seen); }), "40001");
 }
 
+TEST_F(ObjectRecordTest, ACheckpointKeepsWhatARestoreUndidUntilRowsAreCopied) {
+  Commit({Take({1, 2})});
+  Commit({Restore("sales", 1, 1, 1)});
+  Commit({Take({3})});
+  db.RestartFromCheckpoint();
+  Commit({Take({1})});
+  pb::Operation exported = Take({4}, /*must_be_new=*/false);
+  exported.set_may_copy_rows(true);
+  Commit({exported});
+  EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({2})}); }), "55000");
+}
+
 TEST_F(ObjectRecordTest, WhatIsForgottenGoesOnceNoKeptVersionHasIt) {
   const Version loaded = Commit({Take({1, 2, 3})});
   Commit({Forget(1), Forget(2), Take({2}, /*must_be_new=*/false)});
