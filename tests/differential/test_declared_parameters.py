@@ -185,6 +185,20 @@ def test_one_padded_varchar_gives_all_their_type(both):
     assert [answer(db, query, ([b"x", b"y", b"ab "], [1043] * 3)) for db in both] == [[(1,)]] * 2
 
 
+@pytest.mark.parametrize("size", [1, 10_001])
+@pytest.mark.parametrize("test", ["= ANY", "<> ALL", "<> ANY", "= ALL", ">= ALL"])
+def test_an_untyped_array_of_any_size_takes_the_type_of_its_column(both, test, size):
+    sent = [b"{%s}" % b",".join([b'"ab   "'] * size)], [0]
+    for column in TEXTS:
+        own, theirs = (answer(db, f"SELECT k FROM t WHERE {column} {test}($1) ORDER BY k", sent) for db in both)
+        assert own == theirs, column
+
+
+def test_an_array_of_text_keeps_its_spaces_beside_a_char(both):
+    queries = [f"SELECT k FROM t WHERE {condition} ORDER BY k" for condition in CONDITIONS if "{a}" in condition]
+    assert not differences(both, queries, "text", "ab ", "code", answer)
+
+
 def test_a_varchar_array_keeps_its_type_through_a_computation(both):
     own, theirs = (answer(db, "SELECT k FROM t WHERE code = ANY($1 || '{}')", ([b'{"ab "}'], [1015])) for db in both)
     assert own == theirs

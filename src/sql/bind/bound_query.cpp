@@ -24,6 +24,7 @@
 #include "sql/dialect/numbers/row_places.h"
 #include "sql/dialect/results.h"
 #include "sql/dialect/syntax.h"
+#include "sql/dialect/typed_text.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/syntax/syntax_tree.h"
@@ -91,12 +92,18 @@ void KeepInsertedRows(BoundQuery& query) {
   CheckInsertedRows(*query.binder, *node, table);
 }
 
+// The value of $n in x = ANY($n), or in another such comparison.
+const duckdb::Value* ListOfAny(duckdb::ParsedExpression& expression, const ParameterValues& parameters) {
+  const SyntaxVisitor::Expression* parameter = ParameterOfAny(expression);
+  return parameter ? &parameters.at((*parameter)->Cast<duckdb::ParameterExpression>().identifier).GetValue() : nullptr;
+}
+
 // x = ANY($n) is how drivers send a list. As a subquery it would be a join; as x IN (...) it prunes files.
 void SpellOutList(SyntaxVisitor::Expression& expression, const ParameterValues& parameters) {
-  const SyntaxVisitor::Expression* parameter = ParameterOfAny(*expression);
-  if (parameter == nullptr) return;
+  const duckdb::Value* value = ListOfAny(*expression, parameters);
+  if (value == nullptr) return;
   auto& any = expression->Cast<duckdb::SubqueryExpression>();
-  const duckdb::Value& list = parameters.at((*parameter)->Cast<duckdb::ParameterExpression>().identifier).GetValue();
+  const duckdb::Value& list = *value;
   if (any.comparison_type != duckdb::ExpressionType::COMPARE_EQUAL || list.IsNull()) return;
   if (list.type().id() != duckdb::LogicalTypeId::LIST || duckdb::ListType::GetChildType(list.type()).IsNested()) return;
   const auto& elements = duckdb::ListValue::GetChildren(list);
@@ -108,6 +115,16 @@ void SpellOutList(SyntaxVisitor::Expression& expression, const ParameterValues& 
     in->children.back()->SetAlias(dialect::kListOfAny);
     return in;
   });
+}
+
+// The texts of a list that is not spelled out must yield to a char(n) as literals do, and so does a varchar.
+void TypeUnspelledTexts(duckdb::ParsedExpression& expression, const ParameterValues& parameters) {
+  const duckdb::Value* list = ListOfAny(expression, parameters);
+  if (list == nullptr || !duckdb::PostgresDialect::IsActive() || !dialect::EndsWithSpace(*list)) return;
+  auto& rows = expression.Cast<duckdb::SubqueryExpression>().subquery->node->Cast<duckdb::SelectNode>();
+  SyntaxVisitor::Expression& element = rows.select_list[0];
+  element->SetAlias(dialect::kListOfAny);
+  element = dialect::WithTextType(std::move(element), {embedded::TextLength::kAny, false});
 }
 
 void GivePlaces(SyntaxVisitor::Expression& expression, const ParameterValues& parameters) {
@@ -125,12 +142,16 @@ void GivePlaces(SyntaxVisitor::Expression& expression, const ParameterValues& pa
 BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                      ParameterValues parameters) {
   auto copy = statement.Copy();
+  const auto scope = DialectScope(connection);
   if (!parameters.empty()) {
-    SyntaxVisitor{.before_children = [&](auto& expression) { SpellOutList(expression, parameters); },
+    const auto prepare_list = [&](auto& expression) {
+      SpellOutList(expression, parameters);
+      TypeUnspelledTexts(*expression, parameters);
+    };
+    SyntaxVisitor{.before_children = prepare_list,
                   .after_children = [&](auto& expression) { GivePlaces(expression, parameters); }}
         .Visit(*copy);
   }
-  const auto scope = DialectScope(connection);
   duckdb::Planner planner(connection);
   planner.parameter_data = std::move(parameters);
   planner.binder->SetCanContainNulls(true);

@@ -131,6 +131,13 @@ Bound BindFit(duckdb::ClientContext& connection, Bound value, TextLength length)
                   BindConstant(Value::UINTEGER(length.characters)), BindConstant(Value::BOOLEAN(length.is_padded)));
 }
 
+bool EndsWithSpace(const Value& value) {
+  if (value.IsNull()) return false;
+  if (value.type().id() == duckdb::LogicalTypeId::LIST)
+    return std::ranges::any_of(duckdb::ListValue::GetChildren(value), EndsWithSpace);
+  return value.type() == duckdb::LogicalType::VARCHAR && duckdb::StringValue::Get(value).ends_with(' ');
+}
+
 bool HasTextType(Syntax& array) { return AsCall(WrittenArray(array), {kTypedText}) != nullptr; }
 
 void TypeTextParameters(duckdb::SQLStatement& statement, const TextParameters& parameters) {

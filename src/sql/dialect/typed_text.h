@@ -27,6 +27,8 @@ class TypedText : public duckdb::BoundConstantExpression {
 Syntax WithTextType(Syntax value, embedded::TextLength length);
 Bound BindFit(duckdb::ClientContext& connection, Bound value, embedded::TextLength length);
 bool HasTextType(Syntax& array);
+// Of an array, any element may.
+bool EndsWithSpace(const duckdb::Value& value);
 
 // By their numbers: the parameters that are declared as varchar, bpchar or an array of those.
 using TextParameters = std::map<std::string, embedded::TextLength>;

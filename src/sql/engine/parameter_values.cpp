@@ -23,13 +23,6 @@ using duckdb::Value;
 // A function that takes a date, such as generate_series, may take a time as well.
 bool HasTimeOfDay(const pgtypes::Parameter& parameter) { return parameter.bytes && parameter.bytes->contains(':'); }
 
-bool EndsWithSpace(const Value& value) {
-  if (value.IsNull()) return false;
-  if (value.type().id() == duckdb::LogicalTypeId::LIST)
-    return std::ranges::any_of(duckdb::ListValue::GetChildren(value), EndsWithSpace);
-  return value.type() == LogicalType::VARCHAR && duckdb::StringValue::Get(value).ends_with(' ');
-}
-
 // Empty for what is read like a literal.
 std::optional<embedded::TextLength> TextTypeOf(pgtypes::TypeOid declared) {
   const pgtypes::TypeOid type = pgtypes::ElementOid(declared).value_or(declared);
@@ -65,10 +58,13 @@ class Reader {
       const Value value = values.at(number).GetValue();
       if (auto places = UnevenPlaces(parameters_[i], value))
         values.emplace(dialect::NameOfPlaces(number), *std::move(places));
-      if (const auto type = TextTypeOf(declared_[i])) {
+      if (pgtypes::ElementOid(declared_[i]) == pgtypes::kTextOid && dialect::EndsWithSpace(value)) {
+        texts.emplace(number, embedded::TextLength());  // Or ANY would take its elements for literals.
+        types_matter = true;
+      } else if (const auto type = TextTypeOf(declared_[i])) {
         texts.emplace(number, *type);
-        types_matter |=
-            type->is_padded || EndsWithSpace(value) || (signature && signature->chosen_beside_char.contains(i));
+        types_matter |= type->is_padded || dialect::EndsWithSpace(value) ||
+                        (signature && signature->chosen_beside_char.contains(i));
       }
     }
     // Otherwise a varchar is like a literal.
@@ -104,7 +100,7 @@ class Reader {
           !pgtypes::oid::IsOpen(declared_[i]))
         continue;
       const std::string number = std::to_string(i + 1);
-      const bool ends_with_space = EndsWithSpace(values.at(number).GetValue());
+      const bool ends_with_space = dialect::EndsWithSpace(values.at(number).GetValue());
       if (!ends_with_space && !signature.may_have_char) continue;
       try {
         const auto kind = KindOfText(*TreeOf(query_), number, bind);
