@@ -9,6 +9,7 @@ from psycopg import pq
 
 from tests.differential.test_parameters import checked, rows
 
+BUG_4193 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4193")
 ONE_ID = "00000000-0000-0000-0000-000000000001"
 # A column's type, and two of its values.
 COLUMNS = {
@@ -192,6 +193,24 @@ def test_an_untyped_array_of_any_size_takes_the_type_of_its_column(both, test, s
     for column in TEXTS:
         own, theirs = (answer(db, f"SELECT k FROM t WHERE {column} {test}($1) ORDER BY k", sent) for db in both)
         assert own == theirs, column
+
+
+@pytest.mark.parametrize(
+    ("first", "column"),
+    [
+        ("code = ANY($1)", "name"),
+        ("name = ANY($1)", "code"),
+        ("label = ANY($1)", "code"),
+        pytest.param("$1::text[] IS NULL", "code", marks=BUG_4193),
+        ("$1::varchar[] IS NULL", "code"),
+        pytest.param("$1::bpchar[] IS NULL", "name", marks=BUG_4193),
+        pytest.param("ARRAY[name] && $1", "code", marks=BUG_4193),
+    ],
+)
+def test_an_untyped_array_keeps_the_type_of_its_first_use(both, first, column):
+    query = f"SELECT {first}, {column} <> ALL($1) FROM t ORDER BY k"
+    own, theirs = (answer(db, query, ([b'{"ab "}'], [0])) for db in both)
+    assert own == theirs
 
 
 def test_an_array_of_text_keeps_its_spaces_beside_a_char(both):

@@ -96,14 +96,15 @@ class Reader {
       return BindQuery(workspace_.connection(), tree, values);
     };
     for (size_t i = 0; i < query_.parameter_count; ++i) {
-      if (signature.parameters[i].written_uses < 2 || signature.parameters[i].type ||
-          !pgtypes::oid::IsOpen(declared_[i]))
-        continue;
+      if (signature.parameters[i].written_uses < 2 || !pgtypes::oid::IsOpen(declared_[i])) continue;
       const std::string number = std::to_string(i + 1);
+      const bool is_array = signature.parameters[i].type == LogicalType::LIST(LogicalType::VARCHAR);
+      if (signature.parameters[i].type && !is_array) continue;
+      if (is_array && (!signature.may_have_char || values.at(number).GetValue().IsNull())) continue;
       const bool ends_with_space = dialect::EndsWithSpace(values.at(number).GetValue());
       if (!ends_with_space && !signature.may_have_char) continue;
       try {
-        const auto kind = KindOfText(*TreeOf(query_), number, bind);
+        const auto kind = (is_array ? KindOfElements : KindOfText)(*TreeOf(query_), number, bind);
         if (!kind || (!kind->is_padded && !ends_with_space && !signature.chosen_beside_char.contains(i))) continue;
         texts.emplace(number, *kind);
         if (values.at(number).GetValue().IsNull())

@@ -81,9 +81,10 @@ Syntax WithMarkedType(Syntax value, const duckdb::ParsedExpression& typed) {
   return marked;
 }
 
-void MarkFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
+// Gives a test of whether an expression is that use.
+auto FindFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
   NumberUses(statement);
-  const auto place_of = [&](const Syntax& part) {
+  const auto place_of = [number](const Syntax& part) {
     const auto* use = dynamic_cast<const duckdb::ParameterExpression*>(part.get());
     return use && use->identifier == number ? std::optional(use->GetQueryLocation().GetIndex()) : std::nullopt;
   };
@@ -91,12 +92,17 @@ void MarkFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
   SyntaxVisitor{.before_children = [&](Syntax& part) {
     first = std::min(first, place_of(part).value_or(first));
   }}.Visit(statement);
+  return [=](const Syntax& part) { return first == place_of(part); };
+}
+
+void MarkFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
+  const auto is_first = FindFirstUse(statement, number);
   // A key of GROUP BY shares its place with the column that is written alike, so there may be several.
   std::map<Syntax*, Syntax*> users;
   SyntaxVisitor{.before_children = [&](Syntax& part) {
-    if (place_of(part) == first) users.try_emplace(&part, nullptr);
+    if (is_first(part)) users.try_emplace(&part, nullptr);
     duckdb::ParsedExpressionIterator::EnumerateChildren(WithoutLength(part), [&](Syntax& operand) {
-      if (place_of(operand) == first) users.try_emplace(&operand, &part);
+      if (is_first(operand)) users.try_emplace(&operand, &part);
     });
   }}.Visit(statement);
   for (const auto& [use, user] : users) {
@@ -182,6 +188,21 @@ std::optional<TextLength> KindOfText(const duckdb::SQLStatement& statement, cons
                                      const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
   const auto marked = statement.Copy();
   MarkFirstUse(*marked, number);
+  std::optional<TextLength> kind;
+  FindMark(*bind(*marked).plan, kind);
+  return kind;
+}
+
+std::optional<TextLength> KindOfElements(const duckdb::SQLStatement& statement, const std::string& number,
+                                         const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
+  const auto marked = statement.Copy();
+  const auto is_first = FindFirstUse(*marked, number);
+  SyntaxVisitor{.before_children = [&](Syntax& part) {
+    const Syntax* array = ParameterOfAny(*part);
+    if (array == nullptr || !is_first(*array)) return;
+    DropAny(part);
+    part->Cast<duckdb::ComparisonExpression>().right = dialect::MakeConstant(kMarkOfOperand);
+  }}.Visit(*marked);
   std::optional<TextLength> kind;
   FindMark(*bind(*marked).plan, kind);
   return kind;

@@ -16,5 +16,8 @@ bool IsChoice(const duckdb::ParsedExpression& expression);
 // Empty if that use does not tell.
 std::optional<embedded::TextLength> KindOfText(const duckdb::SQLStatement& statement, const std::string& number,
                                                const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
+// Likewise for an untyped array. Empty unless its first use is a comparison with ANY or ALL.
+std::optional<embedded::TextLength> KindOfElements(const duckdb::SQLStatement& statement, const std::string& number,
+                                                   const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
 
 }  // namespace varve::sql

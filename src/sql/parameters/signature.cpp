@@ -49,12 +49,9 @@ Slot* SlotOf(const ParsedExpression& expression, Slots& slots) {
 void CompareWithElement(ExpressionPointer& expression, Slots& slots) {
   ExpressionPointer* parameter = ParameterOfAny(*expression);
   if (parameter == nullptr || SlotOf(**parameter, slots)->type) return;
-  auto& any = expression->Cast<duckdb::SubqueryExpression>();
-  ReplaceKeepingName(expression, [&] {
-    (*parameter)->Cast<duckdb::ParameterExpression>().identifier += FirstUseTyping::kElement;
-    return duckdb::make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
-                                                           std::move(*parameter));
-  });
+  auto& element = (*parameter)->Cast<duckdb::ParameterExpression>();
+  DropAny(expression);
+  element.identifier += FirstUseTyping::kElement;
 }
 
 // Which version a parameter will name is unknown, so the present one stands in.

@@ -1,5 +1,6 @@
 #include "sql/syntax/syntax_tree.h"
 
+#include <duckdb/parser/expression/comparison_expression.hpp>
 #include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/expression/star_expression.hpp>
 #include <duckdb/parser/expression/subquery_expression.hpp>
@@ -150,6 +151,14 @@ SyntaxVisitor::Expression* ParameterOfAny(duckdb::ParsedExpression& expression) 
   auto& call = select.select_list[0]->Cast<duckdb::FunctionExpression>();
   if (!duckdb::StringUtil::CIEquals(call.function_name, "unnest") || call.children.size() != 1) return nullptr;
   return call.children[0]->GetExpressionClass() == ExpressionClass::PARAMETER ? call.children.data() : nullptr;
+}
+
+void DropAny(SyntaxVisitor::Expression& expression) {
+  auto& any = expression->Cast<duckdb::SubqueryExpression>();
+  ReplaceKeepingName(expression, [&] {
+    return duckdb::make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
+                                                           std::move(*ParameterOfAny(any)));
+  });
 }
 
 void ReplaceKeepingName(SyntaxVisitor::Expression& expression,

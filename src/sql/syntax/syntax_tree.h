@@ -34,6 +34,8 @@ void KeepColumnNames(duckdb::SelectStatement& query,
 
 // The parser reads x = ANY($n), with any comparison, as a subquery over unnest($n). Gives that parameter, or null.
 SyntaxVisitor::Expression* ParameterOfAny(duckdb::ParsedExpression& expression);
+// Makes x = $n of such a comparison.
+void DropAny(SyntaxVisitor::Expression& expression);
 
 // Keeps the name that it would give a result column.
 void ReplaceKeepingName(SyntaxVisitor::Expression& expression,
