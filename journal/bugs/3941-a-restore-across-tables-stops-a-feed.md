@@ -12,6 +12,7 @@
 - **Cost:** checkpoints keep each record's last 100 restores. The open part of bug 3900 now also follows a restore across tables, as it does
   in 0.3.0, since it has the same commits as this bug's history.
 - **Still refused,** beside younger rows: what an earlier restore undid and no load took again, after a second restore across tables.
+  So is what 0.3.0 undid by a restore across tables, since its loads count as older than all rows.
 - **Tests:** `test_a_restored_table_loads_again` and `test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid` in
   tests/integration/loads/test_records_of_replaced_tables.py. The histories of tests/support/restore_model.py check both that no row is doubled and
   that such loads are not refused.
