@@ -268,7 +268,7 @@ std::shared_ptr<const catalog::DerivedFiles> Client::PinDerived() { return state
 Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& cancel) {
   cancel.ThrowIfCanceled();
   state_->failure.ThrowIfCanceled();
-  PackedWrite packed(write, catalog::RoomForHistory(memory::totals.limit));
+  PackedWrite packed(write);
   // A write with files began before the store was full, and has taken its room already.
   if (IsStoreFull() && packed.files.empty() && !GoesOnInFullStore(write, CopyCatalog(), state_->room))
     throw StoreIsFull();

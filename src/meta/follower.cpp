@@ -29,12 +29,10 @@ constexpr size_t kMaxFilesGivenUpAtOnce = 65536;
 
 }  // namespace
 
-PackedWrite::PackedWrite(const catalog::pb::Write& write, uint64_t most_history_bytes)
-    : files(catalog::NewFileIds(write)) {
+PackedWrite::PackedWrite(const catalog::pb::Write& write) : files(catalog::NewFileIds(write)) {
   Command commit;
   *commit.mutable_commit()->mutable_write() = write;
   commit.mutable_commit()->mutable_write()->set_rules(catalog::kRules);
-  commit.mutable_commit()->mutable_write()->set_most_history_bytes(most_history_bytes);
   command = catalog::Serialized(commit);
 }
 

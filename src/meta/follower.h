@@ -29,7 +29,7 @@ struct FollowerConfig {
 // A write as the follower needs it. Whoever commits makes this, so that a large one does not hold up the follower's
 // reads.
 struct PackedWrite {
-  explicit PackedWrite(const catalog::pb::Write& write, uint64_t most_history_bytes = 0);
+  explicit PackedWrite(const catalog::pb::Write& write);
 
   std::string command;  // Without its lease and sequence numbers.
   std::vector<catalog::FileId> files;

@@ -10,7 +10,4 @@ namespace varve::catalog {
 // Throws 54000 if the write adds a definition, loaded objects or a request for which that memory has no room.
 void RequireRoomFor(const pb::Write& write, const Catalog& catalog, uint64_t memory_bytes);
 
-// A commit cannot be refused for its history, so it names this bound instead.
-inline uint64_t RoomForHistory(uint64_t memory_bytes) { return memory_bytes / 3; }
-
 }  // namespace varve::catalog
