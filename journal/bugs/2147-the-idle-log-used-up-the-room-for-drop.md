@@ -23,3 +23,5 @@
 - **The finder's script asks for more than the promise.** Before its `DROP` it waits until the idle log has written 1.3 MB or is
   refused, and now gives up with "the log stood still". The promise is that `DROP` goes on, not that an idle log keeps writing.
   The test is that script, but waits for the log to rest.
+- **Checked** by a model that did not write the fix: the script is at fault. It still ends with "the log stood still", before it sends
+  its `DROP`. With a wait of 30 s, or 15,000 rounds, in place of that line, the `DROP` commits and frees every file.

@@ -9,8 +9,8 @@
 - **Cost:** `54000` comes sooner: for objects under 512 MB, and for request IDs under a few GB. A larger coordinator can still
   fill a smaller one of the same cluster.
 - **Test:** tests/unit/catalog/memory_room_test.cpp. Filling the program takes minutes, so that was run by hand.
-- **`sys.history`** now has a third of the flag. Each write logs that bound, so earlier ones replay as they ran. The cost is that a
-  small coordinator's write makes all nodes forget the oldest rows (bug 3965). The same file tests it.
+- **`sys.history`** was bounded by a third of the flag, and that was undone, since it lost rows within retention (bug 3965). So it is
+  still open that its million rows, of up to 1 KB each, can outgrow a small coordinator. Filling it takes minutes, so no test shows it.
 - **Very large statements** were reported at 262 MB, where 240 are promised. About 54 MB of such a figure are the program's pages,
   which the system can drop. Without those, three parameters of 60 MB at once still reached 308 MB, and three texts of 16 MB 263 MB.
   A message's copies, and the key of its result, were made for no statement, so nothing could refuse them. The copies now have an account,
@@ -18,3 +18,4 @@
   `test_a_long_parameter_is_refused_before_it_is_copied` in tests/integration/limits/test_prepared_memory.py shows it.
 - **Still open:** of 24 such runs, one passed 240 MB. Three `CASE`s of 400,000 branches at once reached 242 MB before they got
   `53200`. The parser takes its memory with `malloc`, which is counted but cannot wait or be refused.
+  tests/integration/limits/test_smallest_coordinator.py sends eight at once. It is expected to fail, but not strictly.

@@ -13,3 +13,5 @@
   reserve up. It now sends 90 statements, each of which must succeed or get `53100`. The `DROP` and its limit are as before.
   That passed even if all were refused, so the auditor of open bugs, a model, made it stricter. A grant or a read by time may now be
   refused only once a small object has gone, and a revocation of a grant only once over half have. A plain read must be answered.
+- **The twelve statements are back,** and pass, since grants now have a share that outlasts the large object (3960). The 90 statements
+  are the case `endless grants`. Its first twelve must succeed, as must the revocation of each grant.

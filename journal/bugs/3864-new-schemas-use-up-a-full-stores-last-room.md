@@ -9,7 +9,8 @@
 - **Also:** the test took from 14 to 72 s. A seal that had waited for room made the store count as slow, which put off the next release
   by 8 s. A store that is known to be full no longer waits for that.
 - **Cost:** from then on, `REVOKE` and `CREATE SCHEMA` get `53100`.
-- **Still open** where each object takes 64 KB. The small objects then hold only eight slots. Five pass before half are gone, up to two
-  more before coordinators know, and a drop needs three.
+- **That failed** where each object takes 64 KB. The small objects then held only eight slots. Five passed before half were gone, up to two
+  more before coordinators knew, and a drop needs three.
+- **Second fix:** the shares of bug 3960. The last holds ten such slots. Larger blocks were not tried.
 - **Test:** `test_a_drop_frees_a_store_after_many_new_schemas` in tests/integration/store/test_full_store.py.
-  It passes with blocks of 16 KB, and is expected to fail with the finder's 64 KB.
+  It passes with blocks of 16 KB and with the finder's 64 KB.

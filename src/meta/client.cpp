@@ -269,9 +269,7 @@ Committed Client::Commit(const catalog::pb::Write& write, const Cancellation& ca
   cancel.ThrowIfCanceled();
   state_->failure.ThrowIfCanceled();
   PackedWrite packed(write);
-  // A write with files began before the store was full, and has taken its room already.
-  if (IsStoreFull() && packed.files.empty() && !GoesOnInFullStore(write, CopyCatalog(), state_->room))
-    throw StoreIsFull();
+  if (IsStoreFull() && !GoesOnInFullStore(write, CopyCatalog(), state_->room)) throw StoreIsFull();
   state_->registry.Inspect(
       [&](const catalog::Catalog& now) { catalog::RequireRoomFor(write, now, memory::totals.limit); });
   Reply<Committed> reply = state_->Ask<Committed>(

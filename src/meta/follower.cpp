@@ -116,7 +116,7 @@ void Follower::FinishReadsByTime() {
     if (!have_kept_up && clocks_.now < read.began + kStepSpreadsIn) return;
     if (have_kept_up && registry_.time() >= time) {
       read.done(applied_);
-    } else if (log_only_grows_ || room_ >= Room::kScarce) {
+    } else if (room_ > Room::kForTheLog) {
       read.done(std::unexpected(StoreIsFull()));
     } else {
       LogNoOp(clocks_.now, read.began + kRequestTimeout, time, std::move(read.done));
@@ -255,7 +255,6 @@ void Follower::ApplyConfirmedSlots() {
     applied_ = slot->number();
     if (slot->has_batch()) last_reading_ = Timestamp(Duration(slot->batch().timestamp_us()));
     room_ = RoomAfter(*slot);
-    log_only_grows_ = slot->log_only_grows();
     for (int i = 0; i < slot->command_ids_size(); ++i) submissions_.Logged(slot->command_ids(i), outcomes.at(i));
     hold_due_ |= std::ranges::any_of(slot->batch().commands(), &Command::has_round);
     for (const Command& command : slot->batch().commands()) {

@@ -131,7 +131,6 @@ class Follower final : public Node {
   Task deleter_;
   Instant next_look_at_pins_;
   Room room_ = Room::kEnough;
-  bool log_only_grows_ = false;  // Then slots for reads would use up the room of the reserve.
   bool hold_due_ = false;
   bool opening_ = false;
   bool holding_ = false;

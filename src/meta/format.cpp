@@ -138,6 +138,10 @@ pb::Part DecodePart(std::string_view bytes) {
   return Parse<pb::Part>(Decompress(Unseal(bytes, "checkpoint")), "checkpoint");
 }
 
+std::string EncodeIdleTime(const pb::IdleTime& time) { return Seal(catalog::Serialized(time)); }
+
+pb::IdleTime DecodeIdleTime(std::string_view bytes) { return Parse<pb::IdleTime>(Unseal(bytes, "note"), "note"); }
+
 std::string EncodeMarker() { return Seal("", kFormatOfSeals); }
 
 std::string EncodeSeal(uint64_t slot_hash) { return Seal(fmt::format("{:016x}", slot_hash), kFormatOfSeals); }

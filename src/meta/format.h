@@ -30,6 +30,7 @@ inline constexpr std::string_view kTakeOverPrefix = "meta/take-overs/";
 inline constexpr std::string_view kTakenAddressPrefix = "meta/taken-addresses/";
 inline constexpr std::string_view kWitnessPrefix = "meta/replicas/";
 inline constexpr const char* kReserveKey = "meta/reserve";
+inline constexpr const char* kIdleTimeKey = "meta/idle-time";
 // A backup or a restore writes this first. It names where the copy comes from.
 inline constexpr const char* kCopySourceKey = "copied-from";
 
@@ -80,6 +81,8 @@ std::string EncodeManifest(const pb::Manifest& manifest);
 pb::Manifest DecodeManifest(std::string_view bytes);
 std::string EncodePart(std::span<const catalog::Blob> blobs);
 pb::Part DecodePart(std::string_view bytes);
+std::string EncodeIdleTime(const pb::IdleTime& time);
+pb::IdleTime DecodeIdleTime(std::string_view bytes);
 std::string EncodeMarker();
 // It has the hash, since another history can have a slot of the same number.
 std::string EncodeSeal(uint64_t slot_hash);

@@ -67,7 +67,8 @@ void Replica::Describe(pb::Message& status) const {
   const Timestamp own = redated + catalog::kClockTolerance < last_reading_ ? redated : clocks_.wall;
   status.set_lowest_clock_us(std::min(own, set_back_to_.value_or(own)).time_since_epoch().count());
   status.set_clock_id(config_.clock_id);
-  status.set_can_propose(CanPropose());
+  // In a full store, there may be no proposal whose stall would tell the others to take over.
+  status.set_can_propose(CanPropose() && (!IsStoreFull() || ReachesStore()));
   status.set_store_is_slow(calls_.IsStoreSlow());
   if (IsStoreFull() && IsActive()) {
     status.set_rounds(catalog_.rounds());
@@ -109,8 +110,9 @@ void Replica::OnTick() {
   // Also while no slot gets through, since it may lack the room that garbage takes.
   if (MayWrite() && !peers_.HaveBetterProposer(clocks_.now)) collector_.Tick(clocks_.now);
   if (IsStoreFull() && CanPropose()) {
+    idle_note_.Tick(clocks_.now, catalog_, round_timer_, IsPreferred());
     sparing_rounds_.Tick(clocks_.now, catalog_, round_timer_.SinceLast(clocks_.now));
-    if (read_lease_.WasRenewedWithin(Reserve::kStuckAfter) || calls_.IsStoreSlow()) lease_watch_.Tick(catalog_);
+    if (ReachesStore()) lease_watch_.Tick(catalog_);
   }
   if (!IsPreferred()) return;
   // Room may be added at any time, and the next slot may be far off.
@@ -194,7 +196,7 @@ void Replica::ApplyNewSlots() {
 
 void Replica::Apply(const pb::Slot& slot) {
   const uint64_t rounds = catalog_.rounds();
-  sparing_rounds_.Note(catalog_, slot.batch(), slot.log_only_grows() || slot.room_is_scarce());
+  sparing_rounds_.Note(catalog_, slot.batch(), RoomAfter(slot) > Room::kForExpiry);
   catalog_.Apply(slot.number(), slot.batch());
   previous_read_lease_ = term_.read_lease;
   if (!slot.replicas().empty()) {
@@ -330,6 +332,10 @@ void Replica::SendToReplicas(pb::Message message) {
 // A replica that is cut off from the others must not go on logging rounds: it would close every lease.
 bool Replica::MayWrite() const { return may_write_ && peers_.HaveMajority(clocks_.now); }
 
+bool Replica::ReachesStore() const {
+  return read_lease_.WasRenewedWithin(Reserve::kStuckAfter) || calls_.IsStoreSlow();
+}
+
 bool Replica::CanPropose() const {
   const bool store_is_stalled = proposer_.running() && clocks_.now - proposal_.began > kPatience;
   return MayWrite() && !store_is_stalled;
@@ -382,10 +388,7 @@ void Replica::Propose(pb::Slot slot, std::vector<const pb::Submission*> commands
   slot.set_number(tail_.head() + 1);
   slot.set_previous_hash(tail_.head_hash());
   // A replica that has just become the proposer has yet to find out, and goes by the log meanwhile.
-  const Room room = reserve_.found().value_or(reserve_.logged());
-  slot.set_store_is_full(room != Room::kEnough);
-  slot.set_room_is_scarce(room >= Room::kScarce);
-  slot.set_room_is_only_for_freeing(room == Room::kForFreeing);
+  SetRoom(slot, reserve_.found().value_or(reserve_.logged()));
   slot.set_log_only_grows(slot.store_is_full() && LacksRoomForCheckpoint());
   // What the slot's holds and closed leases let go then needs no further round.
   if (slot.store_is_full() && slot.has_batch()) commands.push_back(&CollectCommand());

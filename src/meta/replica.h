@@ -9,6 +9,7 @@
 #include "meta/other_clocks.h"
 #include "meta/peers.h"
 #include "meta/read_lease.h"
+#include "meta/room/idle_note.h"
 #include "meta/room/lease_watch.h"
 #include "meta/room/reserve.h"
 #include "meta/room/sparing_rounds.h"
@@ -86,6 +87,7 @@ class Replica final : public Node {
   void SendToReplicas(pb::Message message);
 
   bool MayWrite() const;
+  bool ReachesStore() const;
   bool CanPropose() const;
   bool IsPreferred() const;
   Instant RoundDue() const;
@@ -145,6 +147,7 @@ class Replica final : public Node {
   Reserve reserve_{calls_, config_.sizes.reserve_bytes};
   bool log_only_grows_ = false;
   SparingRounds sparing_rounds_;
+  IdleNote idle_note_{calls_};
   LeaseWatch lease_watch_;
   Slot last_round_slot_ = 0;
   Instant next_look_for_room_;

@@ -587,6 +587,51 @@ TEST(MetaCase, AFullStoresIdleTimeOutlastsRestartsInTurn) {
   EXPECT_TRUE(run.AwaitCleanStore(4min));
 }
 
+TEST(MetaCase, AFullStoresIdleTimeOutlastsRestartsOfAllButTheirStopsDoNotCount) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    FullStore run(seed, 30min);
+    for (int restart = 0; restart < 3; ++restart) {
+      EXPECT_FALSE(run.AwaitCleanStore(6min));
+      for (const auto& replica : run.cluster.replicas) replica->Crash();
+      run.world.RunFor(10min);
+      for (const auto& replica : run.cluster.replicas) replica->Start();
+    }
+    EXPECT_FALSE(run.AwaitCleanStore(1min));
+    EXPECT_TRUE(run.AwaitCleanStore(12min)) << seed;
+  }
+}
+
+TEST(MetaCase, TheReservesLastShareFreesAStoreThoughAQueryIsLongAndReplicasRestart) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    FullStore run(seed, 1min);
+    std::optional<Query> query = run.second.Pin().Wait().value();
+    ASSERT_TRUE(run.second.Find(*query, "sales", query->snapshot->version()).has_value());
+    while (run.SmallObjects() > 4) {
+      run.s.store.Fill();
+      ASSERT_TRUE(run.first.Commit({}).Wait());
+    }
+    run.Truncate();
+    for (const auto& replica : run.cluster.replicas) {
+      EXPECT_FALSE(run.AwaitCleanStore(2min));
+      replica->Crash();
+      replica->Start();
+    }
+    query.reset();
+    EXPECT_TRUE(run.AwaitCleanStore(90s)) << seed;
+  }
+}
+
+TEST(MetaCase, AddedRoomIsNoticedThoughTheFirstReplicaHasLostTheStore) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FullStore run(seed, 1h);
+    run.s.store.Cut(&run.proposer.process);
+    run.world.RunFor(10s);
+    run.s.store.AddRoom();
+    run.world.RunFor(10s);
+    EXPECT_TRUE(run.first.NewFileId().Wait().has_value());
+  }
+}
+
 TEST(MetaCase, ALongQueryTakesNoRoomInAFullStore) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     FullStore run(seed, 1min);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "catalog/limits.h"
 #include "catalog/names.h"
+#include "catalog/snapshot.h"
 #include "catalog/state/state.h"
 #include "meta/format.h"
 #include "store/outage.h"
@@ -13,6 +15,10 @@ namespace varve::meta {
 namespace {
 
 using catalog::pb::Operation;
+
+constexpr uint32_t kFirstShare = std::to_underlying(Room::kForTheLog);
+// A slot that does not fit holds up all later ones.
+constexpr size_t kLargestLateWrite = size_t{512} << 10;
 
 bool Frees(const Operation& operation) {
   const bool removes_files = !operation.rewrite().removed_ids().empty() || !operation.rewrite().removed().empty();
@@ -27,16 +33,23 @@ bool IsIdle(const Operation& operation, const catalog::Catalog& catalog) {
   return table && table->row_count() == 0;
 }
 
-// A dropped table must be brought back to get a shorter retention.
-bool HelpsToFree(const Operation& operation) {
-  const bool drops_derived = operation.has_set_derived() && !operation.set_derived().has_definition();
-  return Frees(operation) || drops_derived || operation.clone().undrop();
+bool DropsDerived(const Operation& operation) {
+  return operation.has_set_derived() && !operation.set_derived().has_definition();
+}
+
+// Any table can be freed by these steps alone: bring it back if it is dropped, end its retention, and drop it.
+bool LeadsToRoom(const Operation& operation, const catalog::Catalog& catalog) {
+  if (operation.clone().undrop() || operation.set_options().retention() || DropsDerived(operation)) return true;
+  const catalog::TableHistory* history = catalog.state().tables.Find(operation.table().id());
+  const auto table = history ? history->At(catalog.version()) : nullptr;
+  return Frees(operation) && table && table->row_count() > 0 &&
+         history->Retention(Duration(catalog.settings().default_retention_us())) == 0s;
 }
 
 // A dropped table's schema may be gone, or its name taken.
 bool FreesOrUndoes(const Operation& operation) {
-  return HelpsToFree(operation) || operation.has_restore() || operation.has_rename() ||
-         operation.create_table().kind() == catalog::pb::SCHEMA;
+  return Frees(operation) || DropsDerived(operation) || operation.clone().undrop() || operation.has_restore() ||
+         operation.has_rename() || operation.create_table().kind() == catalog::pb::SCHEMA;
 }
 
 bool IsOfUsers(const Operation& operation) {
@@ -89,14 +102,18 @@ bool DropsDerivedFiles(const catalog::pb::Write& write) {
 
 }  // namespace
 
+void SetRoom(pb::Slot& slot, Room room) {
+  slot.set_store_is_full(room != Room::kEnough);
+  if (slot.store_is_full()) slot.set_used_shares(std::to_underlying(room) - kFirstShare);
+}
+
 Room RoomAfter(const pb::Slot& slot) {
   if (!slot.store_is_full()) return Room::kEnough;
-  if (slot.room_is_only_for_freeing()) return Room::kForFreeing;
-  return slot.room_is_scarce() ? Room::kScarce : Room::kForTheLog;
+  return std::min(static_cast<Room>(kFirstShare + slot.used_shares()), Room::kForFreeing);
 }
 
 Error StoreIsFull() {
-  return {"53100", "{}; add room, or shorten tables' retention and then drop them", store::kIsFull};
+  return {"53100", "{}; add room, or set tables' retention to 0 and then drop them", store::kIsFull};
 }
 
 bool MayFreeRoom(const catalog::pb::Write& write) {
@@ -105,12 +122,16 @@ bool MayFreeRoom(const catalog::pb::Write& write) {
 
 // Every operation must, since a replacement is a drop too. But those that change nothing may come along.
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room) {
+  // A write with files began before the store was full, and needs room only for its slot.
+  if (!catalog::NewFileIds(write).empty()) return room <= Room::kForTheLog && write.ByteSizeLong() <= kLargestLateWrite;
   if (write.operations().empty()) return DropsDerivedFiles(write);
   auto changes = write.operations() | std::views::filter([&](const Operation& one) { return !IsIdle(one, catalog); });
   if (changes.empty()) return false;
-  if (room == Room::kForFreeing) return std::ranges::all_of(changes, HelpsToFree);
-  if (room != Room::kScarce) return std::ranges::all_of(changes, GoesOn);
-  return std::ranges::all_of(changes, FreesOrUndoes) || MayEndAccess(write, catalog);
+  if (room <= Room::kForTheLog) return std::ranges::all_of(changes, GoesOn);
+  if (!std::ranges::all_of(changes, FreesOrUndoes))
+    return room <= Room::kForEndingAccess && MayEndAccess(write, catalog);
+  return room <= Room::kForDrops ||
+         std::ranges::any_of(changes, [&](const Operation& one) { return LeadsToRoom(one, catalog); });
 }
 
 bool HasRoomToSpare(store::ObjectStore& store) {

@@ -10,13 +10,18 @@
 // the log can free more. So whatever else can wait stands back, by one of these.
 namespace varve::meta {
 
+// The reserve is spent in shares. Each serves its own purpose and those below it, so nothing can use up the room of
+// what matters more. The log says which share is in use.
 enum class Room {
   kEnough,
-  kForTheLog,   // The reserve's large object is released.
-  kScarce,      // Its room is used up too.
-  kForFreeing,  // And so is that of half the small ones.
+  kForTheLog,        // Reads by time, and changes to users, policies and warehouses.
+  kForExpiry,        // Rounds that free no file.
+  kForDrops,         // Those that free nothing yet, and whatever undoes a drop.
+  kForEndingAccess,  // Changes to users that add no right.
+  kForFreeing,       // What lets files go at once, and the steps that lead there.
 };
 
+void SetRoom(pb::Slot& slot, Room room);
 Room RoomAfter(const pb::Slot& slot);
 
 Error StoreIsFull();
@@ -24,8 +29,6 @@ Error StoreIsFull();
 // Whether files may become garbage by this write, at once or when their retention ends.
 bool MayFreeRoom(const catalog::pb::Write& write);
 
-// Of a write without new files. Besides freeing room, people must stay able to undo a drop, to end others' access, and
-// to read. Those give way as the room runs out.
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room);
 
 // For a process that does not follow the log. The reserve is missing from before the log calls the store full.

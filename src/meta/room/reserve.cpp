@@ -13,18 +13,21 @@ constexpr Duration kCheckPeriod = 10min;
 // Passing errors must not stop writes. Each slot is followed by half as many attempts, so that no outage counts.
 constexpr int kRefusalsOfFullStore = 8;
 constexpr int kAttempts = kRefusalsOfFullStore / 2;
-// Together they have the reserve's size. Their keys sort after its own.
+// Their keys sort after that of the large one.
 constexpr size_t kSmallObjects = 16;
 // These sort before those, so that what a crash leaves of a trial is released early.
 constexpr const char* kTrialKey = "meta/reserve--trial";
 constexpr const char* kTrialEndKey = "meta/reserve--trial-end";
 constexpr size_t kMostObjects = kSmallObjects + 3;
 
-size_t SmallBytes(size_t reserve_bytes) { return reserve_bytes / kSmallObjects; }
+size_t SmallBytes(size_t reserve_bytes) { return reserve_bytes / 4; }
 
+// A few slots pass before coordinators hear of a new share. So the last holds ten, even where each object takes 64 KB.
 Room RoomWithout(size_t small_objects) {
-  if (small_objects > kSmallObjects / 2) return Room::kForFreeing;
-  return small_objects > 0 ? Room::kScarce : Room::kForTheLog;
+  if (small_objects <= 5) return Room::kForTheLog;
+  if (small_objects <= 7) return Room::kForExpiry;
+  if (small_objects <= 9) return Room::kForDrops;
+  return small_objects <= 11 ? Room::kForEndingAccess : Room::kForFreeing;
 }
 
 bool IsOfTrial(const std::string& key) { return key.starts_with(kTrialKey); }

@@ -12,9 +12,8 @@ namespace varve::meta {
 // Stores have no common way to say that they are full, so one counts as full while it takes slots but not that object.
 // Writers and the log may use up its room, so smaller objects follow it, one at a time.
 //
-// Those are spent only on freeing room, undoing that, and ending access. Any stuck slot may release one, since that
-// spends nothing: it is put back if it fits. If it does not, the log says so, and from then on nothing else is proposed
-// (full_store.h, sparing_rounds.h). The last half is for freeing alone.
+// Any stuck slot may release one, since that spends nothing: it is put back if it fits. The number of those that do not
+// fit decides what may still be proposed (full_store.h, sparing_rounds.h).
 class Reserve {
  public:
   Reserve(StoreCalls& calls, size_t bytes) : calls_(calls), bytes_(bytes) {}

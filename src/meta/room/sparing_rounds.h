@@ -8,7 +8,7 @@ namespace varve::meta {
 // written for nothing. So a round is first tried on a copy of the catalog, and is due only if it would do something.
 class SparingRounds {
  public:
-  // Call it before the batch is applied. `is_room_scarce`: the log cannot be cut, or has only the reserve left. Then a
+  // Call it before the batch is applied. `is_room_scarce`: the reserve's share for expiry is used up. Then a
   // round must free files. Those may be tiny, so each pause is twice the last, until a commit may free room.
   void Note(const catalog::Catalog& catalog, const catalog::pb::Batch& batch, bool is_room_scarce);
   void Tick(Instant now, const catalog::Catalog& catalog, Duration since_last_round);

@@ -23,6 +23,9 @@ from tests.support.sessions import commit, rows, sqlstate
 FULL = failure(507, "InsufficientStorage")
 MOST_FILES = 20
 RESERVE_OBJECTS = 17
+# How many of the reserve's small objects are left when each later share begins.
+FOR_EXPIRY, FOR_DROPS, FOR_ENDING_ACCESS, FOR_FREEING = 10, 8, 6, 4
+SMALL_OBJECT_BYTES = 256 << 10
 READ_BY_TIME = "SELECT count(*) FROM large AT (TIMESTAMP => now())"
 
 
@@ -231,7 +234,7 @@ def test_an_idle_log_that_cannot_be_cut_leaves_its_room(lake, make_cluster, reme
 
     wait_until(rests, "the rounds to slow down")
     assert quota.limit - sum(quota.sizes.copy().values()) > 1 << 19
-    assert sqlstate(db, "SELECT count(*) FROM large AT (TIMESTAMP => now())") == "53100"
+    assert db.execute(READ_BY_TIME).fetchone() == (300000,)
     if remedy == "drop":
         db.execute("DROP TABLE large")
         wait_until(lambda: not large & files(lake), "room")
@@ -367,7 +370,7 @@ def test_the_files_of_a_killed_writer_go(lake, make_cluster):
 
 
 class WatchedQuota(Quota):
-    """Counts the most of the reserve's small objects that were gone at once. They are its second half."""
+    """Counts the most of the reserve's small objects that were gone at once."""
 
     released = 0
 
@@ -383,16 +386,16 @@ class WatchedQuota(Quota):
 def grant_read_and_revoke(db, quota):
     """Each may be refused only once its share of the room is used. Gives their outcomes."""
     granted, read = outcome(db, "GRANT READ ON large TO ada"), outcome(db, READ_BY_TIME)
-    assert quota.released > 0 or (granted, read) == (None, None)
+    assert quota.released >= RESERVE_OBJECTS - 1 - FOR_EXPIRY or (granted, read) == (None, None)
     revoked = outcome(db, "REVOKE READ ON large FROM ada")
-    if granted is None and quota.released <= RESERVE_OBJECTS // 2:
+    if granted is None:
         assert revoked is None
         assert db.execute("SELECT has_table_privilege('ada', 'large', 'SELECT')").fetchone() == (False,)
     assert {granted, read, revoked} <= {None, "53100"}
     return granted, read, revoked
 
 
-@pytest.mark.parametrize("event", ["kill", "grants"])
+@pytest.mark.parametrize("event", ["kill", "grants", "endless grants"])
 def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluster, event):
     lake.intercept = quota = WatchedQuota(lake, FULL, block=32 << 10)
     options = lake.cluster_options() | {"store": "s3://lake/database"}
@@ -402,30 +405,36 @@ def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluste
     large = files(lake)
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
-    if event == "grants":
-        with cluster.connect() as db:
-            grant_read_and_revoke(db, quota)
     quota.fill()  # Stands for a long wait.
     if event == "kill":
         cluster.kill("coordinator-0")
         cluster.up()
+    elif event == "grants":
+        for statement in ["GRANT READ ON large TO ada", "REVOKE READ ON large FROM ada"] * 6:
+            cluster.sql(statement)
     else:
         with cluster.connect() as db:
-            assert "53100" in [code for _ in range(30) for code in grant_read_and_revoke(db, quota)]
+            codes = [code for _ in range(30) for code in grant_read_and_revoke(db, quota)]
+            assert codes.index("53100") >= 12
             assert db.execute("SELECT count(*) FROM large").fetchone() == (300000,)
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not large & files(lake), "room", 20)
 
 
-def use_half_of_the_room(lake, db, quota):
-    numbers = itertools.count()
-
-    def is_a_new_role_refused():
-        if len(lake.bucket.list("database/meta/reserve-")) == RESERVE_OBJECTS - 1:
-            quota.fill()
-        return outcome(db, f"CREATE ROLE role_{next(numbers)}") == "53100"
-
-    wait_until(is_a_new_role_refused, "the log's room to be used up")
+def take_the_reserve(lake, cluster, quota, left):
+    """Stands for long use. The small objects go with their room, and a commit then tells the coordinator."""
+    with quota.lock:
+        small = [key for key in quota.sizes if "/meta/reserve" in key]
+        others = sum(size for key, size in quota.sizes.items() if key not in small)
+        quota.limit = others + (left + 0.5) * SMALL_OBJECT_BYTES
+        for key in small[left:]:
+            lake.bucket.delete(key)
+            del quota.sizes[key]
+    requests = []
+    lake.intercept = lambda request: requests.append((request.method, request.path)) or quota(request)
+    trial = ("PUT", "/lake/database/meta/reserve--trial")
+    wait_until(lambda: requests.count(trial) >= 2, "a whole look for room")
+    cluster.sql("ALTER TABLE large SET (retention = 0)")
 
 
 def fill_beside_a_clone(lake, make_cluster, retention):
@@ -439,15 +448,48 @@ def fill_beside_a_clone(lake, make_cluster, retention):
     return cluster, quota, f"SELECT count(*) FROM twin AT (VERSION => {version})"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3960")
-def test_reads_by_time_go_on_in_the_last_room(lake, make_cluster):
+def open_bug(value, number, raises):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=raises, reason=f"bug {number}"))
+
+
+@pytest.mark.parametrize("left", [FOR_EXPIRY + 3, open_bug(FOR_EXPIRY, 3960, AssertionError)])
+def test_reads_by_time_go_on_in_the_last_room(lake, make_cluster, left):
+    cluster, quota, _ = fill_beside_a_clone(lake, make_cluster, "1d")
+    take_the_reserve(lake, cluster, quota, left)
+    assert outcome(cluster.connect(), READ_BY_TIME) is None
+
+
+@pytest.mark.parametrize("left", [FOR_ENDING_ACCESS, open_bug(FOR_FREEING, 3960, AssertionError)])
+def test_access_can_be_ended_in_the_last_room(lake, make_cluster, left):
     cluster, quota, _ = fill_beside_a_clone(lake, make_cluster, "1d")
     db = cluster.connect()
-    use_half_of_the_room(lake, db, quota)
-    assert outcome(db, READ_BY_TIME) is None
+    db.execute("CREATE USER ada PASSWORD 'p'; GRANT READ ON large TO ada")
+    take_the_reserve(lake, cluster, quota, left)
+    assert outcome(db, "REVOKE READ ON large FROM ada") is None
+    assert outcome(db, "DROP USER ada") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3960")
+def test_a_dropped_table_can_be_freed_in_the_last_share(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    db = cluster.connect()
+    db.execute("CREATE TABLE stock AS SELECT 2")
+    others = files(lake)
+    db.execute("CREATE SCHEMA shop; CREATE TABLE shop.sales AS SELECT 1")
+    (sales,) = files(lake) - others
+    db.execute("DROP SCHEMA shop CASCADE; CREATE OR REPLACE TABLE stock (n INT)")
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    take_the_reserve(lake, cluster, quota, FOR_FREEING)
+    assert sqlstate(db, "CREATE SCHEMA other") == "53100"
+    db.execute("BEGIN; CREATE SCHEMA shop; UNDROP TABLE shop.sales; COMMIT")
+    db.execute("BEGIN; ALTER TABLE stock RENAME TO aside; UNDROP TABLE stock; COMMIT")
+    assert rows(db, "shop.sales, stock") == [(1, 2)]
+    assert sqlstate(db, "DROP TABLE shop.sales") == "53100"
+    db.execute("ALTER TABLE shop.sales SET (retention = 0)")
+    db.execute("DROP TABLE shop.sales")
+    wait_until(lambda: sales not in files(lake), "room")
+
+
 def test_access_can_be_ended_after_many_new_schemas(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
     db = cluster.connect()
@@ -460,16 +502,15 @@ def test_access_can_be_ended_after_many_new_schemas(lake, make_cluster):
     assert outcome(db, "DROP USER ada") is None
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 3862")
-def test_a_version_that_frees_no_file_expires_in_the_last_room(lake, make_cluster):
+@pytest.mark.parametrize("left", [FOR_EXPIRY, open_bug(FOR_DROPS, 3862, TimeoutError)])
+def test_a_version_that_frees_no_file_expires_in_the_last_room(lake, make_cluster, left):
     cluster, quota, past = fill_beside_a_clone(lake, make_cluster, "3s")
     db = cluster.connect()
-    use_half_of_the_room(lake, db, quota)
+    take_the_reserve(lake, cluster, quota, left)
     db.execute("TRUNCATE twin")
     wait_until(lambda: outcome(db, past) == "72000", "its expiry", 7)
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="bug 3961, which shows only sometimes")
 def test_a_full_store_s_idle_time_outlasts_a_restart_of_all_replicas(lake, make_cluster):
     cluster, _, past = fill_beside_a_clone(lake, make_cluster, "12s")
     cluster.sql("TRUNCATE twin")
@@ -484,14 +525,9 @@ def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluste
     db = cluster.connect()
     db.execute("CREATE SCHEMA shop; CREATE TABLE shop.sales AS SELECT 1")
     db.execute("CREATE USER ada PASSWORD 'p'; CREATE ROLE staff; GRANT staff TO ada; GRANT READ ON large TO ada")
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
-
-    def is_in_the_last_room():
-        if len(lake.bucket.list("database/meta/reserve-")) == RESERVE_OBJECTS - 1:
-            quota.fill()
-        return outcome(db, "SELECT count(*) FROM large AT (TIMESTAMP => now())") == "53100"
-
-    wait_until(is_in_the_last_room, "the log's room to be used up")
+    take_the_reserve(lake, cluster, quota, FOR_DROPS)
     for statement in ["DROP SCHEMA shop CASCADE", "CREATE SCHEMA shop", "UNDROP TABLE shop.sales"]:
         db.execute(statement)
     assert rows(db, "shop.sales") == [(1,)]
@@ -502,9 +538,7 @@ def test_the_last_room_serves_to_undo_a_drop_and_to_end_access(lake, make_cluste
     db.execute("DROP USER ada")
 
 
-@pytest.mark.parametrize(
-    "block", [16 << 10, pytest.param(64 << 10, marks=pytest.mark.xfail(strict=True, reason="bug 3864"))]
-)
+@pytest.mark.parametrize("block", [16 << 10, 64 << 10])
 def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster, block):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=block)
     large = files(lake)
@@ -518,7 +552,6 @@ def test_a_drop_frees_a_store_after_many_new_schemas(lake, make_cluster, block):
     wait_until(lambda: not large & files(lake), "room")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3942")
 def test_a_drop_frees_a_store_after_many_drops_that_free_nothing(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
     large = files(lake)
@@ -533,3 +566,44 @@ def test_a_drop_frees_a_store_after_many_drops_that_free_nothing(lake, make_clus
                 break
     cluster.sql("DROP TABLE large")
     wait_until(lambda: not large & files(lake), "room")
+
+
+@pytest.mark.parametrize("is_known_full", [True, open_bug(False, 4003, psycopg.errors.StatementCompletionUnknown)])
+def test_a_drop_frees_a_store_after_a_commit_that_is_larger_than_the_reserve(lake, make_cluster, is_known_full):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    large, writer = files(lake), cluster.connect()
+    writer.execute("BEGIN; CREATE TABLE late AS SELECT 1")
+    for number in range(12):
+        writer.execute(f"CREATE VIEW long_{number} AS SELECT '{os.urandom(300_000).hex()}' AS a")
+    fill(cluster, quota) if is_known_full else quota.fill()
+    assert outcome(writer, "COMMIT") == ("53100" if is_known_full else "40003")
+    try:
+        cluster.sql("DROP TABLE large")
+        wait_until(lambda: not large & files(lake), "room")
+    finally:
+        quota.limit = float("inf")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 4004, which depends on timing")
+def test_a_store_that_is_slow_to_write_is_not_taken_for_full(lake, make_cluster):
+    cluster = make_cluster(workers=1, gc_interval="10m", **lake.cluster_options() | {"store": "s3://lake/database"})
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    lake.intercept = lambda request: time.sleep(6) if request.method == "PUT" else None
+    code = outcome(cluster.connect(), "CREATE TABLE t (n INT)")
+    left = len(lake.bucket.list("database/meta/reserve"))
+    lake.intercept = lambda request: None
+    assert (code, left) == (None, RESERVE_OBJECTS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3942")
+def test_changes_of_retention_leave_room_for_a_drop(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    take_the_reserve(lake, cluster, quota, FOR_FREEING)
+    with cluster.connect() as db:
+        for days in range(20, 0, -1):
+            if refusal := outcome(db, f"ALTER TABLE large SET (retention = '{days}d')"):
+                break
+    quota.limit = float("inf")
+    assert refusal in (None, "53100")

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/memory/tally.h"
 #include "meta/bounds.h"
 #include "meta/format.h"
 #include "support/error_code.h"
@@ -310,6 +311,26 @@ TEST_F(MetaCollection, AnAbandonedUploadIsDeletedAndSoIsItsLatePut) {
     ASSERT_TRUE(Eventually([&] { return !store_.Get(key); }));
   }
   EXPECT_EQ(CountFiles(), 1);
+}
+
+TEST(MetaHistory, ASmallCoordinatorsWritesForgetNoRow) {
+  constexpr size_t kTables = 100;
+  constexpr size_t kCommits = 60;
+  MetaCluster cluster;
+  const std::unique_ptr<Client> client = cluster.NewClient();
+  catalog::pb::Write create;
+  catalog::pb::Write truncate;
+  for (catalog::TableId id = 1; id <= kTables; ++id) {
+    const std::string name = fmt::format("t{:0250}", id);
+    testing::AddCreateTable(create, name);
+    truncate.MergeFrom(testing::Truncation(name, id));
+  }
+  client->Commit(create, kNeverCanceled);
+  const size_t before = Pin(*client)->History().size();
+  const int64_t limit = memory::totals.limit.exchange(1 << 20);
+  for (size_t i = 0; i < kCommits; ++i) EXPECT_NO_THROW(client->Commit(truncate, kNeverCanceled));
+  memory::totals.limit = limit;
+  EXPECT_EQ(Pin(*client)->History().size(), before + kCommits * kTables);
 }
 
 }  // namespace
