@@ -18,4 +18,12 @@
 - **Looked at again** with bug 3313, which moves the limit to 2 MB. A fifth way, not built: all replicas could promise in memory to propose
   nothing of a silent lease, and then delete its files. But a restart forgets the promise, and a coordinator that was only paused
   would then commit deleted files. A fence must outlast restarts, and this store takes no write.
+- **A form of the fifth way was then built, and thrown away.** A replica whose slot was stuck timed leases by their messages, closed the silent
+  ones on a copy of the catalog, and swept by that copy. The test below then passed. But it also deleted every file of a commit whose
+  slot was still being tried: `test_a_killed_writer_s_files_stay_while_its_commit_may_land` failed, and is kept.
+- **Why no such rule can be safe.** A slot commits by being stored. Take two runs in which the store refuses all writes, and the writer and
+  all replicas have restarted. In one, an earlier PUT of the writer's commit is still on its way. The store and all living nodes are
+  the same in both, so a rule deletes the files in both or in neither. Deleting them makes the room in which that PUT lands.
+  The fourth way escapes this only by changing what commits a slot.
+- **The limit is now 5 MB** (3960). The finder's script holds only because of that.
 - **Test:** `test_the_files_of_a_killed_writer_go` in tests/integration/store/test_full_store.py, which is expected to fail.

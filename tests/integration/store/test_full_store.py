@@ -369,6 +369,32 @@ def test_the_files_of_a_killed_writer_go(lake, make_cluster):
     wait_until(lambda: len(files(lake)) < MOST_FILES, "room", 20)
 
 
+def test_a_killed_writer_s_files_stay_while_its_commit_may_land(lake, make_cluster):
+    """Meanwhile the store holds no more of that commit than in the test above."""
+    options = lake.cluster_options() | {"store": "s3://lake/database"}
+    cluster = make_cluster(workers=1, gc_interval="1s", lease_timeout="5s", **options)
+    db = cluster.connect()
+    db.execute("BEGIN; CREATE TABLE on_its_way WITH (file_rows = 10) AS FROM range(300)")
+    written, delayed = files(lake), []
+
+    def delay_the_commit(request):
+        if request.method == "PUT" and "/meta/log/" in request.path and b"on_its_way" in request.body:
+            delayed.append(request)
+        return FULL if request.method == "PUT" and delayed else None
+
+    lake.intercept = delay_the_commit
+    db.pgconn.send_query(b"COMMIT")
+    wait_until(lambda: delayed, "the commit's slot")
+    cluster.kill("coordinator-0")
+    time.sleep(15)  # The time of three leases.
+    kept = files(lake)
+    lake.intercept = lambda request: None
+    assert written
+    assert written <= kept
+    with cluster.up().connect() as db:
+        assert db.execute("SELECT sum(range) FROM on_its_way").fetchone() == (sum(range(300)),)
+
+
 class WatchedQuota(Quota):
     """Counts the most of the reserve's small objects that were gone at once."""
 
