@@ -7,4 +7,6 @@
 - **Left:** a rename to `old` that is committed by itself is still refused. Nothing tells it from one that publishes the table:
   `sales TO old; new TO sales | DROP old | items TO old` is `staging TO sales; waiting TO staging | DROP sales | fresh TO sales` with
   other names, and that must be refused. Its test is expected to fail.
+- **Rejected later:** freeing a spare name for any rename once the drop is committed. That is less code and would pass the test, but it lets
+  the second history through, so it would trade a refusal for a leak.
 - **Test:** in tests/integration/access/test_spare_names.py.

@@ -5,6 +5,21 @@
   reads if the grant comes after the rename. She also got it once a stranger with row security had the staging name. 0.3.0 answers
   both, and `READ` promises any retained version.
 - **Cause:** the rule cannot tell a published name from a spare one, and closes in doubt ([3516](3516-the-next-staged-table-closes-a-past.md)).
-- **Fix:** none. The rule that opened more leaked (bugs 3700 and 3817).
-- **Tests:** `test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it` and the next
-  in tests/integration/access/test_spare_names.py, expected to fail.
+- **Fix,** for grants: if the next table was created under the staging name, and today's `sales` came from there too, that name counts
+  only by policies. The reader needs her grant on the old table and on today's.
+- **Cost:** with other names, whoever may still read today's backup `old`, and has kept her grants on earlier ones, reads those under
+  `old AT (...)` after a revocation on `sales`, as in 0.3.0. `sales AT (...)` is closed, and so is the history of bug 3817.
+- **Left,** for policies, since these differ only in their names:
+
+  | Should leave `sales AT` open | Must close `old AT` |
+  |---|---|
+  | Twice: `CREATE new`, then `DROP sales; new TO sales` | Twice: `CREATE sales`, then `DROP old; sales TO old` |
+  | `CREATE new`, protected | `CREATE sales`, protected |
+
+  The refusal is the lesser harm. It can outlast the stranger where tables exchange names through a shared one, or where `sales TO old`,
+  `CREATE sales` and `DROP old` each commit alone.
+- **Measured** without the model's excuse for exchanges, in 45 histories of each kind: of the reads that were due, none of 1,215 was refused
+  where tables had their own spare names, 32 of 1,401 where they shared them, and 19 of 1,308 in a mix. The fixes did not change that.
+- **Rejected:** telling a stranger by its columns. That would pass the test, but strangers share columns such as `id`, and a rebuild may rename all.
+- **Tests:** `test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it` in tests/integration/access/test_spare_names.py, and the
+  next, which is expected to fail.

@@ -82,9 +82,8 @@ struct Fate {
   bool name_reused = false;                // It has no heir, and a table has since been made under its name.
   std::shared_ptr<const Remains> remains;  // Null if it is not dropped, or an earlier release has collected it.
   std::shared_ptr<const Places> places;    // Those that it has left, also in later versions. Never null.
-  // If it is not dropped: since when it exists, and since when its name has only passed from one holder straight to the
-  // next.
   Version created = 0;
+  // If it is not dropped: since when its name has only passed from one holder straight to the next.
   Version name_held_since = 0;
 };
 

@@ -32,6 +32,7 @@ class Table:
     is_granted: bool = False
     heir: int | None = None
     dropped_as: str | None = None
+    left_name_free: bool | None = None  # By the commit that dropped it.
     is_name_reused: bool = False  # That ends the grants on it, as in every release.
 
 
@@ -70,6 +71,8 @@ class History:
     def note(self, version, before):
         for table in self.tables:
             table.is_name_reused |= self.holders.get(table.dropped_as) not in [None, *before.values()]
+            if table.dropped_as and table.left_name_free is None:
+                table.left_name_free = table.dropped_as not in self.holders
         for name in self.holders.keys() & PUBLISHED:
             self.tables[self.holders[name]].published = name
         self.last_holders |= self.holders
@@ -135,10 +138,11 @@ class History:
         return table if table.heir is None else self.last_heir(table.heir)
 
     def looks_published(self, name, published, own):
-        """Whether the same history would be an ordinary rebuild of `name`. The journal of bug 3516 shows why."""
+        """Whether the same history would be an ordinary rebuild of `name`. The journal of bug 3962 shows why."""
         was_made_anew = any(self.names_of(later)[:1] == [published] for later in range(own + 1, len(self.tables)))
-        is_cut_off = (was_made_anew and published not in self.holders) or self.last_heir(own).dropped_as == published
-        return name in self.holders and is_cut_off
+        is_free, table = published not in self.holders, self.last_heir(own)
+        is_discarded = table.dropped_as == published and (is_free or table.left_name_free)
+        return name in self.holders and ((was_made_anew and is_free) or is_discarded)
 
     def names_of(self, own):
         return [name for name, _, table in self.pasts if table == own]
@@ -165,7 +169,9 @@ class History:
         if name not in PUBLISHED or name not in self.holders or place < self.rights_changed[name]:
             return False
         since_then = (self.names_of(table) for other, _, table in self.pasts[place:] if other == name)
-        if any({"new", "old"} & set(names) for names in since_then) and self.has_shared_exchange():
+        is_tied = any({"new", "old"} & set(names) for names in since_then) and self.has_shared_exchange()
+        strangers = (table for table in self.tables if table.published != name)
+        if is_tied and any(other.shop or (user == "t" and not other.is_granted) for other in strangers):
             return False
         # A table with other policies under one of its spare names might be the published one.
         spares = self.holders.keys() & {"new", "old", f"{name}_new", f"{name}_old"}

@@ -40,15 +40,30 @@ Successors::Found Successors::Of(TableId table, Version at) {
   }
   for (const Place* place : own.taken) {
     if (!own.is_dropped || IsSpare(*place, *read, own.lineage->dropped)) continue;
-    // A grant from after the table was published does not depend on the next one that is staged.
-    const Version grants_before = line.is_in_use && place->left <= read->from ? place->left : kNever;
+    Version grants_before = kNever;
+    if (line.is_in_use && place->left <= read->from) {
+      // The next staged table needs no grant if today's came the same way, or hers is from after it was published.
+      const auto followed = [&](const Counting& later) {
+        return later.holder->Has(read->name) && later.holder->LeftAfter(*place);
+      };
+      const bool is_staging = HolderOf(place->taker).created == place->taker_since &&
+                              std::ranges::any_of(line.counting | std::views::values, followed);
+      grants_before = is_staging ? 0 : place->left;
+    }
     for (const Counting& later : SwappedIn(*place) | std::views::values) add(later, place->links, grants_before);
   }
 
   std::deque<OtherName> names;
   for (const auto& [key, other] : line.other_names) {
     const bool is_discarded = key.second;
-    if (!line.is_table_in_use() || (!is_discarded && HasProtectedHolder(*other.place))) names.push_back(other);
+    const Place& place = *other.place;
+    if (!line.is_table_in_use() || WasPublishedAs(place, own, *read)) {
+      names.push_back(other);
+    } else if (!is_discarded && UseAfter(place).is_protected) {
+      for (const Counting& later : LineOfTaker(place).counting | std::views::values) {
+        if (later.holder->Has(place.name)) add(later, Chained(other.links, place.links), 0);
+      }
+    }
   }
   for (std::map<NameKey, Version> followed_from; !names.empty(); names.pop_front()) {
     const Place* place = names.front().place;
@@ -56,11 +71,9 @@ Successors::Found Successors::Of(TableId table, Version at) {
     followed_from[place->name] = place->left;
     const ColumnLinks links = Chained(names.front().links, place->links);
     const Line& other = LineOfTaker(*place);
-    for (const Counting& later : other.counting | std::views::values) {
-      if (!line.is_table_in_use() || later.holder->Has(place->name))
-        add(later, links, line.is_in_use || later.is_new ? 0 : kNever);
-    }
-    if (line.is_table_in_use() || other.is_table_in_use()) continue;
+    for (const Counting& later : other.counting | std::views::values)
+      add(later, links, line.is_in_use || later.is_new ? 0 : kNever);
+    if (other.is_table_in_use()) continue;
     for (const OtherName& further : other.other_names | std::views::values)
       names.push_back({further.place, Chained(links, further.links)});
   }
@@ -110,6 +123,11 @@ Version Successors::Holder::LastGot(const NameKey& name) const {
   return place.empty() ? 0 : place.front().from;
 }
 
+bool Successors::Holder::LeftAfter(const Place& place) const {
+  return std::ranges::any_of(places->all,
+                             [&](const Place& own) { return own.name == place.name && own.left > place.left; });
+}
+
 const Successors::Holder& Successors::HolderOf(TableId table) {
   if (holders_.contains(table)) return holders_.at(table);
   Holder& holder = holders_[table] = {.last = table};
@@ -119,6 +137,7 @@ const Successors::Holder& Successors::HolderOf(TableId table) {
   const Lineage::Member& last = holder.lineage->last;
   const auto definition = LastDefinition(snapshot_, newest_, last);
   holder.last = last.id;
+  holder.created = fate->created;
   holder.is_dropped = last.fate.dropped != kNever;
   holder.is_protected = !definition || definition->options.row_security().is_enabled();
   holder.is_view = definition && definition->kind == pb::VIEW;
@@ -138,11 +157,27 @@ const Place* Successors::TakenPlace(TableId table, Version from) {
   return place && place->taken <= newest_ ? place : nullptr;
 }
 
-bool Successors::HasProtectedHolder(const Place& place) {
-  const auto [known, is_new] = has_protected_holder_.try_emplace(place.name);
-  for (const Place* next = is_new ? &place : nullptr; next; next = TakenPlace(next->taker, next->taker_since))
-    known->second = HolderOf(next->taker).is_protected && HolderOf(next->taker).Has(place.name);
-  return known->second;
+Successors::LaterUse Successors::UseAfter(const Place& first) {
+  const auto next = [&](const Place* place) { return TakenPlace(place->taker, place->taker_since); };
+  std::vector<const Place*> unknown;
+  for (const Place* place = &first; place && !later_uses_.contains(place); place = next(place))
+    unknown.push_back(place);
+  for (const Place* place : unknown | std::views::reverse) {
+    const Holder& taker = HolderOf(place->taker);
+    LaterUse use = next(place) ? later_uses_.at(next(place)) : LaterUse{taker.is_protected && taker.Has(place->name)};
+    use.has_creation |= taker.created == place->taker_since && place->links;
+    later_uses_[place] = use;
+  }
+  return later_uses_.at(&first);
+}
+
+bool Successors::WasPublishedAs(const Place& place, const Holder& own, const Place& read) {
+  if (place.from < read.left || !std::ranges::contains(own.taken, &place) || !UseAfter(place).has_creation)
+    return false;
+  if (read.taken > newest_) return true;
+  const auto& of_later = LineOfTaker(read).other_names;
+  const auto same = of_later.find({place.name, false});
+  return same == of_later.end() || same->second.place->left > place.from;
 }
 
 Successors::Line Successors::LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new) {
@@ -165,7 +200,7 @@ Successors::Line Successors::LineOf(const Holder& holder, const NameKey& name, c
   }
   for (const Place* other : holder.taken | std::views::reverse) {
     const bool is_discarded = is_handed_on && !place->is_taker_new && place->taken <= other->left &&
-                              other->left == holder.lineage->last.fate.dropped;
+                              other->left == holder.lineage->last.fate.dropped && other->taken != other->left;
     if (other->name != name) line.other_names[{other->name, is_discarded}] = {.place = other};
   }
   return line;

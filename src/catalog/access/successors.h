@@ -37,9 +37,11 @@ class Successors {
     bool WentBack(Version since) const;
     // Later than any version if it has the name now, and 0 if its last heir never had it.
     Version LastGot(const NameKey& name) const;
+    bool LeftAfter(const Place& place) const;
 
     const Lineage* lineage = nullptr;
     TableId last = 0;
+    Version created = 0;
     bool is_dropped = false;
     bool is_protected = true;
     bool is_view = false;
@@ -63,10 +65,15 @@ class Successors {
     bool is_table_in_use() const { return is_in_use && !ends_in_view; }
 
     std::map<TableId, Counting> counting;
-    // By the name, and by whether a holder was dropped under it after another had replaced it.
+    // By the name, and by whether a holder's drop left it free after another had replaced that one.
     std::map<std::pair<NameKey, bool>, OtherName> other_names;
     bool is_in_use = false;  // It was handed on each time, up to one that has it now.
     bool ends_in_view = false;
+  };
+  // What has become of a name since a table left it.
+  struct LaterUse {
+    bool is_protected = false;  // Today.
+    bool has_creation = false;  // A table got it in the commit that created it, and not as an heir.
   };
 
   const Holder& HolderOf(TableId table);
@@ -74,8 +81,10 @@ class Successors {
   const Place* TakenPlace(TableId table, Version from);
   // Those that are in the place now, by way of renames and swaps alone. The links begin at its taker.
   const std::map<TableId, Counting>& SwappedIn(const Place& first);
-  // Today. This spares most reads the line of a name under which all tables are staged.
-  bool HasProtectedHolder(const Place& place);
+  // This spares most reads the line of a name under which all tables are staged.
+  LaterUse UseAfter(const Place& first);
+  // Whether the table went on from `read` to a name that is neither one for backups nor the other of an exchange.
+  bool WasPublishedAs(const Place& place, const Holder& own, const Place& read);
   // From the holder of `place` on, which may be null as above.
   Line LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new);
   const Line& LineOfTaker(const Place& first);
@@ -86,7 +95,7 @@ class Successors {
   std::map<TableId, Holder> holders_;
   std::map<const Place*, Line> lines_;
   std::map<const Place*, std::map<TableId, Counting>> swapped_in_;
-  std::map<NameKey, bool> has_protected_holder_;
+  std::map<const Place*, LaterUse> later_uses_;
 };
 
 }  // namespace varve::catalog

@@ -176,7 +176,7 @@ Draft CheckedDraft(const State& state, const pb::Write& write) {
   if (write.rules() > 0) CheckDefinitionBytes(state, draft);
   CheckNewSchemas(state, write);
   if (write.rules() > 3) CheckDeclaredNames(state.tables, draft, write.base_version(), state.timeline.version());
-  if (write.rules() > 3) CheckProtectedNames(state.tables, draft, state.timeline.version());
+  if (write.rules() > 3) CheckProtectedNames(state.tables, draft, state.timeline.version(), write.rules());
   return draft;
 }
 

@@ -62,7 +62,7 @@ void NoteSpareNames(Tables& tables, const Draft& draft) {
   }
 }
 
-void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newest) {
+void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newest, uint32_t rules) {
   const std::set<const TableChange*> moved_aside = MovedAside(draft);
   std::set<TableId> opened;
   std::set<TableId> dropped;
@@ -79,7 +79,7 @@ void CheckProtectedNames(const Tables& tables, const Draft& draft, Version newes
     const Tables::Naming* naming = LastOfTable(tables, namings, newest);
     if (!naming || naming->table == table.id || opened.contains(naming->table)) continue;
     const TableHistory* last = tables.Find(naming->table);
-    const bool is_gone = !last || last->dropped() != kNever || dropped.contains(naming->table);
+    const bool is_gone = !last || last->dropped() != kNever || (rules < 5 && dropped.contains(naming->table));
     if (naming->is_spare && is_gone && moved_aside.contains(&change)) continue;
     if (!WasProtectedAs(last, *naming, newest)) continue;
     throw Error("55000",

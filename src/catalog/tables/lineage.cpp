@@ -18,7 +18,8 @@ const Lineage* Lineages::Of(TableId table) {
   const Lineage* heir = known == known_.end() ? nullptr : &known->second;
   for (const Lineage::Member& member : chain | std::views::reverse) {
     const bool passed_grants_on = heir && !member.fate.heir_is_guess;
-    const Lineage lineage{member.fate.dropped, passed_grants_on ? heir->holder : member, heir ? heir->last : member};
+    const Lineage lineage{member.fate.created, member.fate.dropped, passed_grants_on ? heir->holder : member,
+                          heir ? heir->last : member};
     heir = &(known_[member.id] = lineage);
   }
   return heir;

@@ -15,9 +15,10 @@ struct Lineage {
     Fate fate;
   };
 
-  Version dropped = kNever;  // The table itself.
-  Member holder;             // Has the grants that the table had.
-  Member last;               // The holder, unless an earlier release dropped that and an heir can be guessed.
+  Version created = 0;  // These two are of the table itself.
+  Version dropped = kNever;
+  Member holder;  // Has the grants that the table had.
+  Member last;    // The holder, unless an earlier release dropped that and an heir can be guessed.
 };
 
 // Follows each link once. For one thread at a time.

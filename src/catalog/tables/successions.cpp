@@ -22,7 +22,7 @@ ColumnLinks LinksToNamesakes(const Place& vacant, const TableDefinition* taker) 
 void LeadPast(Place& place, const Place& next) {
   place.taker = next.taker;
   place.taker_since = next.taker_since;
-  place.is_taker_new = next.is_taker_new;
+  if (next.links) place.is_taker_new = next.is_taker_new;  // An heir has the name as its predecessor came by it.
   place.links = Chained(place.links, next.links);
 }
 
@@ -172,19 +172,22 @@ void Successions::ForgetName(const NameKey& name) {
   Set(last, std::move(places));
 }
 
-// Whether the taker of `entered` has ceased to count, and the next holder leads to the same other names.
-bool Successions::IsSuperseded(const Place& entered, const Place& left, Lineages& lineages) const {
+// Whether the taker of `entered` has ceased to count, and only repeats what the holders before and after it did. Any
+// other may tie names together, even one that is free now, and collection must take no policy from a kept version.
+bool Successions::IsSuperseded(TableId before, const Place& entered, const Place& left, Lineages& lineages) const {
+  const Lineage* first = lineages.Of(before);
   const Lineage* own = lineages.Of(entered.taker);
   const Lineage* next = lineages.Of(left.taker);
-  if (!own || !next) return false;
-  const auto of_next = PlacesOf(left.taker);
-  const auto leads_elsewhere = [&](const Place& place) {
-    return place.taker != 0 && place.name != left.name &&
-           !std::ranges::contains(of_next->all, place.name, &Place::name);
+  if (!first || !own || !next) return false;
+  if (own->last.id == next->last.id) return PlacesOf(entered.taker)->all.size() == 1;
+  if (first->last.fate.dropped == kNever || own->last.fate.dropped == kNever) return false;
+  const auto had_same_names = [&](TableId a, TableId b) {
+    return std::ranges::equal(PlacesOf(a)->all, PlacesOf(b)->all, {}, &Place::name, &Place::name);
   };
-  if (std::ranges::any_of(PlacesOf(entered.taker)->all, leads_elsewhere)) return false;
-  if (own->last.id == next->last.id) return true;
-  if (own->last.fate.dropped == kNever || std::ranges::any_of(own->last.fate.places->all, leads_elsewhere))
+  const bool came_alike = entered.is_taker_new == left.is_taker_new &&
+                          (own->created == entered.taker_since) == (next->created == left.taker_since);
+  if (!came_alike || !had_same_names(before, entered.taker) || !had_same_names(entered.taker, left.taker) ||
+      !had_same_names(own->last.id, next->last.id))
     return false;
   // Open tables that several users make under one scratch name must not pile up.
   return WasDroppedProtected(*own) ? left.is_handed_on && WasDroppedProtected(*next)
@@ -193,17 +196,17 @@ bool Successions::IsSuperseded(const Place& entered, const Place& left, Lineages
 
 std::set<TableId> Successions::Collect(const std::function<Version(TableId)>& oldest_kept, Lineages lineages) {
   const auto is_kept = [&](TableId table) { return oldest_kept(table) != kNever; };
+  Version oldest_read = kNever;  // Of the versions that are kept under a name which their table has left.
+  for (const auto& [table, places] : places_) {
+    const auto read = std::ranges::upper_bound(places->all, oldest_kept(table), {}, &Place::left);
+    if (read != places->all.end()) oldest_read = std::min(oldest_read, std::max(read->from, oldest_kept(table)));
+  }
   // Tables that exchange their names again and again would otherwise gather places.
   const auto is_repeated = [&](TableId table, const Place& place) {
-    return place.left <= oldest_kept(table) &&
+    return place.left <= oldest_read &&
            std::ranges::find_last(PlacesOf(table)->all, place.name, &Place::name).front().from > place.from;
   };
   const auto next_of = [&](const Place& place) { return PlacesOf(place.taker)->From(place.taker_since); };
-  const auto is_detour = [&](const Place& place) {
-    const Place* next = next_of(place);
-    return next && next->taker != 0 &&
-           (is_repeated(place.taker, *next) || (!is_kept(place.taker) && IsSuperseded(place, *next, lineages)));
-  };
   std::set<TableId> needed;
   std::vector<TableId> unvisited(std::from_range, places_ | std::views::keys | std::views::filter(is_kept));
   const auto need = [&](TableId table) {
@@ -212,6 +215,12 @@ std::set<TableId> Successions::Collect(const std::function<Version(TableId)>& ol
   while (!unvisited.empty()) {
     const TableId table = unvisited.back();
     unvisited.pop_back();
+    const auto is_detour = [&](const Place& place) {
+      const Place* next = next_of(place);
+      return next && next->taker != 0 &&
+             (is_repeated(place.taker, *next) ||
+              (!is_kept(place.taker) && IsSuperseded(table, place, *next, lineages)));
+    };
     if (std::ranges::any_of(PlacesOf(table)->all, is_detour)) {
       std::vector<Place> shorter = PlacesOf(table)->all;
       for (Place& place : shorter) {

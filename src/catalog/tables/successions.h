@@ -54,7 +54,7 @@ class Successions {
 
  private:
   void Set(TableId table, std::vector<Place> places);
-  bool IsSuperseded(const Place& entered, const Place& left, Lineages& lineages) const;
+  bool IsSuperseded(TableId before, const Place& entered, const Place& left, Lineages& lineages) const;
 
   // Readers share them, so they are replaced and not changed.
   std::map<TableId, std::shared_ptr<const Places>> places_;

@@ -274,8 +274,11 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
                 .created = table->created(),
                 .name_held_since = binding ? binding->held_since : kNever};
   }
-  Fate fate{
-      .name = *name, .dropped = table->dropped(), .remains = table->remains(), .places = successions_.PlacesOf(id)};
+  Fate fate{.name = *name,
+            .dropped = table->dropped(),
+            .remains = table->remains(),
+            .places = successions_.PlacesOf(id),
+            .created = table->created()};
   if (const TableHistory* heir = Find(table->heir()); heir && heir->created() <= newest) {
     fate.heir = table->heir();
   } else if (!table->dropped_as()) {

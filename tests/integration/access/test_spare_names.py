@@ -1,10 +1,10 @@
 """A name that a table had only in passing does not decide who reads the past of another name."""
 
-import time
-
 import pytest
 
 from tests.integration.access.bound_sessions import ENABLE, PROTECT, Sales, outcome
+from tests.support.bucket import Bucket
+from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 1}
 GRANT = "GRANT SELECT ON sales TO {0}"
@@ -97,10 +97,16 @@ def test_a_spare_name_is_free_for_a_rename_that_commits_alone(sales):
     assert outcome(sales.admin, "ALTER TABLE items RENAME TO old") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3511")
-def test_a_name_to_which_tables_only_ever_moved_up_is_protected(sales):
-    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | CREATE TABLE fresh (x int); CREATE TABLE later (x int)")
-    move_up = "DROP TABLE old; ALTER TABLE fresh RENAME TO old; ALTER TABLE later RENAME TO fresh"
+@pytest.mark.parametrize(
+    "before",
+    [
+        "SELECT 1",
+        pytest.param("DROP TABLE old", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3511")),
+    ],
+)
+def test_a_name_to_which_tables_only_ever_moved_up_is_protected(sales, before):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | CREATE TABLE fresh (x int); CREATE TABLE later (x int) | {before}")
+    move_up = "DROP TABLE IF EXISTS old; ALTER TABLE fresh RENAME TO old; ALTER TABLE later RENAME TO fresh"
     assert outcome(sales.admin, move_up) == "55000"
 
 
@@ -119,7 +125,6 @@ def test_a_table_that_returns_to_its_name_has_not_handed_it_on(sales):
     assert sales.amounts(backup) == "42501"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3962")
 @pytest.mark.parametrize(
     "later",
     [
@@ -127,8 +132,15 @@ def test_a_table_that_returns_to_its_name_has_not_handed_it_on(sales):
         f" ALTER TABLE new RENAME TO sales | {PROTECT}",
         f" | CREATE TABLE staging (x int) | DROP TABLE sales | CREATE TABLE sales (shop int) | {PROTECT}"
         " | ALTER TABLE sales RENAME TO moved",
+        f"; CREATE TABLE staging (x int) | DROP TABLE sales; CREATE TABLE sales (shop int) | {PROTECT}"
+        " | DROP TABLE sales",
+        pytest.param(
+            "; CREATE TABLE staging (x int); CREATE TABLE new (shop int) | DROP TABLE sales;"
+            f" ALTER TABLE new RENAME TO sales | {PROTECT} | DROP TABLE sales",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3962"),
+        ),
     ],
-    ids=["swapped", "created and moved"],
+    ids=["swapped", "created and moved", "created and dropped", "swapped and dropped"],
 )
 def test_a_policy_closes_the_past_of_a_staging_name_that_is_in_use_again(sales, later):
     sales.run("CREATE TABLE staging AS FROM sales")
@@ -137,20 +149,19 @@ def test_a_policy_closes_the_past_of_a_staging_name_that_is_in_use_again(sales, 
     assert sales.amounts(staged) in ("42501", [10])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 3963, which needs collection to come first")
 def test_a_later_holder_counts_though_the_table_between_has_expired(make_cluster):
     sales = Sales(make_cluster(workers=1, gc_interval="100ms"))
     past = sales.past()
     sales.run("CREATE TABLE new WITH (retention = 0) AS FROM sales")
     sales.run("ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales")
+    (key,) = outcome(sales.admin, f"SELECT object_key FROM sys.files WHERE table_name = '{sales.schema}.sales'")
     sales.run("DROP TABLE sales; ALTER TABLE old RENAME TO sales")
-    time.sleep(1)  # For collection to forget the dropped table.
+    wait_until(lambda: not Bucket(sales.cluster, "varve").list(f"db/{key}"), "the table to be collected")
     sales.run("CREATE TABLE new AS FROM sales; ALTER TABLE new ENABLE ROW LEVEL SECURITY")
     sales.run("DROP TABLE new | DROP TABLE sales")
     assert sales.amounts(past) == "42501"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")
 def test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it(sales):
     grant_only_the_table(sales)
     stage = "CREATE TABLE staging AS FROM sales"
@@ -159,6 +170,8 @@ def test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it(sales):
     past = sales.past()
     sales.run(publish)
     assert sales.amounts(past) == [10, 20]
+    sales.run("REVOKE ALL ON sales FROM {0}")
+    assert sales.amounts(past) == "42501"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")

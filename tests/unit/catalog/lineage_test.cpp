@@ -1,5 +1,7 @@
 #include "catalog/tables/lineage.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <ctime>
 
 #include "catalog/access/successors.h"
@@ -69,6 +71,20 @@ TEST_F(LineageTest, OfCollectedSuccessorsOnlyTheLastIsKept) {
   }
   db.Age(48h);
   EXPECT_FALSE(db.Pin()->FateOf(kLast, db.replica.version()));
+}
+
+// Expected to fail: bug 4100.
+TEST_F(LineageTest, TablesThatShareAStagingNameAreForgottenThoughAnEarlierOneStays) {
+  Commit({Create("a"), Create("b"), Create("new")});
+  Commit({Rename("new", 3, "stays")});
+  std::map<std::string, TableId> holders{{"a", 1}, {"b", 2}};
+  for (TableId id = 4; id < 20; ++id) {
+    const std::string name = id % 2 == 0 ? "a" : "b";
+    Commit({Create("new")});
+    Commit({Drop(name, std::exchange(holders[name], id)), Rename("new", id, name)});
+  }
+  db.Age(2h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(db.Pin()->FateOf(10, db.replica.version())), "FateOf");
 }
 
 TEST_F(LineageTest, ExchangesOfNamesLeaveOnePlaceForEachOnceTheyExpire) {
