@@ -21,11 +21,14 @@ duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type) {
       type, [](const duckdb::LogicalType& part) { return IsReference(part) ? duckdb::LogicalType::VARCHAR : part; });
 }
 
-duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type) {
-  if (type != duckdb::LogicalType::LIST(duckdb::LogicalType::BIGINT)) return type;
+duckdb::LogicalType OidType() {
   duckdb::LogicalType oid = duckdb::LogicalType::UINTEGER;
   oid.SetAlias("oid");
-  return duckdb::LogicalType::LIST(oid);
+  return oid;
+}
+
+duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type) {
+  return type == duckdb::LogicalType::LIST(duckdb::LogicalType::BIGINT) ? duckdb::LogicalType::LIST(OidType()) : type;
 }
 
 }  // namespace varve::pgtypes

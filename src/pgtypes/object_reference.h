@@ -8,6 +8,8 @@ namespace varve::pgtypes {
 bool HasObjectReference(const duckdb::LogicalType& type);
 // With text in their place, which is how they leave a query.
 duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type);
+// Only results and parameters have it.
+duckdb::LogicalType OidType();
 // The catalogs keep OIDs as BIGINT, but drivers that ask about arrays can only be answered with oid[].
 duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type);
 

@@ -97,3 +97,31 @@ def test_a_char_without_a_length_keeps_each_padding_and_ignores_it_in_policies(c
         db.execute("ALTER TABLE own ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON own USING (code <> 'a')")
     with cluster.connect(user="clerk", password="pw") as clerk:
         assert rows(clerk, "own") == [(13, "b ")]
+
+
+@pytest.fixture
+def old_arrays(db):
+    """A column of char(3)[] as 0.3.0 stored it: a text[] whose elements have their padding."""
+    db.execute("""CREATE OR REPLACE TABLE old (codes text[]); INSERT INTO old VALUES ('{"a  "}'), ('{"b  "}')""")
+    return db
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        *(f"codes {operator} ARRAY[code]" for operator in ["@>", "<@", "&&", "=", "<=", "IS NOT DISTINCT FROM"]),
+        "ARRAY[code] @> codes",
+        "codes IN (SELECT array_agg(code) FROM k)",
+        "codes IN (ARRAY[code], ARRAY[code, code])",
+    ],
+)
+def test_an_old_array_of_chars_matches_one_of_its_values(old_arrays, condition):
+    assert old_arrays.execute(f"SELECT codes FROM old, k WHERE {condition}").fetchall() == [(["a  "],)]
+    old_arrays.execute("INSERT INTO old SELECT array_agg(code) FROM k")
+    assert old_arrays.execute(f"DELETE FROM old WHERE NOT EXISTS (SELECT 1 FROM k WHERE {condition})").rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4210")
+def test_an_old_array_of_chars_equals_one_written_later(old_arrays):
+    old_arrays.execute("INSERT INTO old SELECT array_agg(code) FROM k")
+    assert old_arrays.execute("SELECT count(DISTINCT codes) FROM old").fetchall() == [(2,)]

@@ -74,11 +74,15 @@ ExpressionPtr TextOperands::HeldAs(ExpressionPtr value, const TextShape& shape, 
 void TextOperands::CompareAlike(const Operands& operands) const {
   const Shapes shapes = known_.ShapesOf(operands);
   if (std::ranges::none_of(shapes, &TextShape::HasChar)) return;
+  // PostgreSQL compares no text[] with an array of char. Here it counts as one, as those of 0.3.0 are stored as text[].
+  const bool are_arrays = std::ranges::all_of(operands, [](const ExpressionPtr* operand) {
+    return (*operand)->return_type.IsNested() && IsText(pgtypes::InnermostElement((*operand)->return_type));
+  });
   for (const auto [operand, shape] : std::views::zip(operands, shapes)) {
     // A literal or a varchar is taken for a char beside one, as text is not.
     const bool yields = shape.is_literal || (shape.length && !shape.length.is_padded);
     if ((*operand)->return_type.IsNested()) {
-      *operand = AsCompared(connection_, std::move(*operand), shape, shapes);
+      *operand = AsCompared(connection_, std::move(*operand), are_arrays ? TextShape{kBpchar} : shape, shapes);
     } else if (yields && IsText((*operand)->return_type)) {
       *operand = BindCall(connection_, "rtrim", std::move(*operand), BindConstant(" "));
     }

@@ -26,6 +26,7 @@
 #include "sql/dialect/catalog_spellings.h"
 #include "sql/dialect/old_views.h"
 #include "sql/dialect/reading.h"
+#include "sql/dialect/results.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/syntax/parsed_query.h"
@@ -239,7 +240,10 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
   }
   std::vector<std::string> names = bound.names;
   std::ranges::copy(view.column_names, names.begin());
-  for (duckdb::LogicalType& type : bound.types) type = duckdb::ExpressionBinder::ExchangeNullType(type);
+  for (duckdb::LogicalType& type : bound.types) {
+    if (query.dialect == Dialect::kPostgres) type = dialect::WithNullAsText(type);
+    type = duckdb::ExpressionBinder::ExchangeNullType(type);
+  }
 
   std::string before;
   if (stars.any) {

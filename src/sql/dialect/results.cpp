@@ -208,6 +208,12 @@ duckdb::vector<LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& plan, duc
   return types;
 }
 
+LogicalType WithNullAsText(const LogicalType& type) {
+  if (pgtypes::InnermostElement(type) != LogicalType::SQLNULL) return type;
+  return duckdb::TypeVisitor::VisitReplace(
+      type, [](const LogicalType& part) { return part == LogicalType::SQLNULL ? LogicalType::VARCHAR : part; });
+}
+
 void FitResult(std::string_view text, std::span<std::string> names, std::span<LogicalType> types) {
   for (std::string& name : names) {
     // A loaded column may have a longer name, and keeps it under a star.

@@ -28,6 +28,10 @@ duckdb::vector<duckdb::LogicalType> WithRowsAsRecords(duckdb::LogicalOperator& p
 void MarkPossibleRows(duckdb::Expression& operand);
 void TreatRowsAsRecords(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan);
 
+// The type of a result's, a view's or a new table's column: one of only NULL, or of arrays of it, holds text. As an
+// integer, it would change what is put in it later.
+duckdb::LogicalType WithNullAsText(const duckdb::LogicalType& type);
+
 // For a result that goes to a client: names that `text` gives end after 63 bytes, and a ROW(...) becomes text, as do
 // arrays of them. Arrays of arrays become arrays of several dimensions.
 void FitResult(std::string_view text, std::span<std::string> names, std::span<duckdb::LogicalType> types);

@@ -32,6 +32,7 @@
 #include "sql/needs/find_needs.h"
 #include "sql/parameters/signature.h"
 #include "sql/parse/trees.h"
+#include "sql/pg_catalog/oid_columns.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/plans/plan_cache.h"
 #include "sql/policies/bound_condition.h"
@@ -118,7 +119,7 @@ LogicalType PromisedType(const LogicalType& actual, const LogicalType* described
     // The sample's places and width say nothing about a whole number.
     return actual.IsIntegral() && is_exact(*described) ? LogicalType::HUGEINT : *described;
   }
-  return duckdb::ExpressionBinder::ExchangeNullType(actual);
+  return actual;
 }
 
 // A parameter that takes a fraction is an integer if its value is whole, and round() of an integer is a float.
@@ -159,17 +160,13 @@ BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery&
 
   duckdb::vector<LogicalType> types;
   for (size_t i = 0; i < bound.types.size(); ++i) {
-    types.push_back(
-        pgtypes::WithObjectNames(PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection)));
+    LogicalType type = PromisedType(bound.types[i], described ? &signature->types[i] : nullptr, connection);
+    if (IsSentInPostgres(query)) type = dialect::WithNullAsText(type);
+    types.push_back(pgtypes::WithObjectNames(duckdb::ExpressionBinder::ExchangeNullType(type)));
   }
+  pg::TypeOidColumns(query, *bound.plan, types);
   if (query.asks_catalogs) std::ranges::transform(types, types.begin(), pgtypes::WithOidArrays);
-  if (query.makes_table && query.dialect == Dialect::kPostgres) {
-    for (size_t i = 0; i < types.size(); ++i) {
-      // As an integer, a column made from NULL would round what is put in it later.
-      if (bound.types[i] == LogicalType::SQLNULL) types[i] = LogicalType::VARCHAR;
-    }
-    dialect::ChooseColumnScales(*bound.plan, types);
-  }
+  if (query.makes_table && query.dialect == Dialect::kPostgres) dialect::ChooseColumnScales(*bound.plan, types);
   if (IsSentInPostgres(query)) dialect::FitResult(query.text, bound.names, types);
   const auto scope = DialectScope(connection);
   CastResult(bound, types);

@@ -257,6 +257,7 @@ duckdb::BoundStatement FirstUseTyping::BindStatement(const duckdb::SQLStatement&
   duckdb::BoundParameterMap parameters(none);
   const auto binder = duckdb::Binder::CreateBinder(connection_);
   binder->parameters = &parameters;
+  binder->SetCanContainNulls(true);
   return embedded::IntoDuckDb([&] { return binder->Bind(*statement.Copy()); });
 }
 

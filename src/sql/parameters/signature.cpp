@@ -8,6 +8,7 @@
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 
@@ -29,6 +30,7 @@
 #include "sql/parameters/use_order.h"
 #include "sql/parse/parameter_uses.h"
 #include "sql/parse/trees.h"
+#include "sql/pg_catalog/oid_columns.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -409,6 +411,11 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
 
   if (query.dialect == Dialect::kPostgres && !query.makes_table)
     bound.types = dialect::WithRowsAsRecords(*bound.plan, bound.types);
+  for (LogicalType& type : bound.types) {
+    if (query.dialect == Dialect::kPostgres) type = dialect::WithNullAsText(type);
+    type = duckdb::ExpressionBinder::ExchangeNullType(type);
+  }
+  pg::TypeOidColumns(query, *bound.plan, bound.types);
   Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
   signature.parameters.assign(slots.begin(), slots.end());
   signature.may_have_char = MayHaveChar(*bound.plan);

@@ -2,6 +2,9 @@
 
 #include <duckdb/main/extension/extension_loader.hpp>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <generator>
 
 #include "base/text.h"
@@ -15,6 +18,7 @@
 #include "sql/bind/snapshot_schema.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/pg_catalog/objects.h"
+#include "sql/pg_catalog/oid_columns.h"
 #include "sql/statement.h"
 
 namespace varve::sql::pg {
@@ -336,6 +340,14 @@ void Scan(ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& 
 }
 
 }  // namespace
+
+bool IsOidOfListing(const duckdb::FunctionData* scan, const std::string& column) {
+  const auto* choice = dynamic_cast<const Choice*>(scan);
+  if (choice == nullptr) return false;
+  const std::vector<std::string_view> fields = absl::StrSplit(choice->listing.type, absl::ByAnyChar("(,)"));
+  return std::ranges::any_of(
+      fields, [&](std::string_view field) { return absl::StripAsciiWhitespace(field) == column + " oid"; });
+}
 
 void InstallListings(ClientContext& connection) {
   duckdb::ExtensionLoader(*connection.db, kDatabaseName)

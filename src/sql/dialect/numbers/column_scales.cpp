@@ -15,6 +15,7 @@
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/place_finder.h"
+#include "sql/dialect/results.h"
 
 namespace varve::sql::dialect {
 namespace {
@@ -202,8 +203,7 @@ void ChooseColumnScales(LogicalOperator& query, duckdb::vector<LogicalType>& typ
     } else if (IsCoarseTime(element) && has_precision.at(i) == 0) {
       types[i] = WithElements(types[i], LogicalType::TIMESTAMP);
     } else if (pgtypes::InnermostElement(query.types.at(i)) == LogicalType::SQLNULL) {
-      // As an integer, a column made from NULL would round what is put in it later.
-      types[i] = WithElements(types[i], LogicalType::VARCHAR);
+      types[i] = WithNullAsText(query.types[i]);
     }
   }
 }

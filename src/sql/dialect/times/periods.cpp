@@ -126,6 +126,10 @@ void AddPeriods(Rules& rules) {
                     duckdb::FunctionNullHandling::SPECIAL_HANDLING));
   }
   rules.Add(ClockFunction());
+  rules.AddMacros(R"sql(
+    CREATE MACRO "pg:current_timestamp"(places) AS pg_round_time(get_current_timestamp(), places);
+    CREATE MACRO "pg:localtimestamp"(places) AS pg_round_time(current_localtimestamp(), places);
+    CREATE MACRO "pg:localtime"(places) AS pg_round_time(current_localtime(), places))sql");
 }
 
 }  // namespace varve::sql::dialect

@@ -154,6 +154,10 @@ CREATE VIEW pg_stat_user_tables AS SELECT c.oid AS relid, nspname AS schemaname,
   NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze
   FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 CREATE VIEW pg_stat_all_tables AS FROM pg_catalog.pg_stat_user_tables;
+CREATE VIEW pg_statio_all_tables AS SELECT relid, schemaname, relname, NULL::int8 AS heap_blks_read,
+  NULL::int8 AS heap_blks_hit, NULL::int8 AS idx_blks_read, NULL::int8 AS idx_blks_hit, NULL::int8 AS toast_blks_read,
+  NULL::int8 AS toast_blks_hit, NULL::int8 AS tidx_blks_read, NULL::int8 AS tidx_blks_hit
+  FROM pg_catalog.pg_stat_user_tables;
 CREATE VIEW pg_timezone_names AS FROM pg_timezone_names();
 CREATE VIEW pg_attribute AS SELECT relation AS attrelid, c.name AS attname, typid AS atttypid, length AS attlen,
   number AS attnum, modifier AS atttypmod, (element > 0)::int2 AS attndims, length BETWEEN 1 AND 8 AS attbyval,

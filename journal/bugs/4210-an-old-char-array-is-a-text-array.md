@@ -1,0 +1,10 @@
+# 4210. A column of `char(n)` arrays from 0.3.0 is a `text[]` (open)
+
+- **Found by** the tester of the operator's tools, a model, as part of [4052](4052-old-char-arrays-stopped-matching.md).
+- **Shown:** the `INSERT` that stored `{"EU  "}` in 0.3.0 now stores `{EU}` beside it, and the two are different values.
+- **Cause:** 0.3.0 recorded no length for an array, so the catalog holds the same as for a declared `text[]`.
+- **Considered:** taking every old `text[]` for a `bpchar[]` would lose the trailing spaces of true texts. Storing the padding
+  again would be wrong for those too. Nothing that is stored tells the two apart.
+- **Meanwhile:** `CREATE OR REPLACE TABLE t AS SELECT * REPLACE (regions::char(4)[] AS regions) FROM t` makes both kinds of row equal.
+- **Test:** `test_an_old_array_of_chars_equals_one_written_later` in tests/dialect/test_text_lengths.py, expected to fail. It makes
+  the column by hand as 0.3.0 stored it, so a fix that tells old columns from new ones needs a store of 0.3.0 there.

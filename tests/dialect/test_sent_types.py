@@ -1,0 +1,59 @@
+"""A result's columns have PostgreSQL's types, whether or not the statement is described first."""
+
+import psycopg
+import pytest
+
+CLUSTER_OPTIONS = {"workers": 1}
+DATE = "pg_type t WHERE t.typname = 'date'"
+
+
+@pytest.fixture(scope="module")
+def both(cluster, postgres_dsn):
+    with psycopg.connect(postgres_dsn, autocommit=True) as postgres, cluster.connect() as varve:
+        for db in (postgres, varve):
+            db.execute("CREATE SCHEMA sent; SET search_path = sent; CREATE TABLE days (day date)")
+            db.execute("CREATE VIEW staged AS SELECT 1 AS id, NULL AS zip, ARRAY[NULL] AS tags")
+        yield postgres, varve
+
+
+def answers(db, query):
+    """The types and rows of a plain query, of a description, and of a prepared statement's binary result."""
+    raw, values = db.pgconn, [b"1082"] * query.count("$1")
+    results = [raw.exec_(query.replace("$1", "1082").encode()), raw.prepare(b"", query.encode())]
+    results += [raw.describe_prepared(b""), raw.exec_prepared(b"", values, result_format=1)]
+    return [
+        result.error_message
+        or [
+            (result.ftype(i), [result.get_value(row, i) for row in range(result.ntuples)])
+            for i in range(result.nfields)
+        ]
+        for result in results
+    ]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT NULL, ARRAY[NULL], NULL::int, 1 + NULL",
+        "SELECT NULL UNION ALL SELECT NULL",
+        "VALUES (NULL, 1)",
+        "WITH w AS (SELECT NULL AS a) SELECT a, (SELECT NULL), coalesce(NULL, NULL) FROM w",
+        "SELECT * FROM staged WHERE id < $1",
+        "SELECT data_type::text FROM information_schema.columns WHERE table_name = 'staged' ORDER BY ordinal_position",
+        f"SELECT oid, typarray, typelem, typlen::int8, count(*) OVER () AS typrelid FROM {DATE}",
+        "SELECT t.oid, a.typelem FROM pg_type t LEFT JOIN pg_type a ON a.oid = t.typarray WHERE t.oid = $1",
+        f"WITH w AS (SELECT oid FROM {DATE} UNION SELECT typarray FROM {DATE}) SELECT * FROM w ORDER BY 1",
+        f"SELECT typarray, count(*) AS oid FROM {DATE} GROUP BY 1",
+        f"SELECT (SELECT a.oid FROM pg_type a WHERE a.typelem = t.oid LIMIT 1) FROM {DATE}",
+        f"SELECT oid FROM {DATE} AND EXISTS (SELECT FROM pg_type a WHERE a.typelem = t.oid)",
+        "SELECT a.oid FROM pg_type t, LATERAL (SELECT oid FROM pg_type WHERE typelem = t.oid) a WHERE t.oid = $1",
+        "SELECT relname::text FROM pg_statio_all_tables WHERE schemaname = 'sent'",
+        pytest.param(
+            f"SELECT array_agg(typname) FROM {DATE}",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4211"),
+        ),
+    ],
+)
+def test_as_in_postgres(both, query):
+    postgres, varve = both
+    assert answers(varve, query) == answers(postgres, query)
