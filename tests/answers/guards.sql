@@ -194,7 +194,23 @@ FROM codes;
 --> 3 | 2 | t | 5 | 2
 
 -- case: a subquery in a select list without rows does not fail
--- open bug 3157
 CREATE TABLE few AS SELECT i FROM range(1, 4) s(i);
 SELECT (SELECT i FROM few) FROM few WHERE i * i % 7 = 3;
 --> NO ROWS
+
+-- case: a subquery outside a branch fails only if a row reads it
+CREATE TABLE codes AS FROM (VALUES (1, 'x'), (3, '2')) v(n, code);
+UPDATE codes SET n = (SELECT max(code::INT) FROM codes) WHERE n * n = 4;
+SELECT (SELECT max(n) FROM codes), sum(n + (SELECT max(code::INT) FROM codes)) FROM codes WHERE n * n = 4;
+--> 3 | NULL
+SELECT (SELECT max(n) FROM codes), sum(n + (SELECT max(code::INT) FROM codes)) FROM codes WHERE n * n = 9;
+--> ERROR 22P02
+SELECT code::INT FROM codes WHERE n IN (SELECT min(n) FROM codes);
+--> ERROR 22P02
+
+-- case: an unread subquery does not fail beside eight that are read
+-- open bug 3157
+CREATE TABLE few AS SELECT i FROM range(1, 4) s(i);
+SELECT (SELECT 1) + (SELECT 2) + (SELECT 3) + (SELECT 4) + (SELECT 5) + (SELECT 6) + (SELECT 7) + (SELECT 8),
+  sum(i + (SELECT i FROM few)) FROM few WHERE i * i % 7 = 3;
+--> 36 | NULL

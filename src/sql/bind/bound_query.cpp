@@ -159,9 +159,9 @@ BoundQuery BindQuery(duckdb::ClientContext& connection, const duckdb::SQLStateme
   planner.binder->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
   bool has_branch_subquery = false;
   {
-    const duckdb::BranchSubqueryHook hook([&](uint64_t subquery) {
+    const duckdb::BranchSubqueryHook hook([&](uint64_t subquery, bool is_in_branch) {
       const auto& error_for = StatementState::Find(connection)->error_for_subquery;
-      std::string error = error_for ? error_for(subquery) : "";
+      std::string error = error_for ? error_for(subquery, is_in_branch) : "";
       has_branch_subquery |= error.empty();
       return error;
     });

@@ -59,7 +59,7 @@ struct StatementState : duckdb::ClientContextState {
   std::shared_ptr<const pg::Objects> pg_objects;
   std::vector<pb::TableScan> changed_files;  // What the queries that stand for table_changes read.
   // If set, gives the error that stands for a subquery in a branch, or nothing to plan it. See LazyBranches.
-  std::function<std::string(uint64_t subquery)> error_for_subquery;
+  std::function<std::string(uint64_t subquery, bool is_in_branch)> error_for_subquery;
   // What policies come to for this statement. It may run their subqueries.
   std::function<std::shared_ptr<const RowTest>(const RowQuestion&)> find_row_test;
   std::map<std::string, std::shared_ptr<const RowTest>> row_tests;  // Its answers so far.

@@ -4,8 +4,14 @@
 #include <string>
 #include <string_view>
 
+#include "base/fallback.h"
+#include "embedded/instance.h"
+
 namespace varve::sql {
 namespace {
+
+// Each subquery that is read costs a run, also in a statement that is bound to fail.
+constexpr size_t kMostRunsForPlainSubqueries = 8;
 
 std::string ErrorFor(uint64_t subquery) { return fmt::format("a row needs subquery {} of its branch", subquery); }
 
@@ -21,20 +27,22 @@ BoundQuery LazyBranches::Plan(StatementState& statement, const std::function<Bou
     if (has_subqueries_) types_ = query.types;
     return query;
   }
-  statement.error_for_subquery = [this](uint64_t subquery) {
-    if (reached_.contains(subquery)) return std::string();
+  statement.error_for_subquery = [this](uint64_t subquery, bool is_in_branch) {
+    if (!is_in_branch && reached_.size() >= kMostRunsForPlainSubqueries) reached_.insert(subquery);
     left_out_.insert(subquery);
-    return ErrorFor(subquery);
+    return reached_.contains(subquery) ? std::string() : ErrorFor(subquery);
   };
   std::optional<BoundQuery> query;
   try {
     query = plan();
   } catch (...) {
     statement.error_for_subquery = nullptr;
+    if (IsRefusal(embedded::CurrentDuckDbError())) throw Error(*first_error_);
     throw;
   }
   statement.error_for_subquery = nullptr;
-  if (query->types != types_) throw Error(*first_error_);
+  // With all its subqueries back, the plan is the one that failed.
+  if (query->types != types_ || left_out_ == reached_) throw Error(*first_error_);
   return *std::move(query);
 }
 
