@@ -56,6 +56,44 @@ def test_untyped_parameters(both, statement, values):
     assert own == expected
 
 
+@pytest.mark.parametrize(
+    ("rows", "values"),
+    [
+        ("jsonb_array_elements($1::jsonb)", ["[5]"]),
+        ("jsonb_array_elements_text($1::jsonb -> 'items')", ['{"items": ["a"]}']),
+        ("json_array_elements($1)", ["[5]"]),
+        ("jsonb_object_keys($1::jsonb)", ['{"k": 1}']),
+        ("jsonb_each($1::jsonb)", ['{"k": 1}']),
+        ("unnest($1::text[]::date[]) WITH ORDINALITY", ["{2024-01-01}"]),
+        ("unnest($1::text[]::date[], $2::int[])", ["{2024-01-01}", "{1,2}"]),
+        ("generate_series(date '2024-01-03' - ($1 || ' days')::interval, '2024-01-03', '1 day')", ["2"]),
+        ("regexp_split_to_table($1, $2, $3)", ["aXb", "x", "i"]),
+        ("generate_series(0, $1, $2 - 1)", ["4", "3"]),
+    ],
+)
+def test_a_function_in_from_is_described_without_values(both, rows, values):
+    answers = []
+    for db in both:
+        assert not db.pgconn.prepare(b"rows", f"SELECT * FROM {rows}".encode()).error_message
+        described = db.pgconn.describe_prepared(b"rows")
+        result = db.pgconn.exec_prepared(b"rows", [value.encode() for value in values])
+        assert not described.error_message + result.error_message
+        answers.append((described.ftype(0), [result.get_value(row, 0) for row in range(result.ntuples)]))
+    assert answers[0] == answers[1]
+
+
+@pytest.mark.parametrize("kind", ["json", "jsonb"])
+def test_the_length_of_a_json_array_takes_only_an_array(both, kind):
+    for db in both:
+        db.pgconn.prepare(b"length", f"SELECT {kind}_array_length($1)".encode())
+        assert db.pgconn.describe_prepared(b"length").param_type(0) == psycopg.postgres.types[kind].oid
+        assert db.pgconn.exec_prepared(b"length", [b" [7, []]"]).get_value(0, 0) == b"2"
+        assert db.pgconn.exec_prepared(b"length", [None]).get_value(0, 0) is None
+        for document in ("7", "{}", "null"):
+            with pytest.raises(psycopg.errors.InvalidParameterValue):
+                db.execute(f"SELECT {kind}_array_length(d) FROM (VALUES ('{document}'::{kind})) v(d)")
+
+
 def test_a_parameter_that_is_rounded_by_a_column_is_no_integer(both):
     result = both[0].pgconn.exec_params(b"SELECT i / round($1, i) FROM (SELECT 7 AS i) t", [b"10"])
     assert b"must be a constant" in result.error_message

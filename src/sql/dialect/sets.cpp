@@ -118,11 +118,11 @@ void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
 Bound ResolveSeriesArgument(duckdb::ClientContext& connection, Arguments& arguments) {
   const auto place = arguments.size() > 2 ? ValueOf(connection, *arguments.back()) : std::nullopt;
   if (!place || place->IsNull() || place->GetValue<uint64_t>() >= arguments.size() - 1) return nullptr;
-  TypeSeries(connection, std::span(arguments).first(arguments.size() - 1));
   // The function would refuse it only after a parameter had been told that it may be one.
   if (std::ranges::contains(arguments, duckdb::LogicalTypeId::DECIMAL,
                             [](const Bound& one) { return one->return_type.id(); }))
     throw Error(sqlstate::kUndefinedFunction, "generate_series takes no numeric; cast it to an integer");
+  TypeSeries(connection, std::span(arguments).first(arguments.size() - 1));
   return std::move(arguments[place->GetValue<uint64_t>()]);
 }
 

@@ -167,6 +167,10 @@ class FirstUseTyping::Call {
     if (TakesOnlyNumeric(position)) return {SampleNumber()};
     // It would cast any sample to a document.
     if (position == 0 && function_.name.starts_with("jsonb_extract_path")) return {SampleOf(embedded::JsonbType())};
+    if (position == 0 && function_.name == dialect::Replacing("jsonb_array_length"))
+      return {SampleOf(embedded::JsonbType())};
+    if (position == 0 && function_.name == dialect::Replacing("json_array_length"))
+      return {SampleOf(LogicalType::JSON())};
     std::vector<Value> samples = {Value("day"), Value("UTC")};
     for (const Bound& other : arguments_) {
       const LogicalType& type = other->return_type;

@@ -11,10 +11,10 @@
 
 namespace varve::sql {
 
-// A subquery that is uncorrelated, or in a branch of CASE or COALESCE, runs before any row asks for it, so it can fail a
-// statement that does not need it. A statement that meets a bad value is therefore planned again, with an error in the place of each such
-// subquery, and gets back those whose error a row reaches. A run that ends has read none that was left out, so its
-// answer is the statement's.
+// A subquery that is uncorrelated, or in a branch of CASE or COALESCE, runs before any row asks for it, so it can fail
+// a statement that does not need it. A statement that meets a bad value is therefore planned again, with an error in
+// the place of each such subquery, and gets back those whose error a row reaches. A run that ends has read none that
+// was left out, so its answer is the statement's.
 class LazyBranches {
  public:
   BoundQuery Plan(StatementState& statement, const std::function<BoundQuery()>& plan);

@@ -101,6 +101,24 @@ std::string NameOfKind(Row row) {
   return kNames[std::to_underlying(json::KindOf(row.Text(0)))];
 }
 
+constexpr const char* kRequireArray = "pg_require_json_array";
+
+std::string RequireArray(Row row) {
+  if (json::KindOf(row.Text(0)) != json::Kind::kArray)
+    throw Error("22023", "cannot get the array length of a JSON {}", NameOfKind(row));
+  return std::string(row.Text(0));
+}
+
+// DuckDB gives 0 for what is no array. Only DuckDB takes a path, or a column of plain text.
+Bound ResolveArrayLength(ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() == 1 &&
+      (IsJson(arguments[0]->return_type) || arguments[0]->type == duckdb::ExpressionType::VALUE_CONSTANT)) {
+    arguments[0] =
+        BindCall(connection, kRequireArray, BindCast(connection, std::move(arguments[0]), LogicalType::JSON()));
+  }
+  return BindCall(connection, "json_array_length", std::move(arguments));
+}
+
 constexpr const char* kMacros = R"(
 CREATE MACRO jsonb_array_length(x) AS json_array_length(x);
 )";
@@ -109,6 +127,8 @@ CREATE MACRO jsonb_array_length(x) AS json_array_length(x);
 
 void AddJsonReading(Rules& rules) {
   rules.AddMacros(kMacros);
+  rules.Add(ByRow(kRequireArray, {LogicalType::JSON()}, LogicalType::JSON(), &RequireArray));
+  for (const char* name : {"json_array_length", "jsonb_array_length"}) rules.Add(Replacing(name), ResolveArrayLength);
   for (const LogicalType& type : {LogicalType::JSON(), embedded::JsonbType()}) {
     const bool is_jsonb = embedded::IsJsonb(type);
     AddFinder(rules, type, LogicalType::VARCHAR, AtKey);

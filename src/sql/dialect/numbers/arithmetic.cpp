@@ -1,4 +1,4 @@
-// The operators + - * / and %, and the functions that spell them.
+// The operators + - * / % & and |, and the functions that spell them.
 
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
@@ -174,7 +174,13 @@ Bound ResolveQuotient(ClientContext& connection, Arguments& operands) {
 }
 
 Bound ResolveRemainder(ClientContext& connection, Arguments& operands) {
+  if (operands.size() == 2) Promote(connection, operands);
   return BindDivision(connection, kRemainder, operands);
+}
+
+Bound ResolveBitwise(ClientContext& connection, Arguments& operands) {
+  if (operands.size() == 2) Promote(connection, operands);
+  return nullptr;
 }
 
 }  // namespace
@@ -186,6 +192,7 @@ void AddArithmetic(Rules& rules) {
   rules.Add(Replacing("/"), ResolveQuotient);
   rules.Add(Replacing("%"), ResolveRemainder);
   rules.Add(Replacing("mod"), ResolveRemainder);
+  for (const char* name : {"&", "|"}) rules.Add(Replacing(name), ResolveBitwise);
   rules.Add(CheckedFunction<kOfFloats>());
   rules.Add(CheckedFunction<kOfIntegers>());
   rules.Add(CheckedFunction<kRemainder>());

@@ -1,7 +1,7 @@
 // Lengths, positions and differences of dates are integers in PostgreSQL, and bigints in DuckDB. It matters since a sum
 // of bigints is a numeric, whose quotient keeps its fraction.
 
-#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 
 #include <algorithm>
@@ -31,6 +31,12 @@ void Narrow(Syntax& expression) {
                           "regexp_count", "regexp_instr"})) {
     expression = MakeCall(kNarrowed, std::move(expression));
   }
+}
+
+// DuckDB's is unsigned.
+void CountPairsAsBigint(Syntax& expression) {
+  if (AsAggregateCall(expression, "regr_count"))
+    expression = duckdb::make_uniq<duckdb::CastExpression>(LogicalType::BIGINT, std::move(expression));
 }
 
 Bound ResolveDaysBetween(duckdb::ClientContext& connection, Arguments& operands) {
@@ -68,9 +74,11 @@ void WidenBesideConstant(Syntax& expression) {
   const bool is_choice = expression->GetExpressionClass() == duckdb::ExpressionClass::CASE ||
                          expression->GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE ||
                          AsCall(expression, {"greatest", "least"}) != nullptr;
-  if (!is_choice) return;
+  const auto* window = dynamic_cast<const duckdb::WindowExpression*>(expression.get());
+  if (!is_choice && window == nullptr) return;
   bool has_integer = false;
   duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, [&](const duckdb::ParsedExpression& operand) {
+    if (window != nullptr && &operand != window->default_expr.get()) return;
     const auto* constant = dynamic_cast<const duckdb::ConstantExpression*>(&operand);
     has_integer |= constant != nullptr && constant->value.type() == duckdb::LogicalType::INTEGER;
   });
@@ -89,6 +97,7 @@ void AddIntegerResults(Rules& rules) {
   rules.OnExpression(WidenBesideConstant);
   rules.Add(kBesideInteger, ResolveBesideInteger);
   rules.OnExpression(Narrow);
+  rules.OnExpression(CountPairsAsBigint);
   rules.Add(kNarrowed, ResolveNarrowed);
   for (const char* name : {"gcd", "lcm"}) rules.Add(Replacing(name), std::bind_front(ResolveOfIntegers, name));
   for (const char* name : {"<<", ">>"}) rules.Add(Replacing(name), std::bind_front(ResolveShift, name));
