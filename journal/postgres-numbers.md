@@ -84,3 +84,16 @@ mended but one, two spellings of the same `real`, which now count as equal. The 
 - Zeros at the end of a number. Its text has PostgreSQL's, or is refused (bug 602).
 - [Variances](bugs/970-variances-from-doubles.md) and
   [roots, logarithms and percentiles](postgres-last-digits.md) no longer differ.
+
+## 100,000 statements on new seeds
+
+The fixer of the dialect, a model, ran `--as-written` on 99808c88, with 2,500 statements for each seed.
+
+| Seeds | Agreed | PostgreSQL refused | Varve refused | Differed |
+|---|---|---|---|---|
+| 81000 to 81019, with `--traps` | 36,696 | 11,562 | 1,741 | 1 |
+| 82000 to 82019 | 49,959 | 28 | 12 | 1 |
+
+The first difference is [bug 4160](bugs/4160-an-unread-subquery-lost-its-char.md). The second, query 130 of seed 82016, is the
+rounding of floats in a `covar_pop` of six rows. Exact fractions give 3.7333333333333334, Varve 3.733333333331757 and PostgreSQL
+3.7333333333263. Varve is within the check's tolerance of the exact value and PostgreSQL is not, so nothing was changed.

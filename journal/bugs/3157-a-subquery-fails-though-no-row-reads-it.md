@@ -6,6 +6,10 @@
 - **Cause:** an uncorrelated subquery runs before any row. Only those in branches are left out of a second run.
 - **Plain SQL meets it,** as the tester of the fixes to SQL showed: a share of `count(*)` in such a subquery fails on a day without
   rows. So it stays a bug, after it had briefly been listed as a limit.
-- **Fix:** none was built. Treating every subquery as those in branches would mend it, but each statement that fails for any bad
-  value would then run once more for each of its subqueries.
-- **Test:** expected to fail in tests/answers/guards.sql.
+- **Fix:** every uncorrelated subquery is now left out of a second run, as those in branches are, and comes back if a row asks for it.
+  Once all are back, the first error is given without a last run. Of 184 reads and writes, the 60 that got such an error now answer as PostgreSQL does.
+- **What failed:** doing so without a bound. A failing statement with 100 subqueries took 51 s in place of 0.45 s.
+- **Still open:** once eight subqueries have been read, all others outside branches come back at once, and an unread one fails as before.
+- **Cost:** a statement with subqueries that meets a bad value runs up to nine more times. That one now takes 1.0 s.
+  Where PostgreSQL's plan reads a subquery before another condition rejects the row, it fails and Varve may answer.
+- **Test:** the last three cases of tests/answers/guards.sql, of which the last is expected to fail.
