@@ -6,5 +6,5 @@
 - **Cause:** parameters get their types by binding samples, and the binder computes a table function's constant arguments. The series
   refused a numeric sample only after a sample of a time had made it an interval.
 - **Fix:** while samples are bound, an argument that cannot be computed is a NULL of its type (`zzz-samples-give-only-types-in-from.patch`).
-  The series looks for a numeric first.
+  The series looks for a numeric first. Its rows are now right, though it is described as `bigint` where PostgreSQL says `integer`.
 - **Test:** `test_a_function_in_from_is_described_without_values` in tests/differential/test_sent_by_drivers.py.

@@ -68,7 +68,7 @@ def test_untyped_parameters(both, statement, values):
         ("unnest($1::text[]::date[], $2::int[])", ["{2024-01-01}", "{1,2}"]),
         ("generate_series(date '2024-01-03' - ($1 || ' days')::interval, '2024-01-03', '1 day')", ["2"]),
         ("regexp_split_to_table($1, $2, $3)", ["aXb", "x", "i"]),
-        ("generate_series(0, $1, $2 - 1)", ["4", "3"]),
+        ("generate_series(0::bigint, $1, $2 - 1)", ["4", "3"]),
     ],
 )
 def test_a_function_in_from_is_described_without_values(both, rows, values):

@@ -60,6 +60,7 @@ SELECT coalesce('a ', (SELECT c FROM unread o WHERE o.v::int = u.i UNION SELECT 
 SELECT CASE WHEN i * i < 99 THEN 'a ' ELSE (SELECT max(c) FROM unread WHERE v::int = 1) END || '|' FROM unread;
 SELECT CASE WHEN i * i < 5 THEN 'a' ELSE (SELECT (4 / count(*))::text FROM unread o WHERE o.i < u.i) END AS reached,
   CASE WHEN i * i > 99 THEN (SELECT max(v::int) FROM unread) END FROM unread u;
+SELECT (SELECT coalesce('k', (SELECT max(c) FROM unread HAVING count(*) > u.i))) FROM unread u;
 
 -- Several constants in a list take the type of a varchar.
 SELECT v IN ('ab'::char(4), 'z'), v NOT IN ('ab'::char(4), 'z'), v IN ('ab'::char(4)), v IN (c, 'y', 'z') FROM unread;
