@@ -13,6 +13,11 @@ its short cuts.
 - `position` of bit strings is refused, as are two windows whose names differ only in case.
 - Not tried: the sampler on a query that is slow to plan, and a failure in one table's change of layout beside another's.
 
+## Their tests
+
+49 of the tests that those bugs' files name all passed on a2c7d48d. On 0.3.0, 42 of them failed, and five had not ended when the run was stopped.
+That of 2021 had then run only one case, which passed. That of 2006, which is a race, passed on three busy cores, so it does not always show its bug.
+
 ## The retail workload
 
 30 million lines on defaults, with two workers on four shared cores, in an open loop without a warm-up. Each half had a resize to three workers and back,
@@ -28,3 +33,6 @@ The refusals were all `53000`, in the first 90 s, while the first layout was cho
 No derived file was chosen after the restart. Of 29, 20 were left at the end. The log names only one of those drops; the others were presumably waiting
 for their successors. The first weighing of the samples took 10 s, against 0.6 s before the restart. That may add to
 [2017](bugs/2017-refusals-after-a-restart.md) on a warehouse near its capacity, but this one kept only 1.9 cores busy.
+
+The first half was run again on c4c9d696, after the fixes of the queues, at 40 a second. Of 24,184 queries, 13 were refused, all in the first 10 s. The 600 answers that were
+computed anew agreed, and no node crashed or fell back.

@@ -2,9 +2,10 @@
 
 - **Found by** the checker of plans, a model, among the neighbours of [2024](2024-a-padded-parameter-missed-its-char-column.md). 0.3.0 has it too.
 - **Shown:** `DELETE ... WHERE code <> ALL($1)`, with 10,001 untyped values as that column had given them, also deleted the row that it was to keep.
-  `= ALL`, `<> ANY` and `>= ALL` were wrong at any size. The other way round, a short array that was declared as `text[]` lost its spaces.
+  `= ALL`, `<> ANY` and `>= ALL` were wrong at any size.
 - **Cause:** up to 10,000 elements of `= ANY` become the literals of an `IN`, which yield to a `char(n)`. Any other array stayed text.
-- **Fix:** the elements of an untyped array that is not spelled out are a `varchar`, which yields alike. A declared `text[]` keeps its type.
+- **Fix:** the elements of an untyped array that is not spelled out are a `varchar`, which yields alike. So are those of a declared `text[]`
+  ([4230](4230-a-described-array-missed-its-char-rows.md)).
   An untyped array with several uses gets the kind of its first, if that is `ANY` or `ALL`. The rest is [4193](4193-an-array-lost-its-first-type.md).
-- **Test:** `test_an_untyped_array_of_any_size_takes_the_type_of_its_column` and the next two, in tests/differential/test_declared_parameters.py.
-- **Cost:** `= ANY` prunes no files by a declared `text[]` with a trailing space, or by an array with several uses that first meets a `char(n)`.
+- **Test:** `test_an_untyped_array_of_any_size_takes_the_type_of_its_column` and the next, in tests/differential/test_declared_parameters.py.
+- **Cost:** `= ANY` prunes no files by an array with several uses that first meets a `char(n)`.

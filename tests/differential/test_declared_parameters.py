@@ -213,9 +213,13 @@ def test_an_untyped_array_keeps_the_type_of_its_first_use(both, first, column):
     assert own == theirs
 
 
-def test_an_array_of_text_keeps_its_spaces_beside_a_char(both):
-    queries = [f"SELECT k FROM t WHERE {condition} ORDER BY k" for condition in CONDITIONS if "{a}" in condition]
-    assert not differences(both, queries, "text", "ab ", "code", answer)
+@pytest.mark.parametrize("size", [1, 10_001])
+def test_an_array_that_is_declared_as_it_was_described_finds_its_chars(both, size):
+    query, values = "SELECT k FROM t WHERE code <> ALL($1)", b"{%s}" % b",".join([b'"ab   "'] * size)
+    for db in both:
+        checked(db.pgconn.prepare(b"", query.encode()))
+        described = db.pgconn.describe_prepared(b"").param_type(0)
+        assert answer(db, query, ([values], [described])) == [(2,)]
 
 
 def test_a_varchar_array_keeps_its_type_through_a_computation(both):

@@ -58,10 +58,7 @@ class Reader {
       const Value value = values.at(number).GetValue();
       if (auto places = UnevenPlaces(parameters_[i], value))
         values.emplace(dialect::NameOfPlaces(number), *std::move(places));
-      if (pgtypes::ElementOid(declared_[i]) == pgtypes::kTextOid && dialect::EndsWithSpace(value)) {
-        texts.emplace(number, embedded::TextLength());  // Or ANY would take its elements for literals.
-        types_matter = true;
-      } else if (const auto type = TextTypeOf(declared_[i])) {
+      if (const auto type = TextTypeOf(declared_[i])) {
         texts.emplace(number, *type);
         types_matter |= type->is_padded || dialect::EndsWithSpace(value) ||
                         (signature && signature->chosen_beside_char.contains(i));
