@@ -20,6 +20,8 @@
   `CREATE sales` and `DROP old` each commit alone.
 - **Measured** without the model's excuse for exchanges, in 45 histories of each kind: of the reads that were due, none of 1,215 was refused
   where tables had their own spare names, 32 of 1,401 where they shared them, and 19 of 1,308 in a mix. The fixes did not change that.
+- **Beyond CI's seeds,** the models find refusals that they do not excuse, with and without these fixes: seeds 31 and 43 of 100 in
+  test_random_rebuilds.py, and seed 5 of 20 in test_random_policies.py. They were not traced.
 - **Rejected:** telling a stranger by its columns. That would pass the test, but strangers share columns such as `id`, and a rebuild may rename all.
 - **Tests:** `test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it` in tests/integration/access/test_spare_names.py, and the
   next, which is expected to fail.

@@ -389,5 +389,8 @@ class History:
                 had = before.columns.values()
                 net[tuple(row[column] if column in had else column.default for column in shown.columns.values())] -= 1
             else:
-                net[tuple(row[before.columns[name]] if name in before.columns else None for name in shown.columns)] -= 1
+                same = {before.origin(name): column for name, column in before.columns.items()}
+                kept = [same.get(shown.origin(name)) for name in shown.columns]
+                others = {name: column for name, column in before.columns.items() if column not in kept}
+                net[tuple(row.get(own or others.get(name)) for own, name in zip(kept, shown.columns, strict=True))] -= 1
         return {row: count for row, count in net.items() if count}

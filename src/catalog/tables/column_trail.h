@@ -15,8 +15,8 @@ using Numbering = std::pair<TableId, Version>;
 inline Numbering NumberingOf(const TableDefinition& table) { return {table.id, table.epoch}; }
 
 // Follows the columns of one definition through the next or the previous ones. A column is known by its ID within a
-// numbering, and passes to another numbering by the name that it has at that step. This is for the changes under a
-// name, which unrelated tables may have held. Grants and policies go by column_origins.h.
+// numbering, and passes to another numbering by its origin, or else by the name that it has at that step. This is for
+// the changes under a name, which unrelated tables may have held. Grants and policies go by column_origins.h alone.
 class ColumnTrail {
  public:
   explicit ColumnTrail(const TableDefinition& start);
@@ -27,6 +27,7 @@ class ColumnTrail {
  private:
   std::map<Numbering, std::vector<ColumnId>> ids_;  // 0 if unknown.
   std::vector<std::string> names_;                  // At the last step, in lower case; empty if it was missing.
+  std::map<ColumnOrigin, size_t> places_;           // Of those that the last step had.
   Numbering last_;
 };
 

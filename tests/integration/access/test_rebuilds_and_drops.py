@@ -175,3 +175,28 @@ def test_successors_count_after_they_are_collected_and_the_cluster_restarts(make
     cluster.up()
     for sales, past, seen in cases:
         assert outcome(sales.connect(sales.name), f"SELECT amount FROM {past} ORDER BY 1") == seen
+
+
+def test_the_changes_of_a_restore_follow_a_rename_past_an_undrop(sales):
+    first = sales.admin.info.parameter_status("varve.version")
+    sales.run("DROP TABLE sales | UNDROP TABLE sales | ALTER TABLE sales RENAME amount TO cents")
+    sales.run(f"INSERT INTO sales VALUES (3, 30, 3) | RESTORE TABLE sales TO VERSION {first}")
+    last = int(sales.admin.info.parameter_status("varve.version"))
+    assert sales.amounts(f"table_changes('sales', {last - 1}, {last})") == [30]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4051")
+def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales):
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (amount) ON sales TO {{0}}")
+    first = sales.admin.info.parameter_status("varve.version")
+    sales.run(f"DROP TABLE sales | UNDROP TABLE sales | RESTORE TABLE sales TO VERSION {first}")
+    assert sales.amounts() == [10, 20]
+
+
+@pytest.mark.parametrize(
+    "then", [" | ", pytest.param("; ", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4101"))]
+)
+def test_a_policy_from_just_before_the_drop_governs_the_past(sales, then):
+    past = sales.past()
+    sales.run(f"{PROTECT}{then}DROP TABLE sales")
+    assert sales.amounts(past) in ("42501", [10])
