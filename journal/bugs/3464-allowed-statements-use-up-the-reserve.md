@@ -15,3 +15,4 @@
   refused only once a small object has gone, and a revocation of a grant only once over half have. A plain read must be answered.
 - **The twelve statements are back,** and pass, since grants now have a share that outlasts the large object (3960). The 90 statements
   are the case `endless grants`. Its first twelve must succeed, as must the revocation of each grant.
+  At first the twelve failed in one run of four: each could be followed by a round and a hold. A change to users now brings no round.

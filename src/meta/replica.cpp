@@ -185,6 +185,7 @@ void Replica::ApplyNewSlots() {
     clock_origins_ = std::move(checkpoint->clock_origins);
     set_back_to_.reset();
     since_checkpoint_ = {};
+    sparing_rounds_ = {};
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
   }
   since_checkpoint_.bytes += tail_.unapplied_bytes();
@@ -196,7 +197,7 @@ void Replica::ApplyNewSlots() {
 
 void Replica::Apply(const pb::Slot& slot) {
   const uint64_t rounds = catalog_.rounds();
-  sparing_rounds_.Note(catalog_, slot.batch(), RoomAfter(slot) > Room::kForExpiry);
+  sparing_rounds_.Note(slot.batch(), RoomAfter(slot) > Room::kForExpiry);
   catalog_.Apply(slot.number(), slot.batch());
   previous_read_lease_ = term_.read_lease;
   if (!slot.replicas().empty()) {

@@ -86,7 +86,7 @@ size_t CountRights(const catalog::Users& users) {
 
 // A job that keeps granting and revoking soon has nothing left that passes.
 bool MayEndAccess(const catalog::pb::Write& write, const catalog::Catalog& catalog) {
-  if (!std::ranges::all_of(write.operations(), IsOfUsers)) return false;
+  if (!ChangesOnlyUsers(write)) return false;
   const auto after = UsersAfter(write, catalog);
   const auto has_changed = [&](const catalog::pb::User* user) {
     const catalog::pb::User* later = after->Find(user->name());
@@ -118,6 +118,10 @@ Error StoreIsFull() {
 
 bool MayFreeRoom(const catalog::pb::Write& write) {
   return std::ranges::any_of(write.operations(), Frees) || DropsDerivedFiles(write);
+}
+
+bool ChangesOnlyUsers(const catalog::pb::Write& write) {
+  return !write.operations().empty() && std::ranges::all_of(write.operations(), IsOfUsers);
 }
 
 // Every operation must, since a replacement is a drop too. But those that change nothing may come along.

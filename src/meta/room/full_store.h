@@ -29,6 +29,8 @@ Error StoreIsFull();
 // Whether files may become garbage by this write, at once or when their retention ends.
 bool MayFreeRoom(const catalog::pb::Write& write);
 
+bool ChangesOnlyUsers(const catalog::pb::Write& write);
+
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room);
 
 // For a process that does not follow the log. The reserve is missing from before the log calls the store full.

@@ -8,9 +8,9 @@ namespace varve::meta {
 // written for nothing. So a round is first tried on a copy of the catalog, and is due only if it would do something.
 class SparingRounds {
  public:
-  // Call it before the batch is applied. `is_room_scarce`: the reserve's share for expiry is used up. Then a
+  // `is_room_scarce`: the reserve's share for expiry is used up. Then a
   // round must free files. Those may be tiny, so each pause is twice the last, until a commit may free room.
-  void Note(const catalog::Catalog& catalog, const catalog::pb::Batch& batch, bool is_room_scarce);
+  void Note(const catalog::pb::Batch& batch, bool is_room_scarce);
   void Tick(Instant now, const catalog::Catalog& catalog, Duration since_last_round);
   Instant due() const { return due_; }
 
@@ -19,7 +19,7 @@ class SparingRounds {
 
   bool is_room_scarce_ = false;
   int doublings_ = 0;
-  catalog::Version stamped_ = 0;  // Later versions age only from the next round.
+  bool needs_stamp_ = true;  // What a commit replaces ages only from the next round. Users have no past to age.
   Instant next_trial_;
   Instant due_ = Instant::max();
 };

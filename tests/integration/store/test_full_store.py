@@ -1,5 +1,6 @@
 """A write that fills the store leaves the log no room to have its files collected."""
 
+import bisect
 import contextlib
 import itertools
 import math
@@ -456,10 +457,13 @@ def take_the_reserve(lake, cluster, quota, left):
         for key in small[left:]:
             lake.bucket.delete(key)
             del quota.sizes[key]
-    requests = []
-    lake.intercept = lambda request: requests.append((request.method, request.path)) or quota(request)
-    trial = ("PUT", "/lake/database/meta/reserve--trial")
-    wait_until(lambda: requests.count(trial) >= 2, "a whole look for room")
+    share = bisect.bisect_right([-FOR_EXPIRY, -FOR_DROPS, -FOR_ENDING_ACCESS, -FOR_FREEING], -left)
+    fields = bytes([9 << 3, 1, 11 << 3, share])  # A slot's store_is_full and used_shares.
+
+    def is_logged():
+        return share == 0 or any(fields in slot for slot in lake.bucket.contents("database/meta/log/").values())
+
+    wait_until(is_logged, "the log to name that share")
     cluster.sql("ALTER TABLE large SET (retention = 0)")
 
 
