@@ -15,3 +15,5 @@
 - **Not taken:** comparing the object's rows with the table's. It needs the right to read, misses changed copies, and refuses rows that truly repeat.
 - **Test:** `test_undone_rows_that_were_put_back_are_in_doubt` in
   tests/integration/loads/test_records_of_replaced_tables.py, of which two cases are expected to fail.
+  So are `test_undone_rows_that_came_back_from_outside_the_folders_for_exports_are_in_doubt` and, for the restores and marks of 0.3.0,
+  `test_what_was_undone_before_the_upgrade_is_in_doubt_only_beside_a_copy` in tests/stored_formats/test_old_requests.py.

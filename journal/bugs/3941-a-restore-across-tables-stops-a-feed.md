@@ -16,3 +16,5 @@
 - **Tests:** `test_a_restored_table_loads_again` and `test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid` in
   tests/integration/loads/test_records_of_replaced_tables.py. The histories of tests/support/restore_model.py check both that no row is doubled and
   that such loads are not refused.
+  The remaining refusals are expected failures of `test_an_undone_load_can_wait_while_nothing_is_copied`, and of
+  `test_what_was_undone_before_the_upgrade_is_in_doubt_only_beside_a_copy` in tests/stored_formats/test_old_requests.py. No fix was tried for them.

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.stored_formats import forgotten, rebuilt, renamed, replaced_aside, unrecorded
+from tests.stored_formats import forgotten, rebuilt, renamed, replaced_aside, restored, unrecorded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
 from tests.support.sessions import commit, rows, sqlstate
@@ -124,3 +124,28 @@ def test_a_name_keeps_the_loads_of_a_table_that_was_renamed_and_replaced_before_
     for name in replaced_aside.NAMES:
         db.execute(f"CREATE TABLE {name} AS FROM {name}_aside")
         assert sqlstate(db, renamed.LOAD.format(name)) == "55000"
+
+
+def failing(*values, bug, raises=pytest.fail.Exception):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=raises, reason=f"bug {bug}"))
+
+
+@pytest.mark.parametrize(
+    ("name", "has_copy"),
+    [
+        failing("loaded", True, bug=3900),
+        failing("marked", True, bug=3900),
+        failing("replaced", False, bug=3941, raises=psycopg.errors.ObjectNotInPrerequisiteState),
+    ],
+)
+def test_what_was_undone_before_the_upgrade_is_in_doubt_only_beside_a_copy(cluster, make_cluster, name, has_copy):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, f"restored_{name}", FOLDER / "samples" / "restored-6e2826f6.tar.xz")
+    renamed.deliver(cluster)
+    options = {"old_replicas_stopped": True, **bucket.cluster_options(f"restored_{name}")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    db.execute("INSERT INTO loaded FROM kept")
+    if has_copy:
+        assert sqlstate(db, restored.LOAD.format(name)) == "55000"
+    else:
+        assert db.execute(restored.LOAD.format(name)).rowcount == 1

@@ -19,6 +19,12 @@ constexpr uint64_t kDatedByTag = 2;
 // Forgetting a restore can only bring more doubts.
 constexpr size_t kMostUndone = 100;
 
+namespace {
+
+bool IsCopy(const ObjectRecord::Undone& versions) { return versions.after == versions.through; }
+
+}  // namespace
+
 ObjectRecord::Run::Run(Blob entries, Version last) : blob(std::move(entries)), through(last) {
   for (size_t i = 0; i < size(); ++i) {
     const Entry entry = (*this)[i];
@@ -128,15 +134,19 @@ void ObjectRecord::NoteNamed(Version version) {
 }
 
 void ObjectRecord::NoteUndone(Undone versions) {
+  // Only the first copy after a restore matters: no restore takes it back and leaves a later one.
+  if (IsCopy(versions) && (undone_.empty() || IsCopy(undone_.back()))) return;
   if (undone_.size() == kMostUndone) undone_.erase(undone_.begin());
   undone_.push_back(versions);
 }
 
-// A restore counts unless a later one has undone it.
+// A restore or a copy counts unless a later restore has undone it. A copy that counts ends all restores before it.
 std::vector<ObjectRecord::Undone> ObjectRecord::StillUndone() const {
   std::vector<Undone> still;
   for (const Undone& undone : undone_ | std::views::reverse) {
-    if (still.empty() || undone.through <= still.back().after) still.push_back(undone);
+    if (!still.empty() && undone.through > still.back().after) continue;
+    if (IsCopy(undone)) break;
+    still.push_back(undone);
   }
   std::ranges::reverse(still);
   return still;

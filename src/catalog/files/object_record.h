@@ -36,7 +36,7 @@ class ObjectRecord {
 
   using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
 
-  // The versions that a restore took back.
+  // The versions that a restore took back. An empty range stands for a copy of rows into the table in that version.
   struct Undone {
     Version after = 0;
     Version through = 0;
@@ -132,7 +132,7 @@ class ObjectRecord {
   Version last_other_rows_ = 0;
   Version last_other_change_ = 0;
   Version named_ = 0;
-  std::vector<Undone> undone_;  // By each restore since the table last got copied rows or its name, in order.
+  std::vector<Undone> undone_;  // Restores and copies since the table got its name or another's past, in order.
 };
 
 // Throws 40001 if a restore or a load has taken objects out of it after that version. It may be null.

@@ -83,7 +83,8 @@ void ObjectDraft::Record(TableChange& change, const pb::Operation& operation) {
       TellFormerNames(change);
     }
   }
-  if (operation.may_copy_rows()) ToChange(change).NoteCopiedRows();
+  // The copy is dated, since a later restore may take it back.
+  if (operation.may_copy_rows()) ToChange(change).NoteUndone({new_version(), new_version()});
   if (is_load) return Load(change, objects);
   const bool writes_rows = operation.has_append() || (operation.has_rewrite() && !operation.rewrite().same_rows());
   if (is_of_release_0_3() || !(writes_rows || operation.has_truncate())) return;

@@ -4,6 +4,10 @@
 #include <duckdb/parser/expression/constant_expression.hpp>
 #include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
+#include <duckdb/parser/statement/merge_into_statement.hpp>
+#include <duckdb/parser/tableref/basetableref.hpp>
+
+#include <ranges>
 
 #include "base/text.h"
 #include "catalog/stored_places.h"
@@ -18,6 +22,36 @@ namespace {
 
 // A whole chunk of long arrays would take tens of megabytes, however few its rows.
 duckdb::idx_t RoomFor(uint64_t rows) { return std::clamp<uint64_t>(rows, 1, STANDARD_VECTOR_SIZE); }
+
+bool IsMergeWithoutInsert(const duckdb::SQLStatement& statement) {
+  const auto* merge = dynamic_cast<const duckdb::MergeIntoStatement*>(&statement);
+  const auto inserts = [](const auto& action) { return action->action_type == duckdb::MergeActionType::MERGE_INSERT; };
+  return merge != nullptr && std::ranges::none_of(merge->actions | std::views::values | std::views::join, inserts);
+}
+
+// Of a MERGE, an INSERT or a SELECT.
+const duckdb::CommonTableExpressionMap& OutermostWith(const duckdb::SQLStatement& statement) {
+  if (const auto* merge = dynamic_cast<const duckdb::MergeIntoStatement*>(&statement)) return merge->cte_map;
+  const auto* insert = dynamic_cast<const duckdb::InsertStatement*>(&statement);
+  if (insert == nullptr) return statement.Cast<duckdb::SelectStatement>().node->cte_map;
+  const bool is_in_query = insert->cte_map.map.empty() && insert->select_statement;
+  return is_in_query ? insert->select_statement->node->cte_map : insert->cte_map;
+}
+
+bool NamesTable(duckdb::SQLStatement& statement, const duckdb::case_insensitive_set_t& with_names) {
+  static constexpr std::array kReaders = {"query", "query_table", "table_changes", "varve_changed_files"};
+  bool found = false;
+  const auto in_call = [&](SyntaxVisitor::Expression& expression) {
+    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
+    found |= call && std::ranges::contains(kReaders, Lowercase(call->function_name));
+  };
+  const auto in_table = [&](duckdb::TableRef& table) {
+    const auto* named = dynamic_cast<const duckdb::BaseTableRef*>(&table);
+    found |= named && !(named->schema_name.empty() && with_names.contains(named->table_name));
+  };
+  SyntaxVisitor{.before_children = in_call, .table = in_table}.Visit(statement);
+  return found;
+}
 
 // Joins the statements' chunks, which mostly have one row each.
 class Reader {
@@ -52,15 +86,15 @@ bool InsertsOnlyValues(const Statement& statement) {
 }
 
 bool MayReadTables(const Query& query) {
-  static constexpr std::array kReaders = {"query", "query_table", "table_changes", "varve_changed_files"};
-  bool found = false;
-  const auto in_call = [&](SyntaxVisitor::Expression& expression) {
-    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
-    found |= call && std::ranges::contains(kReaders, Lowercase(call->function_name));
-  };
-  const auto in_table = [&](duckdb::TableRef& table) { found |= table.type == duckdb::TableReferenceType::BASE_TABLE; };
-  SyntaxVisitor{.before_children = in_call, .table = in_table}.Visit(*query.parsed->statement);
-  return found;
+  duckdb::SQLStatement& statement = *query.parsed->statement;
+  if (IsMergeWithoutInsert(statement)) return false;
+  // Inside a WITH query, its own name and those of later ones may still mean tables.
+  duckdb::case_insensitive_set_t with_names;
+  for (const auto& [name, with] : OutermostWith(statement).map) {
+    if (NamesTable(*with->query, with_names)) return true;
+    with_names.insert(name);
+  }
+  return NamesTable(statement, with_names);
 }
 
 bool AsksForNoRows(const Query& query) {

@@ -11,7 +11,7 @@ namespace varve::sql {
 // Whether the statement is INSERT ... VALUES without a subquery, so that it reads no table.
 bool InsertsOnlyValues(const Statement& statement);
 bool InsertsOnlyValues(const Insert& insert);
-// Whether its text names a table, a view or a WITH query, other than as the target of a write.
+// Whether it can add rows and names a table, a view, or a nested or recursive WITH query, other than as its target.
 bool MayReadTables(const Query& query);
 // Whether it ends in LIMIT 0, which is also what WITH NO DATA is parsed as.
 bool AsksForNoRows(const Query& query);

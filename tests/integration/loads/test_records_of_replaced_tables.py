@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 
+import psycopg
 import pytest
 
 from tests.support.feed_model import FeedHistory
@@ -10,7 +11,7 @@ from tests.support.restore_model import RestoreHistory
 from tests.support.s3 import put_object
 from tests.support.sessions import commit, rows, sqlstate
 
-CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake", "copy_to": "s3://lake"}
+CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake,s3://elsewhere", "copy_to": "s3://lake"}
 numbers = itertools.count()
 
 
@@ -222,6 +223,12 @@ def test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid(cluster, feed, 
         "INSERT INTO t SELECT 0 FROM generate_series(1, 2)",
         "MERGE INTO t USING (VALUES (-1)) s (n) ON s.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (s.n)",
         "DELETE FROM t WHERE n = (SELECT min(n) FROM t)",
+        "CREATE TABLE gone AS SELECT -5 AS n",
+        "WITH v (n) AS (VALUES (-5)), w AS (FROM v) INSERT INTO t SELECT n FROM w",
+        "MERGE INTO t USING gone ON gone.n = t.n WHEN MATCHED THEN UPDATE SET n = -6",
+        "INSERT INTO t WITH v (n) AS (VALUES (-5)) SELECT n FROM v",
+        "MERGE INTO t USING gone ON gone.n = t.n WHEN MATCHED THEN DELETE",
+        "WITH v (n) AS (VALUES (-7)) MERGE INTO t USING v ON v.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (v.n)",
         f"COPY t FROM '{folder}/late.csv' (ONLY_NEW)",
         f"{load} (ONLY_NEW)",
     ]:
@@ -236,6 +243,12 @@ def test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid(cluster, feed, 
         "INSERT INTO t SELECT n FROM table_changes('t', {loaded} - 1, {loaded})",
         "INSERT INTO t VALUES ((SELECT n FROM kept))",
         "MERGE INTO t USING kept ON kept.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (kept.n)",
+        "MERGE INTO t USING kept ON kept.n = t.n WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (kept.n)",
+        "WITH v AS (FROM kept) INSERT INTO t FROM v",
+        "WITH kept AS (FROM kept) INSERT INTO t FROM kept",
+        "INSERT INTO t WITH v AS (FROM kept), kept (n) AS (VALUES (1)) FROM v",
+        "INSERT INTO t SELECT n FROM kept, (WITH kept (m) AS (VALUES (0)) FROM kept) s",
+        "INSERT INTO t FROM kept; RESTORE TABLE t TO VERSION {empty}; INSERT INTO t FROM kept",
         "CREATE OR REPLACE TABLE t AS FROM kept",
         "COPY t FROM {export}",
         "COPY t FROM {export}; RESTORE TABLE t TO VERSION {empty}; COPY t FROM {export}",
@@ -272,3 +285,54 @@ def test_a_restore_to_before_a_rename_doubts_only_the_loads_of_the_name_s_earlie
     db.execute("DROP TABLE live; ALTER TABLE green RENAME TO live")
     db.execute(f"RESTORE TABLE live TO VERSION {copied}")
     assert sqlstate(db, f"COPY live {job}") == "55000"
+
+
+def test_a_restore_takes_back_a_copy_s_doubt_with_its_rows(feed):
+    db, folder = feed
+    job = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    loaded = commit(db, job)
+    db.execute(f"RESTORE TABLE t TO VERSION {loaded - 1}")
+    good = commit(db, "INSERT INTO t VALUES (0)")
+    copied = commit(db, f"INSERT INTO t FROM t AT (VERSION => {loaded})")
+    copied_again = commit(db, "INSERT INTO t FROM t WHERE n = 0")
+    for with_copy in (copied, copied_again):
+        db.execute(f"RESTORE TABLE t TO VERSION {good}")
+        assert db.execute(job).rowcount == 1
+        assert rows(db, "t") == [(0,), (1,)]
+        db.execute(f"RESTORE TABLE t TO VERSION {with_copy}")
+        assert sqlstate(db, job) == "55000"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 3900")
+def test_undone_rows_that_came_back_from_outside_the_folders_for_exports_are_in_doubt(cluster, feed):
+    db, folder = feed
+    job = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    loaded = commit(db, job)
+    put_object(cluster, "elsewhere/copy.csv", b"n\n1\n")
+    db.execute(f"RESTORE TABLE t TO VERSION {loaded - 1}")
+    assert db.execute("COPY t FROM 's3://elsewhere/copy.csv'").rowcount == 1
+    assert sqlstate(db, job) == "55000"
+
+
+def refused(steps, bug):
+    refusal = psycopg.errors.ObjectNotInPrerequisiteState
+    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, raises=refusal, reason=f"bug {bug}"))
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "DELETE FROM t | {restore}",
+        refused("CREATE OR REPLACE TABLE t (n INT) | {restore}", 3941),
+        refused("INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s", 4251),
+        refused("WITH RECURSIVE v (n) AS (SELECT 0 UNION SELECT n FROM v) INSERT INTO t FROM v", 4251),
+    ],
+)
+def test_an_undone_load_can_wait_while_nothing_is_copied(feed, steps):
+    db, folder = feed
+    job = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    db.execute(f"RESTORE TABLE t TO VERSION {commit(db, job) - 1}")
+    good = commit(db, "INSERT INTO t VALUES (0)")
+    for step in steps.format(restore=f"RESTORE TABLE t TO VERSION {good}").split(" | "):
+        db.execute(step)
+    assert db.execute(job).rowcount == 1
