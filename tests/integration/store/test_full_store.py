@@ -499,6 +499,26 @@ def test_access_can_be_ended_in_the_last_room(lake, make_cluster, left):
     assert outcome(db, "DROP USER ada") is None
 
 
+@pytest.mark.parametrize("free_mb", [5, open_bug(0, 4271, AssertionError)])
+def test_a_store_with_the_reserve_of_0_3_0_has_all_shares(lake, make_cluster, free_mb):
+    """That release kept only the large object."""
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    cluster.sql("CREATE TABLE stock AS SELECT 1; CREATE USER ada PASSWORD 'p'; GRANT READ ON large TO ada")
+    cluster.down()
+    for key in lake.bucket.list("database/meta/reserve-"):
+        lake.bucket.delete(key)
+    quota.sizes = {key: size for key, size in quota.sizes.items() if "/meta/reserve-" not in key}
+    quota.fill()
+    quota.limit += free_mb << 20
+    db = cluster.up().connect()
+    if free_mb:
+        wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+        quota.fill()
+    wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small (n INT)") == "53100", "a full store")
+    statements = [READ_BY_TIME, "REVOKE READ ON large FROM ada", "DROP TABLE stock"]
+    assert [outcome(db, statement) for statement in statements] == [None] * 3
+
+
 def test_a_dropped_table_can_be_freed_in_the_last_share(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
     db = cluster.connect()

@@ -138,3 +138,26 @@ def test_a_databases_first_worker_starts_in_a_store_that_takes_no_writes(make_cl
     assert own.nodes("worker") == []
     lake.intercept = lambda request: None if request.method == "GET" else failure(403, "AccessDenied")
     assert own.sql("SELECT sum(amount) FROM even") == [(250500,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4270")
+def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, options):
+    own = make_cluster(**options)
+    db, writer = own.connect(), own.connect()
+    db.execute("CREATE TABLE t AS SELECT 1 AS n")
+    writer.execute("BEGIN; INSERT INTO t VALUES (2); CREATE TABLE on_its_way (n INT)")
+    is_refused = threading.Event()
+
+    def refuse_the_commit(request):
+        if request.method == "PUT" and "/meta/log/" in request.path and b"on_its_way" in request.body:
+            is_refused.set()
+            return failure(503, "SlowDown")
+
+    lake.intercept = refuse_the_commit
+    writer.pgconn.send_query(b"COMMIT")
+    wait_until(is_refused.is_set, "the commit's slot")
+    time.sleep(1)  # Far longer than a commit takes.
+    count, moment = db.execute("SELECT count(*), now()::text FROM t").fetchone()
+    lake.intercept = lambda request: None
+    wait_until(lambda: db.execute("SELECT count(*) FROM t").fetchone() == (2,), "the commit")
+    assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')").fetchone() == (count,)
