@@ -10,6 +10,8 @@ from psycopg import pq
 from tests.differential.test_parameters import checked, rows
 
 BUG_4193 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4193")
+BUG_4232 = pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 4232")
+BUG_4233 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4233")
 ONE_ID = "00000000-0000-0000-0000-000000000001"
 # A column's type, and two of its values.
 COLUMNS = {
@@ -220,6 +222,21 @@ def test_an_array_that_is_declared_as_it_was_described_finds_its_chars(both, siz
         checked(db.pgconn.prepare(b"", query.encode()))
         described = db.pgconn.describe_prepared(b"").param_type(0)
         assert answer(db, query, ([values], [described])) == [(2,)]
+
+
+@pytest.mark.parametrize("array", [pytest.param("$1", marks=BUG_4233), "$1::text[]"])
+@pytest.mark.parametrize(("test", "size"), [(">= ALL", 1), ("= ANY", 1), ("<> ALL", 10_001)])
+def test_a_declared_text_array_keeps_its_spaces_beside_a_char(both, array, test, size):
+    sent = [b"{%s}" % b",".join([b'"ab "'] * size)], [1009]
+    own, theirs = (answer(db, f"SELECT k FROM t WHERE code {test}({array}) ORDER BY k", sent) for db in both)
+    assert own == theirs
+
+
+@pytest.mark.parametrize("key", [pytest.param("'n/a'", marks=BUG_4232), "'n/a'::varchar"])
+def test_a_constant_declared_as_varchar_matches_its_rollup_key(both, key):
+    query = f"SELECT coalesce(label, 'n/a'::varchar) FROM t GROUP BY ROLLUP (coalesce(label, {key})) ORDER BY 1"
+    own, theirs = (db.execute(query).fetchall() for db in both)
+    assert own == theirs
 
 
 def test_a_varchar_array_keeps_its_type_through_a_computation(both):
