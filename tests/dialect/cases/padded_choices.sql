@@ -64,3 +64,6 @@ SELECT (SELECT coalesce('k', (SELECT max(c) FROM unread HAVING count(*) > u.i)))
 
 -- Several constants in a list take the type of a varchar.
 SELECT v IN ('ab'::char(4), 'z'), v NOT IN ('ab'::char(4), 'z'), v IN ('ab'::char(4)), v IN (c, 'y', 'z') FROM unread;
+SELECT v IN ((SELECT 'ab'::char(4))::text, 'z') FROM (VALUES ('ab'::varchar(5)), ('ab ')) t(v);
+-- bug 4330
+SELECT v IN ((SELECT 'ab'::char(4)), 'z') FROM (VALUES ('ab'::varchar(5)), ('ab '::varchar(5))) t(v);
