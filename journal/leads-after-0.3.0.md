@@ -34,8 +34,18 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - A sort goes on after its coordinator has lost its lease.
 - The fix of 3724 does not free a table that `CREATE OR REPLACE` replaced.
 - `CREATE WAREHOUSE x; SET warehouse = x; SELECT ...` in one message waits.
-- A coordinator of 192 MB cannot count 158,000 long rows of `sys.history` (3965).
 - After an outage, the reserve sometimes came back with 13 of its 17 objects.
+
+## From the tries of the fixes from 4000 on
+
+- `SET intervalstyle = iso_8601`, `COPY`'s `FORCE_NULL` and `FORCE QUOTE`, and `jsonb_to_recordset` are refused. So are `position` of bit
+  strings, and two windows whose names differ only in case.
+- At a quota, writes get `58030` rather than `53100` until the log itself is stuck.
+- One `OPTIMIZE` got `57P01` without a shutdown.
+- Several users with hundreds of updates each can still delay new queries (4001).
+- A bucket with versions keeps each overwrite of `meta/idle-time` (3961).
+- The skewness of equal values is NaN.
+- No derived file was chosen in the 610 s after a restart of the retail workload ([that run](try-of-plans-writes-and-engine.md)).
 
 ## From reading the code
 
@@ -48,9 +58,11 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 ## Not tried by a tester
 
-- The fixes of 3109, 3154, 3155, 3200, 3310, 3405, 3864 and 3910 to 3912. Those of 2760, 2781, 2880, 3203 and 3205 were tried only by their tests.
-- Jumps of clocks, since nodes failed to start under libfaketime. Hanging disks.
-- ODBC, ADBC and real dbt.
+- The fixes of 3109, 3154, 3155, 3200, 3310, 3405, 3910 and 3911. Those of 2760, 2781, 2880, 3203 and 3205 were tried only by their tests.
+- The fixes of 4250 and 4251.
+- A first replica that can read a full store but not write to it (4002), and blocks of over 64 KB (3864).
+- Jumps of clocks, since nodes failed to start under libfaketime.
+- Real dbt.
 - The bound of definitions.
 - A recorded statement that gets `40000`.
 - Iceberg's deletion vectors from a real writer: handmade ones load rightly.
@@ -63,3 +75,5 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - The fault harness, unlike the independent check, forgives errors on a coordinator that was not struck.
 - The models of names excuse more refusals than before the fix of 3700. `may_also_bind` allows `42501` from any table that names tie in, and
   `has_shared_exchange` waived 4 of 14 final reads that had to be open.
+- Beyond CI's seeds, those models find three refusals that they do not excuse, and nobody has traced (3964).
+- The test of bug 2006 passed on 0.3.0 in one run. That of bug 4210 needs a real store of 0.3.0.

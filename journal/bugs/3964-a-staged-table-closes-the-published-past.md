@@ -25,3 +25,5 @@
 - **Rejected:** telling a stranger by its columns. That would pass the test, but strangers share columns such as `id`, and a rebuild may rename all.
 - **Tests:** `test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it` in tests/integration/access/test_spare_names.py, and the
   next, which is expected to fail.
+- **Checked** by the auditor of open bugs, a model, by reading: point 5 of the manual's rule now closes less, by the cost above. No released promise is
+  weaker, since that reader still has her grant on the table that she reads. The README lists it all the same.

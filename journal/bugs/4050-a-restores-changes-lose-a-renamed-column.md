@@ -7,3 +7,4 @@
 - **Fix:** it goes by the columns' origins first, as grants and policies do. That also holds for a restore past a replacement.
   `difference` in tests/support/past_model.py had copied the old rule, against the manual's "followed through renames", and changed with it.
 - **Test:** `test_the_changes_of_a_restore_follow_a_rename_past_an_undrop` in tests/integration/access/test_rebuilds_and_drops.py.
+- **Checked** by the auditor of open bugs, a model, by reading: `difference` still gives one exact answer, and now the one that 0.3.0's manual promises.

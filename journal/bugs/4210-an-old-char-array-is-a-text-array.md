@@ -8,3 +8,4 @@
 - **Meanwhile:** `CREATE OR REPLACE TABLE t AS SELECT * REPLACE (regions::char(4)[] AS regions) FROM t` makes both kinds of row equal.
 - **Test:** `test_an_old_array_of_chars_equals_one_written_later` in tests/dialect/test_text_lengths.py, expected to fail. It makes
   the column by hand as 0.3.0 stored it, so a fix that tells old columns from new ones needs a store of 0.3.0 there.
+- **That test is no fair one,** as the tester of the late fixes, a model, showed: PostgreSQL fails it too. A real store of 0.3.0 does show the bug.

@@ -1,0 +1,8 @@
+# 4252. A rebuild that drops a protected backup is refused (open)
+
+- **Found by** the tester of restores and pasts, a model. The second fix of [3511](3511-a-published-name-passes-for-a-spare-one.md) caused it, and 0.3.0 does not have it.
+- **Shown:** after `DISABLE ROW LEVEL SECURITY` on `sales`, the transaction `DROP sales_old; sales TO sales_old; sales_new TO sales` gets `55000`
+  each time. So does that of an open table which shares its backup's name with a protected one.
+- **Cause:** `CheckProtectedNames` frees a spare name only once its table's drop has been committed.
+- **Fix:** none has landed.
+- **Test:** none is expected to fail.

@@ -1,0 +1,8 @@
+# 4253. A shared backup name closes a past (open)
+
+- **Found by** the tester of restores and pasts, a model. The fix of [3962](3962-a-policy-misses-a-staging-names-past.md) caused it, and 0.3.0 does not have it.
+- **Shown:** an open `sales` and a protected `pay` were each swapped out through `old`, and dropped. After any `CREATE TABLE old` and its drop,
+  `sales AT (...)` gets `42501`, also after another rebuild. Point 3 of the manual's rule describes that, but `READ` promises any retained version.
+- **Cause,** by reading: `WasPublishedAs` holds after any later creation under the name, so all its earlier holders count.
+- **Fix:** none has landed.
+- **Test:** none.
