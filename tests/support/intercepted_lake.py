@@ -8,6 +8,9 @@ from dataclasses import dataclass
 
 from tests.support.bucket import Bucket
 
+# A new database writes these under meta/reserve, one at a time, after it has begun to serve.
+RESERVE_OBJECTS = 17
+
 
 @dataclass
 class Request:

@@ -17,13 +17,12 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.hosts import KEYS
-from tests.support.intercepted_lake import InterceptedLake, failure
+from tests.support.intercepted_lake import RESERVE_OBJECTS, InterceptedLake, failure
 from tests.support.s3 import signed_request
 from tests.support.sessions import commit, rows, sqlstate
 
 FULL = failure(507, "InsufficientStorage")
 MOST_FILES = 20
-RESERVE_OBJECTS = 17
 # How many of the reserve's small objects are left when each later share begins.
 FOR_EXPIRY, FOR_DROPS, FOR_ENDING_ACCESS, FOR_FREEING = 10, 8, 6, 4
 SMALL_OBJECT_BYTES = 256 << 10

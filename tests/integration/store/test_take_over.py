@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.intercepted_lake import InterceptedLake, failure
+from tests.support.intercepted_lake import RESERVE_OBJECTS, InterceptedLake, failure
 from tests.support.sessions import sqlstate
 
 CLUSTER_OPTIONS = {"workers": 1}
@@ -159,11 +159,19 @@ def test_the_old_replicas_longer_lease_is_waited_for(old, new, lake):
     assert sqlstate(db, "SELECT count(*) FROM t") == "57P03"
 
 
-def test_idle_replicas_list_nothing(old, lake):
-    requests = []
-    lake.intercept = requests.append
-    wait_until(lambda: sum("take-overs" in request.path for request in requests) >= 9, "some renewals")
-    assert [request.path for request in requests if "list-type" in request.path] == []
+def paths_during_some_renewals(lake):
+    paths = []
+    lake.intercept = lambda request: paths.append(request.path)
+    wait_until(lambda: sum("take-overs" in path for path in paths) >= 9, "some renewals")
+    return paths
+
+
+def test_idle_replicas_list_nothing(old, lake, request):
+    reserve = f"{request.node.name}/meta/reserve"
+    wait_until(lambda: len(lake.bucket.list(reserve)) == RESERVE_OBJECTS, "the whole reserve")
+    # They are not idle yet: one that lost the race for the reserve's last objects still looks for those.
+    paths_during_some_renewals(lake)
+    assert [path for path in paths_during_some_renewals(lake) if "list-type" in path] == []
 
 
 def test_a_take_over_under_the_same_addresses_waits_too(old):
