@@ -6,6 +6,5 @@
 - **Considered:** taking every old `text[]` for a `bpchar[]` would lose the trailing spaces of true texts. Storing the padding
   again would be wrong for those too. Nothing that is stored tells the two apart.
 - **Meanwhile:** `CREATE OR REPLACE TABLE t AS SELECT * REPLACE (regions::char(4)[] AS regions) FROM t` makes both kinds of row equal.
-- **Test:** `test_an_old_array_of_chars_equals_one_written_later` in tests/dialect/test_text_lengths.py, expected to fail. It makes
-  the column by hand as 0.3.0 stored it, so a fix that tells old columns from new ones needs a store of 0.3.0 there.
-- **That test is no fair one,** as the tester of the late fixes, a model, showed: PostgreSQL fails it too. A real store of 0.3.0 does show the bug.
+- **Test:** `test_an_old_array_of_chars_equals_one_written_later` in tests/stored_formats/test_upgrade_steps.py, expected to fail,
+  on a store of 0.3.0. A first form made the column by hand, as a true `text[]`. Its reviewer saw that no right fix could pass that.

@@ -119,9 +119,3 @@ def test_an_old_array_of_chars_matches_one_of_its_values(old_arrays, condition):
     assert old_arrays.execute(f"SELECT codes FROM old, k WHERE {condition}").fetchall() == [(["a  "],)]
     old_arrays.execute("INSERT INTO old SELECT array_agg(code) FROM k")
     assert old_arrays.execute(f"DELETE FROM old WHERE NOT EXISTS (SELECT 1 FROM k WHERE {condition})").rowcount == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4210")
-def test_an_old_array_of_chars_equals_one_written_later(old_arrays):
-    old_arrays.execute("INSERT INTO old SELECT array_agg(code) FROM k")
-    assert old_arrays.execute("SELECT count(DISTINCT codes) FROM old").fetchall() == [(2,)]

@@ -4,6 +4,9 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
+from tests.stored_formats.padded import INSERT
 from tests.stored_formats.steps import PRIVILEGED, REPEATED, TOTALS
 from tests.stored_formats.test_stored_scopes import open_sample
 from tests.support.sessions import rows
@@ -34,3 +37,10 @@ def test_the_changelogs_query_names_each_view_that_fails(cluster):
     query = re.search(r"\\set ECHO errors.*?\\gexec", CHANGELOG.read_text(), re.DOTALL)[0]
     told = subprocess.run(["psql", cluster.dsn], input=query, text=True, capture_output=True, check=True).stderr
     assert sorted(re.findall(r"FROM public\.(\w+)", told)) == ["fails_late", "kept"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4210")
+def test_an_old_array_of_chars_equals_one_written_later(cluster, make_cluster):
+    opened = open_sample(cluster, make_cluster, "padded")
+    opened.sql(INSERT)
+    assert opened.sql("SELECT count(*), count(DISTINCT regions) FROM offers") == [(2, 1)]
