@@ -48,12 +48,27 @@ def answers(db, query):
         f"SELECT oid FROM {DATE} AND EXISTS (SELECT FROM pg_type a WHERE a.typelem = t.oid)",
         "SELECT a.oid FROM pg_type t, LATERAL (SELECT oid FROM pg_type WHERE typelem = t.oid) a WHERE t.oid = $1",
         "SELECT relname::text FROM pg_statio_all_tables WHERE schemaname = 'sent'",
-        pytest.param(
-            f"SELECT array_agg(typname) FROM {DATE}",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4211"),
+        *(
+            pytest.param(query, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {bug}"))
+            for bug, query in [
+                (4211, f"SELECT array_agg(typname) FROM {DATE}"),
+                (4311, f"SELECT oid::bigint FROM {DATE}"),
+                (4312, "SELECT n + NULL FROM (VALUES (1.5::numeric(9, 2))) v(n)"),
+                (4312, "SELECT a[NULL] FROM (VALUES (ARRAY[1])) v(a)"),
+            ]
         ),
     ],
 )
 def test_as_in_postgres(both, query):
     postgres, varve = both
     assert answers(varve, query) == answers(postgres, query)
+
+
+def test_a_binary_copy_has_the_described_types(both):
+    copied = []
+    for db in both:
+        with db.cursor().copy(
+            f"COPY (SELECT oid, typarray, typlen::int8 FROM {DATE}) TO STDOUT (FORMAT binary)"
+        ) as copy:
+            copied.append(b"".join(map(bytes, copy)))
+    assert copied[0] == copied[1]

@@ -45,7 +45,9 @@ class OidFinder : public dialect::ColumnFacts<int> {
 
 void TypeOidColumns(const ParsedQuery& query, duckdb::LogicalOperator& plan, std::span<duckdb::LogicalType> types) {
   const duckdb::LogicalType held = duckdb::LogicalType::BIGINT;
-  if (!query.asks_catalogs || query.makes_table || query.exported || !std::ranges::contains(types, held)) return;
+  // A binary COPY names no types, so its reader goes by the description of the query.
+  const bool makes_file = query.exported && !query.exported->is_binary;
+  if (!query.asks_catalogs || query.makes_table || makes_file || !std::ranges::contains(types, held)) return;
   plan.ResolveOperatorTypes();
   for (auto [type, is_oid] : std::views::zip(types, OidFinder(plan).Visit(plan))) {
     if (is_oid == 1 && type == held) type = pgtypes::OidType();
