@@ -59,7 +59,7 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 ## Not tried by a tester
 
 - The fixes of 3109, 3154, 3155, 3200, 3310, 3405, 3910 and 3911. Those of 2760, 2781, 2880, 3203 and 3205 were tried only by their tests.
-- The fixes of 4250 and 4251.
+- The fixes of 4250, 4251 and 4310.
 - A first replica that can read a full store but not write to it (4002), and blocks of over 64 KB (3864).
 - Jumps of clocks, since nodes failed to start under libfaketime.
 - Real dbt.
@@ -76,4 +76,4 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - The models of names excuse more refusals than before the fix of 3700. `may_also_bind` allows `42501` from any table that names tie in, and
   `has_shared_exchange` waived 4 of 14 final reads that had to be open.
 - Beyond CI's seeds, those models find three refusals that they do not excuse, and nobody has traced (3964).
-- The test of bug 2006 passed on 0.3.0 in one run. That of bug 4210 needs a real store of 0.3.0.
+- The test of bug 2006 passed on 0.3.0 in one run.

@@ -5,4 +5,5 @@
   each time. So does that of an open table which shares its backup's name with a protected one.
 - **Cause:** `CheckProtectedNames` frees a spare name only once its table's drop has been committed.
 - **Fix:** none has landed.
-- **Test:** none is expected to fail.
+- **Test:** `test_a_table_that_was_opened_on_purpose_takes_its_backup_s_name` in
+  tests/integration/access/test_spare_names.py, whose second case is expected to fail.

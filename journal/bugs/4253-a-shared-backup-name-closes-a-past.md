@@ -5,4 +5,5 @@
   `sales AT (...)` gets `42501`, also after another rebuild. Point 3 of the manual's rule describes that, but `READ` promises any retained version.
 - **Cause,** by reading: `WasPublishedAs` holds after any later creation under the name, so all its earlier holders count.
 - **Fix:** none has landed.
-- **Test:** none.
+- **Test:** `test_a_table_that_is_created_under_a_shared_spare_name_leaves_the_past_open` in
+  tests/integration/access/test_spare_names.py, whose second case is expected to fail.

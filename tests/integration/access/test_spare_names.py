@@ -181,3 +181,23 @@ def test_a_protected_stranger_under_a_spare_name_leaves_the_past_open(sales):
     past = sales.past()
     sales.run(f"{rebuild} | CREATE TABLE new (x int); ALTER TABLE new ENABLE ROW LEVEL SECURITY")
     assert sales.amounts(past) == [10, 20]
+
+
+@pytest.mark.parametrize(
+    "then", [" | ", pytest.param("; ", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4252"))]
+)
+def test_a_table_that_was_opened_on_purpose_takes_its_backup_s_name(sales, then):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | ALTER TABLE sales DISABLE ROW LEVEL SECURITY")
+    assert {outcome(sales.admin, step) for step in f"DROP TABLE old{then}{RENAMES}".split(" | ")} == {None}
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["other", pytest.param("old", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4253"))],
+)
+def test_a_table_that_is_created_under_a_shared_spare_name_leaves_the_past_open(sales, name):
+    past = sales.past()
+    sales.run(REBUILD)
+    sales.run(f"CREATE TABLE sales (x int); {ENABLE} | {RENAMES}; {ENABLE} | DROP TABLE old".replace("sales", "pay"))
+    sales.run(f"CREATE TABLE {name} (x int) | DROP TABLE {name}")
+    assert sales.amounts(past) == [10, 20]
