@@ -8,3 +8,5 @@
   `difference` in tests/support/past_model.py had copied the old rule, against the manual's "followed through renames", and changed with it.
 - **Test:** `test_the_changes_of_a_restore_follow_a_rename_past_an_undrop` in tests/integration/access/test_rebuilds_and_drops.py.
 - **Checked** by the auditor of open bugs, a model, by reading: `difference` still gives one exact answer, and now the one that 0.3.0's manual promises.
+- **Changed test:** `test_changes_are_judged_by_the_same_column_in_every_version` expected `42501` where one transaction exchanges two columns'
+  names and replaces the table. The policy's column is now followed there, so it expects the rows that two transactions give.

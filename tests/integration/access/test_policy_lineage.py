@@ -52,12 +52,12 @@ def test_a_policy_keeps_its_columns_in_the_present_and_the_past(sales, script):
     assert sales.amounts() == sales.amounts(past) == [10]
 
 
-@pytest.mark.parametrize(("bar", "seen"), [(" |", [10, 11]), (";", "42501")])
-def test_changes_are_judged_by_the_same_column_in_every_version(sales, bar, seen):
+@pytest.mark.parametrize("bar", [" |", ";"])
+def test_changes_are_judged_by_the_same_column_in_every_version(sales, bar):
     sales.run(PROTECT)
     first = version(sales.admin)
     sales.run(f"{SWAP}{bar} CREATE OR REPLACE TABLE sales AS SELECT shop, origin, amount + 1 AS amount FROM sales")
-    assert sales.amounts(f"table_changes('sales', {first}, {version(sales.admin)})") == seen
+    assert sales.amounts(f"table_changes('sales', {first}, {version(sales.admin)})") == [10, 11]
 
 
 @pytest.mark.parametrize(
