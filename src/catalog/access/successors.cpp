@@ -57,8 +57,10 @@ Successors::Found Successors::Of(TableId table, Version at) {
   for (const auto& [key, other] : line.other_names) {
     const bool is_discarded = key.second;
     const Place& place = *other.place;
-    if (!line.is_table_in_use() || WasPublishedAs(place, own, *read)) {
+    if (!line.is_table_in_use()) {
       names.push_back(other);
+    } else if (WasPublishedAs(place, own, *read)) {
+      names.push_back(SinceLastVacancy(other));
     } else if (!is_discarded && UseAfter(place).is_protected) {
       for (const Counting& later : LineOfTaker(place).counting | std::views::values) {
         if (later.holder->Has(place.name)) add(later, Chained(other.links, place.links), 0);
@@ -178,6 +180,19 @@ bool Successors::WasPublishedAs(const Place& place, const Holder& own, const Pla
   const auto& of_later = LineOfTaker(read).other_names;
   const auto same = of_later.find({place.name, false});
   return same == of_later.end() || same->second.place->left > place.from;
+}
+
+Successors::OtherName Successors::SinceLastVacancy(OtherName name) {
+  for (OtherName step = name;;) {
+    const Place& place = *step.place;
+    const Holder& taker = HolderOf(place.taker);
+    const Place* next = TakenPlace(place.taker, place.taker_since);
+    if (!next || !taker.is_dropped || taker.created == place.taker_since ||
+        taker.lineage->last.fate.dropped != next->left)
+      return name;
+    step = {next, Chained(step.links, place.links)};
+    if (next->taken != next->left) name = step;
+  }
 }
 
 Successors::Line Successors::LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new) {

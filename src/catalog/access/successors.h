@@ -85,6 +85,8 @@ class Successors {
   LaterUse UseAfter(const Place& first);
   // Whether the table went on from `read` to a name that is neither one for backups nor the other of an exchange.
   bool WasPublishedAs(const Place& place, const Holder& own, const Place& read);
+  // Skips the holders that were all dropped, and had left the name free, before a table was first created under it.
+  OtherName SinceLastVacancy(OtherName name);
   // From the holder of `place` on, which may be null as above.
   Line LineOf(const Holder& holder, const NameKey& name, const Place* place, bool is_new);
   const Line& LineOfTaker(const Place& first);

@@ -1,4 +1,5 @@
 #include "catalog/state/commit.h"
+#include "catalog/access/last_policies.h"
 
 #include <fmt/ranges.h>
 
@@ -223,8 +224,10 @@ void NoteSuccessors(State& state, const pb::Write& write, const Draft& draft,
   state.tables.NoteArrivals(named, version, administers);
   if (write.rules() <= 3) return;
   for (const auto* changes : {&draft.tables, &draft.passing_heirs}) {
-    for (const TableChange& change : *changes)
+    for (const TableChange& change : *changes) {
       state.tables.PassRetentionBack(change, version, Duration(state.settings.default_retention_us()), administers);
+      if (write.rules() > 5) KeepLastPolicies(state.tables, change, version);
+    }
   }
 }
 

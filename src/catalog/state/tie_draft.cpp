@@ -138,7 +138,8 @@ std::vector<std::pair<TableDefinition*, int>> TieDraft::ColumnTiesTo(const Table
   for (const TableName& view : base_.ViewsTiedTo(live)) tables_.Find(view);
   std::vector<std::pair<TableDefinition*, int>> ties;
   for (TableChange& view : tables_.changes()) {
-    if (view.dropped) continue;
+    // A dropped table's policies may be kept as this write leaves them. See KeepLastPolicies.
+    if (view.dropped && (rules_ < 6 || view.definition.kind != pb::TABLE)) continue;
     for (const auto [place, source] : TiesOf(view.definition) | std::views::enumerate) {
       if (source->columns().empty() || ViewTies::KeyFor(*source) != ViewTies::KeyFor(live)) continue;
       ties.emplace_back(&view.definition, place);

@@ -77,6 +77,12 @@ void TableHistory::SetSources(std::vector<IdentifiedSource> sources) {
   remains_ = std::make_shared<Remains>(remains_->definition, std::move(sources));
 }
 
+void TableHistory::ReplaceRowSecurity(pb::RowSecurity security) {
+  auto last = std::make_shared<TableDefinition>(*remains_->definition);
+  *last->options.mutable_row_security() = std::move(security);
+  remains_ = std::make_shared<Remains>(std::move(last));
+}
+
 std::shared_ptr<const TableDefinition> TableHistory::State::Whole() const {
   return packed ? packed->Whole() : definition;
 }
@@ -262,7 +268,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
   saved.set_heir(heir_);
   saved.set_has_origins(true);
   if (remains_) SaveSources(remains_->sources, saved);
-  if (remains_ && states_.empty()) {
+  if (remains_ && (states_.empty() || remains_->definition != states_.back().definition)) {
     SaveDefinition(*remains_->definition, *saved.mutable_last_definition());
     saved.mutable_last_definition()->set_epoch(remains_->definition->epoch);
     OriginsWriter().Write(*remains_->definition, *saved.mutable_last_definition());

@@ -50,6 +50,8 @@ class TableHistory {
   void set_heir(TableId heir) { heir_ = heir; }
   // For a table that has just been dropped.
   void SetSources(std::vector<IdentifiedSource> sources);
+  // For a dropped table, in place of what its last version had. The sources must then be set again.
+  void ReplaceRowSecurity(pb::RowSecurity security);
   void set_dropped_as(TableName name) { dropped_as_ = std::move(name); }
 
   Version created() const { return created_; }

@@ -56,7 +56,7 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCo
     if (!table.has_origins() && table.dropped() != kNever && has_last) of_dropped[table.id()] = std::move(guessed);
   }
   for (const auto& table : saved.tables()) {
-    if (!table.has_origins()) IdentifySources(tables_.at(table.id()));
+    if (!table.has_origins()) IdentifySources(tables_.at(table.id()), table.dropped() - 1);
   }
   for (const auto& [id, table] : tables_) {
     if (table.dropped() == kNever) tied_views_.Add(table.At(kNever - 1)->definition());
@@ -130,7 +130,7 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   if (rules > 0 && change.succeeds != 0) tables_.at(change.succeeds).set_heir(id);
   definition_bytes_ -= table.definition_bytes();
   table.Apply(change, version);
-  if (change.dropped) IdentifySources(table);
+  if (change.dropped) IdentifySources(table, version - 1);
   if (change.base) tied_views_.Remove(change.base->definition());
   if (!change.dropped && !TiesOf(change.definition).empty()) tied_views_.Add(table.At(version)->definition());
   if (rules > 0 && change.dropped) table.PackDefinitions();
@@ -158,11 +158,16 @@ void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, 
 
 void Tables::MarkSpare(const TableName& name) { bindings_.at(KeyOf(name)).back().is_spare = true; }
 
-void Tables::IdentifySources(TableHistory& dropped) const {
+void Tables::ReplaceRowSecurity(TableId dropped, pb::RowSecurity security, Version named_at) {
+  tables_.at(dropped).ReplaceRowSecurity(std::move(security));
+  IdentifySources(tables_.at(dropped), named_at);
+}
+
+void Tables::IdentifySources(TableHistory& dropped, Version named_at) const {
   if (!dropped.remains() || dropped.remains()->definition->kind != pb::TABLE) return;
   std::vector<IdentifiedSource> sources;
   for (const pb::TableRef* tie : TiesOf(*dropped.remains()->definition)) {
-    if (!tie->columns().empty()) sources.push_back(Identify(*tie, dropped.dropped() - 1));
+    if (!tie->columns().empty()) sources.push_back(Identify(*tie, named_at));
   }
   dropped.SetSources(std::move(sources));
 }

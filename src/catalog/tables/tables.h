@@ -52,6 +52,8 @@ class Tables {
   // For each of a commit's changes, once all are applied.
   void PassRetentionBack(const TableChange& change, Version version, Duration default_retention,
                          const std::function<bool(TableId)>& writer_administers);
+  // In place of what its last version had. The ties have the names of the version `named_at`.
+  void ReplaceRowSecurity(TableId dropped, pb::RowSecurity security, Version named_at);
   // Whatever the retention.
   void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
@@ -113,8 +115,8 @@ class Tables {
   std::map<const TableHistory*, Duration> RetentionsOfSources(Duration default_retention) const;
   void PassThroughUndrops(const TableChange& change, Version version, Duration retention);
   std::map<const TableHistory*, Duration> RetentionsOfNames() const;
-  // For a dropped table, by the names that its last version had.
-  void IdentifySources(TableHistory& dropped) const;
+  // For a dropped table, whose ties have the names of that version.
+  void IdentifySources(TableHistory& dropped, Version named_at) const;
   IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;
   void EraseCollected();
   bool IsForgotten(const Binding& binding) const;

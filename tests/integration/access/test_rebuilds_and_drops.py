@@ -193,10 +193,75 @@ def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales):
     assert sales.amounts() == [10, 20]
 
 
-@pytest.mark.parametrize(
-    "then", [" | ", pytest.param("; ", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4101"))]
-)
+@pytest.mark.parametrize("then", [" | ", "; "])
 def test_a_policy_from_just_before_the_drop_governs_the_past(sales, then):
     past = sales.past()
     sales.run(f"{PROTECT}{then}DROP TABLE sales")
-    assert sales.amounts(past) in ("42501", [10])
+    assert sales.amounts(past) == [10]
+
+
+@pytest.mark.parametrize(
+    ("before", "seen"),
+    [
+        (ENABLE, []),
+        (
+            f"{PROTECT}; ALTER TABLE access RENAME TO was; CREATE TABLE access AS SELECT '{{0}}' AS name, 2 AS shop",
+            [10],
+        ),
+        (f"CREATE OR REPLACE TABLE sales AS SELECT origin, shop, amount FROM sales; {PROTECT}", [10]),
+        (f"{PROTECT} | ALTER POLICY own ON sales USING (shop = 2)", [20]),
+        (f"{PROTECT}; CREATE POLICY wide ON sales USING (true) | DROP POLICY wide ON sales", [10]),
+        (f"{PROTECT} | DROP POLICY own ON sales", []),
+        (f"DROP TABLE sales | UNDROP TABLE sales; {PROTECT}", [10]),
+        (f"{ENABLE}; ALTER TABLE sales ADD mine bool; CREATE POLICY own ON sales USING (mine)", []),
+        (f"{PROTECT} | ALTER TABLE sales DISABLE ROW LEVEL SECURITY", [10]),
+    ],
+    ids=[
+        "enabled",
+        "source renamed",
+        "replaced",
+        "altered",
+        "withdrawn",
+        "none left",
+        "undropped",
+        "new column",
+        "disabled",
+    ],
+)
+def test_a_drop_keeps_what_its_transaction_has_closed(sales, before, seen):
+    past = sales.past()
+    sales.run(f"{before}; DROP TABLE sales")
+    assert sales.amounts(past) == seen
+    sales.run("UNDROP TABLE sales")
+    assert sales.amounts() == seen
+
+
+@pytest.mark.parametrize(
+    "after",
+    [
+        "ALTER TABLE access RENAME TO was; CREATE TABLE access AS SELECT '{0}' AS name, 2 AS shop",
+        swap("access", "shop", "asked_for"),
+        "CREATE OR REPLACE TABLE access AS SELECT asked_for, shop, name FROM access",
+        f"{swap('access', 'shop', 'asked_for')}; DROP TABLE access CASCADE | UNDROP TABLE access",
+    ],
+    ids=["renamed", "columns swapped", "replaced", "dropped"],
+)
+def test_a_policy_from_just_before_the_drop_follows_its_source(sales, after):
+    past = sales.past()
+    sales.run(f"{PROTECT}; DROP TABLE sales; {after}")
+    assert sales.amounts(past) == [10]
+    sales.run("UNDROP TABLE sales")
+    assert sales.amounts() == [10]
+
+
+def test_a_policy_from_just_before_the_drop_outlasts_a_checkpoint(make_cluster):
+    cluster = make_cluster(workers=1, gc_interval="100ms")
+    sales = Sales(cluster)
+    past = sales.past()
+    sales.run(f"{PROTECT}; DROP TABLE sales")
+    while not Bucket(cluster, "varve").list("db/meta/truncated/"):
+        sales.run("ALTER TABLE access SET (file_rows = 10)")
+    cluster.down()
+    cluster.up()
+    with sales.connect(sales.name) as sales.ann:
+        assert sales.amounts(past) == [10]

@@ -191,10 +191,7 @@ def test_a_table_that_was_opened_on_purpose_takes_its_backup_s_name(sales, then)
     assert {outcome(sales.admin, step) for step in f"DROP TABLE old{then}{RENAMES}".split(" | ")} == {None}
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["other", pytest.param("old", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4253"))],
-)
+@pytest.mark.parametrize("name", ["other", "old"])
 def test_a_table_that_is_created_under_a_shared_spare_name_leaves_the_past_open(sales, name):
     past = sales.past()
     sales.run(REBUILD)

@@ -48,6 +48,25 @@ TEST_F(LineageTest, TheLastHeirOutlivesCollectionAndCheckpoints) {
   EXPECT_FALSE(db.Pin()->FateOf(3, db.replica.version()));
 }
 
+TEST_F(LineageTest, ADropKeepsItsOwnRowSecurityUnlessAnEarlierReleaseLoggedIt) {
+  const auto protect_and_drop = [&](const std::string& name, TableId id, uint32_t rules) {
+    Commit({Create(name), SetRetention(name, 0, 24h)});
+    pb::Operation protect = Drop(name, id);
+    protect.mutable_set_row_security()->set_is_enabled(true);
+    Commit({protect, Drop(name, id)}, rules);
+  };
+  const auto is_protected = [&](TableId id) {
+    return LineageOf(id).last.fate.remains->definition->options.row_security().is_enabled();
+  };
+  protect_and_drop("earlier", 1, 5);
+  protect_and_drop("t", 2, kRules);
+  EXPECT_FALSE(is_protected(1));
+  EXPECT_TRUE(is_protected(2));
+  db.RestartFromCheckpoint();
+  EXPECT_FALSE(is_protected(1));
+  EXPECT_TRUE(is_protected(2));
+}
+
 TEST_F(LineageTest, OfCollectedSuccessorsOnlyTheLastIsKept) {
   constexpr TableId kLast = 50;
   const Version made = Commit({Create("t"), SetRetention("t", 0, 24h)});
