@@ -1,7 +1,7 @@
 # What the fixes after 0.3.0 cost
 
 Commit 6e2826f6 against 91642501, which has the fixes up to bug 2977, alternately, three runs each, on an otherwise idle virtual
-machine with 32 AMD EPYC cores. Nothing was tuned.
+machine with 32 AMD EPYC cores. Nothing was tuned. [Two later commits](#later-fixes) were measured in the same way.
 
 ## The retail portal
 
@@ -45,9 +45,52 @@ latency of 27 ms. TPC-H is at scale 10. All in ms.
 
 The CSV load took 18 or 19 s of CPU in every run.
 
+## Later fixes
+
+### The retail portal at 2ad15dc3
+
+That commit is the fix of bug 4050. The commands were those above, and the fixes after it were not timed. No query failed in the
+measured 30 s, and the 40 checked answers of each run agreed.
+
+| | 6e2826f6 | 2ad15dc3 | Ratio of medians |
+|---|---|---|---|
+| Defaults, queries a second | 3,031; 2,692; 2,692 | 3,047; 2,806; 2,806 | 1.04 |
+| With the set-up | 2,878; 1,433; 2,495 | 2,673; 2,762; 2,347 | 1.07 |
+| Defaults, ms of coordinators' and workers' CPU a query | 3.40; 3.48; 3.77 | 3.35; 3.70; 3.58 | 1.03 |
+| The same with the set-up | 3.52; 5.15; 3.83 | 3.76; 3.63; 4.12 | 0.98 |
+| Seconds that the machine's cores waited for its host's | 1; 669; 24 | 3; 1; 22 | |
+
+**These ratios show no gain,** because the host disturbed the second run of 6e2826f6. In the first and third pairs, whose waits
+were alike, 2ad15dc3 with the set-up served **7% and 6% fewer** queries, with 7% and 8% more CPU for each. On defaults it served
+1% and 4% more. Two pairs do not settle a loss of that size: those two runs of 6e2826f6 with the set-up are 13% apart themselves.
+No cause was sought.
+
+| CPU of a tile under a policy, over that with the same `WHERE` | 6e2826f6 | 2ad15dc3 |
+|---|---|---|
+| A store's manager | 1.02; 1.04; 1.03 | 1.32; 1.30; 1.32 |
+| A supplier | 1.04; 1.04; 1.05 | 1.30; 1.32; 1.34 |
+
+That is as at 91642501. Under a policy, workers spent 0.99 to 1.35 ms on a tile, against 0.58 to 0.85 at 6e2826f6.
+
+### Loads, a commit and TPC-H at 99808c88
+
+That commit comes before 2ad15dc3, and has the fixes up to bug 3966. The commands were those above, but with `--seconds 8`.
+
+| | 6e2826f6 | 99808c88 | Ratio of medians |
+|---|---|---|---|
+| A commit, ms | 236; 261; 321 | 260; 276; 291 | 1.06 |
+| Parquet load, ms | 1,510; 1,630; 1,870 | 1,790; 2,140; 1,830 | 1.12 |
+| Its CPU, s | 8; 9; 8 | 8; 10; 8 | 1.00 |
+| CSV load, ms | 2,650; 2,310; 2,470 | 2,470; 2,700; 3,110 | 1.09 |
+| Its CPU, s | 16; 18; 18 | 19; 19; 19 | 1.06 |
+| TPC-H, the sum, ms | 1,137; 1,187; 1,067 | 1,133; 1,099; 1,109 | 0.98 |
+
+The commit and both loads were slower in two pairs of three. Only the CSV load's medians, of time and of CPU, lie outside the range
+of 6e2826f6's runs. Its gain at 91642501 did not repeat.
+
 ## An earlier measurement
 
-With only some of those fixes, at a commit that is no longer in the history, the store had no latency, and `varve load` took 10
+With only some of 91642501's fixes, at a commit that is no longer in the history, the store had no latency, and `varve load` took 10
 million rows of five columns. The commit is the median of 200 inserts.
 
 | | 6e2826f6 | With those fixes | Ratio of medians |
