@@ -12,10 +12,10 @@ stage() {
   echo "== make $*: $((SECONDS - start)) s"
 }
 
-# What passed keeps only its last lines, so that a failure beside it stays at the end of the output.
+# What passed keeps only its times, so that a failure beside it stays at the end of the output.
 hold() {
   $1 >"$2" 2>&1
-  tail -n 2 "$2" >"$2.end"
+  grep "^== make" "$2" >"$2.end"
   mv "$2.end" "$2"
 }
 
@@ -34,16 +34,13 @@ tests() {
   stage clients
 }
 
-sanitized_tests() {
-  if [ "$jobs" -lt 24 ]; then
-    stage sanitize
-  else
-    together "stage sanitize-thread" "stage sanitize-address"
-  fi
-}
-
 on_idle_cores() {
   prefix="chrt --idle 0" stage "$@" JOBS=$((jobs * 3 / 4))
+}
+
+compile_and_lint() {
+  on_idle_cores build-sanitize-address build-sanitize-thread
+  on_idle_cores lint
 }
 
 if [ "$jobs" -lt 8 ]; then
@@ -55,5 +52,8 @@ if [ "$jobs" -lt 8 ]; then
 fi
 stage deps
 together "stage build TARGET=all" "stage tpc-data client-tools"
-together tests "on_idle_cores build-sanitize-address build-sanitize-thread"
-together sanitized_tests "on_idle_cores lint"
+together tests compile_and_lint
+# Clusters under a sanitizer do not wait, and each must do enough in its time, so nothing runs beside them. Even idle
+# priority would not do: it takes from the other thread of a core, and a virtual machine's host knows nothing of it.
+stage sanitize-address
+stage sanitize-thread

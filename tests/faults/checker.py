@@ -289,22 +289,8 @@ class Checker:
                 write = history.replacement({view["tables"][0] for view in views}, views[0]["version"])
                 outlived = write is not None and read["end"] > write.acknowledged + self._timing.expiry
                 counts["reads that outlived their version's retention"] += outlived
-        scans = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("rows", [])}
-        counts["queries with stolen files"] = sum(stolen > 0 for _, stolen, *_ in scans)
-        counts["queries with reissued files"] = sum(reissued > 0 for _, _, reissued, *_ in scans)
-        counts["queries that reused some files"] = sum(0 < reused < counted for *_, reused, counted in scans)
-        counts["queries that reused all files"] = sum(0 < reused == counted for *_, reused, counted in scans)
+        counts.update(of_queries := self._count_queries())
         counts["masks"] = len({key for entry in history.entries["rescheduling"] for (key,) in entry.get("masks", [])})
-        shuffles = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("shuffles", [])}
-        counts["queries with a shuffle"] = len(shuffles)
-        counts["queries that made shuffled rows again"] = sum(redone > 0 for _, redone in shuffles)
-        served = {tuple(row) for entry in history.entries["rescheduling"] for row in entry.get("served", [])}
-        for what, names in SERVED_BY.items():
-            starts = {query: start for query, name, start in served if re.fullmatch(names, name)}.values()
-            calms = history.entries["calm"]  # What is read while the faults rest does not count.
-            counts[f"queries that {what}"] = sum(all(not c["start"] <= at <= c["end"] for c in calms) for at in starts)
-        savings = dict(row for entry in history.entries["rescheduling"] for row in entry.get("savings", [])).values()
-        counts.update(f"queries with a {saving}" for names in savings for saving in names.split(", "))
         counts["reads of masked files"] = sum(read.get("masked", False) for read in history.entries["read"])
         merges = {(row.version, row.table) for row in history.log if row.operation in (COMPACT, OPTIMIZE)}
         counts["sorts by periods"] = sum(table in data.SORTED for _, table in merges)
@@ -319,11 +305,34 @@ class Checker:
         counts["versions whose writer never learned of them"] = untold
         counts["repairs whose writer never learned of them"] = len(history.unclaimed_repairs)
         counts.update(f"fault: {fault['name']}" for fault in history.entries["fault"])
-        # Only the layout may be built while the faults rest. Reads of derived files were left out above.
-        kept = {*MINIMUMS_OF_CHOICES, *(f"queries that {what}" for what in SERVED_BY)}
+        # Only the layout may be built while the faults rest. The queries of such a time were left out above.
+        kept = {*MINIMUMS_OF_CHOICES, *of_queries}
         for calm in history.entries["calm"]:
             counts.subtract({kind: count for kind, count in calm["counts"].items() if kind not in kept})
         return counts
+
+    def _count_queries(self):
+        scans, shuffles, served, savings = map(self._seen_queries, ("rows", "shuffles", "served", "savings"))
+        counts = {
+            "queries with stolen files": sum(stolen > 0 for stolen, *_ in scans),
+            "queries with reissued files": sum(reissued > 0 for _, reissued, *_ in scans),
+            "queries that reused some files": sum(0 < reused < counted for *_, reused, counted in scans),
+            "queries that reused all files": sum(0 < reused == counted for *_, reused, counted in scans),
+            "queries with a shuffle": len(shuffles),
+            "queries that made shuffled rows again": sum(redone > 0 for (redone,) in shuffles),
+        }
+        for what, names in SERVED_BY.items():
+            counts[f"queries that {what}"] = sum(bool(re.fullmatch(names, name)) for (name,) in served)
+        for saving in SAVINGS:
+            counts[f"queries with a {saving}"] = sum(saving in names.split(", ") for (names,) in savings)
+        return counts
+
+    def _seen_queries(self, field):
+        """What the looks at sys.queries saw of each query, once. One that began while the faults rested is left out."""
+        entries = self._history.entries
+        queries = {query: values for entry in entries["rescheduling"] for query, *values in entry.get(field, [])}
+        calms = entries["calm"]
+        return [values for *values, at in queries.values() if not any(c["start"] <= at <= c["end"] for c in calms)]
 
 
 def is_excused_by_faults(entry):

@@ -36,6 +36,7 @@ class Readers:
         self._next_version = first_version
         self._commits = collections.deque(maxlen=REMEMBERED_COMMITS)  # (when it was noticed, version, timestamp)
         self._newest_batch = 0
+        self._last_look = now()
         self._spare_settings = itertools.cycle(["auto", "auto", "always"])
 
     def small(self, client):
@@ -170,27 +171,30 @@ class Readers:
     def rescheduling(self, client):
         """Shows that faults did hit running scans and shuffles, and that results were reused."""
 
+        def recent(seconds):
+            """On a slow machine the looks are many seconds apart, so each reaches back to before the last."""
+            return f"started_at > now() - INTERVAL {seconds + round(now() - self._last_look)} SECOND"
+
+        def finished(columns, condition):
+            return client.execute(
+                f"SELECT query_id::VARCHAR, {columns}, epoch(started_at) FROM sys.queries "
+                f"WHERE state = 'finished' AND {condition}"
+            )
+
         def body(entry):
-            entry["rows"] = client.execute(
-                "SELECT query_id::VARCHAR, files_stolen, files_reissued, files_reused, files_counted FROM sys.queries "
-                "WHERE state = 'finished' AND files_stolen + files_reissued + files_reused > 0 "
-                "AND started_at > now() - INTERVAL 10 SECOND"
+            entry["rows"] = finished(
+                "files_stolen, files_reissued, files_reused, files_counted",
+                f"files_stolen + files_reissued + files_reused > 0 AND {recent(10)}",
             )
             entry["masks"] = client.execute("SELECT mask_key FROM sys.files WHERE masked_rows > 0")
-            entry["shuffles"] = client.execute(
-                "SELECT query_id::VARCHAR, units_redone FROM sys.queries "
-                "WHERE state = 'finished' AND shuffled_bytes > 0 AND started_at > now() - INTERVAL 10 SECOND"
+            entry["shuffles"] = finished("units_redone", f"shuffled_bytes > 0 AND {recent(10)}")
+            # Reads of chosen files are too few to miss any, such as those of a coordinator that was down at a look.
+            entry["served"] = finished(
+                "split_part(served_by, ':', 1)",
+                f"served_by <> '' AND ({recent(10)} OR starts_with(served_by, '{data.VISITS}'))",
             )
-            entry["served"] = client.execute(
-                "SELECT query_id::VARCHAR, split_part(served_by, ':', 1), epoch(started_at) FROM sys.queries "
-                "WHERE state = 'finished' AND served_by <> '' "
-                # Under a sanitizer these looks can be 30 s apart, and reads of chosen files are too few to miss any.
-                f"AND (started_at > now() - INTERVAL 10 SECOND OR starts_with(served_by, '{data.VISITS}'))"
-            )
-            entry["savings"] = client.execute(
-                "SELECT query_id::VARCHAR, savings FROM sys.queries "
-                "WHERE state = 'finished' AND savings <> '' AND started_at > now() - INTERVAL 3 SECOND"
-            )
+            entry["savings"] = finished("savings", f"savings <> '' AND {recent(3)}")
+            self._last_look = entry["start"]
 
         client.run("rescheduling", body)
 

@@ -480,3 +480,17 @@ def test_only_a_calls_error_may_be_freed_after_a_read(tmp_path, owner, other, fr
     accesses = f"  Write of size 8:\n{later}\n  Previous {other} of size 8:\n{earlier}"
     (tmp_path / "sanitizer.1").write_text(f"WARNING: ThreadSanitizer: data race\n{accesses}")
     assert len(sanitizers.reports(tmp_path)) == count
+
+
+def test_a_query_counts_once_and_by_when_it_began(story):
+    calm = story.add("calm", counts={"queries with a dropped join": 1})
+    before, during = calm["start"] - 1, calm["start"]
+    story.operation("rescheduling", savings=[["a", "key set, dropped join", before]], shuffles=[["a", 0, before]])
+    story.operation(
+        "rescheduling",
+        savings=[["a", "key set, dropped join", before], ["b", "dropped join", during], ["c", "key set", before]],
+        shuffles=[["b", 1, during]],
+    )
+    counts = Checker(story.record).counts
+    assert [counts[f"queries with a {kind}"] for kind in ("dropped join", "key set", "shuffle")] == [1, 2, 1]
+    assert counts["queries that made shuffled rows again"] == 0
