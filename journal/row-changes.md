@@ -116,6 +116,6 @@ take over 32 MB, or under a quarter of the file could be copied. Nested columns,
 text](../docs/loading.md#table-files) and chunks with a NaN are never copied.
 
 A single statement that is catching up starts over if it reads its table more than once, or joins rows that another run
-might not give, as from `any_value` or a sum of floats. After two such tries, or twenty others, other commits to its
+might not give, as from `any_value` or a sum of floats. After two such tries, or twenty others, or others that took 10 s after the first, other commits to its
 table wait for it: for at most 10 s plus four times its last try, or 3 s if its coordinator is lost. If its row count
 was reported before its Sync arrived, catching up must give the same count.

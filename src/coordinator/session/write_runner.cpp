@@ -18,9 +18,11 @@ using Verdict = RequestGuard::Verdict;
 constexpr int kMostRestarts = 8;
 // One that changes rows only catches up on what is new, so it can afford more.
 constexpr int kMostCatchUps = 100;
-// After so many lost tries it has other commits to its table wait: soon if it starts over, later if it catches up.
+// After so many lost tries it has other commits to its table wait.
 constexpr int kRestartsBeforeHold = 2;
+// One that catches up spares them that for as long as its tries are cheap: so many, in so much time after the first.
 constexpr int kCatchUpsBeforeHold = 20;
+constexpr Duration kCatchingUpBeforeHold = 10s;
 // They wait this long for a try, and a multiple of what the last one took.
 constexpr Duration kLeastHold = 10s;
 constexpr int kHoldFactor = 4;
@@ -78,6 +80,7 @@ std::string WriteRunner::Write(const Call& sent, const std::string* reported_tag
   const std::function<void()> rebase = [&] { work.Rebase(state_.Pin(*call.run, scope)); };
   RowChange change(tools, alone ? rebase : nullptr);
   const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
+  Duration catching_up{};
   for (int restarts = 0;; ++restarts) {
     const Instant began = Now();
     notices_.clear();
@@ -102,9 +105,10 @@ std::string WriteRunner::Write(const Call& sent, const std::string* reported_tag
     } catch (const Error& error) {
       if (!alone || !LostARace(error) || restarts == most_restarts) throw;
     }
-    if (restarts + 1 >= (change.starts_over() ? kRestartsBeforeHold : kCatchUpsBeforeHold)) {
-      HoldTable(work, std::chrono::duration_cast<Duration>(Now() - began), cancel);
-    }
+    const auto last_try = std::chrono::duration_cast<Duration>(Now() - began);
+    if (restarts > 0) catching_up += last_try;
+    const bool is_cheap = !change.starts_over() && catching_up < kCatchingUpBeforeHold;
+    if (restarts + 1 >= (is_cheap ? kCatchUpsBeforeHold : kRestartsBeforeHold)) HoldTable(work, last_try, cancel);
     rebase();
     verdict = state_.guard().AdmitAgain(state_.FindFirstCommit(work.committed()));
   }

@@ -70,6 +70,22 @@ def test_a_source_that_may_vary_gives_one_value_to_a_commit(db, source):
         assert answer(db, f"SELECT count(DISTINCT v), count(*) - count(v) FROM t AT (VERSION => {made})") == [(1, 0)]
 
 
+def test_a_slow_update_is_not_overtaken_twenty_times(cluster):
+    """Each rival replaces its only file, so catching up is all the work again. That must take over half a second."""
+    cluster.sql("CREATE TABLE one WITH (auto_compact = false) AS SELECT id, 0 AS v, 0 AS w FROM range(2000) r(id)")
+    slow = "UPDATE one SET v = v + 1 WHERE md5(repeat((id + w)::TEXT, 100000)) <> ''"
+    cluster.sql(slow)
+    with cluster.connect(1, options="-c masks=never") as rival, ThreadPoolExecutor() as pool:
+        update, rivals = pool.submit(cluster.sql, slow), 0
+        while not update.done():
+            rivals += rival.execute("UPDATE one SET w = w + 1 WHERE id = 0").rowcount
+        update.result()
+        assert answer(rival, "SELECT min(v), max(v), sum(w) FROM one") == [(2, 2, rivals)]
+        scans = "SELECT files_total FROM sys.queries WHERE sql LIKE 'UPDATE one SET v%' ORDER BY started_at"
+        (alone,), (overtaken,) = answer(rival, scans)
+        assert 2 <= overtaken / alone < 20
+
+
 def test_loads_do_not_wait_out_the_hold_of_a_lost_coordinator(make_cluster):
     """The hold itself would last for 10 s and four tries."""
     cluster = make_cluster(workers=1, coordinators=2)
