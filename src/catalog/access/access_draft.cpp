@@ -56,7 +56,7 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
   const bool frees_name = operation.label() == "RESTORE" && (operation.has_set_key() || operation.has_set_derived());
   if (changes_only_rows || frees_name) {
     rights_.RequireToWrite(operation.label(), table);
-    return RequireObeyed(operation, table, rights_);
+    return RequireObeyed(operation, table, rights_, rules_);
   }
   rights_.Require(pb::ADMIN, table);
   if (!operation.has_rename()) return;

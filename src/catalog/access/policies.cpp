@@ -162,9 +162,10 @@ void AddToRule(pb::RowRule& rule, const pb::Policy& policy, const TableDefinitio
   }
 }
 
-void RequireObeyed(const pb::Operation& operation, const TableDefinition& table, const Rights& rights) {
-  const std::optional<pb::RowRule> rule = RuleFor(rights, table);
+void RequireObeyed(const pb::Operation& operation, const TableDefinition& table, const Rights& rights, uint32_t rules) {
+  std::optional<pb::RowRule> rule = RuleFor(rights, table);
   if (!rule) return;
+  if (rules <= 3) rule->clear_refusal();  // Up to 0.3.0, a rule had none.
   if (operation.has_truncate()) RefuseUnderPolicies("truncate", table);
   if (operation.has_restore()) RefuseUnderPolicies("restore", table);
   if (!operation.has_obeyed() || !AreSame(operation.obeyed(), *rule)) RefuseChangedPolicies(table);

@@ -46,7 +46,7 @@ std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& 
 void AddToRule(pb::RowRule& rule, const pb::Policy& policy, const TableDefinition& table);
 
 // For an operation that changes rows. Throws unless no policy binds its writer, or it has obeyed just those that do.
-void RequireObeyed(const pb::Operation& operation, const TableDefinition& table, const Rights& rights);
+void RequireObeyed(const pb::Operation& operation, const TableDefinition& table, const Rights& rights, uint32_t rules);
 
 // Throws 42501. `verb` takes the table as its object.
 [[noreturn]] void RefuseUnderPolicies(std::string_view verb, const TableDefinition& table);

@@ -55,9 +55,12 @@ std::vector<size_t> EarlierTables::SeenBy(const TableName& name) const {
   return places;
 }
 
-std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableName& name) const {
+std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableName& name, bool with_own_past) const {
   std::vector<std::shared_ptr<const ObjectRecord>> records;
-  for (const size_t place : SeenBy(name) | std::views::reverse) records.push_back(tables_[place].record);
+  for (const size_t place : SeenBy(name) | std::views::reverse) {
+    const Earlier& table = tables_[place];
+    if (with_own_past || !table.is_own_past || table.name != KeyOf(name)) records.push_back(table.record);
+  }
   return records;
 }
 
@@ -152,6 +155,13 @@ Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const Object
   if (!own.has_other_rows() && !own.has_objects()) earlier_.clear();
 }
 
+Doubts Doubts::OfRules4(const ObjectRecord& own, const EarlierTables& earlier, const TableName& name) {
+  Doubts doubts(own, earlier.Of(name, /*with_own_past=*/false));
+  doubts.undone_.clear();
+  doubts.dates_undone_marks_ = true;
+  return doubts;
+}
+
 bool Doubts::IsUndone(const ObjectRecord& earlier, const Entry& had) const {
   const auto undone = std::ranges::lower_bound(undone_, Version{had.version}, {}, &ObjectRecord::Undone::through);
   if (undone == undone_.end() || earlier.Find(had.name, undone->after)) return false;
@@ -182,7 +192,9 @@ const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
 
 bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
   // A marked object's rows may have come at any time before.
-  const Moment came = first.first_load != 0 ? Moment{first.version, first.first_load} : Moment{};
+  const std::optional<Entry> taken_back = dates_undone_marks_ ? own_.FindOldest(first.name) : std::nullopt;
+  const bool is_dated = first.first_load != 0 || (taken_back && taken_back->version == first.version);
+  const Moment came = is_dated ? Moment{first.version, first.first_load} : Moment{};
   if (own_.has_other_rows() && std::max(own_.last_other_rows(), own_.named()) >= came[0]) return true;
   const Age& age = AgeBy(earlier);
   // What ONLY_NEW put beside these rows is no more a copy of them than what came in the same load.

@@ -28,7 +28,7 @@ class EarlierTables {
   void Save(pb::CheckpointHead& head, BlobNumbers& blobs) const;
 
   // The newest first.
-  std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name) const;
+  std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name, bool with_own_past = true) const;
   EarlierTables At(Version version) const;
 
   // `left` must be no older than any before. `record` may be null.
@@ -79,6 +79,9 @@ class Doubts {
 
   // `earlier` has the newest first.
   Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier);
+  // For writes of rules 4. A restore then ended all doubt of the table's own loads and marks, and none of other
+  // tables'.
+  static Doubts OfRules4(const ObjectRecord& own, const EarlierTables& earlier, const TableName& name);
 
   bool Cover(const ObjectName& object);
 
@@ -97,7 +100,8 @@ class Doubts {
   bool MayHaveCopy(const ObjectRecord& earlier, const Entry& first);
 
   const ObjectRecord& own_;
-  const std::vector<ObjectRecord::Undone> undone_;
+  std::vector<ObjectRecord::Undone> undone_;
+  bool dates_undone_marks_ = false;
   std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
   std::optional<std::vector<Entry>> sources_;  // The objects whose rows the table has read.
   std::map<const ObjectRecord*, Age> ages_;

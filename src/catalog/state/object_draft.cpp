@@ -114,7 +114,7 @@ void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
 // The writer has checked this too, but other rows may have come meanwhile.
 void ObjectDraft::RequireNoDoubts(const TableName& table, const ObjectRecord& before,
                                   const pb::ObjectChange& objects) const {
-  Doubts doubts(before, earlier()->Of(table));
+  Doubts doubts = rules_ == 4 ? Doubts::OfRules4(before, *earlier(), table) : Doubts(before, earlier()->Of(table));
   for (const ObjectRecord::Entry& taken : TakenBy(objects)) {
     if (!doubts.Cover(taken.name)) continue;
     throw Error("55000",
@@ -145,7 +145,9 @@ void ObjectDraft::Forget(TableChange& change, const ObjectRecord& before, const 
 void ObjectDraft::Restore(TableChange& change, const TableDefinition& source, Version version) {
   const auto record = base_.ObjectsOf(source);
   const auto undone = Of(change);
-  if (record || undone) recorder().Restore(ToChange(change), record ? record->At(version) : ObjectRecord());
+  ObjectRecord past = record ? record->At(version) : ObjectRecord();
+  if (rules_ == 4) past.NoteNamed(0);  // Those did not bring back when the rows came to their name.
+  if (record || undone) recorder().Restore(ToChange(change), std::move(past));
   if (is_of_release_0_3()) return;
   NoteOldRows(change, version);
   const TableName& name = change.definition.name;

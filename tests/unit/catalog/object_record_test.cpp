@@ -130,6 +130,19 @@ TEST_F(ObjectRecordTest, WritesOfAnEarlierReleaseReplayAsTheyDid) {
   EXPECT_TRUE(Record()->Entries().empty());
 }
 
+TEST_F(ObjectRecordTest, ALoadAfterARestoreReplaysAsRules4JudgedIt) {
+  rules = 4;
+  Load();
+  const Version before = db.replica.version();
+  pb::Operation copy = Append("sales", 1, File(db.NewFileId()));
+  copy.set_may_copy_rows(true);
+  for (const pb::Operation& operation : {Take({1}), Restore("sales", 1, 1, before), copy}) Commit({operation});
+  rules = kRules;
+  EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({1})}); }), "55000");
+  rules = 4;
+  EXPECT_EQ(Commit({Take({1})}), before + 4);
+}
+
 TEST_F(ObjectRecordTest, WithoutRoomNewObjectsAreRefusedAndOthersLeaveAGap) {
   pb::Operation all = Take({});
   for (uint64_t name = 1; name <= ObjectRecords::kMostEntries; ++name) Add(all, name);
