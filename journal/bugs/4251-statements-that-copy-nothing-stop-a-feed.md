@@ -6,8 +6,11 @@
 - **Cause:** `MayReadTables` counted every `MERGE` whose source has a name, and took a `WITH` query's name for a table's.
 - **Fix:** a `MERGE` without `INSERT` adds no row, so it counts no more than `UPDATE` and `DELETE` do. The queries of the outermost `WITH` are judged by
   what they read. Each hides a table's name only from what follows it, so `WITH kept AS (FROM kept)` is still a copy.
-- **Open** for a nested or recursive `WITH`. `WithScopes` knows those, but by offsets in the text. Whether these fit the tree of every write was not
-  checked, and a wrong one would double rows in silence, so it was not tried.
+- **Second fix,** for a nested or recursive `WITH`: a name that no table or view on the search path has cannot mean one, so it counts as no
+  copy wherever it stands. With `AT` it always counts, since a dropped table may have had it.
+- **Not chosen:** following each name's scope. Where DuckDB's binder has no binding for a `WITH` query, it falls back on the table of that name.
+  So scopes that are right by SQL could still hide a copy, and double rows in silence.
+- **Still open** if such a `WITH` query has the name of a table or view.
 - **Tests,** in tests/integration/loads/test_records_of_replaced_tables.py: `test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid`, and
-  `test_undone_rows_that_were_put_back_are_in_doubt` for what must stay refused. The open part is expected to fail in
-  `test_an_undone_load_can_wait_while_nothing_is_copied`.
+  `test_undone_rows_that_were_put_back_are_in_doubt` for what must stay refused. The second fix, and the open part as expected to fail,
+  are in `test_an_undone_load_can_wait_while_nothing_is_copied`.

@@ -119,7 +119,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
     operations.push_back(Append(table, files.empty() ? "CREATE TABLE" : "INSERT", files));
   if (keeps_objects) {
     operations.back().mutable_append()->mutable_objects();
-    operations.back().set_may_copy_rows(sql::MayReadTables(*statement.as));
+    operations.back().set_may_copy_rows(transaction_.MayCopyRows(*statement.as));
   }
   const auto kept = keeps_objects && files.empty() ? transaction_.snapshot()->ObjectsOf(*existing) : nullptr;
   if (kept && kept->has_objects()) tools_.notices.push_back(KeptObjectsNotice(table));
@@ -153,7 +153,7 @@ uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const auto files =
       Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name), ClusterKeys(table)).Write(table);
   Operation operation = Append(table, "INSERT", files);
-  operation.set_may_copy_rows(sql::MayReadTables(statement.rows));
+  operation.set_may_copy_rows(transaction_.MayCopyRows(statement.rows));
   transaction_.Stage({operation});
   return CountRows(files);
 }

@@ -8,11 +8,13 @@
 #include <duckdb/parser/tableref/basetableref.hpp>
 
 #include <ranges>
+#include <set>
 
 #include "base/text.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "sql/dialect/walk.h"
 #include "sql/syntax/parsed_query.h"
 #include "sql/syntax/syntax_tree.h"
 #include "sql/wire/batch.h"
@@ -38,18 +40,31 @@ const duckdb::CommonTableExpressionMap& OutermostWith(const duckdb::SQLStatement
   return is_in_query ? insert->select_statement->node->cte_map : insert->cte_map;
 }
 
-bool NamesTable(duckdb::SQLStatement& statement, const duckdb::case_insensitive_set_t& with_names) {
-  static constexpr std::array kReaders = {"query", "query_table", "table_changes", "varve_changed_files"};
+// At any depth.
+duckdb::case_insensitive_set_t WithNames(duckdb::SQLStatement& statement) {
+  duckdb::case_insensitive_set_t names;
+  const auto add = [&](const duckdb::CommonTableExpressionMap& queries) {
+    for (const auto& named : queries.map) names.insert(named.first);
+  };
+  add(OutermostWith(statement));
+  dialect::Walk{.query = [&](duckdb::QueryNode& node) { add(node.cte_map); }}.Over(statement);
+  return names;
+}
+
+bool NamesTable(duckdb::SQLStatement& statement, const std::function<bool(const std::string&)>& means_with_query) {
+  static constexpr std::array kReaders = {"histogram",   "histogram_values", "query",
+                                          "query_table", "table_changes",    "varve_changed_files"};
   bool found = false;
-  const auto in_call = [&](SyntaxVisitor::Expression& expression) {
+  const auto in_call = [&](dialect::Syntax& expression) {
     const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
     found |= call && std::ranges::contains(kReaders, Lowercase(call->function_name));
   };
-  const auto in_table = [&](duckdb::TableRef& table) {
-    const auto* named = dynamic_cast<const duckdb::BaseTableRef*>(&table);
-    found |= named && !(named->schema_name.empty() && with_names.contains(named->table_name));
+  const auto in_table = [&](dialect::Table& table) {
+    const auto* named = dynamic_cast<const duckdb::BaseTableRef*>(table.get());
+    found |= named && (named->at_clause || !named->schema_name.empty() || !means_with_query(named->table_name));
+    found |= table->type == duckdb::TableReferenceType::SHOW_REF;
   };
-  SyntaxVisitor{.before_children = in_call, .table = in_table}.Visit(statement);
+  dialect::Walk{.table = in_table, .table_call = in_call}.Over(statement);
   return found;
 }
 
@@ -85,16 +100,20 @@ bool InsertsOnlyValues(const Statement& statement) {
   return insert && InsertsOnlyValues(*insert);
 }
 
-bool MayReadTables(const Query& query) {
+bool MayReadTables(const Query& query, const std::function<bool(const std::string&)>& is_table_name) {
   duckdb::SQLStatement& statement = *query.parsed->statement;
   if (IsMergeWithoutInsert(statement)) return false;
-  // Inside a WITH query, its own name and those of later ones may still mean tables.
-  duckdb::case_insensitive_set_t with_names;
+  // A name that no table has cannot mean one, whatever its scope.
+  duckdb::case_insensitive_set_t free_names = WithNames(statement);
+  std::erase_if(free_names, is_table_name);
+  // Any other is sure to hide its table only in the same letter case, and after the outermost WITH has defined it.
+  std::set<std::string> defined;
+  const auto means_with = [&](const std::string& name) { return free_names.contains(name) || defined.contains(name); };
   for (const auto& [name, with] : OutermostWith(statement).map) {
-    if (NamesTable(*with->query, with_names)) return true;
-    with_names.insert(name);
+    if (NamesTable(*with->query, means_with)) return true;
+    defined.insert(name);
   }
-  return NamesTable(statement, with_names);
+  return NamesTable(statement, means_with);
 }
 
 bool AsksForNoRows(const Query& query) {

@@ -248,6 +248,14 @@ def test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid(cluster, feed, 
         "WITH kept AS (FROM kept) INSERT INTO t FROM kept",
         "INSERT INTO t WITH v AS (FROM kept), kept (n) AS (VALUES (1)) FROM v",
         "INSERT INTO t SELECT n FROM kept, (WITH kept (m) AS (VALUES (0)) FROM kept) s",
+        "INSERT INTO t FROM (WITH v AS (FROM kept) FROM v) s",
+        'SET dialect = postgres; WITH "Kept" (n) AS (VALUES (0)) INSERT INTO t SELECT n FROM kept',
+        "INSERT INTO t SELECT min::int FROM (SUMMARIZE kept)",
+        "INSERT INTO t SELECT bin FROM histogram_values(kept, n)",
+        "WITH RECURSIVE kept AS (FROM kept UNION FROM kept) INSERT INTO t FROM kept",
+        "CREATE TEMP VIEW v AS FROM kept; INSERT INTO t SELECT n FROM v, (WITH v (m) AS (VALUES (0)) FROM v) s",
+        "DROP TABLE kept;"
+        "INSERT INTO t SELECT n FROM kept AT (VERSION => {copied}), (WITH kept AS (VALUES (0)) SELECT 0)",
         "INSERT INTO t FROM kept; RESTORE TABLE t TO VERSION {empty}; INSERT INTO t FROM kept",
         "CREATE OR REPLACE TABLE t AS FROM kept",
         "COPY t FROM {export}",
@@ -261,13 +269,14 @@ def test_undone_rows_that_were_put_back_are_in_doubt(feed, way_back):
     db, folder = feed
     job, export = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)", f"'{folder}/export.parquet'"
     loaded = commit(db, job)
-    for step in [f"COPY t TO {export}", "CREATE TABLE kept AS FROM t", f"RESTORE TABLE t TO VERSION {loaded - 1}"]:
-        db.execute(step)
+    db.execute(f"COPY t TO {export}")
+    copied = commit(db, "CREATE TABLE kept AS FROM t")
+    db.execute(f"RESTORE TABLE t TO VERSION {loaded - 1}")
     if way_back.endswith("STDIN"):
         with db.cursor().copy(way_back) as copy:
             copy.write("1\n")
     else:
-        db.execute(way_back.format(loaded=loaded, empty=loaded - 1, export=export))
+        db.execute(way_back.format(loaded=loaded, copied=copied, empty=loaded - 1, export=export))
     assert rows(db, "t") == [(1,)]
     assert sqlstate(db, job) == "55000"
 
@@ -324,8 +333,10 @@ def refused(steps, bug):
     [
         "DELETE FROM t | {restore}",
         refused("CREATE OR REPLACE TABLE t (n INT) | {restore}", 3941),
-        refused("INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s", 4251),
-        refused("WITH RECURSIVE v (n) AS (SELECT 0 UNION SELECT n FROM v) INSERT INTO t FROM v", 4251),
+        "INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s",
+        "WITH RECURSIVE v (n) AS (SELECT 0 UNION SELECT n FROM v) INSERT INTO t FROM v",
+        "MERGE INTO t USING (WITH v (n) AS (VALUES (5)) FROM v) s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.n)",
+        refused("CREATE TABLE v (n INT) | INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s", 4251),
     ],
 )
 def test_an_undone_load_can_wait_while_nothing_is_copied(feed, steps):
