@@ -98,13 +98,17 @@ uint64_t KeyNumber(std::string_view prefix, std::string_view key) {
   return NumberedKey(prefix, number) == key ? number : 0;
 }
 
-std::string EncodeSlot(const pb::Slot& slot, std::span<const pb::Submission* const> more) {
+std::string EncodeCommands(std::span<const pb::Submission* const> submissions) {
   pb::SlotCommands commands;
-  for (const pb::Submission* submission : more) {
+  for (const pb::Submission* submission : submissions) {
     commands.add_command_ids(submission->id());
     commands.mutable_batch()->add_commands(submission->command());
   }
-  return Seal(catalog::Serialized(slot) + catalog::Serialized(commands));
+  return catalog::Serialized(commands);
+}
+
+std::string EncodeSlot(const pb::Slot& slot, std::string_view more_commands) {
+  return Seal(catalog::Serialized(slot).append(more_commands));
 }
 
 std::shared_ptr<const pb::Slot> DecodeSlot(std::string_view bytes) {

@@ -72,9 +72,12 @@ struct Checkpoint {
 // For a node that has read a slot which is not in the store's history.
 Error HistoryIsGone(Slot slot);
 
+// For EncodeSlot.
+std::string EncodeCommands(std::span<const pb::Submission* const> submissions);
+
 // Each object is a format version byte, a checksum of the rest, and its content. Decoding throws XX001 for
 // damaged bytes and 0A000 for a newer format.
-std::string EncodeSlot(const pb::Slot& slot, std::span<const pb::Submission* const> more = {});
+std::string EncodeSlot(const pb::Slot& slot, std::string_view more_commands = {});
 std::shared_ptr<const pb::Slot> DecodeSlot(std::string_view bytes);
 pb::SlotLink DecodeSlotLink(std::string_view bytes);
 std::string EncodeManifest(const pb::Manifest& manifest);

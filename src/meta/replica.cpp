@@ -162,11 +162,7 @@ void Replica::Advance() {
   Announce();
   if (!HasSlotToPropose()) return time_asked_.reset();
   if (!time_asked_) time_asked_ = clocks_.now;
-  if (!peers_.KnowTheTime(clocks_, *time_asked_)) return;
-  // Late heartbeats look like a step too, so the slot waits until WatchClock is sure.
-  const Timestamp when_asked =
-      last_reading_ + std::max<Duration>(SinceLastReading() - (clocks_.now - *time_asked_), 0s);
-  if (!set_back_to_ && peers_.MedianClock(clocks_) + catalog::kClockTolerance < when_asked) return;
+  if (!KnowsTheTime(*time_asked_)) return;
   time_asked_.reset();
   if (!set_back_to_) return Propose(NextSlot(), queue_.Oldest());
   pb::Slot step;
@@ -307,6 +303,13 @@ void Replica::WatchClock() {
   if (peers_.LatestMedian(clocks_, *doubted_) < least) set_back_to_ = peers_.MedianClock(clocks_) - since;
 }
 
+bool Replica::KnowsTheTime(Instant asked) const {
+  if (!peers_.KnowTheTime(clocks_, asked)) return false;
+  // Late heartbeats look like a step too, so the slot waits until WatchClock is sure.
+  const Timestamp when_asked = last_reading_ + std::max<Duration>(SinceLastReading() - (clocks_.now - asked), 0s);
+  return set_back_to_ || peers_.MedianClock(clocks_) + catalog::kClockTolerance >= when_asked;
+}
+
 void Replica::Announce() {
   if (announced_ == tail_.head()) return;
   pb::Message news = Status();
@@ -367,12 +370,23 @@ std::optional<Duration> Replica::WantedReadLease() const {
   return agreed == term_.read_lease ? std::nullopt : std::optional(agreed);
 }
 
-pb::Slot Replica::NextSlot() {
-  pb::Slot slot;
+void Replica::Stamp(pb::Slot& slot) const {
   // Never lower, or several small drops would add up to a step that WatchClock has not seen.
   const Timestamp reading = std::max(peers_.MedianClock(clocks_), last_reading_);
   slot.mutable_batch()->set_timestamp_us(reading.time_since_epoch().count());
   *slot.mutable_clock_origins() = other_clocks_.Origins(reading);
+}
+
+// Reads do not see a slot while the store refuses it, so each try gets the time that a new slot would. Whichever try
+// wins was stamped before it was sent. While the clocks are in doubt, the last stamp stays.
+void Replica::StampAgain(pb::Slot& slot) {
+  other_clocks_.NoteOwn(clocks_);
+  if (slot.has_batch() && !set_back_to_ && peers_.HaveMajority(clocks_.now) && KnowsTheTime(clocks_.now)) Stamp(slot);
+}
+
+pb::Slot Replica::NextSlot() {
+  pb::Slot slot;
+  Stamp(slot);
   if (const auto wanted = WantedSettings()) *AddCommand(slot).mutable_configure() = *wanted;
   if (const auto wanted = WantedReadLease()) slot.set_read_lease_us(wanted->count());
   // Before the commits, which have not happened yet at the time that the round measures.
@@ -396,7 +410,11 @@ void Replica::Propose(pb::Slot slot, std::vector<const pb::Submission*> commands
   slot.set_proposer(config_.index);
   slot.set_proposer_seed(config_.seed);
   proposal_ = {.number = slot.number(), .began = clocks_.now};
-  proposer_.Start(stored_log_.Propose(slot.number(), EncodeSlot(slot, commands)));
+  auto make_bytes = [this, slot = std::move(slot), commands = EncodeCommands(commands)]() mutable {
+    StampAgain(slot);
+    return EncodeSlot(slot, commands);
+  };
+  proposer_.Start(stored_log_.Propose(proposal_.number, std::move(make_bytes)));
 }
 
 // Whoever won the last slot is first to know, and so keeps winning. Commands that only the loser has would starve.

@@ -83,6 +83,8 @@ class Replica final : public Node {
   // No less has passed since the last slot, whatever the wall clocks say.
   Duration SinceLastReading() const;
   void WatchClock();
+  // Whether a slot that has waited for its timestamp since `asked` can have one now.
+  bool KnowsTheTime(Instant asked) const;
   void Announce();
   void SendToReplicas(pb::Message message);
 
@@ -95,6 +97,8 @@ class Replica final : public Node {
   // If they are not those of the log.
   std::optional<catalog::pb::Settings> WantedSettings() const;
   std::optional<Duration> WantedReadLease() const;
+  void Stamp(pb::Slot& slot) const;
+  void StampAgain(pb::Slot& slot);
   pb::Slot NextSlot();
   void Propose(pb::Slot slot, std::vector<const pb::Submission*> commands);
   void HandCommandsTo(NodeId winner);

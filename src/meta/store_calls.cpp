@@ -39,12 +39,14 @@ StoreCalls::Pending<bool> StoreCalls::Put(std::string key, std::string bytes) {
   }));
 }
 
-StoreCalls::Pending<bool> StoreCalls::Create(std::string key, std::string bytes) {
+StoreCalls::Pending<bool> StoreCalls::Create(std::string key, std::function<std::string()> make_bytes) {
   Pending<bool> pending = Timed(Pending<bool>());
-  Add(pending.state_,
-      [state = pending.state_, key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
-        state->result = state->is_answered = store.Create(key, bytes) == store::CreateOutcome::kCreated;
-      });
+  const auto make = [state = pending.state_, key = std::move(key), make_bytes = std::move(make_bytes)]() -> StoreCall {
+    return [state, key, bytes = make_bytes()](store::ObjectStore& store) {
+      state->result = state->is_answered = store.Create(key, bytes) == store::CreateOutcome::kCreated;
+    };
+  };
+  Add(pending.state_, make(), make);
   return pending;
 }
 
@@ -81,8 +83,8 @@ StoreCalls::Pending<bool> StoreCalls::Pause() {
   return pending;
 }
 
-void StoreCalls::Add(std::shared_ptr<Progress> progress, StoreCall call) {
-  const Entry& entry = entries_[++last_id_] = {std::move(progress), std::move(call)};
+void StoreCalls::Add(std::shared_ptr<Progress> progress, StoreCall call, std::function<StoreCall()> remake) {
+  const Entry& entry = entries_[++last_id_] = {std::move(progress), std::move(call), std::move(remake)};
   effects_.CallStore(last_id_, entry.call);
 }
 
@@ -114,8 +116,9 @@ void StoreCalls::Tick(Instant now) {
   if (now < next_retry_) return;
   next_retry_ = now + kRetryPeriod;
   for (const uint64_t id : std::exchange(paused_, {})) {
-    if (const StoreCall& call = entries_.at(id).call) {
-      effects_.CallStore(id, Checked(call));  // The store that ends an outage may be another.
+    if (Entry& entry = entries_.at(id); entry.call) {
+      if (entry.remake) entry.call = entry.remake();
+      effects_.CallStore(id, Checked(entry.call));  // The store that ends an outage may be another.
     } else {
       Ended(id, true);
     }

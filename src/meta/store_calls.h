@@ -63,8 +63,8 @@ class StoreCalls {
   Pending<store::DatedObject> GetDated(std::string key);
   Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);
   Pending<bool> Put(std::string key, std::string bytes);
-  // False means "unsure".
-  Pending<bool> Create(std::string key, std::string bytes);
+  // False means "unsure". The bytes are made anew for each try.
+  Pending<bool> Create(std::string key, std::function<std::string()> make_bytes);
   // For garbage that a later listing finds again: it ends even if the store keeps some of the keys, so that those hold
   // up no others. Gives the number of keys.
   Pending<size_t> Delete(std::vector<std::string> keys);
@@ -79,7 +79,8 @@ class StoreCalls {
  private:
   struct Entry {
     std::shared_ptr<Progress> progress;
-    StoreCall call;  // Empty for a pause.
+    StoreCall call;                     // Empty for a pause.
+    std::function<StoreCall()> remake;  // If set, it gives the call for each further try.
   };
 
   template <typename Result>
@@ -87,7 +88,7 @@ class StoreCalls {
     pending.state_->asked = now_;
     return pending;
   }
-  void Add(std::shared_ptr<Progress> progress, StoreCall call);
+  void Add(std::shared_ptr<Progress> progress, StoreCall call, std::function<StoreCall()> remake = {});
   StoreCall Checked(StoreCall call) const;
   void NoteAnswer(Instant asked);
 

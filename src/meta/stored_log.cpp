@@ -85,12 +85,13 @@ Task StoredLog::CheckEnd(Slot absent, bool& is_end) {
               key, later.front());
 }
 
-Task StoredLog::Propose(Slot number, std::string bytes) {
+Task StoredLog::Propose(Slot number, std::function<std::string()> make_bytes) {
   for (int attempt = 0; tail_.head() < number; ++attempt) {
     if (attempt >= kAttemptsWithoutPause) co_await calls_.Pause();
     co_await calls_.RequireSameStore();
-    const bool created = co_await calls_.Create(NumberedKey(kSlotPrefix, number), bytes);
-    std::optional<std::string> found = bytes;
+    std::optional<std::string> found;
+    const auto offer = [&] { return found.emplace(make_bytes()); };
+    const bool created = co_await calls_.Create(NumberedKey(kSlotPrefix, number), offer);
     if (!created) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
 
     std::optional<StoreCalls::Pending<bool>> seal;

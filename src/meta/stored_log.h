@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "meta/bounds.h"
@@ -23,8 +24,9 @@ class StoredLog {
   // Ends once the tail has every slot that was decided when it began. Throws XX001 if the store has lost an object that
   // it needs.
   Task ReadToEnd();
-  // Offers `bytes` for the slot. Ends once the tail has reached that slot, whoever filled it.
-  Task Propose(Slot number, std::string bytes);
+  // Offers bytes for the slot, which are made just before each try. Ends once the tail has reached that slot, whoever
+  // filled it. Tries may differ as two replicas' do: only the store says which has won.
+  Task Propose(Slot number, std::function<std::string()> make_bytes);
   // Saves the checkpoint, and deletes the whole segments and the checkpoints before it.
   Task Truncate(Checkpoint checkpoint, uint64_t writer);
 

@@ -295,6 +295,27 @@ TEST(MetaCase, ATimeJustPastALogThatStandsStillIsTheFuture) {
   EXPECT_EQ(version.error().code(), sqlstate::kInvalidParameter);
 }
 
+TEST(MetaCase, ACommitThatWaitsOutAnOutageIsDatedAfterIt) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Script run(seed, 1h, 1h);
+    const FileId file = run.first.UploadNewFile();
+    run.world.RunFor(1s);
+    if (seed % 2 == 0) run.s.store.Cut(nullptr);
+    run.Doom(std::deque(seed % 2 == 0 ? 0 : 1000, Fate::kRefused));
+    const auto commit = run.first.Commit(Script::Append({file}));
+    run.world.RunFor(6s);
+    const Timestamp during = run.s.oracle.TrueTime();
+    EXPECT_EQ(run.second.Pin().Wait().value().snapshot->version(), run.loaded);
+    run.world.RunFor(200ms);
+    run.s.store.Heal();
+    run.Doom({});
+    EXPECT_EQ(commit.Wait().value().version, run.loaded + 1);
+    const Query query = run.second.Pin().Wait().value();
+    EXPECT_EQ(run.second.VersionAt(query, run.s.oracle.TrueTime()).Wait().value(), run.loaded + 1);
+    EXPECT_EQ(run.second.VersionAt(query, during).Wait().value(), run.loaded) << seed;
+  }
+}
+
 TEST(MetaCase, ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit) {
   for (const Duration step : {3s, 20s, 600s}) {
     for (const Duration asked_after : {0s, 1s, 25s}) {

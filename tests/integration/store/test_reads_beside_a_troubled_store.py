@@ -1,6 +1,7 @@
 """A store that is slow, away or takes no writes holds up only what needs it."""
 
 import contextlib
+import math
 import re
 import subprocess
 import threading
@@ -140,24 +141,44 @@ def test_a_databases_first_worker_starts_in_a_store_that_takes_no_writes(make_cl
     assert own.sql("SELECT sum(amount) FROM even") == [(250500,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4270")
-def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, options):
-    own = make_cluster(**options)
+def stamp_of(slot):
+    """In microseconds. It begins the batch, which follows the checksum, number, previous hash and proposer."""
+    varint = rb"[\x80-\xff]*[\x00-\x7f]"
+    found = re.match(rb".{9}\x08%b\x11.{8}(?:\x18.)?\x2a%b\x08(%b)" % (varint, varint, varint), slot, re.DOTALL)
+    return sum((byte & 0x7F) << (7 * place) for place, byte in enumerate(found[1]))
+
+
+@pytest.mark.parametrize(
+    ("folder", "status"),
+    [
+        ("log", 503),
+        ("log", 403),
+        pytest.param(
+            "acknowledged", 503, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4270")
+        ),
+    ],
+)
+def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, options, folder, status):
+    own = make_cluster(**options | {"store": f"s3://lake/outage-{folder}-{status}"})
     db, writer = own.connect(), own.connect()
     db.execute("CREATE TABLE t AS SELECT 1 AS n")
     writer.execute("BEGIN; INSERT INTO t VALUES (2); CREATE TABLE on_its_way (n INT)")
-    is_refused = threading.Event()
+    tries, read_at = set(), math.inf
 
     def refuse_the_commit(request):
-        if request.method == "PUT" and "/meta/log/" in request.path and b"on_its_way" in request.body:
-            is_refused.set()
-            return failure(503, "SlowDown")
+        if request.method != "PUT":
+            return None
+        is_slot = "/meta/log/" in request.path
+        if is_slot and b"on_its_way" in request.body:
+            tries.add(request.body)
+        # The outage outlasts each try that was on its way during the read.
+        is_over = stamp_of(request.body) > read_at if is_slot else read_at < math.inf
+        if tries and f"/meta/{folder}/" in request.path and not is_over:
+            return failure(status, "Refused")
 
     lake.intercept = refuse_the_commit
     writer.pgconn.send_query(b"COMMIT")
-    wait_until(is_refused.is_set, "the commit's slot")
-    time.sleep(1)  # Far longer than a commit takes.
-    count, moment = db.execute("SELECT count(*), now()::text FROM t").fetchone()
-    lake.intercept = lambda request: None
+    wait_until(lambda: len(tries) >= (3 if folder == "log" else 1), "a try for each replica that could step in")
+    count, moment, read_at = db.execute("SELECT count(*), now()::text, epoch_us(now()) FROM t").fetchone()
     wait_until(lambda: db.execute("SELECT count(*) FROM t").fetchone() == (2,), "the commit")
     assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')").fetchone() == (count,)
