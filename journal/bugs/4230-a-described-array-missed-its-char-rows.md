@@ -7,3 +7,4 @@
 - **Fix:** that part is undone. The elements of a declared `text[]` are read like literals, as a declared `text` is.
 - **Test:** `test_an_array_that_is_declared_as_it_was_described_finds_its_chars` in tests/differential/test_declared_parameters.py.
 - **Cost:** beside a `char(n)`, their trailing spaces count only under a written `$1::text[]`. In PostgreSQL they always do.
+  The fix of [4233](4233-a-declared-text-array-yields-to-a-char.md) has since replaced this one.

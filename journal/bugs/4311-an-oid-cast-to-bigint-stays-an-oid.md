@@ -1,7 +1,8 @@
-# 4311. An OID that is cast to `bigint` stays an `oid` (open)
+# 4311. An OID that was cast to `bigint` stayed an `oid`
 
-- **Found by** the tester of the last fixes, a model.
-- **Shown:** `SELECT oid::bigint FROM pg_type` arrives as `oid`, with the right values. 0.3.0 and PostgreSQL send `int8`.
-- **Cause,** by reading: the catalogs keep OIDs as `BIGINT`, so the cast is gone from the plan in which the fix of 4021 looks for them.
-- **Fix:** none was tried. That of 4021 stays, since it ended wrong dates.
-- **Test:** a case of `test_as_in_postgres` in tests/dialect/test_sent_types.py, expected to fail.
+- **Found by** the tester of the last fixes, a model. The fix of 4021 caused it, and no release had it.
+- **Shown:** `SELECT oid::bigint FROM pg_type` arrived as `oid`, and took 4 bytes in a binary `COPY`. 0.3.0 and PostgreSQL send `int8`.
+- **Cause:** the catalogs keep OIDs as `BIGINT`, so the cast was gone from the plan in which the fix of 4021 looks for them.
+- **Fix:** in a query of the catalogs, the operand of such a cast is put in `coalesce(x, NULL)`, and so counts as computed.
+- **Wrong guess:** the binder also drops a `coalesce` with one operand.
+- **Test:** cases of `test_as_in_postgres`, and `test_a_binary_copy_has_the_described_types`, in tests/dialect/test_sent_types.py.

@@ -27,6 +27,12 @@ duckdb::LogicalType OidType() {
   return oid;
 }
 
+duckdb::LogicalType NameType() {
+  duckdb::LogicalType name = duckdb::LogicalType::VARCHAR;
+  name.SetAlias("name");
+  return name;
+}
+
 duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type) {
   return type == duckdb::LogicalType::LIST(duckdb::LogicalType::BIGINT) ? duckdb::LogicalType::LIST(OidType()) : type;
 }

@@ -10,6 +10,8 @@ bool HasObjectReference(const duckdb::LogicalType& type);
 duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type);
 // Only results and parameters have it.
 duckdb::LogicalType OidType();
+// Only the elements of a result's arrays have it.
+duckdb::LogicalType NameType();
 // The catalogs keep OIDs as BIGINT, but drivers that ask about arrays can only be answered with oid[].
 duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type);
 

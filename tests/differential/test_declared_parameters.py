@@ -9,9 +9,7 @@ from psycopg import pq
 
 from tests.differential.test_parameters import checked, rows
 
-BUG_4193 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4193")
 BUG_4232 = pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 4232")
-BUG_4233 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4233")
 ONE_ID = "00000000-0000-0000-0000-000000000001"
 # A column's type, and two of its values.
 COLUMNS = {
@@ -203,10 +201,14 @@ def test_an_untyped_array_of_any_size_takes_the_type_of_its_column(both, test, s
         ("code = ANY($1)", "name"),
         ("name = ANY($1)", "code"),
         ("label = ANY($1)", "code"),
-        pytest.param("$1::text[] IS NULL", "code", marks=BUG_4193),
+        ("$1::text[] IS NULL", "code"),
         ("$1::varchar[] IS NULL", "code"),
-        pytest.param("$1::bpchar[] IS NULL", "name", marks=BUG_4193),
-        pytest.param("ARRAY[name] && $1", "code", marks=BUG_4193),
+        ("$1::bpchar[] IS NULL", "name"),
+        ("ARRAY[name] && $1", "code"),
+        ("$1 @> ARRAY[code]", "name"),
+        ("code = ANY(coalesce($1, ARRAY[code]))", "name"),
+        ("code IN (SELECT unnest($1::char(5)[]))", "code"),
+        ("code LIKE ANY($1)", "code"),
     ],
 )
 def test_an_untyped_array_keeps_the_type_of_its_first_use(both, first, column):
@@ -215,16 +217,34 @@ def test_an_untyped_array_keeps_the_type_of_its_first_use(both, first, column):
     assert own == theirs
 
 
-@pytest.mark.parametrize("size", [1, 10_001])
-def test_an_array_that_is_declared_as_it_was_described_finds_its_chars(both, size):
-    query, values = "SELECT k FROM t WHERE code <> ALL($1)", b"{%s}" % b",".join([b'"ab   "'] * size)
+@pytest.mark.parametrize(
+    ("statement", "size"),
+    [
+        ("SELECT k FROM t WHERE code <> ALL($1)", 1),
+        ("SELECT k FROM t WHERE code <> ALL($1)", 10_001),
+        ("SELECT k FROM t WHERE label = ANY($1) OR code = ANY($1)", 1),
+        ("SELECT k FROM t WHERE $1::varchar[] IS NULL OR code = ANY($1)", 1),
+        ("SELECT k FROM t WHERE ARRAY[code] && $1", 1),
+        ("SELECT k FROM t WHERE EXISTS (SELECT FROM t u WHERE u.k = t.k AND u.code = ANY($1))", 1),
+        ("DELETE FROM t WHERE code <> ALL($1)", 1),
+        ("MERGE INTO t USING (VALUES (1)) v(x) ON code = ANY($1) WHEN MATCHED THEN UPDATE SET k = 3", 1),
+    ],
+)
+@pytest.mark.parametrize("format", pq.Format)
+def test_an_array_that_is_declared_as_it_was_described_finds_its_chars(both, statement, size, format):
+    values, answers = "{" + ",".join(['"ab   "'] * size) + "}", []
     for db in both:
-        checked(db.pgconn.prepare(b"", query.encode()))
+        checked(db.pgconn.prepare(b"", statement.encode()))
         described = db.pgconn.describe_prepared(b"").param_type(0)
-        assert answer(db, query, ([values], [described])) == [(2,)]
+        sent, _, formats = encoded(both[1], psycopg.postgres.types[described].name + "[]", values, format)
+        for declared in (described, 0):
+            with db.transaction(force_rollback=True):
+                result = checked(db.pgconn.exec_params(statement.encode(), sent, [declared], formats))
+                answers.append((described, rows(db, result), db.execute("SELECT k FROM t ORDER BY k").fetchall()))
+    assert answers == [answers[-1]] * 4
 
 
-@pytest.mark.parametrize("array", [pytest.param("$1", marks=BUG_4233), "$1::text[]"])
+@pytest.mark.parametrize("array", ["$1", "$1::text[]"])
 @pytest.mark.parametrize(("test", "size"), [(">= ALL", 1), ("= ANY", 1), ("<> ALL", 10_001)])
 def test_a_declared_text_array_keeps_its_spaces_beside_a_char(both, array, test, size):
     sent = [b"{%s}" % b",".join([b'"ab "'] * size)], [1009]

@@ -2,6 +2,7 @@
 
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
@@ -13,6 +14,7 @@
 
 #include "base/text.h"
 #include "embedded/instance.h"
+#include "pgtypes/dimensions.h"
 #include "sql/dialect/catalog_spellings.h"
 #include "sql/dialect/interval_units.h"
 #include "sql/dialect/rewrite.h"
@@ -162,6 +164,21 @@ void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect
     KeepColumnNames(*QueryOf(statement), IsNamedByItsText);
     ApplyRulesForDrivers(statement);
   }
+}
+
+void KeepCastsOfCatalogValues(duckdb::SQLStatement& statement) {
+  SyntaxVisitor{.after_children = [](Syntax& expression) {
+    auto* cast = dynamic_cast<duckdb::CastExpression*>(expression.get());
+    if (cast == nullptr || !cast->GetQueryLocation().IsValid()) return;
+    Syntax& operand = cast->child;
+    const duckdb::ExpressionClass kind = operand->GetExpressionClass();
+    const bool may_pass_on = kind == duckdb::ExpressionClass::COLUMN_REF || kind == duckdb::ExpressionClass::SUBQUERY ||
+                             AsCall(operand, {"array_agg"});
+    const duckdb::LogicalType& type = pgtypes::InnermostElement(cast->cast_type);
+    if (may_pass_on && (type == duckdb::LogicalType::BIGINT || type == duckdb::LogicalType::VARCHAR))
+      operand = duckdb::make_uniq<duckdb::OperatorExpression>(duckdb::ExpressionType::OPERATOR_COALESCE,
+                                                              std::move(operand), MakeConstant(duckdb::Value()));
+  }}.Visit(statement);
 }
 
 void ExtendToQueryFunction(duckdb::ClientContext& connection) {

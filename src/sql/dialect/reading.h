@@ -33,4 +33,8 @@ void GiveMeaning(duckdb::SQLStatement& statement, std::string_view text, Dialect
 // Has query('...') read its text in the dialect of the statement or view around it.
 void ExtendToQueryFunction(duckdb::ClientContext& connection);
 
+// The binder drops a cast to the type that a value is held as, so oid::bigint would be sent as an oid, and name::text
+// as a name. This makes them computed values. See oid_columns.h.
+void KeepCastsOfCatalogValues(duckdb::SQLStatement& statement);
+
 }  // namespace varve::sql::dialect

@@ -30,7 +30,7 @@ bool HasTextType(Syntax& array);
 // Of an array, any element may.
 bool EndsWithSpace(const duckdb::Value& value);
 
-// By their numbers: the parameters that are declared as varchar, bpchar or an array of those.
+// By their numbers: the parameters whose texts must not be taken for literals.
 using TextParameters = std::map<std::string, embedded::TextLength>;
 
 // Makes each mean what a cast to its type means. The statement must have been through the rules.

@@ -58,7 +58,10 @@ class Reader {
       const Value value = values.at(number).GetValue();
       if (auto places = UnevenPlaces(parameters_[i], value))
         values.emplace(dialect::NameOfPlaces(number), *std::move(places));
-      if (const auto type = TextTypeOf(declared_[i])) {
+      if (pgtypes::ElementOid(declared_[i]) == pgtypes::kTextOid && dialect::EndsWithSpace(value)) {
+        texts.emplace(number, embedded::TextLength());  // Or its elements would be taken for literals.
+        types_matter |= !signature || signature->may_have_char;
+      } else if (const auto type = TextTypeOf(declared_[i])) {
         texts.emplace(number, *type);
         types_matter |= type->is_padded || dialect::EndsWithSpace(value) ||
                         (signature && signature->chosen_beside_char.contains(i));
@@ -97,11 +100,12 @@ class Reader {
       const std::string number = std::to_string(i + 1);
       const bool is_array = signature.parameters[i].type == LogicalType::LIST(LogicalType::VARCHAR);
       if (signature.parameters[i].type && !is_array) continue;
-      if (is_array && (!signature.may_have_char || values.at(number).GetValue().IsNull())) continue;
+      if (is_array && values.at(number).GetValue().IsNull()) continue;
       const bool ends_with_space = dialect::EndsWithSpace(values.at(number).GetValue());
       if (!ends_with_space && !signature.may_have_char) continue;
       try {
-        const auto kind = (is_array ? KindOfElements : KindOfText)(*TreeOf(query_), number, bind);
+        const auto kind =
+            is_array ? signature.parameters[i].kind_of_elements : KindOfText(*TreeOf(query_), number, bind);
         if (!kind || (!kind->is_padded && !ends_with_space && !signature.chosen_beside_char.contains(i))) continue;
         texts.emplace(number, *kind);
         if (values.at(number).GetValue().IsNull())
@@ -138,7 +142,7 @@ class Reader {
 
   Value ValueOf(size_t index, const std::optional<Signature>& signature) {
     const pgtypes::Parameter& parameter = parameters_[index];
-    auto [type, takes_fraction, uses, is_stored_in_two_types] =
+    auto [type, takes_fraction, uses, is_stored_in_two_types, kind_of_elements] =
         signature ? signature->parameters[index] : Signature::Parameter();
     if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);

@@ -255,14 +255,16 @@ class FirstUseTyping::Call {
 // It spells a number, since a cast of other text to numeric would be described as a float. It is a pattern too.
 std::string FirstUseTyping::Placeholder(size_t index) { return fmt::format("0_0_0_{}", index + 1); }
 
-duckdb::BoundStatement FirstUseTyping::BindStatement(const duckdb::SQLStatement& statement, bool as_whole) {
+BoundQuery FirstUseTyping::BindStatement(const duckdb::SQLStatement& statement, bool as_whole) {
   as_whole_ = as_whole;
   ParameterValues none;
   duckdb::BoundParameterMap parameters(none);
   const auto binder = duckdb::Binder::CreateBinder(connection_);
   binder->parameters = &parameters;
   binder->SetCanContainNulls(true);
-  return embedded::IntoDuckDb([&] { return binder->Bind(*statement.Copy()); });
+  duckdb::BoundStatement bound = embedded::IntoDuckDb([&] { return binder->Bind(*statement.Copy()); });
+  binder->parameters = nullptr;
+  return {binder, std::move(bound.plan), std::move(bound.names), std::move(bound.types)};
 }
 
 Bound FirstUseTyping::SampleFor(size_t index, bool is_element) const {

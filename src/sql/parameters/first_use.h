@@ -1,6 +1,5 @@
 #pragma once
 
-#include <duckdb/planner/bound_statement.hpp>
 #include <duckdb/planner/parameter_peers.hpp>
 
 #include <optional>
@@ -50,7 +49,7 @@ class FirstUseTyping : public duckdb::ParameterPeers {
   static std::string Placeholder(size_t index);
 
   // With `as_whole`, a parameter that takes a fraction is bound as its integer type.
-  duckdb::BoundStatement BindStatement(const duckdb::SQLStatement& statement, bool as_whole);
+  BoundQuery BindStatement(const duckdb::SQLStatement& statement, bool as_whole);
 
  private:
   using Bound = duckdb::unique_ptr<duckdb::Expression>;

@@ -10,11 +10,15 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
+#include "base/fallback.h"
+#include "embedded/instance.h"
 #include "sql/dialect/numbers/place_finder.h"
 #include "sql/dialect/syntax.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/parameters/use_order.h"
+#include "sql/parse/trees.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -81,22 +85,26 @@ Syntax WithMarkedType(Syntax value, const duckdb::ParsedExpression& typed) {
   return marked;
 }
 
-// Gives a test of whether an expression is that use.
-auto FindFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
+using Place = duckdb::idx_t;
+
+// Empty unless it is a use of that parameter.
+std::optional<Place> PlaceOf(const Syntax& part, const std::string& number) {
+  const auto* use = dynamic_cast<const duckdb::ParameterExpression*>(part.get());
+  return use && use->identifier == number ? std::optional(use->GetQueryLocation().GetIndex()) : std::nullopt;
+}
+
+std::set<Place> PlaceUses(duckdb::SQLStatement& statement, const std::string& number) {
   NumberUses(statement);
-  const auto place_of = [number](const Syntax& part) {
-    const auto* use = dynamic_cast<const duckdb::ParameterExpression*>(part.get());
-    return use && use->identifier == number ? std::optional(use->GetQueryLocation().GetIndex()) : std::nullopt;
-  };
-  duckdb::idx_t first = UINT64_MAX;
+  std::set<Place> places;
   SyntaxVisitor{.before_children = [&](Syntax& part) {
-    first = std::min(first, place_of(part).value_or(first));
+    if (const auto place = PlaceOf(part, number)) places.insert(*place);
   }}.Visit(statement);
-  return [=](const Syntax& part) { return first == place_of(part); };
+  return places;
 }
 
 void MarkFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
-  const auto is_first = FindFirstUse(statement, number);
+  const std::set<Place> places = PlaceUses(statement, number);
+  const auto is_first = [&](const Syntax& part) { return !places.empty() && PlaceOf(part, number) == *places.begin(); };
   // A key of GROUP BY shares its place with the column that is written alike, so there may be several.
   std::map<Syntax*, Syntax*> users;
   SyntaxVisitor{.before_children = [&](Syntax& part) {
@@ -114,6 +122,24 @@ void MarkFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
       *use = std::move(mark);
     }
   }
+}
+
+// What gives its type to an untyped array among the operands of `user`. Null if nothing does.
+Syntax PeerOfArray(const duckdb::ParsedExpression& user) {
+  using enum ExpressionClass;
+  Syntax peer;
+  if (IsChoice(user)) {
+    peer = user.Copy();
+    duckdb::ParsedExpressionIterator::EnumerateChildren(*peer, [](Syntax& operand) {
+      if (operand->GetExpressionClass() == PARAMETER) operand = dialect::MakeConstant(duckdb::Value());
+    });
+  } else if (TypesItsOperands(user)) {
+    duckdb::ParsedExpressionIterator::EnumerateChildren(user, [&](const duckdb::ParsedExpression& operand) {
+      if (!peer && !std::ranges::contains(std::array{CONSTANT, PARAMETER}, operand.GetExpressionClass()))
+        peer = operand.Copy();
+    });
+  }
+  return peer;
 }
 
 // Empty unless it is a constant.
@@ -193,19 +219,43 @@ std::optional<TextLength> KindOfText(const duckdb::SQLStatement& statement, cons
   return kind;
 }
 
-std::optional<TextLength> KindOfElements(const duckdb::SQLStatement& statement, const std::string& number,
+std::optional<TextLength> KindOfElements(const ParsedQuery& query, size_t index,
                                          const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
-  const auto marked = statement.Copy();
-  const auto is_first = FindFirstUse(*marked, number);
-  SyntaxVisitor{.before_children = [&](Syntax& part) {
-    const Syntax* array = ParameterOfAny(*part);
-    if (array == nullptr || !is_first(*array)) return;
-    DropAny(part);
-    part->Cast<duckdb::ComparisonExpression>().right = dialect::MakeConstant(kMarkOfOperand);
-  }}.Visit(*marked);
-  std::optional<TextLength> kind;
-  FindMark(*bind(*marked).plan, kind);
-  return kind;
+  const std::string number = std::to_string(index + 1);
+  const auto numbered = TreeOf(query)->Copy();
+  for (const Place place : PlaceUses(*numbered, number)) {
+    const auto marked = numbered->Copy();
+    std::optional<TextLength> kind;
+    bool has_mark = false;
+    // The inside comes first, so that what replaces a use is not visited.
+    SyntaxVisitor{.after_children = [&](Syntax& user) {
+      if (const Syntax* array = ParameterOfAny(*user); array && PlaceOf(*array, number) == place) {
+        DropAny(user);
+        user->Cast<duckdb::ComparisonExpression>().right = dialect::MakeConstant(kMarkOfOperand);
+        has_mark = true;
+      }
+      duckdb::ParsedExpressionIterator::EnumerateChildren(*user, [&](Syntax& operand) {
+        if (PlaceOf(operand, number) != place) return;
+        const Syntax peer = PeerOfArray(*user);
+        if (user->GetExpressionClass() == ExpressionClass::CAST && query.cast_arrays.contains(index)) {
+          kind = KindWithOid(query.cast_arrays.at(index));
+        } else if (peer && peer->GetExpressionClass() == ExpressionClass::LAMBDA) {
+          kind = TextLength();  // As in x LIKE ANY($1).
+        } else if (peer) {
+          operand = WithMarkedType(operand->Copy(), *peer);
+          has_mark = true;
+        }
+      });
+    }}.Visit(*marked);
+    try {
+      if (!kind && has_mark) FindMark(*bind(*marked).plan, kind);
+    } catch (...) {
+      // The statement binds without the mark, so only this use fails to tell.
+      if (!IsRefusal(embedded::CurrentDuckDbError())) throw;
+    }
+    if (kind) return kind;
+  }
+  return std::nullopt;
 }
 
 }  // namespace varve::sql

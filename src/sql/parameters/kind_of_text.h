@@ -5,6 +5,7 @@
 
 #include "embedded/text_length.h"
 #include "sql/bind/bound_query.h"
+#include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
 
@@ -16,8 +17,8 @@ bool IsChoice(const duckdb::ParsedExpression& expression);
 // Empty if that use does not tell.
 std::optional<embedded::TextLength> KindOfText(const duckdb::SQLStatement& statement, const std::string& number,
                                                const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
-// Likewise for an untyped array. Empty unless its first use is a comparison with ANY or ALL.
-std::optional<embedded::TextLength> KindOfElements(const duckdb::SQLStatement& statement, const std::string& number,
+// Likewise for an untyped array of texts, by the first of its uses that tells.
+std::optional<embedded::TextLength> KindOfElements(const ParsedQuery& query, size_t index,
                                                    const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
 
 }  // namespace varve::sql

@@ -11,6 +11,7 @@
 #include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
+#include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 
 #include <ranges>
 
@@ -20,8 +21,10 @@
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/dialect_scope.h"
+#include "sql/bind/sized_text.h"
 #include "sql/dialect/results.h"
 #include "sql/dialect/syntax.h"
+#include "sql/dialect/text_lengths.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
 #include "sql/parameters/first_use.h"
@@ -279,8 +282,7 @@ bool TypeBytes(const TextReadAsBytes& casts, Slots& slots) {
   return any;
 }
 
-duckdb::BoundStatement BindAndType(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
-                                   Slots& slots) {
+BoundQuery BindAndType(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement, Slots& slots) {
   const auto scope = DialectScope(connection);
   FirstUseTyping typing(connection, slots);
   const auto bind = [&] {
@@ -293,7 +295,7 @@ duckdb::BoundStatement BindAndType(duckdb::ClientContext& connection, const duck
     }
   };
   const Slots before = slots;
-  duckdb::BoundStatement bound = bind();
+  BoundQuery bound = bind();
   if (std::ranges::none_of(slots, &Slot::was_typed_late)) return bound;
   // As in SELECT $1, id = $1, whose first column was taken for text. The other types may follow from that mistake.
   for (auto [slot, earlier] : std::views::zip(slots, before)) {
@@ -368,9 +370,30 @@ bool MayHaveChar(duckdb::LogicalOperator& op) {
   return found || std::ranges::any_of(op.children, [](const auto& child) { return MayHaveChar(*child); });
 }
 
+// The slots have their types by now.
+void NoteKindsOfElements(duckdb::ClientContext& connection, const ParsedQuery& query, Slots& slots,
+                         std::optional<catalog::Version> present) {
+  const auto bind = [&](const duckdb::SQLStatement& tree) {
+    const auto statement = tree.Copy();
+    Slots typed = slots;
+    for (Slot& slot : typed) slot.written_uses = 0;
+    Survey(connection, *statement, typed, present);
+    BoundQuery bound = BindAndType(connection, *statement, typed);
+    const auto scope = DialectScope(connection);
+    bound.plan = duckdb::FlattenDependentJoins::DecorrelateIndependent(*bound.binder, std::move(bound.plan));
+    FollowTextLengths(bound, *statement);
+    return bound;
+  };
+  for (size_t i = 0; i < slots.size(); ++i) {
+    if (!slots[i].is_declared && slots[i].type == LogicalType::LIST(LogicalType::VARCHAR))
+      slots[i].kind_of_elements = KindOfElements(query, i, bind);
+  }
+}
+
 }  // namespace
 
 pgtypes::TypeOid Signature::Parameter::oid() const {
+  if (kind_of_elements) return dialect::OidOfText(*kind_of_elements, type.value());
   return takes_fraction ? pgtypes::oid::kNumeric : type.transform(pgtypes::OidOf).value_or(pgtypes::kTextOid);
 }
 
@@ -395,16 +418,17 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   const bool has_open_versions = versions.empty() && !query.version_parameters.empty();
   const StatementContext& context = StatementState::Find(connection)->context;
   const auto statement = TreeOf(query)->Copy();
-  Survey(connection, *statement, slots,
-         has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt);
+  const auto present =
+      has_open_versions ? std::optional(context.as_of.value_or(context.snapshot->version())) : std::nullopt;
+  Survey(connection, *statement, slots, present);
 
   TypeByFirstUses(connection, *statement, slots);
   const Slots before = slots;
-  duckdb::BoundStatement bound = BindAndType(connection, *statement, slots);
+  BoundQuery bound = BindAndType(connection, *statement, slots);
   if (TypeAsBesideWholes(connection, *statement, before, slots)) bound = BindAndType(connection, *statement, slots);
   const TextReadAsBytes casts = FindTextReadAsBytes(*bound.plan);
   if (Slots as_bytes = slots; TypeBytes(casts, as_bytes)) {
-    const duckdb::BoundStatement again = BindAndType(connection, *statement, as_bytes);
+    const BoundQuery again = BindAndType(connection, *statement, as_bytes);
     if (again.types == bound.types && FindTextReadAsBytes(*again.plan).casts_from_bytes == casts.casts_from_bytes)
       slots = std::move(as_bytes);
   }
@@ -417,8 +441,10 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
   }
   pg::TypeOidColumns(query, *bound.plan, bound.types);
   Signature signature{.names = std::move(bound.names), .types = std::move(bound.types)};
-  signature.parameters.assign(slots.begin(), slots.end());
   signature.may_have_char = MayHaveChar(*bound.plan);
+  if (signature.may_have_char && query.dialect == Dialect::kPostgres)
+    NoteKindsOfElements(connection, query, slots, present);
+  signature.parameters.assign(slots.begin(), slots.end());
   for (size_t i = 0; signature.may_have_char && i < slots.size(); ++i) {
     if (slots[i].is_chosen) signature.chosen_beside_char.insert(i);
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "embedded/text_length.h"
 #include "pgtypes/values.h"
 #include "sql/bind/bound_query.h"
 #include "sql/syntax/parsed_query.h"
@@ -23,6 +24,9 @@ struct Signature {
     size_t written_uses = 0;
     // As in SET day = $1, seen = $1, which PostgreSQL refuses. Each use reads the text, so that none gets less.
     bool is_stored_in_two_types = false;
+    // Of an untyped array of texts, in a statement that may have a char. It is described so, since some drivers go on
+    // to declare what they were told.
+    std::optional<embedded::TextLength> kind_of_elements;
 
     pgtypes::TypeOid oid() const;  // What a client is told.
   };

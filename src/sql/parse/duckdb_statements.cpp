@@ -90,11 +90,13 @@ Query Share(ParsedQuery query, bool is_select = false, bool may_ask_catalogs = t
     query.over_own_tables = {catalogs.bare_names, Share(std::move(copy), is_select, false)};
   }
   query.asks_catalogs = catalogs.is_exclusive && is_select;
+  NoteCastArrays(query);
   dialect::GiveMeaning(*query.statement, query.text, query.dialect, catalogs.is_exclusive);
   for (const auto& pivot : query.pivots) {
     dialect::GiveMeaning(*pivot.values, query.text, query.dialect, catalogs.is_exclusive);
   }
   if (query.dialect == Dialect::kDuckDb) RefuseOpenNumericsInJsonStructures(*query.statement);
+  if (query.asks_catalogs) dialect::KeepCastsOfCatalogValues(*query.statement);
   NoteParameterUses(query);
   const bool may_scan = is_select && MayScan(query);
   if (may_scan && may_ask_catalogs && query.pivots.empty() && !query.exported) query.shape = QueryShape::Of(query.text);

@@ -6,6 +6,7 @@
 #include <duckdb/parser/tableref/basetableref.hpp>
 
 #include "sql/dialect/syntax.h"
+#include "sql/dialect/text_lengths.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -75,6 +76,17 @@ bool WillBeRewritten(Expression& column) {
 duckdb::FunctionExpression* AsTableChanges(duckdb::ParsedExpression& expression) {
   auto* call = dynamic_cast<duckdb::FunctionExpression*>(&expression);
   return call && duckdb::StringUtil::CIEquals(call->function_name, "table_changes") ? call : nullptr;
+}
+
+void NoteCastArrays(ParsedQuery& query) {
+  if (query.parameter_count == 0) return;
+  SyntaxVisitor{.before_children = [&](Expression& part) {
+    const auto* cast = dynamic_cast<duckdb::CastExpression*>(part.get());
+    const std::optional<size_t> index = cast ? IndexOfParameter(*cast->child) : std::nullopt;
+    if (!index || !cast->cast_type.IsNested()) return;
+    const duckdb::LogicalType lists = duckdb::ArrayType::ConvertToList(cast->cast_type);
+    query.cast_arrays.emplace(*index, dialect::OidOfText(dialect::LengthOf(pgtypes::InnermostElement(lists)), lists));
+  }}.Visit(*query.statement);
 }
 
 void NoteParameterUses(ParsedQuery& query) {

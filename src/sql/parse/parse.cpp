@@ -152,7 +152,8 @@ ParsedQuery FactsOf(const ParsedQuery& query) {
   return {.dialect = query.dialect,
           .parameter_count = query.parameter_count,
           .version_parameters = query.version_parameters,
-          .cast_parameters = query.cast_parameters};
+          .cast_parameters = query.cast_parameters,
+          .cast_arrays = query.cast_arrays};
 }
 
 Statement Unparsed(std::string_view text, QueryShape shape, const ParsedQuery& alike) {

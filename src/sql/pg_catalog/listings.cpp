@@ -341,12 +341,15 @@ void Scan(ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& 
 
 }  // namespace
 
-bool IsOidOfListing(const duckdb::FunctionData* scan, const std::string& column) {
+CatalogValue ValueInListing(const duckdb::FunctionData* scan, const std::string& column) {
   const auto* choice = dynamic_cast<const Choice*>(scan);
-  if (choice == nullptr) return false;
+  if (choice == nullptr) return CatalogValue::kOther;
+  // In PostgreSQL, only a setting's name is a text.
+  if (column.ends_with("name") && choice->listing.name != "settings") return CatalogValue::kName;
   const std::vector<std::string_view> fields = absl::StrSplit(choice->listing.type, absl::ByAnyChar("(,)"));
-  return std::ranges::any_of(
+  const bool is_oid = std::ranges::any_of(
       fields, [&](std::string_view field) { return absl::StripAsciiWhitespace(field) == column + " oid"; });
+  return is_oid ? CatalogValue::kOid : CatalogValue::kOther;
 }
 
 void InstallListings(ClientContext& connection) {

@@ -1,5 +1,7 @@
 #include "sql/pg_catalog/oid_columns.h"
 
+#include <duckdb/planner/expression/list.hpp>
+
 #include <ranges>
 #include <set>
 
@@ -9,8 +11,10 @@
 namespace varve::sql::pg {
 namespace {
 
-// 1 for a column of OIDs. An outer query's column never counts, since it takes another route once it is joined.
-class OidFinder : public dialect::ColumnFacts<int> {
+using enum CatalogValue;
+
+// An outer query's column never counts, since it takes another route once it is joined.
+class OidFinder : public dialect::ColumnFacts<CatalogValue> {
  public:
   explicit OidFinder(const duckdb::LogicalOperator& plan) { NoteOuterRows(plan); }
 
@@ -20,22 +24,27 @@ class OidFinder : public dialect::ColumnFacts<int> {
     for (const auto& child : op.children) NoteOuterRows(*child);
   }
 
-  int OfStored(const duckdb::LogicalType&) const override { return 0; }
-  int OfEither(int one, int other) const override { return one & other; }
+  CatalogValue OfStored(const duckdb::LogicalType&) const override { return kOther; }
+  CatalogValue OfEither(CatalogValue one, CatalogValue other) const override { return one == other ? one : kOther; }
 
   Facts OfScan(duckdb::LogicalGet& scan) const override {
     Facts all;
     for (const duckdb::ColumnIndex& column : scan.GetColumnIds()) {
       const size_t place = column.GetPrimaryIndex();
-      all.push_back(place < scan.names.size() && IsOidOfListing(scan.bind_data.get(), scan.names[place]) ? 1 : 0);
+      all.push_back(place < scan.names.size() ? ValueInListing(scan.bind_data.get(), scan.names[place]) : kOther);
     }
     return all;
   }
 
-  int Of(const duckdb::Expression& value) const override {
+  CatalogValue Of(const duckdb::Expression& value) const override {
+    if (const auto* all = dynamic_cast<const duckdb::BoundAggregateExpression*>(&value))
+      return all->function.name == "array_agg" && Of(*all->children.at(0)) == kName ? kNames : kOther;
+    // A mark that is gone by the time that the plan runs.
+    if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&value))
+      return cast->return_type == cast->child->return_type ? Of(*cast->child) : kOther;
     const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value);
-    if (column == nullptr || column->depth > 0 || outer_rows_.contains(column->binding.table_index)) return 0;
-    return OfColumn(column->binding).value_or(0);
+    if (column == nullptr || column->depth > 0 || outer_rows_.contains(column->binding.table_index)) return kOther;
+    return OfColumn(column->binding).value_or(kOther);
   }
 
   std::set<duckdb::idx_t> outer_rows_;
@@ -44,13 +53,14 @@ class OidFinder : public dialect::ColumnFacts<int> {
 }  // namespace
 
 void TypeOidColumns(const ParsedQuery& query, duckdb::LogicalOperator& plan, std::span<duckdb::LogicalType> types) {
-  const duckdb::LogicalType held = duckdb::LogicalType::BIGINT;
   // A binary COPY names no types, so its reader goes by the description of the query.
   const bool makes_file = query.exported && !query.exported->is_binary;
-  if (!query.asks_catalogs || query.makes_table || makes_file || !std::ranges::contains(types, held)) return;
+  if (!query.asks_catalogs || query.makes_table || makes_file) return;
   plan.ResolveOperatorTypes();
-  for (auto [type, is_oid] : std::views::zip(types, OidFinder(plan).Visit(plan))) {
-    if (is_oid == 1 && type == held) type = pgtypes::OidType();
+  for (auto [type, value] : std::views::zip(types, OidFinder(plan).Visit(plan))) {
+    if (value == kOid && type == duckdb::LogicalType::BIGINT) type = pgtypes::OidType();
+    if (value == kNames && type == duckdb::LogicalType::LIST(duckdb::LogicalType::VARCHAR))
+      type = duckdb::LogicalType::LIST(pgtypes::NameType());
   }
 }
 

@@ -9,10 +9,13 @@
 namespace varve::sql::pg {
 
 // The catalogs keep OIDs as BIGINT, which some drivers read as text. This gives the type oid to each column of a result
-// that only passes on a catalog's OIDs. It finds the same ones before and after subqueries become joins.
+// that only passes on a catalog's OIDs, and name[] to each array_agg of its names. It finds the same ones before and
+// after subqueries become joins.
 void TypeOidColumns(const ParsedQuery& query, duckdb::LogicalOperator& plan, std::span<duckdb::LogicalType> types);
 
-// Whether it is a scan of varve_catalog, whose listing declares that column an oid.
-bool IsOidOfListing(const duckdb::FunctionData* scan, const std::string& column);
+enum class CatalogValue : uint8_t { kOther, kOid, kName, kNames };
+
+// What a scan of varve_catalog has in that column.
+CatalogValue ValueInListing(const duckdb::FunctionData* scan, const std::string& column);
 
 }  // namespace varve::sql::pg

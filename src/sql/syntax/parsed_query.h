@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "pgtypes/values.h"
 #include "sql/statement.h"
 #include "sql/syntax/query_shape.h"
 
@@ -52,6 +53,7 @@ struct ParsedQuery {
   size_t parameter_count = 0;
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
   std::map<size_t, duckdb::LogicalType> cast_parameters;  // Those whose first use is a cast.
+  std::map<size_t, pgtypes::TypeOid> cast_arrays;         // The first array of texts that each is cast to.
   bool asks_catalogs = false;                             // A SELECT of pg_catalog and information_schema alone.
   OverOwnTables over_own_tables;
 };
