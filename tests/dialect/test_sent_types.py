@@ -48,14 +48,19 @@ def answers(db, query):
         f"SELECT oid FROM {DATE} AND EXISTS (SELECT FROM pg_type a WHERE a.typelem = t.oid)",
         "SELECT a.oid FROM pg_type t, LATERAL (SELECT oid FROM pg_type WHERE typelem = t.oid) a WHERE t.oid = $1",
         "SELECT relname::text FROM pg_statio_all_tables WHERE schemaname = 'sent'",
+        f"SELECT oid::bigint, CAST(typarray AS int8), (SELECT t.oid)::int8 FROM {DATE} GROUP BY 1, 2, t.oid",
+        f"SELECT x::bigint, y FROM (SELECT oid AS x, typarray::bigint AS y FROM {DATE}) s",
+        f"SELECT (SELECT oid FROM {DATE})::bigint",
+        f"SELECT array_agg(typname), array_agg(DISTINCT typname), array_agg(typname ORDER BY oid) FROM {DATE}",
+        "SELECT a FROM (SELECT array_agg(typname) AS a FROM pg_type WHERE oid = $1) s",
+        f"SELECT array_agg(typname::text), array_agg(typname)::text[], array_agg(typname || '') FROM {DATE}",
+        "SELECT array_agg(name) FROM pg_settings WHERE name = 'TimeZone'",
+        "SELECT n + NULL, NULL - n, n % NULL, round(n, NULL), abs(n + NULL) FROM (VALUES (1.5::numeric(9, 2))) v(n)",
+        "SELECT coalesce(n + NULL, 1) FROM (VALUES (1.5::numeric(9, 2))) v(n)",
+        "SELECT a[NULL], d[NULL], b || NULL FROM (VALUES (ARRAY[1], ARRAY[current_date], 'b'::bytea)) v(a, d, b)",
         *(
-            pytest.param(query, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"bug {bug}"))
-            for bug, query in [
-                (4211, f"SELECT array_agg(typname) FROM {DATE}"),
-                (4311, f"SELECT oid::bigint FROM {DATE}"),
-                (4312, "SELECT n + NULL FROM (VALUES (1.5::numeric(9, 2))) v(n)"),
-                (4312, "SELECT a[NULL] FROM (VALUES (ARRAY[1])) v(a)"),
-            ]
+            pytest.param(query, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4471"))
+            for query in ["SELECT current_date - NULL", "SELECT interval '1 day' + NULL"]
         ),
     ],
 )
@@ -68,7 +73,7 @@ def test_a_binary_copy_has_the_described_types(both):
     copied = []
     for db in both:
         with db.cursor().copy(
-            f"COPY (SELECT oid, typarray, typlen::int8 FROM {DATE}) TO STDOUT (FORMAT binary)"
+            f"COPY (SELECT oid, typarray, typlen::int8, oid::bigint FROM {DATE}) TO STDOUT (FORMAT binary)"
         ) as copy:
             copied.append(b"".join(map(bytes, copy)))
     assert copied[0] == copied[1]

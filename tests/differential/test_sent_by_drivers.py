@@ -69,6 +69,18 @@ def test_untyped_parameters(both, statement, values):
         ("generate_series(date '2024-01-03' - ($1 || ' days')::interval, '2024-01-03', '1 day')", ["2"]),
         ("regexp_split_to_table($1, $2, $3)", ["aXb", "x", "i"]),
         ("generate_series(0::bigint, $1, $2 - 1)", ["4", "3"]),
+        ("generate_series(0, $1, $2 - 1)", ["4", "3"]),
+        ("generate_series($1, $2 + 1)", ["1", "2"]),
+        ("(SELECT generate_series(0, $1, $2 - 1)) s", ["4", "3"]),
+        ("(SELECT generate_series($1::int, extract(day FROM date '2024-01-03'))::int) s", ["1"]),
+        (
+            "(SELECT percentile_cont(0.5 + $1::float8) WITHIN GROUP (ORDER BY n) FROM generate_series(0, 4) n) s",
+            ["0.25"],
+        ),
+        (
+            "(SELECT percentile_disc(2 * $1::float8) WITHIN GROUP (ORDER BY n DESC) FROM generate_series(0, 4) n) s",
+            ["0.125"],
+        ),
     ],
 )
 def test_a_function_in_from_is_described_without_values(both, rows, values):

@@ -5,6 +5,7 @@
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/parser/tableref/list.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include <fmt/format.h>
 
@@ -88,8 +89,17 @@ void UnnestInsertedRow(const Rules& rules, duckdb::SQLStatement& statement) {
   select.from_table = duckdb::make_uniq<duckdb::EmptyTableRef>();
 }
 
+// The binder takes an integer back out of the cast that extract has put around it.
+bool MayHaveFraction(const Bound& number) {
+  const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(number.get());
+  return number->return_type.id() == duckdb::LogicalTypeId::DECIMAL && !(cast && cast->child->return_type.IsIntegral());
+}
+
 // A series of dates has times in the session's zone, and text takes the type of what is beside it.
 void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
+  // The function would refuse it only after a parameter had been told that it may be one.
+  if (std::ranges::any_of(arguments, MayHaveFraction))
+    throw Error(sqlstate::kUndefinedFunction, "generate_series takes no numeric; cast it to an integer");
   const auto whole = std::ranges::find_if(arguments, [](const Bound& one) { return one->return_type.IsIntegral(); });
   for (Bound& argument : arguments) {
     if (whole != arguments.end() && IsText(argument->return_type)) {
@@ -118,10 +128,6 @@ void TypeSeries(duckdb::ClientContext& connection, std::span<Bound> arguments) {
 Bound ResolveSeriesArgument(duckdb::ClientContext& connection, Arguments& arguments) {
   const auto place = arguments.size() > 2 ? ValueOf(connection, *arguments.back()) : std::nullopt;
   if (!place || place->IsNull() || place->GetValue<uint64_t>() >= arguments.size() - 1) return nullptr;
-  // The function would refuse it only after a parameter had been told that it may be one.
-  if (std::ranges::contains(arguments, duckdb::LogicalTypeId::DECIMAL,
-                            [](const Bound& one) { return one->return_type.id(); }))
-    throw Error(sqlstate::kUndefinedFunction, "generate_series takes no numeric; cast it to an integer");
   TypeSeries(connection, std::span(arguments).first(arguments.size() - 1));
   return std::move(arguments[place->GetValue<uint64_t>()]);
 }
