@@ -40,6 +40,10 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 
 - `SET intervalstyle = iso_8601`, `COPY`'s `FORCE_NULL` and `FORCE QUOTE`, and `jsonb_to_recordset` are refused. So are `position` of bit
   strings, and two windows whose names differ only in case.
+- `COPY`'s `FORCE_QUOTE` and `FORCE_NOT_NULL` are refused too, as is `SET timezone = '+02:00'`.
+- `doc || $1` of a `jsonb` merges JSON if the parameter is declared as `text` or `varchar`, where PostgreSQL joins two texts. The manual lets
+  both stand for a string literal, and 0.3.0 merged too. It stays, since `SET doc = doc || $1` would otherwise fail. `$1::text` joins texts.
+- `power(x, 50)` of a `numeric` column that holds 0.1 is 0. That is the manual's rounding to 20 places (2074, 2560).
 - At a quota, writes get `58030` rather than `53100` until the log itself is stuck.
 - One `OPTIMIZE` got `57P01` without a shutdown.
 - Several users with hundreds of updates each can still delay new queries (4001).

@@ -148,6 +148,11 @@ std::string WithInnerEra(std::string_view client_text) {
   return text.insert(std::min(text.find_first_of(" T"), text.size()), kInnerEra);
 }
 
+std::string WithHyphens(std::string_view date) {
+  if (date.size() != 8 || date.find_first_not_of("0123456789") != std::string_view::npos) return std::string(date);
+  return fmt::format("{}-{}-{}", date.substr(0, 4), date.substr(4, 2), date.substr(6));
+}
+
 void AppendBinaryDate(std::string& out, duckdb::date_t date) { AppendInt(out, ToClient(date.days, kEpochDays)); }
 
 void AppendBinaryTimeTz(std::string& out, duckdb::dtime_tz_t time) {

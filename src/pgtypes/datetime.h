@@ -24,6 +24,8 @@ void AppendInterval(std::string& out, duckdb::interval_t interval);
 
 // DuckDB reads "0044-03-15 (BC) 12:00:00+00" where PostgreSQL writes "0044-03-15 12:00:00+00 BC".
 std::string WithInnerEra(std::string_view client_text);
+// Spells a date such as 20240307 as DuckDB reads it. Other text stays as it is.
+std::string WithHyphens(std::string_view date);
 
 void AppendBinaryDate(std::string& out, duckdb::date_t date);
 void AppendBinaryTimeTz(std::string& out, duckdb::dtime_tz_t time);

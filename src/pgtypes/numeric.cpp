@@ -1,7 +1,11 @@
 #include "pgtypes/numeric.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_format.h>
+
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstdlib>
 #include <vector>
 
@@ -94,6 +98,21 @@ std::string ReadBinaryNumeric(FieldReader& reader) {
   for (int weight = -1; decimal.size() < length; --weight) append(weight);
   decimal.resize(length);
   return decimal;
+}
+
+std::string WithShortestFloat(std::string decimal, size_t places) {
+  const size_t point = decimal.find('.');
+  if (point == std::string::npos || decimal.find_last_not_of('0') - point <= places) return decimal;
+  double nearest = 0;
+  if (!absl::SimpleAtod(decimal, &nearest)) return decimal;
+  const auto significant = [](std::string_view text) {
+    text = text.substr(0, text.find_last_not_of('0') + 1);
+    return text.substr(text.find_first_not_of("-0"));
+  };
+  constexpr int kMostPlacesOfFloat = 1074;
+  if (significant(absl::StrFormat("%.*f", kMostPlacesOfFloat, nearest)) != significant(decimal)) return decimal;
+  std::array<char, 2 * kMostPlacesOfFloat> shortest;
+  return {shortest.data(), std::to_chars(shortest.begin(), shortest.end(), nearest, std::chars_format::fixed).ptr};
 }
 
 }  // namespace varve::pgtypes

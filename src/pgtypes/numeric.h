@@ -23,4 +23,8 @@ void AppendBinaryDecimal(std::string& out, SmallDecimal decimal);
 // May also return NaN, Infinity or -Infinity.
 std::string ReadBinaryNumeric(FieldReader& reader);
 
+// asyncpg sends a float with every digit of its binary fraction. If `decimal` is just that, and has more than `places`,
+// this gives the float's shortest form. Any other number stays as it is.
+std::string WithShortestFloat(std::string decimal, size_t places);
+
 }  // namespace varve::pgtypes

@@ -176,6 +176,8 @@ Value ParseText(const std::string& text, const LogicalType& type, ClientContext&
       return ParseBytea(text);
     case Id::DECIMAL:
       return ParseNumeric(text, context);
+    case Id::DATE:
+      return Convert(Value(WithHyphens(text)), type, context);
     case Id::TIMESTAMP_SEC:
     case Id::TIMESTAMP_MS:
       return ParseCoarseTimestamp(text, type, context);

@@ -118,6 +118,23 @@ def test_asyncpg(service, doomed, balanced_port):
     asyncio.run(cancel())
 
 
+def test_asyncpg_copies_floats_into_numerics(service):
+    prices = [19.99, -0.07, 123456789.12, 0.5, 100.0]
+
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        await db.execute("CREATE TEMP TABLE prices (fixed numeric(12, 2), bare numeric, several numeric(12, 2)[])")
+        await db.copy_records_to_table("prices", records=[(price, price, [price, None]) for price in prices])
+        for unfit in (19.999, 0.1 + 0.2, Decimal("0.10000000000000001"), Decimal("19.99" + "0" * 40 + "1")):
+            with pytest.raises(asyncpg.DataError, match="would be rounded"):
+                await db.copy_records_to_table("prices", records=[(unfit, 0, [])])
+        rows = await db.fetch("SELECT * FROM prices ORDER BY fixed")
+        await db.close()
+        return [tuple(row) for row in rows]
+
+    assert asyncio.run(check()) == [(n, n, [n, None]) for n in sorted(Decimal(str(price)) for price in prices)]
+
+
 def test_an_asyncpg_cursor_reads_what_was_there_when_it_was_opened(service):
     async def check():
         db = await asyncpg.connect(service.uri())

@@ -214,3 +214,17 @@ def test_long_chains_do_not_grow_with_each_link(cluster):
     assert cluster.sql(f"SELECT cardinality({joined}), {nested} FROM (SELECT [1] AS a, 1 AS i)") == [(40, 7)]
     with cluster.connect() as connection:
         assert sqlstate(connection, "(SELECT 1 FROM generate_series(1, " * 25 + "1" + ", 1))" * 25) == "54001"
+
+
+def test_duckdb_makes_json_of_rows_and_arrays_that_hold_a_char(cluster):
+    cluster.sql("CREATE TABLE regions (code char(4), codes char(3)[]); INSERT INTO regions VALUES ('EU', '{a}')")
+    row = {"code": "EU  ", "codes": ["a  "]}
+    calls = {
+        "row_to_json(r)": row,
+        "json_quote(r)": row,
+        "json_object(code, r)": {"EU": row},
+        "json_array(code, r, codes, [code])": ["EU", row, ["a  "], ["EU  "]],
+        "array_to_json([code])": ["EU  "],
+    }
+    with cluster.connect(options=DUCKDB) as duckdb:
+        assert {call: one(duckdb, f"SELECT {call} FROM regions r")[0] for call in calls} == calls

@@ -242,6 +242,36 @@ def test_a_binary_copy_names_the_type_of_its_arrays_of_text(both, source):
     assert copies == copies[-1:] * 6
 
 
+@pytest.mark.parametrize(
+    ("statement", "value", "type"),
+    [
+        ("SELECT $1::date", "20240131", 0),
+        ("SELECT $1", "20240131", 1082),
+        ("SELECT date '2024-01-31' = $1", "20240131", 0),
+        ("SELECT $1::date[]", "{20240131,2024-02-01}", 0),
+    ],
+)
+def test_a_date_needs_no_hyphens(both, statement, value, type):
+    own, theirs = (answer(db, statement, [value], [type]) for db in both)
+    assert own == theirs
+
+
+@pytest.mark.parametrize("name", ["timezone", "DateStyle", "INTERVALSTYLE", "Search_Path"])
+def test_show_spells_its_column_as_postgres_does(both, name):
+    names = set()
+    for db in both:
+        db.pgconn.prepare(b"", f"SHOW {name}".encode())
+        names |= {db.pgconn.describe_prepared(b"").fname(0), db.pgconn.exec_prepared(b"", []).fname(0)}
+    assert len(names) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 4423")
+def test_set_config_changes_the_zone(both):
+    for db in both:
+        db.execute("SELECT set_config('TimeZone', 'Europe/Berlin', false)")
+        assert db.info.parameter_status("TimeZone") == "Europe/Berlin"
+
+
 @pytest.mark.parametrize("time", ["seen", "(SELECT seen)"])
 def test_a_cast_unit_is_described_beside_a_subquery(both, time):
     statement = f"SELECT date_trunc($1::text, {time}) FROM (SELECT timestamp '2024-03-10' AS seen) t"

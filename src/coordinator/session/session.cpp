@@ -13,6 +13,7 @@
 #include "pgtypes/oids.h"
 #include "pgtypes/text_rows.h"
 #include "sql/parse/clauses.h"
+#include "sql/setting_names.h"
 
 namespace varve::coordinator {
 namespace {
@@ -22,9 +23,9 @@ using pgwire::TransactionStatus;
 
 constexpr const char* kPlanColumn = "QUERY PLAN";
 
-std::vector<std::string> ColumnsOf(const sql::Show& show) {
+std::vector<std::string> ColumnsOf(const sql::Show& show, sql::Dialect dialect) {
   if (show.name == "all") return {"name", "setting"};
-  return {show.name};
+  return {dialect == sql::Dialect::kPostgres ? sql::WithCapitals(show.name) : show.name};
 }
 
 bool DeclaresAll(const sql::Query& query, std::span<const pgtypes::TypeOid> types) {
@@ -82,7 +83,7 @@ pgtypes::Description Session::Describe(const sql::Statement& statement,
   if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
   if (std::holds_alternative<sql::Explain>(statement.body)) description.columns = pgtypes::TextColumns({kPlanColumn});
   if (const auto* show = std::get_if<sql::Show>(&statement.body))
-    description.columns = pgtypes::TextColumns(ColumnsOf(*show));
+    description.columns = pgtypes::TextColumns(ColumnsOf(*show, dialect()));
   return description;
 }
 
@@ -300,7 +301,7 @@ Outcome Session::Run(const sql::Show& show, const Call& call) {
   } else {
     rows.push_back({show.name == kRequestIdSetting ? state_.guard().id() : settings().Show(show.name)});
   }
-  return {"SHOW", pgtypes::TextRows(ColumnsOf(show), std::move(rows))};
+  return {"SHOW", pgtypes::TextRows(ColumnsOf(show, dialect()), std::move(rows))};
 }
 
 Outcome Session::Run(const sql::Begin& begin, const Call& call) {

@@ -98,18 +98,6 @@ class BinaryFile {
   uint64_t offset_ = 0;
 };
 
-std::string ScalarAsText(std::string bytes, pgtypes::TypeOid type, duckdb::ClientContext& context) {
-  if (type == pgtypes::oid::kText || type == pgtypes::oid::kJson) return bytes;
-  if (type == pgtypes::oid::kBytea) return "\\x" + absl::BytesToHexString(bytes);
-  if (type == pgtypes::oid::kNumeric) {
-    pgtypes::FieldReader reader(bytes, sqlstate::kInvalidBinary);
-    std::string digits = pgtypes::ReadBinaryNumeric(reader);
-    reader.ExpectEnd();
-    return digits;
-  }
-  return pgtypes::ParameterValue({type, pgtypes::Format::kBinary, std::move(bytes)}, context).ToString();
-}
-
 // How a column's values are sent.
 struct BinaryType {
   explicit BinaryType(const duckdb::LogicalType& type) : scalar(pgtypes::OidOf(pgtypes::WithDimensions(type))) {
@@ -117,21 +105,36 @@ struct BinaryType {
       scalar = *element;
       dimensions = pgtypes::DimensionsOf(type);
     }
+    const duckdb::LogicalType item = pgtypes::InnermostElement(duckdb::ArrayType::ConvertToList(type));
+    if (item.id() == duckdb::LogicalTypeId::DECIMAL) places = duckdb::DecimalType::GetScale(item);
   }
 
   pgtypes::TypeOid scalar;
   size_t dimensions = 0;
+  size_t places = 0;  // That its numerics can hold.
 };
 
+std::string ScalarAsText(std::string bytes, const BinaryType& type, duckdb::ClientContext& context) {
+  if (type.scalar == pgtypes::oid::kText || type.scalar == pgtypes::oid::kJson) return bytes;
+  if (type.scalar == pgtypes::oid::kBytea) return "\\x" + absl::BytesToHexString(bytes);
+  if (type.scalar == pgtypes::oid::kNumeric) {
+    pgtypes::FieldReader reader(bytes, sqlstate::kInvalidBinary);
+    std::string digits = pgtypes::ReadBinaryNumeric(reader);
+    reader.ExpectEnd();
+    return pgtypes::WithShortestFloat(std::move(digits), type.places);
+  }
+  return pgtypes::ParameterValue({type.scalar, pgtypes::Format::kBinary, std::move(bytes)}, context).ToString();
+}
+
 std::string BinaryAsText(std::string bytes, const BinaryType& type, duckdb::ClientContext& context) {
-  if (type.dimensions == 0) return ScalarAsText(std::move(bytes), type.scalar, context);
+  if (type.dimensions == 0) return ScalarAsText(std::move(bytes), type, context);
   // COPY writes a ragged array as text, and DuckDB's dialect every list of lists as JSON.
   if (type.dimensions > 1 && !bytes.starts_with('\0')) return bytes;
   auto array = pgtypes::SplitBinaryArray(bytes, type.scalar, type.dimensions);
   if (array.sizes.empty()) return "{}";
   std::vector<std::string> texts;
   for (auto& element : array.elements) {
-    texts.push_back(element ? ScalarAsText(std::move(*element), type.scalar, context) : "NULL");
+    texts.push_back(element ? ScalarAsText(std::move(*element), type, context) : "NULL");
     if (element) pgtypes::QuoteArrayElement(texts.back(), 0);
   }
   for (const uint32_t size : std::views::reverse(array.sizes)) {

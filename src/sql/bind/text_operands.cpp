@@ -290,6 +290,7 @@ TextShape TextOperands::FollowRoute(LogicalOperator& op, Expression& expression)
     case kFormats:
       for (ExpressionPtr* input : inputs | std::views::drop(1)) padding_.Pad(op, *input);
       return shape;
+    case kEmbeds:
     case kMeasures:
     case kTakesText:
       return shape;

@@ -35,7 +35,8 @@ TextRoute RouteOfFunction(std::string_view name) {
           "suffix", "contains", "regexp_matches", "pg_check_regex_text", "strlen"}))
     return kMatches;
   if (is({"concat_ws", "pg_format"})) return kFormats;
-  if (is({"concat", "to_json", "pg_to_json"})) return kShows;
+  if (is({"concat", "to_json", "pg_to_json", "row_to_json", "array_to_json"})) return kShows;
+  if (is({"json_object", "json_array", "json_quote"})) return kEmbeds;
   if (is({"len", "length", "array_length", "pg_dimension", "typeof", dialect::kTypeOfText, "pg_output"}))
     return kMeasures;
   return is({"count", "approx_count_distinct", "hash", "list_aggr", "list_aggregate", "map", "arg_min", "arg_max",

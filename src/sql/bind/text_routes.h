@@ -27,6 +27,7 @@ enum class TextRoute : uint8_t {
   kCompares,   // Compares its operands, or their elements.
   kMatches,    // Sees the padding of its first operand.
   kShows,      // Sees the padding of all.
+  kEmbeds,     // Sees the padding only inside an array or a row, which holds it already.
   kFormats,    // Sees the padding of all but its first operand.
   kMeasures,   // Does not look at the texts.
   kTakesText,  // Has no padding in view, also inside an array or a row.

@@ -19,6 +19,7 @@
 #include "sql/dialect/text_lengths.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/oid_columns.h"
+#include "sql/setting_names.h"
 #include "sql/statement.h"
 
 namespace varve::sql::pg {
@@ -29,8 +30,6 @@ using duckdb::LogicalType;
 using duckdb::Value;
 using Row = std::vector<Value>;
 using Rows = std::generator<Row, void, std::allocator<Row>>;  // GCC warns wrongly about the default allocator.
-
-constexpr std::array kSettingsWithCapitals = {"DateStyle", "IntervalStyle", "TimeZone"};
 
 Value Number(int64_t number) { return Value::BIGINT(number); }
 
@@ -238,11 +237,8 @@ Rows Settings(ClientContext* connection) {
   const StatementContext& context = StatementState::Find(*connection)->context;
   SettingValues all = context.settings;
   all.insert_range(context.client.AllSettings());
-  for (const char* spelled : kSettingsWithCapitals) {
-    if (context.Setting(kDialectSetting) != NameOf(Dialect::kPostgres)) break;
-    if (const auto lower = all.extract(Lowercase(spelled))) all.emplace(spelled, lower.mapped());
-  }
-  for (const auto& [name, value] : all) co_yield Row{name, value};
+  const bool is_postgres = context.Setting(kDialectSetting) == NameOf(Dialect::kPostgres);
+  for (const auto& [name, value] : all) co_yield Row{is_postgres ? WithCapitals(name) : name, value};
 }
 
 // Those of sys.queries, which holds only what the user may see.

@@ -7,6 +7,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include "pgtypes/datetime.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/times/parts.h"
 #include "sql/dialect/times/templates.h"
@@ -214,11 +215,7 @@ duckdb::ScalarFunction ReadingFunction(const std::string& name, const LogicalTyp
                });
 }
 
-std::string WithHyphens(Row row) {
-  const std::string_view text = row.Text(0);
-  if (text.size() != 8 || !std::ranges::all_of(text, absl::ascii_isdigit)) return std::string(text);
-  return fmt::format("{}-{}-{}", text.substr(0, 4), text.substr(4, 2), text.substr(6));
-}
+std::string WithHyphens(Row row) { return pgtypes::WithHyphens(row.Text(0)); }
 
 void CastDateKey(duckdb::ClientContext& connection, Bound& operand, const LogicalType& target, bool) {
   if (target != LogicalType::DATE || !IsText(operand->return_type)) return;
