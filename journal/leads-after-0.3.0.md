@@ -81,3 +81,15 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
   `has_shared_exchange` waived 4 of 14 final reads that had to be open.
 - Beyond CI's seeds, those models find three refusals that they do not excuse, and nobody has traced (3964).
 - The test of bug 2006 passed on 0.3.0 in one run.
+
+## From the last checks
+
+- In a fault run under ThreadSanitizer on a starved machine, one coordinator answered almost nothing for 5 s while no fault was on, so a new
+  connection timed out. The other coordinator went on. Its log shows no cause, and it was seen once.
+- Replay does not notice when it judges a command otherwise than the program that logged it, so each changed check that is not gated by the command's
+  rules loses writes in silence (4440, 4442). A logged write whose `base_version` is above the catalog's version would prove it, and could stop the replica.
+- Today's catalog keeps some collected tables that 0.3.0 erased. Near 100,000 tables or 4 million recorded objects, a write that 0.3.0 confirmed might be
+  replayed as `54000`. That is from reading alone.
+- A policy that reads its own table gets `42P17`, where 0.3.0 sometimes answered.
+- An `UPDATE` that overwrites another row with the values of an undone load is not seen as putting them back, so `ONLY_NEW` loads them again.
+- A binary `COPY` of OIDs gets `22P03` when it is loaded into a table that the same query made.
