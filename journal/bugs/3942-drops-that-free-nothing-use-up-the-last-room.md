@@ -11,4 +11,4 @@
   or `UNDROP`s use up the last share, as do drops of tables that are smaller than their slots, or whose files a clone keeps.
 - **Not chosen:** a least size for the table. A store of many small tables could then not be freed.
 - **Tests:** `test_a_drop_frees_a_store_after_many_drops_that_free_nothing` in tests/integration/store/test_full_store.py.
-  `test_changes_of_retention_leave_room_for_a_drop` is expected to fail.
+  `test_changes_of_retention_leave_room_for_a_drop` is expected to fail, at its `DROP`.

@@ -6,5 +6,5 @@
 - **Cause:** only the preferred replica looks for room, and it gave way only once a proposal stalled. Since the second fix of bug 3313,
   a full store may have no proposal.
 - **Fix:** in a full store, a replica that has not renewed its read lease for 2 s tells the others that it cannot propose.
-- **Not tried:** a first replica that can read the store but not write to it.
+- **Left:** a first replica that can read the store but not write to it is bug 4443.
 - **Test:** `AddedRoomIsNoticedThoughTheFirstReplicaHasLostTheStore` in tests/sim/meta_cases_test.cpp.

@@ -1,4 +1,5 @@
 // Scripted runs, most of them after bugs that were reported in similar systems. The oracle checks each step as well.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -651,6 +652,22 @@ TEST(MetaCase, AddedRoomIsNoticedThoughTheFirstReplicaHasLostTheStore) {
     run.world.RunFor(10s);
     EXPECT_TRUE(run.first.NewFileId().Wait().has_value());
   }
+}
+
+// Expected to fail: bug 4443.
+TEST(MetaCase, AddedRoomIsNoticedThoughTheFirstReplicaMayNotWrite) {
+  FullStore run(1, 1h);
+  run.s.store.refused_writer = &run.proposer.process;
+  run.world.RunFor(10s);
+  run.s.store.AddRoom();
+  run.world.RunFor(10s);
+  const bool can_write = run.first.NewFileId().Wait().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_write), "can_write");
+
+  // A read by time needs a slot, so another replica steps in.
+  EXPECT_TRUE(run.first.VersionAt(run.first.Pin().Wait().value(), run.s.oracle.TrueTime()).Wait());
+  run.world.RunFor(10s);
+  EXPECT_TRUE(run.first.NewFileId().Wait().has_value());
 }
 
 TEST(MetaCase, ALongQueryTakesNoRoomInAFullStore) {

@@ -35,6 +35,7 @@ bool Store::Serve(const Process& caller, const Call& call) {
               ? world_.random.OneOf({Fate::kRefused, Fate::kReplyLost, Fate::kLandsLate})
               : Fate::kServed;
   reports_failure_ = fate_ != Fate::kServed;
+  may_write_ = &caller != refused_writer;
   call(*this);
   return !reports_failure_;
 }
@@ -50,7 +51,9 @@ size_t Store::Used() const {
   return blocks;
 }
 
-bool Store::HasRoomFor(std::string_view bytes) const { return !quota_ || Used() + BlocksOf(bytes) <= *quota_; }
+bool Store::HasRoomFor(std::string_view bytes) const {
+  return may_write_ && (!quota_ || Used() + BlocksOf(bytes) <= *quota_);
+}
 
 void Store::Change(Event change) {
   if (fate_ == Fate::kRefused) return;

@@ -56,6 +56,7 @@ class Store : private store::ObjectStore {
   void AddRoom() { quota_.reset(); }
 
   Conditions conditions;
+  const Process* refused_writer = nullptr;  // It may still read and delete.
   bool tells_time = true;
   // If set, it and not chance decides the fate of each conditional PUT.
   std::function<Fate()> fate_of_create;
@@ -94,6 +95,7 @@ class Store : private store::ObjectStore {
   // Of the request being served.
   Fate fate_ = Fate::kServed;
   bool reports_failure_ = false;
+  bool may_write_ = true;
 };
 
 }  // namespace varve::sim

@@ -460,9 +460,14 @@ def take_the_reserve(lake, cluster, quota, left):
     fields = bytes([9 << 3, 1, 11 << 3, share])  # A slot's store_is_full and used_shares.
 
     def is_logged():
-        return share == 0 or any(fields in slot for slot in lake.bucket.contents("database/meta/log/").values())
+        return any(fields in slot for slot in lake.bucket.contents("database/meta/log/").values())
 
-    wait_until(is_logged, "the log to name that share")
+    if share > 0:
+        wait_until(is_logged, "the log to name that share")
+    else:  # The log names the first already.
+        paths = []
+        lake.intercept = lambda request: paths.append(request.path) or quota(request)
+        wait_until(lambda: paths.count("/lake/database/meta/reserve--trial") >= 2, "a whole look for room")
     cluster.sql("ALTER TABLE large SET (retention = 0)")
 
 
@@ -647,12 +652,14 @@ def test_a_store_that_is_slow_to_write_is_not_taken_for_full(lake, make_cluster)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3942")
 def test_changes_of_retention_leave_room_for_a_drop(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
+    cluster.sql("CREATE TABLE other (n INT)")
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
     take_the_reserve(lake, cluster, quota, FOR_FREEING)
     with cluster.connect() as db:
         for days in range(20, 0, -1):
-            if refusal := outcome(db, f"ALTER TABLE large SET (retention = '{days}d')"):
+            if outcome(db, f"ALTER TABLE other SET (retention = '{days}d')"):
                 break
+        dropped = outcome(db, "DROP TABLE large")
     quota.limit = float("inf")
-    assert refusal in (None, "53100")
+    assert dropped is None
