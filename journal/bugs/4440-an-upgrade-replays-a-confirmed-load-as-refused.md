@@ -6,7 +6,6 @@
 - **Cause:** the fixes of bugs 3884 and 3900 changed `Doubts`, which each replay asks again, for writes of rules 4 too.
 - **Fix:** `Doubts::OfRules4` judges those as that commit did, and their restores leave `named` as it did.
 - **Not chosen:** skipping the check for them. A load that lost a race and was refused would then be replayed as committed.
-- **Limits:** earlier builds that logged rules 4 had yet other doubts. And `EarlierTablesAtUpgrade` has since come to note more, which could
-  refuse a load if a store's upgrade from 0.3.0 to that commit is still in its log. Neither was tried.
+- **Limit:** earlier builds that logged rules 4 had yet other doubts. They were not tried. See also bug 4500.
 - **Test:** `ALoadAfterARestoreReplaysAsRules4JudgedIt` in tests/unit/catalog/object_record_test.cpp. The tester's script passes, and
   so did three seeds of its random upgrades from that commit.

@@ -34,7 +34,7 @@ void CloseLease(State& state, LeaseId lease) {
 bool IsNew(const State& state) { return !state.old_view_sources && state.timeline.version() == 0; }
 
 // Release 0.3.0 left no record with a name, but it kept those of its tables, and which names they had.
-std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state) {
+std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state, uint32_t rules) {
   std::vector<Tables::Naming> namings = state.tables.Namings();
   std::ranges::stable_sort(namings, {}, &Tables::Naming::to);
   const auto earlier = std::make_shared<EarlierTables>();
@@ -47,7 +47,7 @@ std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state) 
     if (naming.to != kNever) {
       const auto next = arrivals.find({naming.table, naming.to});
       earlier->Add(name, naming.to, record, next == arrivals.end() ? std::nullopt : std::optional(next->second));
-    } else if (record && earlier->IsFollowed(name)) {
+    } else if (rules > 4 && record && earlier->IsFollowed(name)) {
       earlier->AddSoFar(name, state.timeline.version(), record);
     }
   }
@@ -64,7 +64,7 @@ pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
     state.old_view_sources = std::make_shared<OldViewSources>(state.tables, state.timeline.version());
   }
   if (request.rules() >= 4 && !std::exchange(state.has_old_earlier_tables, true)) {
-    state.earlier_tables = EarlierTablesAtUpgrade(state);
+    state.earlier_tables = EarlierTablesAtUpgrade(state, request.rules());
   }
   pb::Outcome outcome;
   outcome.set_lease(state.leases.Open(request));

@@ -143,6 +143,20 @@ TEST_F(ObjectRecordTest, ALoadAfterARestoreReplaysAsRules4JudgedIt) {
   EXPECT_EQ(Commit({Take({1})}), before + 4);
 }
 
+TEST_F(ObjectRecordTest, AnUpgradeByRules4LeavesTheDoubtsThatItDid) {
+  rules = 3;
+  Commit({Rename("sales", 1, "old")});
+  Commit({Drop("old", 1), Create("old")});
+  Commit({Take({1}, true, "old")});
+  pb::Command upgrade;
+  upgrade.mutable_open_lease()->set_token(1000);
+  upgrade.mutable_open_lease()->set_rules(rules = 4);
+  db.Log(upgrade);
+  Commit({Create("sales")});
+  Load();
+  EXPECT_NO_THROW(Commit({Take({1})}));
+}
+
 TEST_F(ObjectRecordTest, WithoutRoomNewObjectsAreRefusedAndOthersLeaveAGap) {
   pb::Operation all = Take({});
   for (uint64_t name = 1; name <= ObjectRecords::kMostEntries; ++name) Add(all, name);
