@@ -10,6 +10,7 @@ its short cuts.
 
 - They showed [4191](bugs/4191-whole-days-missed-a-skipped-date.md) and [4192](bugs/4192-a-long-array-missed-its-char-rows.md).
 - `'"5"'::jsonb::int` is still 5, which PostgreSQL refuses, and the skewness of equal values is still NaN.
+  Neither breaks a promise: both are DuckDB 1.4.4's answers to what only it accepts, and that skewness is 0 / 0. They stay.
 - `position` of bit strings is refused, as are two windows whose names differ only in case.
 - Not tried: the sampler on a query that is slow to plan, and a failure in one table's change of layout beside another's.
 

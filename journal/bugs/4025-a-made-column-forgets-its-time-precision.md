@@ -1,9 +1,14 @@
-# 4025. `CREATE TABLE AS` forgets a time's precision (open)
+# 4025. `CREATE TABLE AS` forgot a time's precision (fixed but for rare expressions)
 
 - **Found by** the tester of clients, a model.
-- **Shown:** a column made from `now()::timestamptz(0)`, `::time(0)` or `::timestamp(2)` keeps the fractions of later writes, which
-  PostgreSQL rounds. The query's own values are rounded.
+- **Shown:** a column made from `now()::timestamptz(0)`, `::time(0)` or `::timestamp(2)` kept the fractions of later writes, which
+  PostgreSQL rounds. The query's own values were rounded.
 - **Cause:** such a cast is a call that rounds, and its result has the plain type. Only `timestamp(0)` and `timestamp(3)` are types.
-- **Considered, and not built:** a precision in the column's definition. That changes the stored format, and every way of writing
-  would have to apply it: inserts, updates, merges, defaults and each kind of load. Refusing the statement would refuse common SQL.
-- **Test:** tests/dialect/cases/time_precision.sql, expected to fail.
+- **Fix:** a column has an optional `time_places`, which is applied where a text's length is. `INSERT`, `UPDATE`, `MERGE` and defaults round.
+  A load refuses a finer value, as it does for `timestamp(0)`. A query's column gets the places of its table, cast or choice.
+- **Traps:** DuckDB drops `z::timestamptz`, which lifts the precision in PostgreSQL, so a new table's query is bound with such casts and loses
+  them afterwards. A first version gave the shared column of a `USING` its left side's places, and so rounded what PostgreSQL keeps.
+- **Cost:** one optional field in the stored column. No logged command has it, so none replays otherwise. Tables made earlier keep all places.
+- **Still open:** `nullif` binds to a `CASE` with a NULL, a plan does not tell `ON` from `USING`, and PostgreSQL gives an `EXCEPT` its left
+  side's precision. Those columns keep all six places, as before. A view's columns show no precision in the catalogs.
+- **Test:** tests/dialect/cases/time_precision.sql, where `nullif` is expected to fail, and tests/dialect/test_time_places.py.

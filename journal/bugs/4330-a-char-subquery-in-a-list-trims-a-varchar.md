@@ -1,9 +1,14 @@
-# 4330. A subquery of `char(n)` in a list hides a `varchar`'s trailing spaces (open)
+# 4330. A subquery of `char(n)` in a list hid a `varchar`'s trailing spaces (fixed but for a quoted operand)
 
 - **Found by** the auditor of open bugs, a model, from a lead.
-- **Shown:** `v IN ((SELECT c ...), 'z')` finds the `varchar` `'ab '` if the subquery gives the `char(4)` `ab`, and `NOT IN` leaves it out.
-  PostgreSQL 18 does the opposite. The two agree if the subquery is cast to `text`, or a constant takes its place. 0.3.0 has it too.
-- **Cause,** inferred: PostgreSQL makes such a list `varchar`. The fix of [3831](3831-a-parameter-beside-a-char-and-stored-spaces.md)
-  does so only for constants.
-- **Fix:** none was tried, for lack of time.
-- **Test:** the statement marked with this bug in tests/dialect/cases/padded_choices.sql, expected to fail.
+- **Shown:** `v IN ((SELECT c ...), 'z')` found the `varchar` `'ab '` if the subquery gave the `char(4)` `ab`, and `NOT IN` left it out.
+  PostgreSQL 18 does the opposite. 0.3.0 has it too.
+- **Cause:** PostgreSQL gives the operand one type with all items that read no column of the list's own query. The fix of
+  [3831](3831-a-parameter-beside-a-char-and-stored-spaces.md) looked at the plan, where a subquery or an outer column is a column like any.
+- **Fix:** the binder marks those items, and they count as constants. It also took a correlated subquery for one that reads no column.
+  With a literal as the operand, the first constant that has a type now decides, so `'ab' IN ('x'::char(2), 'ab ')` is true.
+- **Measured:** of 1,176 statements (6 operands, pairs of 14 items), 84 differed from PostgreSQL before, and 7 do now.
+- **Still open:** those 7 have a quoted operand, and a `text` or `varchar` before a subquery of `char(n)`. `CompareQuotedWithEach` splits such
+  a list while it is syntax, when nothing tells whether a subquery is correlated. Leaving subqueries in the list would read the quoted
+  value only once beside correlated ones of several types.
+- **Test:** the last statements of tests/dialect/cases/padded_choices.sql. The very last is expected to fail.

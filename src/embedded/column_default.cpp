@@ -7,12 +7,16 @@
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/error.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
 #include "embedded/numeric_type.h"
+#include "embedded/time_places.h"
 
 namespace varve::embedded {
 namespace {
@@ -83,7 +87,8 @@ bool SetClockDefault(Column& column, const duckdb::ParsedExpression& parsed) {
   for (const char* clock : {"now()", "CURRENT_TIMESTAMP", "CURRENT_DATE", "LOCALTIMESTAMP", "transaction_timestamp()",
                             "(now() AT TIME ZONE 'utc')", "(CURRENT_TIMESTAMP AT TIME ZONE 'utc')"}) {
     if (!absl::EqualsIgnoreCase(parsed.ToString(), ParseExpression(clock)->ToString())) continue;
-    if (const auto type = ParseType(column.type()).id(); type != DATE && type != TIMESTAMP && type != TIMESTAMP_TZ) {
+    if (!std::ranges::contains(std::array{DATE, TIMESTAMP, TIMESTAMP_SEC, TIMESTAMP_MS, TIMESTAMP_TZ},
+                               ParseType(column.type()).id())) {
       throw Error(sqlstate::kNotSupported, "column \"{}\": only a date or timestamp can have the default {}",
                   column.name(), clock);
     }
@@ -102,11 +107,16 @@ duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const Column& col
   return column.default_expression().empty() ? nullptr : ParseExpression(column.default_expression());
 }
 
+std::string RoundedDefault(const Column& column) {
+  if (!column.has_default_value() || !column.has_time_places()) return column.default_value();
+  return RoundTime(DefaultValue(column), TimePlacesOf(column)).ToString();
+}
+
 void SetAbsentToDefault(Column& column) {
   if (!column.has_default_value()) return;
   const auto length = TextLength::Of(column);
-  column.set_absent_value(
-      std::string(length.is_limited() ? length.Fit(column.default_value()) : column.default_value()));
+  const std::string value = RoundedDefault(column);
+  column.set_absent_value(std::string(length.is_limited() ? length.Fit(value) : value));
 }
 
 void SetType(Column& column, const std::string& type) {

@@ -10,7 +10,7 @@
 namespace varve::embedded {
 
 // What a new row gets that leaves the column out, and what the rows of a file without it have. Either may be NULL.
-// The former may have more trailing spaces than fit.
+// The former may have more trailing spaces or places of a second than fit.
 duckdb::Value DefaultValue(const catalog::pb::Column& column);
 duckdb::Value AbsentValue(const catalog::pb::Column& column);
 
@@ -22,6 +22,9 @@ void SetDefault(catalog::pb::Column& column, const duckdb::Value& value);
 bool SetClockDefault(catalog::pb::Column& column, const duckdb::ParsedExpression& parsed);
 // Null if it has none.
 duckdb::unique_ptr<duckdb::ParsedExpression> DefaultExpression(const catalog::pb::Column& column);
+
+// The text of its default_value, with no more places of a second than the column has.
+std::string RoundedDefault(const catalog::pb::Column& column);
 
 // For a column that is added.
 void SetAbsentToDefault(catalog::pb::Column& column);

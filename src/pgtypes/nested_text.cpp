@@ -13,6 +13,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <charconv>
 #include <memory>
 #include <new>
 #include <vector>
@@ -265,11 +266,12 @@ class Reader {
 
   static std::optional<std::string> RespellBytes(std::string_view text, Grammar grammar) {
     if (grammar == Grammar::kDuckDb || !text.contains('\\')) return std::nullopt;
-    std::optional<std::string> respelled = FromPostgresBytes(text);
     if (grammar == Grammar::kPostgres) {
+      std::optional<std::string> respelled = FromHexOrOctalBytes(text);
       if (!respelled) Fail("bytes are written as \\x and then only hex digits");
       return respelled;
     }
+    std::optional<std::string> respelled = FromPostgresBytes(text);
     if (IsAmbiguousBytes(text)) {
       Fail("PostgreSQL and DuckDB write different bytes like that in JSON; write \\x before each byte");
     }
@@ -448,6 +450,24 @@ std::optional<std::string> FromPostgresBytes(std::string_view text) {
     std::string more;
     if (!absl::HexStringToBytes(digits, &more)) return std::nullopt;
     bytes += more;
+  }
+  return duckdb::Blob::ToString(duckdb::string_t(bytes));
+}
+
+std::optional<std::string> FromHexOrOctalBytes(std::string_view text) {
+  if (text.starts_with("\\x")) return FromPostgresBytes(text);
+  constexpr size_t kOctalDigits = 3;
+  std::string bytes;
+  while (!text.empty()) {
+    auto byte = static_cast<uint8_t>(text.front());
+    text.remove_prefix(1);
+    if (byte == '\\' && !absl::ConsumePrefix(&text, "\\")) {
+      const std::string_view digits = text.substr(0, kOctalDigits);
+      const auto [end, error] = std::from_chars(digits.begin(), digits.end(), byte, 8);
+      if (error != std::errc() || std::cmp_not_equal(end - digits.begin(), kOctalDigits)) return std::nullopt;
+      text.remove_prefix(kOctalDigits);
+    }
+    bytes += static_cast<char>(byte);
   }
   return duckdb::Blob::ToString(duckdb::string_t(bytes));
 }

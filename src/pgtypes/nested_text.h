@@ -23,6 +23,8 @@ void ReadNestedText(std::string_view text, const duckdb::LogicalType& type, cons
 
 // DuckDB's \x00\xFF for PostgreSQL's \x00ff, which it would read as a zero and two letters. Empty for any other text.
 std::optional<std::string> FromPostgresBytes(std::string_view text);
+// Likewise, but also from PostgreSQL's other format, whose only escapes are \000 to \377 and a doubled backslash.
+std::optional<std::string> FromHexOrOctalBytes(std::string_view text);
 
 // Nested values with texts in place of their bytes, which are spelled so that PostgreSQL's cannot be meant.
 duckdb::Vector WithBytesAsText(duckdb::Vector& values, duckdb::idx_t count);

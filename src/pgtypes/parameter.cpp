@@ -306,7 +306,7 @@ Value ParameterValue(const Parameter& parameter, const LogicalType& wanted, Clie
 
 Value QuotedValue(const std::string& text, const LogicalType& wanted, ClientContext& context) {
   if (wanted.id() == Id::BLOB) {
-    const auto bytes = FromPostgresBytes(text);
+    const auto bytes = FromHexOrOctalBytes(text);
     return bytes ? Convert(Value(*bytes), wanted, context) : Value();
   }
   const bool is_sequence = wanted.id() == Id::LIST || wanted.id() == Id::ARRAY;

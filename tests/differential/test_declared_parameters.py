@@ -9,7 +9,6 @@ from psycopg import pq
 
 from tests.differential.test_parameters import checked, rows
 
-BUG_4232 = pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="bug 4232")
 ONE_ID = "00000000-0000-0000-0000-000000000001"
 # A column's type, and two of its values.
 COLUMNS = {
@@ -252,7 +251,7 @@ def test_a_declared_text_array_keeps_its_spaces_beside_a_char(both, array, test,
     assert own == theirs
 
 
-@pytest.mark.parametrize("key", [pytest.param("'n/a'", marks=BUG_4232), "'n/a'::varchar"])
+@pytest.mark.parametrize("key", ["'n/a'", "'n/a'::varchar"])
 def test_a_constant_declared_as_varchar_matches_its_rollup_key(both, key):
     query = f"SELECT coalesce(label, 'n/a'::varchar) FROM t GROUP BY ROLLUP (coalesce(label, {key})) ORDER BY 1"
     own, theirs = (db.execute(query).fetchall() for db in both)

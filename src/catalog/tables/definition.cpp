@@ -135,7 +135,8 @@ bool SameColumn(const pb::Column& a, const pb::Column& b) {
                       std::string_view(column.absent_value()), column.max_characters(), column.is_padded());
   };
   return traits(a) == traits(b) && a.default_expression() == b.default_expression() &&
-         a.keeps_places() == b.keeps_places();
+         a.keeps_places() == b.keeps_places() && a.has_time_places() == b.has_time_places() &&
+         a.time_places() == b.time_places();
 }
 
 const char* KindName(pb::ObjectKind kind) {

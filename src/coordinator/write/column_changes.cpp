@@ -25,6 +25,13 @@ void Widen(Column& column, const Column& to) {
                 "... AS SELECT with a cast",
                 column.name());
   }
+  const auto places = [](const Column& of) { return of.has_time_places() ? of.time_places() : UINT32_MAX; };
+  if (type == column.type() && places(to) < places(column)) {
+    throw Error(sqlstate::kNotSupported,
+                "column \"{}\" cannot get fewer places in place; use CREATE OR REPLACE TABLE ... AS SELECT with a cast",
+                column.name());
+  }
+  to.has_time_places() ? column.set_time_places(to.time_places()) : column.clear_time_places();
   column.set_max_characters(to.max_characters());
   column.set_is_padded(to.is_padded());
   if (!sql::IsWidening(column.type(), type) || (to.keeps_places() && !column.keeps_places())) {

@@ -11,9 +11,11 @@
 #include <duckdb/parser/keyword_helper.hpp>
 #include "base/text.h"
 #include "catalog/stored_places.h"
+#include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/json_text.h"
 #include "embedded/numeric_type.h"
+#include "embedded/time_places.h"
 #include "load/csv/csv_header.h"
 #include "load/sources/doubtful_points.h"
 #include "load/support/vector_leaves.h"
@@ -93,7 +95,8 @@ std::string WrittenSql(const Input& input, const std::string& value) {
 }
 
 std::string DefaultSql(const Column& column) {
-  return fmt::format("CAST({} AS {})", duckdb::KeywordHelper::WriteQuoted(column.default_value()), column.type());
+  return fmt::format("CAST({} AS {})", duckdb::KeywordHelper::WriteQuoted(embedded::RoundedDefault(column)),
+                     column.type());
 }
 
 // For a scan of `files`, which share a layout.
@@ -190,6 +193,15 @@ std::string TextOf(duckdb::ClientContext& context, const duckdb::Value& value, c
   return (read ? read->GetValue(0) : value).ToString();
 }
 
+bool HasMorePlaces(duckdb::Vector& times, duckdb::idx_t count, int places) {
+  bool has_more = false;
+  times.Flatten(count);
+  ForEachValue<int64_t>(times, count, [&](int64_t micros) {
+    has_more |= embedded::RoundTime(micros, times.GetType(), places) != micros;
+  });
+  return has_more;
+}
+
 // If one of the values cannot be loaded. The message is right if there is only one.
 std::optional<Error> FindProblem(duckdb::ClientContext& context, duckdb::Vector& values, duckdb::idx_t count,
                                  const Column& column, const LogicalType& type, const Input& input) {
@@ -202,6 +214,10 @@ std::optional<Error> FindProblem(duckdb::ClientContext& context, duckdb::Vector&
   if (const auto problem = TryCastExactly(context, values, cast, count, input.form)) {
     return Error(sqlstate::kInvalidText, "column \"{}\": {} {}", column.name(),
                  Shown(TextOf(context, first, input.form)), *problem);
+  }
+  if (column.has_time_places() && HasMorePlaces(cast, count, embedded::TimePlacesOf(column))) {
+    return Error(sqlstate::kInvalidText, "column \"{}\": {} has more than {} places of a second", column.name(),
+                 Shown(TextOf(context, first, input.form)), column.time_places());
   }
   const auto length = embedded::TextLength::Of(column);
   if (!length.is_limited()) return std::nullopt;
@@ -277,6 +293,8 @@ std::vector<std::string> ValuesSql(std::span<const SourceFile> files, const std:
                           !duckdb::TypeVisitor::Contains(input.type, duckdb::LogicalTypeId::MAP);
     list.push_back(is_ready ? input.sql : ExactCastSql(input.sql, column.type(), input.form));
     list.back() = input.OrIfMissing(list.back(), DefaultSql(column));
+    if (column.has_time_places())
+      list.back() = fmt::format("{}({}, {})", embedded::kUnroundedTimeFunction, list.back(), column.time_places());
     if (!embedded::TextLength::Of(column).is_limited()) continue;
     list.back() = fmt::format("{}({}, {}, {})", embedded::kFitTextFunction, list.back(), column.max_characters(),
                               column.is_padded());

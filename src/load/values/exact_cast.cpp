@@ -17,6 +17,7 @@
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
 #include "embedded/text_length.h"
+#include "embedded/time_places.h"
 #include "load/support/bound_argument.h"
 #include "load/support/session.h"
 #include "load/support/vector_leaves.h"
@@ -332,6 +333,7 @@ void RegisterExactCast(duckdb::DatabaseInstance& database) {
   loader.RegisterFunction(duckdb::ScalarFunction(kPlacesName, {LogicalType::VARCHAR}, LogicalType::INTEGER, places));
   loader.RegisterFunction(CastFunction());
   loader.RegisterFunction(embedded::FitTextFunction());
+  loader.RegisterFunction(embedded::UnroundedTimeFunction());
   loader.RegisterFunction(OfFileFunction());
   loader.RegisterFunction(IsAmongFunction());
 }

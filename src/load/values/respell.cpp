@@ -45,7 +45,7 @@ std::optional<std::string> RespellOne(std::string_view text, const LogicalType& 
   if (type.id() == LogicalTypeId::BLOB) {
     if (!text.contains('\\')) return std::nullopt;
     // DuckDB's own \x00\xFF is refused, so that no file is read half each way.
-    if (auto bytes = pgtypes::FromPostgresBytes(text)) return bytes;
+    if (auto bytes = pgtypes::FromHexOrOctalBytes(text)) return bytes;
     FailSpelling();
   }
   if (type.id() == LogicalTypeId::INTERVAL) {

@@ -17,6 +17,7 @@
 #include "sql/bind/sized_text.h"
 #include "sql/bind/source_columns.h"
 #include "sql/bind/table_entries.h"
+#include "sql/bind/written_values.h"
 #include "sql/dialect/list_of_any.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
@@ -71,7 +72,7 @@ void KeepInsertedRows(BoundQuery& query) {
   while ((*node)->type == duckdb::LogicalOperatorType::LOGICAL_MATERIALIZED_CTE) node = &(*node)->children.back();
   auto& insert = (*node)->Cast<duckdb::LogicalInsert>();
   const auto given = insert.children[0]->GetColumnBindings();
-  const auto lengths = TextLengthsOf(query.binder->context, insert.table);
+  const auto stored = StoredColumnsOf(query.binder->context, insert.table);
   Expressions columns;
   for (const duckdb::ColumnDefinition& column : insert.table.GetColumns().Physical()) {
     const duckdb::idx_t source =
@@ -81,7 +82,7 @@ void KeepInsertedRows(BoundQuery& query) {
     } else {
       columns.push_back(make_uniq<duckdb::BoundColumnRefExpression>(column.Type(), given[source]));
     }
-    columns.back() = Fitted(query.binder->context, std::move(columns.back()), lengths.at(column.Physical().index));
+    columns.back() = Fitted(query.binder->context, std::move(columns.back()), stored.at(column.Physical().index));
   }
   const auto names = insert.table.GetColumns().GetColumnNames();
   query.names.assign(names.begin(), names.end());

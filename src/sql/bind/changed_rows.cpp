@@ -12,8 +12,8 @@
 #include <set>
 
 #include "base/error.h"
-#include "sql/bind/sized_text.h"
 #include "sql/bind/table_entries.h"
+#include "sql/bind/written_values.h"
 #include "sql/dialect/numbers/row_places.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/plan_tree.h"
@@ -299,7 +299,7 @@ ExpressionPtr IsAllowed(duckdb::ClientContext& connection, const pb::TableScan& 
 // of the action that was chosen.
 void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, const pb::ChangeShape& shape) {
   const auto types = change.table.GetTypes();
-  const auto lengths = TextLengthsOf(binder.context, change.table);
+  const auto stored = StoredColumnsOf(binder.context, change.table);
   constexpr size_t kActionColumn = 2;
   const bool is_merge = shape.refuses_repeats();
   ExpressionPtr number = is_merge ? ChooseMergeAction(binder, plan, change) : ChooseAction(binder, change.actions);
@@ -315,7 +315,7 @@ void ProjectChanges(duckdb::Binder& binder, OperatorPtr& plan, Change change, co
       }
       all.push_back(Fitted(binder.context,
                            duckdb::BoundCastExpression::AddCastToType(binder.context, std::move(value), types[column]),
-                           lengths.at(column)));
+                           stored.at(column)));
     }
   }
   const size_t first_old = all.size();

@@ -1,6 +1,5 @@
 #include "sql/bind/sized_text.h"
 
-#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/list.hpp>
@@ -113,7 +112,8 @@ class Follower {
   }
 
   void NoteStoredPadding(LogicalOperator& rows, const WrittenValues& written) {
-    const Lengths lengths = TextLengthsOf(connection_, *written.table);
+    const Lengths lengths(std::from_range,
+                          StoredColumnsOf(connection_, *written.table) | std::views::transform(TextLength::Of));
     const Types types = written.table->GetTypes();
     const auto values = rows.GetColumnBindings();
     for (const auto& [value, column] : written.columns) {
@@ -266,18 +266,6 @@ void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement)
     });
   }
   follower.CompareSetsWithoutPadding(query.plan);
-}
-
-Lengths TextLengthsOf(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table) {
-  catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
-  const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
-  VARVE_CHECK(stored);
-  return {std::from_range, stored->definition().columns | std::views::transform(TextLength::Of)};
-}
-
-ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, TextLength length) {
-  if (!length.is_limited()) return value;
-  return BindFit(connection, std::move(value), length);
 }
 
 }  // namespace varve::sql

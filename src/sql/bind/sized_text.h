@@ -1,12 +1,6 @@
 #pragma once
 
-#include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
-
-#include <vector>
-
-#include "embedded/text_length.h"
 #include "sql/bind/bound_query.h"
-#include "sql/logical/plan_tree.h"
 
 // DuckDB's types have no lengths, so varchar(n) and char(n) are followed through a bound plan instead.
 namespace varve::sql {
@@ -15,11 +9,5 @@ namespace varve::sql {
 // the result's columns in the statement's state. Every bound plan needs it, since it also removes the binder's marks of
 // casts to text.
 void FollowTextLengths(BoundQuery& query, const duckdb::SQLStatement& statement);
-
-std::vector<embedded::TextLength> TextLengthsOf(duckdb::ClientContext& connection,
-                                                const duckdb::TableCatalogEntry& table);
-
-// For a value that is written to a column of that length, if it has one.
-ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, embedded::TextLength length);
 
 }  // namespace varve::sql

@@ -5,6 +5,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
+#include <functional>
 #include <ranges>
 
 #include "base/error.h"
@@ -36,9 +37,18 @@ bool KeepsItsType(const duckdb::BoundCastExpression& cast) {
   return IsText(pgtypes::InnermostElement(type)) && cast.child->return_type == type;
 }
 
+// By this alias the binder marks an item of IN that reads only subqueries and outer queries' columns, but no column of
+// its own query. In a plan, all of those are columns.
+constexpr std::string_view kReadsNoColumn = "__reads_no_column";
+
+bool IsConstantItem(const Expression& item) {
+  if (item.IsScalar() || item.GetAlias() == kReadsNoColumn) return true;
+  return !IsReference(item) && !dialect::AnyOperand(item, std::not_fn(IsConstantItem));
+}
+
 // PostgreSQL gives x and the constants of x IN (...) a common type, if there are several of those.
 Operands ConstantsOfOneType(const Operands& operands) {
-  const auto is_constant = [](const ExpressionPtr* item) { return (*item)->IsScalar(); };
+  const auto is_constant = [](const ExpressionPtr* item) { return IsConstantItem(**item); };
   const Operands constants(std::from_range, operands | std::views::drop(1) | std::views::filter(is_constant));
   return constants.size() > 1 ? constants : Operands();
 }
@@ -114,16 +124,20 @@ ExpressionPtr TextOperands::CompareWithEach(Expression& test) const {
   const Operands operands = InputsOf(test);
   auto all =
       duckdb::make_uniq<duckdb::BoundConjunctionExpression>(type == COMPARE_IN ? CONJUNCTION_OR : CONJUNCTION_AND);
-  const bool unites_as_varchar =
-      type != COMPARE_BETWEEN && !IsLiteral(**operands[0]) && !ConstantsOfOneType(operands).empty();
+  Operands united = type == COMPARE_BETWEEN ? Operands() : ConstantsOfOneType(operands);
+  united.insert(united.begin(), operands[0]);
+  const bool unites_as_char = CommonShape(known_.ShapesOf(united)).length.is_padded;
   for (size_t i = 1; i < operands.size(); ++i) {
-    const bool is_varchar = unites_as_varchar && (*operands[i])->IsScalar();
     const ExpressionType bound = i == 1 ? COMPARE_GREATERTHANOREQUALTO : COMPARE_LESSTHANOREQUALTO;
     auto one = duckdb::make_uniq<duckdb::BoundComparisonExpression>(type == COMPARE_BETWEEN ? bound
                                                                     : type == COMPARE_IN    ? COMPARE_EQUAL
                                                                                             : COMPARE_NOTEQUAL,
                                                                     (*operands[0])->Copy(), std::move(*operands[i]));
-    if (!is_varchar) CompareAlike({&one->left, &one->right});
+    if (!std::ranges::contains(united, operands[i])) {
+      CompareAlike({&one->left, &one->right});
+    } else if (unites_as_char) {
+      for (ExpressionPtr* side : {&one->left, &one->right}) *side = BindFit(connection_, std::move(*side), kBpchar);
+    }
     all->children.push_back(std::move(one));
   }
   return all->children.size() == 1 ? std::move(all->children[0]) : ExpressionPtr(std::move(all));

@@ -1,11 +1,15 @@
 #include "sql/bind/written_values.h"
 
+#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
 #include <ranges>
 
-#include "sql/logical/plan_tree.h"
+#include "embedded/time_places.h"
+#include "sql/dialect/binding.h"
+#include "sql/dialect/typed_text.h"
+#include "sql/logical/statement_state.h"
 
 namespace varve::sql {
 namespace {
@@ -45,6 +49,23 @@ std::optional<WrittenValues> WrittenValuesOf(duckdb::LogicalOperator& op) {
     }
   }
   return written;
+}
+
+std::vector<catalog::pb::Column> StoredColumnsOf(duckdb::ClientContext& connection,
+                                                 const duckdb::TableCatalogEntry& table) {
+  catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
+  const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
+  VARVE_CHECK(stored);
+  return stored->definition().columns;
+}
+
+ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, const catalog::pb::Column& column) {
+  if (column.has_time_places()) {
+    return dialect::BindCall(connection, embedded::kRoundTimeFunction, std::move(value),
+                             dialect::BindConstant(duckdb::Value::BIGINT(column.time_places())));
+  }
+  const auto length = embedded::TextLength::Of(column);
+  return length.is_limited() ? dialect::BindFit(connection, std::move(value), length) : std::move(value);
 }
 
 }  // namespace varve::sql

@@ -5,6 +5,10 @@
 #include <duckdb/planner/logical_operator.hpp>
 
 #include <optional>
+#include <vector>
+
+#include "catalog/write.pb.h"
+#include "sql/logical/plan_tree.h"
 
 namespace varve::sql {
 
@@ -16,5 +20,11 @@ struct WrittenValues {
 
 // Empty for any other operator.
 std::optional<WrittenValues> WrittenValuesOf(duckdb::LogicalOperator& op);
+
+std::vector<catalog::pb::Column> StoredColumnsOf(duckdb::ClientContext& connection,
+                                                 const duckdb::TableCatalogEntry& table);
+
+// Applies what DuckDB's type of that column lacks: a text's length, or a time's places.
+ExpressionPtr Fitted(duckdb::ClientContext& connection, ExpressionPtr value, const catalog::pb::Column& column);
 
 }  // namespace varve::sql

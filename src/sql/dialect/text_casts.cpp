@@ -4,11 +4,6 @@
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/postgres_names.hpp>
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-
-#include <charconv>
-
 #include "embedded/instance.h"
 #include "embedded/row_check.h"
 #include "pgtypes/nested_text.h"
@@ -156,19 +151,7 @@ Bound ResolveBytes(ClientContext& connection, Arguments& arguments) {
 
 // From either of PostgreSQL's formats to DuckDB's, whose own \x41 stays.
 std::string RespellBytes(Row row) {
-  std::string_view rest = row.Text(0);
-  if (const auto hex = pgtypes::FromPostgresBytes(rest)) return *hex;
-  std::string out;
-  while (!rest.empty()) {
-    auto byte = static_cast<uint8_t>(rest.front());
-    const bool is_octal =
-        byte == '\\' && rest.size() > 3 && std::from_chars(&rest[1], &rest[1] + 3, byte, 8).ptr == &rest[1] + 3;
-    const size_t length = is_octal ? 4 : rest.starts_with(R"(\\)") ? 2 : 1;
-    out += length == 1 && absl::ascii_isascii(rest.front()) ? std::string(1, rest.front())
-                                                            : fmt::format("\\x{:02x}", byte);
-    rest.remove_prefix(length);
-  }
-  return out;
+  return pgtypes::FromHexOrOctalBytes(row.Text(0)).value_or(std::string(row.Text(0)));
 }
 
 // Beside bytes, text in quotes is bytes too.

@@ -4,7 +4,9 @@
 #include <duckdb/parser/written_values.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 #include <duckdb/planner/untyped_columns.hpp>
+#include <duckdb/planner/written_cast.hpp>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
@@ -13,6 +15,7 @@
 #include "base/text.h"
 #include "embedded/instance.h"
 #include "embedded/numeric_type.h"
+#include "embedded/time_places.h"
 #include "pgtypes/dimensions.h"
 #include "pgtypes/object_reference.h"
 #include "pgtypes/parameter.h"
@@ -27,6 +30,7 @@
 #include "sql/dialect/binding.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/results.h"
+#include "sql/dialect/times/declared_places.h"
 #include "sql/engine/parameter_values.h"
 #include "sql/keys/small_tables.h"
 #include "sql/needs/find_needs.h"
@@ -147,10 +151,25 @@ bool IsSentInPostgres(const ParsedQuery& query) {
   return query.dialect == Dialect::kPostgres && !query.makes_table && query.is_select();
 }
 
+// Also notes the precision of each time.
+BoundQuery BindNewTable(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
+                        ParameterValues values) {
+  duckdb::WrittenCast::keeps_idle_ones_of_times = true;
+  const absl::Cleanup restore = [] { duckdb::WrittenCast::keeps_idle_ones_of_times = false; };
+  BoundQuery bound = BindQuery(connection, statement, std::move(values));
+  StatementState& state = *StatementState::Find(connection);
+  state.result_time_places = dialect::TakeTimePlaces(*bound.plan);
+  // A kept plan would come without them.
+  if (std::ranges::any_of(state.result_time_places, [](int places) { return places < embedded::kAllTimePlaces; }))
+    state.stability.stable = false;
+  return bound;
+}
+
 BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query,
                            const duckdb::SQLStatement& statement, ParameterValues values,
                            const std::optional<Signature>& signature) {
-  BoundQuery bound = BindQuery(connection, statement, std::move(values));
+  const auto bind = query.makes_table && query.dialect == Dialect::kPostgres ? BindNewTable : BindQuery;
+  BoundQuery bound = bind(connection, statement, std::move(values));
   SignalOnlyForResultRows(bound);
   const bool described = signature && query.is_select() && signature->names == bound.names;
   NameColumns(query, bound.names);

@@ -45,6 +45,7 @@ struct StatementState : duckdb::ClientContextState {
   bool reads_texts_as_stored = false;
   bool evaluates_policies = false;
   std::vector<embedded::TextLength> result_lengths;  // Of what was last bound. Empty if no column has one.
+  std::vector<int> result_time_places;               // Likewise, and only if it makes a table.
   Stability stability;
   std::set<catalog::TableId> tables_read;                        // At the snapshot's now().
   std::optional<std::vector<catalog::TableDefinition>> objects;  // At the default version, once they have been listed.

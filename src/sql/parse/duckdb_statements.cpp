@@ -20,11 +20,13 @@
 #include "catalog/names.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
+#include "embedded/time_places.h"
 #include "sql/dialect/numbers/column_scales.h"
 #include "sql/dialect/open_numerics.h"
 #include "sql/dialect/pending_default.h"
 #include "sql/dialect/reading.h"
 #include "sql/dialect/text_lengths.h"
+#include "sql/dialect/times/declared_places.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/parameter_uses.h"
 #include "sql/search_path.h"
@@ -148,11 +150,13 @@ std::vector<catalog::pb::Column> ToColumns(const duckdb::CreateTableInfo& info, 
   }
   std::vector<duckdb::LogicalType> types;
   std::ranges::transform(info.columns.GetColumnTypes(), std::back_inserter(types), dialect::WithoutLengths);
+  std::ranges::transform(types, types.begin(), dialect::WithoutTimePlaces);
   if (dialect == Dialect::kPostgres) std::ranges::transform(types, types.begin(), dialect::WithNumericType);
   std::vector<catalog::pb::Column> columns = embedded::MakeColumns(info.columns.GetColumnNames(), types);
   for (const duckdb::ColumnDefinition& column : info.columns.Logical()) {
     catalog::pb::Column& made = columns.at(column.Logical().index);
     dialect::LengthOfColumn(column.Type()).PutIn(made);
+    embedded::SetTimePlaces(made, dialect::DeclaredTimePlaces(column.Type()));
     made.set_keeps_places(dialect == Dialect::kPostgres && duckdb::PostgresSpellings::IsOpenNumeric(column.Type()));
     if (!column.HasDefaultValue() || embedded::SetClockDefault(made, column.DefaultValue())) continue;
     SetConstantDefault(made, column.DefaultValue(), dialect);

@@ -71,6 +71,7 @@ Rows Columns(ClientContext* connection) {
       }
       if (type == LogicalType::TIMESTAMP_S) described.modifier = 0;
       if (type == LogicalType::TIMESTAMP_MS) described.modifier = 3;
+      if (column.has_time_places()) described.modifier = static_cast<int32_t>(column.time_places());
       co_yield Row{Number(oid),
                    column.name(),
                    Number(++number),

@@ -300,8 +300,7 @@ std::optional<std::string> FormatType(Oid type, int64_t modifier) {
     if (size >= 0 && known.oid == pgtypes::oid::kNumeric) text += fmt::format("({},{})", size >> 16, size & UINT16_MAX);
     if (size >= 0 && (known.oid == pgtypes::oid::kVarchar || known.oid == pgtypes::oid::kBpchar))
       text += fmt::format("({})", size);
-    if (modifier >= 0 && known.oid == pgtypes::oid::kTimestamp)
-      text.insert(text.find(' '), fmt::format("({})", modifier));
+    if (modifier >= 0 && text.starts_with("time")) text.insert(text.find(' '), fmt::format("({})", modifier));
     return type == known.oid ? text : text + "[]";
   }
   return std::nullopt;

@@ -4,6 +4,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "embedded/column_type.h"
+#include "embedded/time_places.h"
 #include "pgtypes/result_encoder.h"
 #include "pgtypes/types.h"
 #include "sql/bind/bound_query.h"
@@ -37,6 +38,8 @@ class QueryCursor : public Cursor, public pgtypes::Rewritable {
                                          {types_.begin(), types_.end() - places}, workspace_->state().result_lengths);
     for (catalog::pb::Column& column : columns)
       column.set_keeps_places(std::ranges::contains(names_, std::string(kNameOfPlaces) + column.name()));
+    for (auto [column, time_places] : std::views::zip(columns, workspace_->state().result_time_places))
+      embedded::SetTimePlaces(column, time_places);
     return columns;
   }
 

@@ -86,3 +86,13 @@ SELECT x + 1::bigint g FROM kinds GROUP BY x, x + 1, ROLLUP (a);
 SELECT a = ANY(ARRAY[1, 2]) g, a IN (1, 3) h, a = ANY(ARRAY[0]) i FROM kinds GROUP BY a, ROLLUP (a = ANY(ARRAY[1, 2]));
 SELECT a / 2 g, round(a / 2.0, 1) h, coalesce(a, 0::bigint) i FROM kinds GROUP BY a, ROLLUP (a / 2, coalesce(a, 0));
 SELECT nullif(n, 9) g, nullif(n, '9') h FROM kinds GROUP BY n, ROLLUP (nullif(n, 9::bigint));
+
+-- Where no other key gives its column, it can only be that key.
+CREATE TABLE labels (k int PRIMARY KEY, v varchar(5), w text);
+INSERT INTO labels VALUES (1, 'a', 'a'), (2, NULL, NULL);
+SELECT coalesce(v, 'n/a'::varchar) g, grouping(coalesce(v, 'n/a'::varchar)), count(*) FROM labels GROUP BY ROLLUP (coalesce(v, 'n/a'));
+SELECT k, upper(coalesce(w, 'n/a')) g FROM labels GROUP BY CUBE (k, coalesce(w, 'n/a'::text)) ORDER BY k, coalesce(w, 'n/a');
+-- refused 0A000
+SELECT coalesce(w, 'n/a'::varchar) g FROM labels GROUP BY k, ROLLUP (coalesce(w, 'n/a'));
+-- bug 4232
+SELECT coalesce(v, 'n/a'::varchar) g FROM labels GROUP BY v, ROLLUP (coalesce(v, 'n/a'));

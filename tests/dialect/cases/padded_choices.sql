@@ -65,5 +65,22 @@ SELECT (SELECT coalesce('k', (SELECT max(c) FROM unread HAVING count(*) > u.i)))
 -- Several constants in a list take the type of a varchar.
 SELECT v IN ('ab'::char(4), 'z'), v NOT IN ('ab'::char(4), 'z'), v IN ('ab'::char(4)), v IN (c, 'y', 'z') FROM unread;
 SELECT v IN ((SELECT 'ab'::char(4))::text, 'z') FROM (VALUES ('ab'::varchar(5)), ('ab ')) t(v);
--- bug 4330
+-- So do subqueries and outer columns, but not what reads a column of the list's own query.
 SELECT v IN ((SELECT 'ab'::char(4)), 'z') FROM (VALUES ('ab'::varchar(5)), ('ab '::varchar(5))) t(v);
+CREATE TABLE listed (v varchar(5), c char(4), t text);
+INSERT INTO listed VALUES ('ab', 'ab', 'ab'), ('ab ', 'ab', 'ab '), (NULL, 'cd', NULL);
+SELECT v, v NOT IN ((SELECT min(c) FROM listed), 'z'), v IN ((SELECT min(c) FROM listed), (SELECT max(c) FROM listed)) FROM listed;
+SELECT v, v IN ((SELECT min(c) FROM listed), c), v IN ((SELECT min(c) FROM listed), t || 'x') FROM listed;
+SELECT v, v IN ((SELECT i.c FROM listed i WHERE i.t = o.t), 'z'), v IN ((SELECT o.c), 'y', 'z') FROM listed o;
+SELECT v, v IN (s.c, 'z') FROM listed, (SELECT min(c) c FROM listed) s;
+SELECT c, (SELECT count(*) FROM listed i WHERE i.v IN (o.c, 'z')) FROM listed o;
+SELECT v, v IN (((SELECT array_agg(c ORDER BY c) FROM listed))[1], 'z'), v IN (coalesce((SELECT min(c) FROM listed), 'y'), 'z') FROM listed;
+SELECT v, CASE WHEN t > '' THEN v IN ((SELECT c FROM listed WHERE t = 'ab'), 'z') END FROM listed;
+SELECT t, c IN ((SELECT max(t) FROM listed), 'z'), c IN ((SELECT max(t) FROM listed), t || 'x') FROM listed;
+DELETE FROM listed WHERE v IN ((SELECT min(c) FROM listed), 'z');
+SELECT v FROM listed;
+-- Beside a literal, the first constant that has a type decides.
+SELECT 'ab ' IN ('x'::text, 'ab'::char(4)), 'ab' IN ('x'::char(2), 'ab '::text), 'ab' IN ('x'::char(2), 'ab '), 'ab ' IN ('z', (SELECT 'ab'::char(4)));
+SELECT 'ab ' IN ('x'::varchar, 'ab'::char(4)), 'ab ' NOT IN ('x', 'ab', c || ''), 'cd ' IN ('x', 'y', c), NULL IN ('x', 'y'::char(2)) FROM listed;
+-- bug 4330
+SELECT 'ab ' IN ('x'::text, (SELECT 'ab'::char(4)));

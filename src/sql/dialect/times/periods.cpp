@@ -1,5 +1,6 @@
 // date_bin, the rounding of a cast, OVERLAPS and the clocks.
 
+#include "embedded/time_places.h"
 #include "sql/dialect/by_row.h"
 #include "sql/dialect/times/parts.h"
 
@@ -14,8 +15,6 @@ using duckdb::Value;
 
 constexpr const char* kBin = "pg_bin";
 constexpr const char* kOverlaps = "pg_overlaps";
-constexpr const char* kRound = "pg_round_time";
-constexpr int64_t kYear2000 = 10957 * duckdb::Interval::MICROS_PER_DAY;
 
 // (width, time, origin). A day has 24 hours in every zone.
 timestamp_t StartOfBin(Row row) {
@@ -41,17 +40,6 @@ Bound ResolveBin(ClientContext& connection, Arguments& arguments) {
   return BindCall(connection, kBin, std::move(arguments));
 }
 
-// (time, places). The parser calls it for a cast such as timestamptz(0). A half goes away from `kOrigin`.
-template <int64_t kOrigin>
-int64_t RoundTime(Row row) {
-  const int64_t time = row.Number(0);
-  const auto unit = kPowersOfTen[6 - std::clamp<int64_t>(row.Number(1), 0, 6)];
-  const __int128_t rounded = (__int128_t{time} - kOrigin + (time < kOrigin ? -unit : unit) / 2) / unit * unit + kOrigin;
-  return Timestamp::IsFinite(timestamp_t(time)) && rounded == static_cast<int64_t>(rounded)
-             ? static_cast<int64_t>(rounded)
-             : time;
-}
-
 // DuckDB's cast would round a half up, also before 2000.
 void RoundBeforeCast(ClientContext& connection, Bound& operand, const LogicalType& target, bool tries) {
   const bool is_seconds = target.id() == duckdb::LogicalTypeId::TIMESTAMP_SEC;
@@ -62,7 +50,8 @@ void RoundBeforeCast(ClientContext& connection, Bound& operand, const LogicalTyp
                          (is_seconds && source == LogicalType::TIMESTAMP_MS) ||
                          (IsText(source) && (!text || text->ToString().contains('.')));
   if (!may_round) return;
-  operand = BindCall(connection, kRound, BindCast(connection, std::move(operand), LogicalType::TIMESTAMP),
+  operand = BindCall(connection, embedded::kRoundTimeFunction,
+                     BindCast(connection, std::move(operand), LogicalType::TIMESTAMP),
                      BindConstant(Value::BIGINT(is_seconds ? 0 : 3)));
 }
 
@@ -116,9 +105,11 @@ void AddPeriods(Rules& rules) {
   rules.Add("date_bin", ResolveBin);
   for (const LogicalType type : {LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ}) {
     rules.Add(ByRow(kBin, {LogicalType::INTERVAL, type, type}, type, &StartOfBin));
-    rules.Add(ByRow(kRound, {type, LogicalType::BIGINT}, type, &RoundTime<kYear2000>));
   }
-  rules.Add(ByRow(kRound, {LogicalType::TIME, LogicalType::BIGINT}, LogicalType::TIME, &RoundTime<0>));
+  for (const LogicalType type : {LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ, LogicalType::TIME}) {
+    rules.Add(ByRow(embedded::kRoundTimeFunction, {type, LogicalType::BIGINT}, type,
+                    [type](Row row) { return embedded::RoundTime(row.Number(0), type, row.Number(1)); }));
+  }
   rules.OnCast(RoundBeforeCast);
   rules.Add("overlaps", ResolveOverlaps);
   for (const LogicalType type : {LogicalType::TIME, LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ}) {

@@ -1,0 +1,118 @@
+#include "sql/dialect/times/declared_places.h"
+
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+
+#include "embedded/time_places.h"
+#include "sql/dialect/column_facts.h"
+#include "sql/dialect/numbers/operands.h"
+#include "sql/dialect/numbers/place_finder.h"
+
+namespace varve::sql::dialect {
+namespace {
+
+using duckdb::Expression;
+using duckdb::LogicalType;
+using embedded::kAllTimePlaces;
+
+// Its modifiers are a NULL of the plain type, and the places.
+bool HasTimePlaces(const LogicalType& declared) {
+  return declared.id() == duckdb::LogicalTypeId::USER && duckdb::UserType::GetTypeName(declared) == "time(p)" &&
+         duckdb::UserType::GetTypeModifiers(declared).size() == 2 &&
+         duckdb::UserType::GetTypeModifiers(declared)[0].type().IsTemporal();
+}
+
+// As in PostgreSQL, a precision comes from a table or a cast, and passes a choice among values that all have it.
+class TimePlacesFinder : public ColumnFacts<int> {
+ public:
+  // The shared column of a USING has a precision only if both sides have it. A plan does not tell USING from ON, and
+  // too many places lose nothing. It needs a visit before it, and one after.
+  void LiftUnlikeJoinKeys(const duckdb::LogicalOperator& op) {
+    for (const auto& child : op.children) LiftUnlikeJoinKeys(*child);
+    const auto* join = dynamic_cast<const duckdb::LogicalComparisonJoin*>(&op);
+    if (join == nullptr || join->join_type == duckdb::JoinType::MARK) return;
+    for (const duckdb::JoinCondition& condition : join->conditions) {
+      if (condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL || Of(*condition.left) == Of(*condition.right))
+        continue;
+      for (const Expression* side : {condition.left.get(), condition.right.get()}) {
+        if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(side))
+          lifted_.insert(column->binding);
+      }
+    }
+  }
+
+ private:
+  int OfStored(const LogicalType&) const override { return kAllTimePlaces; }
+  int OfEither(int one, int other) const override { return one == other ? one : kAllTimePlaces; }
+
+  Facts OfScan(duckdb::LogicalGet& scan) const override {
+    Facts all;
+    while (const catalog::pb::Column* column = TableColumnAt(scan, all.size()))
+      all.push_back(embedded::TimePlacesOf(*column));
+    return all;
+  }
+
+  int Of(const Expression& value) const override {
+    if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
+      return lifted_.contains(column->binding) ? kAllTimePlaces : OfColumn(column->binding).value_or(kAllTimePlaces);
+    if (!value.return_type.IsTemporal()) return kAllTimePlaces;
+    if (Calls(value, {embedded::kRoundTimeFunction}))
+      return PlacesGivenBy(*value.Cast<duckdb::BoundFunctionExpression>().children.at(1));
+    // A subquery's plan chooses between its first row and an error.
+    const bool chooses = value.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CASE ||
+                         value.GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE ||
+                         Calls(value, {"least", "greatest", "first"});
+    if (!chooses) return kAllTimePlaces;
+    std::optional<int> common;
+    duckdb::ExpressionIterator::EnumerateChildren(value, [&](const Expression& choice) {
+      if (choice.return_type != value.return_type || Calls(choice, {"error"})) return;
+      const int places = Of(choice);
+      common = OfEither(common.value_or(places), places);
+    });
+    return common.value_or(kAllTimePlaces);
+  }
+
+  static int PlacesGivenBy(const Expression& count) {
+    if (const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&count)) return PlacesGivenBy(*cast->child);
+    const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(&count);
+    if (!constant || constant->value.IsNull()) return kAllTimePlaces;
+    return static_cast<int>(std::clamp<int64_t>(constant->value.GetValue<int64_t>(), 0, kAllTimePlaces));
+  }
+
+  duckdb::column_binding_set_t lifted_;
+};
+
+// A filter prunes files only by a bare column.
+void DropIdleCastsOfTimes(Bound& part) {
+  duckdb::ExpressionIterator::EnumerateChildren(*part, [](Bound& operand) { DropIdleCastsOfTimes(operand); });
+  if (!IsWrittenCast(*part) || !part->return_type.IsTemporal()) return;
+  Bound& operand = part->Cast<duckdb::BoundCastExpression>().child;
+  if (operand->return_type == part->return_type) part = std::move(operand);
+}
+
+void DropIdleCastsOfTimes(duckdb::LogicalOperator& op) {
+  for (const auto& child : op.children) DropIdleCastsOfTimes(*child);
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [](Bound* root) { DropIdleCastsOfTimes(*root); });
+}
+
+}  // namespace
+
+int DeclaredTimePlaces(const LogicalType& declared) {
+  return HasTimePlaces(declared) ? duckdb::UserType::GetTypeModifiers(declared)[1].GetValue<int>() : kAllTimePlaces;
+}
+
+LogicalType WithoutTimePlaces(const LogicalType& declared) {
+  return HasTimePlaces(declared) ? duckdb::UserType::GetTypeModifiers(declared)[0].type() : declared;
+}
+
+std::vector<int> TakeTimePlaces(duckdb::LogicalOperator& query) {
+  query.ResolveOperatorTypes();
+  TimePlacesFinder finder;
+  finder.Visit(query);
+  finder.LiftUnlikeJoinKeys(query);
+  std::vector<int> places = finder.Visit(query);
+  DropIdleCastsOfTimes(query);
+  return places;
+}
+
+}  // namespace varve::sql::dialect
