@@ -94,6 +94,44 @@ def test_a_function_in_from_is_described_without_values(both, rows, values):
     assert answers[0] == answers[1]
 
 
+@pytest.mark.parametrize(
+    "value",
+    [
+        "coalesce(amount + $1, qty) / 2 > 1",
+        "coalesce(round(amount, $1), qty) / 2 > 1",
+        "coalesce(upper($1), code)",
+        "coalesce(qty::text || $1, code)",
+        "coalesce($1, code)",
+        "coalesce((ARRAY[code])[$1], code)",
+    ],
+)
+def test_a_null_operand_leaves_a_call_its_type(both, value):
+    query = f"SELECT {value} FROM (SELECT 1.25::numeric(12, 2) AS amount, 3 AS qty, 'US'::char(4) AS code) t"
+    own, theirs = ([answer(db, query, [None]), answer(db, query.replace("$1", "NULL"), [])] for db in both)
+    assert own == theirs
+
+
+def test_a_binary_null_gets_the_types_that_another_parse_described(both):
+    query = b"SELECT cents + coalesce($1, 0) FROM (SELECT 1999::bigint AS cents) t"
+    for db in both:
+        db.pgconn.prepare(b"", query)
+        described = db.pgconn.describe_prepared(b"").ftype(0)
+        result = db.pgconn.exec_params(query, [None], [0], [psycopg.pq.Format.BINARY])
+        assert (result.ftype(0), result.get_value(0, 0)) == (described, b"1999")
+
+
+@pytest.mark.parametrize("value", ["(id / $1) & 255", "(id + $1) >> 1", "gcd(id - $1, 4)", "(k + $1) >> 1"])
+def test_a_function_of_integers_is_described_with_their_width(both, value):
+    answers = []
+    for db in both:
+        db.pgconn.prepare(b"", f"SELECT {value} FROM (SELECT 1000::bigint AS id, 7 AS k) t".encode())
+        described = db.pgconn.describe_prepared(b"").ftype(0)
+        result = db.pgconn.exec_prepared(b"", [b"2"])
+        assert not result.error_message
+        answers.append((described, result.get_value(0, 0)))
+    assert answers[0] == answers[1]
+
+
 @pytest.mark.parametrize("kind", ["json", "jsonb"])
 def test_the_length_of_a_json_array_takes_only_an_array(both, kind):
     for db in both:

@@ -4,6 +4,7 @@
 #include <duckdb/planner/comparison_form.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/null_result.hpp>
 
 #include "sql/dialect/numbers/place_finder.h"
 #include "sql/dialect/text_lengths.h"
@@ -221,7 +222,7 @@ bool IsLiteral(const Expression& value) {
   const Expression& written = AsWritten(value);
   const ExpressionClass kind = written.GetExpressionClass();
   return (kind == ExpressionClass::BOUND_CONSTANT || kind == ExpressionClass::BOUND_PARAMETER) &&
-         !dynamic_cast<const dialect::TypedText*>(&written);
+         !dynamic_cast<const dialect::TypedText*>(&written) && !dynamic_cast<const duckdb::NullTextResult*>(&written);
 }
 
 bool HasNoValue(Expression& expression) {

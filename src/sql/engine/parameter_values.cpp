@@ -23,6 +23,12 @@ using duckdb::Value;
 // A function that takes a date, such as generate_series, may take a time as well.
 bool HasTimeOfDay(const pgtypes::Parameter& parameter) { return parameter.bytes && parameter.bytes->contains(':'); }
 
+// Whoever sends an untyped value in binary, even a NULL, goes by a description, perhaps one from another connection.
+bool MayKnowDescription(const pgtypes::Parameter& parameter) {
+  return parameter.described != 0 ||
+         (parameter.format == pgtypes::Format::kBinary && pgtypes::oid::IsOpen(parameter.type));
+}
+
 // Empty for what is read like a literal.
 std::optional<embedded::TextLength> TextTypeOf(pgtypes::TypeOid declared) {
   const pgtypes::TypeOid type = pgtypes::ElementOid(declared).value_or(declared);
@@ -71,7 +77,7 @@ class Reader {
     if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
     if (signature && query_.dialect == Dialect::kPostgres) TypeRepeatedTexts(*signature, values, texts);
     // A client that was told nothing gets whole results from whole values, as in PostgreSQL.
-    if (signature && std::ranges::none_of(parameters_, &pgtypes::Parameter::described) &&
+    if (signature && std::ranges::none_of(parameters_, MayKnowDescription) &&
         std::ranges::any_of(signature->parameters, &Signature::Parameter::takes_fraction)) {
       signature.reset();
     }

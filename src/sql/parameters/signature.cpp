@@ -18,6 +18,7 @@
 #include "base/fallback.h"
 #include "base/text.h"
 #include "embedded/instance.h"
+#include "pgtypes/dimensions.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/types.h"
 #include "sql/bind/dialect_scope.h"
@@ -358,6 +359,26 @@ bool TypeAsBesideWholes(duckdb::ClientContext& connection, const duckdb::SQLStat
   return true;
 }
 
+// In (id + $1) >> 1, the sample's fraction is cut to an integer, but a whole value keeps the width of id.
+void WidenAsWithWholes(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement, Slots slots,
+                       std::span<LogicalType> types) {
+  const auto has = [](const LogicalType& integer, const LogicalType& type) {
+    return pgtypes::InnermostElement(type) == integer;
+  };
+  if (std::ranges::none_of(slots, &Slot::takes_fraction) ||
+      std::ranges::none_of(types, std::bind_front(has, LogicalType::INTEGER)))
+    return;
+  try {
+    const auto scope = DialectScope(connection);
+    const BoundQuery bound = FirstUseTyping(connection, slots).BindStatement(statement, true);
+    for (auto [type, whole] : std::views::zip(types, bound.types)) {
+      if (has(LogicalType::INTEGER, type) && has(LogicalType::BIGINT, whole)) type = whole;
+    }
+  } catch (const Error& error) {
+    if (!IsRefusal(error)) throw;
+  }
+}
+
 bool MayHaveChar(duckdb::LogicalOperator& op) {
   const TableScanData* table = AsTableScan(op);
   bool found = table && std::ranges::any_of(table->scan.columns(), &catalog::pb::Column::is_padded);
@@ -433,6 +454,7 @@ Signature InferSignature(duckdb::ClientContext& connection, const ParsedQuery& q
       slots = std::move(as_bytes);
   }
 
+  WidenAsWithWholes(connection, *statement, slots, bound.types);
   if (query.dialect == Dialect::kPostgres && !query.makes_table)
     bound.types = dialect::WithRowsAsRecords(*bound.plan, bound.types);
   for (LogicalType& type : bound.types) {
