@@ -1,4 +1,4 @@
-#include "sql/dialect/times/declared_places.h"
+#include "sql/dialect/numbers/declared_time_places.h"
 
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
