@@ -79,7 +79,7 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - The fault harness, unlike the independent check, forgives errors on a coordinator that was not struck.
 - The models of names excuse more refusals than before the fix of 3700. `may_also_bind` allows `42501` from any table that names tie in, and
   `has_shared_exchange` waived 4 of 14 final reads that had to be open.
-- Beyond CI's seeds, those models find three refusals that they do not excuse, and nobody has traced (3964).
+- Beyond CI's seeds, the model of rebuilds finds two refusals that it does not excuse. Both are bug 3964.
 - The test of bug 2006 passed on 0.3.0 in one run.
 
 ## From the last checks

@@ -3,6 +3,11 @@
 - **Found by** the tester of the operator's tools, a model.
 - **Shown:** after `DROP`, `UNDROP` and a `RESTORE` to before the drop, a reader of two columns got `42501`. The table had also lost its later
   order, index, summary and comment. 0.3.0 has it too.
-- **Cause,** by reading: `UNDROP` gives a new ID, so `RestoreTable` takes the source for another table.
-- **Fix:** none was tried, for lack of time. It changes what a commit does, so it needs a lasting record of which heirs came by `UNDROP` alone.
-- **Test:** `test_a_restore_past_an_undrop_keeps_grants_on_columns` in tests/integration/access/test_rebuilds_and_drops.py, expected to fail.
+- **Cause:** `UNDROP` gives a new ID, so `RestoreTable` took the source for another table.
+- **Fix:** a source from which `UNDROP`s alone have made the table, with the same column IDs throughout, counts as its own. The record was
+  there already: an heir came by `UNDROP` if it was created in that version. Writes that were logged before keep their outcome.
+- **As before:** a grant does not come back with a column that was dropped before its table was. The first draft let it, but `REVOKE` cannot
+  reach that column by its name, so it would have outlasted one. The source also counts as another table if one between two `UNDROP`s has
+  expired, or if the two share no column.
+- **Models:** past_model.py and policy_model.py expected the bug, and now keep such grants.
+- **Tests:** `test_a_restore_past_an_undrop_keeps_grants_on_columns` and the next in tests/integration/access/test_rebuilds_and_drops.py.

@@ -79,6 +79,7 @@ struct Fate {
   Version dropped = kNever;
   TableId heir = 0;                        // Replaced it or brought it back.
   bool heir_is_guess = false;              // Earlier releases noted none.
+  bool heir_is_undrop = false;             // The heir is what its UNDROP made, with no table between.
   bool name_reused = false;                // It has no heir, and a table has since been made under its name.
   std::shared_ptr<const Remains> remains;  // Null if it is not dropped, or an earlier release has collected it.
   std::shared_ptr<const Places> places;    // Those that it has left, also in later versions. Never null.

@@ -32,7 +32,7 @@ class Names:
             if last and last.left == NEVER:
                 last.last_columns = columns
                 continue
-            if last and table in (last.table, last.table.heir):
+            if last and table is last.table.last:
                 self.to_heirs.add(last)
             self.tenures.append(Tenure(name, table, version, columns, columns))
 

@@ -180,6 +180,7 @@ class History:
         old = max(gone, key=lambda table: table.dropped)
         table = self.make(schema, name, old.state.columns, old.state.rows, old.state.origins)
         table.grants = {key: grant for key, grant in old.last.grants.items() if grant[1] < old.dropped}
+        self.change(table, lineup=old.state.lineup)
         old.heir, old.undropped = table, True
         return f"UNDROP TABLE {path}"
 
@@ -197,10 +198,15 @@ class History:
         source = self.find(table.state.path, version) or table
         if not (state := source.at(version)):
             return None
-        lineup = state.lineup if source is table else object()
+        shared = set(map(state.origin, state.columns)) & set(map(table.state.origin, table.state.columns))
+        was_undropped = shared and state.lineup is table.state.lineup
+        lineup = state.lineup if source is table or was_undropped else object()
         if lineup is not table.state.lineup:
             table.grants = {key: grant for key, grant in table.grants.items() if key[1] is None}
-        shared = set(map(state.origin, state.columns)) & set(map(table.state.origin, table.state.columns))
+        elif source is not table:  # Grants on the columns that it lacked at the UNDROP do not come back with them.
+            had = {*next(iter(table.states.values())).columns.values(), *table.state.columns.values()}
+            ended = set(state.columns.values()) - had
+            table.grants = {key: grant for key, grant in table.grants.items() if key[1] not in ended}
         origins = state.origins if source is table or shared else table.state.continued_in(state.columns)
         self.change(table, columns=state.columns, rows=state.rows, lineup=lineup, origins=origins)
         return f"RESTORE TABLE {table.state.path} TO VERSION {version}"

@@ -42,6 +42,10 @@ class Table:
     def last(self):
         return self.heir.last if self.heir else self
 
+    def came_back_as(self, other):
+        """By UNDROPs alone, or it is that one."""
+        return self is other or (self.undropped and self.heir.came_back_as(other))
+
 
 def name_of(columns, identity):
     return next((name for name, (own, _) in columns.items() if own == identity), None)
@@ -201,7 +205,7 @@ class History:
         self.require(table.policy, columns, statement)
         table.columns, table.policy = columns, columns[tested][0] if inherited else table.policy
         table.words = source.last.words if inherited else table.words
-        table.granted, table.surely_granted = table.granted if source is table else frozenset(), frozenset()
+        table.granted, table.surely_granted = table.granted if source.came_back_as(table) else frozenset(), frozenset()
         return statement
 
     def shorten_retention(self, table):

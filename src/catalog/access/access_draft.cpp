@@ -169,12 +169,18 @@ void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version droppe
 }
 
 void AccessDraft::OnColumnsReplaced(TableChange& table) {
-  std::erase_if(table.grants, [](const auto& entry) { return entry.first.second != 0; });
+  EndColumnGrants(table, [](ColumnId) { return true; });
+}
+
+void AccessDraft::EndColumnGrants(TableChange& table, const std::function<bool(ColumnId)>& ends) {
+  std::erase_if(table.grants, [&](const auto& entry) { return entry.first.second != 0 && ends(entry.first.second); });
   if (!table.base) return;
   const TableId id = table.definition.id;
   for (const pb::User* user : GranteesOf(id)) {
     const std::string name = user->name();  // The first change replaces the record.
-    for (const ColumnId column : ColumnsGranted(*user, id)) users().SetLevel(name, OnColumn(id, column), pb::NONE);
+    for (const ColumnId column : ColumnsGranted(*user, id)) {
+      if (ends(column)) users().SetLevel(name, OnColumn(id, column), pb::NONE);
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,6 +36,7 @@ class AccessDraft {
   void OnUndropped(TableChange& table, TableId holder, Version dropped);
   // Its columns' IDs now mean others.
   void OnColumnsReplaced(TableChange& table);
+  void EndColumnGrants(TableChange& table, const std::function<bool(ColumnId)>& ends);
   void OnDropped(const pb::Grant& object);
 
   // Empty if they are unchanged.

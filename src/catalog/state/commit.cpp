@@ -221,7 +221,7 @@ void NoteSuccessors(State& state, const pb::Write& write, const Draft& draft,
     const Lineage* lineage = lineages.Of(table);
     return lineage && rights.OnTableIn(lineage->holder.fate.name.schema, lineage->holder.id) == pb::ADMIN;
   };
-  state.tables.NoteArrivals(named, version, administers);
+  state.tables.NoteArrivals(named, version, write.rules(), administers);
   if (write.rules() <= 3) return;
   for (const auto* changes : {&draft.tables, &draft.passing_heirs}) {
     for (const TableChange& change : *changes) {

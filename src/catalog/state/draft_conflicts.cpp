@@ -22,6 +22,28 @@ void DraftConflicts::RequireSamePolicies(const TableChange& change) const {
   RefuseChangedPolicies(change.definition);
 }
 
+void DraftConflicts::RequireUnneeded(const TableChange& change, const pb::Operation::SetColumns& set) const {
+  if (!base_.is_commit() || !change.base || change.base->last_change() <= writer_saw_) return;
+  const TableDefinition& table = change.definition;
+  const auto is_dropped = [&](ColumnId id) {
+    return std::ranges::contains(table.columns, id, &pb::Column::id) &&
+           !std::ranges::contains(set.columns(), id, &pb::Column::id);
+  };
+  for (const pb::Policy& policy : table.options.row_security().policies()) {
+    if (std::ranges::any_of(policy.old_rows().columns(), is_dropped) ||
+        std::ranges::any_of(policy.new_rows().columns(), is_dropped))
+      RefuseChangedPolicies(table);
+  }
+  for (const pb::Key& key : table.options.keys()) {
+    const auto is_opened = [&](const pb::Column& column) {
+      return !column.not_null() && std::ranges::contains(key.column_ids(), column.id());
+    };
+    if (key.kind() != pb::Key::PRIMARY || std::ranges::none_of(set.columns(), is_opened)) continue;
+    throw Error(sqlstate::kWriteConflict, "table \"{}\" got a primary key meanwhile; nothing was committed",
+                table.name.name);
+  }
+}
+
 // A replacement has the options that its writer saw in the table that it replaces.
 void DraftConflicts::RequireSameOptions(const TableChange& replaced) const {
   if (!base_.is_commit() || !replaced.base || replaced.definition.kind != pb::TABLE) return;

@@ -13,6 +13,8 @@ class DraftConflicts {
 
   void RequireSameColumns(const TableChange& change) const;
   void RequireSamePolicies(const TableChange& change) const;
+  // The writer has found that no policy or primary key needs what `set` takes away, so one that does is new.
+  void RequireUnneeded(const TableChange& change, const pb::Operation::SetColumns& set) const;
   void RequireSameOptions(const TableChange& replaced) const;
   void RequireSameHeir(const Lineage& lineage) const;
   // The users and roles that it names.

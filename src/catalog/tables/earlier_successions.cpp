@@ -47,7 +47,7 @@ Successions SuccessionsOfEarlierRelease(const Tables& tables, const EarlierCommi
                    .definition = first.get(),
                    .is_created = is_created,
                    .is_new = is_created && !is_renamed && replaced[naming.table] == 0,
-                   .replaces = replaced[naming.table],
+                   .continues = [&](TableId last) { return last == replaced[naming.table]; },
                    .writer_administers = [&](TableId) { return IsByAdministrator(earlier, freed, naming.from); }});
   };
   const std::vector<Tables::Naming> namings = tables.Namings();

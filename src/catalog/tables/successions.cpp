@@ -159,7 +159,7 @@ void Successions::Arrive(const Arrival& arrival) {
   place.is_handed_on = is_at_once || arrival.writer_administers(last);
   place.taker = arrival.table;
   place.is_taker_new = arrival.is_new && !is_at_once;
-  if (last != arrival.table && last != arrival.replaces) place.links = LinksToNamesakes(place, arrival.definition);
+  if (last != arrival.table && !arrival.continues(last)) place.links = LinksToNamesakes(place, arrival.definition);
   place.vacant_columns.clear();
   Set(last, std::move(places));
 }

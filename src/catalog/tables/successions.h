@@ -24,7 +24,7 @@ class Successions {
     const TableDefinition* definition = nullptr;  // Null if an earlier release has forgotten it.
     bool is_created = false;                      // By this commit,
     bool is_new = false;                          // and under this name, in no other table's stead.
-    TableId replaces = 0;
+    std::function<bool(TableId)> continues;       // Whether it has that table's columns, as its heir.
     std::function<bool(TableId)> writer_administers;
   };
 

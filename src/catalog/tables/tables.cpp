@@ -138,21 +138,26 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   return id;
 }
 
-void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version,
+void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version, uint32_t rules,
                           const std::function<bool(TableId)>& writer_administers) {
   for (const auto& [id, change] : changes) {
     const NameKey name = KeyOf(change->definition.name);
     if (change->dropped || (change->base && KeyOf(change->base->definition().name) == name)) continue;
     const auto table = tables_.at(id).At(version);
-    successions_.Arrive(
-        {.table = id,
-         .name = name,
-         .version = version,
-         .definition = &table->definition(),
-         .is_created = !change->base,
-         .is_new = !change->base && !change->is_renamed && change->succeeds == 0,
-         .replaces = change->succeeds != 0 && tables_.at(change->succeeds).heir() == id ? change->succeeds : 0,
-         .writer_administers = writer_administers});
+    const auto continues = [&](TableId earlier) {
+      if (rules < 6) return earlier == change->succeeds && tables_.at(earlier).heir() == id;
+      const TableHistory* member = Find(earlier);
+      while (member && member->heir() != id) member = Find(member->heir());
+      return member != nullptr;
+    };
+    successions_.Arrive({.table = id,
+                         .name = name,
+                         .version = version,
+                         .definition = &table->definition(),
+                         .is_created = !change->base,
+                         .is_new = !change->base && !change->is_renamed && change->succeeds == 0,
+                         .continues = continues,
+                         .writer_administers = writer_administers});
   }
 }
 
@@ -286,6 +291,7 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
             .created = table->created()};
   if (const TableHistory* heir = Find(table->heir()); heir && heir->created() <= newest) {
     fate.heir = table->heir();
+    fate.heir_is_undrop = table->undropped_in() == heir->created();
   } else if (!table->dropped_as()) {
     fate.heir = GuessHeir(*table, *name, newest);
     fate.heir_is_guess = true;

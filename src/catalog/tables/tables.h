@@ -45,7 +45,7 @@ class Tables {
   // `rules` are those of the write.
   TableId Apply(const TableChange& change, Version version, uint32_t rules, Duration default_retention);
   // Once all of a commit's changes are applied. They go by what Apply has returned.
-  void NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version,
+  void NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version, uint32_t rules,
                     const std::function<bool(TableId)>& writer_administers);
   // For its present holder.
   void MarkSpare(const TableName& name);

@@ -88,3 +88,21 @@ def test_a_new_use_of_a_table_does_not_commit_after_its_drop(sales, use):
     sales.run(f"BEGIN; {use}")
     sales.cluster.sql(f"DROP TABLE {sales.schema}.access RESTRICT")
     assert outcome(sales.admin, "COMMIT") == "40001"
+
+
+@pytest.mark.parametrize(
+    ("own", "other", "refusal"),
+    [
+        ("DROP origin", "CREATE POLICY home ON sales USING (origin = 2)", "40001"),
+        ("DROP origin CASCADE", "ALTER POLICY own ON sales WITH CHECK (origin = 1)", "40001"),
+        ("ALTER shop DROP NOT NULL", "ALTER TABLE sales ADD PRIMARY KEY (shop)", "40001"),
+        ("DROP origin", "CREATE POLICY sold ON sales AS RESTRICTIVE USING (amount > 0)", None),
+        ("ADD note text", "ALTER TABLE sales ADD PRIMARY KEY (shop)", None),
+    ],
+)
+def test_a_change_of_columns_conflicts_with_a_new_policy_or_key_that_needs_them(sales, own, other, refusal):
+    sales.run(f"{PROTECT}; ALTER TABLE sales ALTER shop SET NOT NULL | BEGIN; ALTER TABLE sales {own}")
+    with sales.connect() as second:
+        second.execute(other)
+    assert outcome(sales.admin, "COMMIT") == refusal
+    assert sales.amounts() == [10]

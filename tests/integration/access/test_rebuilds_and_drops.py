@@ -185,12 +185,44 @@ def test_the_changes_of_a_restore_follow_a_rename_past_an_undrop(sales):
     assert sales.amounts(f"table_changes('sales', {last - 1}, {last})") == [30]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4051")
-def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (amount) ON sales TO {{0}}")
+GRANT_AMOUNT = "GRANT SELECT (amount) ON sales TO {0}"
+REVOKE_AMOUNT = "REVOKE SELECT (amount) ON sales FROM {0}"
+UNDROP = "DROP TABLE sales | UNDROP TABLE sales"
+REPLACE = "CREATE OR REPLACE TABLE sales AS FROM sales"
+
+
+@pytest.mark.parametrize(
+    ("since", "seen"),
+    [
+        (f"{UNDROP} | ", [10, 20]),
+        (f"{UNDROP}; ", [10, 20]),
+        (f"{UNDROP} | {UNDROP} | ", [10, 20]),
+        (f"{UNDROP} | ALTER TABLE sales DROP amount | ", [10, 20]),
+        (f"ALTER TABLE sales DROP origin | {UNDROP} | {swap('sales', 'shop', 'amount')} | ", [10, 20]),
+        (f"ALTER TABLE sales DROP amount | {UNDROP} | ALTER TABLE sales ADD amount int | {REVOKE_AMOUNT} | ", "42501"),
+        (f"{REPLACE} | {GRANT_AMOUNT} | {UNDROP} | ", "42501"),
+        (f"{UNDROP} | {REPLACE} | {GRANT_AMOUNT} | ", "42501"),
+        (f"{UNDROP}; {REPLACE} | {GRANT_AMOUNT} | ", "42501"),
+    ],
+    ids=["once", "at once", "twice", "column dropped", "swapped", "revoked", "replaced first", "replaced", "in one"],
+)
+def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales, since, seen):
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {GRANT_AMOUNT}")
     first = sales.admin.info.parameter_status("varve.version")
-    sales.run(f"DROP TABLE sales | UNDROP TABLE sales | RESTORE TABLE sales TO VERSION {first}")
-    assert sales.amounts() == [10, 20]
+    sales.run(f"{since}RESTORE TABLE sales TO VERSION {first}")
+    assert sales.amounts() == seen
+    assert outcome(sales.ann, "SELECT shop FROM sales") not in ([1, 2], [2, 1])
+
+
+def test_a_restore_past_an_undrop_keeps_later_options_and_can_be_undone(sales):
+    first = sales.admin.info.parameter_status("varve.version")
+    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}} | {UNDROP} | COMMENT ON TABLE sales IS 'later'")
+    sales.run(f"ALTER TABLE sales ADD fee int DEFAULT 3; {GRANT_AMOUNT.replace('amount', 'amount, fee')}")
+    second = sales.admin.info.parameter_status("varve.version")
+    sales.run(f"RESTORE TABLE sales TO VERSION {first}")
+    assert outcome(sales.admin, "SELECT obj_description('sales'::regclass)") == ["later"]
+    sales.run(f"RESTORE TABLE sales TO VERSION {second}")
+    assert outcome(sales.ann, "SELECT amount + fee FROM sales ORDER BY 1") == [13, 23]
 
 
 @pytest.mark.parametrize("then", [" | ", "; "])

@@ -4,6 +4,7 @@ import pytest
 
 from tests.integration.access.bound_sessions import ENABLE, PROTECT, Sales, outcome
 from tests.support.bucket import Bucket
+from tests.support.policy_model import swap
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 1}
@@ -11,6 +12,7 @@ GRANT = "GRANT SELECT ON sales TO {0}"
 RENAMES = "CREATE TABLE new AS FROM sales; ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales"
 REBUILD = f"{RENAMES}; {GRANT} | DROP TABLE old"
 AS_VIEW = REBUILD.replace("TABLE new AS FROM sales", "VIEW new AS SELECT 1 AS amount")
+EXCHANGE = "ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales; ALTER TABLE old RENAME TO new"
 TAKEN_BACK = f"{RENAMES} | DROP TABLE sales; ALTER TABLE old RENAME TO sales"
 REBUILD_ANOTHER = f"CREATE TABLE sales (x int); {GRANT} | {REBUILD}".replace("sales", "items")
 
@@ -197,4 +199,63 @@ def test_a_table_that_is_created_under_a_shared_spare_name_leaves_the_past_open(
     sales.run(REBUILD)
     sales.run(f"CREATE TABLE sales (x int); {ENABLE} | {RENAMES}; {ENABLE} | DROP TABLE old".replace("sales", "pay"))
     sales.run(f"CREATE TABLE {name} (x int) | DROP TABLE {name}")
+    assert sales.amounts(past) == [10, 20]
+
+
+@pytest.mark.parametrize(
+    ("later", "today", "then"),
+    [("SELECT 1", [10], [10]), (f"DROP POLICY own ON sales; {PROTECT}", [20], "42501")],
+    ids=["same column", "its namesake"],
+)
+def test_an_heir_that_takes_a_name_back_has_the_same_columns(sales, later, today, then):
+    sales.run(PROTECT)
+    past = sales.past()
+    sales.run("ALTER TABLE sales RENAME TO away | CREATE OR REPLACE TABLE away AS FROM away")
+    sales.run(f"{swap('away', 'shop', 'origin')} | ALTER TABLE away RENAME TO sales | UNDROP TABLE away | {later}")
+    assert sales.amounts() == today
+    assert sales.amounts(past) == then
+
+
+@pytest.mark.parametrize(
+    "closing",
+    [
+        f"{GRANT} | REVOKE ALL ON sales FROM {{0}}",
+        pytest.param("SELECT 1", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")),
+        pytest.param(
+            f"{GRANT} | ALTER TABLE sales RENAME TO moved | REVOKE ALL ON moved FROM {{0}}",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964"),
+        ),
+    ],
+    ids=["revoked", "not granted again", "revoked under another name"],
+)
+def test_dropped_backups_close_with_the_rebuilt_table(sales, closing):
+    grant_only_the_table(sales)
+    rebuild = "ALTER TABLE sales RENAME TO old; CREATE TABLE sales AS FROM old"
+    sales.run(f"{rebuild}; {GRANT}")
+    backup = sales.past().replace("sales", "old")
+    sales.run(f"DROP TABLE old; {rebuild}; {closing}")
+    assert sales.amounts(backup) == "42501"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (
+            "SELECT 1",
+            f"{EXCHANGE}; {GRANT} | {EXCHANGE} | DROP TABLE new; CREATE TABLE new AS FROM sales"
+            f" | DROP TABLE sales; ALTER TABLE new RENAME TO sales; {GRANT}; CREATE TABLE new (x int)",
+        ),
+        (
+            f"{EXCHANGE}; {ENABLE} | {EXCHANGE}; ALTER TABLE sales DISABLE ROW LEVEL SECURITY | DROP TABLE new",
+            f"ALTER TABLE sales RENAME TO old | CREATE TABLE sales AS FROM old; {GRANT} | DROP TABLE old",
+        ),
+    ],
+    ids=["next staged", "dropped partner"],
+)
+def test_an_exchange_of_names_that_was_taken_back_leaves_the_past_open(sales, before, after):
+    grant_only_the_table(sales)
+    sales.run(f"CREATE TABLE new AS FROM sales | {before}")
+    past = sales.past()
+    sales.run(after)
     assert sales.amounts(past) == [10, 20]
