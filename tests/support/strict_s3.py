@@ -22,7 +22,7 @@ class StrictS3(ThreadingHTTPServer):
         self.endpoint = f"http://{{bucket}}.localhost:{self.server_port}"
         self.objects, self.lock = {}, threading.Lock()
         self.generation = 0  # Only its keys are taken.
-        self.throttled_puts = 0
+        self.throttles_the_log = False
         self.moved = False
 
     def keys(self):
@@ -96,8 +96,7 @@ class Handler(BaseHTTPRequestHandler):
         server = self.server
         if self.headers["Content-MD5"] != base64.b64encode(hashlib.md5(body).digest()).decode():
             return error(400, "InvalidRequest", "Content-MD5 OR x-amz-checksum- HTTP header is required")
-        if server.throttled_puts:
-            server.throttled_puts -= 1
+        if server.throttles_the_log and "/meta/log/" in key:
             return error(400, "Throttling")
         if self.headers["If-None-Match"] and key in server.objects:
             return error(412, "PreconditionFailed")

@@ -1,10 +1,11 @@
 """A cluster on a mock of S3 as it is commonly run: a role's keys, Object Lock, the bucket in the host name."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.cluster import CommandError
+from tests.support.cluster import CommandError, wait_until
 from tests.support.strict_s3 import BUCKET, WEB_TOKEN, StrictS3
 
 
@@ -29,9 +30,13 @@ def test_writes_and_cold_reads_go_on_through_new_keys_throttling_and_a_move(
     cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
     s3.generation += 1
     cluster.sql("INSERT INTO t VALUES (2)")
-    s3.throttled_puts = 5
-    cluster.sql("CREATE TABLE u (n INT)")
-    assert any("is throttling writes" in node.log() for node in cluster.nodes("meta"))
+    replicas = cluster.nodes("meta")
+    s3.throttles_the_log = True
+    with ThreadPoolExecutor() as threads:
+        commit = threads.submit(cluster.sql, "CREATE TABLE u (n INT)")
+        wait_until(lambda: any("is throttling writes" in node.log() for node in replicas), "a warning")
+        s3.throttles_the_log = False
+        commit.result()
     s3.moved = True
     cluster.sql("INSERT INTO t VALUES (4)")
     monkeypatch.delenv("VARVE_STORE_ROLE")  # The cluster's folder remembers it.
