@@ -11,5 +11,5 @@
 - **Cost:** a policy on a column that was never committed closes all rows, and the undropped table then has row security without policies.
 - **Wrong guesses:** the first draft kept a dropped policy that had a subquery, for fear that `DROP TABLE ... CASCADE` had removed it. That
   removes only views. It also missed a source's columns that were renamed after the drop, so the policy read another column.
-- **Tests:** `test_a_policy_from_just_before_the_drop_governs_the_past` and the next three in tests/integration/access/test_rebuilds_and_drops.py,
+- **Tests:** `test_a_policy_from_just_before_the_drop_governs_the_past` and the next four in tests/integration/access/test_rebuilds_and_drops.py,
   and `ADropKeepsItsOwnRowSecurityUnlessAnEarlierReleaseLoggedIt` in tests/unit/catalog/lineage_test.cpp.

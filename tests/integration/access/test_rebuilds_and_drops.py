@@ -286,6 +286,26 @@ def test_a_policy_from_just_before_the_drop_follows_its_source(sales, after):
     assert sales.amounts() == [10]
 
 
+@pytest.mark.parametrize(
+    ("again", "seen"),
+    [(PROTECT, [10]), (f"{ENABLE}; CREATE POLICY own ON sales USING (shop = 2)", "42501"), (ENABLE, [])],
+    ids=["same", "other", "none"],
+)
+@pytest.mark.parametrize(
+    "rebuild",
+    [
+        "DROP POLICY own ON sales; DROP TABLE sales; CREATE TABLE sales (shop int, amount int)",
+        f"{RENAMES}; DROP POLICY own ON old; DROP TABLE old",
+    ],
+    ids=["created", "swapped"],
+)
+def test_a_policy_that_a_rebuild_drops_and_gives_again_leaves_the_past_open(sales, rebuild, again, seen):
+    sales.run(PROTECT)
+    past = sales.past()
+    sales.run(f"{rebuild}; {again}")
+    assert sales.amounts(past) == seen
+
+
 def test_a_policy_from_just_before_the_drop_outlasts_a_checkpoint(make_cluster):
     cluster = make_cluster(workers=1, gc_interval="100ms")
     sales = Sales(cluster)
