@@ -11,4 +11,6 @@
   one that starts over. A hold decides nothing, so no answer can change.
 - **Test:** `test_a_slow_update_is_not_overtaken_twenty_times`. Without the fix it had 22 tries, in 67 s. With it, the same statements
   by hand had 7, in 20 s.
-- **Cost:** other commits to such a table wait for one try sooner and so more often. There the rival waited 6.4 s once.
+- **Cost:** other commits to such a table wait for one try sooner and so more often. There the rival waited 6.4 s once. Beside twelve such
+  statements on two cores, appends waited up to 37 s (4530).
+- **Tried** by a tester, a model, with cancels, kills, pauses and a paused store: all 1,204 versions agreed with its model, and nothing hung.
