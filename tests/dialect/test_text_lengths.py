@@ -119,3 +119,8 @@ def test_an_old_array_of_chars_matches_one_of_its_values(old_arrays, condition):
     assert old_arrays.execute(f"SELECT codes FROM old, k WHERE {condition}").fetchall() == [(["a  "],)]
     old_arrays.execute("INSERT INTO old SELECT array_agg(code) FROM k")
     assert old_arrays.execute(f"DELETE FROM old WHERE NOT EXISTS (SELECT 1 FROM k WHERE {condition})").rowcount == 1
+
+
+def test_a_repeated_parameter_before_a_list_of_chars_is_a_char(db):
+    query = "SELECT count(*) FROM k WHERE %(v)s IN ((SELECT min(code) FROM k), 'z'::char(3)) AND %(v)s <> ''"
+    assert db.execute(query, {"v": "a  "}).fetchall() == [(1,)]

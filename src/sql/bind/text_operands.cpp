@@ -37,6 +37,11 @@ bool KeepsItsType(const duckdb::BoundCastExpression& cast) {
   return IsText(pgtypes::InnermostElement(type)) && cast.child->return_type == type;
 }
 
+// This call also tells that an untyped parameter in it is a bpchar.
+ExpressionPtr ComparedAsChar(duckdb::ClientContext& connection, ExpressionPtr text) {
+  return BindCall(connection, "rtrim", std::move(text), BindConstant(" "));
+}
+
 // By this alias the binder marks an item of IN that reads only subqueries and outer queries' columns, but no column of
 // its own query. In a plan, all of those are columns.
 constexpr std::string_view kReadsNoColumn = "__reads_no_column";
@@ -94,7 +99,7 @@ void TextOperands::CompareAlike(const Operands& operands) const {
     if ((*operand)->return_type.IsNested()) {
       *operand = AsCompared(connection_, std::move(*operand), are_arrays ? TextShape{kBpchar} : shape, shapes);
     } else if (yields && IsText((*operand)->return_type)) {
-      *operand = BindCall(connection_, "rtrim", std::move(*operand), BindConstant(" "));
+      *operand = ComparedAsChar(connection_, std::move(*operand));
     }
   }
 }
@@ -136,7 +141,7 @@ ExpressionPtr TextOperands::CompareWithEach(Expression& test) const {
     if (!std::ranges::contains(united, operands[i])) {
       CompareAlike({&one->left, &one->right});
     } else if (unites_as_char) {
-      for (ExpressionPtr* side : {&one->left, &one->right}) *side = BindFit(connection_, std::move(*side), kBpchar);
+      for (ExpressionPtr* side : {&one->left, &one->right}) *side = ComparedAsChar(connection_, std::move(*side));
     }
     all->children.push_back(std::move(one));
   }

@@ -151,18 +151,29 @@ bool IsSentInPostgres(const ParsedQuery& query) {
   return query.dialect == Dialect::kPostgres && !query.makes_table && query.is_select();
 }
 
+// A cast of a time to its own type lifts its precision, but the binder drops it. Empty if the query cannot be bound
+// with those casts, as where a sort key must equal an operand.
+std::vector<int> TimePlacesAfterIdleCasts(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
+                                          const ParameterValues& values) try {
+  duckdb::WrittenCast::keeps_idle_ones_of_times = true;
+  const absl::Cleanup restore = [] { duckdb::WrittenCast::keeps_idle_ones_of_times = false; };
+  return dialect::FindTimePlaces(*BindQuery(connection, statement, values).plan);
+} catch (const duckdb::Exception& error) {
+  if (duckdb::ErrorData(error).Type() != duckdb::ExceptionType::BINDER) throw;
+  return {};
+}
+
 // Also notes the precision of each time.
 BoundQuery BindNewTable(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                         ParameterValues values) {
-  duckdb::WrittenCast::keeps_idle_ones_of_times = true;
-  const absl::Cleanup restore = [] { duckdb::WrittenCast::keeps_idle_ones_of_times = false; };
-  BoundQuery bound = BindQuery(connection, statement, std::move(values));
+  BoundQuery bound = BindQuery(connection, statement, values);
+  const auto is_declared = [](int places) { return places < embedded::kAllTimePlaces; };
+  if (std::ranges::none_of(dialect::FindTimePlaces(*bound.plan), is_declared)) return bound;
   StatementState& state = *StatementState::Find(connection);
-  state.result_time_places = dialect::TakeTimePlaces(*bound.plan);
-  // A kept plan would come without them.
-  if (std::ranges::any_of(state.result_time_places, [](int places) { return places < embedded::kAllTimePlaces; }))
-    state.stability.stable = false;
-  return bound;
+  state.result_time_places = TimePlacesAfterIdleCasts(connection, statement, values);
+  state.stability.stable = false;  // A kept plan would come without them.
+  // The statement's state must be that of the plan that runs.
+  return BindQuery(connection, statement, std::move(values));
 }
 
 BoundQuery BindAsDescribed(duckdb::ClientContext& connection, const ParsedQuery& query,

@@ -34,7 +34,7 @@ CREATE VIEW recast AS SELECT z, z::timestamptz AS lifted FROM declared;
 CREATE TABLE derived AS SELECT z, z::timestamptz a, z::timestamptz(6) b, z::timestamptz(1) c, coalesce(z, z) d, coalesce(z, w) e,
   CASE WHEN k = 1 THEN s ELSE s END f, CASE WHEN k = 1 THEN s END g, z + interval '1 s' h, greatest(u, u) i, s::timestamp j,
   current_timestamp(2) l, localtime(0) m, lag(z) OVER () n, z::timestamp o,
-  (SELECT z FROM declared WHERE k = 1) p FROM declared;
+  (SELECT z FROM declared WHERE k = 1) p, NULL::timestamptz(0) q FROM declared;
 CREATE TABLE grouped AS WITH q AS (SELECT * FROM recast) SELECT z, lifted, max(z) FROM q GROUP BY 1, 2 ORDER BY 1;
 CREATE TABLE united AS SELECT z a, z b, z c FROM declared UNION ALL SELECT z, w, NULL FROM declared;
 CREATE TABLE joined AS SELECT z, s FROM declared JOIN (SELECT w z, s FROM declared) o USING (z, s);
@@ -42,6 +42,18 @@ SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN
   WHERE relnamespace = 'time_precision'::regnamespace AND relname <> 'stamped' AND relkind = 'r' AND attnum > 0 AND NOT attisdropped
     AND (relname, attname) <> ('derived', 'b');
 SELECT column_name, datetime_precision FROM information_schema.columns WHERE table_schema = 'time_precision' AND table_name = 'derived';
+
+-- An idle cast changes nothing else in a new table's query.
+CREATE TABLE plain AS SELECT 1 id, date '2024-01-01' d, timestamp '2024-01-01 10:00' s;
+CREATE TABLE sorted AS SELECT array_agg(DISTINCT d::date ORDER BY d) FROM plain;
+CREATE TABLE sorted_by_key AS SELECT s::time(0), array_agg(DISTINCT s::timestamp ORDER BY s) FROM plain GROUP BY 1;
+CREATE TABLE totals AS SELECT d::date, id, count(*) FROM plain GROUP BY GROUPING SETS ((1, 2), (d));
+CREATE TABLE stamped_totals AS SELECT s::timestamp, id, current_timestamp(0) z FROM plain GROUP BY s, ROLLUP (1, 2);
+SELECT * FROM totals;
+SELECT s, id FROM stamped_totals;
+-- bug 4562
+SELECT date_trunc('day', s::timestamp) FROM plain GROUP BY s, ROLLUP (date_trunc('day', s));
+
 CREATE TABLE emptied AS SELECT nullif(t::time(0), '00:00') t FROM declared WHERE false;
 INSERT INTO emptied VALUES ('10:00:00.6');
 -- bug 4025

@@ -5,7 +5,6 @@
 
 #include "embedded/time_places.h"
 #include "sql/dialect/column_facts.h"
-#include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/place_finder.h"
 
 namespace varve::sql::dialect {
@@ -82,19 +81,6 @@ class TimePlacesFinder : public ColumnFacts<int> {
   duckdb::column_binding_set_t lifted_;
 };
 
-// A filter prunes files only by a bare column.
-void DropIdleCastsOfTimes(Bound& part) {
-  duckdb::ExpressionIterator::EnumerateChildren(*part, [](Bound& operand) { DropIdleCastsOfTimes(operand); });
-  if (!IsWrittenCast(*part) || !part->return_type.IsTemporal()) return;
-  Bound& operand = part->Cast<duckdb::BoundCastExpression>().child;
-  if (operand->return_type == part->return_type) part = std::move(operand);
-}
-
-void DropIdleCastsOfTimes(duckdb::LogicalOperator& op) {
-  for (const auto& child : op.children) DropIdleCastsOfTimes(*child);
-  duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [](Bound* root) { DropIdleCastsOfTimes(*root); });
-}
-
 }  // namespace
 
 int DeclaredTimePlaces(const LogicalType& declared) {
@@ -105,14 +91,12 @@ LogicalType WithoutTimePlaces(const LogicalType& declared) {
   return HasTimePlaces(declared) ? duckdb::UserType::GetTypeModifiers(declared)[0].type() : declared;
 }
 
-std::vector<int> TakeTimePlaces(duckdb::LogicalOperator& query) {
+std::vector<int> FindTimePlaces(duckdb::LogicalOperator& query) {
   query.ResolveOperatorTypes();
   TimePlacesFinder finder;
   finder.Visit(query);
   finder.LiftUnlikeJoinKeys(query);
-  std::vector<int> places = finder.Visit(query);
-  DropIdleCastsOfTimes(query);
-  return places;
+  return finder.Visit(query);
 }
 
 }  // namespace varve::sql::dialect

@@ -12,8 +12,7 @@ namespace varve::sql::dialect {
 int DeclaredTimePlaces(const duckdb::LogicalType& declared);
 duckdb::LogicalType WithoutTimePlaces(const duckdb::LogicalType& declared);
 
-// For each column of a table that is made from the query. That must have been bound with its idle casts of times, since
-// they lift a precision, and loses them here.
-std::vector<int> TakeTimePlaces(duckdb::LogicalOperator& query);
+// For each column of a table that is made from the query.
+std::vector<int> FindTimePlaces(duckdb::LogicalOperator& query);
 
 }  // namespace varve::sql::dialect

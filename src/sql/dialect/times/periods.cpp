@@ -107,8 +107,13 @@ void AddPeriods(Rules& rules) {
     rules.Add(ByRow(kBin, {LogicalType::INTERVAL, type, type}, type, &StartOfBin));
   }
   for (const LogicalType type : {LogicalType::TIMESTAMP, LogicalType::TIMESTAMP_TZ, LogicalType::TIME}) {
-    rules.Add(ByRow(embedded::kRoundTimeFunction, {type, LogicalType::BIGINT}, type,
-                    [type](Row row) { return embedded::RoundTime(row.Number(0), type, row.Number(1)); }));
+    const auto round = [type](Row row) -> std::optional<int64_t> {
+      if (row.IsNull(0) || row.IsNull(1)) return std::nullopt;
+      return embedded::RoundTime(row.Number(0), type, row.Number(1));
+    };
+    // The binder would else replace the call on a NULL, which still gives a new table's column its precision.
+    rules.Add(ByRow(embedded::kRoundTimeFunction, {type, LogicalType::BIGINT}, type, round,
+                    duckdb::FunctionNullHandling::SPECIAL_HANDLING));
   }
   rules.OnCast(RoundBeforeCast);
   rules.Add("overlaps", ResolveOverlaps);
