@@ -4,7 +4,7 @@
 - **Shown:** `$1::text[] IS NULL OR code = ANY($1)` with `{"ab "}` found the `char(5)` value `ab`, which PostgreSQL does not. So it did after
   `texts && $1`. After `$1::bpchar[]`, the space still counted beside a `text`.
 - **Cause:** only a first use in `ANY` or `ALL` gave an array its kind. After any other, each bare `ANY` read the elements as literals.
-- **Fix:** `KindOfElements` asks each use in PostgreSQL's order until one tells: a cast, the operand of `ANY`, or the other operands of a call,
+- **Fix:** `KindsOfElements` asks each use in PostgreSQL's order until one tells: a cast, the operand of `ANY`, or the other operands of a call,
   comparison or choice. The signature keeps the answer, so describing and running agree.
 - **Failed first:** reading a cast's type from the bound plan took `unnest($1::char(5)[])` for text, since the rules move that type to the
   element. Such casts are now noted before the rules run.

@@ -11,6 +11,6 @@
   rows before, and none has now. An array that is only stored is still described as `text[]`, which stores the same.
 - **Not changed:** a single declared `text` is read like a literal, as the manual says.
 - **Test:** `test_a_declared_text_array_keeps_its_spaces_beside_a_char` and the one before it, in tests/differential/test_declared_parameters.py.
-- **Cost:** a statement that may have a `char(n)` is bound once more for an untyped array of texts without a cast. There, `= ANY` is no list of
+- **Cost:** a statement that may have a `char(n)` is bound once more if it has untyped arrays of texts without a cast. There, `= ANY` is no list of
   constants, and so prunes no files as one, for a declared `text[]` with a trailing space, or for an array that is declared as the `bpchar[]` that it was described as.
   By reading, a request with an ID that sent such an array untyped and in binary has another digest than in 0.3.0, so its repeat across the upgrade is refused.

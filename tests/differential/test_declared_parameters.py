@@ -243,6 +243,17 @@ def test_an_array_that_is_declared_as_it_was_described_finds_its_chars(both, sta
     assert answers == [answers[-1]] * 4
 
 
+def test_thousands_of_untyped_arrays_get_their_kinds_together(cluster, both):
+    """One binding for each would take many minutes."""
+    choices = " ".join(f"WHEN k = {i} THEN ${i}" for i in range(4, 3004))
+    query = f"""SELECT code = ANY($1), name = ANY($2), $3::varchar[] IS NULL, CASE {choices} ELSE ARRAY[code] END
+        FROM t"""
+    with cluster.connect(options="-c statement_timeout=60000") as db:
+        checked(db.pgconn.prepare(b"", query.encode()))
+        described = checked(db.pgconn.describe_prepared(b""))
+    assert [described.param_type(i) for i in range(described.nparams)] == [1014, 1009, 1015] + [1014] * 3000
+
+
 @pytest.mark.parametrize("array", ["$1", "$1::text[]"])
 @pytest.mark.parametrize(("test", "size"), [(">= ALL", 1), ("= ANY", 1), ("<> ALL", 10_001)])
 def test_a_declared_text_array_keeps_its_spaces_beside_a_char(both, array, test, size):

@@ -7,6 +7,7 @@
 #include <duckdb/planner/logical_operator_visitor.hpp>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include <map>
 #include <ranges>
@@ -29,6 +30,9 @@ using duckdb::Expression;
 using duckdb::ExpressionClass;
 using duckdb::ExpressionType;
 using embedded::TextLength;
+
+// By the label that follows the text of each mark.
+using MarkedKinds = std::map<std::string, TextLength>;
 
 constexpr const char* kMarkOfOperand = "\x01 the first use, as an operand";
 constexpr const char* kMarkOfColumn = "\x01 the first use, as a column";
@@ -72,39 +76,35 @@ const duckdb::ParsedExpression* OfSameType(const Syntax& user, const Syntax& ope
 }
 
 // CASE WHEN mark = type of `typed` THEN value END
-Syntax WithMarkedType(Syntax value, const duckdb::ParsedExpression& typed) {
+Syntax WithMarkedType(Syntax value, const duckdb::ParsedExpression& typed, const std::string& label = "") {
   auto type = duckdb::make_uniq<duckdb::CastExpression>(duckdb::LogicalType::VARCHAR,
                                                         dialect::MakeCall(dialect::kTypeOfText, typed.Copy()));
   auto marked = duckdb::make_uniq<duckdb::CaseExpression>();
   marked->alias = value->alias;
   marked->case_checks.push_back(
       {duckdb::make_uniq<duckdb::ComparisonExpression>(ExpressionType::COMPARE_EQUAL,
-                                                       dialect::MakeConstant(kMarkOfType), std::move(type)),
+                                                       dialect::MakeConstant(kMarkOfType + label), std::move(type)),
        std::move(value)});
   marked->else_expr = dialect::MakeConstant(duckdb::Value());
   return marked;
 }
 
-using Place = duckdb::idx_t;
-
-// Empty unless it is a use of that parameter.
-std::optional<Place> PlaceOf(const Syntax& part, const std::string& number) {
-  const auto* use = dynamic_cast<const duckdb::ParameterExpression*>(part.get());
-  return use && use->identifier == number ? std::optional(use->GetQueryLocation().GetIndex()) : std::nullopt;
-}
-
-std::set<Place> PlaceUses(duckdb::SQLStatement& statement, const std::string& number) {
+// Gives a test of whether an expression is that use.
+auto FindFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
   NumberUses(statement);
-  std::set<Place> places;
+  const auto place_of = [number](const Syntax& part) {
+    const auto* use = dynamic_cast<const duckdb::ParameterExpression*>(part.get());
+    return use && use->identifier == number ? std::optional(use->GetQueryLocation().GetIndex()) : std::nullopt;
+  };
+  duckdb::idx_t first = UINT64_MAX;
   SyntaxVisitor{.before_children = [&](Syntax& part) {
-    if (const auto place = PlaceOf(part, number)) places.insert(*place);
+    first = std::min(first, place_of(part).value_or(first));
   }}.Visit(statement);
-  return places;
+  return [=](const Syntax& part) { return first == place_of(part); };
 }
 
 void MarkFirstUse(duckdb::SQLStatement& statement, const std::string& number) {
-  const std::set<Place> places = PlaceUses(statement, number);
-  const auto is_first = [&](const Syntax& part) { return !places.empty() && PlaceOf(part, number) == *places.begin(); };
+  const auto is_first = FindFirstUse(statement, number);
   // A key of GROUP BY shares its place with the column that is written alike, so there may be several.
   std::map<Syntax*, Syntax*> users;
   SyntaxVisitor{.before_children = [&](Syntax& part) {
@@ -166,16 +166,16 @@ std::optional<TextLength> KindOfOperand(const Expression* user) {
 }
 
 // BETWEEN may have made two of the mark, and the first counts.
-void FindMark(const Expression& expression, const Expression* user, std::optional<TextLength>& kind) {
-  if (kind) return;
+void FindMarks(const Expression& expression, const Expression* user, MarkedKinds& kinds) {
   const auto* test = dynamic_cast<const duckdb::BoundComparisonExpression*>(&expression);
-  if (test && TextOf(*test->left) == kMarkOfType) {
-    if (pgtypes::TypeOid oid = 0; absl::SimpleAtoi(TextOf(*test->right), &oid)) kind = KindWithOid(oid);
-  } else if (TextOf(expression) == kMarkOfOperand) {
-    kind = KindOfOperand(user);
+  const std::string text = TextOf(test ? *test->left : expression);
+  if (std::string_view label = text; test && absl::ConsumePrefix(&label, kMarkOfType)) {
+    if (pgtypes::TypeOid oid = 0; absl::SimpleAtoi(TextOf(*test->right), &oid)) kinds.emplace(label, KindWithOid(oid));
+  } else if (!test && absl::ConsumePrefix(&label, kMarkOfOperand)) {
+    if (const auto kind = KindOfOperand(user)) kinds.emplace(label, *kind);
   } else {
     duckdb::ExpressionIterator::EnumerateChildren(expression,
-                                                  [&](const Expression& part) { FindMark(part, &expression, kind); });
+                                                  [&](const Expression& part) { FindMarks(part, &expression, kinds); });
   }
 }
 
@@ -191,13 +191,92 @@ bool MakesMarkedColumnChar(const duckdb::LogicalOperator& op, const Expression& 
          kMarkOfColumn;
 }
 
-void FindMark(duckdb::LogicalOperator& op, std::optional<TextLength>& kind) {
+void FindMarks(duckdb::LogicalOperator& op, MarkedKinds& kinds) {
   duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](auto* root) {
-    if (MakesMarkedColumnChar(op, **root)) kind = TextLength{TextLength::kAny, true};
-    FindMark(**root, nullptr, kind);
+    if (MakesMarkedColumnChar(op, **root)) kinds[""] = TextLength{TextLength::kAny, true};
+    FindMarks(**root, nullptr, kinds);
   });
-  for (const auto& child : op.children) FindMark(*child, kind);
+  for (const auto& child : op.children) FindMarks(*child, kinds);
 }
+
+// A copy of a statement with the uses of all its untyped arrays marked, so that one binding serves however many.
+class MarkedArrays {
+ public:
+  MarkedArrays(const ParsedQuery& query, const std::set<size_t>& arrays, bool marks_peers)
+      : query_(query), arrays_(arrays), statement_(TreeOf(query)->Copy()) {
+    NumberUses(*statement_);
+    // The outside comes first, so that a peer is copied before it has marks of its own.
+    std::vector<std::pair<Syntax*, Syntax>> replacements;
+    SyntaxVisitor{.before_children = [&](Syntax& user) {
+      if (auto replacement = NoteOperands(*user, marks_peers)) replacements.push_back(*std::move(replacement));
+    }}.Visit(*statement_);
+    for (auto& [use, marked] : replacements) *use = std::move(marked);
+    SyntaxVisitor{.after_children = [&](Syntax& part) { MarkAny(part); }}.Visit(*statement_);
+  }
+
+  KindsByIndex Kinds(const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) const {
+    std::optional<MarkedKinds> marked;
+    KindsByIndex kinds;
+    for (const Use& use : uses_ | std::views::values) {
+      if (use.kind) kinds.emplace(use.index, *use.kind);
+      if (kinds.contains(use.index)) continue;
+      if (!marked) FindMarks(*bind(*statement_).plan, marked.emplace());
+      if (marked->contains(use.label)) kinds.emplace(use.index, marked->at(use.label));
+    }
+    return kinds;
+  }
+
+ private:
+  struct Use {
+    size_t index = 0;
+    std::optional<TextLength> kind;  // If the syntax tells.
+    std::string label;
+  };
+
+  // Empty unless it is one of the arrays.
+  std::optional<size_t> IndexOf(const Syntax& part) const {
+    const auto* use = dynamic_cast<const duckdb::ParameterExpression*>(part.get());
+    const size_t index = use ? std::stoul(use->identifier) - 1 : SIZE_MAX;
+    return arrays_.contains(index) ? std::optional(index) : std::nullopt;
+  }
+
+  static size_t PlaceOf(const Syntax& use) { return use->GetQueryLocation().GetIndex(); }
+
+  // The arrays among them share one mark. Gives the use that is to carry it, and what to put in its place.
+  std::optional<std::pair<Syntax*, Syntax>> NoteOperands(duckdb::ParsedExpression& user, bool marks_peers) {
+    std::vector<Syntax*> uses;
+    duckdb::ParsedExpressionIterator::EnumerateChildren(user, [&](Syntax& operand) {
+      if (IndexOf(operand)) uses.push_back(&operand);
+    });
+    if (uses.empty()) return std::nullopt;
+    const Syntax peer = PeerOfArray(user);
+    std::optional<TextLength> kind;
+    const auto cast = query_.cast_arrays.find(IndexOf(*uses[0]).value());
+    if (user.GetExpressionClass() == ExpressionClass::CAST && cast != query_.cast_arrays.end())
+      kind = KindWithOid(cast->second);
+    if (peer && peer->GetExpressionClass() == ExpressionClass::LAMBDA) kind = TextLength();  // As in x LIKE ANY($1).
+    if (!kind && !(peer && marks_peers)) return std::nullopt;
+    const std::string label = std::to_string(PlaceOf(*uses[0]));
+    for (const Syntax* use : uses) uses_[PlaceOf(*use)] = {IndexOf(*use).value(), kind, label};
+    if (kind) return std::nullopt;
+    return std::pair(uses[0], WithMarkedType((*uses[0])->Copy(), *peer, label));
+  }
+
+  void MarkAny(Syntax& part) {
+    const Syntax* array = ParameterOfAny(*part);
+    const std::optional<size_t> index = array ? IndexOf(*array) : std::nullopt;
+    if (!index) return;
+    const std::string label = std::to_string(PlaceOf(*array));
+    uses_[PlaceOf(*array)] = {*index, std::nullopt, label};
+    DropAny(part);
+    part->Cast<duckdb::ComparisonExpression>().right = dialect::MakeConstant(kMarkOfOperand + label);
+  }
+
+  const ParsedQuery& query_;
+  const std::set<size_t>& arrays_;
+  const duckdb::unique_ptr<duckdb::SQLStatement> statement_;
+  std::map<size_t, Use> uses_;  // By their places. Only those that may tell.
+};
 
 }  // namespace
 
@@ -214,48 +293,22 @@ std::optional<TextLength> KindOfText(const duckdb::SQLStatement& statement, cons
                                      const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
   const auto marked = statement.Copy();
   MarkFirstUse(*marked, number);
-  std::optional<TextLength> kind;
-  FindMark(*bind(*marked).plan, kind);
-  return kind;
+  MarkedKinds kinds;
+  FindMarks(*bind(*marked).plan, kinds);
+  return kinds.contains("") ? std::optional(kinds.at("")) : std::nullopt;
 }
 
-std::optional<TextLength> KindOfElements(const ParsedQuery& query, size_t index,
-                                         const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
-  const std::string number = std::to_string(index + 1);
-  const auto numbered = TreeOf(query)->Copy();
-  for (const Place place : PlaceUses(*numbered, number)) {
-    const auto marked = numbered->Copy();
-    std::optional<TextLength> kind;
-    bool has_mark = false;
-    // The inside comes first, so that what replaces a use is not visited.
-    SyntaxVisitor{.after_children = [&](Syntax& user) {
-      if (const Syntax* array = ParameterOfAny(*user); array && PlaceOf(*array, number) == place) {
-        DropAny(user);
-        user->Cast<duckdb::ComparisonExpression>().right = dialect::MakeConstant(kMarkOfOperand);
-        has_mark = true;
-      }
-      duckdb::ParsedExpressionIterator::EnumerateChildren(*user, [&](Syntax& operand) {
-        if (PlaceOf(operand, number) != place) return;
-        const Syntax peer = PeerOfArray(*user);
-        if (user->GetExpressionClass() == ExpressionClass::CAST && query.cast_arrays.contains(index)) {
-          kind = KindWithOid(query.cast_arrays.at(index));
-        } else if (peer && peer->GetExpressionClass() == ExpressionClass::LAMBDA) {
-          kind = TextLength();  // As in x LIKE ANY($1).
-        } else if (peer) {
-          operand = WithMarkedType(operand->Copy(), *peer);
-          has_mark = true;
-        }
-      });
-    }}.Visit(*marked);
+KindsByIndex KindsOfElements(const ParsedQuery& query, const std::set<size_t>& arrays,
+                             const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
+  // A mark may be refused where a constant must be, or in a key. That of an ANY is the plainer one.
+  for (const bool marks_peers : {true, false}) {
     try {
-      if (!kind && has_mark) FindMark(*bind(*marked).plan, kind);
+      return MarkedArrays(query, arrays, marks_peers).Kinds(bind);
     } catch (...) {
-      // The statement binds without the mark, so only this use fails to tell.
       if (!IsRefusal(embedded::CurrentDuckDbError())) throw;
     }
-    if (kind) return kind;
   }
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace varve::sql

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "embedded/text_length.h"
@@ -17,8 +19,11 @@ bool IsChoice(const duckdb::ParsedExpression& expression);
 // Empty if that use does not tell.
 std::optional<embedded::TextLength> KindOfText(const duckdb::SQLStatement& statement, const std::string& number,
                                                const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
-// Likewise for an untyped array of texts, by the first of its uses that tells.
-std::optional<embedded::TextLength> KindOfElements(const ParsedQuery& query, size_t index,
-                                                   const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
+
+using KindsByIndex = std::map<size_t, embedded::TextLength>;
+
+// Likewise for each of those untyped arrays of texts, by the first of its uses that tells. It binds at most twice.
+KindsByIndex KindsOfElements(const ParsedQuery& query, const std::set<size_t>& arrays,
+                             const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
 
 }  // namespace varve::sql

@@ -405,10 +405,12 @@ void NoteKindsOfElements(duckdb::ClientContext& connection, const ParsedQuery& q
     FollowTextLengths(bound, *statement);
     return bound;
   };
+  std::set<size_t> arrays;
   for (size_t i = 0; i < slots.size(); ++i) {
-    if (!slots[i].is_declared && slots[i].type == LogicalType::LIST(LogicalType::VARCHAR))
-      slots[i].kind_of_elements = KindOfElements(query, i, bind);
+    if (!slots[i].is_declared && slots[i].type == LogicalType::LIST(LogicalType::VARCHAR)) arrays.insert(i);
   }
+  if (arrays.empty()) return;
+  for (const auto& [i, kind] : KindsOfElements(query, arrays, bind)) slots[i].kind_of_elements = kind;
 }
 
 }  // namespace
