@@ -120,7 +120,9 @@ def test_a_binary_null_gets_the_types_that_another_parse_described(both):
         assert (result.ftype(0), result.get_value(0, 0)) == (described, b"1999")
 
 
-@pytest.mark.parametrize("value", ["(id / $1) & 255", "(id + $1) >> 1", "gcd(id - $1, 4)", "(k + $1) >> 1"])
+@pytest.mark.parametrize(
+    "value", ["(id / $1) & 255", "(id + $1) >> 1", "gcd(id - $1, 4)", "(k + $1) >> 1", "sum((id + $1) & 7)"]
+)
 def test_a_function_of_integers_is_described_with_their_width(both, value):
     answers = []
     for db in both:
@@ -129,6 +131,15 @@ def test_a_function_of_integers_is_described_with_their_width(both, value):
         result = db.pgconn.exec_prepared(b"", [b"2"])
         assert not result.error_message
         answers.append((described, result.get_value(0, 0)))
+    assert answers[0] == answers[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4553")
+def test_a_divisor_that_is_declared_as_it_was_described_divides_integers(both):
+    query, answers = "SELECT (qty / coalesce($1, 2))::int FROM (SELECT 3 AS qty) t", []
+    for db in both:
+        db.pgconn.prepare(b"", query.encode())
+        answers.append(answer(db, query, [None], [db.pgconn.describe_prepared(b"").param_type(0)]))
     assert answers[0] == answers[1]
 
 

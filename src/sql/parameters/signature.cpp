@@ -362,17 +362,17 @@ bool TypeAsBesideWholes(duckdb::ClientContext& connection, const duckdb::SQLStat
 // In (id + $1) >> 1, the sample's fraction is cut to an integer, but a whole value keeps the width of id.
 void WidenAsWithWholes(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement, Slots slots,
                        std::span<LogicalType> types) {
-  const auto has = [](const LogicalType& integer, const LogicalType& type) {
-    return pgtypes::InnermostElement(type) == integer;
+  // 0 for what has no integers.
+  const auto width = [](const LogicalType& type) {
+    const LogicalType& element = pgtypes::InnermostElement(type);
+    return element.IsIntegral() ? duckdb::GetTypeIdSize(element.InternalType()) : 0;
   };
-  if (std::ranges::none_of(slots, &Slot::takes_fraction) ||
-      std::ranges::none_of(types, std::bind_front(has, LogicalType::INTEGER)))
-    return;
+  if (std::ranges::none_of(slots, &Slot::takes_fraction) || std::ranges::none_of(types, width)) return;
   try {
     const auto scope = DialectScope(connection);
     const BoundQuery bound = FirstUseTyping(connection, slots).BindStatement(statement, true);
     for (auto [type, whole] : std::views::zip(types, bound.types)) {
-      if (has(LogicalType::INTEGER, type) && has(LogicalType::BIGINT, whole)) type = whole;
+      if (width(type) > 0 && width(whole) > width(type)) type = whole;
     }
   } catch (const Error& error) {
     if (!IsRefusal(error)) throw;
