@@ -243,6 +243,22 @@ def test_an_array_that_is_declared_as_it_was_described_finds_its_chars(both, sta
     assert answers == [answers[-1]] * 4
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT array_agg(DISTINCT name = ANY($2)) FROM t WHERE code = ANY($1)",
+        "SELECT string_agg(DISTINCT (name = ANY($2))::text, ',') FROM t WHERE code = ANY($1)",
+        "SELECT grouping(name = ANY($2)) FROM t WHERE code = ANY($1) GROUP BY ROLLUP (name = ANY($2))",
+        "SELECT count(*) FROM t WHERE code = ANY($1) GROUP BY name = ANY($2) HAVING name = ANY($2)",
+    ],
+)
+def test_arrays_get_their_kinds_where_expressions_must_be_alike(cluster, both, query):
+    with cluster.connect() as db:
+        checked(db.pgconn.prepare(b"", query.encode()))
+        described = checked(db.pgconn.describe_prepared(b""))
+    assert [described.param_type(i) for i in range(described.nparams)] == [1014, 1009]
+
+
 def test_thousands_of_untyped_arrays_get_their_kinds_together(cluster, both):
     """One binding for each would take many minutes."""
     choices = " ".join(f"WHEN k = {i} THEN ${i}" for i in range(4, 3004))

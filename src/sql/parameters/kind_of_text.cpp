@@ -202,16 +202,16 @@ void FindMarks(duckdb::LogicalOperator& op, MarkedKinds& kinds) {
 // A copy of a statement with the uses of all its untyped arrays marked, so that one binding serves however many.
 class MarkedArrays {
  public:
-  MarkedArrays(const ParsedQuery& query, const std::set<size_t>& arrays, bool marks_peers)
+  MarkedArrays(const ParsedQuery& query, const std::set<size_t>& arrays, bool is_plain)
       : query_(query), arrays_(arrays), statement_(TreeOf(query)->Copy()) {
     NumberUses(*statement_);
     // The outside comes first, so that a peer is copied before it has marks of its own.
     std::vector<std::pair<Syntax*, Syntax>> replacements;
     SyntaxVisitor{.before_children = [&](Syntax& user) {
-      if (auto replacement = NoteOperands(*user, marks_peers)) replacements.push_back(*std::move(replacement));
+      if (auto replacement = NoteOperands(*user, !is_plain)) replacements.push_back(*std::move(replacement));
     }}.Visit(*statement_);
     for (auto& [use, marked] : replacements) *use = std::move(marked);
-    SyntaxVisitor{.after_children = [&](Syntax& part) { MarkAny(part); }}.Visit(*statement_);
+    SyntaxVisitor{.after_children = [&](Syntax& part) { MarkAny(part, is_plain); }}.Visit(*statement_);
   }
 
   KindsByIndex Kinds(const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) const {
@@ -262,11 +262,11 @@ class MarkedArrays {
     return std::pair(uses[0], WithMarkedType((*uses[0])->Copy(), *peer, label));
   }
 
-  void MarkAny(Syntax& part) {
+  void MarkAny(Syntax& part, bool is_plain) {
     const Syntax* array = ParameterOfAny(*part);
     const std::optional<size_t> index = array ? IndexOf(*array) : std::nullopt;
     if (!index) return;
-    const std::string label = std::to_string(PlaceOf(*array));
+    const std::string label = is_plain ? part->ToString() : std::to_string(PlaceOf(*array));
     uses_[PlaceOf(*array)] = {*index, std::nullopt, label};
     DropAny(part);
     part->Cast<duckdb::ComparisonExpression>().right = dialect::MakeConstant(kMarkOfOperand + label);
@@ -300,10 +300,11 @@ std::optional<TextLength> KindOfText(const duckdb::SQLStatement& statement, cons
 
 KindsByIndex KindsOfElements(const ParsedQuery& query, const std::set<size_t>& arrays,
                              const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind) {
-  // A mark may be refused where a constant must be, or in a key. That of an ANY is the plainer one.
-  for (const bool marks_peers : {true, false}) {
+  // Marks may be refused where a constant must be, or where expressions must be alike, as a key and its repeat in
+  // HAVING. The plain ones are only those of ANY, and keep alike what is written alike.
+  for (const bool is_plain : {false, true}) {
     try {
-      return MarkedArrays(query, arrays, marks_peers).Kinds(bind);
+      return MarkedArrays(query, arrays, is_plain).Kinds(bind);
     } catch (...) {
       if (!IsRefusal(embedded::CurrentDuckDbError())) throw;
     }
