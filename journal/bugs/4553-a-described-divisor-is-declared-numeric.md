@@ -5,7 +5,21 @@
   PostgreSQL stores 1.
 - **Cause:** a parameter in arithmetic is described as `numeric`, so that no driver cuts its fraction. JDBC then declares that type, and a
   declared `numeric` divides with a fraction.
-- **Tried:** only reasoning, since time ran out. Describing an integer would have asyncpg cut the fraction in `cents * $1`. Reading a whole
-  declared `numeric` as an integer would change `qty / $1` for whoever means it.
-- **Left to try:** remember in the session which statements were described so.
+- **Tried, and taken out:** the session remembered each statement's text and which of its open parameters it had described as `numeric`.
+  A `numeric` that was later declared there, and sent as text, was read as an untyped one. That mended every case of the tester's script,
+  and broke others. The table has what pgjdbc 42.5.5 stored after `getParameterMetaData`.
+
+  | The value is set by | `binaryTransfer` | PostgreSQL | Varve | With the attempt |
+  |---|---|---|---|---|
+  | `setObject(1, null)` | either | 1 | **2** | 1 |
+  | `setNull` with the described type | on | 1 | **2** | **2** |
+  | `setNull` with the described type | off | 1 | **2** | 1 |
+  | `setNull(1, Types.NUMERIC)`, or `setBigDecimal` of 2 | on | 2 | 2 | 2 |
+  | `setNull(1, Types.NUMERIC)`, or `setBigDecimal` of 2 | off | 2 | 2 | **1** |
+
+- **Why it failed:** a proxy recorded what the driver sent. `setNull` with the described type and with `Types.NUMERIC` send the same
+  bytes, and so does `setObject(1, null)` without binary transfer, yet PostgreSQL's answers differ. So while the description says
+  `numeric`, no rule in the server is right for all of them. The attempt gave wrong answers to programs that name their types.
+- **Not tried:** another description. By reading, an integer would have asyncpg cut the fraction in `cents * $1`, against docs/clients.md.
+  A domain over `numeric` with an OID of its own would tell the two apart, but every driver would have to cope with that type.
 - **Test:** `test_a_divisor_that_is_declared_as_it_was_described_divides_integers` in tests/differential/test_sent_by_drivers.py, expected to fail.
