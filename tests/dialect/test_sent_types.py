@@ -58,9 +58,10 @@ def answers(db, query):
         "SELECT n + NULL, NULL - n, n % NULL, round(n, NULL), abs(n + NULL) FROM (VALUES (1.5::numeric(9, 2))) v(n)",
         "SELECT coalesce(n + NULL, 1) FROM (VALUES (1.5::numeric(9, 2))) v(n)",
         "SELECT a[NULL], d[NULL], b || NULL FROM (VALUES (ARRAY[1], ARRAY[current_date], 'b'::bytea)) v(a, d, b)",
-        *(
-            pytest.param(query, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4471"))
-            for query in ["SELECT current_date - NULL", "SELECT interval '1 day' + NULL"]
+        "SELECT interval '1 day' + NULL",
+        "SELECT NULL + span, span - NULL, NULL - span FROM (VALUES (interval '1 day')) v(span)",
+        pytest.param(
+            "SELECT current_date - NULL", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4471")
         ),
     ],
 )

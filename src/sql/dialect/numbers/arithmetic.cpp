@@ -45,6 +45,11 @@ bool AreNumeric(const Arguments& operands) {
 
 Bound ResolveSum(ClientContext& connection, Arguments& operands) {
   if (operands.size() != 2) return nullptr;
+  for (const size_t side : {0, 1}) {
+    // PostgreSQL takes a bare NULL for an interval too. DuckDB could not choose between that and a time.
+    if (operands[side]->return_type == LogicalType::SQLNULL && operands[1 - side]->return_type == LogicalType::INTERVAL)
+      CastInPlace(connection, operands[side], LogicalType::INTERVAL);
+  }
   Promote(connection, operands);
   if (!AreNumeric(operands)) return nullptr;
   const Digits left = DigitsOf(operands[0]);
