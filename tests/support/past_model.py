@@ -203,9 +203,8 @@ class History:
         lineup = state.lineup if source is table or was_undropped else object()
         if lineup is not table.state.lineup:
             table.grants = {key: grant for key, grant in table.grants.items() if key[1] is None}
-        elif source is not table:  # Grants on the columns that it lacked at the UNDROP do not come back with them.
-            had = {*next(iter(table.states.values())).columns.values(), *table.state.columns.values()}
-            ended = set(state.columns.values()) - had
+        elif source is not table:  # Past an UNDROP, no column comes back with its grants.
+            ended = set(state.columns.values()) - set(table.state.columns.values())
             table.grants = {key: grant for key, grant in table.grants.items() if key[1] not in ended}
         origins = state.origins if source is table or shared else table.state.continued_in(state.columns)
         self.change(table, columns=state.columns, rows=state.rows, lineup=lineup, origins=origins)

@@ -199,18 +199,17 @@ class Drafter {
     if (held < level) rights.Refuse(level, source);
   }
 
-  // The definition that the last UNDROP brought back, if UNDROPs alone have made `change` of that table and it still
-  // has the column IDs of `past`. Each starts at epoch 0 with the IDs of the last definition. Else null.
-  std::shared_ptr<const TableDefinition> UndroppedSince(const TableChange& change, const TableDefinition& past) const {
+  // Whether UNDROPs alone have made `change` of that table, and it still has the column IDs of `past`. Each starts at
+  // epoch 0 with the IDs of the last definition.
+  bool IsUndroppedSince(const TableChange& change, const TableDefinition& past) const {
     // RESTORE goes by names if no column is shared.
-    if (rules_ < 6 || change.definition.epoch != 0 || SameColumns(change.definition, past).empty()) return nullptr;
+    if (rules_ < 6 || change.definition.epoch != 0 || SameColumns(change.definition, past).empty()) return false;
     TableId id = past.id;
     for (Version epoch = past.epoch;; epoch = 0) {
       const std::optional<Fate> fate = base_.FateOf(id);
-      if (!fate || !fate->remains || fate->remains->definition->epoch != epoch) return nullptr;
-      if (id == change.undrops || (fate->heir_is_undrop && fate->heir == change.definition.id))
-        return fate->remains->definition;
-      if (!fate->heir_is_undrop) return nullptr;
+      if (!fate || !fate->remains || fate->remains->definition->epoch != epoch) return false;
+      if (id == change.undrops || (fate->heir_is_undrop && fate->heir == change.definition.id)) return true;
+      if (!fate->heir_is_undrop) return false;
       id = fate->heir;
     }
   }
@@ -220,8 +219,8 @@ class Drafter {
     RequireOnSource(pb::READ, source->definition());
     conflicts_.RequireSamePolicies(change);
     if (source->definition().id != change.definition.id) RequireColumnsOfPolicies(change);
-    const auto undropped = UndroppedSince(change, source->definition());
-    const bool is_foreign = source->definition().id != change.definition.id && !undropped;
+    const bool is_undropped = IsUndroppedSince(change, source->definition());
+    const bool is_foreign = source->definition().id != change.definition.id && !is_undropped;
     const Version epoch = change.definition.epoch;
     ties_.BeforeRestore(change.definition, source->definition(), restore.version());
     change.Restore(source->files());
@@ -229,13 +228,12 @@ class Drafter {
     change.definition.inherited = InheritRestored(change.definition, source->definition(), version_);
     const std::vector<pb::Column> before = change.definition.columns;
     RestoreColumns(change, source->definition());
-    if (undropped) {
+    if (is_undropped) {
       change.definition.epoch = epoch;
-      // REVOKE could not reach these by their names, since the undropped table has never had them.
+      // No column returns with its grants: REVOKE knows only the names that this table's own ID has committed.
       const auto has = [](const auto& all, ColumnId id) { return std::ranges::contains(all, id, &pb::Column::id); };
-      access_.EndColumnGrants(change, [&](ColumnId id) {
-        return has(change.definition.columns, id) && !has(before, id) && !has(undropped->columns, id);
-      });
+      access_.EndColumnGrants(change,
+                              [&](ColumnId id) { return has(change.definition.columns, id) && !has(before, id); });
     }
     if (!is_foreign && change.definition.epoch == epoch) {
       if (rules_ > 3) RestoreOptionsOfReturnedColumns(change, before, source->definition());

@@ -189,6 +189,7 @@ GRANT_AMOUNT = "GRANT SELECT (amount) ON sales TO {0}"
 REVOKE_AMOUNT = "REVOKE SELECT (amount) ON sales FROM {0}"
 UNDROP = "DROP TABLE sales | UNDROP TABLE sales"
 REPLACE = "CREATE OR REPLACE TABLE sales AS FROM sales"
+ADD_AND_REVOKE = f"ALTER TABLE sales ADD amount int | {REVOKE_AMOUNT} | "
 
 
 @pytest.mark.parametrize(
@@ -197,14 +198,20 @@ REPLACE = "CREATE OR REPLACE TABLE sales AS FROM sales"
         (f"{UNDROP} | ", [10, 20]),
         (f"{UNDROP}; ", [10, 20]),
         (f"{UNDROP} | {UNDROP} | ", [10, 20]),
-        (f"{UNDROP} | ALTER TABLE sales DROP amount | ", [10, 20]),
+        (f"{UNDROP} | ALTER TABLE sales DROP amount | ", "42501"),
         (f"ALTER TABLE sales DROP origin | {UNDROP} | {swap('sales', 'shop', 'amount')} | ", [10, 20]),
-        (f"ALTER TABLE sales DROP amount | {UNDROP} | ALTER TABLE sales ADD amount int | {REVOKE_AMOUNT} | ", "42501"),
+        (f"ALTER TABLE sales DROP amount | {UNDROP} | {ADD_AND_REVOKE}", "42501"),
+        (f"{UNDROP}; ALTER TABLE sales DROP amount; {ADD_AND_REVOKE}", "42501"),
+        (f"ALTER TABLE sales RENAME amount TO a | {UNDROP} | ALTER TABLE sales DROP a | {ADD_AND_REVOKE}", "42501"),
         (f"{REPLACE} | {GRANT_AMOUNT} | {UNDROP} | ", "42501"),
         (f"{UNDROP} | {REPLACE} | {GRANT_AMOUNT} | ", "42501"),
         (f"{UNDROP}; {REPLACE} | {GRANT_AMOUNT} | ", "42501"),
     ],
-    ids=["once", "at once", "twice", "column dropped", "swapped", "revoked", "replaced first", "replaced", "in one"],
+    ids=[
+        *["once", "at once", "twice", "column dropped", "swapped"],
+        *["revoked", "revoked after one transaction", "revoked by an older name"],
+        *["replaced first", "replaced", "in one"],
+    ],
 )
 def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales, since, seen):
     sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {GRANT_AMOUNT}")
