@@ -143,6 +143,30 @@ def test_a_divisor_that_is_declared_as_it_was_described_divides_integers(both):
     assert answers[0] == answers[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 4611 and 4612")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*), array_agg(DISTINCT a && $1) FROM {rows} WHERE c = ANY($1)",
+        "SELECT c = ANY($1) AND j ?| $1 FROM {rows}",
+    ],
+)
+def test_an_array_has_the_trailing_spaces_of_its_first_use(both, query):
+    rows = """(SELECT 'ab'::char(4) AS c, '{x}'::text[] AS a, '{"ab": 1}'::jsonb AS j) t"""
+    varve, postgres = (answer(db, query.format(rows=rows), ['{"ab "}']) for db in both)
+    assert varve == postgres
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4610")
+def test_a_made_column_has_its_precision_beside_an_idle_cast_of_a_sort_key(both):
+    for db in both:
+        db.execute("""CREATE TEMP TABLE made AS SELECT z::timestamptz(0) AS z, array_agg(DISTINCT d::date ORDER BY d)
+            FROM (SELECT NULL::timestamptz AS z, NULL::date AS d) t GROUP BY 1""")
+        db.execute("INSERT INTO made (z) VALUES ('2024-05-05 10:11:12.9')")
+    varve, postgres = (answer(db, "SELECT max(z) = '2024-05-05 10:11:13' FROM made", []) for db in both)
+    assert varve == postgres
+
+
 @pytest.mark.parametrize("kind", ["json", "jsonb"])
 def test_the_length_of_a_json_array_takes_only_an_array(both, kind):
     for db in both:
