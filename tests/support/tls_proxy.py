@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import ssl
 import subprocess
-import threading
+import sys
+from pathlib import Path
 
 
 def make_certificate(folder, name, address="127.0.0.1"):
@@ -23,9 +24,8 @@ async def pump(source, target):
     target.close()
 
 
-@contextlib.contextmanager
-def tls_proxy(address, certificate):
-    """Yields the URL."""
+async def serve(address, certificate):
+    """Prints its port, and ends with its standard input, so it cannot outlive the test."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate, certificate.with_suffix(".key"))
 
@@ -33,14 +33,23 @@ def tls_proxy(address, certificate):
         inner_reader, inner_writer = await asyncio.open_connection(*address.split(":"))
         await asyncio.gather(pump(reader, inner_writer), pump(inner_reader, writer))
 
-    with asyncio.Runner() as runner:
-        server = runner.run(asyncio.start_server(link, "127.0.0.1", 0, ssl=context, backlog=4096))
-        loop = runner.get_loop()
-        thread = threading.Thread(target=loop.run_forever)
-        thread.start()
+    server = await asyncio.start_server(link, "127.0.0.1", 0, ssl=context, backlog=4096)
+    print(server.sockets[0].getsockname()[1], flush=True)
+    await asyncio.to_thread(sys.stdin.read)
+
+
+@contextlib.contextmanager
+def tls_proxy(address, certificate):
+    """Yields the URL."""
+    # Linux may share a busy core out by session. Each node has its own, and would starve a proxy in that of all tests.
+    command = [sys.executable, "-P", __file__, address, certificate]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, start_new_session=True, **pipes) as proxy:
         try:
-            yield f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            yield f"https://127.0.0.1:{int(proxy.stdout.readline())}"
         finally:
-            loop.call_soon_threadsafe(loop.stop)
-            thread.join()
-            server.close()
+            proxy.kill()
+
+
+if __name__ == "__main__":
+    asyncio.run(serve(sys.argv[1], Path(sys.argv[2])))

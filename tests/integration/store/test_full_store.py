@@ -170,6 +170,24 @@ def fill(cluster, quota):
         wait_until(lambda: outcome(db, "CREATE OR REPLACE TABLE small AS SELECT 1") == "53100", "a full store")
 
 
+def come_to_rest(quota):
+    """Waits out the slots that follow `fill`, and gives back the small objects that it took on a slow machine."""
+
+    def rests_with_all_small_objects():
+        with quota.lock:
+            keys = set(quota.sizes)
+            missing = RESERVE_OBJECTS - 1 - sum(bool(re.search(r"/meta/reserve-\d", key)) for key in keys)
+            quota.limit = sum(quota.sizes.values()) + (missing + 0.5) * SMALL_OBJECT_BYTES
+        time.sleep(2)  # The time of several rounds.
+        return missing == 0 and set(quota.sizes.copy()) == keys
+
+    wait_until(rests_with_all_small_objects, "the log to rest")
+
+
+def slots(quota):
+    return {key for key in quota.sizes.copy() if "/meta/log/" in key}
+
+
 def test_only_what_frees_room_or_guards_access_is_written_to_a_full_store(lake, make_cluster):
     lake.intercept = quota = Quota(lake, FULL)
     options = lake.cluster_options() | {"store": "s3://lake/database", "copy_to": "s3://lake/out"}
@@ -224,13 +242,10 @@ def test_an_idle_log_that_cannot_be_cut_leaves_its_room(lake, make_cluster, reme
     wait_until(is_view_in_a_checkpoint, "the log to be cut", 400)
     fill(cluster, quota)
 
-    def slots():
-        return {key for key in quota.sizes.copy() if "/meta/log/" in key}
-
     def rests():
-        before = slots()
+        before = slots(quota)
         time.sleep(1)  # The time of 200 rounds.
-        return slots() == before
+        return slots(quota) == before
 
     wait_until(rests, "the rounds to slow down")
     assert quota.limit - sum(quota.sizes.copy().values()) > 1 << 19
@@ -256,6 +271,9 @@ def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cl
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == 17, "the whole reserve")
     fill(cluster, quota)
+    at_refusal = slots(quota)
+    come_to_rest(quota)
+    assert len(slots(quota) - at_refusal) <= 8  # The last write, its round, and the holds that follow them.
     for _ in range(120):
         assert len(lake.bucket.list("database/meta/reserve")) >= 15
         time.sleep(1)  # The time of two rounds.
@@ -431,7 +449,9 @@ def test_a_drop_frees_a_store_whose_idle_log_has_used_its_room(lake, make_cluste
     large = files(lake)
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
+    come_to_rest(quota)
     quota.fill()  # Stands for a long wait.
+    quota.released = 0
     if event == "kill":
         cluster.kill("coordinator-0")
         cluster.up()
