@@ -93,3 +93,8 @@ DuckDB's are in [later-duckdb.md](later-duckdb.md).
 - A policy that reads its own table gets `42P17`, where 0.3.0 sometimes answered.
 - An `UPDATE` that overwrites another row with the values of an undone load is not seen as putting them back, so `ONLY_NEW` loads them again.
 - A binary `COPY` of OIDs gets `22P03` when it is loaded into a table that the same query made.
+- `simulate meta-same-addresses --seed 7001475` fails with "a replica never served", also without the fix of 4270. By the trace, a late PUT of an
+  old witness forces a second wait for the lease. It was not tried on the real system.
+- In one run behind a proxy, one slot got two different seals. Probably a truncated slot was created again.
+- The log goes on while it finds out that the store is full. With blocks of 32 KB and 1 to 2 s for each trial, that released the reserve's small
+  objects five to eight times (4590).

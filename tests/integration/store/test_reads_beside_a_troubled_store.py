@@ -7,8 +7,10 @@ import subprocess
 import threading
 import time
 
+import psycopg
 import pytest
 
+from tests.integration.versions.test_clock_steps import clock_that_is_ahead
 from tests.support.cluster import wait_until
 from tests.support.intercepted_lake import InterceptedLake, failure
 from tools.local_cluster import default_binary, to_flags
@@ -182,3 +184,35 @@ def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, opt
     count, moment, read_at = db.execute("SELECT count(*), now()::text, epoch_us(now()) FROM t").fetchone()
     wait_until(lambda: db.execute("SELECT count(*) FROM t").fetchone() == (2,), "the commit")
     assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')").fetchone() == (count,)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 4541, which depends on timing")
+def test_a_time_in_an_outage_gives_what_a_read_gave_after_the_clock_went_back(make_cluster, lake, options, tmp_path):
+    stepped = tmp_path / "stepped"
+    stepped.touch()
+    env = options["env"] | clock_that_is_ahead(3, while_exists=stepped)
+    own = make_cluster(**options | {"store": "s3://lake/outage-step", "env": env, "gc_interval": "1h"})
+    db, writer = own.connect(), own.connect()
+    db.execute("CREATE TABLE t AS SELECT 1 AS n")
+    writer.execute("BEGIN; INSERT INTO t VALUES (2)")
+    tries, read_at = [], math.inf
+
+    def refuse_slots(request):
+        if request.method == "PUT" and "/meta/log/" in request.path and not is_over():
+            tries.append(time.monotonic())
+            return failure(503, "Refused")
+
+    def is_over():
+        return time.monotonic() > read_at + 1
+
+    lake.intercept = refuse_slots
+    writer.pgconn.send_query(b"COMMIT")
+    wait_until(lambda: tries and tries[-1] > tries[0] + 3, "each replica to step in")
+    stepped.unlink()
+    time.sleep(4)  # The clock passes its reading from before the step.
+    count, moment = db.execute("SELECT count(*), now()::text FROM t").fetchone()
+    read_at = time.monotonic()
+    wait_until(lambda: db.execute("SELECT count(*) FROM t").fetchone() == (2,), "the commit")
+    # A time that the clock may have shown twice can be refused.
+    with contextlib.suppress(psycopg.errors.InvalidParameterValue):
+        assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')").fetchone() == (count,)
