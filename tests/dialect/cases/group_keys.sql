@@ -87,6 +87,25 @@ SELECT a = ANY(ARRAY[1, 2]) g, a IN (1, 3) h, a = ANY(ARRAY[0]) i FROM kinds GRO
 SELECT a / 2 g, round(a / 2.0, 1) h, coalesce(a, 0::bigint) i FROM kinds GROUP BY a, ROLLUP (a / 2, coalesce(a, 0));
 SELECT nullif(n, 9) g, nullif(n, '9') h FROM kinds GROUP BY n, ROLLUP (nullif(n, 9::bigint));
 
+-- A column's cast to its own type hides no key.
+SELECT a::int + 1 g, a::bigint + 1 h, grouping(a::int + 1) FROM kinds GROUP BY a, ROLLUP (a + 1);
+SELECT abs(n) g, extract(year FROM d::date) h FROM kinds GROUP BY n, d, CUBE (abs(n::bigint), extract(year FROM d));
+SELECT a, count(*) FROM kinds GROUP BY a, ROLLUP (a + 1) HAVING a::int + 1 IS NULL;
+CREATE TABLE stamps (s timestamp, micro timestamp(6));
+INSERT INTO stamps VALUES ('2024-01-01 10:00', '2024-01-01 10:00');
+SELECT date_trunc('day', s::timestamp) g, count(*) FROM stamps GROUP BY ROLLUP (date_trunc('day', s));
+-- PostgreSQL takes the first for the key, and not the second, whose cast lifts a precision.
+-- refused 0A000
+SELECT date_trunc('day', s::timestamp) g FROM stamps GROUP BY s, ROLLUP (date_trunc('day', s));
+-- refused 0A000
+SELECT date_trunc('day', micro::timestamp) g FROM stamps GROUP BY micro, ROLLUP (date_trunc('day', micro));
+-- bug 4562
+SELECT upper(w::varchar) g FROM (VALUES ('a'::varchar)) v(w) GROUP BY w, ROLLUP (upper(w));
+-- bug 4562
+SELECT a + 1 g FROM kinds GROUP BY a, ROLLUP ((a + 1)::int);
+-- bug 4562
+SELECT coalesce(s::int, 0) g FROM kinds GROUP BY s, ROLLUP (coalesce(s, 0));
+
 -- Where no other key gives its column, it can only be that key.
 CREATE TABLE labels (k int PRIMARY KEY, v varchar(5), w text);
 INSERT INTO labels VALUES (1, 'a', 'a'), (2, NULL, NULL);
