@@ -10,7 +10,7 @@
 - **Measured** on 600 pairs of spellings against PostgreSQL 18. Of 100 wrong answers, 24 are right now, 58 are refused and 18 stay wrong.
   Of 44 that got `42803` wrongly, 29 are right. No right answer became wrong.
 - **Cost:** 14 pairs that were right are refused, with a `char(n)` cast to `text` or a cast between `timestamp` and `timestamp(6)`.
-  Six of the latter kind, which PostgreSQL refuses, are answered.
+  A tester saw more such casts (4613), and that the fix widens 4614. Six of the latter kind, which PostgreSQL refuses, are answered.
 - **Still open:** the refusals, which include the query above. Still wrong are `::varchar` and `::uuid`, which the comparison does not see
   as idle (adding `uuid` to the sure types changed nothing; why was not traced), a cast of an expression, as in the key `(a + 1)::int`, and a
   cast that PostgreSQL would add itself, as in `coalesce(s::int, 0)` for a `smallint`.

@@ -157,6 +157,13 @@ def test_an_array_has_the_trailing_spaces_of_its_first_use(both, query):
     assert varve == postgres
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4614")
+def test_having_takes_no_alias_for_a_column_in_a_respelled_key(both):
+    query = "SELECT i / 2 AS i FROM (VALUES (2), (4)) t(i) GROUP BY i / 2 HAVING i::int / 2 >= 1 ORDER BY 1"
+    varve, postgres = (answer(db, query, []) for db in both)
+    assert varve == postgres
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4610")
 def test_a_made_column_has_its_precision_beside_an_idle_cast_of_a_sort_key(both):
     for db in both:
