@@ -1,7 +1,7 @@
 # What the fixes after 0.3.0 cost
 
 Commit 6e2826f6 against 91642501, which has the fixes up to bug 2977, alternately, three runs each, on an otherwise idle virtual
-machine with 32 AMD EPYC cores. Nothing was tuned. [Two later commits](#later-fixes) were measured in the same way.
+machine with 32 AMD EPYC cores. Nothing was tuned. [Three later commits](#later-fixes) were measured in the same way.
 
 ## The retail portal
 
@@ -87,6 +87,31 @@ That commit comes before 2ad15dc3, and has the fixes up to bug 3966. The command
 
 The commit and both loads were slower in two pairs of three. Only the CSV load's medians, of time and of CPU, lie outside the range
 of 6e2826f6's runs. Its gain at 91642501 did not repeat.
+
+### The set-up, loads, a commit and TPC-H at b6227019
+
+That commit is the latest that was timed. The commands were those above, with `--seconds 8` for the commit. The portal with the set-up
+had 16 cores. TPC-H, the loads and the commit ran in turn on the other 16, and ended within 80 s, before the portal's measured 30 s.
+No query failed in those 30 s, and the 40 checked answers of each run agreed. Defaults and row policies were not timed again.
+
+| | 6e2826f6 | b6227019 | Ratio of medians |
+|---|---|---|---|
+| With the set-up, queries a second | 3,117; 2,988; 3,029 | 3,021; 2,920; 3,264 | 1.00 |
+| Its ms of coordinators' and workers' CPU a query | 3.28; 3.37; 3.34 | 3.37; 3.36; 3.13 | 1.01 |
+| A commit, ms | 251; 273; 266 | 252; 280; 259 | 0.97 |
+| Parquet load, ms | 1,800; 1,660; 1,780 | 1,920; 1,840; 1,950 | 1.08 |
+| Its CPU, s | 9; 9; 9 | 9; 9; 9 | 1.00 |
+| CSV load, ms | 2,710; 2,800; 2,350 | 2,500; 2,550; 2,530 | 0.93 |
+| Its CPU, s | 19; 18; 18 | 18; 18; 19 | 1.00 |
+| TPC-H, the sum, ms | 1,301; 1,200; 1,216 | 1,284; 1,260; 1,254 | 1.04 |
+| Seconds that the machine's cores waited for its host's | 1; 1; 1 | 3; 3; 1 | |
+
+**The portal's loss of 6 to 7% did not repeat:** the pairs gave 3% fewer queries, 2% fewer and 8% more. Nor did the losses of the
+CSV load and the commit. Their medians, and TPC-H's, lie inside the range of 6e2826f6's runs.
+
+**The Parquet load's loss did repeat.** It took 7 to 11% longer in each pair, and the two ranges do not overlap. Its size is uncertain:
+DuckDB's load of the same files, the same program on both sides, took 1,160; 1,520; 1,280 ms beside 6e2826f6 and 1,270; 1,360; 1,550
+beside b6227019, a ratio of 1.06. No cause was sought.
 
 ## An earlier measurement
 
