@@ -101,6 +101,14 @@ class Client:
             self.run(sql)
         return "error" not in event
 
+    def resize(self, size, *, stay=False):
+        """Says whether it succeeded. With the ID left on, it would count as the rest of an earlier write's batch."""
+        sql = f"ALTER WAREHOUSE main SET SIZE = {size}"
+        with self.recorded("control", stay=stay, sql=sql) as event:
+            self.run("RESET request_id")
+            self.run(sql)
+        return "error" not in event
+
     def draw_settings(self, plain):
         draw = self.random
         return {

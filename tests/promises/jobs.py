@@ -376,7 +376,7 @@ class User(Client):
 
     def resizer(self):
         if self.rest(8):
-            self.control(f"ALTER WAREHOUSE main SET SIZE = {self.random.randint(LEAST_WORKERS, MOST_WORKERS)}")
+            self.resize(self.random.randint(LEAST_WORKERS, MOST_WORKERS))
 
     def waker(self):
         self.read(self.draw_query(DASHBOARDS), warehouse="naps")

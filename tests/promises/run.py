@@ -51,7 +51,7 @@ def await_coverage(user):
     sizes = itertools.cycle([LEAST_WORKERS] * 5 + [MOST_WORKERS] * 5)
     while (lacking := shortfalls(list(user.recorder.events))) and time.time() < deadline:
         if set(lacking) <= set(MOVEMENTS):
-            user.control(f"ALTER WAREHOUSE main SET SIZE = {next(sizes)}")
+            user.resize(next(sizes))
         user.note_coverage()
         time.sleep(0.5)
 
@@ -62,7 +62,7 @@ def finish(cluster, user):
     for coordinator in range(len(cluster.dsns)):
         served = bool(user.write(["insert", *user.draw_sales(10)]))
         user.coordinator = coordinator
-        served &= user.control("ALTER WAREHOUSE main SET SIZE = 4", stay=True)
+        served &= user.resize(4, stay=True)
         served &= all(user.read([shape, 0, 9999, 5], stay=True) for shape in LASTING)
         user.recorder.add(kind="recovery", served=served)
     found = {"leaked": ["the store gave no listing"], "missing": [], "temporary": []}
