@@ -13,5 +13,6 @@
   A log that never rests fails that wait. Every assertion and limit is as before. The idle log now starts with 4 free blocks, where it had 11 or so,
   and at most eight slots may follow the refusal. Seven of seven copies then passed, and so did `endless grants` with slow trials.
 - **No longer checked:** that finding a store full takes at most one small object. That depends on the store's speed, and no promise gives a number.
+  A tester, a model, found the idle test about as strict, and the start of the other easier. What the set-up now gives back is the product's bug 4620.
 - **The product's part:** in one of the three failures no room was lost. Slots took over half a second, so replicas released three objects for
   nothing, and put them back within seconds. That is the cause of [4004](4004-slow-writes-are-taken-for-a-full-store.md), which stays open.

@@ -102,7 +102,7 @@ class Client:
         return "error" not in event
 
     def resize(self, size, *, stay=False):
-        """Says whether it succeeded. With the ID left on, it would count as the rest of an earlier write's batch."""
+        """Says whether it succeeded. The reset ends an earlier write's batch, as whose rest it would count."""
         sql = f"ALTER WAREHOUSE main SET SIZE = {size}"
         with self.recorded("control", stay=stay, sql=sql) as event:
             self.run("RESET request_id")

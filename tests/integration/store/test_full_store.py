@@ -282,6 +282,28 @@ def test_an_idle_log_leaves_its_room_where_each_slot_takes_a_block(lake, make_cl
     wait_until(lambda: len(files(lake)) < before, "room")
 
 
+@pytest.mark.xfail(strict=False, reason="bug 4620, which depends on timing")
+def test_plain_writes_leave_the_reserve_of_a_store_that_is_slow_to_refuse(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=32 << 10)
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+
+    def refuse_trials_slowly(request):
+        if request.method == "PUT" and "reserve--trial" in request.path:
+            time.sleep(2)
+        return quota(request)
+
+    def write_until_refused(number):
+        with cluster.connect() as db:
+            statement = f"CREATE OR REPLACE TABLE small{number} AS SELECT 1"
+            wait_until(lambda: outcome(db, statement) == "53100", "a full store")
+
+    lake.intercept = refuse_trials_slowly
+    quota.fill()
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(write_until_refused, range(8)))
+    assert len(lake.bucket.list("database/meta/reserve")) >= 15
+
+
 def test_the_log_has_room_though_writers_take_that_of_the_reserve(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
 

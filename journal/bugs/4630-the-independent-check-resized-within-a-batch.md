@@ -1,4 +1,4 @@
-# 4630. The independent check resized a warehouse with an earlier write's ID left on
+# 4630. The independent check resized a warehouse within an earlier write's batch
 
 - **Found** by a failed run of CI. Its closing `ALTER WAREHOUSE` got `25P01`, which the checker took for a breach.
 - **Cause:** the test's own. Its last client sent a write through one coordinator and repeated it through the other. Each session's next statement
@@ -7,4 +7,5 @@
 - **Fix:** the client resets its ID before a resize, as the manual says, and as it already did before its other writes without one. The checker, the faults,
   the seeds and the limits are unchanged, and `25P01` is still a breach.
 - **Elsewhere:** the fault harness's writes without an ID each have their own text, or follow a `SET`, which ends a batch.
+- **Checked** by a reviewer, a model, who read the record and found the test wrong and the new one as strict. That rests on today's manual: 0.3.0 had no such rule.
 - **Test:** `test_a_run_under_faults_keeps_every_promise`, which showed it only sometimes.
