@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(varve VERSION 0.3.0 LANGUAGES CXX)
+project(varve VERSION 0.5.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -9,7 +9,7 @@ set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 # NDEBUG must match DuckDB's build: its headers change with it. VARVE_CHECK stays on.
-add_compile_definitions(NDEBUG VARVE_VERSION="${PROJECT_VERSION}")
+add_compile_definitions(NDEBUG)
 add_compile_options(-O2 -g1 -fpch-preprocess -Wall -Wextra -Werror -Wno-missing-field-initializers)
 add_link_options(-fuse-ld=mold -Wl,--as-needed -Wl,--gc-sections)
 if(VARVE_SANITIZE)

@@ -34,6 +34,9 @@ set_source_files_properties(exec/kernels/groups/moments.cpp sql/dialect/numbers/
 # The headers that it needs use DuckDB's own copy of fmt.
 set_source_files_properties(sql/aggregates/quantiles.cpp PROPERTIES
   COMPILE_OPTIONS "${core_functions};-iquote${DUCKDB_SOURCE}/third_party/fmt/include" SKIP_PRECOMPILE_HEADERS ON)
+# Only these name the release, so that a new number does not compile everything again.
+set_source_files_properties(cli/main.cpp cluster/roles.cpp coordinator/settings/settings.cpp
+  sql/bind/session_functions.cpp PROPERTIES COMPILE_DEFINITIONS VARVE_VERSION="${PROJECT_VERSION}")
 set_source_files_properties(sql/fragment/fragment_plan.cpp PROPERTIES
   COMPILE_DEFINITIONS DUCKDB_PATCHES="${DUCKDB_PATCHES}")
 # Or clang would first find the other RE2 that pyarrow installs.

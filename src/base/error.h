@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdint>
 #include <exception>
 #include <source_location>
 #include <string>
@@ -68,7 +69,10 @@ inline constexpr std::string_view kInternal = "XX000";
 inline constexpr std::string_view kCorrupt = "XX001";
 }  // namespace sqlstate
 
-// The one exception that crosses layers. Its message is written for the user who will read it.
+enum class Cause : uint8_t;  // Its values are in base/cause.h, so that a new one compiles only its users again.
+
+// The one exception that crosses layers. Its message is written for the user who will read it, so code that must tell
+// errors apart looks at the SQLSTATE and the cause, never at the message.
 // Each copy owns its message: those of std::runtime_error share one, in a way that ThreadSanitizer takes for a race.
 class Error : public std::exception {
  public:
@@ -79,10 +83,29 @@ class Error : public std::exception {
   const char* what() const noexcept override { return message_.c_str(); }
   // The SQLSTATE.
   const std::string& code() const { return code_; }
+  Cause cause() const { return cause_; }
+  // The cause says what this number stands for, such as a file's ID.
+  uint64_t object() const { return object_; }
+
+  // Returns the same error with that cause, as in `throw Error(...).Because(Cause::kDataFile, file.id())`.
+  Error Because(Cause cause, uint64_t object = 0) const {
+    Error result = *this;
+    result.cause_ = cause;
+    result.object_ = object;
+    return result;
+  }
+
+  // Returns the same error under another message. Code that adds context uses this, so that the cause is not lost.
+  template <typename... Args>
+  Error Reworded(fmt::format_string<Args...> format, Args&&... args) const {
+    return Error(code_, format, std::forward<Args>(args)...).Because(cause_, object_);
+  }
 
  private:
   std::string message_;
   std::string code_;
+  Cause cause_{};
+  uint64_t object_ = 0;
 };
 
 // The SQLSTATE for a failed call about a node's own files or sockets.

@@ -7,9 +7,9 @@
 
 namespace varve::catalog {
 
-// Of the writes that this release logs. Those of 0.1.0 have 0, and those of 0.2.0 and 0.3.0 have 3. Only builds between
-// the releases logged 1, 2, 4 or 5.
-inline constexpr uint32_t kRules = 6;
+// Each logged write names the rules that judged it, so that a later release replays it alike. Release 0.1.0 logged 0,
+// releases 0.2.0 and 0.3.0 logged 3, and 0.4.0 logged 6. Only builds between the releases logged 1, 2, 4 or 5.
+inline constexpr uint32_t kRules = 7;
 
 // Each changed definition is kept whole while its version is.
 inline constexpr uint64_t kMaxDefinitionBytes = uint64_t{512} << 20;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/error.h"
+
+namespace varve {
+
+// Tells apart errors that share an SQLSTATE, for code that must react to only one of them. Nodes send these numbers to
+// each other, so add new ones at the end.
+enum class Cause : uint8_t {
+  kUnstated,
+  kStoreOutage,    // A call has waited for the object store in vain.
+  kStoreFull,      // The object store has said that it has no room. A full disk has the same SQLSTATE.
+  kNoDescriptors,  // A node has no file descriptor to spare.
+  kDataFile,       // A table's or a derived file could not be read. The error's object is its ID.
+};
+
+}  // namespace varve
