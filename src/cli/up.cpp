@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "catalog/ids.h"
@@ -33,12 +35,26 @@ std::vector<std::string> FirstColumn(const std::string& dsn, const std::string& 
   return values;
 }
 
-// Looks at a starting cluster as its users will.
+bool HasClaimed(const placement::Roster& roster, const cluster::Workers& wanted) {
+  const size_t count = std::min<size_t>(wanted.size(), cluster::kMaxLocalWorkers);
+  return std::ranges::any_of(roster.members, [&](const placement::pb::Member& member) {
+    return member.role() == placement::pb::Member::HOST && std::cmp_equal(member.claimed_workers_size(), count);
+  });
+}
+
+bool AsksForAnotherSize(const cluster::Site& site, const cluster::UpRequest& request) {
+  const cluster::Workers last = site.LoadWorkers();
+  const auto size = std::ranges::count(std::views::values(last), catalog::kDefaultWarehouse);
+  return request.workers && !last.empty() && std::cmp_not_equal(*request.workers, size);
+}
+
+// Looks at a starting cluster as its users will, and gives it the size that was asked for.
 class Readiness {
  public:
-  Readiness(const LocalCluster& cluster, std::optional<uint32_t> workers)
+  Readiness(const LocalCluster& cluster, std::optional<uint32_t> workers, bool has_barred_workers)
       : cluster_(cluster),
         workers_(workers),
+        has_barred_workers_(has_barred_workers),
         dsns_(cluster.Dsns()),
         directory_(loop_, cluster.config().Replicas(),
                    cluster::ReadClusterSecret(cluster::SecretFiles(cluster.site()).cluster_secret),
@@ -58,8 +74,14 @@ class Readiness {
       resized_ = true;
       return "the new size has not taken effect";
     }
+    const cluster::Workers wanted = cluster::WantedWorkers(roster->warehouses);
+    if (has_barred_workers_) {
+      if (!HasClaimed(*roster, wanted)) return "the supervisor has not heard of the new size";
+      cluster_.UnbarWorkers();
+      has_barred_workers_ = false;
+    }
     for (const std::string& dsn : dsns_) {
-      if (auto obstacle = MissingWorkers(dsn, cluster::WantedWorkers(roster->warehouses))) return obstacle;
+      if (auto obstacle = MissingWorkers(dsn, wanted)) return obstacle;
     }
     return std::nullopt;
   } catch (const Error& error) {
@@ -79,6 +101,7 @@ class Readiness {
 
   const LocalCluster& cluster_;
   const std::optional<uint32_t> workers_;
+  bool has_barred_workers_;
   const std::vector<std::string> dsns_;
   bool resized_ = false;
   std::atomic<std::shared_ptr<const placement::Roster>> roster_;
@@ -86,8 +109,9 @@ class Readiness {
   placement::DirectoryClient directory_;
 };
 
-void AwaitReady(const LocalCluster& cluster, std::optional<uint32_t> workers, cluster::StopSignal& stop) {
-  Readiness readiness(cluster, workers);
+void AwaitReady(const LocalCluster& cluster, std::optional<uint32_t> workers, bool has_barred_workers,
+                cluster::StopSignal& stop) {
+  Readiness readiness(cluster, workers, has_barred_workers);
   std::string last_obstacle;
   Instant last_progress = Now();
   while (const std::optional<std::string> obstacle = readiness.Obstacle()) {
@@ -121,9 +145,12 @@ LocalCluster BringUp(const cluster::Site& site, const cluster::UpRequest& reques
 
   const LocalCluster cluster(site);
   const bool was_running = std::ranges::any_of(cluster.Nodes(), [](const auto& node) { return node.pid.has_value(); });
+  // A worker takes its share of the host as it starts, so none may start before the supervisor knows their new number.
+  const bool bars_workers = !was_running && AsksForAnotherSize(site, request);
   try {
+    bars_workers ? cluster.BarWorkers() : cluster.UnbarWorkers();
     cluster.StartAll(request.take_over, request.old_replicas_stopped);
-    AwaitReady(cluster, request.workers, stop);
+    AwaitReady(cluster, request.workers, bars_workers, stop);
   } catch (...) {
     if (!was_running) cluster.StopAll();
     throw;

@@ -165,8 +165,15 @@ void LocalCluster::CheckAlive() const {
   }
 }
 
-void LocalCluster::StartAll(bool take_over, bool old_replicas_stopped) const {
+void LocalCluster::BarWorkers() const {
+  for (const std::string& name : NamesOf("worker")) site_.Bar(name);
+}
+
+void LocalCluster::UnbarWorkers() const {
   for (const std::string& name : NamesOf("worker")) site_.Unbar(name);
+}
+
+void LocalCluster::StartAll(bool take_over, bool old_replicas_stopped) const {
   std::vector<NodePlan> nodes = plan_;
   for (NodePlan& node : nodes) {
     if (!take_over || node.role != "meta") continue;

@@ -65,6 +65,9 @@ class LocalCluster {
 
   // For these, hold the ControlLock. Starting returns once the process serves, whether or not the others do.
   void StartAll(bool take_over, bool old_replicas_stopped) const;
+  // The supervisor starts none of the workers that it knows while they are barred, as they are after StopAll.
+  void BarWorkers() const;
+  void UnbarWorkers() const;
   void StopAll() const;
   void StartNode(const std::string& name) const;
   void StopNode(const std::string& name) const;

@@ -208,3 +208,12 @@ def test_default_threads_follow_the_usable_cpus(make_cluster):
     cpu = min(os.sched_getaffinity(0))
     cluster = make_cluster(workers=1, worker_threads=None, prefix=["taskset", "-c", str(cpu)])
     assert '"2 threads' in cluster.node("worker-main-0").log()
+
+
+def test_a_stopped_cluster_that_comes_up_with_another_size_shares_the_host_anew(make_cluster):
+    cluster = make_cluster(workers=4)
+    for size in (1, 3):
+        cluster.down()
+        cluster.up(workers=size)
+        for number in range(size):
+            assert f"--workers-on-host={size}" in psutil.Process(cluster.node(f"worker-main-{number}").pid).cmdline()
