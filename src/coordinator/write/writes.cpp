@@ -291,6 +291,11 @@ uint64_t StatementWriter::Stage(const sql::Definition& statement) {
   if (const auto* alter = std::get_if<sql::AlterColumns>(&statement.action))
     FoldMasksOverNulls(tools_, transaction_, *alter);
   DefinitionWriter(transaction_, tools_.services.engine, tools_.parameters, tools_.new_context).Stage(statement);
+  if (const auto* view = std::get_if<sql::CreateView>(&statement.action); view && view->is_materialized) {
+    tools_.notices.emplace_back(
+        "unlike in PostgreSQL, a materialized view is always current: it follows each change of its tables, without "
+        "REFRESH; to set rows aside, use CREATE TABLE AS");
+  }
   return 0;
 }
 

@@ -193,6 +193,19 @@ std::string ShownSource(const catalog::pb::ViewSource& written, const catalog::p
   return now.schema() == written.schema() ? "" : table;
 }
 
+// A materialized view follows its tables, and keeps no rows. Whoever puts now() or random() in one expects them to be
+// kept until a REFRESH.
+void CheckMaterializable(duckdb::ClientContext& connection) {
+  if (!RuledTables(connection).empty())
+    throw Error(sqlstate::kNotAllowed, "permission denied: under row policies, a view cannot be materialized");
+  const std::string& input = StatementState::Find(connection)->stability.other_input;
+  if (input.empty()) return;
+  throw Error(sqlstate::kNotSupported,
+              "a materialized view is always current, so its rows must follow from its tables alone, but this one uses "
+              "{}; use CREATE TABLE AS to keep today's rows, or CREATE VIEW to compute them at each read",
+              input);
+}
+
 }  // namespace
 
 void MarkTiedSources(catalog::pb::ViewSources& sources, const StatementState& state) {
@@ -233,8 +246,7 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     recorder.Finish();
     return result;
   }();
-  if (view.is_materialized && !RuledTables(connection).empty())
-    throw Error(sqlstate::kNotAllowed, "permission denied: under row policies, a view cannot be materialized");
+  if (view.is_materialized) CheckMaterializable(connection);
   if (view.column_names.size() > bound.names.size()) {
     throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
   }

@@ -2,6 +2,7 @@
 
 #include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/logical_operator_visitor.hpp>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <string_view>
 
 #include "sql/logical/clock.h"
+#include "sql/logical/expression_parts.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/statement.h"
 
@@ -28,9 +30,24 @@ bool HasOverload(duckdb::CatalogEntry& function, FunctionStability stability) {
                                &duckdb::ScalarFunction::stability);
 }
 
+// Whether it gives the time, a random value or a fact about the session, whatever its arguments are.
+bool ReadsOtherInput(duckdb::CatalogEntry& function) {
+  constexpr auto kCalledConsistent = std::to_array<std::string_view>(
+      {"current_date", "current_localtime", "current_localtimestamp", "current_setting", "pg_backend_pid", "today"});
+  return std::ranges::contains(kCalledConsistent, function.name) ||
+         HasOverload(function, FunctionStability::VOLATILE) ||
+         HasOverload(function, FunctionStability::CONSISTENT_WITHIN_QUERY);
+}
+
+bool IsAgeSinceToday(const duckdb::Expression& expression) {
+  return IsCallOf(expression, std::array{"age"}) &&
+         expression.Cast<duckdb::BoundFunctionExpression>().children.size() == 1;
+}
+
 }  // namespace
 
 void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
+  if (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY && ReadsOtherInput(entry)) other_input = entry.name + "()";
   if ((entry.type == CatalogType::AGGREGATE_FUNCTION_ENTRY && entry.name == "bitstring_agg") ||
       (entry.type == CatalogType::SCALAR_FUNCTION_ENTRY && entry.name == "stats")) {
     shows_bounds = true;
@@ -47,7 +64,9 @@ void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
     stable &= std::ranges::contains(kStableTableFunctions, entry.name);
     computes_sql |= entry.name == "query" || entry.name == "query_table";
   } else if (entry.type == CatalogType::TABLE_ENTRY) {
-    stable &= entry.ParentSchema().name != kSystemSchema;
+    if (entry.ParentSchema().name != kSystemSchema) return;
+    stable = false;
+    other_input = "a system table";
   }
 }
 
@@ -55,13 +74,16 @@ void Stability::NotePlan(duckdb::LogicalOperator& plan) {
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(
         op, [&](ExpressionPtr* expression) { NoteExpression(**expression); });
-    stable &= op.type != duckdb::LogicalOperatorType::LOGICAL_SAMPLE;
+    if (op.type != duckdb::LogicalOperatorType::LOGICAL_SAMPLE) return;
+    stable = false;
+    other_input = "a random sample";
   });
 }
 
 void Stability::NoteExpression(const duckdb::Expression& expression) {
   casts_by_clock |= TakesTodaysOffset(expression);
   stable &= !casts_by_clock;
+  if (clock_functions.contains("age") && HasPart(expression, IsAgeSinceToday)) other_input = "today's date, in age()";
 }
 
 }  // namespace varve::sql

@@ -24,6 +24,9 @@ struct Stability {
   std::set<std::string> clock_functions;
   bool casts_by_clock = false;  // A time without an offset gets today's.
   bool shows_bounds = false;    // Its answer depends on the very statistics, so they must not be rounded.
+  // This names something that it surely reads besides users' tables, such as "now()", for a message. It is empty for
+  // some statements that are not stable, since `stable` errs on the safe side.
+  std::string other_input;
 };
 
 }  // namespace varve::sql
