@@ -32,7 +32,7 @@ catalog::pb::Column ParseColumn(std::string_view definition, Dialect dialect) {
 // Whether what follows USING says only what happens without it.
 bool ReadsPlainCast(TokenReader& reader, const ColumnChange& change) try {
   if (reader.Name() != change.name) return false;
-  if (!reader.Accept({"::"})) return reader.AtEnd() || reader.At({","});
+  if (!reader.Accept({"::"})) return reader.AtEnd() || reader.AtAnyOf({",", ")"});
   return catalog::SameColumn(ParseColumn(fmt::format("c {}", ReadClause(reader)), reader.dialect()), change.to);
 } catch (const std::exception&) {
   return false;
@@ -57,7 +57,10 @@ ColumnChange ParseAlterColumn(TokenReader& reader) {
   }
   change.verb = ColumnChange::Verb::kSetType;
   change.to = ParseColumn(fmt::format("c {}", ReadClause(reader, {"using", "not", "null"})), reader.dialect());
-  if (reader.Accept({"using"}) && !ReadsPlainCast(reader, change)) Unsupported("USING with more than column::type");
+  if (!reader.Accept({"using"})) return change;
+  const bool is_enclosed = reader.Accept({"("});  // That is how knex writes it.
+  if (!ReadsPlainCast(reader, change) || (is_enclosed && !reader.Accept({")"})))
+    Unsupported("USING with more than column::type");
   return change;
 }
 
