@@ -18,4 +18,5 @@
   `DateStyle` and `TimeZone` at login, pgbouncer sent only `SET DateStyle='ISO'` and `SET TimeZone='Europe/Berlin'`. A session that
   is not pooled may send just those, and must keep its tenant. The other two values that pgbouncer tracks have no room for a mark.
 - **Test:** `test_settings_do_not_pass_to_the_next_client` in tests/clients/test_pgbouncer.py covers that set-up.
-  `test_a_tenant_does_not_pass_to_the_next_client` is expected to fail without the reset.
+  `test_a_tenant_passes_to_the_next_client_unless_pgbouncer_resets` shows both set-ups.
+- **Status:** it is pgbouncer's behaviour, in front of PostgreSQL too, so docs/clients.md has it and the known issues do not.
