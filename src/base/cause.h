@@ -14,6 +14,9 @@ enum class Cause : uint8_t {
   kStoreFull,      // The object store has said that it has no room. A full disk has the same SQLSTATE.
   kNoDescriptors,  // A node has no file descriptor to spare.
   kDataFile,       // A table's or a derived file could not be read. The error's object is its ID.
+  kClientGone,     // A client has hung up, so nobody is left to read the error.
+  kChangedResult,  // A prepared statement no longer has the types that its client was told.
+  kBadParameter,   // The value that a client sent for a parameter is not one of its type.
 };
 
 }  // namespace varve

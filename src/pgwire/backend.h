@@ -28,6 +28,19 @@ struct Outcome {
   std::vector<std::string> notices;     // What the user should know of a statement that succeeded.
 };
 
+// Whether a statement could get this error for its text alone. PostgreSQL checks rights only once a statement runs.
+inline bool MayBeFaultOfText(const Error& error) {
+  const std::string& code = error.code();
+  return (code.starts_with("42") && code != sqlstate::kNotAllowed) || code.starts_with("22") ||
+         code == sqlstate::kNotSupported || code == sqlstate::kUndefinedSchema;
+}
+
+// What a look at a statement has shown, without running it. Both are empty if the session cannot tell.
+struct Check {
+  std::optional<Error> fault;  // The statement's text is to blame for it, as for a table that does not exist.
+  std::optional<std::vector<pgtypes::ResultColumn>> columns;
+};
+
 // What a connection's statements mean. Calls come one at a time, may block, and throw varve::Error.
 // The protocol keeps prepared statements and portals, so it handles FETCH, CLOSE and DEALLOCATE itself. It passes on
 // DECLARE, whose outcome has the cursor's rows, and DISCARD ALL.
@@ -38,6 +51,12 @@ class Session {
 
   virtual pgtypes::Description Describe(const sql::Statement& statement,
                                         std::span<const pgtypes::TypeOid> parameter_types) = 0;
+  // Like Describe, when the client has not asked. So it has no effect on the repeat of a request, and it throws only if
+  // it is canceled or the system fails.
+  virtual Check CheckStatement(const sql::Statement& /*statement*/,
+                               std::span<const pgtypes::TypeOid> /*parameter_types*/) {
+    return {};
+  }
   // Outside BEGIN, statements join an implicit transaction that lasts until Sync. `last` says that Sync comes next.
   virtual Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const CopySource& copy, bool last) = 0;
@@ -45,8 +64,9 @@ class Session {
   virtual Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) {
     return Execute(query, parameters, {}, /*last=*/false);
   }
-  // A query has been bound, and may be executed much later. It is to see no commit that follows.
-  virtual void TakeSnapshot() {}
+  // A query has been bound, and may be executed much later. It is to see no commit that follows. Returns false if the
+  // transaction keeps no snapshot, so that the caller must plan the query now.
+  virtual bool TakeSnapshot() { return true; }
   // While the backend is overloaded, for a simple query that has not been parsed or given a thread. Must not block.
   virtual std::optional<Error> RefuseAtOnce(std::string_view /*text*/) { return std::nullopt; }
   // How many columns the client is told to send.
@@ -60,6 +80,8 @@ class Session {
   // Tells its user from earlier and later namesakes.
   virtual uint64_t user_id() const { return 0; }
   virtual TransactionStatus status() const = 0;
+  // How long the client may leave its transaction idle, if it has set a limit of its own.
+  virtual std::optional<Duration> idle_limit() const { return std::nullopt; }
   // The innermost one's number, or 0. A later savepoint has a higher number.
   virtual uint64_t savepoint() const { return 0; }
   // One of ClientEncoding's names.

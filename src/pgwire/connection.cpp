@@ -1,6 +1,5 @@
 #include "pgwire/connection.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -69,7 +68,7 @@ void Connection::OnTick(Instant now) {
                       FormatDuration(commons_.options.login_timeout)));
   } else if (waiting_) {
     AbortLocked(Error(sqlstate::kIdleTimeout, "a transaction or result was left open for {} without progress",
-                      FormatDuration(commons_.options.idle_pin_limit)));
+                      FormatDuration(idle_limit_)));
   }
 }
 
@@ -123,10 +122,11 @@ void Connection::Queue() {
   });
 }
 
-void Connection::StartIdleClock(bool pinned) {
+void Connection::StartIdleClock(bool pinned, std::optional<Duration> own_limit) {
   waiting_ = true;
   if (!std::exchange(progressed_, false) && pinned && deadline_ != Instant::max()) return;
-  deadline_ = pinned ? Now() + commons_.options.idle_pin_limit : Instant::max();
+  idle_limit_ = std::min(commons_.options.idle_pin_limit, own_limit.value_or(Duration::max()));
+  deadline_ = pinned ? Now() + idle_limit_ : Instant::max();
 }
 
 bool Connection::RefuseOrQueue() {
@@ -212,9 +212,7 @@ void Connection::OpenSession(Login login) {
   const uint64_t user_id = session->user_id();
   auto conversation = std::make_unique<Conversation>(
       std::move(session),
-      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders,
-              [this](Duration patience) { Listen(patience); }},
-      key_);
+      Channel{in_, out_, [this] { AwaitCopyData(); }, commons_.copy_slots, commons_.options.spool_folders}, key_);
   {
     const std::lock_guard lock(mutex_);
     conversation_ = std::move(conversation);
@@ -255,7 +253,8 @@ bool Connection::Park(bool pinned) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(has_news_, false)) return false;
   if (draining_ && !pinned) throw ServerStopping();
-  if (conversation_) StartIdleClock(pinned);
+  // A client that is still reading a result is not idle.
+  if (conversation_) StartIdleClock(pinned, out_.unsent().empty() ? conversation_->idle_limit() : std::nullopt);
   // It may have been canceled while it was queued for nothing.
   if (conversation_ && next_ == Conversation::Next::kReceive) conversation_->interrupt().EndWork();
   activity_ = Activity::kParked;
@@ -266,18 +265,11 @@ void Connection::AwaitCopyData() {
   ThrowIfAborted();
   if (Flush() && Receive() > 0) return;
   std::unique_lock lock(mutex_);
-  StartIdleClock(true);
+  StartIdleClock(true, std::nullopt);
   woken_.wait(lock, [this] { return has_news_; });
   waiting_ = false;
   has_news_ = false;
   drained_ = false;
-}
-
-void Connection::Listen(Duration patience) try {
-  pollfd readable{.fd = socket_.descriptor(), .events = POLLIN};
-  if (Receive() == 0 && poll(&readable, 1, static_cast<int>(patience / 1ms)) > 0) Receive();
-} catch (const Error&) {
-  drained_ = false;  // The next read meets it again, once the statement has had its answer.
 }
 
 size_t Connection::Receive() {
@@ -332,7 +324,7 @@ void Connection::Close(const std::optional<Error>& reason) {
     spdlog::log(reason->code() == sqlstate::kConnectionFailure ? spdlog::level::debug : spdlog::level::info,
                 "closing client connection {}: {} {:?}", key_.process_id, reason->code(), reason->what());
     // A hang-up can overtake the goodbye before it, and a client that still reads would take this for a failure.
-    if (std::string_view(reason->what()) != ClientGone().what()) out_.Fatal(*reason);
+    if (reason->cause() != Cause::kClientGone) out_.Fatal(*reason);
     try {
       Flush();
     } catch (const Error& error) {

@@ -59,7 +59,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Wake();
   void Queue();
   void AbortLocked(const Error& reason);
-  void StartIdleClock(bool pinned);
+  void StartIdleClock(bool pinned, std::optional<Duration> own_limit);
 
   // On the watcher's thread, which it borrows for a moment.
   bool RefuseOrQueue();
@@ -72,7 +72,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool Converse();
   bool Park(bool pinned);
   void AwaitCopyData();
-  void Listen(Duration patience);
   size_t Receive();
   void CountInput(size_t bytes);
   bool Flush();
@@ -105,6 +104,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool hung_up_ = false;
   bool draining_ = false;
   Instant deadline_;
+  Duration idle_limit_{};  // The deadline of a session was set by it.
   std::optional<Error> abort_reason_;
 };
 

@@ -7,23 +7,12 @@
 #include "pgtypes/changed_result.h"
 #include "pgtypes/oids.h"
 #include "pgwire/keeping.h"
+#include "pgwire/message_types.h"
 #include "sql/parse/later_statements.h"
+#include "sql/parse/statement_facts.h"
 
 namespace varve::pgwire {
 namespace {
-
-// The types of a client's messages.
-constexpr char kBind = 'B';
-constexpr char kClose = 'C';
-constexpr char kDescribe = 'D';
-constexpr char kExecute = 'E';
-constexpr char kFunctionCall = 'F';
-constexpr char kFlush = 'H';
-constexpr char kParse = 'P';
-constexpr char kQuery = 'Q';
-constexpr char kSync = 'S';
-constexpr char kTerminate = 'X';
-constexpr std::string_view kKnownTypes = "BCDEFHPQSXcdf";
 
 std::vector<pgtypes::Format> ReadFormats(pgtypes::FieldReader& reader) {
   std::vector<pgtypes::Format> formats(reader.Int<uint16_t>());
@@ -60,17 +49,8 @@ std::optional<std::vector<pgtypes::ResultColumn>> ColumnsOf(const Portal& starte
   return has_data_rows ? std::optional(started.rows->columns()) : std::nullopt;
 }
 
-// Whether a client that was told the earlier ones would misread rows of the later.
-bool Differ(const std::optional<std::vector<pgtypes::ResultColumn>>& earlier,
-            const std::optional<std::vector<pgtypes::ResultColumn>>& later) {
-  const auto are_alike = [](const pgtypes::ResultColumn& a, const pgtypes::ResultColumn& b) {
-    return a.name == b.name && a.type == b.type;
-  };
-  return earlier && later && !std::ranges::equal(*earlier, *later, are_alike);
-}
-
 bool CountsRows(const Prepared& write) {
-  return write.As<sql::Change>() || write.As<sql::Insert>() || write.As<sql::CreateTable>();
+  return write.As<sql::Change>() || write.As<sql::Insert>() || write.As<sql::CreateTable>() || write.As<sql::CopyIn>();
 }
 
 // Copies of a long message must wait for room, or get 53200, as its statement would.
@@ -96,11 +76,13 @@ Conversation::Next Conversation::Advance() {
   for (flush_ = false; !flush_ && channel_.out.unsent().size() < kFlushBytes;) {
     std::optional<Message> message;
     if (!delivery_ && !script_) {
-      message = channel_.in.Take(kMaxMessageBytes);
+      message = channel_.in.Peek(kMaxMessageBytes);
       if (!message) {
         interrupt_.EndWork();
         return Next::kReceive;
       }
+      if (!SettleAnswersBefore(*message)) continue;
+      channel_.in.Take(kMaxMessageBytes);
       if (message->type != kSync) SendHeldTag();
       if (message->type == kTerminate) return Next::kClose;
       if (!kKnownTypes.contains(message->type)) {
@@ -119,9 +101,21 @@ Conversation::Next Conversation::Advance() {
   return Next::kAdvance;
 }
 
+// Returns false if an error was sent instead. The message is then skipped like any that follows an error.
+bool Conversation::SettleAnswersBefore(const Message& message) try {
+  if (!owed_.IsInterruptedBy(message)) return true;
+  interrupt_.BeginWork();
+  if (const auto& name = owed_.statement_name()) GetParsed(*name);
+  owed_.Settle();
+  return true;
+} catch (...) {
+  Fail(CurrentError());
+  return false;
+}
+
 bool Conversation::RefuseNext() {
   const auto next = channel_.in.Peek(kMaxMessageBytes);
-  if (!next || next->type != kQuery || skipping_to_sync_ || holds_pin()) return false;
+  if (!next || next->type != kQuery || skipping_to_sync_ || holds_pin() || !owed_.empty()) return false;
   std::string text;
   try {
     pgtypes::FieldReader reader(next->body);
@@ -196,6 +190,9 @@ void Conversation::OnParse(pgtypes::FieldReader& reader) {
     throw Error(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
   }
   if (!statements.empty()) prepared->statement = std::move(statements.front());
+  runner_.RefuseInFailedTransaction(*prepared);
+  if (prepared->statement) sql::RefuseUnusedParameters(*prepared->statement, prepared->declared_types);
+  const bool waits_for_check = OwedAnswers::WaitsForCheck(*prepared);
   prepared->tree_bytes = tree.bytes();
   if (!name.empty()) {
     KeepWithinMemory(*prepared, std::move(text), tree.bytes(), runner_.statements().bytes());
@@ -203,7 +200,7 @@ void Conversation::OnParse(pgtypes::FieldReader& reader) {
     parsed_again_.push_back(prepared);
   }
   runner_.statements().Add(name, std::move(prepared));
-  channel_.out.Send(Signal::kParseComplete);
+  waits_for_check ? owed_.OweParse(name) : channel_.out.Send(Signal::kParseComplete);
 }
 
 std::shared_ptr<Prepared> Conversation::GetParsed(const std::string& name) {
@@ -254,10 +251,12 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
   const Prepared& prepared = *portal->prepared;
   const std::vector<pgtypes::Format> formats = ReadFormats(reader);
   const size_t count = reader.Int<uint16_t>();
-  const size_t needed = (prepared.promised ? prepared.promised->parameters : prepared.declared_types).size();
-  if (prepared.promised ? count != needed : count < needed) {
+  const size_t needed =
+      std::max(prepared.declared_types.size(), prepared.statement ? sql::CountParameters(*prepared.statement) : 0);
+  if (count != needed) {
     throw Error(sqlstate::kProtocolViolation, "{} parameters were given to a statement that has {}", count, needed);
   }
+  runner_.RefuseInFailedTransaction(prepared);
   for (const pgtypes::Format format : ExpandFormats(formats, count)) {
     const size_t index = portal->parameters.size();
     const pgtypes::TypeOid type =
@@ -276,8 +275,8 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
     channel_.out.encoding().Decode(parameter);
     if (parameter.bytes && parameter.format == pgtypes::Format::kText) pgtypes::CheckText(*parameter.bytes);
   }
-  runner_.AddPortal(name, std::move(portal));
-  channel_.out.Send(Signal::kBindComplete);
+  runner_.AddPortal(name, portal);
+  OwedAnswers::WaitsForCheck(prepared) ? owed_.OweBind(name) : channel_.out.Send(Signal::kBindComplete);
 }
 
 // Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
@@ -291,17 +290,16 @@ void Conversation::TypeOpenParameters(Portal& portal) {
       parameter.described = prepared.promised->parameters[i];
     }
     if (parameter.format == pgtypes::Format::kText || !parameter.bytes) continue;
-    if (!types) {
-      types = prepared.promised ? prepared.promised->parameters
-                                : runner_.Describe(prepared, prepared.declared_types).parameters;
-    }
+    if (!types && prepared.promised) types = prepared.promised->parameters;
+    if (!types) owed_.WhileDescribing([&] { types = runner_.Describe(prepared, prepared.declared_types).parameters; });
     if (i < types->size()) parameter.type = parameter.described = (*types)[i];
   }
 }
 
 void Conversation::OnDescribe(pgtypes::FieldReader& reader) {
   const Target target = ReadTarget(reader, channel_.out.encoding());
-  target.is_portal ? DescribePortal(target.name) : DescribeStatement(*GetParsed(target.name));
+  if (target.is_portal) return DescribePortal(target.name);
+  owed_.WhileDescribing([&] { DescribeStatement(*GetParsed(target.name)); });
 }
 
 void Conversation::DescribeStatement(Prepared& prepared) {
@@ -332,19 +330,23 @@ void Conversation::DescribePortal(const std::string& name) {
   if (portal->prepared->As<sql::CopyIn>()) return channel_.out.Send(Signal::kNoData);
   if (const auto limit = TakeExecuteOf(name)) {
     portal->describes_itself = true;
-    runner_.Start(*portal, channel_.in.NextIs(kSync));
+    owed_.WhileStarting([&] { Start(*portal); });
     SendPortalColumns(*portal, ColumnsOf(*portal));
     return BeginDelivery(std::move(portal), *limit);
   }
-  std::vector<pgtypes::TypeOid> types(portal->parameters.size());
-  std::ranges::transform(portal->parameters, types.begin(), [](const pgtypes::Parameter& parameter) {
+  owed_.WhileDescribing([&] { DescribeWaitingPortal(*portal); });
+}
+
+void Conversation::DescribeWaitingPortal(Portal& portal) {
+  std::vector<pgtypes::TypeOid> types(portal.parameters.size());
+  std::ranges::transform(portal.parameters, types.begin(), [](const pgtypes::Parameter& parameter) {
     return parameter.described == 0 ? parameter.type : pgtypes::oid::kOpen;
   });
-  portal->promised = runner_.Describe(*portal->prepared, types);
-  for (auto [parameter, type] : std::views::zip(portal->parameters, portal->promised->parameters)) {
-    if (portal->promised->columns && pgtypes::oid::IsOpen(parameter.type)) parameter.described = type;
+  portal.promised = runner_.Describe(*portal.prepared, types);
+  for (auto [parameter, type] : std::views::zip(portal.parameters, portal.promised->parameters)) {
+    if (portal.promised->columns && pgtypes::oid::IsOpen(parameter.type)) parameter.described = type;
   }
-  SendPortalColumns(*portal, portal->promised->columns);
+  SendPortalColumns(portal, portal.promised->columns);
 }
 
 void Conversation::SendPortalColumns(const Portal& portal, std::optional<std::vector<pgtypes::ResultColumn>> columns) {
@@ -390,15 +392,24 @@ void Conversation::OnExecute(pgtypes::FieldReader& reader) {
   if (const auto found = runner_.portals().Find(name); !found || found->started) runner_.RefuseInFailedTransaction();
   auto portal = runner_.portals().Get(name);
   portal->RefuseIfFailed(name);
-  RefuseIfColumnsAreInDoubt(*portal);
-  if (!portal->started) {
-    runner_.Start(*portal, channel_.in.NextIs(kSync));
-  } else if (portal->rows) {
-    portal->rows->BeginPart();
-  } else if (portal->prepared->statement) {
-    throw Error(sqlstate::kUndefinedCursor, "portal \"{}\" has already run", name);
-  }
+  owed_.WhileStarting([&] {
+    RefuseIfColumnsAreInDoubt(*portal);
+    if (!portal->started) {
+      Start(*portal);
+    } else if (portal->rows) {
+      portal->rows->BeginPart();
+    } else if (portal->prepared->statement) {
+      throw Error(sqlstate::kUndefinedCursor, "portal \"{}\" has already run", name);
+    }
+  });
   BeginDelivery(std::move(portal), limit);
+}
+
+void Conversation::Start(Portal& portal) {
+  // A Sync that comes before the data of a COPY ends nothing: the client sent it without knowing what would be asked.
+  const auto* copy = portal.prepared->As<sql::CopyIn>();
+  const bool awaits_data = copy && !copy->location;
+  runner_.Start(portal, !awaits_data && channel_.in.NextIs(kSync));
 }
 
 void Conversation::OnClose(pgtypes::FieldReader& reader) {
@@ -481,6 +492,7 @@ void Conversation::Fail(const Error& error) {
   const pgtypes::Rows* being_sent = delivery_ ? delivery_->portal->rows.get() : nullptr;
   delivery_.reset();
   held_.reset();
+  owed_.Pay();
   runner_.Fail(error, being_sent);
   channel_.out.ErrorResponse(error);
   skipping_to_sync_ = true;

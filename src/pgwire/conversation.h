@@ -11,6 +11,7 @@
 #include "pgwire/copy_in.h"
 #include "pgwire/held_answer.h"
 #include "pgwire/interrupt.h"
+#include "pgwire/owed_answers.h"
 #include "pgwire/statement_runner.h"
 
 namespace varve::pgwire {
@@ -35,6 +36,8 @@ class Conversation {
   Interrupt& interrupt() { return interrupt_; }
   // Whether the client keeps old versions from being collected.
   bool holds_pin() const { return runner_.in_transaction(); }
+  // The session's own limit on the wait for its client, if that applies now.
+  std::optional<Duration> idle_limit() const { return session_->idle_limit(); }
 
  private:
   // The rows that answer one Execute, or one statement of a simple query.
@@ -53,6 +56,7 @@ class Conversation {
     size_t next = 0;
   };
 
+  bool SettleAnswersBefore(const Message& message);
   void Dispatch(const Message& message);
   void BeginScript();
   void OnQuery(pgtypes::FieldReader& reader);
@@ -67,11 +71,14 @@ class Conversation {
   void RefuseIfColumnsAreInDoubt(const Portal& portal) const;
   void DescribeStatement(Prepared& prepared);
   void DescribePortal(const std::string& name);
+  void DescribeWaitingPortal(Portal& portal);
   void SendPortalColumns(const Portal& portal, std::optional<std::vector<pgtypes::ResultColumn>> columns);
   void SendColumns(const std::optional<std::vector<pgtypes::ResultColumn>>& columns,
                    std::vector<pgtypes::Format> formats);
   std::optional<uint64_t> TakeExecuteOf(const std::string& name);
 
+  // This is for the extended protocol, where the next message shows whether the implicit transaction ends.
+  void Start(Portal& portal);
   void ContinueScript();
   void BeginDelivery(std::shared_ptr<Portal> portal, uint64_t limit);
   void CompleteBeforeSending(size_t begin);
@@ -90,6 +97,7 @@ class Conversation {
   Channel channel_;
   Interrupt interrupt_;
   StatementRunner runner_;
+  OwedAnswers owed_{runner_, channel_.out};
   std::optional<Script> script_;
   std::optional<Delivery> delivery_;
   std::optional<HeldAnswer> held_;  // Of the delivery.

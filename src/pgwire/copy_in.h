@@ -22,8 +22,6 @@ struct Channel {
   // Shared by all connections. A COPY holds a thread while it waits for its client, so it must take one of these.
   std::counting_semaphore<>& copy_slots;
   ScratchPool* spool_folders = nullptr;
-  // Sends nothing, and blocks until `in` has grown or that time has passed.
-  std::function<void(Duration)> listen = [](Duration) {};
 };
 
 // The data of one COPY FROM STDIN. The socket is read only as fast as the session asks, which holds the client back.

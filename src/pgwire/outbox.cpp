@@ -1,7 +1,7 @@
 #include "pgwire/outbox.h"
 
+#include "base/cause.h"
 #include "pgtypes/bytes.h"
-#include "pgtypes/changed_result.h"
 #include "pgwire/limits.h"
 #include "pgwire/portal.h"
 
@@ -115,7 +115,7 @@ void Outbox::FreeIfLarge() {
 // A zero byte inside the text would end it early, and the client would read the rest as further fields.
 void Outbox::Text(std::string_view text) { bytes_.append(text.substr(0, text.find('\0'))) += '\0'; }
 
-void Outbox::Report(char type, std::string_view severity, std::string_view code, std::string_view message) {
+void Outbox::Report(char type, std::string_view severity, const Error& error) {
   const auto field = [this](char kind, std::string_view text) {
     bytes_ += kind;
     Text(text);
@@ -123,10 +123,9 @@ void Outbox::Report(char type, std::string_view severity, std::string_view code,
   AppendMessage(bytes_, type, [&] {
     field('S', severity);
     field('V', severity);
-    field('C', code);
-    field('M', encoding_.EncodeLossily(message));
-    if (code == sqlstate::kNotSupported && message == pgtypes::ChangedResult().what())
-      field('R', "RevalidateCachedQuery");
+    field('C', error.code());
+    field('M', encoding_.EncodeLossily(error.what()));
+    if (error.cause() == Cause::kChangedResult) field('R', "RevalidateCachedQuery");
     bytes_ += '\0';
   });
 }

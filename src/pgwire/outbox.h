@@ -48,10 +48,10 @@ class Outbox {
   size_t DataRows(pgtypes::Rows& rows, size_t limit, std::span<const pgtypes::Format> formats);
   void CopyInResponse(pgtypes::Format format, size_t columns);
   void CommandComplete(std::string_view tag);
-  void ErrorResponse(const Error& error) { Report('E', "ERROR", error.code(), error.what()); }
-  void NoticeResponse(std::string_view message) { Report('N', "NOTICE", "00000", message); }
+  void ErrorResponse(const Error& error) { Report('E', "ERROR", error); }
+  void NoticeResponse(std::string_view message) { Report('N', "NOTICE", Error("00000", "{}", message)); }
   // The connection closes after this one.
-  void Fatal(const Error& error) { Report('E', "FATAL", error.code(), error.what()); }
+  void Fatal(const Error& error) { Report('E', "FATAL", error); }
 
   ClientEncoding& encoding() { return encoding_; }
   std::string_view unsent() const { return std::string_view(bytes_).substr(sent_); }
@@ -63,7 +63,7 @@ class Outbox {
 
  private:
   void Text(std::string_view text);
-  void Report(char type, std::string_view severity, std::string_view code, std::string_view message);
+  void Report(char type, std::string_view severity, const Error& error);
 
   ClientEncoding encoding_;
   std::string bytes_;

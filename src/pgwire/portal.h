@@ -19,6 +19,15 @@ namespace varve::pgwire {
 
 inline constexpr uint64_t kAllRows = UINT64_MAX;
 
+// Whether a client that was told the earlier columns would misread rows of the later ones.
+inline bool Differ(const std::optional<std::vector<pgtypes::ResultColumn>>& earlier,
+                   const std::optional<std::vector<pgtypes::ResultColumn>>& later) {
+  const auto are_alike = [](const pgtypes::ResultColumn& a, const pgtypes::ResultColumn& b) {
+    return a.name == b.name && a.type == b.type;
+  };
+  return earlier && later && !std::ranges::equal(*earlier, *later, are_alike);
+}
+
 struct Prepared {
   std::optional<sql::Statement> statement;  // Empty for text without a statement.
   std::vector<pgtypes::TypeOid> declared_types;

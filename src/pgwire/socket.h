@@ -8,14 +8,16 @@
 #include <string_view>
 #include <utility>
 
-#include "base/error.h"
+#include "base/cause.h"
 #include "base/time.h"
 #include "net/address.h"
 #include "pgwire/tls.h"
 
 namespace varve::pgwire {
 
-inline Error ClientGone() { return {sqlstate::kConnectionFailure, "the client has gone away"}; }
+inline Error ClientGone() {
+  return Error(sqlstate::kConnectionFailure, "the client has gone away").Because(Cause::kClientGone);
+}
 
 // Closes its file descriptor.
 class Descriptor {

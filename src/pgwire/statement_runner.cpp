@@ -8,6 +8,7 @@
 #include "pgwire/copy_out.h"
 #include "pgwire/keeping.h"
 #include "sql/parse/clauses.h"
+#include "sql/parse/statement_facts.h"
 
 namespace varve::pgwire {
 namespace {
@@ -44,12 +45,19 @@ void StatementRunner::AddPortal(const std::string& name, std::shared_ptr<Portal>
   if (old || is_full)
     portals_.RemoveIf([&](const Portal& other) { return other.failed && (is_full || &other == old.get()); });
   if (!name.empty()) KeepWithinMemory(*portal, portals_.bytes());
-  if (IsWaitingQuery(*portal)) {
-    portal->savepoint = session_.savepoint();
-    // The unnamed one does not outlast the next statement.
-    if (!name.empty()) session_.TakeSnapshot();
-  }
+  if (IsWaitingQuery(*portal)) portal->savepoint = session_.savepoint();
   portals_.Add(name, std::move(portal));
+}
+
+void StatementRunner::KeepSnapshotFor(const std::string& portal_name) {
+  // The unnamed one does not outlast the next statement.
+  const std::shared_ptr<Portal> portal = portal_name.empty() ? nullptr : portals_.Find(portal_name);
+  if (portal && IsWaitingQuery(*portal) && !session_.TakeSnapshot()) StartBoundQueries();
+}
+
+Check StatementRunner::CheckStatement(const Prepared& prepared) {
+  interrupt_.ThrowIfRequested();
+  return session_.CheckStatement(prepared.statement.value(), prepared.declared_types);
 }
 
 pgtypes::Description StatementRunner::Describe(const Prepared& prepared,
@@ -125,6 +133,10 @@ void StatementRunner::RefuseInFailedTransaction() const {
   if (session_.status() != TransactionStatus::kFailed) return;
   throw Error(sqlstate::kFailedTransaction,
               "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+void StatementRunner::RefuseInFailedTransaction(const Prepared& prepared) const {
+  if (prepared.statement && !sql::CommitsOrRollsBack(*prepared.statement)) RefuseInFailedTransaction();
 }
 
 void StatementRunner::Fetch(Portal& portal, const sql::Fetch& fetch) {

@@ -26,12 +26,18 @@ class StatementRunner {
   void AddPortal(const std::string& name, std::shared_ptr<Portal> portal);
 
   pgtypes::Description Describe(const Prepared& prepared, std::span<const pgtypes::TypeOid> parameter_types);
+  // Looks for a fault in a statement that has not run.
+  Check CheckStatement(const Prepared& prepared);
+  // The client is about to learn that this portal is bound, so it must see no later commit.
+  void KeepSnapshotFor(const std::string& portal_name);
   // Gives the portal its tag and rows. `last` says that the implicit transaction ends after it.
   void Start(Portal& portal, bool last);
 
   void Sync(std::string* unsent_tag);
   void Fail(const Error& error, const pgtypes::Rows* being_sent);
   void RefuseInFailedTransaction() const;
+  // The same, unless the statement is empty or mends the transaction.
+  void RefuseInFailedTransaction(const Prepared& prepared) const;
   // Or holding a cursor, which pins a version just as well.
   bool in_transaction() const {
     return unsynced_ || session_.status() != TransactionStatus::kIdle || !portals_.AllOf(std::mem_fn(&Portal::failed));

@@ -98,8 +98,6 @@ struct WarehouseChange {
 };
 
 // SET and RESET. The name is lowercase; RESET ALL has the name "all".
-// SET TRANSACTION sets transaction_read_only or transaction_isolation locally, and SET SESSION CHARACTERISTICS their
-// default_ forms.
 struct Set {
   std::string name;
   std::optional<std::string> value;
@@ -110,8 +108,19 @@ struct Show {
   std::string name;  // Of a setting, in lowercase.
 };
 
-struct Begin {
+// What a statement asks of a transaction. A mode that it leaves out is empty.
+struct TransactionModes {
   std::optional<bool> read_only;
+  std::optional<std::string> isolation;  // The level is spelled as SHOW spells it, as in "read committed".
+};
+
+struct SetTransaction {
+  TransactionModes modes;
+  bool sets_defaults = false;  // It is SET SESSION CHARACTERISTICS, which is meant for later transactions.
+};
+
+struct Begin {
+  TransactionModes modes;
 };
 struct Commit {};
 struct Rollback {};
@@ -147,11 +156,17 @@ struct Deallocate {
 
 struct DiscardAll {};
 
+// One part of DISCARD ALL, for a pool that keeps its prepared statements.
+struct DiscardPart {
+  enum class Part { kPlans, kSequences, kTemporaryTables };
+  Part part = Part::kPlans;
+};
+
 struct Statement {
   std::string text;
   std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, Change, Optimize, SetTableOptions, CopyIn,
-               CopyOut, WarehouseChange, Set, Show, Begin, Commit, Rollback, Savepoint, Unlisten, DeclareCursor, Fetch,
-               CloseCursor, Deallocate, DiscardAll, Definition>
+               CopyOut, WarehouseChange, Set, SetTransaction, Show, Begin, Commit, Rollback, Savepoint, Unlisten,
+               DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, DiscardPart, Definition>
       body;
   Dialect dialect = Dialect::kDuckDb;
 };

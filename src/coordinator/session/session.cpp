@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/units.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -28,8 +29,8 @@ std::vector<std::string> ColumnsOf(const sql::Show& show, sql::Dialect dialect) 
   return {dialect == sql::Dialect::kPostgres ? sql::WithCapitals(show.name) : show.name};
 }
 
-bool DeclaresAll(const sql::Query& query, std::span<const pgtypes::TypeOid> types) {
-  return types.size() >= sql::CountParameters(query) && !std::ranges::contains(types, 0U);
+bool DeclaresAll(const sql::Statement& statement, std::span<const pgtypes::TypeOid> types) {
+  return types.size() >= sql::CountParameters(statement) && !std::ranges::contains(types, 0U);
 }
 
 // Whether it could be that the statement was written for the tables of another version.
@@ -107,10 +108,34 @@ pgtypes::Description Session::DescribeQuery(const sql::Statement& statement, con
     if (is_write && !first) guard.NoteUndescribed(write, error);
     if (!MissesItsTables(error)) throw;
     // A repeat's write is only compared with the first, and so needs its tables for nothing but parameters' types.
-    if (first && is_write && DeclaresAll(query, declared)) return {.parameters = {declared.begin(), declared.end()}};
+    if (first && is_write && DeclaresAll(statement, declared))
+      return {.parameters = {declared.begin(), declared.end()}};
     guard.RefuseUndescribed(is_write, first);
     throw;
   }
+}
+
+pgwire::Check Session::CheckStatement(const sql::Statement& statement,
+                                      std::span<const pgtypes::TypeOid> parameter_types) {
+  const sql::Query* query = QueryOf(statement);
+  // A repeat may lack the tables of its first try, and must fail exactly where that did.
+  if (!query || sql::FindsColumnsAsItRuns(*query) || !state_.guard().id_of_writes().empty()) return {};
+  const auto run = services_.queries.BeginUnlisted(settings().warehouse());
+  const auto unreported = state_.unreported_version();
+  const absl::Cleanup report_none = [&] { state_.unreported_version() = unreported; };
+  pgwire::Check check;
+  Complete(run, [&] {
+    sql::StatementContext context = state_.Context(run);
+    try {
+      check.columns = services_.engine.Describe(*query, parameter_types, std::move(context)).columns;
+      if (!std::holds_alternative<sql::Query>(statement.body)) check.columns.reset();
+    } catch (const Error& error) {
+      // Any other error comes again when the statement runs.
+      if (pgwire::MayBeFaultOfText(error)) check.fault = error;
+      run->cancel()->ThrowIfCanceled();
+    }
+  });
+  return check;
 }
 
 Outcome Session::Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
@@ -207,10 +232,17 @@ Error Session::Explain(Error error) {
           "again"};
 }
 
-void Session::TakeSnapshot() {
-  if (status() != TransactionStatus::kOpen || state_.work()) return;
+bool Session::TakeSnapshot() {
+  if (status() != TransactionStatus::kOpen || state_.work()) return true;
   const auto run = services_.queries.BeginUnlisted(settings().warehouse());
-  Complete(run, [&] { state_.OpenWork(*run, meta::PinScope::kAllTables); });
+  Complete(run, [&] { state_.BeginReading(*run); });
+  return state_.work() != nullptr;
+}
+
+std::optional<Duration> Session::idle_limit() const {
+  if (status() == TransactionStatus::kIdle) return std::nullopt;
+  const Duration limit = ParseDuration(settings().Show("idle_in_transaction_session_timeout"));
+  return limit > 0s ? std::optional(limit) : std::nullopt;
 }
 
 std::optional<Error> Session::RefuseAtOnce(std::string_view text) {
@@ -291,6 +323,11 @@ Outcome Session::Run(const sql::Set& set, const Call& call) {
   return {set.value ? "SET" : "RESET"};
 }
 
+Outcome Session::Run(const sql::SetTransaction& set, const Call& call) {
+  state_.Set(set, call);
+  return {"SET"};
+}
+
 Outcome Session::Run(const sql::Show& show, const Call& call) {
   std::vector<std::vector<std::string>> rows;
   if (show.name == "all") {
@@ -307,7 +344,7 @@ Outcome Session::Run(const sql::Show& show, const Call& call) {
 Outcome Session::Run(const sql::Begin& begin, const Call& call) {
   state_.guard().NoteBeginOrCommit();
   transaction().StartClock();
-  if (begin.read_only) state_.Set({kReadOnlySetting, *begin.read_only ? "on" : "off", true}, call);
+  state_.Set(sql::SetTransaction{begin.modes}, call);
   transaction().set_status(TransactionStatus::kOpen);
   return {"BEGIN"};
 }
@@ -345,6 +382,14 @@ Outcome Session::Run(const sql::DiscardAll&, const Call& call) {
   if (!transaction().is_implicit()) throw Error(sqlstate::kActiveTransaction, "DISCARD ALL cannot run after BEGIN");
   state_.DiscardAll(call);
   return {"DISCARD ALL"};
+}
+
+// A session has no plans of its own, and there are no sequences.
+Outcome Session::Run(const sql::DiscardPart& discard, const Call&) {
+  using enum sql::DiscardPart::Part;
+  if (discard.part != kTemporaryTables) return {discard.part == kPlans ? "DISCARD PLANS" : "DISCARD SEQUENCES"};
+  state_.DiscardTemporaryTables();
+  return {"DISCARD TEMP"};
 }
 
 Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {

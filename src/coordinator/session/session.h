@@ -24,10 +24,12 @@ class Session : public pgwire::Session {
 
   pgtypes::Description Describe(const sql::Statement& statement,
                                 std::span<const pgtypes::TypeOid> parameter_types) override;
+  pgwire::Check CheckStatement(const sql::Statement& statement,
+                               std::span<const pgtypes::TypeOid> parameter_types) override;
   pgwire::Outcome Execute(const sql::Statement& statement, std::span<const pgtypes::Parameter> parameters,
                           const pgwire::CopySource& copy, bool last) override;
   pgwire::Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) override;
-  void TakeSnapshot() override;
+  bool TakeSnapshot() override;
   std::optional<Error> RefuseAtOnce(std::string_view text) override;
   size_t CountColumns(const sql::CopyIn& copy) override;
   void Sync(std::string* unsent_tag) override;
@@ -36,6 +38,7 @@ class Session : public pgwire::Session {
   pgwire::TransactionStatus status() const override { return state_.transaction().status(); }
   sql::Dialect dialect() const override { return settings().dialect(); }
   std::string_view client_encoding() const override { return settings().all().at(kClientEncodingSetting); }
+  std::optional<Duration> idle_limit() const override;
   uint64_t savepoint() const override { return state_.transaction().savepoint(); }
   std::map<std::string, std::string> TakeChangedSettings() override { return state_.TakeChangedSettings(); }
   void Cancel(Error reason) override { current_run_.Cancel(std::move(reason)); }
@@ -52,6 +55,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::DeclareCursor& declare, const Call& call);
   pgwire::Outcome Run(const sql::Explain& explain, const Call& call);
   pgwire::Outcome Run(const sql::Set& set, const Call& call);
+  pgwire::Outcome Run(const sql::SetTransaction& set, const Call& call);
   pgwire::Outcome Run(const sql::Show& show, const Call& call);
   pgwire::Outcome Run(const sql::Begin& begin, const Call& call);
   pgwire::Outcome Run(const sql::Commit& commit, const Call& call);
@@ -59,6 +63,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::Savepoint& command, const Call& call);
   static pgwire::Outcome Run(const sql::Unlisten& /*unlisten*/, const Call& /*call*/) { return {"UNLISTEN"}; }
   pgwire::Outcome Run(const sql::DiscardAll& discard, const Call& call);
+  pgwire::Outcome Run(const sql::DiscardPart& discard, const Call& call);
   pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
 
   // Every statement that gives the client rows of tables gets its context here.

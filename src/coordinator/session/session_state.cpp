@@ -52,11 +52,15 @@ SessionState::SessionState(const Services& services, const pgwire::Login& login)
 void SessionState::EndTransaction(bool committed) {
   committed ? settings_.Commit() : settings_.Rollback();
   guard_.EndTransaction(committed);
+  if (auto discarded = std::exchange(discarded_schema_, std::nullopt); discarded && !committed) {
+    UseTemporarySchema(*std::move(discarded));
+  }
   transaction_.emplace(settings_, guard_);
 }
 
 void SessionState::Set(const sql::Set& set, const Call& call) {
   const bool was_read_only = settings().read_only();
+  const std::string isolation = settings().Show(kIsolationSetting);
   if (set.name == kRequestIdSetting) {
     const bool ends_here = call.last && transaction_->is_implicit() && !guard_.has_written();
     if (set.local && ends_here && !set.value.value_or("").empty()) {
@@ -69,14 +73,39 @@ void SessionState::Set(const sql::Set& set, const Call& call) {
   } else {
     settings_.Set(set.name, Resolve(set.name, set.value, *call.run), set.local);
   }
-  if (transaction_->is_implicit() || settings().read_only() == was_read_only) return;
   // A default, or a RESET, is for later transactions.
-  const bool is_meant = set.name == kReadOnlySetting && set.value;
-  const bool is_late = was_read_only && (work() || transaction_->savepoint() != 0);
+  KeepAccessMode(was_read_only, set.name == kReadOnlySetting && set.value);
+  KeepIsolation(isolation, set.name == kIsolationSetting && set.value);
+}
+
+void SessionState::Set(const sql::SetTransaction& set, const Call& call) {
+  const auto set_mode = [&](const char* name, std::string value) {
+    Set(sql::Set{fmt::format("{}{}", set.sets_defaults ? "default_" : "", name), std::move(value), !set.sets_defaults},
+        call);
+  };
+  if (set.modes.isolation) set_mode(kIsolationSetting, *set.modes.isolation);
+  if (set.modes.read_only) set_mode(kReadOnlySetting, *set.modes.read_only ? "on" : "off");
+}
+
+void SessionState::KeepAccessMode(bool was_read_only, bool is_meant) {
+  if (transaction_->is_implicit() || settings().read_only() == was_read_only) return;
+  const bool is_late = was_read_only && (transaction_->has_queried() || transaction_->savepoint() != 0);
   if (!is_meant || is_late) settings_.Set(kReadOnlySetting, was_read_only ? "on" : "off", true);
   if (is_meant && is_late) {
     throw Error(sqlstate::kActiveTransaction, "a transaction can become READ WRITE only before its first query");
   }
+}
+
+void SessionState::KeepIsolation(const std::string& level, bool is_meant) {
+  const bool has_begun = !transaction_->is_implicit() || transaction_->has_queried();
+  if (!has_begun || settings().Show(kIsolationSetting) == level) return;
+  const bool is_late = transaction_->has_queried() && !settings().reads_committed();
+  if (!is_meant || is_late) settings_.Set(kIsolationSetting, level, true);
+  if (is_meant && is_late) {
+    throw Error(sqlstate::kActiveTransaction, "a transaction can become REPEATABLE READ only before its first query");
+  }
+  // READ COMMITTED is PostgreSQL's default, so a client may ask for it at any time there.
+  if (settings().reads_committed() && !transaction_->writes().has_begun) transaction_->Close();
 }
 
 std::optional<std::string> SessionState::Resolve(const std::string& setting, const std::optional<std::string>& value,
@@ -114,22 +143,22 @@ void SessionState::NoteVersion(catalog::Version version, QueryRun& run) {
 std::shared_ptr<catalog::Snapshot> SessionState::Pin(QueryRun& run, meta::PinScope scope) {
   auto snapshot = catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
   run.Watch(snapshot->policy_use());
-  if (!temporary_schema_) return snapshot;
-  const bool exists = snapshot->FindTable(catalog::NameOfSchema(*temporary_schema_), snapshot->version()) != nullptr;
+  auto& [schema, has_existed] = temporary_schema_;
+  if (!schema) return snapshot;
+  const bool exists = snapshot->FindTable(catalog::NameOfSchema(*schema), snapshot->version()) != nullptr;
   // Their names would now find other tables.
-  if (!exists && had_temporary_schema_) {
+  if (!exists && has_existed) {
     throw Error(
         sqlstate::kUndefinedSchema,
         "this session's temporary tables were dropped while its coordinator was cut off; reconnect, or DISCARD ALL");
   }
-  had_temporary_schema_ = exists;
+  has_existed = exists;
   return snapshot;
 }
 
 std::shared_ptr<catalog::Snapshot> SessionState::Snapshot(QueryRun& run) {
-  if (work() || transaction_->status() == pgwire::TransactionStatus::kOpen) {
-    return OpenWork(run, meta::PinScope::kAllTables).snapshot();
-  }
+  if (work() || transaction_->status() == pgwire::TransactionStatus::kOpen) BeginReading(run);
+  if (work()) return work()->snapshot();
   // It pins all tables until its look-ups, since it may first wait in the queue, or for an equal query.
   auto snapshot = Pin(run, meta::PinScope::kAllTables);
   NoteVersion(snapshot->version(), run);
@@ -147,9 +176,14 @@ Transaction& SessionState::OpenWork(QueryRun& run, meta::PinScope scope) {
   return *work();
 }
 
+void SessionState::BeginReading(QueryRun& run) {
+  transaction_->NoteQuery();
+  if (work() || !settings().reads_committed()) OpenWork(run, meta::PinScope::kAllTables);
+}
+
 void SessionState::JoinTransaction(const Call& call) {
   if (call.last) return;
-  OpenWork(*call.run, meta::PinScope::kAllTables);
+  BeginReading(*call.run);
   transaction_->StartClock();
 }
 
@@ -213,7 +247,7 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
 
 std::map<std::string, std::string> SessionState::StatementSettings() const {
   std::map<std::string, std::string> all = settings().all();
-  if (temporary_schema_) all[sql::kTemporarySchemaSetting] = *temporary_schema_;
+  if (temporary_schema_.name) all[sql::kTemporarySchemaSetting] = *temporary_schema_.name;
   return all;
 }
 
@@ -222,20 +256,31 @@ std::vector<std::string> SessionState::SearchPath() const {
 }
 
 void SessionState::NameTemporarySchema() {
-  if (!temporary_schema_) temporary_schema_ = services_.temporary_schemas.NewName();
-  guard_.set_temporary_schema(*temporary_schema_);
+  if (!temporary_schema_.name) UseTemporarySchema({services_.temporary_schemas.NewName()});
+}
+
+void SessionState::UseTemporarySchema(TemporarySchema schema) {
+  temporary_schema_ = std::move(schema);
+  guard_.set_temporary_schema(temporary_schema_.name ? *temporary_schema_.name : "");
 }
 
 void SessionState::NoteTemporarySchemaCommitted() {
-  had_temporary_schema_ = temporary_schema_ && work()->HasSchema(*temporary_schema_);
+  temporary_schema_.has_existed = temporary_schema_.name && work()->HasSchema(*temporary_schema_.name);
 }
 
 void SessionState::DiscardAll(const Call& call) {
-  Set({.name = "all"}, call);
+  Set(sql::Set{.name = "all"}, call);
   settings_.Commit();  // A pool may send its next client's statement before the Sync, and that may fail.
-  temporary_schema_ = nullptr;
-  had_temporary_schema_ = false;
-  guard_.set_temporary_schema("");
+  UseTemporarySchema({});
+  discarded_schema_.reset();
+}
+
+void SessionState::DiscardTemporaryTables() {
+  if (!transaction_->is_implicit() || guard_.has_written()) {
+    throw Error(sqlstate::kActiveTransaction, "DISCARD TEMP cannot run after BEGIN or a write; commit first");
+  }
+  if (!discarded_schema_) discarded_schema_ = temporary_schema_;
+  UseTemporarySchema({});
 }
 
 }  // namespace varve::coordinator

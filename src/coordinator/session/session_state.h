@@ -8,7 +8,6 @@
 
 namespace varve::coordinator {
 
-inline constexpr const char* kReadOnlySetting = "transaction_read_only";
 inline constexpr const char* kRequestIdSetting = "request_id";
 inline constexpr const char* kVersionParameter = "varve.version";
 
@@ -46,6 +45,7 @@ class SessionState {
 
   // Runs a SET or RESET.
   void Set(const sql::Set& set, const Call& call);
+  void Set(const sql::SetTransaction& set, const Call& call);
   std::map<std::string, std::string> TakeChangedSettings();
   // The version that the client is yet to be told. It is told after each statement, since a pooler may have given the
   // last report to another client.
@@ -58,7 +58,9 @@ class SessionState {
   std::shared_ptr<catalog::Snapshot> Snapshot(QueryRun& run);
   // Gives work(), for which it takes the snapshot if there is none.
   Transaction& OpenWork(QueryRun& run, meta::PinScope scope);
-  // The reads of one message, or up to a Sync, share a snapshot.
+  // A query needs the transaction's snapshot, which this takes, unless the transaction is READ COMMITTED.
+  void BeginReading(QueryRun& run);
+  // The reads of one message, or up to a Sync, are one transaction.
   void JoinTransaction(const Call& call);
   // Call this before each statement. A transaction loses revoked rights at once, and its held rows become readable.
   void CatchUpBefore(const sql::Statement& statement, QueryRun& run);
@@ -74,8 +76,20 @@ class SessionState {
   // Call this after work() has been committed, so that the schema's loss is noticed.
   void NoteTemporarySchemaCommitted();
   void DiscardAll(const Call& call);
+  // They come back if the implicit transaction is rolled back.
+  void DiscardTemporaryTables();
 
  private:
+  // The schema of the session's temporary tables. It is dropped in the background once nothing holds its name.
+  struct TemporarySchema {
+    TemporarySchemas::Name name;  // It is null until it is needed.
+    bool has_existed = false;     // It has been committed.
+  };
+
+  // After a SET, these put back a mode of the transaction that must not change. They throw 25001 if it was meant to.
+  void KeepAccessMode(bool was_read_only, bool is_meant);
+  void KeepIsolation(const std::string& level, bool is_meant);
+  void UseTemporarySchema(TemporarySchema schema);
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
                                      QueryRun& run);
   std::map<std::string, std::string> StatementSettings() const;
@@ -86,8 +100,8 @@ class SessionState {
   bool is_demoted_ = false;  // The user is no administrator now, whatever the open transaction's snapshot says.
   SessionSettings settings_;
   RequestGuard guard_;
-  TemporarySchemas::Name temporary_schema_;  // It is null until it is needed.
-  bool had_temporary_schema_ = false;        // It has been committed.
+  TemporarySchema temporary_schema_;
+  std::optional<TemporarySchema> discarded_schema_;  // It is kept until the transaction ends.
   std::optional<SessionTransaction> transaction_{std::in_place, settings_, guard_};
   std::shared_ptr<std::set<catalog::TableId>> tables_seen_;
   std::optional<std::string> reported_request_id_;

@@ -34,7 +34,10 @@ void SessionTransaction::Release(const std::string& name) { ForgetFrom(Find(name
 void SessionTransaction::RollBackTo(const std::string& name) {
   const auto savepoint = Find(name);
   if (work_) work_->RollBackTo(savepoint->work);
+  // The level has decided which versions were read, and that cannot be taken back.
+  const std::string isolation = settings_.current().Show(kIsolationSetting);
   settings_.RollBackTo(savepoint->settings);
+  settings_.Set(kIsolationSetting, isolation, /*local=*/true);
   guard_.RollBackTo(savepoint->request);
   ForgetFrom(savepoint + 1);
   status_ = pgwire::TransactionStatus::kOpen;

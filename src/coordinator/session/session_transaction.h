@@ -12,11 +12,14 @@
 
 namespace varve::coordinator {
 
+class CopySpool;
+
 // All that lasts as long as a session's transaction, whether BEGIN opened that or it only runs until the next Sync.
 // Nothing in it is ever reset: the session destroys it, which rolls it back, and makes the next one. That allocates
 // nothing, since a query by itself pays for it too.
 //
-// Invariants: there are savepoints only after BEGIN, and work() exists from the first write on.
+// Invariants: there are savepoints only after BEGIN, and work() exists from the first write on. Under READ COMMITTED
+// it exists no earlier, so until then each statement takes a snapshot of its own.
 class SessionTransaction {
  public:
   // A write that began its transaction, and is all of it so far.
@@ -24,10 +27,12 @@ class SessionTransaction {
     sql::Statement statement;
     std::vector<pgtypes::Parameter> parameters;
     std::string tag;
+    std::shared_ptr<CopySpool> files;  // A COPY cannot ask its client for them again.
   };
 
   // What WriteRunner keeps from one statement to the next.
   struct WriteState {
+    bool has_begun = false;  // A write has used work(), if only one that failed or was taken back.
     std::optional<LoneWrite> lone;
     std::optional<std::vector<std::string>> copy_fields;  // FieldsOf the running COPY, when its data was asked for.
     std::optional<TableHolds::Hold> hold;
@@ -45,12 +50,17 @@ class SessionTransaction {
   std::optional<Timestamp> began_at() const { return began_at_; }
   void StartClock() { began_at_ = began_at_.value_or(WallNow()); }
 
+  // Once a statement has read or written, it is too late for stricter modes.
+  bool has_queried() const { return has_queried_; }
+  void NoteQuery() { has_queried_ = true; }
+
   // The snapshot with the staged changes, or null until a statement has needed one that lasts.
   Transaction* work() { return work_ ? &*work_ : nullptr; }
   void Open(meta::Client& meta, std::shared_ptr<catalog::Snapshot> snapshot, const catalog::Principal& user) {
     work_.emplace(meta, std::move(snapshot), user);
+    NoteQuery();
   }
-  // Lets go of work(). The client must have read nothing from it.
+  // Lets go of work(). Nothing that the client has read from it counts for conflicts any more.
   void Close() { work_.reset(); }
   WriteState& writes() { return writes_; }
 
@@ -77,6 +87,7 @@ class SessionTransaction {
   RequestGuard& guard_;
   pgwire::TransactionStatus status_ = pgwire::TransactionStatus::kIdle;
   std::optional<Timestamp> began_at_;
+  bool has_queried_ = false;
   std::optional<Transaction> work_;
   WriteState writes_;
   std::vector<Savepoint> savepoints_;

@@ -1,8 +1,6 @@
 #include "coordinator/session/statement_kinds.h"
 
 #include "base/text.h"
-
-#include "base/overloaded.h"
 #include "catalog/names.h"
 #include "coordinator/write/writes.h"
 
@@ -41,26 +39,8 @@ auto* NewNameIn(Statement& statement) {
 
 }  // namespace
 
-const sql::Query* QueryOf(const sql::Statement& statement) {
-  return std::visit<const sql::Query*>(
-      Overloaded{
-          [](const sql::Query& query) { return &query; }, [](const sql::Explain& explain) { return &explain.query; },
-          [](const sql::DeclareCursor& declare) { return &declare.query; },
-          [](const sql::CopyOut& copy) { return &copy.query; }, [](const sql::Insert& insert) { return &insert.rows; },
-          [](const sql::Change& change) { return &change.rows; },
-          [](const sql::CreateTable& create) { return create.as ? &*create.as : nullptr; },
-          [](const sql::Definition& definition) { return definition.query(); }, [](const auto&) { return nullptr; }},
-      statement.body);
-}
-
 bool Writes(const sql::Statement& statement) {
   return std::visit([]<typename Body>(const Body&) { return WritingStatement<Body>; }, statement.body);
-}
-
-bool CommitsOrRollsBack(const sql::Statement& statement) {
-  const auto* savepoint = std::get_if<sql::Savepoint>(&statement.body);
-  return std::holds_alternative<sql::Commit>(statement.body) || std::holds_alternative<sql::Rollback>(statement.body) ||
-         (savepoint && savepoint->verb == sql::Savepoint::Verb::kRollBackTo);
 }
 
 bool DependsOnColumns(const sql::CopyIn& copy) {

@@ -1,15 +1,12 @@
 #pragma once
 
 #include "coordinator/transaction/transaction.h"
-#include "sql/statement.h"
+#include "sql/parse/statement_facts.h"
 
 // What a session needs to know of a statement before it runs.
 namespace varve::coordinator {
 
-// The query whose parameters are the statement's, or null.
-const sql::Query* QueryOf(const sql::Statement& statement);
 bool Writes(const sql::Statement& statement);
-bool CommitsOrRollsBack(const sql::Statement& statement);
 // Whether the data itself does not say which column a field is for, or of which type it is.
 bool DependsOnColumns(const sql::CopyIn& copy);
 // For such a COPY: the column that each field goes to, and its type if that decides how the field is read.

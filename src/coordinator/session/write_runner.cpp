@@ -48,22 +48,27 @@ uint64_t Stage(StatementWriter writer, const sql::Statement& statement, RequestG
 
 }  // namespace
 
-std::string WriteRunner::Write(const Call& sent, const std::string* reported_tag) {
+std::string WriteRunner::Write(const Call& call) {
   RefuseIfReadOnly();
-  sent.run->ticket().MarkAsWrite();
+  call.run->ticket().MarkAsWrite();
   state_.transaction().writes().copy_fields.reset();
-  std::unique_ptr<CopySpool> spool;
-  if (const auto* copy = std::get_if<sql::CopyIn>(&sent.statement.body)) {
-    spool = std::make_unique<CopySpool>(*copy, state_.settings().all(), services_.spool_folders);
-    Receive(*copy, sent, *spool);
+  std::shared_ptr<CopySpool> spool;
+  if (const auto* copy = std::get_if<sql::CopyIn>(&call.statement.body)) {
+    spool = std::make_shared<CopySpool>(*copy, state_.settings().all(), services_.spool_folders);
+    Receive(*copy, call, *spool);
   }
+  return Write(call, spool, nullptr);
+}
 
+std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool>& spool,
+                               const std::string* reported_tag) {
   SessionTransaction& transaction = state_.transaction();
   const bool begins = transaction.is_implicit() && !transaction.work();
   const bool commits = transaction.is_implicit() && sent.last;
   const bool alone = begins && commits;
   const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
   Transaction& work = state_.OpenWork(*sent.run, scope);
+  transaction.writes().has_begun = true;
   work.set_search_path(state_.SearchPath());
   const std::optional<sql::Statement> temporary = MadeTemporaryByPath(sent.statement, work);
   const Call call{temporary ? *temporary : sent.statement, sent.parameters, sent.copy, sent.last, sent.run};
@@ -95,8 +100,8 @@ std::string WriteRunner::Write(const Call& sent, const std::string* reported_tag
                   tag, *reported_tag);
     }
     if (!commits) {
-      if (begins && !spool)
-        transaction.writes().lone = {call.statement, std::ranges::to<std::vector>(call.parameters), tag};
+      if (begins)
+        transaction.writes().lone = {call.statement, std::ranges::to<std::vector>(call.parameters), tag, spool};
       return tag;
     }
     try {
@@ -193,7 +198,9 @@ void WriteRunner::CommitAtSync(const std::shared_ptr<QueryRun>& run, std::string
     if (!lone || !LostARace(error)) throw;
     state_.transaction().Close();
     state_.guard().StartOver();
-    std::string tag = Write({lone->statement, lone->parameters, nullptr, true, run}, unsent_tag ? nullptr : &lone->tag);
+    run->ticket().MarkAsWrite();
+    std::string tag =
+        Write({lone->statement, lone->parameters, nullptr, true, run}, lone->files, unsent_tag ? nullptr : &lone->tag);
     if (unsent_tag) *unsent_tag = std::move(tag);
   }
 }

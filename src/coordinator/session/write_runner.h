@@ -21,7 +21,7 @@ class WriteRunner {
       : services_(services), state_(state), notices_(notices) {}
 
   // Stages a write, and commits it if it ends an implicit transaction. Gives the command tag.
-  std::string Write(const Call& call) { return Write(call, nullptr); }
+  std::string Write(const Call& call);
   void Optimize(const sql::Optimize& optimize, const Call& call);
   // Both end the transaction if they succeed. The second is for an implicit one, and may amend its last write's tag
   // if the client has not been sent that.
@@ -29,8 +29,8 @@ class WriteRunner {
   void CommitAtSync(const std::shared_ptr<QueryRun>& run, std::string* unsent_tag);
 
  private:
-  // `reported_tag` is set if the client has had its answer already.
-  std::string Write(const Call& sent, const std::string* reported_tag);
+  // `spool` has the files of a COPY. `reported_tag` is set if the client has had its answer already.
+  std::string Write(const Call& sent, const std::shared_ptr<CopySpool>& spool, const std::string* reported_tag);
   void Receive(const sql::CopyIn& copy, const Call& call, CopySpool& spool);
   void RefuseIfColumnsChanged(const sql::Statement& statement, const Transaction& work) const;
   RequestGuard::Verdict Admit(const Call& call, const Transaction& work, const CopySpool* spool);

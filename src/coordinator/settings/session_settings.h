@@ -26,7 +26,7 @@ class SessionSettings {
   void Set(const std::string& name, const std::optional<std::string>& value, bool local) {
     is_settled_ = is_reported_ = false;
     current_.Set(name, value || !initial_.all().contains(name) ? value : initial_.Show(name));
-    if (!local && name != "transaction_read_only") on_commit_.Set(name, current_.Show(name));
+    if (!local && name != kReadOnlySetting && name != kIsolationSetting) on_commit_.Set(name, current_.Show(name));
   }
   void ResetAll() { RollBackTo({initial_, initial_}); }
   void Commit() { Settle(on_commit_); }

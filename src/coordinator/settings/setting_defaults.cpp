@@ -12,9 +12,10 @@
 namespace varve::coordinator {
 namespace {
 
-constexpr auto kWithDefaults = std::to_array<std::string_view>(
-    {sql::kDerivedFilesSetting, sql::kDialectSetting, "masks", catalog::kMaxTimeoutSetting,
-     catalog::kMaxStatementsSetting, "search_path", "statement_timeout", sql::kTimeZoneSetting, "warehouse"});
+constexpr auto kWithDefaults =
+    std::to_array<std::string_view>({"default_transaction_isolation", sql::kDerivedFilesSetting, sql::kDialectSetting,
+                                     "masks", catalog::kMaxTimeoutSetting, catalog::kMaxStatementsSetting,
+                                     "search_path", "statement_timeout", sql::kTimeZoneSetting, "warehouse"});
 
 std::shared_ptr<const catalog::Users> NewestUsers(meta::Client& meta) {
   const auto snapshot = meta.PinEvenUnleased("login", meta::PinScope::kTablesRead, Cancellation());

@@ -78,6 +78,13 @@ std::string DateStyle(const std::string& name, const std::string& value) {
   return "ISO, " + order;
 }
 
+std::string IsolationLevel(const std::string& name, const std::string& value) {
+  std::string level = Lowercase(value);
+  if (level == "repeatable read" || level == "read committed" || level == "read uncommitted") return level;
+  throw Error(level == "serializable" ? sqlstate::kNotSupported : sqlstate::kInvalidParameter,
+              "{} must be 'repeatable read', 'read committed' or 'read uncommitted', not \"{}\"", name, value);
+}
+
 // For a setting that drivers send, but of which we have only one behaviour.
 Definition SpelledAs(std::string value, std::vector<std::string> spellings) {
   return {value, [=](const std::string& name, const std::string& given) {
@@ -89,8 +96,6 @@ Definition SpelledAs(std::string value, std::vector<std::string> spellings) {
 }
 
 const std::map<std::string, Definition>& Definitions() {
-  static const Definition isolation =
-      SpelledAs("repeatable read", {"repeatableread", "readcommitted", "readuncommitted"});
   static const std::map<std::string, Definition> definitions = {
       {"warehouse", {catalog::kDefaultWarehouse, Name}},
       // A database that this release made has a default of its own.
@@ -112,11 +117,11 @@ const std::map<std::string, Definition>& Definitions() {
       {catalog::kMaxTimeoutSetting, {"0", Timeout}},
       {catalog::kMaxStatementsSetting, {"0", Count}},
       {"lock_timeout", {"0", Timeout}},  // There are no locks to wait for.
-      {"idle_in_transaction_session_timeout", SpelledAs("0", {"0"})},
+      {"idle_in_transaction_session_timeout", {"0", Timeout}},
       {"idle_session_timeout", SpelledAs("0", {"0"})},
       {"transaction_timeout", SpelledAs("0", {"0"})},
       {"default_transaction_read_only", {"off", Switch}},
-      {"transaction_read_only", {"off", Switch}},
+      {kReadOnlySetting, {"off", Switch}},
       {"application_name", {"", AnyText}},
       {"client_min_messages", {"notice", Name}},
       {"extra_float_digits", {"1", FloatDigits}},
@@ -126,8 +131,8 @@ const std::map<std::string, Definition>& Definitions() {
       {"password_encryption", SpelledAs("scram-sha-256", {"scramsha256"})},
       {"search_path", {catalog::kDefaultSchema, Schemas}},
       {"standard_conforming_strings", SpelledAs("on", {"on", "true"})},
-      {"transaction_isolation", isolation},
-      {"default_transaction_isolation", isolation},
+      {kIsolationSetting, {"repeatable read", IsolationLevel}},
+      {"default_transaction_isolation", {"repeatable read", IsolationLevel}},
       {"bytea_output", SpelledAs("hex", {"hex"})},
       {"role", SpelledAs("none", {"none"})},
       // Hooks tune PostgreSQL with these. They change no answer there, and nothing here.
@@ -180,7 +185,8 @@ void Settings::Set(const std::string& name, const std::optional<std::string>& va
   } else if (value && *value != values_.at(name)) {
     throw Error(sqlstate::kInvalidParameter, "{} cannot be changed", name);
   }
-  if (name == "default_transaction_read_only") values_["transaction_read_only"] = values_.at(name);
+  if (name == "default_transaction_read_only") values_[kReadOnlySetting] = values_.at(name);
+  if (name == "default_transaction_isolation") values_[kIsolationSetting] = values_.at(name);
 }
 
 std::string Settings::Show(const std::string& name) const {

@@ -11,6 +11,9 @@
 namespace varve::coordinator {
 
 inline constexpr char kClientEncodingSetting[] = "client_encoding";
+// These two are modes of the current transaction. Each transaction begins with the values of their default_ forms.
+inline constexpr const char* kReadOnlySetting = "transaction_read_only";
+inline constexpr const char* kIsolationSetting = "transaction_isolation";
 
 // A session's settings, by lowercase name. Copyable, so that a transaction can put them back.
 class Settings {
@@ -27,7 +30,9 @@ class Settings {
   std::string warehouse() const { return Show("warehouse"); }
   sql::Dialect dialect() const { return sql::DialectNamed(values_.at(sql::kDialectSetting)); }
   bool work_stealing() const { return Show("work_stealing") == "on"; }
-  bool read_only() const { return Show("transaction_read_only") == "on"; }
+  bool read_only() const { return Show(kReadOnlySetting) == "on"; }
+  // Whether the transaction has asked for READ COMMITTED, or for READ UNCOMMITTED, which means the same.
+  bool reads_committed() const { return values_.at(kIsolationSetting).starts_with("read "); }
   std::optional<catalog::Version> as_of() const;
   // Zero for none.
   Duration statement_timeout() const;

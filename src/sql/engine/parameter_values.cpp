@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/cause.h"
 #include "base/fallback.h"
 #include "embedded/instance.h"
 #include "embedded/jsonb.h"
@@ -146,7 +147,7 @@ class Reader {
   static bool IsJson(pgtypes::TypeOid type) { return type == pgtypes::oid::kJson || type == pgtypes::oid::kJsonb; }
   static bool MayYieldToUse(pgtypes::TypeOid type) { return IsJson(type) || type == pgtypes::oid::kNumeric; }
 
-  Value ValueOf(size_t index, const std::optional<Signature>& signature) {
+  Value ValueOf(size_t index, const std::optional<Signature>& signature) try {
     const pgtypes::Parameter& parameter = parameters_[index];
     auto [type, takes_fraction, uses, is_stored_in_two_types, kind_of_elements] =
         signature ? signature->parameters[index] : Signature::Parameter();
@@ -160,6 +161,10 @@ class Reader {
     }
     if (!type) return pgtypes::ParameterValue(parameter, workspace_.connection());
     return pgtypes::ParameterValue(parameter, *type, workspace_.connection());
+  } catch (...) {
+    const Error error = embedded::CurrentDuckDbError();
+    if (!error.code().starts_with("22")) throw;
+    throw error.Because(Cause::kBadParameter);
   }
 
   std::optional<Value> UnevenPlaces(const pgtypes::Parameter& parameter, const Value& array) const {

@@ -16,7 +16,10 @@ using catalog::pb::UserChange;
 // SET or RESET, as a session writes it.
 catalog::pb::SettingDefault ParseSettingDefault(TokenReader& reader) {
   if (!reader.AtAnyOf({"set", "reset"})) Unsupported("ALTER DATABASE other than SET and RESET");
-  const Set set = std::get<Set>(ParseSessionStatement(reader).value());
+  const StatementBody body = ParseSessionStatement(reader).value();
+  if (!std::holds_alternative<Set>(body))
+    throw Error(sqlstate::kNotSupported, "a default must name its setting, such as default_transaction_isolation");
+  const Set& set = std::get<Set>(body);
   if (set.local) throw Error(sqlstate::kSyntaxError, "a default cannot be local to a transaction");
   catalog::pb::SettingDefault setting;
   if (set.value || set.name != "all") setting.set_name(set.name);

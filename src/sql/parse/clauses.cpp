@@ -1,7 +1,6 @@
 #include "sql/parse/clauses.h"
 
 #include "embedded/instance.h"
-#include "sql/syntax/parsed_query.h"
 #include "sql/syntax/tokens.h"
 
 namespace varve::sql {
@@ -30,7 +29,5 @@ bool IsWithHold(const Statement& declare) {
     return reader.At({"with", "hold"});
   });
 }
-
-size_t CountParameters(const Query& query) { return query.parsed->parameter_count; }
 
 }  // namespace varve::sql

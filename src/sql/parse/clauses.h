@@ -12,6 +12,5 @@ namespace varve::sql {
 std::optional<std::string> CopyDestination(const Statement& copy);
 // Of a DeclareCursor.
 bool IsWithHold(const Statement& declare);
-size_t CountParameters(const Query& query);
 
 }  // namespace varve::sql

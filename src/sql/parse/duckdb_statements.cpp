@@ -209,6 +209,9 @@ static ParsedQuery ParseTree(std::string_view text, Dialect dialect) {
   query.dialect = dialect;
   query.text = text;
   query.parameter_count = CountParameters(*query.statement);
+  for (size_t i = 0; i < query.parameter_count; ++i) {
+    if (!query.statement->named_param_map.contains(std::to_string(i + 1))) query.skipped_parameters.insert(i);
+  }
   return query;
 }
 

@@ -151,6 +151,7 @@ std::string KeyOf(const QueryShape& shape, Dialect dialect) {
 ParsedQuery FactsOf(const ParsedQuery& query) {
   return {.dialect = query.dialect,
           .parameter_count = query.parameter_count,
+          .skipped_parameters = query.skipped_parameters,
           .version_parameters = query.version_parameters,
           .cast_parameters = query.cast_parameters,
           .cast_arrays = query.cast_arrays};

@@ -14,20 +14,15 @@
 namespace varve::sql {
 namespace {
 
-struct TransactionModes {
-  std::optional<bool> read_only;
-  std::optional<std::string> isolation;
-};
-
 std::string ReadIsolationLevel(TokenReader& reader) {
   if (reader.Accept({"serializable"})) return "serializable";
   if (reader.Accept({"repeatable", "read"})) return "repeatable read";
   reader.Expect({"read"});
-  if (!reader.AcceptAnyOf({"committed", "uncommitted"})) reader.Fail();
+  if (reader.Accept({"uncommitted"})) return "read uncommitted";
+  reader.Expect({"committed"});
   return "read committed";
 }
 
-// A transaction has one snapshot, which meets every level but SERIALIZABLE, and that one too if it only reads.
 TransactionModes ReadTransactionModes(TokenReader& reader) {
   TransactionModes modes;
   while (!reader.AtEnd()) {
@@ -42,18 +37,18 @@ TransactionModes ReadTransactionModes(TokenReader& reader) {
     }
     reader.Accept({","});
   }
-  if (modes.isolation == "serializable" && modes.read_only != true) Unsupported("SERIALIZABLE without READ ONLY");
+  if (modes.isolation == "serializable") {
+    // One snapshot is serializable only for a transaction that writes nothing.
+    if (modes.read_only != true) Unsupported("SERIALIZABLE without READ ONLY");
+    modes.isolation = "repeatable read";
+  }
   return modes;
 }
 
-// The isolation level changes nothing, so the access mode is the one to keep if both are given.
-Set ParseSetTransaction(TokenReader& reader, bool local) {
+TransactionModes ReadModesToSet(TokenReader& reader) {
   if (reader.At({"snapshot"})) Unsupported("SET TRANSACTION SNAPSHOT");
   if (reader.AtEnd()) reader.Fail();
-  const TransactionModes modes = ReadTransactionModes(reader);
-  const std::string prefix = local ? "transaction_" : "default_transaction_";
-  if (modes.read_only) return {prefix + "read_only", *modes.read_only ? "on" : "off", local};
-  return {prefix + "isolation", modes.isolation, local};
+  return ReadTransactionModes(reader);
 }
 
 std::string ReadSettingName(TokenReader& reader) {
@@ -107,14 +102,9 @@ std::string ReadOffsetOfZone(TokenReader& reader) {
   return fmt::to_string(text.contains('-') ? hours - part : hours + part);
 }
 
-Set ParseSet(TokenReader& reader) {
-  if (reader.Accept({"transaction"})) return ParseSetTransaction(reader, true);
-  if (reader.Accept({"session", "characteristics", "as", "transaction"})) return ParseSetTransaction(reader, false);
-  const bool local = reader.Accept({"local"});
-  if (!local) reader.Accept({"session"});
-  if (reader.AtAnyOf({"authorization", "constraints", "global", "variable"})) {
-    Unsupported("SET " + reader.Name());
-  }
+// This reads what follows SET [SESSION | LOCAL].
+Set ParseAssignment(TokenReader& reader, bool local) {
+  if (reader.AtAnyOf({"constraints", "global", "variable"})) Unsupported("SET " + reader.Name());
   if (reader.Accept({"time", "zone"})) {
     if (reader.Accept({"interval"})) return {"timezone", NameOfZone(ReadOffsetOfZone(reader)), local};
     return {"timezone", reader.Accept({"local"}) ? std::nullopt : ReadSettingValue(reader).transform(NameOfZone),
@@ -126,11 +116,23 @@ Set ParseSet(TokenReader& reader) {
     name = "search_path";
   } else if (name == "names") {
     name = "client_encoding";
-  } else if (!assigned && name != "role") {
+  } else if (!assigned && name != "role" && name != "session_authorization") {
     reader.Fail();
   }
   if (name == "timezone") return {name, ReadSettingValue(reader).transform(NameOfZone), local};
   return {name, ReadSettingValue(reader, name == kSearchPathSetting), local};
+}
+
+StatementBody ParseSet(TokenReader& reader) {
+  const bool local = reader.Accept({"local"});
+  if (!local && !reader.At({"session", "authorization"}) && !reader.At({"session", "characteristics"})) {
+    reader.Accept({"session"});
+  }
+  if (reader.Accept({"transaction"})) return SetTransaction{ReadModesToSet(reader)};
+  if (!local && reader.Accept({"session", "characteristics", "as", "transaction"})) {
+    return SetTransaction{ReadModesToSet(reader), /*sets_defaults=*/true};
+  }
+  return ParseAssignment(reader, local);
 }
 
 Savepoint ParseSavepointUse(TokenReader& reader, Savepoint::Verb verb) {
@@ -201,7 +203,7 @@ std::optional<StatementBody> ParseSessionStatement(TokenReader& reader) {
 
   if (reader.Accept({"start", "transaction"}) || reader.Accept({"begin"})) {
     reader.AcceptAnyOf({"work", "transaction"});
-    return Begin{ReadTransactionModes(reader).read_only};
+    return Begin{ReadTransactionModes(reader)};
   }
   if (reader.AcceptAnyOf({"commit", "end"})) return ParseTransactionEnd<Commit>(reader);
   if (reader.AcceptAnyOf({"rollback", "abort"})) return ParseTransactionEnd<Rollback>(reader);
@@ -216,6 +218,11 @@ std::optional<StatementBody> ParseSessionStatement(TokenReader& reader) {
     return Deallocate{ReadNameOrAll(reader)};
   }
   if (reader.Accept({"discard", "all"})) return DiscardAll{};
+  if (reader.Accept({"discard", "plans"})) return DiscardPart{DiscardPart::Part::kPlans};
+  if (reader.Accept({"discard", "sequences"})) return DiscardPart{DiscardPart::Part::kSequences};
+  if (reader.Accept({"discard", "temp"}) || reader.Accept({"discard", "temporary"})) {
+    return DiscardPart{DiscardPart::Part::kTemporaryTables};
+  }
   if (reader.Accept({"unlisten", "*"})) return Unlisten{};
   return std::nullopt;
 }

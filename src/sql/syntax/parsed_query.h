@@ -51,6 +51,7 @@ struct ParsedQuery {
   bool makes_table = false;               // It is the query of a CREATE TABLE.
   std::optional<Exported> exported;
   size_t parameter_count = 0;
+  std::set<size_t> skipped_parameters;  // From 0: those below parameter_count that the text does not have.
   std::set<size_t> version_parameters;  // From 0: those in AT or table_changes, on which the columns depend.
   std::map<size_t, duckdb::LogicalType> cast_parameters;  // Those whose first use is a cast.
   std::map<size_t, pgtypes::TypeOid> cast_arrays;         // The first array of texts that each is cast to.

@@ -8,12 +8,9 @@ import struct
 import pytest
 
 from tests.support.sessions import answer, rows, sqlstate
+from tests.support.wire import message
 
 CLUSTER_OPTIONS = {"workers": 1}
-
-
-def message(kind, body=b""):
-    return kind + struct.pack("!i", len(body) + 4) + body
 
 
 SYNC, EXECUTE = message(b"S"), message(b"E", bytes(5))
@@ -115,3 +112,22 @@ def test_a_setting_of_the_users_own_can_be_reset(db, reset):
     db.execute(reset)
     assert answer(db, "SHOW app.tenant") == [("",)]
     assert sqlstate(db, "RESET no_such_setting") == "42704"
+
+
+def test_a_pool_resets_a_connection_but_for_its_prepared_statements(db):
+    db.pgconn.prepare(b"kept", b"SELECT n FROM t")
+    db.execute("CREATE TEMP TABLE t AS SELECT 1 AS n; SET app.tenant = 'first'")
+    assert sqlstate(db, "DISCARD TEMP; FROM missing") == "42P01"
+    assert rows(db, "t") == [(1,)]
+    db.execute(
+        "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *; SELECT pg_advisory_unlock_all();"
+        "DISCARD SEQUENCES; DISCARD PLANS; DISCARD TEMP"
+    )
+    assert db.pgconn.exec_prepared(b"kept", None).get_value(0, 0) == b"100"
+    db.execute("CREATE TEMP TABLE t AS SELECT 2 AS n")
+    assert rows(db, "t") == [(2,)]
+
+
+def test_the_session_authorization_can_only_be_the_logins(db):
+    db.execute(f"SET SESSION AUTHORIZATION {db.info.user}; RESET SESSION AUTHORIZATION")
+    assert sqlstate(db, "SET SESSION AUTHORIZATION ada") == "22023"

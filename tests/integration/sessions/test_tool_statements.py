@@ -1,5 +1,7 @@
 """What SQLAlchemy 1.4, dbt, ADBC and ODBC send, with PostgreSQL's answers."""
 
+import select
+
 import psycopg
 import pytest
 
@@ -93,3 +95,22 @@ def test_the_steps_of_an_incremental_model(cluster):
         (1, "new", "A model"),
         (2, "new", "A model"),
     ]
+
+
+def test_a_session_limits_its_own_idle_transactions(cluster):
+    """slonik sets the limit as it connects."""
+    with cluster.connect(options="-c idle_in_transaction_session_timeout=200") as idle:
+        db = cluster.connect()
+        db.execute("SET idle_in_transaction_session_timeout = 200; BEGIN")
+        assert select.select([db.fileno()], [], [], 60)[0]
+        with pytest.raises(psycopg.Error, match="left open for 200ms"):
+            db.execute("SELECT 1")
+        assert idle.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_a_column_is_widened_as_knex_does_it(cluster):
+    with cluster.connect() as db:
+        db.execute("CREATE TABLE names (c varchar(2))")
+        db.execute('alter table "names" alter column "c" type varchar(40) using ("c"::varchar(40))')
+        db.execute("INSERT INTO names VALUES ('longer')")
+        assert sqlstate(db, "ALTER TABLE names ALTER c TYPE text USING (c::text || 'x')") == "0A000"

@@ -61,7 +61,7 @@ TEST_F(ConversationTest, AnswersTheSameWhenBytesArriveOneByOne) {
   std::string heard;
   for (const char byte : Parse("SELECT count(1)") + Bind() + Describe('P') + Execute() + kSync)
     heard += Say({&byte, 1});
-  EXPECT_EQ(heard, "12TD(1) C(SELECT 1)ZI");
+  EXPECT_EQ(heard, "1 2 TD(1) C(SELECT 1)ZI");
 }
 
 TEST_F(ConversationTest, RunsAScriptAsOneTransactionUpToItsFirstError) {
@@ -95,7 +95,7 @@ TEST_F(ConversationTest, EndsACutResultWithAnError) {
 }
 
 TEST_F(ConversationTest, SuspendsPortalsUntilTheirTransactionEnds) {
-  Say(Query("BEGIN") + Parse("SELECT count(3)", "s") + Bind("a", "s") + Bind("b", "s"));
+  Say(Query("BEGIN") + Parse("SELECT count(3)", "s") + Bind("a", "s") + Bind("b", "s") + kSync);
   EXPECT_EQ(Say(Execute("a", 2) + Execute("b", 1) + kSync), "D(1) D(2) s D(1) s ZT");
   EXPECT_EQ(Say(Query("SELECT count(0)") + Execute("a", 2) + Execute("a") + kSync),
             "T C(SELECT 0) ZT D(3) C(SELECT 1) C(SELECT 0) ZT");
@@ -141,10 +141,16 @@ TEST_F(ConversationTest, TypesOnlyOpenParametersThatAreBinary) {
   EXPECT_EQ(Say(Describe('S') + Bind() + kSync), "t T E(08P01) ZI");
 }
 
+TEST_F(ConversationTest, RefusesValuesThatNoParameterTakes) {
+  EXPECT_EQ(Say(Parse("DELETE FROM t WHERE s <> '$1'") + BindOne('x', 0) + Execute() + kSync), "1 E(08P01) ZI");
+  EXPECT_EQ(Say(Parse("SELECT $2") + kSync), "E(42P18) ZI");
+  EXPECT_EQ(backend_.TakeLog(), "");
+}
+
 TEST_F(ConversationTest, RefusesAResultOfOtherTypesThanDescribed) {
   EXPECT_EQ(Say(Parse("SELECT count(1)", "s") + Describe('S', "s") + kSync), "1 t T ZI");
   backend_.result_type = 20;
-  EXPECT_EQ(Say(Bind("", "s") + Execute() + kSync), "2 E(0A000) ZI");
+  EXPECT_EQ(Say(Bind("", "s") + Execute() + kSync), "E(0A000) ZI");
 }
 
 TEST_F(ConversationTest, CopiesInBothProtocols) {

@@ -53,17 +53,20 @@ TEST(Parse, Settings) {
   EXPECT_EQ(Setting("set as_of to default"), "as_of=<default>");
   EXPECT_EQ(Setting("set names 'UTF8'"), "client_encoding=UTF8");
   EXPECT_EQ(Setting("reset all"), "all=<default>");
-  EXPECT_EQ(Setting("set transaction isolation level read committed, read only"), "local transaction_read_only=on");
-  EXPECT_EQ(Setting("set session characteristics as transaction isolation level repeatable read"),
-            "default_transaction_isolation=repeatable read");
+  EXPECT_EQ(Setting("set session authorization default"), "session_authorization=<default>");
+  EXPECT_EQ(Setting("set local session authorization 'ada'"), "local session_authorization=ada");
+  const auto [modes, sets_defaults] = One<SetTransaction>("set transaction isolation level read committed, read only");
+  EXPECT_TRUE(modes.isolation == "read committed" && modes.read_only == true && !sets_defaults);
+  EXPECT_TRUE(One<SetTransaction>("set session characteristics as transaction read only").sets_defaults);
   EXPECT_EQ(One<Show>("show transaction isolation level").name, "transaction_isolation");
   EXPECT_EQ(One<Show>("SHOW \"TimeZone\"").name, "timezone");
   One<Query>("show tables");
 }
 
 TEST(Parse, TransactionsAndCursors) {
-  EXPECT_FALSE(One<Begin>("begin work isolation level repeatable read").read_only);
-  EXPECT_TRUE(One<Begin>("start transaction isolation level serializable, read only, deferrable").read_only.value());
+  EXPECT_FALSE(One<Begin>("begin work isolation level repeatable read").modes.read_only);
+  EXPECT_TRUE(
+      One<Begin>("start transaction isolation level serializable, read only, deferrable").modes.read_only.value());
   One<Commit>("end transaction");
   One<Rollback>("abort");
   const auto declare = One<DeclareCursor>("declare \"C\" binary no scroll cursor without hold for select $1");
