@@ -4,20 +4,14 @@ import runpy
 import sys
 
 WORKLOADS = {
-    "retail": ("retail", "a reporting portal beside loads and corrections: the workload of record"),
-    "marketplace": ("marketplace", "another business's portal, written apart from the engine and run on defaults"),
+    "record": ("record", "the benchmark of record: reporting portals on defaults and eight workers, beside writes"),
+    "retail": ("retail", "one of those portals with set-up SQL, resizes, kills, DuckDB as a peer, or other hosts"),
     "dashboards": ("dashboards", "eight shapes on a sorted table, beside DuckDB and ClickHouse"),
-    "unclustered": ("unclustered", "dashboards with text keys and a large dimension, in order of arrival"),
     "tiers": ("retail.tiers", "the retail portal with more hot data than memory"),
-    "trips": ("schemas.trips", "thirty shapes on a ride-hailing firm's data"),
-    "parcels": ("schemas.parcels", "forty on a carrier's"),
-    "plays": ("schemas.plays", "forty on a video service's"),
     "analysts": ("analysts", "heavy queries and exports, also beside dashboards and larger than memory"),
     "tpc": ("tpc", "TPC-H and TPC-DS"),
-    "fixed-cost": ("unclustered.fixed_cost", "what a coordinator spends on a small query"),
     "loading": ("loading", "bulk loads, and many writers"),
     "repairs": ("loading.repairs", "changes to rows, under dashboards"),
-    "features": ("features", "each kind of statement, small and large"),
     "surges": ("overload.surges", "traffic past capacity, and autoscaling"),
     "runaways": ("overload.runaways", "dashboards beside runaways, floods and a sick worker"),
     "hard-limit": ("overload.hard_limit", "the same, with any node killed above 1.25 times its memory flag"),

@@ -48,7 +48,7 @@ All nodes shared four cores of a busy machine, whose speed drifts by a fifth. Ev
 
 ## Beside DuckDB
 
-Each cell lists three passes in order. [Performance](../docs/performance.md#method) has the method, and
+Each cell lists three passes in order. [The headline runs](headline.md#the-method-of-these-runs) have the method, and
 [the third round](headline.md#third-round) the details and targets.
 
 **The disk filled up in the first pass.** Two loops, marked †, then read gigabytes from the store instead of the cache. It may also be why

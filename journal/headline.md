@@ -40,7 +40,7 @@ shapes. The workers' disk caches were kept from one run to the next; the process
 ## Second round
 
 The commit "Satisfy clang-tidy in the load simulator" and release 0.1.0 (`3b23f25`) took turns three times on an idle machine,
-with the seeds 48019, 55938 and 63857. These were the only runs. [docs/performance.md](../docs/performance.md) has the method.
+with the seeds 48019, 55938 and 63857. These were the only runs. [The last section](#the-method-of-these-runs) has the method.
 For lack of time `bench.wide` had 60 million sales and 6 million customers instead of 200 and 20 million, loops took 8 s, and two
 benchmarks always ran side by side on 16 cores each. The baseline, ClickHouse, analysts, exports and runaways were not run.
 
@@ -130,7 +130,7 @@ and the replicas 0.12, 0.09 and 0.12. 500 answers of each run were checked.
 
 The commit "Script the headline figures" and release 0.1.0 (`3b23f25`) took turns three times on an idle machine, through
 `bench/headline.sh`. The seeds were 13912, 7910 and 132, and 16369, 13063 and 32755 for 0.1.0; TPC-H and the fixed cost take none. These
-were the only runs. [docs/performance.md](../docs/performance.md) has the method. `bench.wide` had its full size. Checking every answer
+were the only runs. [The last section](#the-method-of-these-runs) has the method. `bench.wide` had its full size. Checking every answer
 of a loop would have taken 15 times as long as the loop, so samples were checked: 300 with one worker and on the other schemas, 150 with
 eight workers or within 6 GB, 500 with reuse and for the fixed cost, 50 for 0.1.0. No loop that finished had a failed query or a wrong
 answer. The baseline and ClickHouse were not run. A few fixes of wrong answers landed after this commit.
@@ -246,3 +246,15 @@ To look for a hang, `bench.wide` ran at 60 million rows with eight workers of 2 
 four times its cores' load it had not ended after 230 s, and where it waited was not recorded. With the machine nearly idle it
 ended twice: 88, 124 and 135 queries a second, then 122, 120 and 120 beside 63, 68 and 67 for the earlier build. Samples of
 answers were checked. Workers used only 5.4 to 7.3 of the 12 cores in both builds. The timeouts at 200 million rows stay unexplained.
+
+## The method of these runs
+
+`bench/headline.sh` ran them. It and most of these workloads were last in release 0.4.0.
+
+| Part | What it is |
+|---|---|
+| Machine | A virtual machine with 32 AMD EPYC cores and 125 GB. Each benchmark had 16 cores, 12 for the engine and 4 for clients, while another ran on the other 16 |
+| Varve | For dashboards: 2 coordinators, 3 replicas and the stand-in store, with a median GET of 27 ms and 0.5% errors |
+| Closed loop | 10 s for each engine in turn, after 5 s of warming up, with reuse off. Varve has 24 clients; DuckDB has 12, with one thread a query. Loops this short are noisy |
+| Check | Answers are compared with DuckDB's over the source data: 150 to 500 of each loop (50 for 0.1.0), and all of those asked one at a time. None was wrong |
+| Memory | The peak private memory of all of an engine's processes, without the page cache |

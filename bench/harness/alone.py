@@ -1,9 +1,7 @@
 """Each query's latency and CPU time when nothing else runs."""
 
-import random
 import statistics
 import time
-from collections.abc import Callable
 
 import psutil
 
@@ -45,13 +43,6 @@ def alone(contest: Contest, engine: Engine, tiles: list[Query]) -> dict[str, tup
         replies, cpu = zip(*(pair for pair in measured if pair[0].query.shape == shape), strict=True)
         figures[shape] = statistics.median(latencies_of(list(replies))), statistics.mean(cpu)
     return figures
-
-
-def print_alone(
-    contest: Contest, peer: Engine, varve: Engine, draw_dashboard: Callable[[random.Random], list[Query]], seed: int
-) -> None:
-    rng = random.Random(f"alone {seed}")
-    print_ratios(contest, peer, varve, [query for _ in range(TIMES_ALONE) for query in draw_dashboard(rng)])
 
 
 def print_ratios(contest: Contest, peer: Engine, varve: Engine, tiles: list[Query]) -> None:

@@ -2,16 +2,20 @@
 
 import gc
 import math
+import resource
 import select
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 import psycopg
 from psycopg.adapt import Transformer
-from psycopg.pq import ExecStatus
+from psycopg.pq import DiagnosticField, ExecStatus
 from psycopg.pq.abc import PGconn, PGresult
+
+# The poller counts its timeout in whole milliseconds, so the rest of a wait is spent in naps of this length.
+NAP_S = 0.0001
 
 
 class Outcome(NamedTuple):
@@ -19,11 +23,27 @@ class Outcome(NamedTuple):
     done: float
     rows: list[tuple[Any, ...]] | None = None
     version: int | None = None
-    error: str | None = None
+    error: str | None = None  # It begins with the SQLSTATE.
+
+
+def allow_many_connections() -> None:
+    """Raises the limit on open files, for this process and for those that it starts."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 class Sender:
-    def __init__(self, connections: list[psycopg.Connection[Any]]) -> None:
+    """Queries are numbered in the order of the schedule. Only those that `keeps_rows` accepts have their rows decoded.
+    `on_outcome` hears of each as it ends."""
+
+    def __init__(
+        self,
+        connections: list[psycopg.Connection[Any]],
+        keeps_rows: Callable[[int], bool] = lambda number: True,
+        on_outcome: Callable[[int, Outcome], None] = lambda number, outcome: None,
+    ) -> None:
+        self._keeps_rows = keeps_rows
+        self._on_outcome = on_outcome
         self._connections = connections
         self._transformer = Transformer(connections[0])
         self._free = deque(connection.pgconn for connection in connections)
@@ -49,29 +69,34 @@ class Sender:
         return [self._outcomes[number] for number in range(len(self._outcomes))]
 
     def _receive(self, wait: float) -> None:
-        if wait > 0:  # The poller's own timeout is in whole milliseconds.
-            select.select([self._poller], [], [], min(wait, 1))
-        for socket, _ in self._poller.poll(0):
+        if 0 < wait < 0.001:
+            time.sleep(min(wait, NAP_S))
+        for socket, _ in self._poller.poll(math.floor(1000 * min(wait, 1)) / 1000):
             connection, number, sent, results = self._busy[socket]
             connection.consume_input()
             while not connection.is_busy():
                 if (result := connection.get_result()) is not None:
                     results.append(result)
                     continue
-                self._outcomes[number] = self._outcome(connection, results[-1], sent)
+                self._outcomes[number] = self._outcome(connection, results[-1], sent, self._keeps_rows(number))
+                self._on_outcome(number, self._outcomes[number])
                 self._poller.unregister(socket)
                 del self._busy[socket]
                 self._free.append(connection)
                 break
 
-    def _outcome(self, connection: PGconn, result: PGresult, sent: float) -> Outcome:
+    def _outcome(self, connection: PGconn, result: PGresult, sent: float, keeps_rows: bool) -> Outcome:
         done = time.monotonic()
         if result.status != ExecStatus.TUPLES_OK:
-            return Outcome(sent, done, error=result.get_error_message())
+            sqlstate = (result.error_field(DiagnosticField.SQLSTATE) or b"08006").decode()
+            return Outcome(sent, done, error=f"{sqlstate} {result.get_error_message()}")
+        version = int(connection.parameter_status(b"varve.version") or b"")
+        if not keeps_rows:
+            return Outcome(sent, done, version=version)
         columns = range(result.nfields)
         cells = (result.get_value(row, column) for row in range(result.ntuples) for column in columns)
         key = (result.ntuples, *map(result.ftype, columns), *cells)
         if key not in self._decoded:
             self._transformer.set_pgresult(result)
             self._decoded[key] = self._transformer.load_rows(0, result.ntuples, tuple)
-        return Outcome(sent, done, self._decoded[key], int(connection.parameter_status(b"varve.version") or b""))
+        return Outcome(sent, done, self._decoded[key], version)

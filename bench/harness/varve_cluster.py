@@ -83,6 +83,19 @@ class Usage:
     peak_memory_bytes: int = 0
     store_bytes_read: int = 0
     cores_used: dict[str, float] = field(default_factory=dict)
+    core_states: dict[str, float] = field(default_factory=dict)  # The share of the cores' time that each state took.
+
+
+def seconds_by_state(cores: list[int]) -> dict[str, float]:
+    """Messages between nodes are sent in the kernel, which also switches threads and maps memory."""
+    states = {
+        "computing": ("user", "nice"),
+        "in the kernel": ("system", "irq", "softirq"),
+        "waiting for the disk": ("iowait",),
+        "idle": ("idle", "steal"),
+    }
+    times = psutil.cpu_times(percpu=True)
+    return {state: sum(getattr(times[n], part) for n in cores for part in parts) for state, parts in states.items()}
 
 
 def private_bytes(process: psutil.Process) -> int:
@@ -99,10 +112,12 @@ def watch_usage(watched: Cluster | psutil.Process, busy_from: float = 0) -> Iter
     first_cpu: dict[int, float] = {}
     used_cpu: dict[tuple[str, int], float] = {}
 
+    def processes() -> list[psutil.Process]:
+        return cluster.processes() if cluster else [watched]
+
     def sample() -> None:
         memory = 0
-        processes: list[psutil.Process] = cluster.processes() if cluster else [watched]
-        for process in processes:
+        for process in processes():
             try:
                 memory += private_bytes(process)
                 cpu = sum(process.cpu_times()[:2])
@@ -120,6 +135,8 @@ def watch_usage(watched: Cluster | psutil.Process, busy_from: float = 0) -> Iter
         return int(cluster.status()["store"]["data_bytes_read"]) if cluster else 0
 
     before = store_bytes()
+    cores = processes()[0].cpu_affinity()
+    states_before = seconds_by_state(cores)
     start = max(time.monotonic(), busy_from)
     sample()
     sampler = threading.Thread(target=keep_sampling)
@@ -130,6 +147,8 @@ def watch_usage(watched: Cluster | psutil.Process, busy_from: float = 0) -> Iter
         stop.set()
         sampler.join()
     sample()
+    spent = {state: seconds - states_before[state] for state, seconds in seconds_by_state(cores).items()}
+    usage.core_states = {state: seconds / (sum(spent.values()) or 1) for state, seconds in spent.items()}
     usage.store_bytes_read = store_bytes() - before
     for (role, _), seconds in used_cpu.items():
         usage.cores_used[role] = usage.cores_used.get(role, 0) + seconds / (time.monotonic() - start)

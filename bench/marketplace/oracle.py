@@ -33,7 +33,7 @@ class Oracle:
 
     def apply(self, write: Write) -> None:
         if write.rows:
-            self._db.read_csv(str(write.rows), header=True, all_varchar=True).insert_into("open_items")
+            self._db.read_csv(str(write.rows["order_items"]), header=True, all_varchar=True).insert_into("open_items")
         else:
             self._db.execute(write.sql.replace("order_items", "open_items"))
 

@@ -9,7 +9,7 @@ import duckdb
 from bench.harness.portal.writes import Write
 from bench.marketplace.data import CATEGORIES, SELLERS, TIERS, TODAY, WAREHOUSES, Marketplace
 
-LOAD_EVERY_S, CORRECT_EVERY_S, CHANGE_DIMENSION_EVERY_S = 2, 20, 30
+WRITE_PERIODS_S = {"load": 2.0, "correction": 20, "dimension": 30}
 ROWS_A_LOAD = 500
 # No write touches an order older than this.
 OPEN_DAYS = 30
@@ -34,18 +34,12 @@ def dimension_change(market: Marketplace, rng: random.Random, number: int) -> st
     return f"UPDATE listings SET category_id = {rng.randint(1, CATEGORIES)} WHERE listing_id = {listing}"
 
 
-def plan_writes(market: Marketplace, seconds: float, seed: int, folder: Path) -> list[Write]:
-    def every(gap: int) -> list[tuple[int, float]]:
-        return [(number, number * gap) for number in range(max(int(seconds / gap), 1))]
-
-    rng = random.Random(seed)
-    writes = [Write("correction", due + 1, correction(rng, n)) for n, due in every(CORRECT_EVERY_S)]
-    writes += [
-        Write("dimension", due + 3, dimension_change(market, rng, n)) for n, due in every(CHANGE_DIMENSION_EVERY_S)
-    ]
-    with duckdb.connect() as db:
-        for number, due in every(LOAD_EVERY_S):
-            first, file = market.rows + number * ROWS_A_LOAD, folder / f"load-{number}.csv"
-            db.sql(market.items(first, first + ROWS_A_LOAD)).write_csv(str(file))
-            writes.append(Write("load", due, rows=file))
-    return writes
+def make_write(market: Marketplace, kind: str, number: int, rng: random.Random, folder: Path) -> Write:
+    if kind == "correction":
+        return Write(kind, correction(rng, number))
+    if kind == "dimension":
+        return Write(kind, dimension_change(market, rng, number))
+    first, file = market.rows + number * ROWS_A_LOAD, folder / f"load-{number}.csv"
+    with duckdb.connect(config={"threads": 1}) as db:
+        db.sql(market.items(first, first + ROWS_A_LOAD)).write_csv(str(file))
+    return Write(kind, rows={"order_items": file})

@@ -1,4 +1,4 @@
-"""A retailer's reporting portal, beside loads and corrections: the workload of record."""
+"""The retail portal, with what the benchmark of record leaves out: set-up SQL, events, a peer, other hosts."""
 
 import argparse
 import math
@@ -6,22 +6,25 @@ import os
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 
 from bench.harness.contest import cores_besides, pinned
-from bench.harness.portal import checks
-from bench.harness.portal.report import report
-from bench.harness.portal.traffic import TIME_TO_CONNECT_S, Reply, Share, drive
-from bench.harness.portal.writes import Write
+from bench.harness.portal import checks, costs
+from bench.harness.portal.traffic import Loop, Reply, Traffic, drive
+from bench.harness.portal.writes import Write, writing
+from bench.harness.sender import allow_many_connections
 from bench.harness.varve_cluster import Usage, Varve, new_cluster, watch_usage
 from bench.hosts.meters import add_metrics_arguments, meters_of
 from bench.hosts.rig import RemoteCluster
-from bench.retail import costs, events, local, oracle, peer, remote
+from bench.retail import events, local, oracle, peer, remote
 from bench.retail.data import Retailer
+from bench.retail.report import report
 from bench.retail.users import SCOPE_SHARES, Portal
-from bench.retail.writes import plan_writes
+from bench.retail.writes import WRITE_PERIODS_S, make_write
 from tools.local_cluster import Cluster
 
 
@@ -47,9 +50,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--set", action="append", default=[], help="a session's setting, such as result_reuse=off")
     add("--no-writes", action="store_true")
     add("--peer", action="store_true", help="DuckDB then takes its turn; without writes, and with result_reuse off")
-    add("--load-every", type=float, default=1.5)
-    add("--correct-every", type=float, default=20)
-    add("--change-dimension-every", type=float, default=30)
+    add("--load-every", type=float, default=WRITE_PERIODS_S["load"])
+    add("--correct-every", type=float, default=WRITE_PERIODS_S["correction"])
+    add("--change-dimension-every", type=float, default=WRITE_PERIODS_S["dimension"])
     add("--resize", type=events.resize, nargs="+", default=[], metavar="SECOND:WORKERS", help="after the warm-up")
     add("--kill", type=events.kill, nargs="+", default=[], metavar="SECOND", help="a worker, which is then replaced")
     add("--cold", action="store_true", help="empty the workers' disk caches first")
@@ -78,28 +81,25 @@ def engine(cluster: Cluster, options: argparse.Namespace) -> Varve:
     return Varve(tuple(cluster.dsns), tuple(options.set))
 
 
-def run(
-    cluster: Cluster, portal: Portal, writes: list[Write], options: argparse.Namespace
-) -> tuple[list[Reply], Usage, float]:
-    """Also gives the time at which the warm-up ended."""
-    varve = engine(cluster, options)
-    start = time.monotonic() + TIME_TO_CONNECT_S
-    end = start + options.warm_up + options.seconds
-    rate = options.rate and options.rate / options.senders
-    connections = max((options.connections if rate else options.clients) // options.senders, 1)
-    shares = [
-        Share(
-            varve, portal, f"{options.seed}-{n}", rate, connections, start, end, options.most_ad_hoc / options.senders
-        )
-        for n in range(options.senders)
-    ]
-    watch = remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster)
-    with ThreadPoolExecutor(max(len(options.events), 1)) as chores:
-        happening = [chores.submit(events.bring_about, one, cluster, start + options.warm_up) for one in options.events]
-        replies, usage = drive(cluster, shares, "sales", writes, options.warm_up, watch)
+def run(cluster: Cluster, portal: Portal, options: argparse.Namespace) -> Traffic:
+    connections = options.connections if options.rate else options.clients
+    loop = Loop(
+        *(engine(cluster, options), portal, str(options.seed), connections, options.seconds, options.warm_up),
+        rate=options.rate,
+        senders=options.senders,
+        most_ad_hoc=options.most_ad_hoc,
+    )
+
+    @contextmanager
+    def with_events() -> Iterator[Usage]:
+        watch = remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster)
+        with ThreadPoolExecutor(max(len(options.events), 1)) as chores, watch as usage:
+            happening = [chores.submit(events.bring_about, one, cluster, time.monotonic()) for one in options.events]
+            yield usage
         for event in happening:
             print(event.result())
-    return replies, usage, start + options.warm_up
+
+    return drive(loop, with_events())
 
 
 def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
@@ -128,24 +128,27 @@ def measure(cluster: Cluster, retailer: Retailer, portal: Portal, options: argpa
         "correction": options.correct_every,
         "dimension": options.change_dimension_every,
     }
+    writes: list[Write] = []
     with tempfile.TemporaryDirectory() as scratch:
-        seconds = options.warm_up + options.seconds
-        writes = plan_writes(retailer, {} if options.no_writes else periods, seconds, options.seed, Path(scratch))
-        with pinned(cores if options.dsns else cores_besides(cores[: options.cores])):
-            replies, usage, start = run(cluster, portal, writes, options)
-        costs.report_costs(costs.recent_costs(cluster, [reply for reply in replies if reply.due >= start]))
+        make, rows = partial(make_write, retailer), Path(scratch)
+        with (
+            pinned(cores if options.dsns else cores_besides(cores[: options.cores])),
+            writing(cluster, make, {} if options.no_writes else periods, options.seed, rows, writes),
+        ):
+            traffic = run(cluster, portal, options)
+        print(costs.by_shape(costs.recent_costs(cluster, traffic), traffic.measured))
         if not (options.peer or options.dsns):
             cluster.down()  # The oracle needs the memory.
-        check(retailer, writes, replies, options)
-    period = start, start + options.seconds
-    report(replies, writes, usage, *period)
+        check(retailer, writes, traffic.replies, options)
+    report(traffic, writes)
     if options.peer:
         tiles = peer.some_of_each_shape(portal, options.seed)
-        peer.compare(retailer, cluster, engine(cluster, options), cores[: options.cores], replies, period, tiles)
+        peer.compare(retailer, cluster, engine(cluster, options), cores[: options.cores], traffic, tiles)
 
 
 def main() -> None:
     options = parse_arguments()
+    allow_many_connections()
     retailer = Retailer(options.dir, options.lines, options.data_seed)
     cores = sorted(os.sched_getaffinity(0))[: options.cores]
     with nullcontext(RemoteCluster(options.dsns)) if options.dsns else own_cluster(options, cores) as cluster:

@@ -50,7 +50,8 @@ class Oracle:
         if write.kind == "dimension":
             self._db.execute(write.sql)
             return
-        rows = self._db.read_csv(str(write.rows), header=True, all_varchar=True)
+        [file] = write.rows.values()
+        rows = self._db.read_csv(str(file), header=True, all_varchar=True)
         if write.kind == "correction":
             rows.query("fixes", "DELETE FROM corrected WHERE line_id IN (SELECT line_id::BIGINT FROM fixes)")
         rows.insert_into("loaded" if write.kind == "load" else "corrected")

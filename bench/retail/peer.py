@@ -15,8 +15,7 @@ from bench.harness.alone import TIMES_ALONE, print_ratios
 from bench.harness.contest import Contest
 from bench.harness.peers import DuckDBNative
 from bench.harness.portal import checks
-from bench.harness.portal.report import rate_of
-from bench.harness.portal.traffic import ANALYSTS_SHAPES, Reply
+from bench.harness.portal.traffic import ANALYSTS_SHAPES, Reply, Traffic
 from bench.harness.portal.traffic import Query as PortalQuery
 from bench.harness.report import print_run
 from bench.harness.varve_cluster import Varve, watch_usage
@@ -86,13 +85,12 @@ def compare(
     cluster: Cluster,
     varve: Varve,
     cores: list[int],
-    replies: list[Reply],
-    period: tuple[float, float],
+    ours: Traffic,
     tiles: list[Query],
 ) -> None:
-    """`replies` are Varve's, of a closed loop that was measured in `period`. The peer warms up for as long as Varve
-    did. Then each engine is asked the `tiles` one at a time."""
-    start, end = period
+    """`ours` is Varve's closed loop. The peer warms up for as long as Varve did.
+    Then each engine is asked the `tiles` one at a time."""
+    replies, start, end = ours.replies, ours.start, ours.end
     peer = Peer(database_of(retailer))
     in_order = sorted(replies, key=lambda reply: reply.due)
     warming = [for_harness(reply.query) for reply in in_order if reply.due < start]
@@ -107,4 +105,4 @@ def compare(
         raise SystemExit("DuckDB finished no query. Raise --seconds.")
     print_ratios(contest, peer, varve, tiles)
     print_run(peer.name, theirs, end - start, usage)
-    print(f"Varve's rate is {rate_of(replies, start, end) * (end - start) / len(theirs):.2f} times DuckDB's")
+    print(f"Varve's rate is {ours.rate() * (end - start) / len(theirs):.2f} times DuckDB's")

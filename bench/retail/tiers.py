@@ -14,11 +14,11 @@ from pathlib import Path
 
 import psutil
 
-from bench.harness.portal.report import failures, latency, rate_of
-from bench.harness.portal.traffic import TIME_TO_CONNECT_S
+from bench.harness.portal.holding import latency
 from bench.retail import local
 from bench.retail.__main__ import check, own_cluster, parse_arguments, run
 from bench.retail.data import Retailer
+from bench.retail.report import failures
 from bench.retail.users import Portal
 from tools.local_cluster import Cluster
 
@@ -65,15 +65,14 @@ def measure(cluster: Cluster, retailer: Retailer, portal: Portal, options: argpa
     nodes = cluster.nodes("worker")
     folders, workers = [node.dir for node in nodes], [psutil.Process(node.pid) for node in nodes]
     with without_page_cache(folders), ThreadPoolExecutor(1) as meter:
-        at_start = meter.submit(disk_traffic, workers, TIME_TO_CONNECT_S + options.warm_up)
-        replies, usage, start = run(cluster, portal, [], options)
+        at_start = meter.submit(disk_traffic, workers, options.warm_up)
+        traffic = run(cluster, portal, options)
         read, written = disk_traffic(workers)
     resident = sum(worker.memory_info().rss - worker.memory_info().shared for worker in workers)
     fetched = cluster.status()["store"]["data_bytes_read"]
     cluster.down()
     held = sum(file.stat().st_blocks * 512 for file in cache_files(folders))
-    rate = rate_of(replies, start, start + options.seconds)
-    measured = [reply for reply in replies if reply.due >= start]
+    rate, measured, usage = traffic.rate(), traffic.measured, traffic.usage
     print(
         f"{options.worker_memory}: {rate:.1f} queries a second, p99 {latency(measured, 0.99):.2f} s, "
         f"{failures(measured)} failed. A query took {1000 * usage.cores_used['worker'] / rate:.2f} ms of workers, "
@@ -83,7 +82,7 @@ def measure(cluster: Cluster, retailer: Retailer, portal: Portal, options: argpa
         f"At the end: {held / 1e6:.0f} on disk, {resident / 1e6:.0f} resident."
     )
     if options.checks:
-        check(retailer, [], replies, options)
+        check(retailer, [], traffic.replies, options)
     return rate
 
 

@@ -8,6 +8,7 @@ import duckdb
 from bench.harness.portal.writes import Write
 from bench.retail.data import DAYS, SUBCATEGORIES, Retailer
 
+WRITE_PERIODS_S = {"load": 1.5, "correction": 20, "dimension": 30}
 BASKETS_A_LOAD = 300
 MERGE = """MERGE INTO sales USING fixes ON sales.line_id = fixes.line_id AND sales.sale_date = fixes.sale_date
 WHEN MATCHED AND fixes.is_keyed_by_hand THEN DELETE
@@ -40,23 +41,16 @@ def dimension_change(retailer: Retailer, rng: random.Random, number: int) -> str
     ][number % 4]
 
 
-def plan_writes(retailer: Retailer, periods: dict[str, float], seconds: float, seed: int, folder: Path) -> list[Write]:
-    rng = random.Random(seed)
-    writes = []
-    with duckdb.connect() as db:
-        for kind, period in periods.items():
-            for number in range(int(seconds / period)):
-                write = Write(kind, (number + 0.5) * period)
-                writes.append(write)
-                if kind == "dimension":
-                    write.sql = dimension_change(retailer, rng, number)
-                    continue
-                if kind == "load":
-                    first = retailer.baskets + number * BASKETS_A_LOAD
-                    rows = db.sql(retailer.sales_query(f"range({first}, {first + BASKETS_A_LOAD})"))
-                else:
-                    rows = db.sql(correction_query(retailer, rng, number + 1))
-                    write.sql = MERGE.format(values=", ".join(f"fixes.{name}" for name in rows.columns))
-                write.rows = folder / f"{kind}-{number}.csv"
-                rows.write_csv(str(write.rows))
-    return writes
+def make_write(retailer: Retailer, kind: str, number: int, rng: random.Random, folder: Path) -> Write:
+    if kind == "dimension":
+        return Write(kind, dimension_change(retailer, rng, number))
+    file = folder / f"{kind}-{number}.csv"
+    with duckdb.connect(config={"threads": 1}) as db:
+        if kind == "load":
+            first = retailer.baskets + number * BASKETS_A_LOAD
+            db.sql(retailer.sales_query(f"range({first}, {first + BASKETS_A_LOAD})")).write_csv(str(file))
+            return Write(kind, rows={"sales": file})
+        rows = db.sql(correction_query(retailer, rng, number + 1))
+        rows.write_csv(str(file))
+        merge = MERGE.format(values=", ".join(f"fixes.{name}" for name in rows.columns))
+    return Write(kind, merge, {"fixes": file}, "CREATE OR REPLACE TEMP TABLE fixes AS SELECT * FROM sales LIMIT 0")

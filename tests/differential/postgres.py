@@ -22,7 +22,8 @@ PARTS = (
     *("bin/postgres", "bin/initdb", "lib/plpgsql.so", "lib/dict_snowball.so", "share/postgres.bki"),
     *("share/*.sql", "share/*.sample", "share/sql_features.txt", "share/extension/plpgsql*", "share/timezonesets/*"),
     *("share/tsearch_data/*", "share/zoneinfo/UTC", "share/zoneinfo/America/New_York", "share/zoneinfo/Asia/Kolkata"),
-    "share/zoneinfo/Europe/Berlin",
+    *("share/zoneinfo/Europe/*", "share/zoneinfo/America/Los_Angeles", "share/zoneinfo/Australia/Sydney"),
+    "share/zoneinfo/America/Sao_Paulo",
 )
 
 

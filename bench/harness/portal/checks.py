@@ -38,9 +38,16 @@ class Oracle(Protocol):
         """Raises unless the reply is right after the writes so far. Several threads call it at once."""
 
 
+def is_answer(reply: Reply, expected: Rows) -> bool:
+    def in_order(rows: Rows) -> Rows:
+        return rows if reply.query.is_ordered else sorted(rows, key=lambda row: [(one is None, one) for one in row])
+
+    return are_equal(in_order(reply.outcome.rows or []), in_order(expected))
+
+
 def require_equal(reply: Reply, expected: Rows) -> None:
-    got = reply.outcome.rows or []
-    if not are_equal(got, expected):
+    if not is_answer(reply, expected):
+        got = reply.outcome.rows
         raise WrongAnswerError(f"At version {reply.outcome.version}: {reply.query.sql}\ngave {got}\nfor {expected}")
 
 
@@ -55,7 +62,7 @@ def require_fresh(replies: list[Reply], committed: list[Write]) -> None:
 
 def check(oracle: Oracle, writes: list[Write], replies: list[Reply], most: int) -> list[Reply]:
     """All replies must be fresh, and equal queries must agree between writes. Up to `most` are computed anew, as many
-    of each shape. Returns those. The oracle must be a new one."""
+    of each shape, among those whose rows were kept. Returns those. The oracle must be a new one."""
     committed = sorted((write for write in writes if write.version), key=lambda write: write.version or 0)
     versions = [write.version or 0 for write in committed]
     answered = [reply for reply in replies if not reply.outcome.error]
@@ -63,10 +70,11 @@ def check(oracle: Oracle, writes: list[Write], replies: list[Reply], most: int) 
 
     distinct: dict[tuple[int, str], Reply] = {}
     by_shape = defaultdict(list)
-    for reply in random.Random(0).sample(answered, len(answered)):
+    with_rows = [reply for reply in answered if reply.outcome.rows is not None]
+    for reply in random.Random(0).sample(with_rows, len(with_rows)):
         state = bisect.bisect(versions, reply.outcome.version or 0)
         first = distinct.setdefault((state, reply.query.sql), reply)
-        if first is not reply:
+        if first is not reply and not reply.query.reads_clock:
             require_equal(reply, first.outcome.rows or [])
         elif oracle.can_afford(reply.query.sql):
             by_shape[reply.query.shape].append((state, reply))

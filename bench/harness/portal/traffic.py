@@ -1,32 +1,38 @@
 """Sends a portal's queries, from several processes."""
 
-import itertools
+import math
 import multiprocessing
 import random
+import sys
+import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+import zlib
+from collections.abc import Callable, Iterator
+from concurrent.futures import FIRST_EXCEPTION, Future, ProcessPoolExecutor, wait
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from queue import Queue
 from typing import NamedTuple, Protocol
 
-from bench.harness.portal.writes import Write, keep_writing
 from bench.harness.sender import Outcome, Sender
-from bench.harness.traffic import sleep_until
 from bench.harness.varve_cluster import Usage, Varve
-from tools.local_cluster import Cluster
 
 ANALYSTS_SHAPES = ("ad hoc", "audit")
-TIME_TO_CONNECT_S = 3
+PROGRESS_EVERY_S = 0.5
 
 
 class Query(NamedTuple):
     shape: str
     scope: str
     sql: str
+    is_ordered: bool = True  # Otherwise its rows may come in any order.
+
+    @property
+    def reads_clock(self) -> bool:
+        return "NOW()" in self.sql or "CURRENT_TIMESTAMP" in self.sql
 
 
-class Portal(Protocol):
+class Users(Protocol):
     def pages(self, seed: str) -> Iterator[list[Query]]: ...
 
 
@@ -37,69 +43,142 @@ class Reply(NamedTuple):
 
     @property
     def latency(self) -> float:
-        return self.outcome.done - self.due
+        """A refusal is infinitely slow."""
+        return math.inf if self.outcome.error else self.outcome.done - self.due
 
 
 @dataclass(frozen=True)
-class Share:
-    """One process's part of the traffic. Without a rate, each connection sends as soon as it is free."""
+class Loop:
+    """The traffic to send. With a rate it is an open loop. Without, each connection sends as soon as it is free."""
 
     varve: Varve
-    portal: Portal
+    users: Users
     seed: str
-    rate: float | None
     connections: int
+    seconds: float
+    warm_up: float = 0
+    rate: float | None = None
+    senders: int = 4
+    kept_share: float = 1  # This share of the texts have their rows kept for checks, which takes memory.
+    most_ad_hoc: float = math.inf  # In queries a second, over the run so far.
+
+
+@dataclass(frozen=True)
+class Traffic:
+    """What a loop got back. Replies that were due before `start` are the warm-up's, and `usage` leaves it out."""
+
+    replies: list[Reply]
+    usage: Usage
     start: float
     end: float
-    most_ad_hoc: float  # Queries a second, over the run so far.
+
+    @property
+    def measured(self) -> list[Reply]:
+        return [reply for reply in self.replies if self.start <= reply.due < self.end]
+
+    def rate(self, start: float | None = None, end: float | None = None) -> float:
+        """Answers a second."""
+        start, end = start or self.start, end or self.end
+        return sum(start <= one.outcome.done < end and not one.outcome.error for one in self.replies) / (end - start)
+
+
+@dataclass(frozen=True)
+class Signals:
+    """A sender reports an empty list once it has connected, takes its starting time, and then reports its replies
+    without their texts and rows, until `stop` is set."""
+
+    progress: Queue[list[Reply]]
+    starts: Queue[float]
+    stop: threading.Event
+
+
+class Share:
+    """One process's part of a loop."""
+
+    def __init__(self, loop: Loop, number: int, signals: Signals) -> None:
+        self._loop = loop
+        self._seed = f"{loop.seed}-{number}"
+        self._signals = signals
+        self._sent: list[tuple[float, Query]] = []
+        self._unreported: list[Reply] = []
 
     def send(self) -> list[Reply]:
-        sent: list[tuple[float, Query]] = []
-        sender = Sender([self.varve.open(number) for number in range(self.connections)])
-        outcomes = sender.run(self._schedule(sent))
-        return [
-            Reply(query, due if self.rate else outcome.sent, outcome)
-            for (due, query), outcome in zip(sent, outcomes, strict=True)
-        ]
+        count = max(self._loop.connections // self._loop.senders, 1)
+        sender = Sender([self._loop.varve.open(number) for number in range(count)], self._keeps_rows, self._note)
+        self._signals.progress.put([])
+        outcomes = sender.run(self._schedule(self._signals.starts.get()))
+        return [self._reply(number, outcome) for number, outcome in enumerate(outcomes)]
 
-    def _schedule(self, sent: list[tuple[float, Query]]) -> Iterator[tuple[float, str]]:
-        rng = random.Random(self.seed)
-        requests = itertools.count()
-        due, ad_hoc = self.start, 0
-        for page in self.portal.pages(self.seed):
-            due += rng.expovariate(self.rate / len(page)) if self.rate else 0
-            now = due if self.rate else time.monotonic()
-            if now > self.end:
+    def _reply(self, number: int, outcome: Outcome) -> Reply:
+        due, query = self._sent[number]
+        return Reply(query, due if self._loop.rate else outcome.sent, outcome)
+
+    def _keeps_rows(self, number: int) -> bool:
+        return zlib.crc32((self._sent[number][1].sql + self._loop.seed).encode()) < self._loop.kept_share * 2**32
+
+    def _note(self, number: int, outcome: Outcome) -> None:
+        query, due, _ = self._reply(number, outcome)
+        self._unreported.append(Reply(query._replace(sql=""), due, outcome._replace(rows=None)))
+
+    def _schedule(self, start: float) -> Iterator[tuple[float, str]]:
+        loop, rng = self._loop, random.Random(self._seed)
+        due, reported, ad_hoc = start, start, 0
+        for page in loop.users.pages(self._seed):
+            due += rng.expovariate(loop.rate / loop.senders / len(page)) if loop.rate else 0
+            now = due if loop.rate else time.monotonic()
+            if now > start + loop.warm_up + loop.seconds:
                 return
+            if time.monotonic() > reported + PROGRESS_EVERY_S:
+                self._signals.progress.put(self._unreported)
+                reported, self._unreported = time.monotonic(), []
+                if self._signals.stop.is_set():
+                    return
             if page[0].shape == "ad hoc":
-                if ad_hoc >= self.most_ad_hoc * max(now - self.start, 1):
+                if ad_hoc >= loop.most_ad_hoc / loop.senders * max(now - start, 1):
                     continue
                 ad_hoc += 1
             for query in page:
-                sent.append((due, query))
-                yield due, f'/* {{"request": "{self.seed}-{next(requests)}"}} */ {query.sql}'
+                self._sent.append((due, query._replace(sql=sys.intern(query.sql))))
+                yield due, f'/* {{"request": "{self._seed}-{len(self._sent)}"}} */ {query.sql}'
+
+
+def pause(sending: list[Future[list[Reply]]], seconds: float) -> None:
+    """Raises what a sender raises meanwhile."""
+    until = time.monotonic() + seconds
+    for ended in wait(sending, max(seconds, 0), FIRST_EXCEPTION).done:
+        ended.result()
+    time.sleep(max(until - time.monotonic(), 0))
 
 
 def drive(
-    cluster: Cluster,
-    shares: list[Share],
-    facts: str,
-    writes: list[Write],
-    warm_up: float,
+    loop: Loop,
     watch: AbstractContextManager[Usage],
-) -> tuple[list[Reply], Usage]:
-    """Gives each share a process, and each kind of write a connection. `watch` covers the time after the warm-up."""
-    start, end = shares[0].start, shares[0].end
-    by_kind = [[write for write in writes if write.kind == kind] for kind in {write.kind for write in writes}]
-    with (
-        ProcessPoolExecutor(len(shares), multiprocessing.get_context("spawn")) as senders,
-        ThreadPoolExecutor(max(len(by_kind), 1)) as writers,
-    ):
-        sending = [senders.submit(share.send) for share in shares]
-        writing = [writers.submit(keep_writing, cluster.connect(), facts, some, start, end) for some in by_kind]
-        sleep_until(start + warm_up)
-        with watch as usage:
-            sleep_until(end)
-        for writer in writing:
-            writer.result()
-        return [reply for sender in sending for reply in sender.result()], usage
+    is_enough: Callable[[list[Reply], float], bool] = lambda replies, start: False,
+) -> Traffic:
+    """`watch` covers the time after the warm-up. In that time `is_enough` sees the replies as they come, each once,
+    with the time at which the warm-up ended. It can end the loop early."""
+    context = multiprocessing.get_context("spawn")
+    with context.Manager() as manager, ProcessPoolExecutor(loop.senders, context) as pool:
+        signals = Signals(manager.Queue(), manager.Queue(), manager.Event())
+        sending = [pool.submit(Share(loop, number, signals).send) for number in range(loop.senders)]
+        try:
+            try:
+                while signals.progress.qsize() < loop.senders:
+                    pause(sending, 0.05)
+            finally:
+                began = time.monotonic()
+                for _ in sending:
+                    signals.starts.put(began)
+            start, end = began + loop.warm_up, began + loop.warm_up + loop.seconds
+            pause(sending, start - time.monotonic())
+            with watch as usage:
+                while time.monotonic() < end:
+                    pause(sending, min(end - time.monotonic(), PROGRESS_EVERY_S))
+                    news = [reply for _ in range(signals.progress.qsize()) for reply in signals.progress.get()]
+                    if is_enough(news, start):
+                        end = min(end, time.monotonic())
+                        signals.stop.set()
+        except BaseException:
+            signals.stop.set()
+            raise
+        return Traffic([reply for sender in sending for reply in sender.result()], usage, start, end)

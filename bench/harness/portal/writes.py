@@ -1,47 +1,83 @@
 """Sends the writes that go on beside a portal's queries."""
 
+import random
+import threading
 import time
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 import psycopg
 
+from tools.local_cluster import Cluster
+
+# A write that overload or a conflict refuses has changed nothing, so the run can go on.
+REFUSALS = ("53", "40001")
+
 
 @dataclass
 class Write:
-    kind: str  # load, correction or dimension
-    due: float  # In seconds from the start.
+    """One commit. It runs `staging`, copies each CSV file of `rows` into its table, and then runs `sql`."""
+
+    kind: str
     sql: str = ""
-    rows: Path | None = None  # As CSV.
-    # Once it is acknowledged.
-    version: int | None = None
+    rows: dict[str, Path] = field(default_factory=dict)
+    staging: str = ""
+    version: int | None = None  # It stays None if the write is refused.
     began: float = 0
     acknowledged: float = 0
 
-    def apply(self, db: psycopg.Connection[Any], facts: str) -> None:
-        """Rows go into the table `facts`, or into `fixes` if there is a statement to read them."""
+    def apply(self, db: psycopg.Connection[Any]) -> None:
         self.began = time.monotonic()
-        if self.rows and self.sql:
-            db.execute(f"CREATE OR REPLACE TEMP TABLE fixes AS SELECT * FROM {facts} LIMIT 0".encode())
-        if self.rows:
-            table = "fixes" if self.sql else facts
-            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)".encode()) as copy:
-                copy.write(self.rows.read_bytes())
-        if self.sql:
-            db.execute(self.sql.encode())
+        if self.staging:
+            db.execute(self.staging.encode())
+        with db.transaction() if len(self.rows) > 1 else nullcontext():
+            for table, file in self.rows.items():
+                with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)".encode()) as copy:
+                    copy.write(file.read_bytes())
+            if self.sql:
+                db.execute(self.sql.encode())
         self.acknowledged = time.monotonic()
         self.version = int(db.info.parameter_status("varve.version") or "")
 
 
-def keep_writing(db: psycopg.Connection[Any], facts: str, writes: list[Write], start: float, end: float) -> None:
-    """A write that is refused for overload or a conflict stays unacknowledged. Any other error ends the run."""
-    for write in writes:
-        time.sleep(max(start + write.due - time.monotonic(), 0))
-        if time.monotonic() > end:
-            return
+# It takes the kind, the write's number among those of its kind, a source of chance, and a folder for the rows.
+type MakeWrite = Callable[[str, int, random.Random, Path], Write]
+
+
+@contextmanager
+def writing(
+    cluster: Cluster, make: MakeWrite, periods_s: Mapping[str, float], seed: int, folder: Path, writes: list[Write]
+) -> Iterator[None]:
+    """Sends each kind of write on a connection of its own for as long as the block runs, and appends it to `writes`.
+
+    The numbers go on from those that `writes` already has. A write that outlasts its period delays the next one.
+    """
+    stop = threading.Event()
+
+    def keep_writing(kind: str, number: int) -> None:
+        rng, due = random.Random(f"{seed} {kind}"), time.monotonic() + periods_s[kind] / 2
+        with cluster.connect() as db:
+            while True:
+                write = make(kind, number, rng, folder)
+                if stop.wait(due - time.monotonic()):
+                    return
+                try:
+                    write.apply(db)
+                except psycopg.Error as error:
+                    if not (error.sqlstate or "").startswith(REFUSALS):
+                        raise
+                writes.append(write)
+                number, due = number + 1, max(due + periods_s[kind], time.monotonic())
+
+    numbers = [sum(write.kind == kind for write in writes) for kind in periods_s]
+    with ThreadPoolExecutor(max(len(periods_s), 1)) as pool:
+        writers = pool.map(keep_writing, periods_s, numbers)
         try:
-            write.apply(db, facts)
-        except psycopg.Error as error:
-            if not (error.sqlstate or "").startswith(("53", "40001")):
-                raise
+            yield
+        finally:
+            stop.set()
+        list(writers)

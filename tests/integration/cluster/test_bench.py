@@ -1,24 +1,34 @@
 """The benchmark at a tiny scale: it runs the main job with every answer checked. Its figures are not judged here."""
 
 import dataclasses
+import hashlib
 import itertools
+import random
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
-import duckdb
+import psycopg
 import pytest
 
 from bench.dashboards.dashboards import fresh_queries
-from bench.dashboards.sales import LAST_DAY, Sales
+from bench.dashboards.sales import Sales
 from bench.harness import oracle as oracle_module
 from bench.harness.oracle import Oracle, WrongAnswer
 from bench.harness.peers import DuckDBOnParquet
+from bench.harness.portal import holding, traffic
+from bench.harness.portal.checks import WrongAnswerError
+from bench.harness.portal.writes import Write
+from bench.harness.sender import Outcome
 from bench.harness.traffic import Reply, ask
-from bench.unclustered import oracle as wide_oracle
-from bench.unclustered import tiles
-from bench.unclustered.shop import Shop, dimension_change
+from bench.harness.varve_cluster import Usage
+from bench.tools import oracle as tools_oracle
+from bench.tools import users as tools_users
+from bench.tools.data import LOADED_UNTIL, Firm, connect
+from bench.tools.shapes import SHAPES
+from bench.tools.writes import make_write
 
 ROWS = 400_000
 
@@ -44,21 +54,6 @@ def test_bulk_loads_and_many_writers_lose_no_row(data, pytestconfig):
     command = [sys.executable, "-m", "bench.loading", "--data", data.folder.parent, *flags.split()]
     output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
     assert (output.count(" 0 failed"), output.count("of scratch disk")) == (2, 4), output
-
-
-def test_the_second_schema_gets_the_answers_of_duckdb(tmp_path, pytestconfig):
-    flags = "--rows 90000 --workers 2 --coordinators 1 --cores 2 --seconds 1 --runs alone"
-    command = [sys.executable, "-m", "bench.schemas.trips", "--data", tmp_path, *flags.split()]
-    output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert (output.count("| `"), output.count("| inf |")) == (30, 0), output
-
-
-def test_the_wide_benchmark_checks_answers_through_loads_and_a_changed_dimension(tmp_path, pytestconfig):
-    flags = "--rows 120000 --customers 5000 --coordinators 1 --cores 2 --worker-memory 1GB --seconds 1 --rounds 1"
-    command = [sys.executable, "-m", "bench.unclustered", "--data", tmp_path, *flags.split()]
-    command += ["--rates", "150", "--open-seconds", "6"]
-    output = subprocess.run(command, cwd=pytestconfig.rootpath, check=True, stdout=subprocess.PIPE, text=True).stdout
-    assert (output.count("| `"), output.count("| inf |"), output.count("from empty")) == (14, 0, 1), output
 
 
 def test_the_oracle_notices_a_missing_row_and_a_missed_load(data):
@@ -87,39 +82,95 @@ def test_the_sums_by_day_give_the_plain_answers(data, monkeypatch):
         summing.check([dataclasses.replace(reply, version=1) for reply in replies])
 
 
-def test_the_wide_sums_by_day_follow_loads_and_a_changed_dimension(tmp_path, monkeypatch):
-    shop = Shop(tmp_path, 120_000, 5000, 1)
-    shop.generate()
-    load, change = shop.load_file(0, LAST_DAY), dimension_change(1).replace("% 1000", "% 2")
-    plain = duckdb.connect()
-    plain.execute(f"ATTACH '{shop.native_copy}' AS source (READ_ONLY); COPY FROM DATABASE source TO memory")
-    queries = [query for _, query in tiles.arrivals("1", 100, 1)]
-    assert {query.shape for query in queries} == set(tiles.SHAPES)
-    replies = []
-    for version, write in enumerate(["SELECT 1", f"INSERT INTO sales FROM '{load}'", change], start=1):
-        plain.execute(write)
-        replies += [Reply(query, 0, 0, 0, plain.execute(query.sql).fetchall(), version) for query in queries]
-    plain.close()
-    monkeypatch.setattr(wide_oracle, "PLAIN_ANSWERS", 0)
+def test_the_benchmark_of_record_measures_each_portal_and_starts_again_from_a_saved_database(tmp_path, pytestconfig):
+    def rows_of_table(flags):
+        command = [sys.executable, "-m", "bench", "record", "--dir", tmp_path, "--size=tiny", "--saved=first"]
+        output = subprocess.check_output([*command, *flags.split()], cwd=pytestconfig.rootpath, text=True)
+        rows = (line.strip("| ").split(" | ") for line in output.rpartition("## ")[2].splitlines())
+        return {label: cells for label, *cells in rows}
 
-    def check(load_version, change_version):
-        oracle = wide_oracle.ChangingOracle(shop)
-        oracle.note_load(load_version, load)
-        oracle.note_change(change_version, change)
-        oracle.check(replies)
+    def saved_files():
+        return {file: file.stat().st_mtime_ns for file in tmp_path.glob("saved-*/**/*") if file.is_file()}
 
-    check(2, 3)
-    for late in [(3, 3), (2, 4)]:
-        with pytest.raises(WrongAnswer):
-            check(*late)
+    first = rows_of_table("--hold 0 --checks 60 --seconds 3")
+    assert [int(rate) > 0 for rate in first["Closed loop, answers a second"]] == [True] * 3
+    assert [int(checked.split()[0]) > 0 for checked in first["Answers computed anew, all right"]] == [True] * 3
+    assert first["Shapes that are refused, and their queries"][:2] == ["0 (0.0%)"] * 2
+
+    before = saved_files()
+    again = rows_of_table("--portals marketplace --rate 50 --connections 1100 --checks 20")
+    assert "Rate that holds" in again
+    assert saved_files() == before
 
 
-def test_the_marketplace_gets_the_answers_of_duckdb_beside_writes(tmp_path, pytestconfig):
-    flags = "--rows 1e5 --cores 2 --senders 1 --clients 3 --warm-up 0 --seconds 8 --checks 66"
-    command = [sys.executable, "-m", "bench", "marketplace", "--dir", tmp_path, *flags.split()]
-    output = subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True)
-    assert "and agree" in output, output
-    assert ". 0 failed." in output, output
+def tile(due, seconds, shape="totals", error=None):
+    return traffic.Reply(traffic.Query(shape, "store", ""), due, Outcome(due, due + seconds, error=error))
+
+
+def test_a_rate_holds_only_if_every_stretch_is_quick_and_nothing_is_refused():
+    quick = [tile(100 + number / 10, 0.1) for number in range(300)]
+
+    def objection(*more, writes=(), unanswered=()):
+        return holding.objection(traffic.Traffic([*quick, *more], Usage(), 100, 130), list(writes), unanswered)
+
+    assert objection(tile(95, 9), tile(105, 2), tile(115, 2), tile(115, 9, "ad hoc")) is None
+    assert objection(tile(115, 2), tile(116, 2)) == "tiles' p99 2.0 s"
+    assert objection(tile(115, 11, "ad hoc")) == "analysts' p99 11 s"
+    assert objection(tile(115, 0, error="53000 busy")) == "1 refused with 53000"
+    assert objection(tile(115, 0, "pivot", "0A000 unknown"), unanswered=["pivot"]) is None
+    assert objection(writes=[Write("load", began=110)]) == "a write was refused"
+
+    judge = holding.Judge()
+    assert not judge.has_failed([tile(100, 2), tile(101, 2), *quick[:50]], 100)
+    assert judge.has_failed(quick[50:], 100)
+
+
+def tools_queries(firm, count, clock_shift_s=0):
+    pages = tools_users.Portal(firm, 1, LOADED_UNTIL, clock_shift_s).pages("1")
+    return list(itertools.islice(itertools.chain.from_iterable(pages), count))
+
+
+def test_the_portal_of_tools_is_as_it_was_frozen(tmp_path):
+    firm, rng = Firm(tmp_path, 200_000_000, 1), random.Random(1)
+    queries = tools_queries(firm, 5000)
+    assert len({query.shape for query in queries}) == 1 + sum(map(len, SHAPES.values())) == 37
+    writes = [
+        make_write(firm, kind, n, rng, tmp_path) for kind in ("correction", "dimension", "rebuild") for n in range(4)
+    ]
+    texts = [*firm.facts(0, 1).values(), *firm.dimensions().values(), *(one.sql for one in (*queries, *writes))]
+    assert hashlib.sha256(" ".join("".join(texts).split()).encode()).hexdigest()[:16] == "509685500540e5fd"
+
+
+def test_the_oracle_of_tools_agrees_with_postgresql_and_notices_a_missed_write(tmp_path, postgres_dsn):
+    firm, rng = Firm(tmp_path, 100_000, 1), random.Random(1)
+    oracle = tools_oracle.Oracle(firm)
+    queries = tools_queries(firm, 3000, round(time.time() - LOADED_UNTIL.timestamp()))
+    scopes = [*tools_users.SCOPES, "analyst"]
+    widest = {query.shape: query for query in sorted(queries, key=lambda query: scopes.index(query.scope))}
+
+    with psycopg.connect(postgres_dsn, autocommit=True) as db, connect() as source:
+
+        def reply_to(query):
+            sent, rows = time.monotonic(), db.execute(query.sql).fetchall()
+            return traffic.Reply(query, sent, Outcome(sent, time.monotonic(), rows))
+
+        for table, files in firm.table_files().items():
+            rows = source.read_parquet(list(map(str, files)))
+            db.execute(f"CREATE TABLE {table} ({', '.join(map('{} {}'.format, rows.columns, rows.types))})")
+            rows.write_csv(str(tmp_path / "rows.csv"))
+            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write((tmp_path / "rows.csv").read_bytes())
+        db.execute("ANALYZE; SET TimeZone = 'UTC'")
+        for kind in ("correction", "dimension", "rebuild"):
+            for number in range(4):
+                db.execute((write := make_write(firm, kind, number, rng, tmp_path)).sql)
+                oracle.apply(write)
+        for query in widest.values():
+            oracle.check(reply_to(query))
+
+        db.execute("DELETE FROM orders WHERE platform = 'web'")
+        with pytest.raises(WrongAnswerError):
+            oracle.check(reply_to(widest["Power BI: cards"]))
 
 
 def test_the_benchmarks_environment_has_what_they_import():

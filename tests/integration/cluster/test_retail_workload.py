@@ -1,4 +1,4 @@
-"""The workload of record runs, stays as it was frozen, and notices wrong answers."""
+"""The retail portal runs, stays as it was frozen, and notices wrong answers."""
 
 import hashlib
 import itertools
@@ -71,7 +71,7 @@ def test_a_given_cluster_makes_the_rows_itself_and_resumes(folder, tmp_path):
             remote.prepare(cluster, Retailer(tmp_path, 200_000, 2))
 
         options = "--seconds 2 --correct-every 1 --change-dimension-every 0.5 --most-ad-hoc 0 --checks 20 --dsns"
-        assert "ad hoc:" not in run_workload(tmp_path, options, *cluster.dsns)
+        assert "| ad hoc" not in run_workload(tmp_path, options, *cluster.dsns)
         assert not list(tmp_path.glob("*/sales*"))
 
         remote.prepare(cluster, retailer)
@@ -102,7 +102,7 @@ def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
 
 def test_a_wrong_or_stale_answer_is_caught(tmp_path):
     retailer = Retailer(tmp_path, 10_000, 1)
-    change = Write("dimension", 0, "UPDATE stores SET manager = 'Kim' WHERE store_id = 1", version=5, acknowledged=1)
+    change = Write("dimension", "UPDATE stores SET manager = 'Kim' WHERE store_id = 1", version=5, acknowledged=1)
 
     def check(sent, version, manager):
         query = Query("manager", "store", "SELECT manager FROM stores WHERE store_id = 1")
