@@ -1,0 +1,226 @@
+# One design for the files: groups, states and steps
+
+This entry says how sorted files, sorted copies and summaries are cut, placed, built and kept valid. It was written
+before any of the code. **Times at 20 billion lines are estimates.** The models are in `tests/design/`.
+
+## The problem
+
+Three measurements of release 0.4.0 have one root: a file's ID is all that placement and validity know.
+
+| Measured | Because |
+|---|---|
+| The same tiles cost 3 ms on one worker and 17 on 64 | Each week's file hashes alone, so a tile asks a worker for each week |
+| One moved product costs 100 core-seconds at 100 million lines, and no rate holds beside writes at 2 billion | A summary's *part* names files and a digest of each dimension. Each coordinator probes to learn what still holds |
+| Settling takes over 13 minutes and 3,600 CPU-seconds | Compaction voids parts, so summaries wait for the sort, and each scans alone |
+
+## Words
+
+| Word | Meaning |
+|---|---|
+| Lineage | One table, sorted copy or summary, through all its rewrites |
+| Group | A range of a lineage's leading sort key. It decides which worker caches a file |
+| Load | A commit that only adds rows to a table |
+| Change | Any other commit that alters a table's rows: an update, a delete, a restore, a replacement. Compaction is neither |
+| State | The files of one summary or copy, with the name of the rows that they stand for |
+| Step | The computation that leads from one state to the state for other rows |
+| Tail | The rows that were loaded after a state was made. Queries read them beside it |
+
+## Groups
+
+**G1. Placement never affects an answer.** Files are skipped only by their statistics. A wrong, stale or missing group
+costs cache hits.
+
+**G2. A file carries its placement key for good,** in a field of `DataFile` and in its cache entries. Rendezvous hashing
+goes by that key. It is a hash of the lineage and the group's name, and a file without one uses its ID, as today.
+
+**G3. The bounds are soft state in the log,** so that coordinators agree and successors stay with a warm owner. They are
+quantiles of the leading key. A group splits when it has twice its share: the lower half keeps the name, and old files
+keep their key until compaction rewrites them. A clone starts with its source's lineage, since they share files.
+
+**G4. A lineage has as many groups as keep its files worth opening.** A file should have a full row group of 122,880
+rows, and a group 32 MB. That gives a table of 200 million lines 24 groups, one of 20 billion 2,048 at most, and most
+summaries one. A stretch with too few rows for that, such as the open period, is cut at every second, fourth or nth
+bound. Its files cover a *block* of groups.
+
+**G5. Files follow a narrow scan.** If a scan's filter leaves one group, all its files go to one holder of that group:
+also the blocks, the late rows and the loads of the last seconds. The holder caches only the row groups that it reads,
+and gets them from their owner. Files without a group follow only up to 262,144 rows for a scan, so an unsorted table is
+never copied to every worker. A scan of several groups asks their holders, and its loose files follow the largest share.
+
+The study of fan-out ran without writes, and so missed this rule. Without it, each tile that includes today asks a
+further worker for each small file. It also loses the short cuts for scans that one worker has whole, which is the
+difference between 0.7 and 3.9 ms for a week's top products.
+
+**G6. Load is balanced by copying groups, and small scans are stolen whole.** Hashing alone is far too uneven. These
+figures are the busiest worker's multiple of the mean load, the worst of five seeds of `balance_model.py`:
+
+| Keys | Groups | Workers | Even keys, hashed | The nth key has 1/n, hashed | With copies | Their bytes |
+|--:|--:|--:|--:|--:|--:|--:|
+| 120 | 24 | 8 | 1.9 | 3.4 | 1.24 | +54% |
+| 2,000 | 256 | 64 | 2.7 | 8.4 | 1.25 | +31% |
+| 12,000 | 2,048 | 64 | 1.6 | 7.2 | 1.25 | +3% |
+| 12,000 | 2,048 | 512 | 3.1 | 54 | 1.25 | +39% |
+
+The model copies until no worker is above 1.25, and sends each scan to the least loaded holder. It counts whole groups,
+where a real copy has only the chunks that are read. A single busy key needs no special case, as its group gets as many
+holders as it needs.
+
+Groups make a resize lumpier. Growing from 64 to 96 workers moves 31 to 36% of 1,024 groups nine times in ten, but 23 to
+42% of 64. So "about a third" holds for a database that fills 64 workers, and only on average for a small one.
+
+**G7. Spans are a second pass, to be measured both ways.** Once 16 periods of a group have settled, they may be merged
+into one file. That costs one more rewrite of each row. It spares a year's tile 48 of 52 files, at 12 to 28 µs each.
+
+| Other ways | Why not |
+|---|---|
+| The group within the 63 bits of the ID | 25 bits are the lease, and 37 random ones keep an ID from naming two contents. The catalog also stores IDs as runs |
+| Placing row groups, and leaving files as they are | It saves no reads, since a group's week is one row group either way. Masks, kept partial results, stealing and handover all go by files |
+| Sending narrow scans by key, and wide ones by file | It needs no new layout, but caches each hot column twice |
+| Hashing with a bound on each worker's groups | Every worker must then know all lineages' groups to tell what it owns. Busy keys need copies anyway |
+
+## States
+
+**S1. A state names rows, not files.** Every row already has `_loaded_version`, which compaction keeps. A state has a
+version `as_of`, a version `through`, and a range of the table's period column. It stands for the rows of its table at
+`as_of` that lie in the range, and that were loaded by `through` or at `as_of` itself. It also names the version of each
+table that its keys look up.
+
+**S2. Validity is a look-up.** The catalog keeps each table's last change. A state serves version V if that change is at
+or before `as_of`, `as_of` is at or before V, and each looked-up table has the rows that the state names. The query
+reads the state's files, and from the table the rows that the state does not stand for. Statistics on `_loaded_version`
+skip all but the newest files. No probe runs, and compaction and sorting cost a state nothing.
+
+    version 10   load                  state A: as_of 10, through 10
+    version 11   load                  A serves, with the rows of 11 as its tail
+    version 12   compaction            A serves; the same rows are now found in a merged file by _loaded_version
+    version 13   MERGE, begun at 11    it brings state B: as_of 13, through 11. Loads after 11 are B's tail
+
+The study named rows by a chain of load IDs, and read the loads' original files. Those may be collected once compaction
+has replaced them, and a restore makes the chain branch. Here a restore is simply a change.
+
+**S3. A cell's stored member is the key of one of its own rows,** as today. So the table's statistics hold for cells, and
+the cells of a moved member are among those that have its rows.
+
+**S4. Queries never see a sign.** A step masks cells and writes their successors. A cell may lie in several pieces.
+
+**S5. Added counts need proof.** Cells' distinct counts add up only if all of these hold:
+
+- No counted value is in two pieces of one cell.
+- The query fixes every key whose column differs among the rows of some value, within the periods that it reads. These
+  *spreads* are kept for plain columns and time grains. A looked-up key is spread if its column is, so a change of a
+  dimension cannot alter them. They are found in one pass for all summaries, and only grow until the next build.
+- The scan has no rows outside the state's range.
+- The tail has no counted value that the state has. Bounds mostly show that for a rising integer. Otherwise one look-up
+  for each load does, in an index of that column. The commit starts it, and queries share it.
+
+A column that cannot keep this proof, such as customers, or orders that loads keep cutting, gets a measure of sets
+instead. Sets need no proof, and their cells are recomputed like any other.
+
+**S6. A state is a commit of the registry, whole or absent.** It is logged as its difference to an earlier state. Files
+are counted by reference, and a query's pin keeps the states that it saw. A lost or damaged file drops its states.
+Earlier states are thinned to a quarter more bytes. A version without a state reads rows.
+
+**S7. A sorted copy is a state whose cells keep their rows.** Its keys, the copy's sort column and the day, only say
+which rows a step replaces together. Its frozen mapping orders rows and never decides validity. An index is a summary.
+
+## Steps
+
+**T1. One step leads from any state to any rows,** for all of a table's states in one pass on the workers:
+
+1. Find the rows that went and came, as `table_changes` does, and the rows of members that moved. Comparing two versions
+   of a dimension gives those members, and renaming a class moves nobody. Any superset is safe.
+2. A cell is *touched* if it lost a row, or gained a row with a counted value that the state has.
+3. Append cells for the other new rows.
+4. Mask each touched cell's pieces, and **compute it again from its rows.**
+
+That one rule is right for every measure, including floats, extremes, counts and sets. It needs nothing new in a cell.
+
+**T2. Subtraction is only a short cut for step 4.** It applies where the summary has no count or set, and the cell lost no
+float, no row at an extreme and no row of its stored member, and no sum comes to zero, which might be NULL. The study
+stores a row count, a count for each sum and ties for each extreme, and lets any member stand for a class. Recomputing
+in the doubtful cases replaces all of those. Subtraction matters for moves: a chain-wide cell has a 192nd of a day's
+rows, and a product touches that cell on every day.
+
+**T3. A change brings its states with it.** Its coordinator runs the step on the staged table, for at most 15 s, and only
+for states that are busy. `through` is the version that the writer read, so loads that commit meanwhile are the tail.
+The catalog attaches a state only if no other change of the table or its dimensions has come since; otherwise the write
+commits without it. A statement that tries again keeps its states only if it changes the same rows, and never steps
+while other commits wait for it. Loads into the summarised table never wait. A load into a dimension is a change for the
+summaries that look it up.
+
+**T4. A dear query waits for a missing step,** and then reads at the step's version if it is still free to choose one.
+Cheap queries read rows. No more rows are read for want of a state than a budget allows.
+
+**T5. Builds go backwards in time, in ranges, for all of a table's summaries in one scan.** Each range is a state of its
+own, so a fault loses one range, and recent weeks serve first. Two states with the same name and adjacent ranges are
+joined, which touches the cells of the values that both have. A step that would touch over a fiftieth of the rows, as for
+a whole brand, is such a build. So is one from a version that has left retention; upkeep pins `as_of` to make that rare.
+
+**T6. The planner has no I/O.** Commits, finished jobs and ticks go in. Steps, builds, folds and drops come out. Safety
+never depends on one coordinator doing a table's work alone.
+
+| Other ways | Why not |
+|---|---|
+| Parts that name files, refreshed by the step | Each compaction must first rebuild them, and summaries wait for the sort. Ranges give states what parts had: they serve while half built |
+| Each summary as a hidden table | Masks, compaction and collection would come free. But every listing, backup, grant and limit would need an exception, and a state for version V is committed after V |
+| Signed cells that queries read | They spare the search for old cells. Emptied cells and NULL sums then answer wrongly unless the scanner nets them. They are to be built if masked cells slow tiles by over a tenth |
+| Reading whole baskets to subtract from counts | The study's way. It is the next short cut if chain-wide counts by a moving class prove too dear |
+
+## On paper: 20 billion lines, 12,000 stores, 512 workers
+
+A week has 286 million rows, and the table about 700 GB. Rates are those measured for 0.4.0: about 2 ms for a tile on one
+worker and 0.8 for each further one, 20 µs for a file, 1 to 3 ns for a cached row, and 64 ns for one from Parquet.
+
+| Tile | Files today; with groups; with spans | Workers today | With groups | CPU today; with groups, ms |
+|---|---|--:|--:|---|
+| A store's year, from a summary | 52; 4 and the tail; the same | 50 | 1 | 41; 2 |
+| A store's top products of a year, from rows | 52; 52; 19 | 50 | 1 | Over 84; 6 |
+| A supplier's year, from a copy | 234; about 10; the same | 188 | 1 | 150; 3 |
+| An area of ten scattered stores, from a summary of 300 MB | 52; about 25; the same | 50 | 6 | 41; 6 |
+| The chain's month, from rows | 600; 9,000; the same | 350 | 506 | 1,700; 1,900 |
+
+The last row is the price: about a tenth, which is why G4 keeps files from getting smaller. The catalog grows from 10,000
+files to 143,000, or 40,000 with spans, of the 8 million that it must hold.
+
+| Write | Reads | Writes | Core-seconds |
+|---|---|---|--:|
+| Ten seconds of loads | The tail, once | A small file for each state | Under 1 |
+| A correction of a store's day | That day of the store. For chain-wide cells, subtraction; where they count, the day's 41 million rows | About 20 masks and 20 small files, under 1 MB | 1 |
+| A moved product, for cells by store | Its 6,600 rows, then their store-days: 22 million rows in 6,200 row groups | Up to 800 masks, 65,000 cells | 5 cached, 50 from Parquet |
+| The same, for chain-wide counts by its class | Two classes of the whole table, scattered | The classes' cells | 100 cached, 1,300 from Parquet |
+| A brand or best-seller | One scan for all summaries by that class | Those summaries, anew | 2,000 |
+
+With one change of a dimension a minute, the first three rows take about one core of 256. **The fourth is the risk.** At
+200 million lines it is one core-second, but here it fits the 15 s only while those columns are cached. The choice of
+summaries must therefore price it, and whole baskets are the remedy. The fifth passes the 15 s: its summaries then come
+back newest week first, while dear tiles wait or use a summary by product.
+
+## The model
+
+`states_model.py` adapts the study's model to these rules. It adds periods and ranges, groups that split, pruning by
+statistics, retention, pins and collection, sorted copies, and loads, compactions and changes that race a prepared
+change. In 200 histories all 599,670 answers agree with the plain rows, 233,992 of them with distinct counts. Each of
+20 planted mistakes gives a wrong answer or reads a collected file.
+
+It leaves out time, the index, sets, time grains, schema changes, floats' rounding and a statement's further tries.
+
+Two wrong guesses were mended while it was written:
+
+- The first draft left a change's inserted rows to the tail. A `MERGE` that adds lines to old baskets then stops all
+  counts until the next step, so a state also stands for the rows that were loaded at `as_of` itself.
+- Joining two ranges looked like a union of files. A value on both sides of the bound is then in two pieces of one cell.
+
+## The order of work
+
+Each step lands and gains by itself, and deletes what it replaces.
+
+| | Groups | States |
+|---|---|---|
+| 1 | The placement key, from `DataFile` to the cache. Each summary and copy is one group, or a few | The planner without I/O (T6). The catalog's last change of rows |
+| 2 | Files follow narrow scans (G5). Short cuts ask whether one worker has the scan | States that name rows (S1, S2), with steps in the background (T1) and waiting queries (T4). Digests, regions and most probes go |
+| 3 | Bounds for tables, and compaction that cuts at them (G3, G4) | Changes bring their states (T3) |
+| 4 | Copying and stealing by groups (G6) | One scan for all summaries, in ranges (T5). Subtraction (T2) |
+| 5 | Spans (G7) | Sorted copies as states (S7). Sets |
+
+Parts of 0.4.0 are dropped at the upgrade and built again as states. Declarations stay. Tables get groups as compaction
+rewrites them in the background, and serve by file IDs meanwhile.
