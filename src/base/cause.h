@@ -19,4 +19,12 @@ enum class Cause : uint8_t {
   kBadParameter,   // The value that a client sent for a parameter is not one of its type.
 };
 
+// Returns the error of reading a data file with that file as its cause, unless it already has a cause.
+inline Error OfDataFile(const Error& error, uint64_t file_id) {
+  return error.cause() == Cause::kUnstated ? error.Because(Cause::kDataFile, file_id) : error;
+}
+
+// Returns the cause of a failed call about a node's own files or sockets. CodeOfErrno gives its SQLSTATE.
+Cause CauseOfErrno(int number);
+
 }  // namespace varve

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <new>
 #include <system_error>
+#include "base/cause.h"
 
 namespace varve {
 
@@ -12,9 +13,11 @@ std::string_view CodeOfErrno(int cause) {
   return cause == EMFILE || cause == ENFILE ? sqlstate::kOverloaded : sqlstate::kIoError;
 }
 
-bool IsOutOfDescriptors(const Error& error) {
-  return error.code() == sqlstate::kOverloaded && std::string_view(error.what()).contains("Too many open files");
+Cause CauseOfErrno(int number) {
+  return number == EMFILE || number == ENFILE ? Cause::kNoDescriptors : Cause::kUnstated;
 }
+
+bool IsOutOfDescriptors(const Error& error) { return error.cause() == Cause::kNoDescriptors; }
 
 Error CurrentError() {
   try {
@@ -28,7 +31,7 @@ Error CurrentError() {
     if (cause == std::errc::resource_unavailable_try_again) {
       return {sqlstate::kOverloaded, "a node cannot start a thread; try again"};
     }
-    return {CodeOfErrno(cause.value()), "{}", error.what()};
+    return Error(CodeOfErrno(cause.value()), "{}", error.what()).Because(CauseOfErrno(cause.value()));
   } catch (const std::exception& error) {
     return {sqlstate::kInternal, "internal error: {}", error.what()};
   }

@@ -9,6 +9,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/cause.h"
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/scratch_checksums.h"
@@ -113,7 +114,8 @@ void File::FailShort(uint64_t end) const {
 
 void File::Fail(std::string_view action) const {
   const std::error_code cause(errno, std::generic_category());
-  throw Error(CodeOfErrno(cause.value()), "cannot {} {}: {}", action, path_.string(), cause.message());
+  throw Error(CodeOfErrno(cause.value()), "cannot {} {}: {}", action, path_.string(), cause.message())
+      .Because(CauseOfErrno(cause.value()));
 }
 
 std::string ReadFile(const fs::path& path) {

@@ -14,7 +14,7 @@ inline std::string TakeReply(std::future<std::string> reply) {
   try {
     return std::move(const_cast<std::string&>(held.get()));
   } catch (const Error& error) {
-    throw Error(error.code(), "{}", error.what());
+    throw Error(error);
   }
 }
 

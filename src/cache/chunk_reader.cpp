@@ -8,6 +8,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/cause.h"
 #include "base/thread_pool.h"
 #include "base/waiting.h"
 #include "cache/old_files.h"
@@ -227,8 +228,10 @@ struct ChunkReader::State {
     }
   }
 
-  std::string FromStore(const ChunkId& id) {
+  std::string FromStore(const ChunkId& id) try {
     return id.old_file_bytes != 0 ? old_files.Fetch(*store, id) : store->GetRange(catalog::DataKey(id.file), id.range);
+  } catch (const Error& error) {
+    throw OfDataFile(error, id.file);
   }
 
   std::string FromStore(const ChunkId& id, SharedRange& shared) {
@@ -243,7 +246,8 @@ struct ChunkReader::State {
     const std::optional<Found> from_peer = shared.bytes.empty() ? AskPeer(id, context) : std::nullopt;
     Found found = from_peer ? *from_peer : Found{Chunk::Of(FromStore(id, shared))};
     if (!found.is_form && found.bytes.size() != id.range.length) {
-      throw Error(sqlstate::kCorrupt, "{} is shorter than its catalog entry says", catalog::DataKey(id.file));
+      throw Error(sqlstate::kCorrupt, "{} is shorter than its catalog entry says", catalog::DataKey(id.file))
+          .Because(Cause::kDataFile, id.file);
     }
     (from_peer ? context.bytes_from_peers : context.bytes_from_store) += id.range.length;
     const std::string name = found.is_form ? id.form : EntryName(id);

@@ -7,6 +7,7 @@
 #include <regex>
 #include <string_view>
 
+#include "base/cause.h"
 #include "base/cpu_pacer.h"
 #include "base/memory/budget.h"
 #include "embedded/checked_files.h"
@@ -17,12 +18,15 @@ namespace {
 using duckdb::ExceptionType;
 
 constexpr const char* kCodeKey = "sqlstate";
+constexpr const char* kCauseKey = "cause";
+constexpr const char* kObjectKey = "object";
 
 // DuckDB's exception types are coarser than SQLSTATEs, so the message decides within a type. The first match wins.
 struct Mapping {
   ExceptionType type;
   std::string_view phrase;
   std::string_view code;
+  Cause cause = Cause::kUnstated;
 };
 
 constexpr auto kMappings = std::to_array<Mapping>({
@@ -76,7 +80,7 @@ constexpr auto kMappings = std::to_array<Mapping>({
     {ExceptionType::OBJECT_SIZE, "", sqlstate::kLimitExceeded},
     {ExceptionType::OUT_OF_MEMORY, "max_temp_directory_size", "53100"},
     {ExceptionType::IO, "No space left on device", "53100"},
-    {ExceptionType::IO, "Too many open files", sqlstate::kOverloaded},
+    {ExceptionType::IO, "Too many open files", sqlstate::kOverloaded, Cause::kNoDescriptors},
     {ExceptionType::OUT_OF_MEMORY, "", sqlstate::kOutOfMemory},
     {ExceptionType::INTERRUPT, "", sqlstate::kCanceled},
     {ExceptionType::PERMISSION, "", sqlstate::kNotAllowed},
@@ -124,19 +128,27 @@ std::unique_ptr<duckdb::DBConfig> InstanceConfig(const InstanceOptions& options)
 
 void ThrowThroughDuckDb(const Error& error) {
   // Of a type that neither TRY() nor the binder's second attempts swallow.
-  throw duckdb::Exception(ExceptionType::EXECUTOR, error.what(), {{kCodeKey, error.code()}});
+  throw duckdb::Exception(ExceptionType::EXECUTOR, error.what(),
+                          {{kCodeKey, error.code()},
+                           {kCauseKey, std::to_string(std::to_underlying(error.cause()))},
+                           {kObjectKey, std::to_string(error.object())}});
 }
 
 Error ToError(const duckdb::ErrorData& error) {
   std::string_view message = error.RawMessage();
   if (const auto ours = error.ExtraInfo().find(kCodeKey); ours != error.ExtraInfo().end()) {
-    return {ours->second, "{}", message};
+    const auto number = [&](const char* key) {
+      const auto found = error.ExtraInfo().find(key);
+      return found == error.ExtraInfo().end() ? 0 : std::stoull(found->second);
+    };
+    return Error(ours->second, "{}", message).Because(static_cast<Cause>(number(kCauseKey)), number(kObjectKey));
   }
   for (const std::string_view tail : kCutFrom) message = message.substr(0, message.find(tail));
   if (error.Type() == ExceptionType::CONVERSION && IsAboutOverflow(message))
     return {sqlstate::kOutOfRange, "{}", message};
   for (const Mapping& mapping : kMappings) {
-    if (mapping.type == error.Type() && message.contains(mapping.phrase)) return {mapping.code, "{}", message};
+    if (mapping.type == error.Type() && message.contains(mapping.phrase))
+      return Error(mapping.code, "{}", message).Because(mapping.cause);
   }
   return {sqlstate::kInternal, "internal error: {}", message};
 }

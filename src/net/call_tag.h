@@ -14,6 +14,8 @@ namespace varve::net {
 struct CallTag {
   boost::endian::little_uint64_buf_t id;
   std::array<char, 5> error_code{};  // If set, the body is that error's message.
+  Cause error_cause{};
+  boost::endian::little_uint64_buf_t error_object{0};
 
   std::string AppendTo(std::string body) const {
     body.append(reinterpret_cast<const char*>(this), sizeof *this);
@@ -23,7 +25,14 @@ struct CallTag {
   std::string Failure(const Error& error) const {
     CallTag tag = *this;
     error.code().copy(tag.error_code.data(), tag.error_code.size());
+    tag.error_cause = error.cause();
+    tag.error_object = error.object();
     return tag.AppendTo(error.what());
+  }
+
+  // Returns the error that Failure has put into a reply with this tag and body.
+  Error ErrorOf(std::string_view body) const {
+    return Error(std::string_view(error_code), "{}", body).Because(error_cause, error_object.value());
   }
 
   static CallTag TakeFrom(std::string& message) {

@@ -36,7 +36,7 @@ struct Line {
   void OnReply(const LinkPtr& /*link*/, std::string body) {
     const CallTag tag = CallTag::TakeFrom(body);
     if (tag.failed()) {
-      Fail(tag.id.value(), Error(std::string_view(tag.error_code), "{}", body));
+      Fail(tag.id.value(), tag.ErrorOf(body));
     } else if (const auto call = calls.extract(tag.id.value())) {
       call.mapped().reply.set_value(std::move(body));
     }

@@ -5,6 +5,7 @@
 
 #include "catalog/files/masked_file.h"
 #include "schedule/batch_size.h"
+#include "schedule/failure.h"
 #include "schedule/relocation.h"
 #include "schedule/thresholds.h"
 #include "store/outage.h"
@@ -68,7 +69,7 @@ void Scan::Receive(WorkerId from, FromWorker& message, Instant now) {
     needs_room_ = true;
     Abandon(from, now);
   } else if (message.has_failure()) {
-    OnFailure(from, Error(message.failure().sqlstate(), "{}", message.failure().message()), now);
+    OnFailure(from, ToError(message.failure()), now);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "catalog/files/masked_file.h"
 #include "schedule/batch_size.h"
+#include "schedule/failure.h"
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
@@ -550,8 +551,7 @@ void ScanQueue::Drop(Key key) {
 void ScanQueue::SendFailure(Key key, const Error& error, std::optional<uint64_t> unreadable, bool was_crowded_out) {
   pb::FromWorker message;
   message.set_scan(key.second);
-  message.mutable_failure()->set_sqlstate(error.code());
-  message.mutable_failure()->set_message(error.what());
+  *message.mutable_failure() = ToFailure(error);
   if (unreadable) message.mutable_failure()->set_unreadable(*unreadable);
   message.mutable_failure()->set_was_crowded_out(was_crowded_out);
   effects_.Send(key.first, std::move(message));

@@ -1,6 +1,7 @@
 #include "catalog/files/file_checksums.h"
 
 #include "base/block_hash.h"
+#include "base/cause.h"
 #include "catalog/ids.h"
 
 namespace varve::catalog {
@@ -12,7 +13,8 @@ bool Matches(std::string_view bytes, uint64_t checksum) {
 }
 
 Error Damaged(const pb::DataFile& file, std::string_view cause) {
-  return {sqlstate::kCorrupt, "table file {} is damaged: {}", DataKey(file.id()), cause};
+  return Error(sqlstate::kCorrupt, "table file {} is damaged: {}", DataKey(file.id()), cause)
+      .Because(Cause::kDataFile, file.id());
 }
 
 void AppendChunkChecksum(std::string_view chunk, std::string& list) {

@@ -6,6 +6,7 @@
 #include "base/memory/budget.h"
 #include "coordinator/dispatch/result_spool.h"
 #include "schedule/batch_size.h"
+#include "schedule/failure.h"
 #include "schedule/thresholds.h"
 #include "worker/protocol/services.h"
 
@@ -339,8 +340,7 @@ void Dispatcher::OnFetched() {
     reply.set_scan(message.scan());
     reply.mutable_stop();
     Send(worker, reply);
-    message.mutable_failure()->set_sqlstate(output.error().code());
-    message.mutable_failure()->set_message(output.error().what());
+    *message.mutable_failure() = schedule::ToFailure(output.error());
   }
   scheduler_.Receive(worker, std::move(message), Now());
   arriving_.reset();

@@ -4,6 +4,7 @@
 #include "catalog/access/policy_use.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
+#include "catalog/state/state.h"
 #include "catalog/tables/definition.h"
 #include "meta/bounds.h"
 
@@ -16,11 +17,16 @@ constexpr size_t kMaxOperations = 100'000;
 bool IsOnTemporary(const catalog::pb::Operation& operation) { return catalog::IsTemporary(operation.table().schema()); }
 
 // Each operation was allowed when it was staged, so at the commit these can only come of another commit.
-bool IsOfChangedNames(const Error& error, const catalog::pb::Write& write) {
+bool IsOfChangedNames(const Error& error, const catalog::pb::Write& write, const catalog::Catalog& newest) {
   using namespace sqlstate;
   // That is how a session hears that its temporary tables are gone. A second try would find lasting ones.
   const auto lacks_its_schema = [&](const catalog::pb::Operation& operation) {
-    return IsOnTemporary(operation) && std::string_view(error.what()).contains(operation.table().schema());
+    const std::string& schema = operation.table().schema();
+    const auto creates_it = [&](const catalog::pb::Operation& other) {
+      return other.has_create_table() && other.table().schema() == schema && other.table().name().empty();
+    };
+    return IsOnTemporary(operation) && std::ranges::none_of(write.operations(), creates_it) &&
+           newest.state().tables.HolderOf(catalog::NameOfSchema(schema), newest.version()) == nullptr;
   };
   if (error.code() == kUndefinedSchema) return std::ranges::none_of(write.operations(), lacks_its_schema);
   const std::array codes = {kUndefinedTable,  kDuplicateTable,  kDuplicateSchema,
@@ -288,7 +294,7 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
   try {
     return meta_.Commit(write_, cancel);
   } catch (const Error& error) {
-    if (!IsOfChangedNames(error, write_)) throw;
+    if (!IsOfChangedNames(error, write_, meta_.CopyCatalog())) throw;
     throw Error(sqlstate::kWriteConflict, "nothing was committed, since after another commit {}", error.what());
   }
 }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/cancel_scope.h"
+#include "base/cause.h"
 #include "base/error.h"
 #include "catalog/files/file_checksums.h"
 
@@ -52,8 +53,12 @@ AttachmentReader::Fetch AttachmentReader::Begin(const catalog::pb::DataFile& att
       fetches_ | std::views::values, [&](const Fetch& other) { return now >= other.due && !HasEnded(other.bytes); });
   std::packaged_task<std::string()> task([this, attachment] {
     const CancelScope scope(stopping_);
-    std::string bytes =
-        attachment.bytes() == 0 ? "" : store_.GetRange(catalog::DataKey(attachment.id()), {0, attachment.bytes()});
+    std::string bytes;
+    try {
+      if (attachment.bytes() != 0) bytes = store_.GetRange(catalog::DataKey(attachment.id()), {0, attachment.bytes()});
+    } catch (const Error& error) {
+      throw OfDataFile(error, attachment.id());
+    }
     if (!catalog::Matches(bytes, attachment.footer_checksum()))
       throw catalog::Damaged(attachment, "its checksum differs");
     return bytes;

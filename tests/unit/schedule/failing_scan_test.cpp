@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "schedule/failure.h"
 #include "schedule/scan.h"
 #include "store/outage.h"
 
@@ -66,8 +67,7 @@ TEST_F(FailingScan, AWriteThatIsTooLargeByItselfFailsSoon) {
 TEST_F(FailingScan, ASilentStoreEndsItOnlyOnceEveryWorkerHasMissedIt) {
   Start(3, 1s);
   pb::FromWorker message;
-  message.mutable_failure()->set_sqlstate(sqlstate::kUnavailable);
-  message.mutable_failure()->set_message(store::Outage("").what());
+  *message.mutable_failure() = ToFailure(store::Outage(""));
   scan_->Receive(scan_->ledger().holder(0), message, now_);
   now_ += kStoreProbeTime;
   for (auto& [id, worker] : workers_) {
