@@ -1,0 +1,43 @@
+#pragma once
+
+#include "coordinator/upkeep/choice.h"
+#include "coordinator/upkeep/summary_rules.h"
+#include "coordinator/upkeep/traffic.h"
+#include "coordinator/upkeep/upkeep_planner.h"
+#include "coordinator/upkeep/view_needs.h"
+#include "coordinator/upkeep/visit.h"
+
+namespace varve::coordinator {
+
+// Decides which derived files each table should have, and commits that as the table's claims: those that declarations
+// and materialized views require, and those that its traffic repays. It builds nothing. Thread-safe, except that only
+// one thread may call Choose and EndTransition.
+class Chooser {
+ public:
+  Chooser(const Services& services, Traffic& traffic, UpkeepPlanner& planner)
+      : services_(services), traffic_(traffic), planner_(planner) {}
+
+  ViewNeeds& view_needs() { return view_needs_; }
+  // Returns the definitions that the table's declarations and materialized views need.
+  Definitions RequiredFor(const catalog::TableDefinition& table) const;
+  // Leaves the table with the claims that it requires, and the chosen ones. Returns what that changed.
+  catalog::pb::DerivedChange Claim(const catalog::TableDefinition& table, const catalog::DerivedFiles& registry,
+                                   const Definitions& chosen, const Cancellation& cancel);
+
+  // Chooses the table's order and its derived files from these samples of its queries.
+  void Choose(Visit visit, std::vector<Sample> samples);
+  // Releases the retiring definitions if their successors are built, or have taken too long.
+  void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
+
+ private:
+  void ConsiderHurry(const Visit& visit, double gain);
+  void Adopt(const BuildTools& tools, const catalog::DerivedFiles& registry, Choice choice);
+
+  const Services& services_;
+  Traffic& traffic_;
+  UpkeepPlanner& planner_;
+  ViewNeeds view_needs_{services_};
+  Soundings soundings_;
+};
+
+}  // namespace varve::coordinator

@@ -1,0 +1,138 @@
+#include "coordinator/upkeep/table_plan.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "catalog/files/masked_file.h"
+#include "catalog/state/state.h"
+#include "coordinator/write/compaction.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::pb::DataFile;
+
+// With so much of a table unserved, its queries cost more than building does.
+constexpr double kUrgentShare = 0.02;
+
+bool IsSummary(const catalog::DerivedSet& set) {
+  return set.definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY;
+}
+
+// Returns the data files of every version that is kept of these tables.
+absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,
+                                                   const std::vector<catalog::TableId>& tables) {
+  absl::flat_hash_set<catalog::FileId> kept;
+  for (const catalog::TableId table : tables) {
+    const auto* history = catalog.state().tables.Find(table);
+    if (!history) continue;
+    for (const catalog::FileIndex& index : history->indexes()) {
+      for (const catalog::IndexedFile& file : index.Changed(0, catalog.version())) kept.insert(file.data_id());
+    }
+  }
+  return kept;
+}
+
+}  // namespace
+
+std::shared_ptr<const catalog::Table> NewestOf(const catalog::Catalog& catalog, catalog::TableId table) {
+  const auto* history = catalog.state().tables.Find(table);
+  return history ? history->At(catalog.version()) : nullptr;
+}
+
+TablePlan::TablePlan(const catalog::Table& table, const catalog::DerivedFiles& registry, const catalog::Catalog& newest,
+                     Transition transition, bool is_complete, Instant now)
+    : table_(table),
+      registry_(registry),
+      newest_(newest),
+      transition_(std::move(transition)),
+      is_complete_(is_complete),
+      is_hurried_(!is_complete && now < transition_.hurry_until),
+      files_(FilesByTime(table)),
+      followers_(FollowersInPeriods(table, files_)),
+      unsorted_(is_complete ? std::set<catalog::FileId>() : FilesAwaitingSort(table)) {}
+
+bool TablePlan::AwaitsSort() const { return is_hurried_ && IsBeingSorted(table_); }
+
+void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& builder, const Decay& decay) {
+  const catalog::DerivedSet& set = *registry_.sets().at(claim.definition);
+  const catalog::TableId own_id = table_.definition().id;
+  const std::vector<catalog::TableId> claimants = registry_.ClaimantsOf(set.id);
+  // A table without a claim may have a source for ever, but never reads the part.
+  std::optional<absl::flat_hash_set<catalog::FileId>> kept;
+  const auto outlives_source = [&](const catalog::DerivedPart& part) {
+    if (!kept) kept = KeptDataFiles(newest_, claimants);
+    return std::ranges::any_of(part.stored.sources(),
+                               [&](const DataFile& file) { return !kept->contains(catalog::DataId(file)); });
+  };
+  const BuildRules rules{.full_part_rows = builder.RowsOfFullPart(),
+                         .most_source_rows = builder.MostSourceRows(),
+                         .is_complete = is_complete_,
+                         .decay = decay,
+                         .outlives_source = outlives_source,
+                         .followers = IsSummary(set) ? &followers_ : nullptr};
+
+  // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
+  std::vector<DataFile> live = files_;
+  std::set<catalog::FileId> of_elders;
+  for (const catalog::TableId other : claimants) {
+    const auto clone = other == own_id ? nullptr : NewestOf(newest_, other);
+    for (const catalog::LiveFile& entry : clone ? clone->Prune({}) : std::vector<catalog::LiveFile>()) {
+      live.push_back(entry.file);
+      if (other < own_id) of_elders.insert(catalog::DataId(entry.file));
+    }
+  }
+  std::vector<DataFile> own = files_;
+  std::erase_if(own, [&](const DataFile& file) { return of_elders.contains(catalog::DataId(file)); });
+  for (const catalog::PartId part : PlanDrops(set, live, rules)) drops_.add_drop_parts(part);
+
+  std::vector<PlannedBuild> builds = PlanBuilds(set, own, rules);
+  if (builds.empty() && claimants.size() == 1) settled_.insert(set.id);
+  if (transition_.retiring.contains(set.id))
+    std::erase_if(builds, [&](const PlannedBuild& build) { return !set.PartOf(build.sources.front()); });
+  // Beside a slow sort, a summary that the traffic needs repays building it twice.
+  if (is_hurried_ || !claim.is_chosen || !IsSummary(set)) {
+    std::erase_if(builds, [&](const PlannedBuild& build) {
+      return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted_.contains(file.id()); });
+    });
+  }
+  AddTasks(claim, std::move(builds));
+}
+
+void TablePlan::AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<PlannedBuild> builds) {
+  const auto& set = registry_.sets().at(claim.definition);
+  const bool is_minor = transition_.minor.contains(set->id);
+  const double unserved =
+      std::ranges::fold_left(builds | std::views::transform(&PlannedBuild::unserved_rows), 0.0, std::plus());
+  const bool is_urgent =
+      is_complete_ || (!is_minor && unserved > kUrgentShare * static_cast<double>(table_.row_count()));
+  // The first part of a set shows how large the others may be.
+  if (set->parts.empty() && !builds.empty()) builds = {std::ranges::max(builds, {}, &PlannedBuild::rows)};
+  for (PlannedBuild& build : builds | std::views::reverse) {
+    BuildJob job{set, std::move(build.sources)};
+    for (const DataFile& source : job.sources) {
+      const auto* part = set->PartOf(source);
+      if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
+    }
+    // Queries that lack a summary can take all cores, and would then keep it from being built or mended.
+    const bool is_missed = !is_complete_ && IsSummary(*set) && (claim.is_chosen || !job.replaced.empty());
+    job.is_hurried = is_urgent ? is_hurried_ || is_missed : is_missed && is_minor;
+    tasks_.push_back({.job = std::move(job),
+                      .is_urgent = is_urgent,
+                      .is_declared = !claim.is_chosen,
+                      .unserved_rows = build.unserved_rows,
+                      .gain = transition_.gains.contains(set->id) ? transition_.gains.at(set->id) : 0,
+                      .serves_nothing = build.unserved_rows >= static_cast<double>(build.rows)});
+  }
+}
+
+std::vector<BuildTask> TablePlan::TakeTasks() {
+  // Refreshes never end, so they follow the rows that have no part at all.
+  std::ranges::stable_sort(tasks_, std::greater(), [](const BuildTask& task) {
+    return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
+                      task.is_urgent && task.serves_nothing, task.is_urgent || task.job.is_hurried ? task.gain : 0,
+                      task.is_urgent ? 0 : task.unserved_rows);
+  });
+  return std::move(tasks_);
+}
+
+}  // namespace varve::coordinator

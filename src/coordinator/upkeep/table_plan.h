@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "catalog/state/catalog.h"
+#include "coordinator/upkeep/build_failures.h"
+#include "coordinator/upkeep/build_plan.h"
+#include "coordinator/upkeep/builder.h"
+#include "coordinator/upkeep/upkeep_planner.h"
+
+namespace varve::coordinator {
+
+// One part to build, with all that decides when.
+struct BuildTask {
+  BuildFailures::Job key() const { return {job.set->id, job.sources.front().id()}; }
+  bool is_summary() const { return job.set->definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY; }
+
+  BuildJob job;
+  bool is_urgent = false;
+  bool is_declared = false;
+  double unserved_rows = 0;
+  double gain = 0;  // That of its whole set.
+  bool serves_nothing = false;
+};
+
+// The parts that one visit should build and drop for a table. Add each of the table's claims, and then take the tasks.
+// It does no I/O itself: all that only data can tell comes through `decay`.
+class TablePlan {
+ public:
+  // As Builder::Decay.
+  using Decay = std::function<double(const catalog::DerivedPart&, const std::vector<catalog::pb::DataFile>&)>;
+
+  // The references must outlive it. With `is_complete`, as for OPTIMIZE, it also plans what does not pay for itself.
+  TablePlan(const catalog::Table& table, const catalog::DerivedFiles& registry, const catalog::Catalog& newest,
+            Transition transition, bool is_complete, Instant now);
+
+  // If so, nothing should be planned yet: the sort has the cores, and would outdate what is built. Meanwhile more
+  // samples make the choice surer.
+  bool AwaitsSort() const;
+  // Throws whatever `decay` does.
+  void Add(const catalog::DerivedFiles::Claim& claim, const Builder& builder, const Decay& decay);
+
+  const catalog::pb::DerivedChange& drops() const { return drops_; }
+  // Whether the set was added, needs no build, and has no other table that might.
+  bool IsSettled(catalog::DefinitionId set) const { return settled_.contains(set); }
+  // The most pressing come first.
+  std::vector<BuildTask> TakeTasks();
+
+ private:
+  void AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<PlannedBuild> builds);
+
+  const catalog::Table& table_;
+  const catalog::DerivedFiles& registry_;
+  const catalog::Catalog& newest_;
+  const Transition transition_;
+  const bool is_complete_;
+  const bool is_hurried_;
+  const std::vector<catalog::pb::DataFile> files_;
+  const std::set<catalog::FileId> followers_;
+  const std::set<catalog::FileId> unsorted_;
+  std::vector<BuildTask> tasks_;
+  catalog::pb::DerivedChange drops_;
+  std::set<catalog::DefinitionId> settled_;
+};
+
+// Returns null if the table has been dropped.
+std::shared_ptr<const catalog::Table> NewestOf(const catalog::Catalog& catalog, catalog::TableId table);
+
+}  // namespace varve::coordinator

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "coordinator/services/warehouse_exchange.h"
+#include "coordinator/upkeep/builder.h"
+
+namespace varve::coordinator {
+
+// Upkeep's pins and commits go under this name.
+inline constexpr const char* kUpkeepName = "upkeep";
+
+// One stretch of upkeep's work on one pinned version of a table.
+struct Visit {
+  // Pins the newest version. Throws 42P01 if that lacks the table.
+  static Visit Of(const Services& services, store::ObjectStore& store, catalog::TableId table,
+                  const Cancellation& cancel);
+
+  // Calls `use` as one job, with an upload and a memory account of its own. Returns the CPU time that it took here and
+  // on the workers.
+  Duration WithTools(Pace pace, const std::function<void(const BuildTools&)>& use) const;
+  // Returns the threads of the warehouse's workers, and at least 1.
+  size_t Threads() const;
+
+  const Services& services;
+  store::ObjectStore& store;
+  std::shared_ptr<catalog::Snapshot> snapshot;
+  std::shared_ptr<const catalog::Table> table;
+  const Cancellation& cancel;
+  std::string warehouse = catalog::kDefaultWarehouse;
+  // An OPTIMIZE waits for it, so it builds all that is missing.
+  bool is_complete = false;
+};
+
+// An empty change is not logged.
+void CommitDerived(meta::Client& meta, catalog::pb::DerivedChange change, const Cancellation& cancel);
+
+}  // namespace varve::coordinator

@@ -1,0 +1,66 @@
+#include "coordinator/upkeep/upkeep_planner.h"
+
+#include <gtest/gtest.h>
+
+namespace varve::coordinator {
+namespace {
+
+using Outcome = UpkeepPlanner::Outcome;
+using Ids = std::set<catalog::DefinitionId>;
+
+constexpr catalog::TableId kTable = 7;
+constexpr Instant kStart = Instant() + 1h;
+
+TEST(UpkeepPlanner, ASettledTableIsVisitedAgainForACommit) {
+  UpkeepPlanner planner;
+  ASSERT_TRUE(planner.IsDue(kTable, {.version = 1}, kStart));
+  planner.NoteVisit(kTable, {.version = 1}, Outcome::kNothingToDo, 1ms, kStart);
+  EXPECT_FALSE(planner.IsDue(kTable, {.version = 1}, kStart + 5s));
+  EXPECT_TRUE(planner.IsDue(kTable, {.version = 2}, kStart + 1s));
+  EXPECT_TRUE(planner.IsDue(kTable, {.version = 1, .registry_revision = 1}, kStart + 1s));
+  EXPECT_TRUE(planner.IsDue(kTable, {.version = 1, .required = {5}}, kStart + 1s));
+  EXPECT_TRUE(planner.IsDue(kTable, {.version = 1}, kStart + 10s));
+}
+
+TEST(UpkeepPlanner, OnlyAVisitThatBuiltIsFollowedAtOnce) {
+  UpkeepPlanner planner;
+  planner.NoteVisit(kTable, {}, Outcome::kBuilt, 1s, kStart);
+  EXPECT_TRUE(planner.IsDue(kTable, {}, kStart));
+  planner.NoteVisit(kTable, {}, Outcome::kPutOff, 100ms, kStart);
+  EXPECT_FALSE(planner.IsDue(kTable, {.version = 2}, kStart + 2s));
+  EXPECT_TRUE(planner.IsDue(kTable, {}, kStart + 3s));
+}
+
+TEST(UpkeepPlanner, WorkThatIsNotUrgentKeepsToATenthOfTheCores) {
+  UpkeepPlanner planner;
+  planner.Charge(kStart, 100s, /*threads=*/20);  // It takes two cores 50 s, of which 30 were saved up.
+  EXPECT_FALSE(planner.HasCredit(kStart + 19s));
+  EXPECT_TRUE(planner.HasCredit(kStart + 21s));
+}
+
+TEST(UpkeepPlanner, AHurryNeedsBusyQueriesAndASortThatAdvances) {
+  UpkeepPlanner planner;
+  EXPECT_FALSE(planner.ConsiderHurry(kTable, 0.9, /*busy_share=*/0.01, 1000, kStart));
+  EXPECT_FALSE(planner.ConsiderHurry(kTable, 0.5, /*busy_share=*/1, 1000, kStart));
+  EXPECT_TRUE(planner.ConsiderHurry(kTable, 0.9, /*busy_share=*/1, 1000, kStart));
+  planner.ConsiderHurry(kTable, 0.5, 0, 500, kStart + 4min);
+  planner.ConsiderHurry(kTable, 0.5, 0, 500, kStart + 8min);
+  EXPECT_TRUE(planner.IsHurried(kTable, kStart + 8min));
+  EXPECT_FALSE(planner.IsHurried(kTable, kStart + 10min));
+}
+
+TEST(UpkeepPlanner, WhatIsNoLongerChosenServesUntilItsSuccessorIsBuilt) {
+  UpkeepPlanner planner;
+  planner.Adopt(kTable, {.gain = 0.1, .wanted = {3}, .chosen_before = {1, 2}, .covered = {{1, 1.0}}}, kStart);
+  const Transition transition = planner.OpenTransitions().at(kTable);
+  EXPECT_EQ(transition.retiring, Ids{1});
+  EXPECT_EQ(transition.minor, Ids{3});
+  EXPECT_FALSE(UpkeepPlanner::CanEnd(transition, {0.5}, kStart + 1min));
+  EXPECT_TRUE(UpkeepPlanner::CanEnd(transition, {1.0}, kStart + 1min));
+  EXPECT_TRUE(UpkeepPlanner::CanEnd(transition, {0.5}, kStart + 10min));
+  planner.EndTransition(kTable);
+  EXPECT_TRUE(planner.OpenTransitions().empty());
+}
+
+}  // namespace
+}  // namespace varve::coordinator
