@@ -53,6 +53,9 @@ inline constexpr int kMaxConditionDepth = 16;
 inline constexpr size_t kMaxCondemnedPerStep = 100'000;
 inline constexpr size_t kMaxRepacksPerStep = 64;
 inline constexpr size_t kMaxForgottenNames = 10'000;
+// A family keeps the last definitions of this many expired tables, and the names of this many renamed columns.
+inline constexpr size_t kMaxExpiredMembers = 8;
+inline constexpr size_t kMaxColumnRenames = 4096;
 inline constexpr size_t kMaxOutcomesPerLease = 65'536;
 
 }  // namespace varve::catalog

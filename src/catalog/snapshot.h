@@ -71,8 +71,6 @@ struct Remains {
   std::vector<IdentifiedSource> sources;              // As TiedSourcesOf lists them.
 };
 
-struct Places;
-
 // What has become of a table or view.
 struct Fate {
   TableName name;  // That it has, or had when it was dropped.
@@ -82,7 +80,6 @@ struct Fate {
   bool heir_is_undrop = false;             // The heir is what its UNDROP made, with no table between.
   bool name_reused = false;                // It has no heir, and a table has since been made under its name.
   std::shared_ptr<const Remains> remains;  // Null if it is not dropped, or an earlier release has collected it.
-  std::shared_ptr<const Places> places;    // Those that it has left, also in later versions. Never null.
   Version created = 0;
   // If it is not dropped: since when its name has only passed from one holder straight to the next.
   Version name_held_since = 0;
@@ -100,6 +97,7 @@ struct FileCount {
   uint64_t sure_rows = 0;  // In the files that match whole.
 };
 
+struct Family;
 struct TableFiles;
 class EarlierTables;
 class ObjectRecord;
@@ -205,6 +203,8 @@ class Snapshot {
   virtual std::shared_ptr<const Users> users() = 0;
   // As of the version `newest`, which may be past version(). Empty if the table is forgotten.
   virtual std::optional<Fate> FateOf(TableId id, Version newest) = 0;
+  // As of the version `newest` too. If the table is forgotten, the family is empty and its whole past is closed.
+  virtual Family FamilyOf(TableId id, Version newest) = 0;
   // Those that are kept of the versions from `first` to `last`, in order. Pins nothing.
   virtual std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) = 0;
   // May be null.

@@ -1,6 +1,5 @@
-"""Which table had which name when. That bounds whose rights of today must close a past, and whose may."""
+"""Which table had which name when, and whose rights therefore count in a past, by docs/security.md."""
 
-import itertools
 from dataclasses import dataclass
 
 NEVER = float("inf")
@@ -11,74 +10,62 @@ class Tenure:
     name: str
     table: object
     first: int
-    first_columns: dict  # Their identities by name.
-    last_columns: dict
     left: float = NEVER
 
 
 class Names:
-    """Of tables that have `heir`, `last` and `dropped`. An administrator makes every change."""
+    """The tables must have `heir`, `last` and `dropped`."""
 
     def __init__(self):
-        self.tenures, self.to_heirs = [], set()
+        self.tenures = []
+        self.columns = {}  # Each table's last columns, as names by identity.
+        self.renames = []  # Each has a table, a name that one of its columns got or lost, and the version.
 
     def note(self, version, holders):
-        """After each commit. `holders` gives each name its table, and the identities of its columns by name."""
+        """Call this after each commit. `holders` gives each name its table, and its columns' identities by name."""
         for tenure in self.tenures:
             if tenure.left == NEVER and holders.get(tenure.name, [None])[0] is not tenure.table:
                 tenure.left = version
+        held = {tenure.name for tenure in self.tenures if tenure.left == NEVER}
         for name, (table, columns) in holders.items():
-            last = next(reversed(self.of(name)), None)
-            if last and last.left == NEVER:
-                last.last_columns = columns
-                continue
-            if last and table is last.table.last:
-                self.to_heirs.add(last)
-            self.tenures.append(Tenure(name, table, version, columns, columns))
+            if name not in held:
+                self.tenures.append(Tenure(name, table, version))
+            predecessor = next((old for old in self.columns if old.heir is table), None)
+            before = self.columns.get(table) or self.columns.get(predecessor, {})
+            for column, identity in columns.items():
+                if before.get(identity, column) != column:
+                    self.renames += [(table, column, version), (table, before[identity], version)]
+            self.columns[table] = {identity: column for column, identity in columns.items()}
 
-    def of(self, name):
-        return [tenure for tenure in self.tenures if tenure.name == name]
+    def family(self, table):
+        """Its tenures, oldest first. An heir is tied in by its name, since no history renames one as it is made."""
+        tables, names, count = {table}, set(), 0
+        while count != (count := len(tables) + len(names)):
+            names |= {tenure.name for tenure in self.tenures if tenure.table in tables}
+            tables |= {tenure.table for tenure in self.tenures if tenure.name in names}
+        return [tenure for tenure in self.tenures if tenure.name in names]
 
-    def read(self, table, version):
-        return next(one for one in self.tenures if one.table is table and one.first <= version < one.left)
+    def name_at(self, table, version):
+        return next(one.name for one in self.tenures if one.table is table and one.first <= version < one.left)
 
-    def later(self, own):
-        """Each later holder's last heir, with a function that tells which of its columns continues one of `own`."""
-        way, found = [tenure for tenure in self.of(own.name) if tenure.first >= own.first], {}
-        for count, tenure in enumerate(way, 1):
-            found.setdefault(tenure.table.last, lambda column, count=count: self.follow(column, way[:count]))
-        del found[own.table.last]
-        return found
+    def others(self, table, version):
+        """The members whose policies count in that version."""
+        family = self.family(table)
+        if any(one.table is table and one.left == NEVER and one.name == self.name_at(table, version) for one in family):
+            return set()
+        return {one.table.last for one in family if one.table.last.dropped > version} - {table.last}
 
-    def follow(self, column, way):
-        for before, after in itertools.pairwise(way):
-            if before not in self.to_heirs:
-                column = {own: after.first_columns.get(name) for name, own in before.last_columns.items()}.get(column)
-        return column
+    def last_holders(self, table, version, granted):
+        """The members that the holder of a grant from the version `granted` must be able to read."""
+        if table.last.dropped == NEVER:
+            return set()
+        family = self.family(table)
+        left = {one.name: one.left for one in family if one.table.last is table.last}
+        skipped = {name for name in left if left[name] <= granted} - {self.name_at(table, version)}
+        holders = {one.name: one.table.last for one in family if one.name not in skipped}
+        return set(holders.values()) & self.others(table, version)
 
-    def surely_bind(self, table, version):
-        """As `later`: the name's last holder, and all that have had it since and still exist."""
-        own = self.read(table, version)
-        last = self.of(own.name)[-1]
-        if last.table is table.last and last.left == NEVER:
-            return {}
-        return {
-            other: on for other, on in self.later(own).items() if other.dropped == NEVER or other is last.table.last
-        }
-
-    def replaced_by(self, table, version):
-        """Those that have a name today which the table had before, and took it as that became free."""
-        own = self.read(table, version)
-        for tenure in self.tenures if table.last.dropped != NEVER else ():
-            *_, before, last = [None, *self.of(tenure.name)]
-            if tenure.table is table and tenure.left <= own.first and last.left == NEVER and before.left == last.first:
-                yield last.table
-
-    def may_also_bind(self, table, version):
-        """Those that are tied to it by a chain of names, each of which one table had after another."""
-        own = self.read(table, version)
-        related, count = {table.last}, 0
-        while own.left != NEVER and count != (count := len(related)):
-            for tenure in self.tenures:
-                related |= set(self.later(tenure)) if tenure.table.last in related else set()
-        return related - {table.last, *self.surely_bind(table, version)}
+    def was_renamed(self, table, column, version):
+        """Whether a column of the family has got or lost that name since."""
+        members = {tenure.table for tenure in self.family(table)}
+        return any(member in members and name == column and when > version for member, name, when in self.renames)

@@ -315,41 +315,52 @@ class History:
             if member == user:
                 yield from self.held(role, grants, target, max(since, joined))
 
-    def unreadable_successors(self, user, table, version, in_doubt):
-        """As Names gives them. The user may still have grants on their columns."""
-        doubtful = self.names.may_also_bind(table, version) if in_doubt else ()
-        successors = self.names.surely_bind(table, version) | dict.fromkeys(doubtful, lambda _: None)
-        for other, continued in successors.items() if table.last.dropped != NEVER else ():
-            if not [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]:
-                yield other, continued
+    def roles_of(self, user):
+        yield user
+        for member, role in self.members:
+            if member == user:
+                yield from self.roles_of(role)
 
-    def has_column(self, user, table, origin):
-        columns = [column for column in table.state.columns.values() if table.state.origins[column] is origin]
-        return any(list(self.held(user, table.grants, column)) for column in columns)
+    def unreadable_holders(self, user, table, version, grants, target):
+        """The last holders that limit her grants on the target. She may still have grants on their columns."""
+        dates = [grants[role, target][1] for role in self.roles_of(user) if (role, target) in grants]
+        return [
+            other
+            for other in self.names.last_holders(table, version, min(dates, default=0))
+            if not [*self.held(user, other.grants, None), *self.held(user, self.schema_grants, other.state.schema)]
+        ]
 
-    def open_columns(self, user, table, version, in_doubt=False):
-        """The names that are open, and those whose values are: table_changes shows a column under its last name.
+    def counting(self, user, table, version, grants, target):
+        """As `held`, unless the table's family closes that version to those grants."""
+        is_closed = self.unreadable_holders(user, table, version, grants, target)
+        return [] if is_closed else list(self.held(user, grants, target))
 
-        `in_doubt` leaves only those that no table may close."""
+    def shows_namesake(self, user, other, table, version, name):
+        if name not in other.state.columns or self.names.was_renamed(table, name, version):
+            return False
+        return any(self.held(user, other.grants, other.state.columns[name]))
+
+    def open_columns(self, user, table, version):
+        """The names that are open, and those whose values are: table_changes shows a column under its last name."""
         state, last = table.at(version), table.last
         on_table = list(self.held(user, last.grants, None))
         on_schema = list(self.held(user, self.schema_grants, last.state.schema))
         if any(level == ADMIN for level, _ in on_table + on_schema):
             return list(state.columns), list(state.columns)
-        unreadable = list(self.unreadable_successors(user, table, version, in_doubt))
-        rests = last.name_reused or unreadable
+        by_table = [] if last.name_reused else self.counting(user, table, version, last.grants, None)
         must, may = set(), set()
         for later, end in table.spans(version):
-            ways = [] if rests else on_table
-            ways = ways + (list(self.held(user, self.schema_grants, later.schema)) if on_schema else [])
+            by_schema = self.counting(user, table, version, self.schema_grants, later.schema) if on_schema else []
+            ways = by_table + by_schema
             if any(since <= end for _, since in ways):
                 had = set(map(later.origin, later.columns))
                 must |= {name for name in state.columns if state.origin(name) in had}
         for name, column in last.state.columns.items():
             origin = last.state.origin(name)
-            counts = not last.name_reused and all(self.has_column(user, other, on(origin)) for other, on in unreadable)
-            if counts and any(since < table.dropped for _, since in self.held(user, last.grants, column)):
+            if not last.name_reused and any(since < table.dropped for _, since in self.held(user, last.grants, column)):
                 same = {own for own in state.columns if state.origin(own) is origin}
+                for other in self.unreadable_holders(user, table, version, last.grants, column):
+                    same = {own for own in same if self.shows_namesake(user, other, table, version, own)}
                 must |= same & {name}
                 may |= same
         may |= must
@@ -361,8 +372,9 @@ class History:
         for table in self.tables:
             last = table.last
             granted = [c for c in last.state.columns.values() if any(self.held(user, last.grants, c))]
-            for version, state in table.states.items():
-                columns = [state.columns[name] for name in self.open_columns(user, table, version)[1]]
+            for state, end in table.spans(0):
+                shown = self.open_columns(user, table, min(end, self.version))[1]
+                columns = [state.columns[name] for name in shown]
                 if not last.name_reused:
                     columns += [column for column in state.columns.values() if column in granted]
                 values |= {row[column] for row in state.rows for column in columns}

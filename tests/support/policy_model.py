@@ -315,29 +315,30 @@ class History:
             for _, same in itertools.groupby(table.states.items(), key=lambda entry: entry[1]):
                 yield table, next(same)[0]
 
-    def is_closed_by_successors(self, table, version):
-        """Whether a later table of its name binds the user by other conditions."""
+    def is_closed_by_family(self, table, version):
         own = table.last
-        for other, continued in self.names.surely_bind(table, version).items():
-            is_alike = not self.is_member or (own.words, continued(own.policy)) == (other.words, other.policy)
-            if other.policy and not (own.policy and is_alike):
-                return True
-        protected = (other for other in self.names.replaced_by(table, version) if other.policy)
-        return any(not own.policy or (self.is_member and own.words != other.words) for other in protected)
+        tested = name_of(table.at(version)[1], own.policy)
+
+        def is_alike(other):
+            is_same_column = tested == name_of(other.columns, other.policy)
+            return own.words == other.words and is_same_column and not self.names.was_renamed(table, tested, version)
+
+        protected = (other for other in self.names.others(table, version) if other.policy)
+        return any(not own.policy or (self.is_member and not is_alike(other)) for other in protected)
 
     def open_rows(self, table, version):
         """The rows that a reader must get unless she is refused, or None; and the SQLSTATEs that may refuse her."""
         columns, policy = table.at(version)[1], table.last.policy
         tested = name_of(columns, policy)
-        due = {"42501"} if self.is_closed_by_successors(table, version) else set()
+        due = {"42501"} if self.is_closed_by_family(table, version) else set()
         rows = [{name: values[row] for name, (_, values) in columns.items()} for row in range(ROWS)]
         if policy and self.is_member:
             due |= ({"42P01"} if self.source_is_dropped else set()) | (set() if tested else {"42501"})
         if policy:
             rows = [row for row in rows if self.is_member and tested and row[tested][0] == "o"]
         possible = {"72000"} if version <= table.expired_through else set()
-        if any(other.policy for other in self.names.may_also_bind(table, version)):
-            possible.add("42501")
+        if any(other.policy and other.expired_through for other in self.names.others(table, version)):
+            possible.add("42501")  # The catalog may have forgotten what that policy was.
         return None if due else rows, due | possible
 
     def granted_columns(self, table, version):

@@ -1,11 +1,12 @@
 """Random rebuilds of two published tables, in the ways that people write them and cut into commits at random.
 
-The model knows what the catalog cannot: which names are published. So it states the
-promise, and shares no rule with the program. Every table has the shops 1 and 2, and a policy opens one of them.
+The model knows what the catalog cannot: which names are published. So what a reader may see shares no rule with the
+program, and has no exception. Only what she must be shown goes by the manual's families. Every table has the shops 1
+and 2, and a policy opens one of them.
 """
 
 import json
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 
 PUBLISHED = ("sales", "items")
 SHOPS = [1, 2]
@@ -25,15 +26,18 @@ REBUILDS = [
 ]
 
 
-@dataclass
+@dataclass(eq=False)
 class Table:
     published: str | None = None  # The published name that it has had.
     shop: int | None = None  # The one that its policy opens.
     is_granted: bool = False
     heir: int | None = None
     dropped_as: str | None = None
-    left_name_free: bool | None = None  # By the commit that dropped it.
     is_name_reused: bool = False  # That ends the grants on it, as in every release.
+    # The histories that an earlier release played lack these versions, so fewer of their reads are due.
+    granted_in: int | None = None
+    dropped_in: int | None = None
+    left: dict = field(default_factory=dict)  # When it last left each name.
 
 
 class History:
@@ -55,7 +59,9 @@ class History:
     @classmethod
     def loaded(cls, text):
         vars(history := cls("")).update(json.loads(text))
-        history.tables = [Table(**table) for table in history.tables]
+        for table in history.tables:
+            del table["left_name_free"]
+        history.tables = [Table(**table, granted_in=0 if table["is_granted"] else None) for table in history.tables]
         return history
 
     def play(self, random, commit, steps):
@@ -69,10 +75,15 @@ class History:
                 yield
 
     def note(self, version, before):
-        for table in self.tables:
+        for name, own in before.items():
+            if self.holders.get(name) != own:
+                self.last_heir(own).left[name] = version
+        for own, table in enumerate(self.tables):
             table.is_name_reused |= self.holders.get(table.dropped_as) not in [None, *before.values()]
-            if table.dropped_as and table.left_name_free is None:
-                table.left_name_free = table.dropped_as not in self.holders
+            if not table.is_granted or table.granted_in is None:
+                table.granted_in = version if table.is_granted else None
+            if own not in self.holders.values() and table.dropped_in is None:
+                table.dropped_in = version
         for name in self.holders.keys() & PUBLISHED:
             self.tables[self.holders[name]].published = name
         self.last_holders |= self.holders
@@ -121,7 +132,8 @@ class History:
 
     def replace(self, name):
         old = self.tables[self.holders[name]]
-        statement = f"CREATE OR REPLACE {self.make(name, Table(shop=old.shop, is_granted=old.is_granted))}"
+        heir = Table(shop=old.shop, is_granted=old.is_granted, granted_in=old.granted_in, left=dict(old.left))
+        statement = f"CREATE OR REPLACE {self.make(name, heir)}"
         old.heir = self.holders[name]
         return f"{statement}; {self.give_rights(name)}"
 
@@ -137,45 +149,40 @@ class History:
         table = self.tables[own]
         return table if table.heir is None else self.last_heir(table.heir)
 
-    def looks_published(self, name, published, own):
-        """Whether the same history would be an ordinary rebuild of `name`. The journal of bug 3962 shows why."""
-        was_made_anew = any(self.names_of(later)[:1] == [published] for later in range(own + 1, len(self.tables)))
-        is_free, table = published not in self.holders, self.last_heir(own)
-        is_discarded = table.dropped_as == published and (is_free or table.left_name_free)
-        return name in self.holders and ((was_made_anew and is_free) or is_discarded)
-
-    def names_of(self, own):
-        return [name for name, _, table in self.pasts if table == own]
-
-    def has_shared_exchange(self):
-        """Whether a shared name was used as a published one is: a table was renamed to `new`, or on from `old`."""
-        return any("new" in names[1:] or "old" in names[:-1] for names in map(self.names_of, range(len(self.tables))))
+    def family(self, own):
+        """The tables that names and replacements tie to it, and their names."""
+        tables, names, count = [self.last_heir(own)], set(), 0
+        while count != (count := len(tables) + len(names)):
+            for name, _, holder in self.pasts:
+                if name in names or self.last_heir(holder) in tables:
+                    names.add(name)
+                    tables += [] if self.last_heir(holder) in tables else [self.last_heir(holder)]
+        return tables, names
 
     def allowed(self, user, name, own):
         """The shops that today's rights let her have: those on the table, and on the published one."""
         table = self.last_heir(own)
         judge = self.tables[own].published
-        if not judge or self.holders.get(name) == own or self.looks_published(name, judge, own):
+        if not judge or self.holders.get(name) == own:
             judge = name
         published = self.last_heir(self.last_holders[judge])
-        needs_both = table.dropped_as and name in PUBLISHED  # A grant follows a table that is only renamed.
+        needs_both = table.dropped_as  # A grant follows a table that is only renamed.
         if user == "t" and not (table.is_granted and (published.is_granted or not needs_both)):
             return []
         return [shop for shop in SHOPS if {table.shop, published.shop} <= {None, shop}]
 
     def is_due(self, user, place):
-        """Whether she must get them: the table is there, and nothing but rebuilds has happened to it since."""
-        name, _, own = self.pasts[place]
+        """Whether she must get them: nothing but rebuilds has happened since, and the family asks nothing more."""
+        name, version, own = self.pasts[place]
         if name not in PUBLISHED or name not in self.holders or place < self.rights_changed[name]:
             return False
-        since_then = (self.names_of(table) for other, _, table in self.pasts[place:] if other == name)
-        is_tied = any({"new", "old"} & set(names) for names in since_then) and self.has_shared_exchange()
-        strangers = (table for table in self.tables if table.published != name)
-        if is_tied and any(other.shop or (user == "t" and not other.is_granted) for other in strangers):
+        table, (members, names) = self.last_heir(own), self.family(own)
+        others = [other for other in members if other is not table and (other.dropped_in or version + 1) > version]
+        if self.holders[name] != own and any(other.shop not in (None, table.shop) for other in others):
             return False
-        # A table with other policies under one of its spare names might be the published one.
-        spares = self.holders.keys() & {"new", "old", f"{name}_new", f"{name}_old"}
-        beside = [self.tables[self.holders[spare]] for spare in spares]
-        if any(other.shop and (other.published, other.shop) != (name, self.shops[name]) for other in beside):
-            return False
+        if user == "t" and table.dropped_as and table.is_granted:
+            names -= {left for left, when in table.left.items() if when <= table.granted_in} - {name}
+            holders = (self.last_heir(self.last_holders[held]) for held in names)
+            if any(holder in others and not holder.is_granted for holder in holders):
+                return False
         return user == "s" or (self.grants[name] and not self.last_heir(own).is_name_reused)

@@ -32,6 +32,7 @@ class RestrictedSnapshot final : public Snapshot {
   std::shared_ptr<const EarlierTables> earlier_tables() override { return base_->earlier_tables(); }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
+  Family FamilyOf(TableId id, Version newest) override { return base_->FamilyOf(id, newest); }
   void EndLookups() override { base_->EndLookups(); }
   void ExpectRewrites() override { base_->ExpectRewrites(); }
   std::shared_ptr<Snapshot> Narrowed(std::span<const TableId> tables) override {

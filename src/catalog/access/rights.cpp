@@ -91,6 +91,15 @@ Version Rights::Since(const pb::Grant& object) const {
   return earliest;
 }
 
+Version Rights::FirstGiven(const pb::Grant& object) const {
+  Version earliest = kNever;
+  for (const pb::User* role : roles_ | std::views::keys) {
+    if (const pb::Grant* grant = FindGrant(*role, object); grant && grant->level() != pb::NONE)
+      earliest = std::min(earliest, grant->since());
+  }
+  return earliest;
+}
+
 std::set<ColumnId> Rights::ColumnsOf(TableId table) const {
   std::set<ColumnId> columns;
   for (const auto& [role, since] : roles_) columns.insert_range(ColumnsGranted(*role, table));

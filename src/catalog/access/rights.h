@@ -32,6 +32,8 @@ class Rights {
   pb::Grant Held(const TableDefinition& table, ColumnId column = 0) const;
   // The version from which the user has had a level on it, by whatever role; kNever if there is none.
   Version Since(const pb::Grant& object) const;
+  // As Since, but by the date of the grant itself, however late the user or her role came by it.
+  Version FirstGiven(const pb::Grant& object) const;
   // Those that are granted one by one.
   std::set<ColumnId> ColumnsOf(TableId table) const;
   bool HasRole(const std::string& name) const;

@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "catalog/access/family_rule.h"
 #include "catalog/access/rights.h"
-#include "catalog/access/successors.h"
 #include "catalog/tables/lineage.h"
 
 namespace varve::catalog {
@@ -36,23 +36,21 @@ class Visibility {
   [[noreturn]] void Refuse(const TableDefinition& table, Version at);
 
  private:
+  using Past = FamilyRule::Past;
+
   const Lineage* LineageOf(TableId table);
-  Successors::Found SuccessorsOf(TableId table, Version at);
-  bool GrantsRest(TableId table, Version at, const Lineage& lineage, Purpose purpose);
-  // Those of `table` that are continued by columns which the user may read.
-  std::set<ColumnId> ReadableIn(const Successor& successor, const TableDefinition& table);
-  // Whether the successor's policies ask anything of the user but what `rule` asks of the table's rows.
-  bool AsksMore(const Successor& successor, const TableDefinition& table, const std::optional<pb::RowRule>& rule);
-  // Since when grants that still count have covered the table, in the schema that `table` gives it; or kNever.
-  Version ReadableFrom(const TableDefinition& table, Version at, const Lineage& lineage, Purpose purpose);
-  std::set<ColumnId> GrantedColumns(const TableDefinition& table, Version at, const Lineage& lineage, Purpose purpose);
+  // Gives the columns to which the table's family limits this grant, or nothing if it sets no limit.
+  std::optional<std::set<ColumnId>> LimitOn(const pb::Grant& grant, const Past& past, Purpose purpose);
+  // Since when grants that still count have covered the table, while it was in that schema; or kNever.
+  Version ReadableFrom(const Past& past, const std::string& schema, Purpose purpose);
+  std::set<ColumnId> GrantedColumns(const Past& past, Purpose purpose);
 
   Snapshot& snapshot_;
   const Version today_;
   const Rights rights_;
   std::mutex mutex_;
   Lineages lineages_;
-  Successors successors_;
+  FamilyRule family_rule_;
 };
 
 }  // namespace varve::catalog

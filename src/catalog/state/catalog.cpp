@@ -6,6 +6,7 @@
 
 #include "catalog/files/masked_file.h"
 #include "catalog/limits.h"
+#include "catalog/replay/first_families.h"
 #include "catalog/state/commit.h"
 #include "catalog/state/state.h"
 #include "catalog/stored_messages.h"
@@ -66,6 +67,11 @@ pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
   if (request.rules() >= 4 && !std::exchange(state.has_old_earlier_tables, true)) {
     state.earlier_tables = EarlierTablesAtUpgrade(state, request.rules());
   }
+  // Replicas that began at different checkpoints of an earlier release may know different names, so all start afresh.
+  if (request.rules() >= 7 && !std::exchange(state.has_agreed_families, true)) {
+    state.tables.set_families(FirstFamilies(state.tables, state.timeline.version()));
+    NoteOpenedTables(state.tables, state.timeline.version());
+  }
   pb::Outcome outcome;
   outcome.set_lease(state.leases.Open(request));
   return outcome;
@@ -125,7 +131,7 @@ void Collect(State& state) {
   const Holds holds = state.leases.CombineHolds(state.slot);
   // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
   if (holds.seen_slot == 0) return;
-  Garbage garbage = state.tables.Collect(holds);
+  Garbage garbage = state.tables.Collect(holds, state.timeline.version());
   state.has_more_garbage = garbage.full();
   state.files.Release(std::move(garbage.dead.ids));
   state.files.Release(std::move(garbage.dead.masked_data));

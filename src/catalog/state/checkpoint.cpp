@@ -1,3 +1,4 @@
+#include "catalog/replay/first_families.h"
 #include "catalog/state/catalog.h"
 #include "catalog/state/earlier_releases.h"
 #include "catalog/state/state.h"
@@ -17,6 +18,7 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   state.leases.Save(*head.mutable_leases());
   state.files.Save(*head.mutable_files());
   state.tables.Save(*head.mutable_tables(), blobs);
+  head.set_has_agreed_families(state.has_agreed_families);
   head.set_has_more_garbage(state.has_more_garbage);
   state.history.Save(*head.mutable_history(), blobs);
   state.requests.Save(*head.mutable_requests(), blobs);
@@ -60,6 +62,9 @@ Catalog Catalog::Load(const Blobs& blobs) {
   InferEpochs(*head.mutable_tables(), state.history);
   state.tables =
       Tables(head.tables(), blobs, head.tables().has_successions() ? EarlierCommits() : EarlierCommitsOf(state));
+  if (!head.tables().has_successions()) state.tables.set_reused_names(FirstReusedNames(state.tables));
+  if (!head.tables().has_families()) state.tables.set_families(FirstFamilies(state.tables, state.timeline.version()));
+  state.has_agreed_families = head.has_agreed_families();
   DateGrants(state);
   state.requests = Requests(head.requests(), blobs);
   state.later_milestones = LaterMilestones(head, blobs);

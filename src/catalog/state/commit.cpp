@@ -6,11 +6,12 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/access/protected_names.h"
 #include "catalog/access/rights.h"
 #include "catalog/limits.h"
+#include "catalog/replay/spare_names.h"
 #include "catalog/state/definition_reads.h"
 #include "catalog/state/draft.h"
-#include "catalog/state/protected_names.h"
 
 namespace varve::catalog {
 namespace {
@@ -177,7 +178,11 @@ Draft CheckedDraft(const State& state, const pb::Write& write) {
   if (write.rules() > 0) CheckDefinitionBytes(state, draft);
   CheckNewSchemas(state, write);
   if (write.rules() > 3) CheckDeclaredNames(state.tables, draft, write.base_version(), state.timeline.version());
-  if (write.rules() > 3) CheckProtectedNames(state.tables, draft, state.timeline.version(), write.rules());
+  if (write.rules() > 3) {
+    CheckProtectedNames(
+        state.tables, draft.tables, state.timeline.version(),
+        write.rules() > 6 ? IfOpenedAndFree(state.tables) : IfSpare(state.tables, draft.tables, write.rules()));
+  }
   return draft;
 }
 
@@ -211,8 +216,7 @@ void GrantOnNewTables(Users& users, const Tables& tables, const std::map<TableId
 }
 
 // What a commit means for the earlier holders of its tables' names.
-void NoteSuccessors(State& state, const pb::Write& write, const Draft& draft,
-                    const std::map<TableId, const TableChange*>& named) {
+void PassBack(State& state, const pb::Write& write, const Draft& draft) {
   const Version version = state.timeline.version();
   Lineages lineages([&](TableId id) { return state.tables.FateOf(id, version - 1); });
   const auto administers = [&](TableId table) {
@@ -221,8 +225,6 @@ void NoteSuccessors(State& state, const pb::Write& write, const Draft& draft,
     const Lineage* lineage = lineages.Of(table);
     return lineage && rights.OnTableIn(lineage->holder.fate.name.schema, lineage->holder.id) == pb::ADMIN;
   };
-  state.tables.NoteArrivals(named, version, write.rules(), administers);
-  if (write.rules() <= 3) return;
   for (const auto* changes : {&draft.tables, &draft.passing_heirs}) {
     for (const TableChange& change : *changes) {
       state.tables.PassRetentionBack(change, version, Duration(state.settings.default_retention_us()), administers);
@@ -234,12 +236,12 @@ void NoteSuccessors(State& state, const pb::Write& write, const Draft& draft,
 void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) {
   const Version version = state.timeline.Commit(time);
   std::map<TableId, const TableChange*> with_grants;
-  std::map<TableId, const TableChange*> named;
+  std::map<TableId, const TableChange*> applied;
   for (TableChange& change : draft.tables) {
     pb::HistoryRecord row;
     row.set_table_id(
         state.tables.Apply(change, version, write.rules(), Duration(state.settings.default_retention_us())));
-    if (!change.base || change.is_renamed) named[row.table_id()] = &change;
+    applied[row.table_id()] = &change;
     if (!change.grants.empty() || change.succeeds != 0) with_grants[row.table_id()] = &change;
     for (const uint64_t file : change.fingerprints) state.loaded_files.Remember(row.table_id(), file, version);
     if (change.objects) state.object_records.Set(row.table_id(), change.objects);
@@ -249,8 +251,9 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     AddHistory(state, write, change.labels, std::move(row));
     state.files.Refer(std::move(change.references));
   }
-  NoteSuccessors(state, write, draft, named);
-  if (write.rules() > 3) NoteSpareNames(state.tables, draft);
+  state.tables.NoteNames(applied, version);
+  if (write.rules() > 3) PassBack(state, write, draft);
+  if (write.rules() > 3 && write.rules() < 7) NoteSpareNames(state.tables, draft.tables);
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;

@@ -23,14 +23,8 @@ Version FirstRecorded(const PackedQueue<pb::HistoryRecord>& history) {
 EarlierCommits EarlierCommitsOf(const State& state) {
   EarlierCommits commits;
   for (const pb::HistoryRecord& row : state.history.items()) {
-    const pb::User* user = state.users->Find(row.user_name());
-    if (row.user_name() == kAdminUser || (user && user->admin())) commits.of_administrators.insert(row.version());
-    commits.writers[row.version()] = row.user_name();
-    if (row.operation().contains("RENAME")) {
-      commits.renamed.emplace(row.table_id(), row.version());
-    } else if (row.operation().contains("UNDROP")) {
+    if (row.operation().contains("UNDROP") && !row.operation().contains("RENAME"))
       commits.made_by_undrop.emplace(row.table_id(), row.version());
-    }
   }
   return commits;
 }

@@ -141,6 +141,11 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     return state().tables.FateOf(id, newest);
   }
 
+  Family FamilyOf(TableId id, Version newest) override {
+    const std::lock_guard lock(shared_->mutex);
+    return state().tables.FamilyOf(id, newest);
+  }
+
   std::vector<DatedDefinition> DefinitionsOf(TableId id, Version first, Version last) override {
     const std::lock_guard lock(shared_->mutex);
     const TableHistory* history = state().tables.Find(id);

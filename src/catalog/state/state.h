@@ -31,6 +31,7 @@ struct State {
   Leases leases;
   FileFates files;
   Tables tables;
+  bool has_agreed_families = false;  // A lease of rules 7 or later has been opened.
   std::shared_ptr<const DerivedFiles> derived = std::make_shared<DerivedFiles>();
   bool has_more_garbage = false;  // The last step of collection stopped at its bound.
   PackedQueue<pb::HistoryRecord> history;

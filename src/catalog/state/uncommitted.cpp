@@ -4,6 +4,7 @@
 #include <map>
 
 #include "catalog/names.h"
+#include "catalog/tables/family.h"
 #include "catalog/tables/view_ties.h"
 
 namespace varve::catalog {
@@ -96,6 +97,7 @@ class UncommittedSnapshot final : public Snapshot {
   Version now() const override { return kStaged; }
   Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
+  Family FamilyOf(TableId id, Version newest) override { return base_->FamilyOf(id, newest); }
   std::shared_ptr<const OldViewSources> old_view_sources() override { return base_->old_view_sources(); }
   void ExpectRewrites() override { base_->ExpectRewrites(); }
   std::shared_ptr<PolicyUse> policy_use() override { return base_->policy_use(); }

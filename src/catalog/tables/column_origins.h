@@ -11,7 +11,7 @@
 //
 // A rename keeps a column's origin, and so do UNDROP and RESTORE. CREATE OR REPLACE passes it to the new column of the
 // same name. A clone's columns are new, and so are those of a table that is renamed into
-// another's place, which successions.h links to the old ones. Within a definition, no two columns have one origin.
+// another's place. Within a definition, no two columns have one origin.
 namespace varve::catalog {
 
 // From the IDs of one definition to those of another.

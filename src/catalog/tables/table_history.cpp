@@ -266,6 +266,7 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
   saved.set_undropped(undropped_);
   saved.set_undropped_in(undropped_in_);
   saved.set_heir(heir_);
+  saved.set_was_opened(was_opened_);
   saved.set_has_origins(true);
   if (remains_) SaveSources(remains_->sources, saved);
   if (remains_ && (states_.empty() || remains_->definition != states_.back().definition)) {
@@ -329,6 +330,7 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs,
   table.undropped_ = saved.undropped();
   table.undropped_in_ = saved.undropped_in();
   table.heir_ = saved.heir();
+  table.was_opened_ = saved.was_opened();
   if (saved.has_dropped_as()) table.dropped_as_ = {saved.dropped_as().schema(), saved.dropped_as().name()};
   if (saved.has_options_at_drop()) table.options_at_drop_ = saved.options_at_drop();
   table.retention_of_heir_ = Duration(saved.retention_of_heir_us());

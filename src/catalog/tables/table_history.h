@@ -47,6 +47,7 @@ class TableHistory {
   // For a dropped table, in place of the one that it had.
   void ReplaceRetention(Duration retention);
   void set_retention_of_heir(Duration retention) { retention_of_heir_ = retention; }
+  void set_was_opened(bool was_opened) { was_opened_ = was_opened; }
   void set_heir(TableId heir) { heir_ = heir; }
   // For a table that has just been dropped.
   void SetSources(std::vector<IdentifiedSource> sources);
@@ -61,6 +62,8 @@ class TableHistory {
   // The table that replaced it or brought it back, or 0. Like the next, it is unset if an earlier release did that.
   TableId heir() const { return heir_; }
   const std::optional<TableName>& dropped_as() const { return dropped_as_; }
+  // Whether it, or a table whose heir it is, was given DISABLE ROW LEVEL SECURITY and has been open since.
+  bool was_opened() const { return was_opened_; }
   // Outlasts its versions. See Fate.
   const std::shared_ptr<const Remains>& remains() const { return remains_; }
   Version horizon() const { return steps_.empty() ? floor_ : steps_.back().horizon; }
@@ -121,6 +124,7 @@ class TableHistory {
   std::optional<Duration> default_at_drop_;
   Duration retention_of_heir_{};
   bool undropped_ = false;
+  bool was_opened_ = false;
   Version undropped_in_ = 0;
   TableId heir_ = 0;
   std::optional<TableName> dropped_as_;

@@ -7,21 +7,12 @@
 #include "catalog/limits.h"
 #include "catalog/tables/column_origins.h"
 #include "catalog/tables/definition.h"
-#include "catalog/tables/earlier_successions.h"
 #include "catalog/tables/saved_origins.h"
 
 namespace varve::catalog {
 namespace {
 
 uint16_t HashOf(const NameKey& name) { return static_cast<uint16_t>(HashBytes(name.first + "." + name.second)); }
-
-// Nobody can tell whether a column was renamed before or after the rename of its table in the same commit.
-std::map<std::string, ColumnOrigin> SteadyColumns(const TableChange& change) {
-  std::map<std::string, ColumnOrigin> steady;
-  std::ranges::set_intersection(OriginsByName(change.base->definition()), OriginsByName(change.definition),
-                                std::inserter(steady, steady.end()));
-  return steady;
-}
 
 }  // namespace
 
@@ -61,8 +52,8 @@ Tables::Tables(const pb::SavedTables& saved, const Blobs& blobs, const EarlierCo
   for (const auto& [id, table] : tables_) {
     if (table.dropped() == kNever) tied_views_.Add(table.At(kNever - 1)->definition());
   }
-  successions_ =
-      saved.has_successions() ? Successions(saved.successions()) : SuccessionsOfEarlierRelease(*this, earlier);
+  families_ = Families(saved.families());
+  reused_names_ = ReusedNames(saved.successions());
   CountDefinitions();
 }
 
@@ -95,7 +86,8 @@ void Tables::Save(pb::SavedTables& saved, BlobNumbers& blobs) const {
       out.set_retention_us(binding.retention.count());
     }
   }
-  successions_.Save(*saved.mutable_successions());
+  families_.Save(*saved.mutable_families());
+  reused_names_.Save(*saved.mutable_successions());
   for (const auto& [id, table] : tables_) table.Save(*saved.add_tables(), blobs);
 }
 
@@ -119,15 +111,20 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
     ended.to = version;
     ended.ended_protected = rules > 3 && change.definition.options.row_security().is_enabled();
     ended.ended_as_table = rules > 3 && change.definition.kind == pb::TABLE;
-    successions_.Leave(id, KeyOf(change.base->definition().name), ended.from, version, SteadyColumns(change));
+    families_.Leave(KeyOf(change.base->definition().name), version);
   }
-  if (change.dropped) successions_.Drop(id, rules > 0 ? name : KeyOf(change.base->definition().name));
+  if (change.dropped) reused_names_.NoteDrop(id, rules > 0 ? name : KeyOf(change.base->definition().name));
   if (!change.dropped && (!change.base || renamed)) Bind(name, id, version, change.succeeds);
   if (change.undrops != 0) tables_.at(change.undrops).MarkUndropped(rules > 0 ? version : 0);
   TableHistory& table = tables_.try_emplace(id, id, version).first->second;
   if (rules > 0 && change.dropped) table.set_dropped_as(change.definition.name);
   if (rules > 3 && change.dropped) table.set_default_at_drop(default_retention);
   if (rules > 0 && change.succeeds != 0) tables_.at(change.succeeds).set_heir(id);
+  if (rules > 6) {
+    const TableHistory* before = change.base ? &table : Find(change.succeeds);
+    table.set_was_opened(!change.definition.options.row_security().is_enabled() &&
+                         (change.opens_rows || (before && before->was_opened())));
+  }
   definition_bytes_ -= table.definition_bytes();
   table.Apply(change, version);
   if (change.dropped) IdentifySources(table, version - 1);
@@ -138,27 +135,19 @@ TableId Tables::Apply(const TableChange& change, Version version, uint32_t rules
   return id;
 }
 
-void Tables::NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version, uint32_t rules,
-                          const std::function<bool(TableId)>& writer_administers) {
+std::vector<Families::Merge> Tables::NoteNames(const std::map<TableId, const TableChange*>& changes, Version version) {
+  std::vector<Families::Merge> merges;
   for (const auto& [id, change] : changes) {
     const NameKey name = KeyOf(change->definition.name);
-    if (change->dropped || (change->base && KeyOf(change->base->definition().name) == name)) continue;
-    const auto table = tables_.at(id).At(version);
-    const auto continues = [&](TableId earlier) {
-      if (rules < 6) return earlier == change->succeeds && tables_.at(earlier).heir() == id;
-      const TableHistory* member = Find(earlier);
-      while (member && member->heir() != id) member = Find(member->heir());
-      return member != nullptr;
-    };
-    successions_.Arrive({.table = id,
-                         .name = name,
-                         .version = version,
-                         .definition = &table->definition(),
-                         .is_created = !change->base,
-                         .is_new = !change->base && !change->is_renamed && change->succeeds == 0,
-                         .continues = continues,
-                         .writer_administers = writer_administers});
+    const TableDefinition* before = change->base ? &change->base->definition() : nullptr;
+    if (!change->dropped && (!before || KeyOf(before->name) != name))
+      merges.append_range(families_.Join(id, name, version, change->succeeds));
+    if (!before) reused_names_.NoteCreation(name, version);
+    if (const TableHistory* predecessor = Find(change->succeeds); !before && predecessor && predecessor->remains())
+      before = predecessor->remains()->definition.get();
+    if (before && change->redefined) NoteColumnRenames(families_.MarksOf(id), *before, change->definition, version);
   }
+  return merges;
 }
 
 void Tables::MarkSpare(const TableName& name) { bindings_.at(KeyOf(name)).back().is_spare = true; }
@@ -191,17 +180,17 @@ void Tables::ExpirePast(Version current, Slot slot) {
   for (auto& [id, table] : tables_) table.AdvanceHorizon(current, slot);
 }
 
-Garbage Tables::Collect(const Holds& holds) {
+Garbage Tables::Collect(const Holds& holds, Version now) {
   Garbage garbage{.max_files = kMaxCondemnedPerStep, .max_repacks = kMaxRepacksPerStep};
   for (auto& [id, table] : tables_)
     table.Collect(holds.seen_slot, holds.PinsOf(id), holds.OldestRewriterOf(id), garbage);
   EraseCollected();
-  ForgetOldestNames();
+  ForgetOldestNames(now);
   CountDefinitions();
   return garbage;
 }
 
-// The last heir of a kept table stays, and so do the later holders of its names that count, as their schemas, grants
+// The last heir of a kept table stays, and so do the members of its family that count, as their schemas, grants
 // and policies decide who reads it. So do the sources of those policies, which lead to their own heirs.
 void Tables::EraseCollected() {
   std::set<TableId> last_heirs;
@@ -211,17 +200,14 @@ void Tables::EraseCollected() {
     if (heir->heir() != 0) table.set_heir(heir->heir());
     if (!table.collected()) last_heirs.insert(table.heir());
   }
-  const auto oldest_kept = [&](TableId id) {
-    const TableHistory* table = Find(id);
-    return table && !table->collected() ? table->oldest_kept() : kNever;
-  };
-  last_heirs.merge(successions_.Collect(oldest_kept, Lineages([&](TableId id) { return FateOf(id, kNever - 1); })));
+  last_heirs.merge(families_.Collect(tables_, last_heirs));
   std::set<TableId> needed = last_heirs;
   for (const auto& [id, table] : tables_) {
     if (!table.remains() || table.heir() != 0 || (table.collected() && !last_heirs.contains(id))) continue;
     needed.insert_range(table.remains()->sources | std::views::transform(&IdentifiedSource::table));
   }
   std::erase_if(tables_, [&](const auto& entry) { return entry.second.collected() && !needed.contains(entry.first); });
+  reused_names_.ForgetIf([&](TableId id) { return !Find(id); });
 }
 
 bool Tables::IsForgotten(const Binding& binding) const {
@@ -230,7 +216,7 @@ bool Tables::IsForgotten(const Binding& binding) const {
   return !table || table->oldest_kept() >= binding.to;
 }
 
-void Tables::ForgetOldestNames() {
+void Tables::ForgetOldestNames(Version now) {
   std::vector<Version> ends;
   for (const Binding& binding : bindings_ | std::views::values | std::views::join) {
     if (IsForgotten(binding)) ends.push_back(binding.to);
@@ -244,9 +230,9 @@ void Tables::ForgetOldestNames() {
       if (!IsTemporary(name.first)) hashes_known_from_[HashOf(name)] = std::max(KnownFrom(name), old.to);
       return true;
     });
-    if (bindings.empty()) successions_.ForgetName(name);
   }
   std::erase_if(bindings_, [](const auto& entry) { return entry.second.empty(); });
+  families_.ForgetNames([&](const NameKey& name) { return bindings_.contains(name); }, tables_, now);
 }
 
 const TableHistory* Tables::Find(TableId id) const {
@@ -279,16 +265,9 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
   if (!name) return std::nullopt;
   if (table->dropped() > newest) {
     const Binding* binding = BindingAt(KeyOf(*name), newest);
-    return Fate{.name = *name,
-                .places = successions_.PlacesOf(id),
-                .created = table->created(),
-                .name_held_since = binding ? binding->held_since : kNever};
+    return Fate{.name = *name, .created = table->created(), .name_held_since = binding ? binding->held_since : kNever};
   }
-  Fate fate{.name = *name,
-            .dropped = table->dropped(),
-            .remains = table->remains(),
-            .places = successions_.PlacesOf(id),
-            .created = table->created()};
+  Fate fate{.name = *name, .dropped = table->dropped(), .remains = table->remains(), .created = table->created()};
   if (const TableHistory* heir = Find(table->heir()); heir && heir->created() <= newest) {
     fate.heir = table->heir();
     fate.heir_is_undrop = table->undropped_in() == heir->created();
@@ -296,8 +275,29 @@ std::optional<Fate> Tables::FateOf(TableId id, Version newest) const {
     fate.heir = GuessHeir(*table, *name, newest);
     fate.heir_is_guess = true;
   }
-  fate.name_reused = fate.heir == 0 && successions_.NameReused(id) <= newest;
+  fate.name_reused = fate.heir == 0 && reused_names_.When(id) <= newest;
   return fate;
+}
+
+Family Tables::FamilyOf(TableId id, Version newest) const {
+  const Families::Record* record = families_.Find(families_.Of(id));
+  if (!record) return {.marks = {.closed_before = kNever}};
+  Family family{.marks = record->marks};
+  const auto exists = [&](TableId table) { return Find(table) && Find(table)->created() <= newest; };
+  for (const TableId member : record->members | std::views::filter(exists)) {
+    family.members.push_back(member);
+    if (!exists(Find(member)->heir())) family.without_heir.push_back(member);
+  }
+  for (const auto& [key, known] : record->names) {
+    Family::Name& name = family.names.emplace_back(key);
+    for (const Binding& binding : BindingsAfter({key.first, key.second}, 0)) {
+      if (binding.from <= newest) name.last_holder = binding.table;
+      if (binding.to <= newest && exists(binding.table)) name.leavers.emplace_back(binding.table, binding.to);
+    }
+    if (known.taken <= newest) name.last_holder = known.last_holder;
+    if (!exists(name.last_holder)) name.last_holder = 0;
+  }
+  return family;
 }
 
 // The table that the same commit made under its name or, if it was undropped, the next one there with its columns.
@@ -436,7 +436,7 @@ std::vector<Tables::Naming> Tables::Namings() const {
   std::vector<Naming> namings;
   for (const auto& [name, bindings] : bindings_) {
     if (KnownFrom(name) > 0) namings.push_back({name, 0, 0, KnownFrom(name)});
-    for (const Binding& binding : bindings) namings.push_back({name, binding.table, binding.from, binding.to});
+    namings.append_range(NamingsOf({name.first, name.second}));
   }
   return namings;
 }

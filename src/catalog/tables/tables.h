@@ -8,8 +8,9 @@
 
 #include "base/error.h"
 #include "catalog/names.h"
+#include "catalog/tables/families.h"
 #include "catalog/tables/leases.h"
-#include "catalog/tables/successions.h"
+#include "catalog/tables/reused_names.h"
 #include "catalog/tables/table_history.h"
 #include "catalog/tables/timeline.h"
 #include "catalog/tables/view_ties.h"
@@ -19,9 +20,6 @@ namespace varve::catalog {
 // What the history tells of the commits before a checkpoint of an earlier release.
 struct EarlierCommits {
   std::set<std::pair<TableId, Version>> made_by_undrop;
-  std::set<std::pair<TableId, Version>> renamed;
-  std::map<Version, std::string> writers;
-  std::set<Version> of_administrators;
 };
 
 // Every table that is still kept, and which name meant which table when.
@@ -35,7 +33,7 @@ class Tables {
     Version to;
     bool ended_protected = false;  // The table then had row security. Releases up to 0.3.0 did not note that.
     bool ended_as_table = false;   // Nor that it was no view.
-    bool is_spare = false;         // See protected_names.h.
+    bool is_spare = false;         // See replay/spare_names.h.
   };
 
   Tables() = default;
@@ -44,11 +42,15 @@ class Tables {
 
   // `rules` are those of the write.
   TableId Apply(const TableChange& change, Version version, uint32_t rules, Duration default_retention);
-  // Once all of a commit's changes are applied. They go by what Apply has returned.
-  void NoteArrivals(const std::map<TableId, const TableChange*>& changes, Version version, uint32_t rules,
-                    const std::function<bool(TableId)>& writer_administers);
-  // For its present holder.
+  // Call this once all of a commit's changes are applied, with the IDs that Apply has returned for them. It returns the
+  // merges of families that the commit caused, in their order.
+  std::vector<Families::Merge> NoteNames(const std::map<TableId, const TableChange*>& changes, Version version);
+  // These four serve replay/, which works out what earlier releases did not record. The first marks the name's present
+  // holder.
   void MarkSpare(const TableName& name);
+  void MarkOpened(TableId id) { tables_.at(id).set_was_opened(true); }
+  void set_families(Families families) { families_ = std::move(families); }
+  void set_reused_names(ReusedNames names) { reused_names_ = std::move(names); }
   // For each of a commit's changes, once all are applied.
   void PassRetentionBack(const TableChange& change, Version version, Duration default_retention,
                          const std::function<bool(TableId)>& writer_administers);
@@ -58,7 +60,7 @@ class Tables {
   void ExpirePast(Version current, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
   // Returns files that nobody can read any more, as many as one step may condemn.
-  Garbage Collect(const Holds& holds);
+  Garbage Collect(const Holds& holds, Version now);
 
   size_t size() const { return tables_.size(); }
   uint64_t definition_bytes() const { return definition_bytes_; }
@@ -68,6 +70,10 @@ class Tables {
   const TableHistory* Find(TableId id) const;
   // As Snapshot::FateOf.
   std::optional<Fate> FateOf(TableId id, Version newest) const;
+  // At the newest version.
+  const Families& families() const { return families_; }
+  // As Snapshot::FamilyOf.
+  Family FamilyOf(TableId id, Version newest) const;
   // Null if no table had the name at that version, or it is forgotten.
   const TableHistory* HolderOf(const TableName& name, Version at) const;
   // The newest for the name, which may have ended, and whose table may be forgotten.
@@ -120,14 +126,15 @@ class Tables {
   IdentifiedSource Identify(const pb::TableRef& tie, Version at) const;
   void EraseCollected();
   bool IsForgotten(const Binding& binding) const;
-  void ForgetOldestNames();
+  void ForgetOldestNames(Version now);
   void CountDefinitions();
 
   TableId last_id_ = 0;
   uint64_t definition_bytes_ = 0;
   std::map<TableId, TableHistory> tables_;
   std::map<NameKey, std::vector<Binding>> bindings_;
-  Successions successions_;
+  Families families_;
+  ReusedNames reused_names_;
   Version first_version_ = 0;
   TiedViews tied_views_;
   // Bindings that ended by these versions may be gone: of any name, and of those with a hash.

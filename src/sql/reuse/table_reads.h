@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/tables/family.h"
 #include "sql/watched_table.h"
 
 namespace varve::sql {
@@ -114,6 +115,9 @@ class RecordingSnapshot : public catalog::Snapshot {
   std::shared_ptr<const catalog::Users> users() override { return Unrecorded().users(); }
   std::optional<catalog::Fate> FateOf(catalog::TableId id, catalog::Version newest) override {
     return Unrecorded().FateOf(id, newest);
+  }
+  catalog::Family FamilyOf(catalog::TableId id, catalog::Version newest) override {
+    return Unrecorded().FamilyOf(id, newest);
   }
   std::vector<catalog::DatedDefinition> DefinitionsOf(catalog::TableId id, catalog::Version first,
                                                       catalog::Version last) override {

@@ -50,10 +50,10 @@ def check_changes(admin, history, first):
 def check_reads(db, user, history, chance):
     table = chance.choice(history.tables[-8:])
     at, state = chance.choice(list(table.states.items()))
-    (most, _), (fewest, _) = (history.open_columns(user, table, at, in_doubt) for in_doubt in (False, True))
+    due, _ = history.open_columns(user, table, at)
     past = f"{state.path} AT (VERSION => {at})"
     names, rows = attempt(db, f"FROM {past}")
-    assert names == [name for name in most if name in names or name in fewest], (user, past)
+    assert names == due, (user, past)
     assert not names or Counter(rows) == state.values(names), (user, past)
 
     db.execute(f"SET as_of = {at}")

@@ -1,10 +1,7 @@
 #include "catalog/tables/lineage.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <ctime>
 
-#include "catalog/access/successors.h"
 #include "catalog/limits.h"
 #include "writes.h"
 
@@ -65,54 +62,6 @@ TEST_F(LineageTest, ADropKeepsItsOwnRowSecurityUnlessAnEarlierReleaseLoggedIt) {
   db.RestartFromCheckpoint();
   EXPECT_FALSE(is_protected(1));
   EXPECT_TRUE(is_protected(2));
-}
-
-TEST_F(LineageTest, OfCollectedSuccessorsOnlyTheLastIsKept) {
-  constexpr TableId kLast = 50;
-  const Version made = Commit({Create("t"), SetRetention("t", 0, 24h)});
-  for (TableId id = 1; id < kLast; ++id) {
-    Commit({Create("new"), Rename("t", id, "old"), Rename("new", 0, "t")});
-    Commit({Drop("old", id)});
-  }
-  Commit({Drop("t", kLast)});
-  db.Age(2h);
-  db.RestartFromCheckpoint();
-  {
-    const auto snapshot = db.Pin();
-    const Version now = snapshot->version();
-    for (TableId id = 2; id < kLast - 1; ++id) EXPECT_FALSE(snapshot->FateOf(id, now));
-    const Fate first = *snapshot->FateOf(1, now);
-    Lineages lineages(*snapshot, now);
-    const Successors::Found found = Successors(*snapshot, now, lineages).Of(1, made);
-    ASSERT_EQ(found.size(), 2);  // The last of each name.
-    const auto last = snapshot->FateOf(kLast, now)->remains->definition;
-    EXPECT_EQ(ContinuedColumns(*last, *first.remains->definition, found.at(kLast).links).size(), last->columns.size());
-  }
-  db.Age(48h);
-  EXPECT_FALSE(db.Pin()->FateOf(kLast, db.replica.version()));
-}
-
-// Expected to fail: bug 4100.
-TEST_F(LineageTest, TablesThatShareAStagingNameAreForgottenThoughAnEarlierOneStays) {
-  Commit({Create("a"), Create("b"), Create("new")});
-  Commit({Rename("new", 3, "stays")});
-  std::map<std::string, TableId> holders{{"a", 1}, {"b", 2}};
-  for (TableId id = 4; id < 20; ++id) {
-    const std::string name = id % 2 == 0 ? "a" : "b";
-    Commit({Create("new")});
-    Commit({Drop(name, std::exchange(holders[name], id)), Rename("new", id, name)});
-  }
-  db.Age(2h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(db.Pin()->FateOf(10, db.replica.version())), "FateOf");
-}
-
-TEST_F(LineageTest, ExchangesOfNamesLeaveOnePlaceForEachOnceTheyExpire) {
-  Commit({Create("t"), Create("u")});
-  for (TableId i = 0; i < 20; ++i)
-    Commit({Rename("t", 1 + i % 2, "x"), Rename("u", 2 - i % 2, "t"), Rename("x", 1 + i % 2, "u")});
-  db.Age(2h);
-  db.RestartFromCheckpoint();
-  EXPECT_EQ(LineageOf(1).last.fate.places->all.size(), 2);
 }
 
 TEST_F(LineageTest, WhatAnEarlierReleaseReplacedHasOnlyAGuessedHeir) {

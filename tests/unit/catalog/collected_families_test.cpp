@@ -2,26 +2,32 @@
 #include <random>
 #include <ranges>
 
-#include "catalog/access/successors.h"
 #include "catalog/limits.h"
-#include "writes.h"
+#include "past_rights.h"
 
 namespace varve::catalog {
 namespace {
 
 class Twins {
  public:
+  Twins() {
+    pending_.push_back(CreateAnn());
+    Commit();
+  }
+
   // It replaces the name's holder, if there is one, and commits.
-  void Make(const std::string& name, bool is_protected, bool is_kept) {
+  void Make(const std::string& name, bool is_protected, bool is_granted, bool is_kept) {
     pb::Operation create = Create(name);
     create.set_keeps_grants(Has(name));
     if (Has(name)) pending_.push_back(Drop(name, holders_.at(name)));
     const TableId id = holders_[name] = ++last_id_;
     is_protected_[id] = is_protected;
     if (is_kept) kept_.insert(id);
-    log_ += fmt::format("create {} {}{}{}; ", name, id, is_protected ? " protected" : "", is_kept ? " kept" : "");
+    log_ += fmt::format("create {} {}{}{}{}; ", name, id, is_protected ? " protected" : "",
+                        is_granted ? " granted" : "", is_kept ? " kept" : "");
     pending_.insert(pending_.end(),
                     {create, SetRetention(name, 0, is_kept ? 1000h : 0h), Secure(name, 0, is_protected)});
+    if (is_granted) pending_.push_back(GrantToAnn(name, 0));
     Commit();
   }
 
@@ -44,41 +50,27 @@ class Twins {
     write.set_rules(kRules);
     EXPECT_EQ(whole_.Commit(write), collected_.Commit(write));
     collected_.Age(2h);
+    if (collected_.replica.version() % 8 == 0) collected_.RestartFromCheckpoint();
     log_ += "commit; ";
-    for (const TableId id : holders_ | std::views::values) {
-      if (kept_.contains(id)) pasts_.emplace_back(id, whole_.replica.version());
+    for (const auto& [name, id] : holders_) {
+      if (kept_.contains(id)) pasts_.emplace_back(name, whole_.replica.version());
     }
   }
 
   bool Has(const std::string& name) const { return holders_.contains(name); }
   const std::string& log() const { return log_; }
 
-  // Empty unless a protected table has lost its say in a past.
-  std::string LostSuccessor() {
-    for (const auto& [table, version] : pasts_) {
-      const std::set<TableId> left = SuccessorsIn(collected_, table, version);
-      for (const TableId other : SuccessorsIn(whole_, table, version)) {
-        if (is_protected_.at(other) && !left.contains(other))
-          return fmt::format("{} of {} at {}", other, table, version);
-      }
+  // This names a past that collection has opened, if there is one, and counts those that it has left open.
+  std::string OpenedPast(int& still_open) {
+    for (const auto& [name, version] : pasts_) {
+      if (!AnnsRefusal(collected_, name, version).empty()) continue;
+      if (!AnnsRefusal(whole_, name, version).empty()) return fmt::format("{} at {}", name, version);
+      ++still_open;
     }
     return "";
   }
 
  private:
-  static pb::Operation Secure(const std::string& name, TableId id, bool is_protected) {
-    pb::Operation operation = On(name, id, "ALTER TABLE");
-    operation.mutable_set_row_security()->set_is_enabled(is_protected);
-    operation.set_opens_rows(!is_protected);
-    return operation;
-  }
-
-  static std::set<TableId> SuccessorsIn(LocalCatalog& db, TableId table, Version at) {
-    const auto snapshot = db.Pin();
-    Lineages lineages(*snapshot, snapshot->version());
-    return {std::from_range, Successors(*snapshot, snapshot->version(), lineages).Of(table, at) | std::views::keys};
-  }
-
   LocalCatalog whole_{1h};
   LocalCatalog collected_{1h};
   std::vector<pb::Operation> pending_;
@@ -86,30 +78,32 @@ class Twins {
   std::map<std::string, TableId> holders_;
   std::map<TableId, bool> is_protected_;
   std::set<TableId> kept_;
-  std::vector<std::pair<TableId, Version>> pasts_;
+  std::vector<std::pair<std::string, Version>> pasts_;
   std::string log_;
 };
 
-TEST(CollectedSuccessorsTest, CollectionTakesNoPolicyFromAPast) {
+TEST(CollectedFamiliesTest, CollectionOpensNoPast) {
+  int still_open = 0;
   for (int seed = 0; seed < 1000; ++seed) {
     std::mt19937 random(seed);
     const auto any_name = [&] { return std::string(1, "abcd"[random() % (2 + seed % 3)]); };
     Twins twins;
-    for (int step = 0; step < 40 && twins.LostSuccessor().empty(); ++step) {
+    for (int step = 0; step < 40; ++step) {
       const std::string name = any_name();
       const std::string other = any_name();
       const bool is_protected = random() % 3 == 0;
       if (!twins.Has(name) || random() % 8 == 0) {
-        twins.Make(name, is_protected, step < 3);
+        twins.Make(name, is_protected, random() % 4 != 0, step < 3);
       } else if (twins.Has(other)) {
         twins.Remove(name);
       } else {
         twins.Move(name, other);
       }
       if (random() % 2 == 0) twins.Commit();
+      ASSERT_EQ(twins.OpenedPast(still_open), "") << twins.log();
     }
-    EXPECT_TRUE(twins.LostSuccessor().empty()) << twins.log() << twins.LostSuccessor();
   }
+  EXPECT_GT(still_open, 10'000);
 }
 
 }  // namespace
