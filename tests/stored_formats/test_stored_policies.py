@@ -78,7 +78,7 @@ def test_a_policy_opens_its_rows_or_none(opened, place, history, present, past):
 @each_place
 @pytest.mark.parametrize(
     ("history", "present", "past"),
-    [("undropped", [10], [10]), ("alike", [10], [10]), ("later", [10], "42501"), ("stranger", [10, 20], [10, 20])],
+    [("undropped", [10], [10]), ("alike", [10], [10]), ("later", [10], "42501"), ("stranger", [10, 20], "42501")],
 )
 def test_a_name_that_passed_on_before_the_upgrade_is_followed(swapped, place, history, present, past):
     with as_ann(swapped, f"{place}_{history}") as ann:
@@ -95,11 +95,11 @@ def test_rebuilds_that_began_before_the_upgrade_neither_open_nor_close_a_past(re
         play(republished, history, seed, 3)
 
 
-def test_the_history_tells_of_a_collected_table_and_of_who_renamed_one(collected):
+def test_the_history_tells_of_a_collected_table_and_a_stranger_counts(collected):
     with as_ann(collected, "checkpointed_stranger") as ann:
         [first] = outcome(ann, "FROM first")
         sources = ["checkpointed_undropped.sales", f"sales AT (VERSION => {first})"]
-        assert [outcome(ann, f"SELECT amount FROM {source} ORDER BY 1") for source in sources] == [[10], [10, 20]]
+        assert [outcome(ann, f"SELECT amount FROM {source} ORDER BY 1") for source in sources] == [[10], "42501"]
 
 
 def test_an_old_view_follows_what_came_back_and_refuses_a_namesake(returned):

@@ -59,8 +59,6 @@ class History:
     @classmethod
     def loaded(cls, text):
         vars(history := cls("")).update(json.loads(text))
-        for table in history.tables:
-            del table["left_name_free"]
         history.tables = [Table(**table, granted_in=0 if table["is_granted"] else None) for table in history.tables]
         return history
 

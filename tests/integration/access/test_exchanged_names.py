@@ -110,14 +110,15 @@ def test_two_sessions_do_not_give_two_indexes_one_name(sales, begin):
         f"{STAGE}; DROP TABLE sales; {PUBLISH}",
     ],
 )
-def test_a_swap_that_was_undone_leaves_the_past_open(sales, later):
+def test_a_protected_table_counts_though_its_swap_was_undone(sales, later):
     first = sales.past()
     sales.run(f"{STAGE}; DROP TABLE sales; {PUBLISH}")
     second = sales.past()
     sales.run(f"ALTER TABLE sales RENAME TO old; CREATE TABLE sales AS FROM old; {PROTECT}")
     sales.run("DROP TABLE sales; ALTER TABLE old RENAME TO sales; ALTER TABLE sales DISABLE ROW LEVEL SECURITY")
+    third = sales.past()
     sales.run(later)
-    assert sales.amounts(first) == sales.amounts(second) == [10, 20]
+    assert [sales.amounts(past) for past in (first, second, third)] == ["42501", "42501", [10, 20]]
 
 
 @pytest.mark.parametrize(("then", "later"), [("; ", "SELECT 1"), (" | ", "ALTER TABLE moved RENAME TO third")])

@@ -28,12 +28,13 @@ def test_a_restored_database_undrops_a_table_that_it_never_changed(cluster, make
 
 
 @pytest.mark.parametrize("closing", ["REVOKE ALL ON SCHEMA {} FROM {}", "ALTER TABLE access ENABLE ROW LEVEL SECURITY"])
-def test_a_stranger_under_the_same_spare_name_leaves_the_past_open(sales, closing):
+def test_a_stranger_under_the_same_backup_name_closes_the_past(sales, closing):
     sales.run(f"{closing.format(sales.schema, sales.name)}; GRANT SELECT ON sales TO {{0}}")
     past = sales.past()
     sales.run(f"{RENAMES}; GRANT SELECT ON sales TO {{0}} | DROP TABLE old")
-    sales.run("ALTER TABLE access RENAME TO old | DROP TABLE old")
     assert sales.amounts(past) == [10, 20]
+    sales.run("ALTER TABLE access RENAME TO old | DROP TABLE old")
+    assert sales.amounts(past) == "42501"
 
 
 def test_a_reader_does_not_open_the_past_with_a_successor_of_her_own(sales):

@@ -1,5 +1,6 @@
-"""A name that a table had only in passing does not decide who reads the past of another name."""
+"""Staging and backup names tie tables into a family, and are protected, like any other name."""
 
+import psycopg
 import pytest
 
 from tests.integration.access.bound_sessions import ENABLE, PROTECT, Sales, outcome
@@ -8,6 +9,7 @@ from tests.support.policy_model import swap
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 1}
+DISABLE = "ALTER TABLE sales DISABLE ROW LEVEL SECURITY"
 GRANT = "GRANT SELECT ON sales TO {0}"
 RENAMES = "CREATE TABLE new AS FROM sales; ALTER TABLE sales RENAME TO old; ALTER TABLE new RENAME TO sales"
 REBUILD = f"{RENAMES}; {GRANT} | DROP TABLE old"
@@ -39,7 +41,7 @@ def test_a_table_that_is_back_under_its_name_keeps_its_place(sales):
     ],
     ids=["view", "staged", "rotated"],
 )
-def test_a_stranger_under_a_passing_name_leaves_the_past_open(sales, rebuild, stranger):
+def test_a_stranger_under_a_passing_name_closes_the_past_until_it_is_granted(sales, rebuild, stranger):
     sales.run("CREATE TABLE other (x int); CREATE TABLE staged AS FROM sales")
     sales.run("DROP TABLE sales; ALTER TABLE staged RENAME TO sales")
     grant_only_the_table(sales)
@@ -47,6 +49,8 @@ def test_a_stranger_under_a_passing_name_leaves_the_past_open(sales, rebuild, st
     sales.run(rebuild)
     assert sales.amounts(past) == [10, 20]
     sales.run(stranger)
+    assert sales.amounts(past) == "42501"
+    sales.run(f"GRANT SELECT ON {stranger.split()[-1]} TO {{0}}")
     assert sales.amounts(past) == [10, 20]
 
 
@@ -86,26 +90,23 @@ def test_an_undropped_table_has_its_place_again(sales, mistake):
 
 
 @pytest.mark.parametrize(
-    "later", [REBUILD_ANOTHER, f"ALTER TABLE sales DISABLE ROW LEVEL SECURITY | {REBUILD}"], ids=["another", "opened"]
+    "since", ["SELECT 1", "CREATE OR REPLACE TABLE sales AS FROM sales", "DROP TABLE sales | UNDROP TABLE sales"]
 )
-def test_a_spare_name_is_free_for_a_table_without_row_security(sales, later):
-    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | DROP TABLE old")
-    assert {outcome(sales.admin, step.format(sales.name)) for step in later.split(" | ")} == {None}
+def test_a_table_that_was_opened_is_rebuilt_through_its_protected_backups_name(sales, since):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | DROP TABLE old | {DISABLE} | {since} | {REBUILD} | {REBUILD}")
+    assert sales.amounts() == [10, 20]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3374")
-def test_a_spare_name_is_free_for_a_rename_that_commits_alone(sales):
+@pytest.mark.parametrize("rest", ["SELECT 1", "CREATE TABLE next (x int); ALTER TABLE next RENAME TO items"])
+def test_another_table_takes_a_protected_backups_name_once_it_is_opened(sales, rest):
     sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | DROP TABLE old | CREATE TABLE items (x int)")
-    assert outcome(sales.admin, "ALTER TABLE items RENAME TO old") is None
+    move = f"ALTER TABLE items RENAME TO old; {rest}"
+    assert outcome(sales.admin, move) == "55000"
+    sales.run(DISABLE.replace("sales", "items"))
+    assert outcome(sales.admin, move) is None
 
 
-@pytest.mark.parametrize(
-    "before",
-    [
-        "SELECT 1",
-        pytest.param("DROP TABLE old", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3511")),
-    ],
-)
+@pytest.mark.parametrize("before", ["SELECT 1", "DROP TABLE old"])
 def test_a_name_to_which_tables_only_ever_moved_up_is_protected(sales, before):
     sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | CREATE TABLE fresh (x int); CREATE TABLE later (x int) | {before}")
     move_up = "DROP TABLE IF EXISTS old; ALTER TABLE fresh RENAME TO old; ALTER TABLE later RENAME TO fresh"
@@ -136,11 +137,8 @@ def test_a_table_that_returns_to_its_name_has_not_handed_it_on(sales):
         " | ALTER TABLE sales RENAME TO moved",
         f"; CREATE TABLE staging (x int) | DROP TABLE sales; CREATE TABLE sales (shop int) | {PROTECT}"
         " | DROP TABLE sales",
-        pytest.param(
-            "; CREATE TABLE staging (x int); CREATE TABLE new (shop int) | DROP TABLE sales;"
-            f" ALTER TABLE new RENAME TO sales | {PROTECT} | DROP TABLE sales",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3962"),
-        ),
+        "; CREATE TABLE staging (x int); CREATE TABLE new (shop int) | DROP TABLE sales;"
+        f" ALTER TABLE new RENAME TO sales | {PROTECT} | DROP TABLE sales",
     ],
     ids=["swapped", "created and moved", "created and dropped", "swapped and dropped"],
 )
@@ -148,7 +146,7 @@ def test_a_policy_closes_the_past_of_a_staging_name_that_is_in_use_again(sales, 
     sales.run("CREATE TABLE staging AS FROM sales")
     staged = sales.past().replace("sales", "staging")
     sales.run(f"DROP TABLE sales; ALTER TABLE staging RENAME TO sales{later}")
-    assert sales.amounts(staged) in ("42501", [10])
+    assert sales.amounts(staged) == "42501"
 
 
 def test_a_later_holder_counts_though_the_table_between_has_expired(make_cluster):
@@ -164,67 +162,59 @@ def test_a_later_holder_counts_though_the_table_between_has_expired(make_cluster
     assert sales.amounts(past) == "42501"
 
 
-def test_the_next_staged_table_needs_no_grant_though_earlier_ones_had_it(sales):
+def test_the_next_staged_table_needs_the_grant_if_earlier_ones_had_it_there(sales):
     grant_only_the_table(sales)
     stage = "CREATE TABLE staging AS FROM sales"
     publish = f"GRANT SELECT ON staging TO {{0}} | DROP TABLE sales; ALTER TABLE staging RENAME TO sales; {stage}"
     sales.run(f"{stage} | {publish}")
     past = sales.past()
     sales.run(publish)
+    assert sales.amounts(past) == "42501"
+    sales.run("GRANT SELECT ON staging TO {0}")
     assert sales.amounts(past) == [10, 20]
     sales.run("REVOKE ALL ON sales FROM {0}")
     assert sales.amounts(past) == "42501"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")
-def test_a_protected_stranger_under_a_spare_name_leaves_the_past_open(sales):
+def test_a_protected_stranger_under_a_staging_name_closes_the_past(sales):
     rebuild = "CREATE TABLE new AS FROM sales | DROP TABLE sales; ALTER TABLE new RENAME TO sales"
     sales.run(rebuild)
     past = sales.past()
     sales.run(f"{rebuild} | CREATE TABLE new (x int); ALTER TABLE new ENABLE ROW LEVEL SECURITY")
-    assert sales.amounts(past) == [10, 20]
+    assert sales.amounts(past) == "42501"
 
 
-@pytest.mark.parametrize(
-    "then", [" | ", pytest.param("; ", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4252"))]
-)
-def test_a_table_that_was_opened_on_purpose_takes_its_backup_s_name(sales, then):
-    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | ALTER TABLE sales DISABLE ROW LEVEL SECURITY")
-    assert {outcome(sales.admin, step) for step in f"DROP TABLE old{then}{RENAMES}".split(" | ")} == {None}
+def test_an_opened_table_takes_a_protected_name_only_once_that_is_free(sales):
+    sales.run(f"{PROTECT} | {RENAMES}; {PROTECT} | {DISABLE}")
+    assert outcome(sales.admin, f"DROP TABLE old; {RENAMES}") == "55000"
+    sales.run(f"DROP TABLE old | {RENAMES}")
 
 
-@pytest.mark.parametrize("name", ["other", "old"])
-def test_a_table_that_is_created_under_a_shared_spare_name_leaves_the_past_open(sales, name):
+@pytest.mark.parametrize(("spare", "seen"), [("pay_old", [10, 20]), ("old", "42501")])
+def test_a_protected_table_closes_the_past_of_one_whose_backup_name_it_shares(sales, spare, seen):
     past = sales.past()
     sales.run(REBUILD)
-    sales.run(f"CREATE TABLE sales (x int); {ENABLE} | {RENAMES}; {ENABLE} | DROP TABLE old".replace("sales", "pay"))
-    sales.run(f"CREATE TABLE {name} (x int) | DROP TABLE {name}")
-    assert sales.amounts(past) == [10, 20]
+    rebuild = f"CREATE TABLE sales (x int); {ENABLE} | {RENAMES}; {ENABLE} | DROP TABLE old"
+    sales.run(rebuild.replace("sales", "pay").replace("old", spare))
+    assert sales.amounts(past) == seen
 
 
-@pytest.mark.parametrize(
-    ("later", "today", "then"),
-    [("SELECT 1", [10], [10]), (f"DROP POLICY own ON sales; {PROTECT}", [20], "42501")],
-    ids=["same column", "its namesake"],
-)
-def test_an_heir_that_takes_a_name_back_has_the_same_columns(sales, later, today, then):
+@pytest.mark.parametrize(("later", "today"), [("SELECT 1", [10]), (f"DROP POLICY own ON sales; {PROTECT}", [20])])
+def test_a_column_that_was_renamed_since_matches_no_other_tables(sales, later, today):
     sales.run(PROTECT)
     past = sales.past()
     sales.run("ALTER TABLE sales RENAME TO away | CREATE OR REPLACE TABLE away AS FROM away")
     sales.run(f"{swap('away', 'shop', 'origin')} | ALTER TABLE away RENAME TO sales | UNDROP TABLE away | {later}")
     assert sales.amounts() == today
-    assert sales.amounts(past) == then
+    assert sales.amounts(past) == "42501"
 
 
 @pytest.mark.parametrize(
     "closing",
     [
         f"{GRANT} | REVOKE ALL ON sales FROM {{0}}",
-        pytest.param("SELECT 1", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")),
-        pytest.param(
-            f"{GRANT} | ALTER TABLE sales RENAME TO moved | REVOKE ALL ON moved FROM {{0}}",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964"),
-        ),
+        "SELECT 1",
+        f"{GRANT} | ALTER TABLE sales RENAME TO moved | REVOKE ALL ON moved FROM {{0}}",
     ],
     ids=["revoked", "not granted again", "revoked under another name"],
 )
@@ -237,25 +227,83 @@ def test_dropped_backups_close_with_the_rebuilt_table(sales, closing):
     assert sales.amounts(backup) == "42501"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3964")
 @pytest.mark.parametrize(
-    ("before", "after"),
+    ("before", "after", "seen"),
     [
         (
             "SELECT 1",
             f"{EXCHANGE}; {GRANT} | {EXCHANGE} | DROP TABLE new; CREATE TABLE new AS FROM sales"
             f" | DROP TABLE sales; ALTER TABLE new RENAME TO sales; {GRANT}; CREATE TABLE new (x int)",
+            "42501",
         ),
         (
             f"{EXCHANGE}; {ENABLE} | {EXCHANGE}; ALTER TABLE sales DISABLE ROW LEVEL SECURITY | DROP TABLE new",
             f"ALTER TABLE sales RENAME TO old | CREATE TABLE sales AS FROM old; {GRANT} | DROP TABLE old",
+            [10, 20],
         ),
     ],
     ids=["next staged", "dropped partner"],
 )
-def test_an_exchange_of_names_that_was_taken_back_leaves_the_past_open(sales, before, after):
+def test_an_exchange_of_names_counts_unless_it_ended_before_the_version(sales, before, after, seen):
     grant_only_the_table(sales)
     sales.run(f"CREATE TABLE new AS FROM sales | {before}")
     past = sales.past()
     sales.run(after)
+    assert sales.amounts(past) == seen
+
+
+@pytest.mark.parametrize("hook", [GRANT, f"{GRANT}; {PROTECT}"])
+def test_dbts_rebuilds_keep_every_version_open(sales, hook):
+    grant_only_the_table(sales)
+    sales.run(hook)
+    pasts = []
+    for _ in range(4):
+        pasts.append(sales.past())
+        sales.run(f"{RENAMES}; {hook}")
+        pasts.append(sales.past())
+        sales.run("DROP TABLE old")
+    assert [sales.amounts(past) for past in pasts] == [sales.amounts()] * 8
+    assert 10 in sales.amounts()
+
+
+def test_a_grant_on_the_schema_does_not_outlast_a_move_of_the_rebuilt_table(sales):
+    past = sales.past()
+    sales.run(f"{RENAMES} | DROP TABLE old")
     assert sales.amounts(past) == [10, 20]
+    sales.run("CREATE SCHEMA hidden_{0} | ALTER TABLE sales SET SCHEMA hidden_{0}")
+    assert sales.amounts(past) == "42501"
+
+
+def test_joining_a_role_late_skips_no_name(sales):
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; CREATE ROLE r_{{0}}; GRANT SELECT ON sales TO r_{{0}}")
+    sales.run(f"{RENAMES} | GRANT r_{{0}} TO {{0}}")
+    backup = sales.past().replace("sales", "old")
+    sales.run("DROP TABLE old")
+    assert sales.amounts(backup) == "42501"
+
+
+def test_a_rename_of_columns_in_a_table_between_opens_no_other_column(sales):
+    grant = "GRANT SELECT (amount) ON sales TO {0}"
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
+    past = sales.past()
+    sales.run(f"{RENAMES} | DROP TABLE old | {swap('sales', 'amount', 'shop')} | {RENAMES} | {grant}")
+    sales.run(f"{grant.replace('sales', 'old')} | DROP TABLE old")
+    assert (sales.amounts(), sales.amounts(past)) == ([1, 2], "42501")
+
+
+@pytest.mark.parametrize(
+    ("later", "cause"),
+    [
+        (f"{REBUILD} | {ENABLE}", "other row policies"),
+        (f"{RENAMES} | DROP TABLE old", "may not read the last table"),
+        (f"DROP TABLE sales | CREATE TABLE sales (x int); {GRANT}", "a new table was created"),
+    ],
+)
+def test_a_refusal_names_its_cause_and_the_way_round_it(sales, later, cause):
+    grant_only_the_table(sales)
+    past = sales.past()
+    sales.run(later)
+    with pytest.raises(
+        psycopg.errors.InsufficientPrivilege, match=f"needs ADMIN, because .*{cause}.*CREATE OR REPLACE"
+    ):
+        sales.ann.execute(f"FROM {past}")

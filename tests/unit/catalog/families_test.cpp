@@ -154,17 +154,24 @@ TEST_F(FamiliesTest, AFamilyEndsWithItsLastName) {
 }
 
 TEST_F(FamiliesTest, ANameThatMustBeForgottenClosesThePast) {
-  Commit({Create("n0"), GrantToAnn("n0", 0)});
-  constexpr size_t kNames = 2 * kMaxForgottenNames + 1;
-  for (size_t i = 0; i < kNames; ++i) Commit({Rename(fmt::format("n{}", i), 1, fmt::format("n{}", i + 1))});
-  const std::string last = fmt::format("n{}", kNames);
-  const Version before = db.replica.version();
-  const Version after = Commit({Create("other")});
-  db.Age(2h);
-  Commit({Rename(last, 1, "t")});
-  EXPECT_EQ(FamilyOf("n0"), 0);
-  EXPECT_FALSE(IsOpen(before, last));
-  EXPECT_TRUE(IsOpen(after, last));
+  Commit({Create("t")});
+  Families families = tables().families();
+  const auto name = [](size_t number) { return NameKey("s", std::to_string(number)); };
+  const auto pass_through = [&](size_t number) {
+    families.Join(1, name(number), 10 + number, 0);
+    families.Leave(name(number), 11 + number);
+  };
+  const auto forget = [&] {
+    families.ForgetNames([](const NameKey& key) { return key.second == "t"; }, tables().all(), 99'999);
+  };
+  for (size_t i = 0; i < kMaxForgottenNames; ++i) pass_through(i);
+  forget();
+  EXPECT_EQ(families.MarksOf(1).closed_before, 0);
+  pass_through(kMaxForgottenNames);
+  forget();
+  EXPECT_EQ(families.Of(name(0)), 0);
+  EXPECT_EQ(families.Of(name(1)), 1);
+  EXPECT_EQ(families.MarksOf(1).closed_before, 99'999);
 }
 
 TEST_F(FamiliesTest, ASpareNameIsFreeOnlyToWritesOfEarlierReleases) {
