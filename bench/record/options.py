@@ -1,6 +1,7 @@
 """The command line. Its defaults are the setting from which every headline figure comes."""
 
 import argparse
+import math
 import os
 import random
 from pathlib import Path
@@ -41,6 +42,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
     add("--warm-up", type=float, default=60, help="a closed loop at the start of a run, while the caches fill")
     add("--seconds", type=float, default=60, help="the closed loop; that with reuse off takes half as long")
     add("--hold", type=float, default=300, help="for how long a rate must hold; 0 leaves the open loop out")
+    add("--search", type=float, default=math.inf, help="no further rate is tried once the open loops took so long")
 
     add = parser.add_argument_group("The setting").add_argument
     add("--lines", type=lambda text: int(float(text)), default=200_000_000)

@@ -136,7 +136,7 @@ def measure(portal: Portal, settled: Saved, seed: int, options: Namespace) -> tu
                     why_not = objection(traffic, saved.writes, unanswered)
                     trials.append(figures.Trial(rate, traffic, why_not, costs.recent_costs(cluster, traffic)))
                     say(portal, str(trials[-1]))
-                    if not why_not:
+                    if not why_not or time.monotonic() > fresh.end + options.search:
                         break
             storage, layout = figures.of_storage(cluster), figures.layout(cluster)
         # The cluster is down by now, so the oracle has its cores and its memory.
