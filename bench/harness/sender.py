@@ -50,15 +50,18 @@ class Sender:
         self._poller = select.epoll()
         self._busy: dict[int, tuple[PGconn, int, float, list[PGresult]]] = {}
         self._outcomes: dict[int, Outcome] = {}
+        self._canceled: set[int] = set()
         # Most answers repeat, and are decoded and sent back only once.
         self._decoded: dict[tuple[object, ...], list[tuple[Any, ...]]] = {}
 
-    def run(self, schedule: Iterable[tuple[float, str]]) -> list[Outcome]:
-        """A query that is due while every connection is busy waits for one. Throws if a connection breaks."""
+    def run(self, schedule: Iterable[tuple[float, str]], gives_up: Callable[[], bool] = lambda: False) -> list[Outcome]:
+        """A query that is due while every connection is busy waits for one. Once `gives_up` says so, the queries that
+        are under way are canceled. Throws if a connection breaks."""
         gc.disable()
         for number, (due, sql) in enumerate(schedule):
             while (wait := due - time.monotonic()) > 0 or not self._free:
                 self._receive(wait if self._free else math.inf)
+                self._cancel_if(gives_up)
             connection = self._free.popleft()
             self._busy[connection.socket] = connection, number, time.monotonic(), []
             connection.send_query(sql.encode())
@@ -66,7 +69,14 @@ class Sender:
             self._receive(0)
         while self._busy:
             self._receive(math.inf)
+            self._cancel_if(gives_up)
         return [self._outcomes[number] for number in range(len(self._outcomes))]
+
+    def _cancel_if(self, gives_up: Callable[[], bool]) -> None:
+        for connection, number, _, _ in self._busy.values() if gives_up() else ():
+            if number not in self._canceled:
+                self._canceled.add(number)
+                connection.cancel_conn().blocking()
 
     def _receive(self, wait: float) -> None:
         if 0 < wait < 0.001:

@@ -37,7 +37,7 @@ def recent_costs(cluster: Cluster, traffic: Traffic) -> list[Cost]:
     records = cluster.sql(
         """SELECT sql, elapsed_ms, queued_ms, worker_cpu_ms, coordinator_cpu_ms, bytes_from_store,
              files_total - files_pruned, coalesce(served_by, '') <> '', coalesce(savings, '') LIKE '%%kept result%%'
-           FROM sys.queries WHERE state = 'finished' AND started_at >= to_timestamp(%s)""",
+           FROM sys.queries WHERE state NOT IN ('queued', 'running') AND started_at >= to_timestamp(%s)""",
         [time.time() - time.monotonic() + traffic.start],
     )
     return [Cost(query, *rest) for sql, *rest in records if (query := by_text.get(sql[:COMPARED_CHARACTERS]))]

@@ -19,6 +19,8 @@ from bench.harness.varve_cluster import Usage, Varve
 
 ANALYSTS_SHAPES = ("ad hoc", "audit")
 PROGRESS_EVERY_S = 0.5
+# Queries that are still under way so long after a loop's end are canceled, and count as refused.
+PATIENCE_S = 15
 
 
 class Query(NamedTuple):
@@ -101,13 +103,17 @@ class Share:
         self._signals = signals
         self._sent: list[tuple[float, Query]] = []
         self._unreported: list[Reply] = []
+        self._end = math.inf
 
     def send(self) -> list[Reply]:
         count = max(self._loop.connections // self._loop.senders, 1)
         sender = Sender([self._loop.varve.open(number) for number in range(count)], self._keeps_rows, self._note)
         self._signals.progress.put([])
-        outcomes = sender.run(self._schedule(self._signals.starts.get()))
+        outcomes = sender.run(self._schedule(self._signals.starts.get()), self._gives_up)
         return [self._reply(number, outcome) for number, outcome in enumerate(outcomes)]
+
+    def _gives_up(self) -> bool:
+        return time.monotonic() > self._end + PATIENCE_S
 
     def _reply(self, number: int, outcome: Outcome) -> Reply:
         due, query = self._sent[number]
@@ -123,15 +129,17 @@ class Share:
     def _schedule(self, start: float) -> Iterator[tuple[float, str]]:
         loop, rng = self._loop, random.Random(self._seed)
         due, reported, ad_hoc = start, start, 0
+        self._end = start + loop.warm_up + loop.seconds
         for page in loop.users.pages(self._seed):
             due += rng.expovariate(loop.rate / loop.senders / len(page)) if loop.rate else 0
             now = due if loop.rate else time.monotonic()
-            if now > start + loop.warm_up + loop.seconds:
+            if now > self._end or self._gives_up():
                 return
             if time.monotonic() > reported + PROGRESS_EVERY_S:
                 self._signals.progress.put(self._unreported)
                 reported, self._unreported = time.monotonic(), []
                 if self._signals.stop.is_set():
+                    self._end = reported
                     return
             if page[0].shape == "ad hoc":
                 if ad_hoc >= loop.most_ad_hoc / loop.senders * max(now - start, 1):
