@@ -1,4 +1,4 @@
-"""The database that 6e2826f6 stored, as depot.py saved it, gives the answers that it should."""
+"""The databases that releases 0.3.0 and 0.4.0 stored, as depot.py saved them, give the answers that they should."""
 
 from decimal import Decimal
 
@@ -17,12 +17,12 @@ pytestmark = pytest.mark.parametrize("schema", depot.SCHEMAS)
 LIVE = [i for i in range(4000) if i % 100 != 7 and i not in (200, 300)]
 
 
-@pytest.fixture(scope="module")
-def opened(cluster):
+@pytest.fixture(scope="module", params=["6e2826f6", "24e0f495"])
+def opened(cluster, request):
     bucket = Bucket(cluster, "stored")
-    upload(bucket, "depot", FOLDER / "samples" / "depot-6e2826f6.tar.xz")
+    upload(bucket, request.param, FOLDER / "samples" / f"depot-{request.param}.tar.xz")
     depot.deliver(cluster)
-    options = {"old_replicas_stopped": True, **bucket.cluster_options("depot")}
+    options = {"old_replicas_stopped": True, **bucket.cluster_options(request.param)}
     with reported(Cluster(workers=1, take_over=True, copy_from=depot.LAKE, **options)) as opened:
         yield opened.up()
 

@@ -38,10 +38,11 @@ def test_a_stored_database_opens_whole(cluster, make_cluster, archive):
 
 
 @pytest.mark.parametrize("schema", ["checkpointed", "logged"])
-def test_later_kinds_of_change_open_whole(cluster, make_cluster, schema):
-    bucket = Bucket(cluster, "stored")
-    upload(bucket, schema, FOLDER / "format-1-more-fields.tar.xz")
-    opened = make_cluster(workers=1, take_over=True, **bucket.cluster_options(schema))
+@pytest.mark.parametrize("name", ["format-1-more-fields", "format-4"])
+def test_later_kinds_of_change_open_whole(cluster, make_cluster, name, schema):
+    bucket, prefix = Bucket(cluster, "stored"), f"{name}-{schema}"
+    upload(bucket, prefix, FOLDER / f"{name}.tar.xz")
+    opened = make_cluster(workers=1, take_over=True, old_replicas_stopped=True, **bucket.cluster_options(prefix))
     with opened.connect() as db:
         db.execute(f"SET search_path = {schema}")
         totals = "(SELECT count(*), sum(id), sum(pay), min(unit), max(unit) FROM staff)"
@@ -51,7 +52,9 @@ def test_later_kinds_of_change_open_whole(cluster, make_cluster, schema):
         [(loaded,)] = rows(db, "(SELECT _loaded_version FROM staff WHERE id = 0)")
         assert rows(db, f"(SELECT count(*) FROM staff AT (VERSION => {loaded}))") == [(100,)]
         [(replaced,)] = rows(db, "(SELECT _loaded_version FROM prices)")
+        db.execute("SET dialect = duckdb; RESET search_path")  # The request's, which a repeat must match.
         assert commit(db, f"SET request_id = '{schema}'; DELETE FROM {schema}.staff WHERE id IN (7, 8)") == loaded + 1
+        db.execute(f"SET search_path = {schema}")
         db.execute("INSERT INTO staff (id) VALUES (100)")
         assert rows(db, "(SELECT pay, unit FROM staff WHERE id = 100)") == [(1, "USD")]
         assert sqlstate(db, "FROM scratch") == "42P01"
@@ -84,7 +87,7 @@ def test_what_this_build_logs_is_of_a_format_that_earlier_releases_refuse(cluste
     bucket = Bucket(cluster, "stored")
     upload(bucket, "written", ARCHIVES[0])
     make_cluster(workers=1, take_over=True, **bucket.cluster_options("written"))
-    assert bucket.request("GET", bucket.list("written/meta/log/")[-1])[0] > 2
+    assert bucket.request("GET", bucket.list("written/meta/log/")[-1])[0] > 4
 
 
 def test_deltas_of_33_bits_are_read_rightly(cluster, make_cluster):

@@ -133,9 +133,9 @@ TEST_F(HandshakeTest, TellsBothSidesOfDifferentSecrets) {
 }
 
 TEST_F(HandshakeTest, KeepsOutNodesOfTheLastRelease) {
-  constexpr uint32_t kOfRelease030 = 4;
-  const auto [client, server] = Meet({.secret = "s", .version = kOfRelease030}, {.secret = "s"});
-  EXPECT_THAT(server, HasSubstr("the other node speaks protocol version 4"));
+  constexpr uint32_t kOfRelease040 = 5;
+  const auto [client, server] = Meet({.secret = "s", .version = kOfRelease040}, {.secret = "s"});
+  EXPECT_THAT(server, HasSubstr("the other node speaks protocol version 5"));
 }
 
 TEST_F(HandshakeTest, TellsBothSidesOfDifferentVersions) {
