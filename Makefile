@@ -5,14 +5,18 @@ SANITIZE ?=
 TARGET ?= varve
 # A compiler that includes DuckDB's planner needs up to 2 GB.
 JOBS ?= $(shell awk -v cpus=$$(nproc) '/MemTotal/ { n = int($$2 / 2e6); print n < 1 ? 1 : n < cpus ? n : cpus }' /proc/meminfo)
+RUN_SUITES = python tools/run_suites.py $(DEPS) $(JOBS)
+CLIENT_TESTS := tests/clients tests/iceberg
 
 export PATH := $(ENV)/bin:$(PATH)
 export CCACHE_DIR := $(DEPS)/ccache
+export CCACHE_MAXSIZE ?= 10G
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps duckdb configure test unit tpc-data integration client-tools clients sanitize fuzz lint format clean
+.PHONY: build bench demo package deps duckdb configure test unit tpc-data integration client-tools clients
+.PHONY: python-tests sanitize fuzz lint format clean
 
 # Stages that run side by side take turns in a build folder.
 build: configure
@@ -57,8 +61,7 @@ tpc-data: deps
 	@$(DEPS)/tpc/bin/python tools/tpc_data.py $(DEPS)/tpc-data
 
 integration: build tpc-data
-	@python -m pytest tests --ignore tests/clients --ignore tests/iceberg --dist loadfile --no-loadscope-reorder \
-		--numprocesses $$(( ($(JOBS) + 3) / 4 ))
+	@$(RUN_SUITES) $(filter-out $(CLIENT_TESTS),$(patsubst %/,%,$(wildcard tests/*/)))
 
 client-tools: deps
 	@tools/conda-env.sh $(DEPS)/clients tools/clients-environment.txt
@@ -73,8 +76,11 @@ client-tools: deps
 		@cubejs-backend/schema-compiler@1.7.43 @cubejs-backend/postgres-driver@1.7.43
 
 clients: build client-tools
-	@$(DEPS)/clients/bin/python -m pytest tests/clients
-	@$(DEPS)/iceberg/bin/python -m pytest tests/iceberg
+	@$(RUN_SUITES) $(CLIENT_TESTS)
+
+# This runs the suites of `integration` and `clients` side by side.
+python-tests: build tpc-data client-tools
+	@$(RUN_SUITES) tests
 
 sanitize: sanitize-address sanitize-thread
 
@@ -95,7 +101,7 @@ fuzz: build
 
 lint:
 	@$(MAKE) --no-print-directory build TARGET=protos
-	@JOBS=$(JOBS) tools/lint.sh $(BUILD) $(FILES)
+	@JOBS=$(JOBS) tools/lint.sh $(BUILD) $(DEPS)/tidy-passes $(FILES)
 
 format: deps
 	@git ls-files -co --exclude-standard '*.cpp' '*.h' '*.proto' | xargs -r clang-format -i

@@ -5,26 +5,7 @@ import pytest
 from tests.differential.postgres import postgres_server
 from tests.support.cluster import Cluster
 
-# Each takes a minute or more. Begun last, one would keep a single worker busy long after the others have finished.
-SLOW_FILES = {
-    "test_absent_coordinator",
-    "test_answers",
-    "test_bench",
-    "test_bounded_statements",
-    "test_faults",
-    "test_long_faults",
-    "test_overload",
-    "test_promises",
-    "test_random_chosen",
-    "test_random_writes",
-    "test_single_faults",
-}
-
 open_clusters = []
-
-
-def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.path.stem not in SLOW_FILES)
 
 
 @contextlib.contextmanager

@@ -1,59 +1,62 @@
 #!/usr/bin/env bash
 # Usage: test.sh JOBS
-# Runs every check. Tests mostly wait, so a large machine compiles and lints meanwhile, on the cores that they leave idle.
-set -euo pipefail
+# Runs every check, in stages. A stage that fails stops no other, and what it printed last is repeated at the end.
+set -uo pipefail
 jobs=$1
-held=$(mktemp -d)
-trap 'find "$held" -type f -exec cat {} +; rm -r "$held"' EXIT
+logs=$(mktemp -d)
+trap 'rm -r "$logs"' EXIT
+trap 'exit 130' INT
 
+# Runs `make ARGUMENT...`. It leaves a log only if it fails.
 stage() {
-  local start=$SECONDS
-  ${prefix:-} make --no-print-directory "$@"
-  echo "== make $*: $((SECONDS - start)) s"
+  local start=$SECONDS outcome=FAILED log
+  log=$logs/$(printf %05d $start)-$1.log
+  echo "== make $*" >"$log"
+  ${prefix:-} make --no-print-directory --keep-going "$@" </dev/null 2>&1 | tee -a "$log" && outcome=passed && rm "$log"
+  printf '== %-6s in %4d s, from %4d s: make %s\n' $outcome $((SECONDS - start)) $start "$*" | tee -a "$logs/stages"
+  [ $outcome = passed ]
 }
 
-# What passed keeps only its times, so that a failure beside it stays at the end of the output.
-hold() {
-  $1 >"$2" 2>&1
-  grep "^== make" "$2" >"$2.end"
-  mv "$2.end" "$2"
+# Shows only the line with its outcome, so that a stage beside it stays readable.
+quiet_stage() { stage "$@" | tail -n 1; }
+
+on_idle_cores() { prefix="chrt --idle 0" quiet_stage "$@"; }
+
+finish() {
+  echo "== All stages took $SECONDS s:"
+  cat "$logs/stages"
+  local status=0
+  for log in $(find "$logs" -name '*.log' | sort); do
+    status=1
+    echo
+    echo "$(head -n 1 "$log") FAILED. Its last lines:"
+    tail -n +2 "$log" | tail -n 200
+  done
+  grep FAILED "$logs/stages"
+  exit $status
 }
 
-# The second one's output comes afterwards. Unlike &, a pipeline lets Ctrl-C reach both.
-together() {
-  local log
-  log=$(mktemp -p "$held")
-  hold "$2" "$log" | $1 </dev/null
-  cat "$log"
-  rm "$log"
-}
-
-tests() {
+stage deps || finish
+if [ "$jobs" -lt 8 ]; then
+  stage lint
   stage unit
-  stage integration
-  stage clients
-}
+  stage python-tests
+  # Two more builds would take a small machine over an hour.
+  echo "Skipped with fewer than 8 jobs: make sanitize"
+  finish
+fi
 
-on_idle_cores() {
-  prefix="chrt --idle 0" stage "$@" JOBS=$((jobs * 3 / 4))
-}
-
-compile_and_lint() {
+# The stages of a pipeline run at once, and unlike those behind an &, all of them get a Ctrl-C.
+exec 3>&1
+quiet_stage build TARGET=all >&3 | quiet_stage tpc-data client-tools
+quiet_stage unit >&3 | {
   on_idle_cores build-sanitize-address build-sanitize-thread
   on_idle_cores lint
 }
-
-if [ "$jobs" -lt 8 ]; then
-  stage lint
-  tests
-  # Two more builds would take a small machine over an hour.
-  echo "Skipped with fewer than 8 jobs: make sanitize"
-  exit
-fi
-stage deps
-together "stage build TARGET=all" "stage tpc-data client-tools"
-together tests compile_and_lint
-# Clusters under a sanitizer do not wait, and each must do enough in its time, so nothing runs beside them. Even idle
-# priority would not do: it takes from the other thread of a core, and a virtual machine's host knows nothing of it.
+# From here on clusters run, so nothing compiles. Even idle priority would not protect them: it takes from the other
+# thread of a core, and a virtual machine's host knows nothing of it.
+stage python-tests
+# Clusters under a sanitizer do not wait, and each must do enough in its time, so nothing runs beside them.
 stage sanitize-address
 stage sanitize-thread
+finish
