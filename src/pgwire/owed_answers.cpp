@@ -16,7 +16,9 @@ namespace {
 bool FailsWithAnyValues(const Error& fault, const Prepared& prepared) {
   constexpr std::array kMissingNames = {sqlstate::kUndefinedTable, sqlstate::kUndefinedColumn,
                                         sqlstate::kUndefinedSchema};
-  return sql::CountParameters(prepared.statement.value()) == 0 || std::ranges::contains(kMissingNames, fault.code());
+  const sql::Statement& statement = prepared.statement.value();
+  if (sql::CountParameters(statement) == 0) return true;
+  return std::ranges::contains(kMissingNames, fault.code()) && !sql::MayTakeNamesFromParameters(*QueryOf(statement));
 }
 
 }  // namespace

@@ -1,11 +1,16 @@
 #include "sql/parse/statement_facts.h"
 
+#include <duckdb/parser/expression/function_expression.hpp>
+
 #include <algorithm>
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "embedded/instance.h"
 #include "pgtypes/oids.h"
+#include "sql/parse/trees.h"
 #include "sql/syntax/parsed_query.h"
+#include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
 
@@ -43,6 +48,19 @@ void RefuseUnusedParameters(const Statement& statement, std::span<const pgtypes:
 
 bool FindsColumnsAsItRuns(const Query& query) {
   return !query.parsed->version_parameters.empty() || !query.parsed->pivots.empty();
+}
+
+bool MayTakeNamesFromParameters(const Query& query) {
+  return embedded::IntoDuckDb([&] {
+    bool found = false;
+    SyntaxVisitor{.before_children = [&](SyntaxVisitor::Expression& part) {
+      const auto* call = dynamic_cast<duckdb::FunctionExpression*>(part.get());
+      const bool may_give_names =
+          (call && !call->is_operator) || part->GetExpressionType() == duckdb::ExpressionType::ARRAY_EXTRACT;
+      found = found || (may_give_names && part->HasParameter());
+    }}.Visit(*TreeOf(*query.parsed)->Copy());
+    return found;
+  });
 }
 
 }  // namespace varve::sql

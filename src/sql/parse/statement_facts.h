@@ -20,5 +20,8 @@ size_t CountParameters(const Statement& statement);
 void RefuseUnusedParameters(const Statement& statement, std::span<const pgtypes::TypeOid> declared_types);
 // Whether its tables and columns are known only once it runs, as with a parameter in AT or a PIVOT without a list.
 bool FindsColumnsAsItRuns(const Query& query);
+// Whether a parameter's value could decide which names exist, as in query_table($1) or from_json(details, $1).
+// It is true for any parameter in the arguments of a function or in a subscript. It may have to parse the text.
+bool MayTakeNamesFromParameters(const Query& query);
 
 }  // namespace varve::sql

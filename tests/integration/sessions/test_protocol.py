@@ -54,7 +54,8 @@ EXCHANGES = {
     "Parse and a described portal": 2 * [[parse(MISSING, "s"), bind(statement="s"), describe("P"), SYNC]],
     "two Parses": [[parse("SELECT 1", "a"), parse(MISSING, "b"), parse("SELECT 1", "c"), SYNC]],
     "Parse and a simple query": [[parse(MISSING), query("TRUNCATE t"), SYNC], COUNT],
-    "Parse with a parameter": [[parse("SELECT nothing FROM t WHERE n = $1"), SYNC]],
+    "Parse with a parameter": 2 * [[parse("SELECT nothing FROM t WHERE n = $1"), SYNC]],
+    "Parse with more parameters": [[parse(f"{MISSING} WHERE n IN ($1, $2) AND n < $3::int + 1 LIMIT $4"), SYNC]],
     "Parse of writes": [[parse(text), SYNC] for text in ("INSERT INTO missing VALUES ($1)", "UPDATE t SET no = 1")],
     "Parse of a copy": [[parse(f"COPY ({MISSING}) TO STDOUT"), SYNC]],
     "Parse after its table": [[*run("CREATE TABLE later (n int)"), parse("SELECT n FROM later"), SYNC]],
@@ -121,6 +122,18 @@ def test_a_statement_whose_table_depends_on_a_parameter_can_be_prepared(db, wire
     db.execute("DROP TABLE t")
     assert wire.say(parse("SELECT n FROM t AT (VERSION => $1)", "s"), SYNC) == "1 Z"
     assert wire.say(bind(version, statement="s"), execute(), SYNC) == "2 D(1) C Z"
+
+
+@pytest.mark.parametrize(
+    ("text", "value"),
+    [
+        ("SELECT n FROM query_table($1)", b"t"),
+        ("""SELECT a FROM (SELECT unnest(from_json('{"a": 1}', $1)))""", b'{"a": "int"}'),
+    ],
+)
+def test_a_statement_whose_names_depend_on_a_parameter_can_be_prepared(db, wire, text, value):
+    assert wire.say(parse(text, "s"), SYNC) == "1 Z"
+    assert wire.say(bind(value, statement="s"), execute(), SYNC) == "2 D(1) C Z"
 
 
 def test_a_repeat_can_prepare_a_write_whose_table_its_first_try_dropped(db, wire):
