@@ -19,7 +19,7 @@ Three measurements of release 0.4.0 have one root: a file's ID is all that place
 |---|---|
 | Lineage | One table, sorted copy or summary, through all its rewrites |
 | Group | A range of a lineage's leading sort key. It decides which worker caches a file |
-| Load | A commit that only adds rows to a table |
+| Load | A commit that only appends new files to a table. This goes by the operation: a restore that only adds rows is no load |
 | Change | Any other commit that alters a table's rows: an update, a delete, a restore, a replacement. Compaction is neither |
 | State | The files of one summary or copy, with the name of the rows that they stand for |
 | Step | The computation that leads from one state to the state for other rows |
@@ -82,13 +82,14 @@ into one file. That costs one more rewrite of each row. It spares a year's tile 
 
 **S1. A state names rows, not files.** Every row already has `_loaded_version`, which compaction keeps. A state has a
 version `as_of`, a version `through`, and a range of the table's period column. It stands for the rows of its table at
-`as_of` that lie in the range, and that were loaded by `through` or at `as_of` itself. It also names the version of each
-table that its keys look up.
+`as_of` that lie in the range, and that were loaded by `through` or at `as_of` itself. It also names each table that its keys
+look up, by its ID and the last version that changed its rows or columns.
 
 **S2. Validity is a look-up.** The catalog keeps each table's last change. A state serves version V if that change is at
 or before `as_of`, `as_of` is at or before V, and each looked-up table has the rows that the state names. The query
 reads the state's files, and from the table the rows that the state does not stand for. Statistics on `_loaded_version`
-skip all but the newest files. No probe runs, and compaction and sorting cost a state nothing.
+skip all but the newest files. Compaction and sorting cost a state nothing. A table with uncommitted changes has no
+state. Whether a join's key is unique stays a fact that is found once for each version of a dimension.
 
     version 10   load                  state A: as_of 10, through 10
     version 11   load                  A serves, with the rows of 11 as its tail
@@ -110,15 +111,19 @@ the cells of a moved member are among those that have its rows.
   *spreads* are kept for plain columns and time grains. A looked-up key is spread if its column is, so a change of a
   dimension cannot alter them. They are found in one pass for all summaries, and only grow until the next build.
 - The scan has no rows outside the state's range.
-- The tail has no counted value that the state has. Bounds mostly show that for a rising integer. Otherwise one look-up
-  for each load does, in an index of that column. The commit starts it, and queries share it.
+- The tail has no counted value that the state has. Bounds mostly show that for a rising integer. Otherwise a look-up
+  does, which queries share. Its verdict belongs to one state, since a later state may stand for other rows.
+
+Where the second or the last fails on a few days only, the query reads those days' rows and the other days' cells. It
+does the same for the one hour or day that a bound on a timestamp divides.
 
 A column that cannot keep this proof, such as customers, or orders that loads keep cutting, gets a measure of sets
 instead. Sets need no proof, and their cells are recomputed like any other.
 
 **S6. A state is a commit of the registry, whole or absent.** It is logged as its difference to an earlier state. Files
 are counted by reference, and a query's pin keeps the states that it saw. A lost or damaged file drops its states.
-Earlier states are thinned to a quarter more bytes. A version without a state reads rows.
+Earlier states are thinned to a quarter more bytes, and go with the last version that they serve. `OPTIMIZE` and `VACUUM`
+fold all masks away, so that erased values leave. A version without a state reads rows.
 
 **S7. A sorted copy is a state whose cells keep their rows.** Its keys, the copy's sort column and the day, only say
 which rows a step replaces together. Its frozen mapping orders rows and never decides validity. An index is a summary.
@@ -127,34 +132,39 @@ which rows a step replaces together. Its frozen mapping orders rows and never de
 
 **T1. One step leads from any state to any rows,** for all of a table's states in one pass on the workers:
 
-1. Find the rows that went and came, as `table_changes` does, and the rows of members that moved. Comparing two versions
-   of a dimension gives those members, and renaming a class moves nobody. Any superset is safe.
+1. Find the rows that each change removed and added, comparing `_loaded_version` too, and the rows of members that moved.
+   Comparing two versions of a dimension gives those members, and renaming a class moves nobody.
 2. A cell is *touched* if it lost a row, or gained a row with a counted value that the state has.
-3. Append cells for the other new rows.
-4. Mask each touched cell's pieces, and **compute it again from its rows.**
+3. Append cells for the tail's rows in cells that are not touched.
+4. Mask each touched cell's pieces, and **compute it again from its rows.** Touching further whole cells is safe.
 
 That one rule is right for every measure, including floats, extremes, counts and sets. It needs nothing new in a cell.
 
 **T2. Subtraction is only a short cut for step 4.** It applies where the summary has no count or set, and the cell lost no
-float, no row at an extreme and no row of its stored member, and no sum comes to zero, which might be NULL. The study
+float, no row at an extreme and no row of its stored member, and no sum of a column with NULLs comes to zero. The study
 stores a row count, a count for each sum and ties for each extreme, and lets any member stand for a class. Recomputing
 in the doubtful cases replaces all of those. Subtraction matters for moves: a chain-wide cell has a 192nd of a day's
 rows, and a product touches that cell on every day.
 
 **T3. A change brings its states with it.** Its coordinator runs the step on the staged table, for at most 15 s, and only
 for states that are busy. `through` is the version that the writer read, so loads that commit meanwhile are the tail.
-The catalog attaches a state only if no other change of the table or its dimensions has come since; otherwise the write
-commits without it. A statement that tries again keeps its states only if it changes the same rows, and never steps
+Such writers take turns for each table, since a correction and a move that overlap would otherwise both lose. The step
+runs with all rights and upkeep's settings, and the writer never hears of its errors. The catalog attaches a state only
+if no other change of the written tables has come since and its files are still there; otherwise the write commits
+without it. A statement that tries again keeps its states only if it changes the same rows, and never steps
 while other commits wait for it. Loads into the summarised table never wait. A load into a dimension is a change for the
 summaries that look it up.
 
 **T4. A dear query waits for a missing step,** and then reads at the step's version if it is still free to choose one.
-Cheap queries read rows. No more rows are read for want of a state than a budget allows.
+Cheap queries read rows, and so does a dear one whose wait runs out. Nothing is refused for want of a state.
 
 **T5. Builds go backwards in time, in ranges, for all of a table's summaries in one scan.** Each range is a state of its
 own, so a fault loses one range, and recent weeks serve first. Two states with the same name and adjacent ranges are
 joined, which touches the cells of the values that both have. A step that would touch over a fiftieth of the rows, as for
-a whole brand, is such a build. So is one from a version that has left retention; upkeep pins `as_of` to make that rare.
+a whole brand, is such a build. So is one that needs a version which has left retention. A step needs only the versions
+on either side of each change, so upkeep pins nothing. A state names the column of its range, NULL belongs to the last
+range, and a table whose statistics cannot prune by that column is built as one range. A summary that fails drops out of
+the pass.
 
 **T6. The planner has no I/O.** Commits, finished jobs and ticks go in. Steps, builds, folds and drops come out. Safety
 never depends on one coordinator doing a table's work alone.
@@ -177,23 +187,23 @@ worker and 0.8 for each further one, 20 µs for a file, 1 to 3 ns for a cached r
 | A store's top products of a year, from rows | 52; 52; 19 | 50 | 1 | Over 84; 6 |
 | A supplier's year, from a copy | 234; about 10; the same | 188 | 1 | 150; 3 |
 | An area of ten scattered stores, from a summary of 300 MB | 52; about 25; the same | 50 | 6 | 41; 6 |
-| The chain's month, from rows | 600; 9,000; the same | 350 | 506 | 1,700; 1,900 |
+| The chain's month, from rows | 600; 9,000; the same | 350 | 506 | 1,700; 2,000 |
 
-The last row is the price: about a tenth, which is why G4 keeps files from getting smaller. The catalog grows from 10,000
-files to 143,000, or 40,000 with spans, of the 8 million that it must hold.
+The last row is the price: 17%, where the goal allows a tenth. So G4's files may have to be two row groups. The catalog
+grows from 10,000 files to 143,000, or 40,000 with spans, of the 8 million that it must hold.
 
 | Write | Reads | Writes | Core-seconds |
 |---|---|---|--:|
-| Ten seconds of loads | The tail, once | A small file for each state | Under 1 |
-| A correction of a store's day | That day of the store. For chain-wide cells, subtraction; where they count, the day's 41 million rows | About 20 masks and 20 small files, under 1 MB | 1 |
-| A moved product, for cells by store | Its 6,600 rows, then their store-days: 22 million rows in 6,200 row groups | Up to 800 masks, 65,000 cells | 5 cached, 50 from Parquet |
-| The same, for chain-wide counts by its class | Two classes of the whole table, scattered | The classes' cells | 100 cached, 1,300 from Parquet |
-| A brand or best-seller | One scan for all summaries by that class | Those summaries, anew | 2,000 |
+| Ten seconds of loads | The tail, once | A small file for each state | 6 |
+| A correction of a store's day | That day of the store. For chain-wide cells, subtraction; where they count, the day's 41 million rows | About 20 masks and 20 small files, under 1 MB | 1 to 4 |
+| A moved product, for cells by store | One column, to find its 6,600 rows. Then their store-days or store-weeks: 22 to 150 million rows. Then the old cells | Up to 800 masks, 65,000 cells | 30 cached, 200 or more from Parquet |
+| The same, for chain-wide counts by its department | An eighth of the table, scattered | The classes' cells | 300 cached, 1,500 from Parquet |
+| A brand or best-seller | One scan for all summaries by that class | Those summaries, anew | 14,000, at the study's 1.2 µs a row |
 
-With one change of a dimension a minute, the first three rows take about one core of 256. **The fourth is the risk.** At
-200 million lines it is one core-second, but here it fits the 15 s only while those columns are cached. The choice of
-summaries must therefore price it, and whole baskets are the remedy. The fifth passes the 15 s: its summaries then come
-back newest week first, while dear tiles wait or use a summary by product.
+With one change of a dimension a minute, the first three rows take one to four cores of 256. **The fourth is the risk.**
+At 200 million lines it is a few core-seconds, but here it fits the 15 s only while those columns are cached. So at this
+size either the choice adds the store to such a summary's keys, or counts are mended from whole baskets. The fifth passes
+the 15 s: its summaries then come back newest week first, while dear tiles use a summary by product or read rows.
 
 ## The model
 
@@ -210,14 +220,34 @@ Two wrong guesses were mended while it was written:
   counts until the next step, so a state also stands for the rows that were loaded at `as_of` itself.
 - Joining two ranges looked like a union of files. A value on both sides of the bound is then in two pieces of one cell.
 
+## The review
+
+A model that had not written this entry checked it against the code. It confirmed that updates, compaction, clones and
+restores keep `_loaded_version`, and found these faults, which are mended above.
+
+| The first text | Fault |
+|---|---|
+| A dimension was named by its rows alone | Swapping two columns' names changes every class |
+| A load was proved fresh once | A prepared `MERGE` can add one of its values to the state later. The model hid this by proving anew for each query |
+| The step compared rows as `table_changes` does | That leaves out `_loaded_version`, and misses a prepared state's tail |
+| Nothing on staged tables, the writer's row policies, NULL periods or erasure | Wrong answers, and rows that outlive their erasure |
+| Writers raced to attach their states | With a correction every 5 s, a step of 3 s would lose 60% of the time |
+| Any sum of zero was in doubt | Most cells of a discount are zero |
+| Five estimates | They were low by 1.5 to 7 times |
+
+Three of its findings stand as risks. A random text key makes each load's look-up a scan of that column or its index.
+A moved brand leaves its summaries unserved until they are built. And G5 sends each load to every holder, which is 512
+fetches a second from one owner at the largest size.
+
 ## The order of work
 
-Each step lands and gains by itself, and deletes what it replaces.
+Each step deletes what it replaces. The first four steps of groups land together, since one worker would otherwise hold
+a whole summary without copies, and so do the second and third of states.
 
 | | Groups | States |
 |---|---|---|
 | 1 | The placement key, from `DataFile` to the cache. Each summary and copy is one group, or a few | The planner without I/O (T6). The catalog's last change of rows |
-| 2 | Files follow narrow scans (G5). Short cuts ask whether one worker has the scan | States that name rows (S1, S2), with steps in the background (T1) and waiting queries (T4). Digests, regions and most probes go |
+| 2 | Files follow narrow scans (G5). Short cuts ask whether one worker has the scan | States that name rows (S1, S2), with steps in the background (T1) and waiting queries (T4). Digests and most probes go |
 | 3 | Bounds for tables, and compaction that cuts at them (G3, G4) | Changes bring their states (T3) |
 | 4 | Copying and stealing by groups (G6) | One scan for all summaries, in ranges (T5). Subtraction (T2) |
 | 5 | Spans (G7) | Sorted copies as states (S7). Sets |
