@@ -62,7 +62,7 @@ struct DeclareDerived {
   std::optional<Query> query;
 };
 
-// ANALYZE or VACUUM. Statistics and compaction need no asking, so it only checks the names.
+// ANALYZE, or VACUUM without RETAIN. Statistics and compaction need no asking, so it only checks the names.
 struct Analyze {
   std::vector<catalog::TableName> tables;
 };
@@ -135,11 +135,12 @@ struct ChangeGrants {
   bool revoke = false;
   catalog::pb::Level level = catalog::pb::NONE;
   catalog::pb::Grant::Scope scope = catalog::pb::Grant::TABLE;
-  std::vector<catalog::TableName> objects;  // Of a schema or warehouse, only `name` is set.
+  std::vector<catalog::TableName> objects;  // Anything but a table has only `name`.
   std::vector<std::string> users;
   std::vector<std::string> columns;  // Of each table, if only those are meant.
   uint32_t actions = 0;              // With neither these nor a level, it grants what everyone has, such as USAGE.
   bool all_tables = false;           // The objects are schemas, and stand for the tables and views now in them.
+  bool ends_usage = false;           // It is REVOKE ALL ON SCHEMA, which in PostgreSQL closes the schema's tables too.
 };
 
 struct ChangeRoles {

@@ -296,7 +296,7 @@ class History:
         if self.schema_grants and self.random.random() < 0.45:
             grantee, schema = self.random.choice(list(self.schema_grants))
             del self.schema_grants[grantee, schema]
-            return f"REVOKE ALL ON SCHEMA {schema} FROM {grantee}"
+            return f"REVOKE READ ON SCHEMA {schema} FROM {grantee}"
         grantee, schema = self.grantee(), self.random.choice(self.schemas)
         return f"GRANT {self.give(self.schema_grants, (grantee, schema))} ON SCHEMA {schema} TO {grantee}"
 

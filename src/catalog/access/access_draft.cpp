@@ -34,6 +34,8 @@ void AccessDraft::Authorize(const pb::Operation& operation) const {
       rights_.RequireAdmin("change a limit");
   }
   if (operation.has_change_role()) rights_.RequireAdmin("grant or revoke roles");
+  if (operation.change_grant().grant().scope() == pb::Grant::LOCATION)
+    rights_.RequireAdmin("grant or revoke locations");
   if (IsTemporary(operation.table().schema())) return;
   if (operation.has_create_warehouse()) rights_.RequireAdmin("create warehouses");
   if (operation.has_alter_warehouse()) rights_.Require(pb::WRITE, OnWarehouse(operation.alter_warehouse().name()));
@@ -44,7 +46,7 @@ void AccessDraft::Authorize(const pb::Operation& operation) const {
   }
   if (operation.clone().undrop() && rules_ > 0) return;
   if (operation.has_create_table() || operation.has_clone()) {
-    rights_.Require(pb::WRITE, OnSchemaOrDefault(operation.table().schema()));
+    rights_.RequireToCreateIn(OnSchemaOrDefault(operation.table().schema()).name());
   }
 }
 
@@ -61,7 +63,7 @@ void AccessDraft::Authorize(const pb::Operation& operation, const TableDefinitio
   rights_.Require(pb::ADMIN, table);
   if (!operation.has_rename()) return;
   const pb::Grant target = OnSchemaOrDefault(operation.rename().schema());
-  if (target.name() != OnSchema(table.name.schema).name()) rights_.Require(pb::WRITE, target);
+  if (target.name() != OnSchema(table.name.schema).name()) rights_.RequireToCreateIn(target.name());
 }
 
 void AccessDraft::NoteRightsChanged() {

@@ -11,9 +11,13 @@
 namespace varve::catalog {
 
 std::vector<std::string> NamesOfActions(uint32_t actions) {
+  constexpr std::pair<pb::Action, const char*> kNames[] = {
+      {pb::INSERT, "INSERT"},          {pb::UPDATE, "UPDATE"},    {pb::DELETE, "DELETE"},
+      {pb::TRUNCATE, "TRUNCATE"},      {pb::CREATE_IN, "CREATE"}, {pb::READ_FILES, "READ FILES"},
+      {pb::WRITE_FILES, "WRITE FILES"}};
   std::vector<std::string> names;
-  for (const pb::Action action : {pb::INSERT, pb::UPDATE, pb::DELETE, pb::TRUNCATE}) {
-    if ((actions & action) != 0) names.push_back(pb::Action_Name(action));
+  for (const auto& [action, name] : kNames) {
+    if ((actions & action) != 0) names.emplace_back(name);
   }
   return names;
 }
@@ -106,6 +110,23 @@ std::set<ColumnId> Rights::ColumnsOf(TableId table) const {
   return columns;
 }
 
+bool Rights::MayCreateIn(const std::string& schema) const {
+  return is_admin() || std::ranges::any_of(roles_ | std::views::keys, [&](const pb::User* role) {
+           const pb::Grant* grant = FindGrant(*role, OnSchema(schema));
+           return grant && (ActionsOf(*grant) & pb::CREATE_IN) != 0;
+         });
+}
+
+std::vector<std::string> Rights::LocationsWith(pb::Action action) const {
+  std::vector<std::string> locations;
+  for (const auto& [role, since] : roles_) {
+    for (const pb::Grant& grant : role->grants()) {
+      if (grant.scope() == pb::Grant::LOCATION && (grant.actions() & action) != 0) locations.push_back(grant.name());
+    }
+  }
+  return locations;
+}
+
 bool Rights::HasRole(const std::string& name) const {
   return is_admin() || std::ranges::contains(roles_ | std::views::keys, name, &pb::User::name);
 }
@@ -120,6 +141,12 @@ void Rights::Require(pb::Level level, const pb::Grant& object) const {
 
 void Rights::Require(pb::Level level, const TableDefinition& table) const {
   if (OnTableIn(table.name.schema, table.id) < level) Refuse(level, table);
+}
+
+void Rights::RequireToCreateIn(const std::string& schema) const {
+  if (MayCreateIn(schema)) return;
+  throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" needs CREATE or WRITE on schema \"{}\"",
+              user_->name(), Lowercase(schema));
 }
 
 void Rights::RequireToWrite(std::string_view label, const TableDefinition& table) const {

@@ -10,7 +10,7 @@
 
 namespace varve::catalog {
 
-// As in SQL, such as "INSERT".
+// Gives the names that SQL has for those bits of pb::Action, such as "INSERT" or "READ FILES".
 std::vector<std::string> NamesOfActions(uint32_t actions);
 
 // What one user may do. The Require methods throw 42501.
@@ -36,6 +36,10 @@ class Rights {
   Version FirstGiven(const pb::Grant& object) const;
   // Those that are granted one by one.
   std::set<ColumnId> ColumnsOf(TableId table) const;
+  // Whether the user may make tables and views in the schema.
+  bool MayCreateIn(const std::string& schema) const;
+  // Gives the URLs of the folders on which the user or a role of theirs has been granted that action.
+  std::vector<std::string> LocationsWith(pb::Action action) const;
   bool HasRole(const std::string& name) const;
   // Of the user, a role of theirs, or everyone.
   bool HasRoleWithId(uint64_t id) const;
@@ -44,6 +48,7 @@ class Rights {
   // For a schema or a warehouse.
   void Require(pb::Level level, const pb::Grant& object) const;
   void Require(pb::Level level, const TableDefinition& table) const;
+  void RequireToCreateIn(const std::string& schema) const;
   // WRITE, or the actions that a statement with this label of sys.history takes.
   void RequireToWrite(std::string_view label, const TableDefinition& table) const;
   [[noreturn]] void Refuse(pb::Level level, const TableDefinition& table) const;

@@ -76,7 +76,8 @@ std::vector<ColumnId> ColumnsGranted(const pb::User& user, TableId table) {
 }
 
 uint32_t ActionsOf(const pb::Grant& grant) {
-  return grant.level() >= pb::WRITE ? uint32_t{pb::ALL_ACTIONS} : grant.actions();
+  if (grant.level() < pb::WRITE) return grant.actions();
+  return grant.scope() == pb::Grant::SCHEMA ? pb::CREATE_IN : pb::ALL_ACTIONS;
 }
 
 pb::Grant GrantAfter(pb::Grant grant, const pb::GrantChange& change, uint32_t rules) {

@@ -7,6 +7,7 @@
 #include "catalog/names.h"
 #include "catalog/tables/column_origins.h"
 #include "catalog/tables/lineage.h"
+#include "coordinator/services/copy_locations.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/column_changes.h"
 #include "pgwire/scram.h"
@@ -111,13 +112,18 @@ bool IsInSchemasOf(const sql::ChangeGrants& statement, const catalog::TableName&
 
 std::vector<catalog::TableName> ObjectsOf(const Transaction& transaction, const sql::ChangeGrants& statement) {
   if (!statement.all_tables && !ChangesNothing(statement)) return statement.objects;
-  for (const catalog::TableName& schema : statement.objects) transaction.NewName(catalog::NameOfSchema(schema.name));
+  for (const catalog::TableName& schema : statement.objects) {
+    if (statement.scope != Grant::DATABASE) transaction.NewName(catalog::NameOfSchema(schema.name));
+  }
   for (const std::string& user : statement.users) transaction.snapshot()->users()->Require(user);
   if (ChangesNothing(statement)) return {};
   std::vector<catalog::TableName> tables;
   // Whoever lacks this may not see them all, and would miss some without a word.
   for (const catalog::TableName& schema : statement.objects) {
-    transaction.rights().Require(catalog::pb::READ, catalog::OnSchema(schema.name));
+    const auto made =
+        transaction.snapshot()->FindTable(catalog::NameOfSchema(schema.name), transaction.snapshot()->now());
+    if (!made || made->definition().id != 0)
+      transaction.rights().Require(catalog::pb::READ, catalog::OnSchema(schema.name));
   }
   for (const auto& object : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
     if (IsInSchemasOf(statement, object.name) && object.kind != catalog::pb::SCHEMA) tables.push_back(object.name);
@@ -125,7 +131,128 @@ std::vector<catalog::TableName> ObjectsOf(const Transaction& transaction, const 
   return tables;
 }
 
+// A grant names a folder by a URL that ends with a slash, so that s3://b/in/ is no prefix of s3://b/inner/.
+std::string FolderNamed(const std::string& text) {
+  const std::string url = Location::Parse(text).ToString();
+  if (url.contains('*') || url.contains('?')) {
+    throw Error(sqlstate::kInvalidParameter, "a location is a folder with all that lies below it, and has no wildcard");
+  }
+  return url.ends_with('/') ? url : url + "/";
+}
+
+// A revocation also takes the user's grants on the folders below the one that it names.
+void StageOnLocations(Transaction& transaction, const sql::ChangeGrants& statement) {
+  const auto users = transaction.snapshot()->users();
+  std::vector<Operation> operations;
+  for (const auto& [object, user] : std::views::cartesian_product(statement.objects, statement.users)) {
+    const std::string named = FolderNamed(object.name);
+    std::set<std::string> folders = {named};
+    for (const Grant& held : users->Require(user).grants()) {
+      if (statement.revoke && held.scope() == Grant::LOCATION && held.name().starts_with(named))
+        folders.insert(held.name());
+    }
+    for (const std::string& folder : folders) {
+      Operation& operation = operations.emplace_back();
+      operation.set_label(statement.revoke ? "REVOKE" : "GRANT");
+      catalog::pb::GrantChange& change = *operation.mutable_change_grant();
+      change.set_user(user);
+      change.set_revoke(statement.revoke);
+      change.mutable_grant()->set_scope(Grant::LOCATION);
+      change.mutable_grant()->set_name(folder);
+      change.mutable_grant()->set_actions(statement.actions);
+    }
+  }
+  transaction.Stage(std::move(operations));
+}
+
+// Gives each user or role that has a grant on a table of the schema, or on a column of one, with such a table's name.
+std::map<std::string, std::string> GranteesOfTablesIn(const std::string& schema, catalog::Snapshot& snapshot) {
+  std::map<std::string, std::string> grantees;
+  std::map<catalog::TableId, std::string> tables;
+  for (const catalog::TableDefinition& table : snapshot.ListObjects(snapshot.now())) {
+    if (Lowercase(table.name.schema) != schema || table.kind == catalog::pb::SCHEMA) continue;
+    const std::string name = catalog::DisplayName(table.name);
+    if (table.id != 0) tables[table.id] = name;
+    for (const auto& [user, grant] : catalog::NewGrantsOn(table)) grantees[user] = name;
+  }
+  for (const auto users = snapshot.users(); const catalog::pb::User* user : users->Unordered()) {
+    for (const Grant& grant : user->grants()) {
+      if (tables.contains(grant.table_id())) grantees[user->name()] = tables.at(grant.table_id());
+    }
+  }
+  return grantees;
+}
+
+// In PostgreSQL, whoever loses USAGE also loses the tables that were granted to their other roles or to PUBLIC, and the
+// members of a role lose their own. Those grants serve others too, so they cannot be taken along.
+void RefuseIfTablesStayOpen(const std::string& schema, const std::vector<std::string>& revoked,
+                            catalog::Snapshot& snapshot) {
+  const std::map<std::string, std::string> grantees = GranteesOfTablesIn(schema, snapshot);
+  if (grantees.empty()) return;
+  for (const auto users = snapshot.users(); const catalog::pb::User* user : users->All()) {
+    const auto roles = users->WithRoles(*user) | std::views::keys | std::ranges::to<std::vector>();
+    const auto is_revoked = [&](const catalog::pb::User* role) { return std::ranges::contains(revoked, role->name()); };
+    const auto has_schema = [&](const catalog::pb::User* role) {
+      return catalog::LevelOf(*role, catalog::OnSchema(schema)) != catalog::pb::NONE;
+    };
+    if (user->admin() || std::ranges::none_of(roles, is_revoked) || std::ranges::any_of(roles, has_schema)) continue;
+    for (const catalog::pb::User* role : roles) {
+      if (!grantees.contains(role->name())) continue;
+      throw Error(
+          sqlstate::kNotSupported,
+          "every user has USAGE, so \"{}\" would keep table \"{}\" through the grant to \"{}\"; revoke that first, "
+          "or write REVOKE READ ON SCHEMA, which takes only the grants on the schema itself",
+          user->name(), grantees.at(role->name()), role->name());
+    }
+  }
+}
+
+// Everyone has USAGE, so the nearest thing to taking it is to take the grants that it makes usable.
+void EndUsage(Transaction& transaction, sql::ChangeGrants statement) {
+  statement.ends_usage = false;
+  StageAccessChange(transaction, statement);
+  statement.scope = Grant::TABLE;
+  statement.actions = 0;
+  statement.all_tables = true;
+  StageAccessChange(transaction, statement);
+  for (const catalog::TableName& schema : statement.objects)
+    RefuseIfTablesStayOpen(schema.name, statement.users, *transaction.snapshot());
+}
+
+// Whether `held` gives some of what the statement has revoked on `object`, which lies within it.
+bool StillGives(const Grant& held, const sql::ChangeGrants& revocation, const std::string& object) {
+  if (revocation.scope == Grant::LOCATION) {
+    return held.scope() == Grant::LOCATION && object.starts_with(held.name()) &&
+           (held.actions() & revocation.actions) != 0;
+  }
+  if (held.scope() != Grant::SCHEMA || held.name() != object) return false;
+  return (revocation.level != catalog::pb::NONE && held.level() >= revocation.level) ||
+         (revocation.actions != 0 && held.level() >= catalog::pb::WRITE);
+}
+
 }  // namespace
+
+std::vector<std::string> NoticesOfWiderGrants(const Transaction& transaction, const sql::ChangeGrants& revocation) {
+  const bool is_of_location = revocation.scope == Grant::LOCATION;
+  if (!is_of_location && revocation.scope != Grant::TABLE) return {};
+  const auto users = transaction.snapshot()->users();
+  std::set<std::string> notices;
+  for (const catalog::TableName& object : revocation.objects) {
+    const auto table = is_of_location || revocation.all_tables ? nullptr : transaction.Find(object);
+    const std::string place = is_of_location          ? FolderNamed(object.name)
+                              : revocation.all_tables ? object.name
+                              : table                 ? Lowercase(table->definition().name.schema)
+                                                      : "";
+    for (const std::string& user : revocation.users) {
+      for (const Grant& held : users->Require(user).grants()) {
+        if (!StillGives(held, revocation, place)) continue;
+        notices.insert(fmt::format("\"{}\" still has that through a grant on {} \"{}\"; revoke that too", user,
+                                   Lowercase(Grant::Scope_Name(held.scope())), held.name()));
+      }
+    }
+  }
+  return {notices.begin(), notices.end()};
+}
 
 void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statement) {
   const UserChange& change = statement.change;
@@ -140,6 +267,8 @@ void StageAccessChange(Transaction& transaction, const sql::ChangeUser& statemen
 }
 
 void StageAccessChange(Transaction& transaction, const sql::ChangeGrants& statement) {
+  if (statement.scope == Grant::LOCATION) return StageOnLocations(transaction, statement);
+  if (statement.ends_usage) return EndUsage(transaction, statement);
   std::vector<Operation> operations;
   for (const catalog::TableName& object : ObjectsOf(transaction, statement)) {
     Operation operation;

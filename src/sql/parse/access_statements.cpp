@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -11,7 +12,10 @@ namespace varve::sql {
 namespace {
 
 using catalog::pb::Grant;
+using catalog::pb::Level;
 using catalog::pb::UserChange;
+using enum catalog::pb::Action;
+using enum catalog::pb::Level;
 
 // SET or RESET, as a session writes it.
 catalog::pb::SettingDefault ParseSettingDefault(TokenReader& reader) {
@@ -94,85 +98,140 @@ bool AcceptKind(TokenReader& reader, std::string_view word) {
   return after.Accept({word}) && !after.AtAnyOf({".", ",", "to", "from"}) && reader.Accept({word});
 }
 
+catalog::TableName ReadObject(TokenReader& reader, const ChangeGrants& statement) {
+  if (statement.scope == Grant::TABLE && !statement.all_tables) return ReadTableName(reader);
+  if (statement.scope == Grant::LOCATION) {
+    if (!reader.At(Token::Kind::kString)) throw Error(sqlstate::kSyntaxError, "write the location in single quotes");
+    return {"", reader.Value()};
+  }
+  const std::string name = reader.Name();
+  if (statement.scope == Grant::DATABASE) TargetName(name, "", "");
+  return {"", Lowercase(name)};
+}
+
 void ReadObjects(TokenReader& reader, ChangeGrants& statement) {
   if (AcceptKind(reader, "schema")) {
     statement.scope = Grant::SCHEMA;
   } else if (AcceptKind(reader, "warehouse")) {
     statement.scope = Grant::WAREHOUSE;
+  } else if (AcceptKind(reader, "database")) {
+    statement.scope = Grant::DATABASE;
+  } else if (AcceptKind(reader, "location")) {
+    statement.scope = Grant::LOCATION;
   } else if (reader.Accept({"all", "tables", "in", "schema"})) {
     statement.all_tables = true;
-  } else if (reader.At({"all"}) || reader.At({"database", kDatabaseName})) {
-    Unsupported("that grant on anything but tables, schemas and warehouses");
+  } else if (reader.At({"all"})) {
+    Unsupported("a grant on all of a schema's objects other than its tables");
   } else if (!reader.Accept({"table"})) {
     AcceptKind(reader, "view");
   }
-  const bool names_tables = statement.scope == Grant::TABLE && !statement.all_tables;
-  do {
-    statement.objects.push_back(names_tables ? ReadTableName(reader)
-                                             : catalog::TableName{"", Lowercase(reader.Name())});
-  } while (reader.Accept({","}));
+  do statement.objects.push_back(ReadObject(reader, statement));
+  while (reader.Accept({","}));
 }
 
-// What a list of privileges names besides a level and actions.
-struct OtherPrivileges {
-  bool usage = false;
-  bool of_database = false;
-  bool create = false;
+// Gives a privilege's name in capitals, and takes its columns.
+std::string ReadPrivilege(TokenReader& reader, ChangeGrants& statement, bool is_first) {
+  std::string name = absl::AsciiStrToUpper(reader.Name());
+  if (name == "ALL") reader.Accept({"privileges"});
+  if ((name == "READ" || name == "WRITE") && reader.Accept({"files"})) name += " FILES";
+  if (!reader.At({"("})) return name;
+  statement.columns = ReadEnclosedNames(reader);
+  const bool only_reads = name == "SELECT" || name == "READ" || (name == "ALL" && statement.revoke);
+  if (!only_reads || !is_first || reader.At({","})) Unsupported("on columns, more than SELECT");
+  return name;
+}
+
+// What a privilege stands for on one kind of object. Without a level or actions, it is one that everyone has.
+struct Privilege {
+  Grant::Scope scope;
+  std::string_view name;
+  Level level = NONE;
+  uint32_t actions = 0;
 };
 
-void ReadPrivilege(TokenReader& reader, ChangeGrants& statement, OtherPrivileges& others) {
-  const std::string word = absl::AsciiStrToUpper(reader.Name());
-  catalog::pb::Level level = catalog::pb::NONE;
-  if (catalog::pb::Action action{}; catalog::pb::Action_Parse(word, &action) && !word.contains('_')) {
-    statement.actions |= action;
-  } else if (word == "USAGE") {
-    others.usage = true;
-  } else if (word == "CONNECT" || word == "TEMP" || word == "TEMPORARY") {
-    others.of_database = true;
-  } else if (word == "CREATE") {
-    others.create = true;
-  } else if (word == "ALL") {
-    reader.Accept({"privileges"});
-    level = statement.revoke ? catalog::pb::READ : catalog::pb::ADMIN;
-  } else if (!catalog::pb::Level_Parse(word == "SELECT" ? "READ" : word, &level) || level == catalog::pb::NONE) {
-    throw Error(sqlstate::kNotSupported, "{} is no privilege here; the levels are READ, WRITE and ADMIN", word);
+// Whatever is not listed is refused. A name that PostgreSQL has for that kind of object gives no more than it does
+// there, so none gives ADMIN, which lifts row policies, and none on a schema opens a table.
+constexpr Privilege kPrivileges[] = {
+    {Grant::TABLE, "SELECT", READ},
+    {Grant::TABLE, "INSERT", NONE, INSERT},
+    {Grant::TABLE, "UPDATE", NONE, UPDATE},
+    {Grant::TABLE, "DELETE", NONE, DELETE},
+    {Grant::TABLE, "TRUNCATE", NONE, TRUNCATE},
+    {Grant::TABLE, "ALL", READ, ALL_ACTIONS},
+    {Grant::TABLE, "READ", READ},
+    {Grant::TABLE, "WRITE", WRITE},
+    {Grant::TABLE, "ADMIN", ADMIN},
+
+    {Grant::SCHEMA, "USAGE"},
+    {Grant::SCHEMA, "CREATE", NONE, CREATE_IN},
+    {Grant::SCHEMA, "ALL", NONE, CREATE_IN},
+    {Grant::SCHEMA, "SELECT", READ},
+    {Grant::SCHEMA, "READ", READ},
+    {Grant::SCHEMA, "WRITE", WRITE},
+    {Grant::SCHEMA, "ADMIN", ADMIN},
+
+    {Grant::DATABASE, "CONNECT"},
+    {Grant::DATABASE, "TEMP"},
+    {Grant::DATABASE, "TEMPORARY"},
+    {Grant::DATABASE, "CREATE", WRITE},
+    {Grant::DATABASE, "ALL", WRITE},
+
+    {Grant::WAREHOUSE, "SELECT", READ},
+    {Grant::WAREHOUSE, "READ", READ},
+    {Grant::WAREHOUSE, "WRITE", WRITE},
+    {Grant::WAREHOUSE, "ADMIN", ADMIN},
+    {Grant::WAREHOUSE, "ALL", ADMIN},
+
+    {Grant::LOCATION, "READ FILES", NONE, READ_FILES},
+    {Grant::LOCATION, "WRITE FILES", NONE, WRITE_FILES},
+    {Grant::LOCATION, "ALL", NONE, READ_FILES | WRITE_FILES},
+};
+
+Privilege FindPrivilege(Grant::Scope scope, std::string_view name) {
+  std::vector<std::string_view> known;
+  for (const Privilege& privilege : kPrivileges) {
+    if (privilege.scope != scope) continue;
+    if (privilege.name == name) return privilege;
+    known.push_back(privilege.name);
   }
-  if (reader.At({"("})) {
-    const bool is_first = statement.level == catalog::pb::NONE && statement.actions == 0;
-    statement.columns = ReadEnclosedNames(reader);
-    if (level != catalog::pb::READ || !is_first || reader.At({","})) Unsupported("on columns, more than SELECT");
+  throw Error(sqlstate::kNotSupported, "{} is no privilege on a {} here, which takes {}", name,
+              Lowercase(Grant::Scope_Name(scope)), fmt::join(known, ", "));
+}
+
+void AddToGrant(const Privilege& privilege, ChangeGrants& statement) {
+  statement.level = std::max(statement.level, privilege.level);
+  statement.actions |= privilege.actions;
+}
+
+// A revocation takes its level and those above it, so READ stands for everything.
+void AddToRevocation(const Privilege& privilege, ChangeGrants& statement) {
+  const bool is_all = privilege.name == "ALL";
+  const bool is_of_database = privilege.scope == Grant::DATABASE;
+  if ((privilege.level == NONE && privilege.actions == 0) || (is_all && is_of_database)) {
+    throw Error(sqlstate::kNotSupported, "every user has USAGE, CONNECT and TEMPORARY; {}",
+                is_of_database ? "revoke CREATE, or shut the user out with ALTER USER ... NOLOGIN"
+                               : "REVOKE ALL ON SCHEMA takes a user's grants on the schema and on its tables");
   }
-  if (level == catalog::pb::NONE) return;
-  const bool takes_lower = statement.revoke && statement.level != catalog::pb::NONE;
-  statement.level = takes_lower ? std::min(statement.level, level) : std::max(statement.level, level);
+  const bool takes_everything = is_of_database || (is_all && privilege.scope != Grant::LOCATION);
+  const Level level = takes_everything ? READ : privilege.level;
+  if (level != NONE) statement.level = statement.level == NONE ? level : std::min(statement.level, level);
+  if (!takes_everything) statement.actions |= privilege.actions;
+  statement.ends_usage |= is_all && privilege.scope == Grant::SCHEMA;
 }
 
 ChangeGrants ParseGrants(TokenReader& reader, bool revoke) {
   ChangeGrants statement{.revoke = revoke};
-  OtherPrivileges others;
-  do ReadPrivilege(reader, statement, others);
+  std::vector<std::string> names;
+  do names.push_back(ReadPrivilege(reader, statement, names.empty()));
   while (reader.Accept({","}));
-  if (revoke && (others.usage || others.of_database)) {
-    throw Error(sqlstate::kNotSupported, "every user has USAGE, CONNECT and TEMPORARY; revoke READ instead");
-  }
+  if (reader.At({"option", "for"})) Unsupported("GRANT OPTION FOR, or ADMIN OPTION FOR");
   reader.Expect({"on"});
-  if (others.create && !reader.At({"database"}))
-    throw Error(sqlstate::kNotSupported, "CREATE is a privilege on the database; on a schema, grant WRITE");
-  if (others.of_database || others.create) {
-    reader.Expect({"database"});
-    if (statement.level != catalog::pb::NONE || statement.actions != 0) Unsupported("that grant on a database");
-    TargetName(reader.Name(), "", "");
-    if (others.create)
-      statement = {revoke, revoke ? catalog::pb::READ : catalog::pb::WRITE, Grant::DATABASE, {{"", kDatabaseName}}};
-  } else {
-    ReadObjects(reader, statement);
-  }
-  if (statement.scope != Grant::TABLE && statement.actions != 0) Unsupported("a part of WRITE on anything but tables");
-  if (statement.scope != Grant::SCHEMA && others.usage) Unsupported("USAGE on anything but a schema");
+  ReadObjects(reader, statement);
+  for (const std::string& name : names)
+    (revoke ? AddToRevocation : AddToGrant)(FindPrivilege(statement.scope, name), statement);
   reader.Expect({revoke ? "from" : "to"});
   statement.users = ReadUsers(reader);
-  if (statement.scope != Grant::TABLE && !statement.columns.empty())
-    Unsupported("a grant on columns of a schema or warehouse");
+  if (statement.scope != Grant::TABLE && !statement.columns.empty()) Unsupported("columns of anything but a table");
   return statement;
 }
 

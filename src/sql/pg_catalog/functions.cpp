@@ -275,7 +275,9 @@ Value HasRole(const Call& call) {
 Value SchemaPrivilege(const Call& call) {
   const std::string* schema = Lookup(call.objects().schemas, call.oid(1));
   if (!schema) return Value();
-  return Allows(call.objects().RightsOf(call.oid(0)).On(catalog::OnSchema(*schema)), call.text(2));
+  const catalog::Rights rights = call.objects().RightsOf(call.oid(0));
+  return Allows(rights.On(catalog::OnSchema(*schema)), call.text(2),
+                rights.MayCreateIn(*schema) ? catalog::pb::CREATE_IN : catalog::pb::NO_ACTION);
 }
 
 Value TableSize(const Call& call) {

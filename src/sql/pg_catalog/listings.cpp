@@ -154,7 +154,8 @@ Rows Policies(ClientContext* connection) {
 Value PrivilegesOf(const catalog::pb::Grant& grant) {
   duckdb::vector<Value> names;
   if (grant.level() != catalog::pb::NONE) names.emplace_back("SELECT");
-  names.append_range(catalog::NamesOfActions(catalog::ActionsOf(grant)));
+  const bool writes = grant.level() >= catalog::pb::WRITE;
+  names.append_range(catalog::NamesOfActions(catalog::pb::ALL_ACTIONS & (writes ? ~0U : grant.actions())));
   return Value::LIST(LogicalType::VARCHAR, std::move(names));
 }
 

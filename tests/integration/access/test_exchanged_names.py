@@ -69,7 +69,7 @@ def test_a_readers_schema_does_not_stand_in_under_a_policys_view(sales, test):
 @pytest.mark.parametrize("then", [" | ", "; "])
 def test_the_next_staged_table_leaves_the_past_open(sales, then):
     rebuild = f"DROP TABLE sales; {PUBLISH}; GRANT SELECT ON sales TO {{0}}{then}{STAGE}"
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {STAGE} | {rebuild}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; {STAGE} | {rebuild}")
     past = sales.past()
     sales.run(rebuild)
     assert sales.amounts(past) == [10, 20]
@@ -86,7 +86,7 @@ def test_a_columns_name_does_not_tie_a_condition_to_a_time_zone(sales, column):
 
 @pytest.mark.parametrize("spare", ["other", "old"])
 def test_another_tables_backup_opens_no_past(sales, spare):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales, access TO {{0}}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales, access TO {{0}}")
     sales.run("ALTER TABLE sales RENAME TO old; CREATE TABLE sales AS FROM old")
     backup = sales.past().replace("sales", "old")
     sales.run(f"DROP TABLE old | ALTER TABLE access RENAME TO {spare}")

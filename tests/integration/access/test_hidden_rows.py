@@ -54,7 +54,7 @@ def test_her_own_conditions_prune_the_files_that_hide_nothing(sales):
 
 @pytest.mark.parametrize("route", [None, "DROP TABLE sales", "REVOKE ALL ON sales FROM {0}"])
 def test_the_work_of_a_bound_query_stays_hidden(sales, route):
-    sales.run(f"{PROTECT}; REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT READ ON access TO {{0}}")
+    sales.run(f"{PROTECT}; REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT READ ON access TO {{0}}")
     with sales.connect(sales.name) as watcher:
         if not route:
             watcher.execute("BEGIN; SELECT count(*) FROM sys.tables")
@@ -82,7 +82,7 @@ def test_planning_fails_on_no_bound_of_a_column(sales, function, value):
 def test_a_policy_reads_the_default_of_a_column_that_grants_hide(sales, condition, seen):
     sales.run(f"""ALTER TABLE sales ADD region text DEFAULT 'eu'
         | INSERT INTO sales VALUES (3, 30, 0, 'eu'), (4, 40, 0, 'us')
-        | REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (amount) ON sales TO {{0}}
+        | REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (amount) ON sales TO {{0}}
         | ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON sales USING ({condition})""")
     assert sales.amounts() == sales.amounts("sales WHERE amount > 0") == seen
     assert sales.ann.execute("SELECT count(*) FROM sales").fetchone() == (len(seen),)

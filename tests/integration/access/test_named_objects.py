@@ -53,7 +53,7 @@ def test_restrict_keeps_a_column_that_a_policys_subquery_needs(sales):
 
 @pytest.mark.parametrize("change", ["DROP amount", "DROP amount, ADD amount INT"])
 def test_a_revocation_reaches_a_dropped_column(sales, change):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (shop, amount) ON sales TO {{0}}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (shop, amount) ON sales TO {{0}}")
     version = sales.admin.info.parameter_status("varve.version")
     sales.run(f"ALTER TABLE sales {change} | REVOKE SELECT (amount) ON sales FROM {{0}}")
     sales.run(f"RESTORE TABLE sales TO VERSION {version}")

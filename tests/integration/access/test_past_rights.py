@@ -173,7 +173,7 @@ def test_a_role_counts_from_the_oldest_way_to_it(shop):
     [
         ("GRANT WRITE ON t TO {0}", "REVOKE ALL ON t FROM {0}"),
         ("GRANT WRITE ON t TO {0}", "CREATE OR REPLACE TABLE t (x INT); REVOKE ALL ON t FROM {0}"),
-        ("GRANT WRITE ON SCHEMA {1} TO {0}", "REVOKE ALL ON SCHEMA {1} FROM {0}"),
+        ("GRANT WRITE ON SCHEMA {1} TO {0}", "REVOKE READ ON SCHEMA {1} FROM {0}"),
         ("ALTER USER {0} ADMIN", "ALTER USER {0} NOADMIN"),
     ],
 )

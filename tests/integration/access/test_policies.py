@@ -276,7 +276,7 @@ def test_a_policy_reads_the_setting_of_its_user(sessions, call, unset):
 def test_a_policy_may_use_a_column_that_the_user_cannot_see(sessions):
     admin, ann, _ = sessions
     [(schema,)] = answer(admin, "SELECT current_schema()")
-    admin.execute(f"{PROTECT}; REVOKE ALL ON SCHEMA {schema} FROM PUBLIC")
+    admin.execute(f"{PROTECT}; REVOKE READ ON SCHEMA {schema} FROM PUBLIC")
     admin.execute("GRANT SELECT (id) ON t TO ann")
     assert sqlstate(ann, "FROM t") == "42501"
     admin.execute("GRANT SELECT ON access TO ann")

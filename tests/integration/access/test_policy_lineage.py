@@ -91,7 +91,7 @@ def test_an_undrop_conflicts_with_a_new_policy_of_the_heir(sales):
 
 def test_a_column_grant_opens_only_its_own_column(sales):
     good = version(sales.admin)
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}} | DROP TABLE sales | UNDROP TABLE sales | {SWAP}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}} | DROP TABLE sales | UNDROP TABLE sales | {SWAP}")
     swapped = sales.past()
     sales.run(f"RESTORE TABLE sales TO VERSION {good} | GRANT SELECT (amount, shop) ON sales TO {{0}}")
     assert answer(sales.ann, f"FROM {swapped} ORDER BY 1") == [(10,), (20,)]

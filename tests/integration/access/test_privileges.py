@@ -84,7 +84,7 @@ def test_usage_opens_no_table_and_all_tables_no_later_one(cluster, ada):
     ("statement", "code"),
     [
         ("REVOKE USAGE ON SCHEMA s FROM ada", "0A000"),
-        ("GRANT CREATE ON SCHEMA s TO ada", "0A000"),
+        ("GRANT CREATE ON s.t TO ada", "0A000"),
         ("GRANT INSERT ON SCHEMA s TO ada", "0A000"),
         ("GRANT UPDATE (a) ON s.t TO ada", "0A000"),
         ("GRANT INSERT, SELECT (a) ON s.t TO ada", "0A000"),
@@ -109,7 +109,7 @@ def test_a_tables_maker_finds_the_grants_to_revoke(cluster, ada):
 @pytest.mark.parametrize("table", ["warehouse", "warehouse.stock", "view, schema", "schema"])
 def test_a_table_may_be_named_like_a_kind_of_object(sales, table):
     first = table.split(",")[0]
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; CREATE SCHEMA IF NOT EXISTS warehouse")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; CREATE SCHEMA IF NOT EXISTS warehouse")
     for name in table.split(","):
         sales.run(f"CREATE TABLE {name} AS FROM sales")
     sales.run(f"GRANT SELECT ON {table} TO {{0}}")
@@ -127,7 +127,7 @@ def test_a_table_may_be_named_like_a_kind_of_object(sales, table):
     ],
 )
 def test_a_transaction_sees_the_grants_on_its_new_table(sales, making):
-    sales.run(f"""REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (shop) ON sales TO {{0}};
+    sales.run(f"""REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT (shop) ON sales TO {{0}};
         GRANT INSERT ON sales TO {{0}} | {making}""")
     query = f"""SELECT has_table_privilege(u, 'sales', 'insert'), has_table_privilege(u, 'sales', 'delete'),
         has_column_privilege(u, 'sales', 'shop', 'select'), has_column_privilege(u, 'sales', 'amount', 'select'),

@@ -27,7 +27,9 @@ def test_a_restored_database_undrops_a_table_that_it_never_changed(cluster, make
         assert outcome(copy, "FROM quiet") == [1]
 
 
-@pytest.mark.parametrize("closing", ["REVOKE ALL ON SCHEMA {} FROM {}", "ALTER TABLE access ENABLE ROW LEVEL SECURITY"])
+@pytest.mark.parametrize(
+    "closing", ["REVOKE READ ON SCHEMA {} FROM {}", "ALTER TABLE access ENABLE ROW LEVEL SECURITY"]
+)
 def test_a_stranger_under_the_same_backup_name_closes_the_past(sales, closing):
     sales.run(f"{closing.format(sales.schema, sales.name)}; GRANT SELECT ON sales TO {{0}}")
     past = sales.past()
@@ -69,7 +71,7 @@ def test_columns_are_dropped_in_the_written_order(sales):
 
 def test_grants_on_columns_keep_the_past_of_a_rebuilt_table_open(sales):
     grant = "GRANT SELECT (amount) ON sales TO {0}"
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
     past = sales.past()
     sales.run(f"{RENAMES} | {grant}")
     sales.run("DROP TABLE old")
@@ -85,7 +87,7 @@ def test_a_policy_reaches_the_past_through_a_rebuild_under_another_name(sales):
 
 
 def test_a_revocation_on_all_tables_reaches_one_that_its_transaction_has_dropped(sales):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales TO {{0}}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales TO {{0}}")
     past = sales.past()
     sales.run("BEGIN")
     sales.run(f"DROP TABLE sales | REVOKE ALL ON ALL TABLES IN SCHEMA {sales.schema} FROM {{0}} | COMMIT")
@@ -136,7 +138,7 @@ def test_the_order_of_policies_closes_no_past(sales):
 
 def test_a_revocation_reaches_the_past_of_a_swapped_view(sales):
     make = "CREATE VIEW {0} AS SELECT 10 AS amount; GRANT SELECT ON {0} TO " + sales.name
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {make.format('shown')}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; {make.format('shown')}")
     past = sales.past().replace("sales", "shown")
     sales.run(f"{make.format('new')}; ALTER VIEW shown RENAME TO old; ALTER VIEW new RENAME TO shown")
     assert sales.amounts(past) == [10]
@@ -146,7 +148,7 @@ def test_a_revocation_reaches_the_past_of_a_swapped_view(sales):
 
 def test_a_grant_on_another_column_of_the_successor_opens_no_past(sales):
     grant = "GRANT SELECT (amount) ON sales TO {0}"
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; {grant}")
     past = sales.past()
     sales.run(f"{RENAMES} | DROP TABLE old | {swap('sales', 'amount', 'shop')} | {grant}")
     assert sales.amounts(past) == "42501"
@@ -215,7 +217,7 @@ ADD_AND_REVOKE = f"ALTER TABLE sales ADD amount int | {REVOKE_AMOUNT} | "
     ],
 )
 def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales, since, seen):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; {GRANT_AMOUNT}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; {GRANT_AMOUNT}")
     first = sales.admin.info.parameter_status("varve.version")
     sales.run(f"{since}RESTORE TABLE sales TO VERSION {first}")
     assert sales.amounts() == seen
@@ -224,7 +226,7 @@ def test_a_restore_past_an_undrop_keeps_grants_on_columns(sales, since, seen):
 
 def test_a_restore_past_an_undrop_keeps_later_options_and_can_be_undone(sales):
     first = sales.admin.info.parameter_status("varve.version")
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}} | {UNDROP} | COMMENT ON TABLE sales IS 'later'")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}} | {UNDROP} | COMMENT ON TABLE sales IS 'later'")
     sales.run(f"ALTER TABLE sales ADD fee int DEFAULT 3; {GRANT_AMOUNT.replace('amount', 'amount, fee')}")
     second = sales.admin.info.parameter_status("varve.version")
     sales.run(f"RESTORE TABLE sales TO VERSION {first}")

@@ -20,7 +20,7 @@ REBUILD_ANOTHER = f"CREATE TABLE sales (x int); {GRANT} | {REBUILD}".replace("sa
 
 
 def grant_only_the_table(sales):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales, access TO {{0}}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales, access TO {{0}}")
 
 
 def test_a_table_that_is_back_under_its_name_keeps_its_place(sales):

@@ -42,7 +42,7 @@ def test_todays_policies_close_the_past_of_a_rebuilt_table(sales, rebuilds, hook
     ],
 )
 def test_a_revocation_reaches_a_dropped_table(sales, steps):
-    sales.run(f"REVOKE ALL ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales TO {{0}}")
+    sales.run(f"REVOKE READ ON SCHEMA {sales.schema} FROM {{0}}; GRANT SELECT ON sales TO {{0}}")
     first, _ = rebuild(sales, "GRANT SELECT ON sales TO {0}")
     second = sales.past()
     assert sales.amounts(first) == [10, 20]

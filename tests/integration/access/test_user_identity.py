@@ -73,6 +73,6 @@ def test_a_revocation_takes_nothing_below_its_level(sales):
     "first", ["CREATE OR REPLACE TABLE sales AS FROM sales", "DROP TABLE sales | UNDROP TABLE sales"]
 )
 def test_a_grant_on_a_new_table_does_not_pass_to_a_namesake(sales, first):
-    sales.run(f"GRANT ALL ON sales TO {{0}} | {first}; DROP USER {{0}}; CREATE USER {{0}} PASSWORD 'p'")
+    sales.run(f"GRANT ADMIN ON sales TO {{0}} | {first}; DROP USER {{0}}; CREATE USER {{0}} PASSWORD 'p'")
     with sales.connect(sales.name) as sales.ann:
         assert sales.amounts() == "42501"

@@ -84,7 +84,7 @@ def test_each_level_allows_its_statements_and_no_more(shop):
     shop.grant("ADMIN ON TABLE t")
     shop.revoke("ADMIN ON t")
     check(shop.user, writes, [*CHANGES, "CREATE TABLE mine (x INT)", "CREATE TABLE mine CLONE t"])
-    shop.grant("ALL ON t")
+    shop.grant("ADMIN ON t")
     check(shop.user, CHANGES, ["CREATE SCHEMA other", "CREATE WAREHOUSE w", "CREATE USER v PASSWORD 'p'"])
 
 
@@ -130,7 +130,7 @@ def test_a_creator_administers_a_table_and_a_view_needs_its_tables(shop):
     mine = f"public.{shop.name}"
     check(shop.user, [], [f"CREATE TABLE {mine} AS FROM t", f"CREATE VIEW {mine} AS FROM t"])
     shop.user.execute(f"BEGIN; CREATE TABLE {mine} AS SELECT 7 AS x; GRANT READ ON {mine} TO PUBLIC; COMMIT")
-    shop.revoke("ALL ON SCHEMA public")
+    shop.revoke("READ ON SCHEMA public")
     grants = rows(shop.user, f"(SELECT user_name, level FROM sys.grants WHERE object_name = '{shop.name}')")
     assert grants == [("public", "read"), (shop.name, "admin")]
     check(shop.user, [f"DROP TABLE {mine}"], [f"ALTER TABLE {mine} SET SCHEMA {shop.schema}"])
