@@ -397,7 +397,14 @@ void FileIndex::Rewind(Version version) {
 }
 
 void FileIndex::Collect(const KeptVersions& kept, Version end, Garbage& garbage) {
-  if (const auto left = root_ ? Collection{kept, end, garbage}.Survivors(*root_) : std::nullopt) SetRoot(left->Seal());
+  const auto left = root_ ? Collection{kept, end, garbage}.Survivors(*root_) : std::nullopt;
+  if (!left) return;
+  SetRoot(left->Seal());
+  // A bound is a value of some row, so it must go with that row's file, or checkpoints would keep an erased value.
+  if (!root_) return totals_.reset();
+  Totals totals{root_->stats().Summarize(), totals_->distinct};
+  totals.stats.Set(kLastColumn, Enclose(kLastColumn));
+  totals_ = std::make_shared<Totals>(std::move(totals));
 }
 
 void FileIndex::SetRoot(IndexEntries nodes) {

@@ -65,7 +65,7 @@ class FileIndex {
   FileSelection OnlyAt(Version at, Version other) const;
   // The files that a version in (after, through] added or removed, and that may hold a matching row.
   std::vector<IndexedFile> Changed(Version after, Version through, const Predicate& predicate = {}) const;
-  // Over all files that were ever appended.
+  // The first encloses the files that are not yet collected, and the second counts all that were ever appended.
   Bounds Enclose(ColumnId column) const;
   uint64_t EstimateDistinct(ColumnId column) const;
 

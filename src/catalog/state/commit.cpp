@@ -12,6 +12,7 @@
 #include "catalog/replay/spare_names.h"
 #include "catalog/state/definition_reads.h"
 #include "catalog/state/draft.h"
+#include "catalog/state/expiry.h"
 
 namespace varve::catalog {
 namespace {
@@ -259,7 +260,11 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
-  if (!draft.labels.empty() || draft.tables.empty()) AddHistory(state, write, draft.labels, {});
+  if (write.has_expiry()) {
+    AddHistory(state, write, {"VACUUM"}, ApplyExpiry(state, write.expiry()));
+  } else if (!draft.labels.empty() || draft.tables.empty()) {
+    AddHistory(state, write, draft.labels, {});
+  }
   if (!write.request_id().empty()) {
     pb::SavedRequest request;
     request.set_id(write.request_id());
@@ -308,6 +313,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     CheckReads(state, write);
     CheckDefinitionReads(state.tables, write, state.timeline.version());
     CheckUndrops(state, write);
+    if (write.has_expiry()) RequireToExpire(state, write);
     CheckFiles(state, files);
     draft = CheckedDraft(state, write);
   } catch (const Error& error) {

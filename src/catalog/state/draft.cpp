@@ -9,6 +9,7 @@
 #include "catalog/names.h"
 #include "catalog/state/draft_conflicts.h"
 #include "catalog/state/draft_tables.h"
+#include "catalog/state/expiry.h"
 #include "catalog/state/object_draft.h"
 #include "catalog/state/tie_draft.h"
 #include "catalog/tables/column_origins.h"
@@ -309,6 +310,7 @@ class Drafter {
     TableDefinition definition = past ? past->definition() : own->definition;
     RequireKind(definition, pb::TABLE);
     RequireOnSource(clone.undrop() ? pb::ADMIN : pb::READ, definition);
+    if (rules_ > 6 && !clone.undrop()) NoteClonedFrom(definition.name, definition.options);
     definition.inherited = clone.undrop() ? InheritAll(definition) : nullptr;
     definition.id = 0;
     definition.epoch = 0;

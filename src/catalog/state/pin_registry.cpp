@@ -167,7 +167,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     auto table = history ? Kept(*history, at) : nullptr;
     if (table) return Pinned(std::move(table), at);
     throw Error(sqlstate::kVersionExpired, "version {} of the table has left retention{}", at,
-                history ? fmt::format("; the oldest readable version is {}", history->horizon()) : "");
+                history ? fmt::format("; the next readable version is {}", history->horizon()) : "");
   }
 
   std::shared_ptr<const Table> FindDropped(const TableName& name, Version at,

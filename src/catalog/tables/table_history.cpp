@@ -138,6 +138,11 @@ void TableHistory::AdvanceHorizon(Version aged, Slot slot) {
   if (next > horizon()) steps_.push_back({slot, next});
 }
 
+void TableHistory::Expire(Version through, Slot slot) {
+  AdvanceHorizon(through, slot);
+  compactions_.Pop(compactions_.CountLeading([&](const Compaction& old) { return old.version <= through; }));
+}
+
 void TableHistory::Collect(Slot seen_slot, std::set<Version> pinned, Version oldest_rewriter, Garbage& garbage) {
   for (; !steps_.empty() && steps_.front().slot <= seen_slot; steps_.pop_front()) floor_ = steps_.front().horizon;
   PinCompactionInputs(oldest_rewriter, pinned);

@@ -24,6 +24,8 @@ class TableHistory {
   void PackDefinitions();
   // Lets every version go that a commit up to `aged` has replaced.
   void AdvanceHorizon(Version aged, Slot slot);
+  // Does the same for VACUUM. No write can undo a compaction up to then, which would bring back deleted rows' files.
+  void Expire(Version through, Slot slot);
   // Takes out files that nobody can read any more, until `garbage` is full.
   void Collect(Slot seen_slot, std::set<Version> pinned, Version oldest_rewriter, Garbage& garbage);
 

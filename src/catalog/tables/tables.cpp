@@ -180,6 +180,10 @@ void Tables::ExpirePast(Version current, Slot slot) {
   for (auto& [id, table] : tables_) table.AdvanceHorizon(current, slot);
 }
 
+void Tables::ExpirePastOf(TableId id, Version through, Slot slot) {
+  if (const auto table = tables_.find(id); table != tables_.end()) table->second.Expire(through, slot);
+}
+
 Garbage Tables::Collect(const Holds& holds, Version now) {
   Garbage garbage{.max_files = kMaxCondemnedPerStep, .max_repacks = kMaxRepacksPerStep};
   for (auto& [id, table] : tables_)
@@ -449,12 +453,23 @@ Error Tables::Expired(const TableName& name, Version at) const {
     oldest = std::max(oldest, table ? std::min(table->horizon(), binding->to) : binding->to);
     if (oldest < binding->to) break;
   }
+  // Each holder of the name has its own retention, so an earlier one may still be readable.
+  std::string earlier;
+  for (const Binding& binding : BindingsAfter(name, first_version_)) {
+    const TableHistory* table = binding.from < at ? Find(binding.table) : nullptr;
+    const Version first = table ? std::max({table->horizon(), binding.from, first_version_}) : kNever;
+    if (first >= std::min(at, binding.to)) continue;
+    earlier = fmt::format("; version {}, of an earlier table of that name, is still readable", first);
+    break;
+  }
   return {sqlstate::kVersionExpired,
-          "version {} of table \"{}\" has left retention; the oldest readable version is {}{}",
+          "version {} of table \"{}\" has left retention; the {} readable version is {}{}{}",
           at,
           name.name,
+          earlier.empty() ? "oldest" : "next",
           oldest,
-          BindingAt(key, oldest) ? "" : ", which has no such table"};
+          BindingAt(key, oldest) ? "" : ", which has no such table",
+          earlier};
 }
 
 }  // namespace varve::catalog

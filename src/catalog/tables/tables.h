@@ -58,6 +58,8 @@ class Tables {
   void ReplaceRowSecurity(TableId dropped, pb::RowSecurity security, Version named_at);
   // Whatever the retention.
   void ExpirePast(Version current, Slot slot);
+  // Does the same for one table, unless that is forgotten.
+  void ExpirePastOf(TableId id, Version through, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
   // Returns files that nobody can read any more, as many as one step may condemn.
   Garbage Collect(const Holds& holds, Version now);
