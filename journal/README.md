@@ -40,6 +40,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The metadata log](metadata-log.md)
 - [Reads without the store have a lease](read-lease.md)
 - [Retention and pins in the catalog](retention-and-pins.md)
+- [Erasing rows with `VACUUM`](erasing.md)
 - [The file index](file-index.md)
 - [Rewrites, restores and clones in the catalog](repairs.md)
 - [A repeat is never executed](repeats.md)
@@ -54,6 +55,8 @@ file for each bug, under the number that tests and the known issues use.
 
 - [Where grants are checked](grants.md)
 - [Grants against the past](grants-over-time.md)
+- [PostgreSQL's privileges give no more here](privileges-of-postgres.md)
+- [Grants on the store's folders](grants-on-folders.md)
 - [Row policies](row-policies.md)
 - [Defaults, roles, temporary tables and the history of queries](defaults-roles-and-temporary-tables.md)
 

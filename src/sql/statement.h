@@ -70,6 +70,13 @@ struct Optimize {
   catalog::TableName table;
 };
 
+// VACUUM table RETAIN n HOURS [DRY RUN]
+struct Vacuum {
+  catalog::TableName table;
+  Duration retained{};
+  bool is_dry_run = false;
+};
+
 struct SetTableOptions {
   catalog::TableName table;
   OptionList options;
@@ -166,7 +173,7 @@ struct Statement {
   std::string text;
   std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, Change, Optimize, SetTableOptions, CopyIn,
                CopyOut, WarehouseChange, Set, SetTransaction, Show, Begin, Commit, Rollback, Savepoint, Unlisten,
-               DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, DiscardPart, Definition>
+               DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, DiscardPart, Definition, Vacuum>
       body;
   Dialect dialect = Dialect::kDuckDb;
 };

@@ -13,6 +13,7 @@ def cluster():
     with reported(Cluster(workers=3, **folders)) as shared:
         shared.up()
         shared.sql("CREATE USER ada PASSWORD 'l0velace'; GRANT READ, WRITE ON SCHEMA public TO ada")
+        shared.sql("GRANT ALL ON LOCATION 's3://lake', 's3://varve', 's3://second' TO ada")
         Lake.bucket = Bucket(shared, "lake")
         yield shared
 

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/in_parallel.h"
 #include "base/text.h"
+#include "catalog/access/rights.h"
 #include "coordinator/services/key_pattern.h"
 #include "load/sources/export_markers.h"
 #include "load/sources/folders.h"
@@ -35,6 +36,14 @@ std::string FolderOf(std::string_view key) { return std::string(key.substr(0, ke
 // A test of an operator's folder.
 auto Allows(const Location& wanted) {
   return [&wanted](const Location& folder) { return folder.bucket == wanted.bucket && folder.Holds(wanted); };
+}
+
+// It comes before every other check, so that a user without a grant learns nothing about the folders.
+void RequireGrant(const std::string& user, std::string_view privilege, const std::vector<Location>& granted,
+                  const Location& wanted) {
+  if (std::ranges::any_of(granted, Allows(wanted))) return;
+  throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" needs {} ON LOCATION '{}'", user, privilege,
+              Location(wanted.bucket, FolderOf(wanted.key)).ToString());
 }
 
 // Finds the objects that a pattern stands for. Each listing goes on until its question is answered, and a match is
@@ -245,7 +254,18 @@ bool Location::Holds(const Location& other) const {
   return Lowercase(bucket) == Lowercase(other.bucket) && other.key.starts_with(folder);
 }
 
+CopyLocations CopyLocations::For(const catalog::Rights& rights) const {
+  CopyLocations own = *this;
+  if (rights.is_admin()) return own;
+  const auto folders = [&](catalog::pb::Action action) {
+    return rights.LocationsWith(action) | std::views::transform(Location::Parse) | std::ranges::to<std::vector>();
+  };
+  own.grants = {rights.user_name(), folders(catalog::pb::READ_FILES), folders(catalog::pb::WRITE_FILES)};
+  return own;
+}
+
 std::shared_ptr<store::ObjectStore> CopyLocations::OpenForExport(const Location& target) const {
+  if (grants) RequireGrant(grants->user, "WRITE FILES", grants->to_write, target);
   const auto refusal = [] { return Error(sqlstate::kNotAllowed, "COPY cannot write among a database's own files"); };
   if (database.Holds(target)) throw refusal();
   if (std::ranges::none_of(for_exports, Allows(target))) {
@@ -281,6 +301,7 @@ void Listing::RefuseUncommittedParts(const Cancellation& cancel) const {
 }
 
 void CopyLocations::RequireReadable(const Location& start, std::string_view as_written) const {
+  if (grants) RequireGrant(grants->user, "READ FILES", grants->to_read, start);
   if (database.Holds(start)) throw Error(sqlstate::kNotAllowed, "COPY cannot read the database's own files");
   if (std::ranges::any_of(allowed, Allows(start))) return;
   throw Error(sqlstate::kNotAllowed, "COPY may not read {}; an operator can allow its folder with --copy-from",

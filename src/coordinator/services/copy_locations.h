@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -9,6 +10,10 @@
 
 #include "base/cancel.h"
 #include "store/object_store.h"
+
+namespace varve::catalog {
+class Rights;
+}
 
 namespace varve::load::iceberg::pb {
 class Snapshot;
@@ -53,6 +58,15 @@ struct Listing {
 // The objects that users may load with COPY ... FROM 's3://...', or make with COPY ... TO. Both use the cluster's own
 // credentials.
 struct CopyLocations {
+  // These are the folders that were granted to a user who is no administrator.
+  struct Grants {
+    std::string user;
+    std::vector<Location> to_read;
+    std::vector<Location> to_write;
+  };
+
+  // Gives a copy that also refuses whatever lies outside that user's grants. A statement must go through such a copy.
+  CopyLocations For(const catalog::Rights& rights) const;
   // The objects that `pattern` matches. Throws 42501 for a pattern outside the allowed folders, 58P01 if nothing
   // matches, 0A000 for the files of a table format, and 55000 for a wildcard over an unfinished export.
   Listing List(std::string_view pattern, const Cancellation& cancel, bool all_are_parquet = false) const;
@@ -67,6 +81,7 @@ struct CopyLocations {
   std::vector<Location> for_exports;
   Location database;  // Never readable, even inside an allowed folder: its files hold dropped and expired rows.
   std::function<std::shared_ptr<store::ObjectStore>(const std::string& bucket)> open_bucket;
+  std::optional<Grants> grants;
 };
 
 }  // namespace varve::coordinator

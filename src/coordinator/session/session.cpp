@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "coordinator/erase/report.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -83,6 +84,7 @@ pgtypes::Description Session::Describe(const sql::Statement& statement,
   }
   if (!std::holds_alternative<sql::Query>(statement.body)) description.columns.reset();
   if (std::holds_alternative<sql::Explain>(statement.body)) description.columns = pgtypes::TextColumns({kPlanColumn});
+  if (std::holds_alternative<sql::Vacuum>(statement.body)) description.columns = pgtypes::TextColumns(ReportColumns());
   if (const auto* show = std::get_if<sql::Show>(&statement.body))
     description.columns = pgtypes::TextColumns(ColumnsOf(*show, dialect()));
   return description;
@@ -296,8 +298,10 @@ Outcome Session::Run(const sql::Query& query, const Call& call) { return {"SELEC
 
 Outcome Session::Run(const sql::CopyOut& copy, const Call& call) {
   // A repeat would otherwise stop at the files of its first try.
-  if (sql::CopyDestination(call.statement)) state_.guard().AdmitQuery(/*may_scan=*/true);
-  return Export(services_, call.statement, [&] { return StartQuery(copy.query, call); }, notices_);
+  const bool is_to_store = sql::CopyDestination(call.statement).has_value();
+  if (is_to_store) state_.guard().AdmitQuery(/*may_scan=*/true);
+  const CopyLocations locations = is_to_store ? writes_.LocationsOfUser(*call.run) : CopyLocations();
+  return Export(services_, locations, call.statement, [&] { return StartQuery(copy.query, call); }, notices_);
 }
 
 Outcome Session::Run(const sql::DeclareCursor& declare, const Call& call) {
@@ -395,6 +399,10 @@ Outcome Session::Run(const sql::DiscardPart& discard, const Call&) {
 Outcome Session::Run(const sql::Optimize& optimize, const Call& call) {
   writes_.Optimize(optimize, call);
   return {"OPTIMIZE"};
+}
+
+Outcome Session::Run(const sql::Vacuum& vacuum, const Call& call) {
+  return {"VACUUM", pgtypes::TextRows(ReportColumns(), writes_.Vacuum(vacuum, call))};
 }
 
 sql::StatementContext Session::ContextOfQuery(const Call& call) {

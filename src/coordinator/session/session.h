@@ -65,6 +65,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::DiscardAll& discard, const Call& call);
   pgwire::Outcome Run(const sql::DiscardPart& discard, const Call& call);
   pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
+  pgwire::Outcome Run(const sql::Vacuum& vacuum, const Call& call);
 
   // Every statement that gives the client rows of tables gets its context here.
   sql::StatementContext ContextOfQuery(const Call& call);

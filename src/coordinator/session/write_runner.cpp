@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "coordinator/erase/vacuum.h"
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -125,8 +126,14 @@ void WriteRunner::Receive(const sql::CopyIn& copy, const Call& call, CopySpool& 
     call.run->AwaitClient([&] { data = (*call.copy)(); });
     return data;
   };
-  spool.Fill(receive, services_.copy_locations, *call.run->cancel(),
+  spool.Fill(receive, copy.location ? LocationsOfUser(*call.run) : CopyLocations(), *call.run->cancel(),
              EarlyLoad(services_, copy.table, state_.SearchPath(), *call.run->cancel()));
+}
+
+CopyLocations WriteRunner::LocationsOfUser(QueryRun& run) {
+  if (state_.user().id == 0) return services_.copy_locations;
+  const auto newest = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());
+  return services_.copy_locations.For({newest->users(), state_.user()});
 }
 
 // The data was made for the columns of the time when it was asked for, so starting over would not help.
@@ -207,10 +214,8 @@ void WriteRunner::CommitAtSync(const std::shared_ptr<QueryRun>& run, std::string
 
 void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
   RefuseIfReadOnly();
+  RefuseInsideTransaction("OPTIMIZE");
   SessionTransaction& transaction = state_.transaction();
-  if (!transaction.is_implicit() || state_.guard().has_written()) {
-    throw Error(sqlstate::kActiveTransaction, "OPTIMIZE cannot run inside a transaction");
-  }
   const bool follows_reads = transaction.work() != nullptr;  // The rest of the message shares their snapshot.
   Transaction& lookup = state_.OpenWork(*call.run, meta::PinScope::kTablesRead);
   lookup.set_search_path(state_.SearchPath());
@@ -227,6 +232,23 @@ void WriteRunner::Optimize(const sql::Optimize& optimize, const Call& call) {
   const auto listed = services_.optimized_tables.Add(table.id);
   state_.NoteVersion(Merge(table.name, *exchange, *call.run), *call.run);
   services_.upkeep.Complete(table.name, state_.settings().warehouse(), *call.run->cancel());
+}
+
+std::vector<std::vector<std::string>> WriteRunner::Vacuum(const sql::Vacuum& vacuum, const Call& call) {
+  RefuseIfReadOnly();
+  RefuseInsideTransaction("VACUUM");
+  // The statements of one message share a snapshot, whose pin would keep all that this is to expire.
+  if (state_.work()) throw Error(sqlstate::kActiveTransaction, "VACUUM cannot follow a query in one message");
+  Transaction& lookup = state_.OpenWork(*call.run, meta::PinScope::kTablesRead);
+  lookup.set_search_path(state_.SearchPath());
+  const std::vector<catalog::TableName> candidates = lookup.Candidates(vacuum.table);
+  RequireWarehouse(*lookup.base(), state_.settings().warehouse());
+  state_.transaction().Close();
+  const auto exchange = WarehouseExchange(services_, nullptr, state_.settings(), call.run);
+  const VacuumTools tools{services_, state_.user(), state_.settings().warehouse(), *exchange, *call.run};
+  auto [report, version] = RunVacuum(tools, vacuum, candidates);
+  state_.NoteVersion(version, *call.run);
+  return std::move(report);
 }
 
 catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {
@@ -250,6 +272,11 @@ void WriteRunner::MergeAgain(const std::shared_ptr<QueryRun>& run) try {
 } catch (const Error& error) {
   // An error would tell the client that nothing was committed.
   notices_.push_back(fmt::format("the writes are committed, but OPTIMIZE must be sent again: {}", error.what()));
+}
+
+void WriteRunner::RefuseInsideTransaction(std::string_view statement) const {
+  if (state_.transaction().is_implicit() && !state_.guard().has_written()) return;
+  throw Error(sqlstate::kActiveTransaction, "{} cannot run inside a transaction", statement);
 }
 
 void WriteRunner::RefuseIfReadOnly() const {

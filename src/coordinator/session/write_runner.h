@@ -23,6 +23,10 @@ class WriteRunner {
   // Stages a write, and commits it if it ends an implicit transaction. Gives the command tag.
   std::string Write(const Call& call);
   void Optimize(const sql::Optimize& optimize, const Call& call);
+  // Gives the rows of its report.
+  std::vector<std::vector<std::string>> Vacuum(const sql::Vacuum& vacuum, const Call& call);
+  // Gives the store's folders as the user may use them now, also if the transaction has begun before a REVOKE.
+  CopyLocations LocationsOfUser(QueryRun& run);
   // Both end the transaction if they succeed. The second is for an implicit one, and may amend its last write's tag
   // if the client has not been sent that.
   void Commit(const std::shared_ptr<QueryRun>& run);
@@ -39,6 +43,7 @@ class WriteRunner {
   catalog::Version Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run);
   void MergeAgain(const std::shared_ptr<QueryRun>& run);
   void RefuseIfReadOnly() const;
+  void RefuseInsideTransaction(std::string_view statement) const;
 
   const Services& services_;
   SessionState& state_;

@@ -59,6 +59,7 @@ void CopySpool::Clear() {
 
 void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& locations, const Cancellation& cancel,
                      const EarlyStart& start_early) {
+  locations_ = locations;
   if (depends_on_table()) return;
   if (options_.format.kind == pgtypes::CopyFormat::Kind::kIceberg) {
     Listing listing = ListIcebergTable(locations, *location_, cancel);
@@ -81,12 +82,11 @@ void CopySpool::Fill(const pgwire::CopySource& source, const CopyLocations& loca
   digest_ = TakeFingerprints();
 }
 
-void CopySpool::FillFor(const LoadHistory& history, const CopyLocations& locations, const Cancellation& cancel,
-                        const load::Notify& notify) {
+void CopySpool::FillFor(const LoadHistory& history, const Cancellation& cancel, const load::Notify& notify) {
   Clear();
   const bool is_parquet = options_.format.kind == pgtypes::CopyFormat::Kind::kParquet;
-  Listing listing = options_.format.objects.mark_loaded ? locations.List(*location_, cancel, is_parquet)
-                                                        : locations.ListAny(*location_, cancel, is_parquet);
+  Listing listing = options_.format.objects.mark_loaded ? locations_.List(*location_, cancel, is_parquet)
+                                                        : locations_.ListAny(*location_, cancel, is_parquet);
   objects_ = ChooseObjects(listing, history, options_.format.objects, cancel, notify);
   options_.is_share = true;
   Take(std::move(listing), cancel);

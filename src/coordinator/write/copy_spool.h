@@ -34,8 +34,7 @@ class CopySpool {
   // Whether the objects to read depend on those that the table has had. Fill then does nothing, the digest stays empty,
   // and FillFor is due for each snapshot.
   bool depends_on_table() const { return options_.format.objects != pgtypes::CopyFormat::Objects(); }
-  void FillFor(const LoadHistory& history, const CopyLocations& locations, const Cancellation& cancel,
-               const load::Notify& notify);
+  void FillFor(const LoadHistory& history, const Cancellation& cancel, const load::Notify& notify);
   // For the table's record.
   const catalog::pb::ObjectChange& objects() const { return objects_; }
 
@@ -67,6 +66,7 @@ class CopySpool {
 
   ScratchPool::Loan dir_;
   const std::optional<std::string> location_;
+  CopyLocations locations_;  // FillFor goes by those that Fill was given, which heed the user's grants.
   load::InputOptions options_;
   std::vector<load::InputFile> files_;
   std::optional<Listing> bulk_;

@@ -150,7 +150,7 @@ uint64_t ExportRows(std::unique_ptr<sql::Cursor> rows, const std::vector<catalog
 
 }  // namespace
 
-pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
+pgwire::Outcome Export(const Services& services, const CopyLocations& locations, const sql::Statement& copy,
                        const std::function<std::unique_ptr<sql::Cursor>()>& start, std::vector<std::string>& notices) {
   const pgtypes::CopyFormat& format = std::get<sql::CopyOut>(copy.body).format;
   const std::optional<std::string> destination = sql::CopyDestination(copy);
@@ -171,7 +171,7 @@ pgwire::Outcome Export(const Services& services, const sql::Statement& copy,
     if (destination) {
       // Its folder may be under the database's quota.
       if (services.meta.IsStoreFull()) throw meta::StoreIsFull();
-      target.emplace(services.copy_locations, services.export_sweeper, *destination, is_parquet ? ".parquet" : ".csv");
+      target.emplace(locations, services.export_sweeper, *destination, is_parquet ? ".parquet" : ".csv");
       files.take = [&](const load::ExportedFile& file) { target->Add(file.path); };
       if (target->is_folder()) files.bytes_each = load::kFileBytes;
     }

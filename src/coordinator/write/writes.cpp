@@ -7,10 +7,12 @@
 #include "base/units.h"
 #include "catalog/names.h"
 #include "catalog/stored_places.h"
+#include "catalog/tables/family.h"
 #include "coordinator/copy/new_objects.h"
 #include "coordinator/copy/rejects_table.h"
 #include "coordinator/settings/option_values.h"
 #include "coordinator/transaction/operations.h"
+#include "coordinator/write/access_changes.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/definition_writer.h"
 #include "coordinator/write/insertion.h"
@@ -97,8 +99,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   const auto schema =
       transaction_.snapshot()->FindTable(catalog::NameOfSchema(name.schema), transaction_.snapshot()->now());
   const bool is_new_schema = schema && schema->definition().id == 0;
-  if (!is_temporary && !is_new_schema)
-    transaction_.rights().Require(catalog::pb::WRITE, catalog::OnSchema(name.schema));
+  if (!is_temporary && !is_new_schema) transaction_.rights().RequireToCreateIn(name.schema);
   std::optional<Insertion> rows;
   if (statement.as)
     rows.emplace(tools_, transaction_, *statement.as, nullptr, ClusterKeys(statement.options, existing));
@@ -173,6 +174,12 @@ uint64_t StatementWriter::Stage(const sql::SetTableOptions& statement) {
       throw Error(sqlstate::kNotSupported, "a temporary table keeps no past, so it cannot have a retention");
     }
     operation.mutable_set_options()->mutable_options()->set_retention_us(0);
+  } else if (const auto& set = operation.set_options().options(); set.has_retention_us() && set.retention_us() == 0) {
+    if (transaction_.committed().FamilyOf(table.id, transaction_.version()).members.size() > 1) {
+      tools_.notices.emplace_back(
+          "the tables that had this name before keep their own retention; to erase rows, use VACUUM ... RETAIN 0 "
+          "HOURS");
+    }
   }
   transaction_.Stage({operation});
   return 0;
@@ -187,7 +194,7 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
       statement.rejects_table.transform([&](const auto& name) { return RequireRejectsTable(name); });
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
   const LoadHistory history(table, *transaction_.snapshot(), transaction_.committed());
-  if (spool_->depends_on_table()) spool_->FillFor(history, tools_.services.copy_locations, cancel_, notify);
+  if (spool_->depends_on_table()) spool_->FillFor(history, cancel_, notify);
   if (spool_->options().format.objects.only_new) transaction_.NoteObjectsRead(table->id);
   if (spool_->notice()) notify(*spool_->notice());
   const bool changes_record = spool_->objects().ByteSizeLong() > 0;
@@ -248,7 +255,13 @@ TableDefinition StatementWriter::RequireToLoad(const catalog::TableName& name) c
 }
 
 TableDefinition StatementWriter::RequireRejectsTable(const catalog::TableName& name) {
-  if (!Find(name)) Stage(sql::CreateTable{.table = name, .columns = RejectsColumns()});
+  if (!Find(name)) {
+    Stage(sql::CreateTable{.table = name, .columns = RejectsColumns()});
+    // The rejected lines are bound by none of the loaded table's grants and policies, so a grant on the schema must
+    // not open them. Row security without a policy leaves them to the table's administrators.
+    if (const TableDefinition made = Require(name); !catalog::IsTemporary(made.name.schema))
+      StagePolicyChange(transaction_, made, {.verb = sql::ChangePolicy::Verb::kEnable, .table = name});
+  }
   TableDefinition table = RequireToLoad(name);
   CheckRejectsTable(table);
   return table;
@@ -296,6 +309,8 @@ uint64_t StatementWriter::Stage(const sql::Definition& statement) {
         "unlike in PostgreSQL, a materialized view is always current: it follows each change of its tables, without "
         "REFRESH; to set rows aside, use CREATE TABLE AS");
   }
+  if (const auto* grants = std::get_if<sql::ChangeGrants>(&statement.action); grants && grants->revoke)
+    tools_.notices.append_range(NoticesOfWiderGrants(transaction_, *grants));
   return 0;
 }
 

@@ -310,6 +310,13 @@ Analyze ParseAnalyze(TokenReader& reader) {
   return analyze;
 }
 
+// With RETAIN, it is a statement of another kind.
+bool AtExpiry(TokenReader reader) {
+  reader.Expect({"vacuum"});
+  ParseAnalyze(reader);
+  return reader.AtAnyOf({"retain", "dry"});
+}
+
 // SET (...) and RESET (...) are statements of another kind.
 bool AtOptions(TokenReader reader) {
   reader.Expect({"alter", "table"});
@@ -342,6 +349,7 @@ std::optional<Definition> ParseDefinition(TokenReader& reader) {
   }
   if (reader.Accept({"drop", "index"})) return {{"DROP INDEX", ParseDropIndex(reader)}};
   if (reader.AcceptAnyOf({"analyse", "analyze"})) return {{"ANALYZE", ParseAnalyze(reader)}};
+  if (reader.At({"vacuum"}) && AtExpiry(reader)) return std::nullopt;
   if (reader.Accept({"vacuum"})) return {{"VACUUM", ParseAnalyze(reader)}};
   if (reader.Accept({"create", "schema"})) return {{"CREATE SCHEMA", ParseCreateSchema(reader)}};
   if (reader.Accept({"drop", "schema"})) return {{"DROP SCHEMA", ParseDropSchema(reader)}};

@@ -6,8 +6,11 @@
 
 #include <algorithm>
 
+#include <absl/strings/numbers.h>
+
 #include "base/error.h"
 #include "base/text.h"
+#include "catalog/limits.h"
 #include "catalog/names.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/keys.h"
@@ -273,6 +276,22 @@ WarehouseChange ParseWarehouse(TokenReader& reader, WarehouseChange::Verb verb) 
   return change;
 }
 
+Vacuum ParseVacuum(TokenReader& reader) {
+  const auto refusal = [] {
+    return Error(sqlstate::kSyntaxError, "write VACUUM table RETAIN n HOURS [DRY RUN], with one table and whole hours");
+  };
+  if (reader.At({"("})) throw refusal();
+  Vacuum vacuum{ReadTableName(reader)};
+  uint32_t hours = 0;
+  if (!reader.Accept({"retain"}) || !reader.At(Token::Kind::kNumber) || !absl::SimpleAtoi(reader.Value(), &hours) ||
+      !reader.AcceptAnyOf({"hour", "hours"}))
+    throw refusal();
+  vacuum.retained = std::min<std::chrono::hours>(std::chrono::hours(hours),
+                                                 std::chrono::floor<std::chrono::hours>(catalog::kMaxRetention));
+  vacuum.is_dry_run = reader.Accept({"dry", "run"});
+  return vacuum;
+}
+
 }  // namespace
 
 catalog::TableName ReadTableName(TokenReader& reader) {
@@ -338,6 +357,7 @@ std::optional<StatementBody> ParseObjectStatement(TokenReader& reader) {
     return Truncate{table, ReadCascade(reader)};
   }
   if (reader.Accept({"optimize", "table"}) || reader.Accept({"optimize"})) return Optimize{ReadTableName(reader)};
+  if (reader.Accept({"vacuum"})) return ParseVacuum(reader);
   if (reader.Accept({"copy"})) return ParseCopy(reader);
   if (reader.Accept({"create", "warehouse"})) return ParseWarehouse(reader, kCreate);
   if (reader.Accept({"alter", "warehouse"})) return ParseWarehouse(reader, kAlter);

@@ -150,6 +150,7 @@ def test_only_allowed_folders_are_written(cluster, target, code):
 
 def test_an_export_needs_the_right_to_read(cluster, lake):
     cluster.sql("CREATE USER ada PASSWORD 'l0velace'; CREATE TABLE secret AS SELECT 1 AS n")
+    cluster.sql("GRANT WRITE FILES ON LOCATION 's3://lake/out' TO ada")
     with cluster.connect(user="ada", password="l0velace") as db, pytest.raises(psycopg.errors.InsufficientPrivilege):
         db.execute("COPY secret TO 's3://lake/out/secret/'")
     assert not lake.list("out/secret")

@@ -43,6 +43,7 @@ class Feed:
 @pytest.fixture(scope="module")
 def feeder(cluster):
     cluster.sql("CREATE USER {user} PASSWORD '{password}'".format_map(LOGIN))
+    cluster.sql("GRANT ALL ON LOCATION 's3://lake' TO {user}".format_map(LOGIN))
 
 
 @pytest.fixture

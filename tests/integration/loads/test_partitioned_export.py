@@ -18,6 +18,7 @@ FORMATS = pytest.mark.parametrize("format", ["parquet", "csv, HEADER"])
 @pytest.fixture(scope="module")
 def lake(cluster):
     cluster.sql("CREATE USER ada PASSWORD 'l0velace'; GRANT READ, WRITE ON SCHEMA public TO ada")
+    cluster.sql("GRANT ALL ON LOCATION 's3://lake' TO ada")
     return Bucket(cluster, "lake")
 
 

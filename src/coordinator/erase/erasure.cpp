@@ -1,0 +1,120 @@
+#include "coordinator/erase/erasure.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "catalog/files/masked_file.h"
+#include "catalog/state/state.h"
+#include "catalog/tables/definition.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::Catalog;
+using catalog::kNever;
+using catalog::TableHistory;
+using catalog::TableId;
+
+Erasure ErasureOf(const Catalog& catalog, const catalog::TableName& name) {
+  const catalog::Tables& tables = catalog.state().tables;
+  Erasure erasure{name};
+  for (const catalog::Tables::Naming& naming : tables.NamingsOf(name)) {
+    const auto definition = LastDefinitionOfTable(catalog, naming.table);
+    if (!definition) continue;
+    if (naming.to == kNever) {
+      erasure.name = definition->name;
+      erasure.live = naming.table;
+    }
+    if (naming.to == kNever || tables.Find(naming.table)->dropped() != kNever) erasure.tables.insert(naming.table);
+  }
+  // An heir has a higher ID than the table that it continues, so one pass from the newest finds the whole line.
+  std::set<TableId> line = {erasure.live};
+  for (const auto& [id, table] : tables.all() | std::views::reverse) {
+    const bool is_of_line = table.heir() != 0 && line.contains(table.heir());
+    if (is_of_line) line.insert(id);
+    const bool was_dropped_so = table.dropped_as() && catalog::KeyOf(*table.dropped_as()) == catalog::KeyOf(name);
+    if ((is_of_line || was_dropped_so) && LastDefinitionOfTable(catalog, id)) erasure.tables.insert(id);
+  }
+  return erasure;
+}
+
+}  // namespace
+
+std::shared_ptr<const catalog::TableDefinition> LastDefinitionOfTable(const Catalog& catalog, TableId id) {
+  const TableHistory* table = catalog.state().tables.Find(id);
+  if (!table) return nullptr;
+  std::shared_ptr<const catalog::TableDefinition> last;
+  if (table->dropped() == kNever) {
+    last = table->Definitions(catalog.version(), catalog.version()).back().definition;
+  } else if (table->remains()) {
+    last = table->remains()->definition;
+  }
+  return last && last->kind == catalog::pb::TABLE ? last : nullptr;
+}
+
+Erasure FindErasure(const Catalog& catalog, std::span<const catalog::TableName> candidates) {
+  const auto holder_of = [&](const catalog::TableName& name) {
+    return catalog.state().tables.HolderOf(name, catalog.version());
+  };
+  // As in any statement, the name means the first table or view that has it today.
+  if (const auto taken = std::ranges::find_if(candidates, holder_of); taken != candidates.end()) {
+    Erasure erasure = ErasureOf(catalog, *taken);
+    if (erasure.tables.empty())
+      catalog::RequireKind(holder_of(*taken)->At(catalog.version())->definition(), catalog::pb::TABLE);
+    return erasure;
+  }
+  for (const catalog::TableName& name : candidates) {
+    // The tables may be collected already, and a repeat of the statement must still succeed.
+    Erasure erasure = ErasureOf(catalog, name);
+    if (!erasure.tables.empty() || catalog.state().tables.LastNaming(name)) return erasure;
+  }
+  throw Error(sqlstate::kUndefinedTable, "table \"{}\" does not exist, and no dropped table had that name",
+              candidates.empty() ? "" : candidates.front().name);
+}
+
+std::vector<TableId> TablesToExpire(const Catalog& catalog, const Erasure& erasure, const catalog::Rights& rights) {
+  const catalog::Tables& tables = catalog.state().tables;
+  if (erasure.live != 0) rights.Require(catalog::pb::ADMIN, {.id = erasure.live, .name = erasure.name});
+  catalog::Lineages lineages([&](TableId id) { return tables.FateOf(id, catalog.version()); });
+  std::vector<TableId> expiring;
+  for (const TableId id : erasure.tables) {
+    const TableHistory* table = tables.Find(id);
+    if (!table || table->horizon() >= table->dropped()) continue;
+    const catalog::Lineage* lineage = lineages.Of(id);
+    if (!rights.is_admin() && (!lineage || rights.On(*lineage) < catalog::pb::ADMIN)) {
+      throw Error(sqlstate::kNotAllowed,
+                  "permission denied: user \"{}\" needs ADMIN on the earlier table \"{}\" that version {} dropped; "
+                  "nothing was expired, and an administrator can do it",
+                  rights.user_name(), catalog::DisplayName(erasure.name), table->dropped());
+    }
+    expiring.push_back(id);
+  }
+  return expiring;
+}
+
+std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure, const DataFiles& outgoing) {
+  const catalog::DerivedFiles& registry = *catalog.state().derived;
+  std::set<catalog::DefinitionId> definitions;
+  for (const TableId id : erasure.tables)
+    definitions.insert_range(registry.ClaimsOf(id) | std::views::transform(&catalog::DerivedFiles::Claim::definition));
+  std::vector<uint64_t> stale;
+  for (const catalog::DefinitionId definition : definitions) {
+    DataFiles live;
+    for (const TableId id : registry.ClaimantsOf(definition)) {
+      const TableHistory* history = catalog.state().tables.Find(id);
+      const auto table = history ? history->At(catalog.version()) : nullptr;
+      for (const catalog::LiveFile& entry : table ? table->Prune({}) : std::vector<catalog::LiveFile>()) {
+        const catalog::FileId file = catalog::DataId(entry.file);
+        if (id != erasure.live || !outgoing.contains(file)) live.insert(file);
+      }
+    }
+    const auto is_live = [&](const catalog::pb::DataFile& source) { return live.contains(catalog::DataId(source)); };
+    for (const auto& [id, part] : registry.sets().at(definition)->parts) {
+      if (!std::ranges::all_of(part->stored.sources(), is_live)) stale.push_back(id);
+    }
+  }
+  return stale;
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "catalog/access/rights.h"
+#include "catalog/state/catalog.h"
+
+// These functions decide what VACUUM ... RETAIN takes. They read a copy of the catalog, and do no I/O.
+namespace varve::coordinator {
+
+using DataFiles = absl::flat_hash_set<catalog::FileId>;
+
+// An Erasure names the tables whose past one VACUUM expires: the table that has the name, those that it has replaced or
+// brought back, and every dropped table that has had the name. It never has a second live table.
+//
+// After dbt has rebuilt `customers` twice, those are today's table and the two that were dropped as
+// `customers__dbt_backup`.
+struct Erasure {
+  catalog::TableName name;
+  catalog::TableId live = 0;  // It is 0 if the name is free, or a view has it.
+  std::set<catalog::TableId> tables;
+};
+
+// `candidates` are what the name may mean by the search path. Throws 42P01, or 42809 for a view that follows no table.
+Erasure FindErasure(const catalog::Catalog& catalog, std::span<const catalog::TableName> candidates);
+
+// Gives those of its tables that have a readable version. Throws 42501 unless the user has ADMIN on each of them.
+std::vector<catalog::TableId> TablesToExpire(const catalog::Catalog& catalog, const Erasure& erasure,
+                                             const catalog::Rights& rights);
+
+// Gives the parts of the tables' sorted copies and summaries that may hold a deleted row, since no live table has one
+// of their sources. The erased table counts as if it had lost the files in `outgoing`.
+std::vector<uint64_t> StaleParts(const catalog::Catalog& catalog, const Erasure& erasure,
+                                 const DataFiles& outgoing = {});
+
+// Gives a table's definition of today, or its last one. It is null if that is forgotten, or for a view or schema.
+std::shared_ptr<const catalog::TableDefinition> LastDefinitionOfTable(const catalog::Catalog& catalog,
+                                                                      catalog::TableId id);
+
+}  // namespace varve::coordinator

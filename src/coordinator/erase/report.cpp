@@ -1,0 +1,198 @@
+#include "coordinator/erase/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/state/state.h"
+#include "sql/derived/copy_order.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::Catalog;
+using catalog::FamilyId;
+using catalog::kNever;
+using catalog::TableDefinition;
+using catalog::TableHistory;
+using catalog::TableId;
+using catalog::Version;
+
+std::vector<catalog::IndexedFile> KeptFiles(const TableHistory& table) {
+  std::vector<catalog::IndexedFile> files;
+  for (const catalog::FileIndex& index : table.indexes()) files.append_range(index.Changed(0, kNever - 1));
+  return files;
+}
+
+class Reporter {
+ public:
+  Reporter(const Catalog& before, const Catalog& after, const Erasure& erasure, const ErasureOutcome& outcome,
+           const catalog::Rights& rights)
+      : before_(before), after_(after), erasure_(erasure), outcome_(outcome), rights_(rights) {
+    own_families_.insert(FamilyOf(erasure.name));
+    for (const TableId id : erasure.tables) {
+      own_families_.insert(families().Of(id));
+      const auto definition = LastDefinitionOfTable(before, id);
+      for (const catalog::pb::TableRef& source : definition->options.cloned_from())
+        source_families_.insert(FamilyOf({source.schema(), source.name()}));
+      for (const catalog::IndexedFile& file : KeptFiles(*before.state().tables.Find(id)))
+        own_files_.insert(file.data_id());
+    }
+  }
+
+  ReportRows Run() && {
+    AddRewrites();
+    for (const TableId id : erasure_.tables) AddExpiry(id);
+    AddDroppedColumns();
+    for (const auto& [id, table] : after_.state().tables.all()) AddIfRelated(id, table);
+    AddMappings();
+    AddPins();
+    Remains("log", "", "file bounds and conditions stay in the catalog until a later checkpoint");
+    Remains("other copies", "", "backups, exports, loaded files, rejects, query texts and tables made by queries");
+    done_.append_range(remains_);
+    return std::move(done_);
+  }
+
+ private:
+  void Did(const char* verb, const char* participle, std::string kind, std::string name, std::string detail) {
+    done_.push_back({outcome_.is_dry_run ? fmt::format("would {}", verb) : participle, std::move(kind), std::move(name),
+                     std::move(detail)});
+  }
+
+  void Remains(std::string kind, std::string name, std::string detail) {
+    std::vector<std::string> row = {"remains", std::move(kind), std::move(name), std::move(detail)};
+    if (listed_.insert(row).second) remains_.push_back(std::move(row));
+  }
+
+  const catalog::Families& families() const { return after_.state().tables.families(); }
+  FamilyId FamilyOf(const catalog::TableName& name) const { return families().Of(catalog::KeyOf(name)); }
+  bool IsOwn(FamilyId family) const { return family != 0 && own_families_.contains(family); }
+  std::string OwnName() const { return catalog::DisplayName(erasure_.name); }
+
+  void AddRewrites() {
+    if (outcome_.masked_files > 0)
+      Did("rewrite", "rewritten", "masked files", OwnName(),
+          fmt::format("{} with deleted rows", outcome_.masked_files));
+    if (outcome_.derived_parts > 0) {
+      Did("rewrite", "rewritten", "derived files", OwnName(),
+          fmt::format("{} of the parts of its sorted copies and summaries", outcome_.derived_parts));
+    }
+  }
+
+  void AddExpiry(TableId id) {
+    const TableHistory& earlier = *before_.state().tables.Find(id);
+    const TableHistory* present = after_.state().tables.Find(id);
+    TableHistory later = present ? *present : earlier;
+    later.Expire(outcome_.through, after_.slot());
+    const bool is_live = id == erasure_.live;
+    const std::string kind = is_live ? "table" : "dropped table";
+    const std::string name = catalog::DisplayName(LastDefinitionOfTable(before_, id)->name);
+    if (later.horizon() > earlier.horizon())
+      Did("expire", "expired", kind, name,
+          fmt::format("its versions {} to {}", earlier.horizon(), later.horizon() - 1));
+    expired_.emplace_back(later.created(), later.horizon());
+    const bool keeps_past =
+        is_live ? !earlier.VersionsIn(later.horizon(), before_.version()).empty() : later.horizon() < later.dropped();
+    if (keeps_past) Remains(kind, name, fmt::format("RETAIN keeps its versions from {} on", later.horizon()));
+  }
+
+  // A file does not tell the catalog which columns it has, so any that is older than the last change of columns counts.
+  void AddDroppedColumns() {
+    const TableHistory* history = after_.state().tables.Find(erasure_.live);
+    const auto table = history ? history->At(after_.version()) : nullptr;
+    if (!table || table->definition().last_column_id <= table->definition().columns.size()) return;
+    const Version changed = std::max(table->definition().columns_changed, history->created());
+    const auto is_older = [&](const catalog::LiveFile& live) { return live.file.birth_version() < changed; };
+    if (std::ranges::none_of(table->Prune({}), is_older)) return;
+    Remains("dropped columns", OwnName(),
+            "older files may keep their values; rebuild it with CREATE OR REPLACE TABLE ... AS SELECT");
+  }
+
+  // Gives the reason why another table may have the rows, if there is one.
+  std::optional<std::string> Relation(const TableHistory& other, const TableDefinition& definition) {
+    for (const catalog::pb::TableRef& source : definition.options.cloned_from()) {
+      const catalog::TableName name{source.schema(), source.name()};
+      if (IsOwn(FamilyOf(name))) return fmt::format("it is a clone of \"{}\"", catalog::DisplayName(name));
+    }
+    const auto is_shared = [&](const catalog::IndexedFile& file) { return own_files_.contains(file.data_id()); };
+    if (std::ranges::any_of(KeptFiles(other), is_shared)) return fmt::format("it shares files with \"{}\"", OwnName());
+    const FamilyId family = families().Of(definition.id);
+    if (IsOwn(family)) return fmt::format("renames or rebuilds link its names with \"{}\"", OwnName());
+    if (family != 0 && source_families_.contains(family))
+      return fmt::format("\"{}\" is a clone of it, or of a table that shared its names", OwnName());
+    return std::nullopt;
+  }
+
+  void AddIfRelated(TableId id, const TableHistory& other) {
+    if (erasure_.tables.contains(id) || other.horizon() >= other.dropped()) return;
+    const auto definition = LastDefinitionOfTable(after_, id);
+    const auto relation = definition ? Relation(other, *definition) : std::nullopt;
+    if (relation) RemainsIn(other.dropped() == kNever ? "table" : "dropped table", id, *relation);
+  }
+
+  void RemainsIn(std::string kind, TableId id, std::string detail) {
+    const catalog::Lineage* lineage = lineages_.Of(id);
+    if (!lineage) return;
+    if (rights_.On(*lineage) == catalog::pb::NONE)
+      return Remains(std::move(kind), "", "you may not read it; an administrator's DRY RUN names it");
+    Remains(std::move(kind), catalog::DisplayName(after_.state().tables.FateOf(id, after_.version())->name),
+            std::move(detail));
+  }
+
+  // Another table's copy that is sorted by a column of this one keeps a list of its keys.
+  void AddMappings() {
+    const catalog::DerivedFiles& registry = *after_.state().derived;
+    const auto is_own = [&](const sql::pb::Attribute::LookUp& look_up) {
+      return IsOwn(FamilyOf({look_up.schema(), look_up.table()}));
+    };
+    const auto looks_up = [&](const sql::pb::Attribute& by) { return std::ranges::any_of(by.look_ups(), is_own); };
+    for (const auto& [id, set] : registry.sets()) {
+      const catalog::pb::DerivedDefinition& definition = set->definition->stored;
+      if (definition.kind() != catalog::pb::DerivedDefinition::SORTED_COPY || set->parts.empty() ||
+          std::ranges::none_of(sql::SpecOfCopy(definition).order(), looks_up))
+        continue;
+      for (const TableId claimant : registry.ClaimantsOf(id))
+        RemainsIn("sorted copy", claimant,
+                  fmt::format("it is sorted by \"{}\", and lists that table's keys", OwnName()));
+    }
+  }
+
+  void AddPins() {
+    if (!outcome_.pins) return Remains("pin", "", "a coordinator did not answer, so its pins are unknown");
+    for (const pb::Activity& activity : *outcome_.pins) {
+      for (const pb::PinRecord& pin : activity.pins()) {
+        const auto has_it = [&](const auto& range) {
+          return range.first <= pin.version() && pin.version() < range.second;
+        };
+        if (std::ranges::none_of(expired_, has_it)) continue;
+        Remains("pin", rights_.is_admin() ? pin.query_id() : "",
+                fmt::format("an open statement or transaction can read version {} until it ends", pin.version()));
+      }
+    }
+  }
+
+  const Catalog& before_;
+  const Catalog& after_;
+  const Erasure& erasure_;
+  const ErasureOutcome& outcome_;
+  const catalog::Rights& rights_;
+  catalog::Lineages lineages_{[this](TableId id) { return after_.state().tables.FateOf(id, after_.version()); }};
+  // These three are the families of the erased tables, those of the tables that they were cloned from, and their files.
+  std::set<FamilyId> own_families_;
+  std::set<FamilyId> source_families_;
+  DataFiles own_files_;
+  std::vector<std::pair<Version, Version>> expired_;  // Each range leaves out its end.
+  ReportRows done_;
+  ReportRows remains_;
+  std::set<std::vector<std::string>> listed_;
+};
+
+}  // namespace
+
+ReportRows Report(const Catalog& before, const Catalog& after, const Erasure& erasure, const ErasureOutcome& outcome,
+                  const catalog::Rights& rights) {
+  return Reporter(before, after, erasure, outcome, rights).Run();
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,189 @@
+#include "coordinator/erase/vacuum.h"
+
+#include <algorithm>
+
+#include "catalog/files/masked_file.h"
+#include "catalog/state/state.h"
+#include "coordinator/upkeep/upkeep.h"
+#include "coordinator/write/compaction.h"
+#include "coordinator/write/rewrites.h"
+#include "coordinator/write/write_tools.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::Catalog;
+using catalog::Version;
+
+constexpr int kMostRounds = 32;
+// Each write that began before a rewrite undoes it. After so many rewrites, the table's other commits wait.
+constexpr int kRewritesBeforeHold = 2;
+constexpr Duration kHold = 30s;
+
+class Vacuum {
+ public:
+  Vacuum(const VacuumTools& tools, const sql::Vacuum& statement, std::span<const catalog::TableName> candidates)
+      : tools_(tools), statement_(statement), erasure_(FindErasure(before_, candidates)) {}
+
+  std::pair<ReportRows, Version> Run() && {
+    if (statement_.is_dry_run) {
+      DataFiles outgoing;
+      for (const catalog::LiveFile& live : FilesToRewrite(*Pin())) outgoing.insert(catalog::DataId(live.file));
+      outcome_.masked_files = outgoing.size();
+      outcome_.derived_parts = StaleParts(before_, erasure_, outgoing).size();
+      outcome_.through = LastToExpire(before_.version());
+    } else {
+      const auto listed = services_.optimized_tables.Add(erasure_.live);
+      RewriteAndExpire();
+      RebuildDerivedFiles();
+    }
+    try {
+      outcome_.pins = services_.cluster.Pins();
+    } catch (const Error& error) {
+      if (error.code() != sqlstate::kUnavailable) throw;
+    }
+    const Catalog after = Newest();
+    return {Report(before_, after, erasure_, outcome_, rights_), after.version()};
+  }
+
+ private:
+  std::shared_ptr<catalog::Snapshot> Pin() const {
+    return services_.meta.Pin(tools_.run.id(), meta::PinScope::kTablesRead, cancel_);
+  }
+
+  // Pinning waits until the catalog has every acknowledged write.
+  Catalog Newest() const {
+    Pin();
+    return services_.meta.CopyCatalog();
+  }
+
+  Version LastToExpire(Version newest) const {
+    return statement_.retained == 0s ? newest : before_.state().timeline.AgedBy(statement_.retained);
+  }
+
+  // It is null if no table had the name.
+  std::shared_ptr<const catalog::Table> LiveTable(catalog::Snapshot& snapshot) const {
+    if (erasure_.live == 0) return nullptr;
+    auto table = snapshot.FindTable(erasure_.name, snapshot.version());
+    if (table && table->definition().id == erasure_.live) return table;
+    throw Error(sqlstate::kWriteConflict, "table \"{}\" was dropped, renamed or replaced meanwhile; run VACUUM again",
+                catalog::DisplayName(erasure_.name));
+  }
+
+  // A file that has been seen without a mask, or was written here, has no row that was deleted before the statement.
+  // Any other may, even a new one: a compaction that catches up with a DELETE masks the row in its output.
+  bool IsClean(catalog::FileId data_file) const {
+    return seen_unmasked_.contains(data_file) || compaction_.written.contains(data_file);
+  }
+
+  std::vector<catalog::LiveFile> FilesToRewrite(catalog::Snapshot& snapshot) {
+    const auto table = LiveTable(snapshot);
+    std::vector<catalog::LiveFile> files = table ? table->Prune({}) : std::vector<catalog::LiveFile>();
+    for (const catalog::LiveFile& live : files) {
+      if (!live.file.has_mask()) seen_unmasked_.insert(live.file.id());
+    }
+    std::erase_if(files, [&](const catalog::LiveFile& live) { return IsClean(catalog::DataId(live.file)); });
+    return files;
+  }
+
+  // Whether a write has brought such a file back since that version, even if it has gone again.
+  bool HasRelapsedSince(Version clean, catalog::Snapshot& snapshot) const {
+    const auto table = LiveTable(snapshot);
+    const auto is_relapse = [&](const catalog::IndexedFile& file) {
+      return file.added > clean && file.mask.data_id != 0 && !IsClean(file.data_id());
+    };
+    return table && std::ranges::any_of(table->files().index.Changed(clean, snapshot.version()), is_relapse);
+  }
+
+  void Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, std::vector<catalog::LiveFile> files) {
+    const auto table = LiveTable(*snapshot);
+    std::vector<MergeTask> tasks;
+    for (catalog::LiveFile& live : files) {
+      rewritten_.insert(catalog::DataId(live.file));
+      tasks.push_back({{std::move(live)}, RewritePlan(table->definition(), /*sorted=*/true)});
+    }
+    outcome_.masked_files = rewritten_.size();
+    compaction_.rewrites_at_once = RewritesAtOnce(services_, tools_.warehouse);
+    compaction_.Rewrite(snapshot, table->definition(), std::move(tasks));
+  }
+
+  void Expire(Version newest) {
+    catalog::pb::Write write;
+    write.set_user_name(tools_.user.name);
+    write.set_user_id(tools_.user.id);
+    catalog::pb::Expiry& expiry = *write.mutable_expiry();
+    expiry.mutable_table()->set_schema(erasure_.name.schema);
+    expiry.mutable_table()->set_name(erasure_.name.name);
+    expiry.mutable_table()->set_id(erasure_.live);
+    expiry.mutable_table_ids()->Assign(expiring_.begin(), expiring_.end());
+    expiry.set_through(outcome_.through = LastToExpire(newest));
+    services_.meta.Commit(write, cancel_);
+  }
+
+  // Once the expiry is committed, no write can undo the rewrites. So it ends with a look that follows an expiry.
+  void RewriteAndExpire() {
+    if (expiring_.empty()) return;
+    std::optional<TableHolds::Hold> hold;
+    std::optional<Version> expired_at;
+    for (int round = 0, rewrites = 0; round < kMostRounds; ++round) {
+      if (rewrites >= kRewritesBeforeHold) {
+        if (!hold) hold.emplace(services_.table_holds, erasure_.live);
+        hold->BeginTry(kHold, cancel_);
+      }
+      const auto snapshot = Pin();
+      if (std::vector<catalog::LiveFile> files = FilesToRewrite(*snapshot); !files.empty()) {
+        Rewrite(snapshot, std::move(files));
+        ++rewrites;
+        expired_at.reset();
+      } else if (expired_at && !HasRelapsedSince(*expired_at, *snapshot)) {
+        return;
+      } else {
+        Expire(*(expired_at = snapshot->version()));
+      }
+    }
+    throw Error(sqlstate::kWriteConflict, "other writes kept undoing the rewrites of table \"{}\"; run VACUUM again",
+                catalog::DisplayName(erasure_.name));
+  }
+
+  size_t DropStaleParts() {
+    const std::vector<uint64_t> stale = StaleParts(Newest(), erasure_);
+    if (stale.empty()) return 0;
+    catalog::pb::Write write;
+    write.mutable_derived()->mutable_drop_parts()->Assign(stale.begin(), stale.end());
+    services_.meta.Commit(write, cancel_);
+    return stale.size();
+  }
+
+  // The parts go first, so that a build that fails leaves none of them. A build that was under way may add another.
+  void RebuildDerivedFiles() {
+    outcome_.derived_parts = DropStaleParts();
+    if (erasure_.live != 0) services_.upkeep.Complete(erasure_.name, tools_.warehouse, cancel_);
+    outcome_.derived_parts += DropStaleParts();
+  }
+
+  const VacuumTools& tools_;
+  const sql::Vacuum& statement_;
+  const Services& services_ = tools_.services;
+  const Cancellation& cancel_ = *tools_.run.cancel();
+  const Catalog before_ = Newest();
+  const catalog::Rights rights_{before_.users(), tools_.user};
+  const Erasure erasure_;
+  const std::vector<catalog::TableId> expiring_ = TablesToExpire(before_, erasure_, rights_);
+  Compaction compaction_{.services = services_,
+                         .exchange = tools_.exchange,
+                         .cancel = cancel_,
+                         .effort = Effort::kComplete,
+                         .user = tools_.user.name};
+  DataFiles seen_unmasked_;
+  DataFiles rewritten_;
+  ErasureOutcome outcome_{.is_dry_run = statement_.is_dry_run};
+};
+
+}  // namespace
+
+std::pair<ReportRows, Version> RunVacuum(const VacuumTools& tools, const sql::Vacuum& statement,
+                                         std::span<const catalog::TableName> candidates) {
+  return Vacuum(tools, statement, candidates).Run();
+}
+
+}  // namespace varve::coordinator
