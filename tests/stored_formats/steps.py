@@ -1,6 +1,6 @@
 """Usage: VARVE_BINARY=... python -m tests.stored_formats.steps ARCHIVE
 
-Saves policies, a view and a summary of 0.3.0 that the upgrade's steps in CHANGELOG.md say to make again.
+Saves policies, a view and a summary of 0.3.0 that the steps in docs/upgrading.md say to make again.
 """
 
 import sys

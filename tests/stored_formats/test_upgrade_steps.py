@@ -1,4 +1,4 @@
-"""The upgrade's steps in CHANGELOG.md mend what steps.py saved with 6e2826f6."""
+"""The steps in docs/upgrading.md mend what steps.py saved with 6e2826f6."""
 
 import re
 import subprocess
@@ -12,7 +12,7 @@ from tests.stored_formats.test_stored_scopes import open_sample
 from tests.support.sessions import rows
 
 CLUSTER_OPTIONS = {"workers": 1}
-CHANGELOG = Path(__file__).parents[2] / "CHANGELOG.md"
+GUIDE = Path(__file__).parents[2] / "docs/upgrading.md"
 
 
 def test_policies_views_and_summaries_work_after_the_steps(cluster, make_cluster):
@@ -29,12 +29,12 @@ def test_policies_views_and_summaries_work_after_the_steps(cluster, make_cluster
         assert "Served by totals" in str(admin.execute(f"EXPLAIN {TOTALS}").fetchall())
 
 
-def test_the_changelogs_query_names_each_view_that_fails(cluster):
+def test_the_guides_query_names_each_view_that_fails(cluster):
     cluster.sql("CREATE TABLE shares AS SELECT 10000 - i AS parts FROM generate_series(1, 10000) i")
     cluster.sql("CREATE VIEW sound AS SELECT parts FROM shares")
     cluster.sql("CREATE VIEW fails_late AS SELECT 1 / parts AS share FROM shares")
     cluster.sql("CREATE MATERIALIZED VIEW kept AS SELECT 1 / parts AS share FROM shares")
-    query = re.search(r"\\set ECHO errors.*?\\gexec", CHANGELOG.read_text(), re.DOTALL)[0]
+    query = re.search(r"\\set ECHO errors.*?\\gexec", GUIDE.read_text(), re.DOTALL)[0]
     told = subprocess.run(["psql", cluster.dsn], input=query, text=True, capture_output=True, check=True).stderr
     assert sorted(re.findall(r"FROM public\.(\w+)", told)) == ["fails_late", "kept"]
 
