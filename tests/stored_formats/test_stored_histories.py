@@ -1,5 +1,7 @@
 """The histories that release 0.4.0 stored, as histories.py saved them, get the answers that that release gave."""
 
+import contextlib
+import functools
 import json
 
 import pytest
@@ -12,20 +14,30 @@ CASES = [(sample, history) for sample, own in histories.SAMPLES.items() for hist
 
 # Where a later release's rule answers otherwise on purpose, this has the new answers, by history and question.
 # CHANGELOG.md must name that rule. The record itself never changes.
-CHANGED = {}
+CHANGED = {
+    # The staged table is of one family with the protected table that it replaced, which binds her by a policy.
+    "opened": {"user reads staged after step 3": "42501"},
+}
 
 
 @pytest.fixture(scope="module")
-def stored(cluster, request):
-    archive = FOLDER / "samples" / f"{request.param}-24e0f495.tar.xz"
-    with histories.opened(cluster, archive) as opened:
-        yield opened, json.loads(histories.record_of(archive).read_text())
+def stored(cluster):
+    """stored(sample) gives its database and its record. Each is opened only once."""
+    with contextlib.ExitStack() as stack:
+
+        @functools.cache
+        def open_sample(sample):
+            archive = FOLDER / "samples" / f"{sample}-24e0f495.tar.xz"
+            record = json.loads(histories.record_of(archive).read_text())
+            return stack.enter_context(histories.opened(cluster, archive)), record
+
+        yield open_sample
 
 
 @pytest.mark.parametrize("place", histories.PLACES)
-@pytest.mark.parametrize(("stored", "history"), CASES, indirect=["stored"])
-def test_a_history_gets_the_answers_of_its_release(stored, history, place):
-    opened, record = stored
+@pytest.mark.parametrize(("sample", "history"), CASES)
+def test_a_history_gets_the_answers_of_its_release(stored, sample, history, place):
+    opened, record = stored(sample)
     recorded = record[f"{place}_{history}"]
     expected = recorded["answers"] | CHANGED.get(history, {})
     assert histories.answers(opened, f"{place}_{history}", recorded["versions"]) == expected
