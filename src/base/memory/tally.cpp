@@ -88,7 +88,8 @@ bool Tally::Review(int64_t request, Bears bears) {
   if (holding && holding->bytes > holding->peak_bytes)
     holding->peak_bytes.store(holding->bytes, std::memory_order_relaxed);
   const bool may_wait = holding && bears != Bears::kNothing;
-  if (may_wait && holding->bytes > totals.limit) {
+  // An account counts too much if others free its small objects, but it cannot hold more than the whole process does.
+  if (may_wait && std::min<int64_t>(holding->bytes, totals.allocated) > totals.limit) {
     holding->stopped = true;  // It can never fit, so no cache should yield for it.
   } else if (totals.used() > totals.comfortable()) {
     if (may_wait) AwaitRoom(*holding, request);

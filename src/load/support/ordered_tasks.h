@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/cancel_scope.h"
+#include "base/memory/budget.h"
 #include "base/thread_pool.h"
 
 namespace varve::load {
@@ -45,8 +46,12 @@ class OrderedTasks {
     std::future<Result> result = task->get_future();
     const Task& added = tasks_.emplace_back(std::move(task), std::move(result), bytes);
     bytes_ += bytes;
-    pool_.Submit([run = added.run.get(), is_claimed = added.is_claimed, cancel = CancelScope::Current()] {
+    pool_.Submit([run = added.run.get(), is_claimed = added.is_claimed, cancel = CancelScope::Current(),
+                  owner = memory::CurrentOwner()] {
       if (is_claimed->exchange(true)) return;
+      // A small object is credited to whoever frees it. If the task worked for nobody, the statement would stay charged
+      // for all the rows that it has ever handed over.
+      const memory::WorkingFor scope(owner);
       const CancelScope statement(cancel);
       std::packaged_task<Result()>(std::move(*run))();
     });
