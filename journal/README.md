@@ -81,6 +81,7 @@ file for each bug, under the number that tests and the known issues use.
 ## Sort orders, sorted copies and summaries
 
 - [The table's own order](periods.md)
+- [Sorting in pieces, without rounds](sorting-in-pieces.md)
 - [Derived files](derived-files.md)
 - [Sorted copies](sorted-copies.md)
 - [Summaries](summaries.md)
@@ -139,6 +140,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Dashboards beside a stream of runaways](pacing.md)
 - [Keeping one statement from the others](neighbours.md)
 - [Statements that stay within memory and time](bounded-statements.md)
+- [A write was charged for all the rows that it had handed over](rows-handed-over.md)
 - [Autoscaling](autoscaling.md)
 - [Threads for client connections](connection-threads.md)
 - [Control messages never wait behind data](control-before-data.md)
@@ -197,6 +199,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Random tests and the retail run on defaults](random-tests-on-defaults.md)
 - [`UNDROP` in the model of random writes](undrop-in-the-model.md)
 - [Running the checks side by side](overlapping-checks.md)
+- [CI in stages and lanes](ci-in-lanes.md)
 - [The promises of 0.2.0 that the shorter manual had lost](promises-restored.md)
 - [An independent try of the fixes of bugs 2001 to 2033 and 2095 to 2117](try-of-plans-writes-and-engine.md)
 - [Leads that were left after 0.3.0](leads-after-0.3.0.md)

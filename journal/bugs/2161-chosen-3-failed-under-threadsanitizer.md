@@ -18,3 +18,4 @@
 - **Test:** `test_a_sort_that_chosen_files_wait_for_hurries_without_any_traffic`, and `chosen-3`.
 - **Cost:** the first sort of a table with chosen files now competes with queries even if the choice spares under three
   quarters. Not timed.
+- **Since 0.5.0** the sort [commits in pieces](../sorting-in-pieces.md), on all workers. The test is unchanged.

@@ -18,3 +18,4 @@
 - **Cost:** a passing run under AddressSanitizer may have fewer faults, 14 to 16 here, since it no longer waits for the sort
   through a second round. It has every kind once, as before.
 - **Left as it is:** a sort goes on after its coordinator has lost its lease, and fails only at its commit. That costs time.
+- **Since 0.5.0** the sort [commits in pieces](../sorting-in-pieces.md), on all workers. The test is unchanged.

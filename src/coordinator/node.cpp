@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/thread_pool.h"
+#include "coordinator/compaction/compactor.h"
 #include "coordinator/database_namer.h"
 #include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/scratch_watch.h"
@@ -10,7 +11,6 @@
 #include "coordinator/system/load_monitor.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/checksum_recorder.h"
-#include "coordinator/write/compactor.h"
 #include "pgwire/limits.h"
 #include "pgwire/scram.h"
 #include "pgwire/server.h"

@@ -4,8 +4,8 @@
 
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
+#include "coordinator/compaction/merges.h"
 #include "coordinator/upkeep/upkeep.h"
-#include "coordinator/write/compaction.h"
 #include "coordinator/write/rewrites.h"
 #include "coordinator/write/write_tools.h"
 
@@ -73,7 +73,7 @@ class Vacuum {
   // A file that has been seen without a mask, or was written here, has no row that was deleted before the statement.
   // Any other may, even a new one: a compaction that catches up with a DELETE masks the row in its output.
   bool IsClean(catalog::FileId data_file) const {
-    return seen_unmasked_.contains(data_file) || compaction_.written.contains(data_file);
+    return seen_unmasked_.contains(data_file) || written_.contains(data_file);
   }
 
   std::vector<catalog::LiveFile> FilesToRewrite(catalog::Snapshot& snapshot) {
@@ -97,14 +97,19 @@ class Vacuum {
 
   void Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, std::vector<catalog::LiveFile> files) {
     const auto table = LiveTable(*snapshot);
-    std::vector<MergeTask> tasks;
+    Merges merges({services_, cancel_, Effort::kComplete, tools_.user.name}, tools_.exchange);
+    merges.SetLimits(RewritesAtOnce(services_, tools_.warehouse), 1);
     for (catalog::LiveFile& live : files) {
       rewritten_.insert(catalog::DataId(live.file));
-      tasks.push_back({{std::move(live)}, RewritePlan(table->definition(), /*sorted=*/true)});
+      merges.Add(snapshot, table->definition(), {{std::move(live)}, RewritePlan(table->definition(), /*sorted=*/true)});
     }
     outcome_.masked_files = rewritten_.size();
-    compaction_.rewrites_at_once = RewritesAtOnce(services_, tools_.warehouse);
-    compaction_.Rewrite(snapshot, table->definition(), std::move(tasks));
+    while (!merges.is_idle()) {
+      for (const Merges::Ended& ended : merges.Await()) {
+        if (ended.error) std::rethrow_exception(ended.error);
+        written_.insert(ended.outputs.begin(), ended.outputs.end());
+      }
+    }
   }
 
   void Expire(Version newest) {
@@ -169,11 +174,7 @@ class Vacuum {
   const catalog::Rights rights_{before_.users(), tools_.user};
   const Erasure erasure_;
   const std::vector<catalog::TableId> expiring_ = TablesToExpire(before_, erasure_, rights_);
-  Compaction compaction_{.services = services_,
-                         .exchange = tools_.exchange,
-                         .cancel = cancel_,
-                         .effort = Effort::kComplete,
-                         .user = tools_.user.name};
+  DataFiles written_;
   DataFiles seen_unmasked_;
   DataFiles rewritten_;
   ErasureOutcome outcome_{.is_dry_run = statement_.is_dry_run};

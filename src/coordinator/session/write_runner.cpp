@@ -2,11 +2,11 @@
 
 #include <ranges>
 
+#include "coordinator/compaction/optimize.h"
 #include "coordinator/erase/vacuum.h"
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/upkeep/upkeep.h"
-#include "coordinator/write/compaction.h"
 #include "coordinator/write/early_load.h"
 #include "coordinator/write/writes.h"
 
@@ -252,13 +252,8 @@ std::vector<std::vector<std::string>> WriteRunner::Vacuum(const sql::Vacuum& vac
 }
 
 catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {
-  Compaction compaction{.services = services_,
-                        .exchange = exchange,
-                        .cancel = *run.cancel(),
-                        .effort = Effort::kComplete,
-                        .user = state_.user().name};
-  compaction.Complete(table, state_.settings().warehouse(), run.id());
-  return compaction.newest_version;
+  return coordinator::Optimize(services_, {table, state_.settings().warehouse(), state_.user().name, run.id()},
+                               exchange, *run.cancel());
 }
 
 // A write wins over the merges that followed its snapshot, and so undoes those of its own message's OPTIMIZE too.

@@ -3,9 +3,9 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include "coordinator/compaction/compaction.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/upkeep/selection.h"
-#include "coordinator/write/compaction.h"
 #include "coordinator/write/order_choice.h"
 
 namespace varve::coordinator {

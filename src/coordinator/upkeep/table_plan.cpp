@@ -4,7 +4,7 @@
 
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
-#include "coordinator/write/compaction.h"
+#include "coordinator/compaction/compaction.h"
 
 namespace varve::coordinator {
 namespace {

@@ -17,15 +17,17 @@ constexpr uint64_t kValuesPerMicrosecond = 8;
 
 }  // namespace
 
+void DisownFile(sql::Fragment& fragment) {
+  fragment.files[0].clear_mask();
+  fragment.files[0].set_id(schedule::kUnownedFile);
+}
+
 sql::Fragment FragmentOf(const exec::pb::WritePlan& plan, size_t slices) {
   uint64_t rows = 0;
   for (const exec::pb::RewriteInput& input : plan.inputs()) rows += input.end_row() - input.begin_row();
   rows /= slices;
   sql::Fragment fragment{.plan = exec::WithWriting({}, plan), .files = {plan.inputs(0).file()}};
-  if (plan.inputs_size() > 1) {
-    fragment.files[0].clear_mask();
-    fragment.files[0].set_id(schedule::kUnownedFile);
-  }
+  if (plan.inputs_size() > 1) DisownFile(fragment);
   fragment.files[0].set_row_groups(1);
   fragment.files[0].set_row_count(rows);
   fragment.batch_time = kTimeToStore + Duration(rows * plan.columns_size() / kValuesPerMicrosecond);

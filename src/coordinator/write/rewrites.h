@@ -26,6 +26,8 @@ catalog::pb::Operation RewriteOperation(const catalog::TableDefinition& table, c
 
 // Of a plan with inputs, that takes one of so many slices of their keys. With a single input it goes to its owner.
 sql::Fragment FragmentOf(const exec::pb::WritePlan& plan, size_t slices = 1);
+// Lets any worker take such a fragment.
+void DisownFile(sql::Fragment& fragment);
 
 // Throws XX001 unless `batch` is the output of a fragment that writes.
 exec::pb::Written ParseWritten(const std::string& batch);

@@ -1,4 +1,4 @@
-#include "coordinator/write/catch_up.h"
+#include "coordinator/compaction/catch_up.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/write/period_plan.h"
+#include "coordinator/compaction/period_plan.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -43,11 +43,37 @@ class Model {
   // Returns the number of rounds that had work.
   int Settle(Effort effort) {
     for (int rounds = 0;; ++rounds) {
-      const PeriodPlan plan = PlanPeriods(Describe(), {}, effort, 2, &KeysAcross);
+      const PeriodPlan plan = Plan(effort);
       if (plan.groups.empty() || rounds == 200) return rounds;
       for (const PeriodGroup& group : plan.groups) Rewrite(group, plan);
     }
   }
+
+  // Plans again whenever one merge has ended, which they do in a random order. Returns the share of those moments at
+  // which a lane stood idle though files awaited their sort.
+  double SettleWithoutRounds(Effort effort) {
+    std::vector<std::pair<PeriodGroup, PeriodPlan>> running;
+    const auto sorts = [&] {
+      return std::ranges::count_if(running, [](const auto& job) { return job.first.sorts_anew; });
+    };
+    const auto has_free_lane = [&] { return std::cmp_less(sorts(), kSortsPerWorker * workers); };
+    for (int plans = 1, idle = 0;; ++plans) {
+      const PeriodPlan plan = Plan(effort);
+      for (const PeriodGroup& group : plan.groups) {
+        if (group.sorts_anew && !has_free_lane()) continue;
+        for (const catalog::LiveFile& live : group.files) EXPECT_TRUE(busy_.insert(live.file.id()).second);
+        running.emplace_back(group, plan);
+      }
+      const auto waits = [&](const auto& file) { return !file.second.span && !busy_.contains(file.first); };
+      idle += has_free_lane() && std::ranges::any_of(files, waits) ? 1 : 0;
+      if (running.empty() || plans == 5000) return static_cast<double>(idle) / plans;
+      std::swap(running[random_() % running.size()], running.back());
+      Rewrite(running.back().first, running.back().second);
+      running.pop_back();
+    }
+  }
+
+  PeriodPlan Plan(Effort effort) const { return PlanPeriods(Describe(), {}, effort, workers, &KeysAcross); }
 
   size_t FilesThatMayHold(Sample wanted) const {
     return std::ranges::count_if(files | std::views::values, [&](const File& file) {
@@ -71,6 +97,7 @@ class Model {
   size_t rewritten = 0;
   size_t largest_sort = 0;
   size_t reach = 4;
+  size_t workers = 1;
 
  private:
   static std::string KeyOf(int64_t value) { return fmt::format("{}", 500'000 + value); }
@@ -88,8 +115,8 @@ class Model {
         const auto [min, max] = std::ranges::minmax(file.samples | std::views::transform(field));
         return std::pair(KeyOf(min), KeyOf(max));
       };
-      DatedFile& dated =
-          described.emplace_back(catalog::RangedFile{.range = range(&Sample::key)}, range(&Sample::period), file.span);
+      DatedFile& dated = described.emplace_back(catalog::RangedFile{.range = range(&Sample::key)},
+                                                range(&Sample::period), file.span, busy_.contains(id));
       catalog::pb::DataFile& entry = dated.keyed.live.file;
       entry.set_id(id);
       if (file.dead_rows > 0) entry.mutable_mask()->set_dead_rows(file.dead_rows);
@@ -106,6 +133,14 @@ class Model {
       samples.append_range(files.at(live.file.id()).samples);
       files.erase(live.file.id());
     }
+    const size_t count = samples.size();
+    for (size_t piece = 0; piece < group.pieces; ++piece) {
+      const size_t begin = count * piece / group.pieces;
+      Sort(std::span(samples).subspan(begin, (count * (piece + 1) / group.pieces) - begin), group, plan);
+    }
+  }
+
+  void Sort(std::span<Sample> samples, const PeriodGroup& group, const PeriodPlan& plan) {
     std::ranges::sort(samples);
     rewritten += samples.size();
     ++version_;
@@ -128,6 +163,7 @@ class Model {
     }
   }
 
+  std::set<catalog::FileId> busy_;
   std::mt19937 random_{1};
   catalog::FileId last_id_ = 0;
   catalog::Version version_ = 0;
@@ -140,6 +176,34 @@ TEST(PeriodPlanTest, ATableInOrderOfArrivalIsSortedInLittleMoreThanOnePass) {
   EXPECT_TRUE(model.IsOneRun());
   EXPECT_LT(model.rewrites_per_row(), 1.4);
   EXPECT_EQ(model.Settle(Effort::kWorthwhile), 0);
+}
+
+TEST(PeriodPlanTest, ASortThatNeverWaitsKeepsItsLanesBusyAndTakesUnderTwoPasses) {
+  for (const Effort effort : {Effort::kComplete, Effort::kWorthwhile}) {
+    for (const size_t workers : {1, 4, 8}) {
+      Model model;
+      model.workers = workers;
+      for (int file = 0; file < 80; ++file) model.Arrive(Model::kFullSamples, 2900, 0.01);
+      EXPECT_EQ(model.SettleWithoutRounds(effort), 0);
+      fmt::println("{} workers, effort {}: {:.2f} rewrites", workers, std::to_underlying(effort),
+                   model.rewrites_per_row());
+      EXPECT_TRUE(effort == Effort::kWorthwhile || model.IsOneRun());
+      EXPECT_LT(model.rewrites_per_row(), workers == 1 ? 1.4 : 2);
+      EXPECT_EQ(model.Settle(effort), 0);
+    }
+  }
+}
+
+TEST(PeriodPlanTest, AFileThatIsSeveralWorkersShareIsSortedInPieces) {
+  Model model;
+  model.Arrive(4100, 900, 0);
+  EXPECT_EQ(model.Plan(Effort::kWorthwhile).groups.at(0).pieces, 1);
+  model.workers = 4;
+  EXPECT_EQ(model.Plan(Effort::kWorthwhile).groups.at(0).pieces, 4);
+  model.workers = 500;
+  EXPECT_EQ(model.Plan(Effort::kWorthwhile).groups.at(0).pieces, 4);
+  model.SettleWithoutRounds(Effort::kComplete);
+  EXPECT_TRUE(model.IsOneRun());
 }
 
 TEST(PeriodPlanTest, PeriodsOfManyFilesAreSortedInTwoPassesOfSmallSorts) {

@@ -1,4 +1,4 @@
-#include "coordinator/write/catch_up.h"
+#include "coordinator/compaction/catch_up.h"
 
 #include <algorithm>
 #include <map>
@@ -52,6 +52,7 @@ std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
     }
   }
 
+  if (!dead.empty() && std::ranges::any_of(origins, &std::string::empty)) return std::nullopt;
   const std::vector<uint64_t> moved = load::FollowRows(origins, dead);
   auto row = moved.begin();
   for (uint64_t end = 0; const catalog::pb::NewFile& output : outputs) {

@@ -1,4 +1,4 @@
-#include "coordinator/write/wide_merge.h"
+#include "coordinator/compaction/wide_merge.h"
 
 #include <algorithm>
 #include <cmath>

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/write/compaction_plan.h"
+#include "coordinator/compaction/compaction_plan.h"
 
 // Merging more overlapping files than one worker should sort. In groups of a few, that takes about as many passes as
 // there are runs. So the keys are cut into slices instead, each for a worker that reads its share of every file.

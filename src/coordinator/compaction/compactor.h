@@ -10,6 +10,8 @@
 
 namespace varve::coordinator {
 
+class Merges;
+
 // Compacts, in the background, the tables that hash to this coordinator. If two coordinators
 // disagree about that, the catalog refuses the second one's commit. Its thread also drops abandoned temporary tables.
 class Compactor {
@@ -18,9 +20,14 @@ class Compactor {
 
  private:
   void Work(const std::stop_token& stop);
-  // Returns whether there may be more to do at once.
-  bool VisitTables();
-  bool Visit(const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::TableName& name);
+  // Commits what the workers finish, and returns when it is time to look at the tables again.
+  void AwaitNextVisit(Merges& merges);
+  // These two start the merges that there is room for.
+  void VisitTables(Merges& merges);
+  void Visit(Merges& merges, const std::shared_ptr<catalog::Snapshot>& snapshot, const catalog::Table& table,
+             size_t workers);
+  // Call it while the error is being handled.
+  void NoteFailure(catalog::TableId id, const catalog::TableName& name);
 
   const Services& services_;
   const std::string name_;
@@ -29,6 +36,9 @@ class Compactor {
   std::map<catalog::TableId, catalog::Version> settled_;  // The last change of each table that had nothing to do.
   std::set<catalog::TableId> unchecked_;                  // Those that were found to have files without checksums.
   Instant next_search_;                                   // For such tables, which reads the entries of all files.
+  std::set<catalog::TableId> failed_;                     // A merge of each has failed, so it waits for `next_period_`.
+  Instant next_period_;
+  catalog::TableId last_served_ = 0;  // The next visit begins after this table, so that all get their turn.
   std::jthread thread_;
 };
 

@@ -1,4 +1,4 @@
-#include "coordinator/write/compaction_plan.h"
+#include "coordinator/compaction/compaction_plan.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "coordinator/write/period_plan.h"
+#include "coordinator/compaction/period_plan.h"
 
 #include <algorithm>
 #include <map>
@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "catalog/files/masked_file.h"
 #include "load/write/write_target.h"
 
 // A file is unsorted, or holds one period, which is then settled, or is shared by periods that have few rows in it.
@@ -26,8 +27,16 @@ constexpr uint64_t kQuietShare = 4;
 constexpr size_t kSmallFilesOfOpenPeriod = 4;
 // A sort takes shared files along, up to this share of its rows.
 constexpr uint64_t kCarriedShare = 8;
-// Workers wait for the last sort of a round, but its inputs are collected only after it.
-constexpr size_t kSortsOfLaneInLongRound = 4;
+// A first sort is done in steps that commit by themselves, so a fault loses at most one step of each worker. A step has
+// a worker's share of the table, within these bounds. Smaller ones would leave more periods to be merged again.
+constexpr uint64_t kFewestRowsOfStep = 1'000'000;
+constexpr uint64_t kMostRowsOfStep = 6 * kMostFileRows;
+// While this share of a table is unsorted, its periods are not merged before all their rows have come.
+constexpr uint64_t kFirstSortShare = 8;
+// Each piece writes its file's whole mask again.
+constexpr uint64_t kMostPieces = 16;
+
+using Step = std::span<const DatedFile>;
 
 uint64_t RowsOf(const DatedFile& file) { return file.keyed.live.file.row_count(); }
 
@@ -41,6 +50,12 @@ bool Meet(const catalog::RangedFile::Range& a, const catalog::RangedFile::Range&
   return a && b && a->first <= b->second && b->first <= a->second;
 }
 
+bool MeetsAny(std::span<const DatedFile> files, const DatedFile& other) {
+  return std::ranges::any_of(files, [&](const DatedFile& file) { return Meet(file.times, other.times); });
+}
+
+std::string_view NewestTime(const DatedFile& file) { return file.times ? std::string_view(file.times->second) : ""; }
+
 std::vector<catalog::RangedFile> Keyed(std::span<const DatedFile> files) {
   return std::ranges::to<std::vector>(files | std::views::transform(&DatedFile::keyed));
 }
@@ -48,23 +63,33 @@ std::vector<catalog::RangedFile> Keyed(std::span<const DatedFile> files) {
 // A little under a full file, so that the writer seldom cuts one by its bytes.
 uint64_t FileRows(std::span<const DatedFile> files, const catalog::pb::TableOptions& options) {
   double bytes = 1;
-  for (const DatedFile& file : files) bytes += static_cast<double>(file.keyed.live.file.bytes());
-  const double fitting = 0.8 * load::kFileBytes * static_cast<double>(RowsOf(files)) / bytes;
+  double rows = 0;
+  for (const DatedFile& file : files) {
+    bytes += static_cast<double>(file.keyed.live.file.bytes());
+    rows += static_cast<double>(catalog::StoredRows(file.keyed.live.file));
+  }
+  const double fitting = 0.8 * load::kFileBytes * rows / bytes;
   const uint64_t most = options.file_rows() != 0 ? options.file_rows() : kMostFileRows;
   return std::clamp<uint64_t>(static_cast<uint64_t>(fitting), 1, most);
 }
 
 class Planner {
  public:
-  Planner(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
+  Planner(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort, size_t workers,
           const KeysAcross& keys_across)
-      : effort_(effort), keys_across_(keys_across) {
+      : effort_(effort),
+        lanes_(kSortsPerWorker * workers),
+        table_rows_(RowsOf(files)),
+        step_rows_(std::clamp(table_rows_ / workers, kFewestRowsOfStep, kMostRowsOfStep)),
+        keys_across_(keys_across) {
     plan_.file_rows = FileRows(files, options);
     sizes_.set_file_rows(plan_.file_rows);
     for (DatedFile& file : files) {
       rows_born_[file.keyed.live.file.birth_version()] += RowsOf(file);
+      is_moving_rows_ |= file.is_busy && (!file.span || file.span->is_shared);
       (!file.span ? unsorted_ : file.span->is_shared ? shared_ : settled_[file.span->first]).push_back(std::move(file));
     }
+    std::erase_if(shared_, std::mem_fn(&DatedFile::is_busy));
     for (uint64_t later = 0; uint64_t& rows : rows_born_ | std::views::values | std::views::reverse)
       rows = later += rows;
     for (const auto& [period, own] : settled_) {
@@ -73,18 +98,16 @@ class Planner {
     }
   }
 
-  PeriodPlan Plan(size_t lanes) && {
-    // Wide periods are merged afterwards in any case, so their sorts need not hand late rows on.
-    if (effort_ == Effort::kComplete && IsWide(full_period_)) lanes *= kSortsOfLaneInLongRound;
-    SortUnsorted(lanes);
-    plan_.sorts_anew = !plan_.groups.empty();
+  PeriodPlan Plan() && {
+    SortUnsorted();
     if (effort_ == Effort::kWorthwhile) {
       MergeLoose();
-    } else if (plan_.groups.empty()) {
-      SplitShared();
+      MergePeriods();
+    } else {
+      // While rows are on their way into the periods, merging those would be wasted.
+      if (!is_moving_rows_ && plan_.groups.empty()) SplitShared();
+      if (!is_moving_rows_ && plan_.groups.empty()) MergePeriods();
     }
-    // Otherwise more rows are about to join the periods.
-    if (effort_ == Effort::kWorthwhile || plan_.groups.empty()) MergePeriods(lanes);
     return std::move(plan_);
   }
 
@@ -101,38 +124,75 @@ class Planner {
     return std::ranges::to<std::vector>(Keyed(files) | std::views::transform(&catalog::RangedFile::live));
   }
 
-  // Each lane goes back in time, so that the late rows which one sort leaves over join their periods in the next.
-  void SortUnsorted(size_t lanes) {
+  void SortUnsorted() {
     const auto waits = [&](const DatedFile& file) {
       return effort_ == Effort::kWorthwhile && !IsLarge(file.keyed.live) && IsSmall(file.keyed, sizes_);
     };
-    const auto large = std::ranges::stable_partition(unsorted_, waits);
-    std::ranges::stable_sort(large, {}, [](const DatedFile& file) { return file.times ? file.times->second : ""; });
-    double total = 0;
+    const auto waiting_end = std::ranges::stable_partition(unsorted_, waits).begin();
+    std::vector<DatedFile> large(std::make_move_iterator(waiting_end), std::make_move_iterator(unsorted_.end()));
+    unsorted_.erase(waiting_end, unsorted_.end());
     for (const DatedFile& file : large) {
-      total += Load(file.keyed);
       plan_.awaiting_sort.insert(file.keyed.live.file.id());
       unsorted_times_.push_back(file.times);
     }
-    lanes = std::min(lanes, static_cast<size_t>(total / kSortLoad) + 1);
-    for (size_t lane = lanes; lane-- > 0;) {
-      const auto first = large.begin() + static_cast<ptrdiff_t>(large.size() * lane / lanes);
-      const auto end = large.begin() + static_cast<ptrdiff_t>(large.size() * (lane + 1) / lanes);
-      auto begin = end;
-      for (double load = 0; begin != first && load < kSortLoad && std::cmp_less(end - begin, kMostInputs);) {
-        load += Load((--begin)->keyed);
-      }
-      if (begin != end) AddMixed(WithCarried({begin, end}));
+    is_first_sort_ = RowsOf(large) * kFirstSortShare >= table_rows_;
+    for (auto* files : {&unsorted_, &large}) std::erase_if(*files, std::mem_fn(&DatedFile::is_busy));
+    std::ranges::stable_sort(large, {}, NewestTime);
+    for (const Step step : FirstSteps(CutIntoSteps(large))) {
+      const size_t pieces = PiecesOf(step[0]);
+      AddMixed(pieces > 1 ? Live(step) : WithCarried(step));
+      plan_.groups.back().sorts_anew = true;
+      plan_.groups.back().pieces = pieces;
     }
-    unsorted_.erase(large.begin(), large.end());
+  }
+
+  size_t PiecesOf(const DatedFile& file) const {
+    const catalog::pb::DataFile& entry = file.keyed.live.file;
+    // The rows of a piece leave their file by a mask, whose positions have 32 bits.
+    if (catalog::StoredRows(entry) > UINT32_MAX) return 1;
+    return std::clamp<uint64_t>((entry.row_count() + (step_rows_ / 4)) / step_rows_, 1, kMostPieces);
+  }
+
+  // Cutting from the oldest file on, the steps stay the same as others are done, and as new files arrive.
+  std::vector<Step> CutIntoSteps(std::span<const DatedFile> files) const {
+    std::vector<Step> steps;
+    while (!files.empty()) {
+      size_t count = 0;
+      double load = 0;
+      for (uint64_t rows = 0; count < std::min(files.size(), kMostInputs) && load < kSortLoad && rows < step_rows_;) {
+        if (count > 0 && PiecesOf(files[count]) > 1) break;
+        load += Load(files[count].keyed);
+        rows += RowsOf(files[count++]);
+      }
+      steps.push_back(files.first(count));
+      files = files.subspan(count);
+    }
+    return steps;
+  }
+
+  // Each lane goes back in time, so that the late rows which one step leaves over join their periods in the next. So
+  // the steps that such rows wait for come first, and the other lanes begin evenly spread.
+  std::vector<Step> FirstSteps(const std::vector<Step>& steps) const {
+    std::vector<Step> first;
+    std::set<const DatedFile*> taken;
+    const auto take = [&](Step step) {
+      if (first.size() < lanes_ && taken.insert(step.data()).second) first.push_back(step);
+    };
+    for (const DatedFile& late : shared_) {
+      const auto step =
+          std::ranges::lower_bound(steps, NewestTime(late), {}, [](Step s) { return NewestTime(s.back()); });
+      if (step != steps.end() && MeetsAny(*step, late)) take(*step);
+    }
+    const size_t lanes = std::min(lanes_, steps.size());
+    for (size_t lane = lanes; lane > 0; --lane) take(steps[(steps.size() * lane / lanes) - 1]);
+    return first;
   }
 
   std::vector<catalog::LiveFile> WithCarried(std::span<const DatedFile> files) {
     std::vector<catalog::LiveFile> group = Live(files);
     uint64_t room = RowsOf(files) / kCarriedShare;
     std::erase_if(shared_, [&](const DatedFile& late) {
-      const auto meets = [&](const DatedFile& file) { return Meet(file.times, late.times); };
-      if (RowsOf(late) > room || std::ranges::none_of(files, meets)) return false;
+      if (RowsOf(late) > room || !MeetsAny(files, late)) return false;
       room -= RowsOf(late);
       group.push_back(late.keyed.live);
       return true;
@@ -187,15 +247,17 @@ class Planner {
     return later != rows_born_.end() && later->second >= RowsOf(files) / kQuietShare;
   }
 
-  void MergePeriods(size_t lanes) {
+  void MergePeriods() {
     for (const std::vector<DatedFile>& files : settled_ | std::views::values | std::views::reverse) {
-      if (IsWide(full_period_) && std::ranges::any_of(unsorted_times_, std::bind_front(Meet, files[0].times))) {
+      const bool awaits_rows = std::ranges::any_of(unsorted_times_, std::bind_front(Meet, files[0].times));
+      if (IsWide(full_period_) && awaits_rows) {
         for (const DatedFile& file : files) plan_.awaiting_sort.insert(file.keyed.live.file.id());
         continue;
       }
+      if ((is_first_sort_ && awaits_rows) || std::ranges::any_of(files, &DatedFile::is_busy)) continue;
       std::vector<catalog::RangedFile> keyed = Keyed(files);
       const bool is_wide = IsWide(RowsOf(files));
-      if (is_wide) AddWide(PlanWideMerges(keyed, {plan_.file_rows, effort_, IsQuiet(files), keys_across_}), lanes);
+      if (is_wide) AddWide(PlanWideMerges(keyed, {plan_.file_rows, effort_, IsQuiet(files), keys_across_}));
       const Effort effort = IsQuiet(files) && !is_wide ? Effort::kComplete : effort_;
       for (auto& group : PlanCompaction(std::move(keyed), sizes_, effort, kSmallFilesOfOpenPeriod)) {
         // Quiet is no reason to fold a small mask.
@@ -204,19 +266,22 @@ class Planner {
     }
   }
 
-  void AddWide(std::vector<WideMerge> merges, size_t lanes) {
+  void AddWide(std::vector<WideMerge> merges) {
     for (auto& [files, cuts] : merges) {
       for (const catalog::LiveFile& live : files) plan_.awaiting_sort.insert(live.file.id());
       if (!cuts.empty()) {
-        if (slices_ >= lanes) continue;
+        if (slices_ >= lanes_) continue;
         slices_ += cuts.size() + 1;
-        plan_.sorts_anew = true;
       }
-      plan_.groups.push_back({.files = std::move(files), .cuts = std::move(cuts)});
+      const bool sorts_anew = !cuts.empty();
+      plan_.groups.push_back({.files = std::move(files), .cuts = std::move(cuts), .sorts_anew = sorts_anew});
     }
   }
 
   const Effort effort_;
+  const size_t lanes_;  // The workers can do so many large sorts at once.
+  const uint64_t table_rows_;
+  const uint64_t step_rows_;
   const KeysAcross& keys_across_;
   catalog::pb::TableOptions sizes_;
   std::vector<DatedFile> unsorted_;
@@ -226,6 +291,8 @@ class Planner {
   std::vector<catalog::RangedFile::Range> unsorted_times_;  // Of the large files.
   uint64_t full_period_ = 0;
   size_t slices_ = 0;
+  bool is_first_sort_ = false;
+  bool is_moving_rows_ = false;  // Unsorted or shared files are busy.
   PeriodPlan plan_;
 };
 
@@ -234,8 +301,8 @@ class Planner {
 bool IsLarge(const catalog::LiveFile& live) { return live.file.row_count() >= kLargeRows; }
 
 PeriodPlan PlanPeriods(std::vector<DatedFile> files, const catalog::pb::TableOptions& options, Effort effort,
-                       size_t lanes, const KeysAcross& keys_across) {
-  return Planner(std::move(files), options, effort, keys_across).Plan(lanes);
+                       size_t workers, const KeysAcross& keys_across) {
+  return Planner(std::move(files), options, effort, workers, keys_across).Plan();
 }
 
 }  // namespace varve::coordinator
