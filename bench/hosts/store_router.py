@@ -46,6 +46,7 @@ def merge_pages(pages: list[bytes], most_keys: int) -> bytes:
     keys = sorted(entries)[:most_keys]
     is_truncated = len(entries) > most_keys or any(root.findtext("IsTruncated") == "true" for root in roots)
     merged = ET.Element("ListBucketResult")
+    ET.SubElement(merged, "EncodingType").text = "url"
     merged.extend([entries[key] for key in keys])
     ET.SubElement(merged, "IsTruncated").text = str(is_truncated).lower()
     if is_truncated:

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cluster/secrets.h"
+#include "store/keys_left.h"
 
 namespace varve::cluster {
 namespace {
@@ -12,6 +13,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStoreCheckLimit = 10s;
+
+// A store that only takes no writes for now passes, since reads go on there.
+void RequireUsable(store::ObjectStore& store) {
+  store.List("", "", 1);
+  try {
+    store.Delete({"meta/never-written"});
+  } catch (const store::KeysLeft&) {
+    return;
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kIoError) return;
+    throw error.Reworded("Varve needs a store that supports DeleteObjects, and {}", error.what());
+  }
+}
 
 bool SameKeys(const store::Credentials& a, const store::Credentials& b) {
   return a.access_key == b.access_key && a.secret_key == b.secret_key && a.session_token == b.session_token;
@@ -56,7 +70,7 @@ void LocalSetup::ChooseStore(const UpRequest& request) {
   if (given && (!saved_ || !SameKeys(*given, ReadStoreKeys(saved_keys)))) new_keys_ = given;
   // Nodes would wait for an unusable store for ever.
   options.give_up_after = kStoreCheckLimit;
-  store::OpenS3(options)->List("", "", 1);
+  RequireUsable(*store::OpenS3(options));
 }
 
 void LocalSetup::ChoosePorts(uint16_t sql_port) {

@@ -117,7 +117,7 @@ std::shared_ptr<store::ObjectStore> OpenBucket(ClusterOptions cluster, const std
 std::shared_ptr<store::ObjectStore> OpenStore(const ClusterOptions& cluster) {
   store::S3Options options = cluster.store;
   options.credentials = ReadStoreKeys(cluster.store_keys_file);
-  options.current_credentials = FollowStoreKeys(cluster.store_keys_file);
+  options.key_source = FollowStoreKeys(cluster.store_keys_file);
   return store::OpenS3(std::move(options));
 }
 

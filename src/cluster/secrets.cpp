@@ -23,6 +23,8 @@ namespace fs = std::filesystem;
 constexpr size_t kMinSecretLength = 32;
 constexpr size_t kNewSecretBytes = 24;
 constexpr Duration kKeysReadPeriod = 1s;
+// After this long, requests stop waiting for the one that reads the keys, and try the earlier ones.
+constexpr Duration kLongestWaitForKeys = 3s;
 constexpr const char* kAccessKey = "AWS_ACCESS_KEY_ID";
 constexpr const char* kSecretKey = "AWS_SECRET_ACCESS_KEY";
 constexpr const char* kSessionToken = "AWS_SESSION_TOKEN";
@@ -69,8 +71,8 @@ store::RoleKeys FetchRoleKeys(const Variables& variable) {
   return store::FetchWebIdentityKeys(required(kRoleService), required(kRoleName), token);
 }
 
-// Kept until half of their life is over, and beyond that while the service fails.
-store::Credentials KeysOfRole(const Variables& variable) {
+// They are kept until half of their life is over or the store refuses them, and beyond that while the service fails.
+store::Credentials KeysOfRole(const Variables& variable, bool were_refused) {
   struct Kept {
     store::RoleKeys role;
     Timestamp renew_at;
@@ -79,7 +81,7 @@ store::Credentials KeysOfRole(const Variables& variable) {
   static std::map<std::string, Kept> by_source;
   std::unique_lock lock(mutex);
   Kept& kept = by_source[RoleLines(variable)];
-  if (WallNow() < kept.renew_at) return kept.role.keys;
+  if (!were_refused && WallNow() < kept.renew_at) return kept.role.keys;
   lock.unlock();
   try {
     store::RoleKeys fetched = FetchRoleKeys(variable);
@@ -94,11 +96,68 @@ store::Credentials KeysOfRole(const Variables& variable) {
   return kept.role.keys;
 }
 
-std::optional<store::Credentials> KeysFrom(const Variables& variable) {
-  if (!variable(kRole).empty()) return KeysOfRole(variable);
+std::optional<store::Credentials> KeysFrom(const Variables& variable, bool were_refused) {
+  if (!variable(kRole).empty()) return KeysOfRole(variable, were_refused);
   store::Credentials keys{variable(kAccessKey), variable(kSecretKey), variable(kSessionToken)};
   return keys.access_key.empty() || keys.secret_key.empty() ? std::nullopt : std::optional(keys);
 }
+
+store::Credentials ReadKeys(const fs::path& file, bool were_refused) {
+  std::map<std::string, std::string> lines;
+  const std::string content = file.empty() ? "" : ReadPrivateFile(file);
+  for (const std::string_view line : absl::StrSplit(content, '\n')) {
+    lines.insert(absl::StrSplit(absl::StripAsciiWhitespace(line), absl::MaxSplits('=', 1)));
+  }
+  const auto variable = [&](const char* name) { return file.empty() ? FromEnvironment(name) : lines[name]; };
+  if (const std::optional<store::Credentials> keys = KeysFrom(variable, were_refused)) return *keys;
+  throw Error(sqlstate::kInvalidParameter, "the object store's keys are missing: set {} and {} in {}", kAccessKey,
+              kSecretKey, file.empty() ? "the environment" : file.string());
+}
+
+// Reads the keys again at most once a second, on the thread of whichever request finds them due. A role's service may
+// be slow, so other requests go on with the earlier keys. They wait only if those may have expired, and only briefly.
+class FollowedKeys final : public store::KeySource {
+ public:
+  explicit FollowedKeys(fs::path file) : file_(std::move(file)), keys_(ReadKeys(file_, /*were_refused=*/false)) {}
+
+  store::Credentials Current() override {
+    std::unique_lock lock(mutex_);
+    if (is_reading_) was_read_.wait_until(lock, Instant(wait_until_), [this] { return !is_reading_; });
+    if (is_reading_ || Now() - read_at_ < kKeysReadPeriod) return keys_;
+    const bool were_refused = std::exchange(were_refused_, false);
+    const bool may_have_expired = were_refused || Now() - read_at_ > 2 * kKeysReadPeriod;
+    is_reading_ = true;
+    wait_until_ = Now() + (may_have_expired ? kLongestWaitForKeys : 0s);
+    store::Credentials keys = keys_;
+    lock.unlock();
+    try {
+      keys = ReadKeys(file_, were_refused);
+    } catch (const std::exception& error) {
+      spdlog::warn("keeping the store's earlier keys: {}", error.what());
+    }
+    lock.lock();
+    keys_ = std::move(keys);
+    read_at_ = Now();
+    is_reading_ = false;
+    was_read_.notify_all();
+    return keys_;
+  }
+
+  void NoteRefused() override {
+    const std::lock_guard lock(mutex_);
+    were_refused_ = true;
+  }
+
+ private:
+  const fs::path file_;
+  std::mutex mutex_;
+  std::condition_variable was_read_;
+  store::Credentials keys_;
+  Instant read_at_ = Now();
+  bool were_refused_ = false;
+  bool is_reading_ = false;
+  Instant wait_until_;  // Other requests wait for the present reading until then.
+};
 
 }  // namespace
 
@@ -120,57 +179,13 @@ std::string ReadClusterSecret(const fs::path& file) {
 
 std::string NewSecret() { return Hex(RandomBytes(kNewSecretBytes)); }
 
-std::optional<store::Credentials> StoreKeysFromEnvironment() { return KeysFrom(FromEnvironment); }
-
-store::Credentials ReadStoreKeys(const fs::path& file) {
-  std::optional<store::Credentials> keys = file.empty() ? StoreKeysFromEnvironment() : std::nullopt;
-  if (!file.empty()) {
-    std::map<std::string, std::string> variables;
-    const std::string content = ReadPrivateFile(file);
-    for (const std::string_view line : absl::StrSplit(content, '\n')) {
-      variables.insert(absl::StrSplit(absl::StripAsciiWhitespace(line), absl::MaxSplits('=', 1)));
-    }
-    keys = KeysFrom([&](const char* name) { return variables[name]; });
-  }
-  if (!keys) {
-    throw Error(sqlstate::kInvalidParameter, "the object store's keys are missing: set {} and {} in {}", kAccessKey,
-                kSecretKey, file.empty() ? "the environment" : file.string());
-  }
-  return *keys;
+std::optional<store::Credentials> StoreKeysFromEnvironment() {
+  return KeysFrom(FromEnvironment, /*were_refused=*/false);
 }
 
-std::function<store::Credentials()> FollowStoreKeys(const fs::path& file) {
-  struct Followed {
-    store::Credentials keys;
-    Instant read_at = Now();
-    bool reading = false;
-    bool is_stale = false;
-    std::condition_variable was_read;
-    std::mutex mutex;
-  };
-  return [file, followed = std::make_shared<Followed>(ReadStoreKeys(file))] {
-    std::unique_lock lock(followed->mutex);
-    followed->was_read.wait(lock, [&] { return !followed->is_stale; });
-    if (followed->reading || Now() - followed->read_at < kKeysReadPeriod) return followed->keys;
-    // A role's service may be slow, which should hold up only this request. But after an idle time the keys may have
-    // expired.
-    store::Credentials keys = followed->keys;
-    followed->reading = true;
-    followed->is_stale = Now() - followed->read_at > 2 * kKeysReadPeriod;
-    lock.unlock();
-    try {
-      keys = ReadStoreKeys(file);
-    } catch (const std::exception& error) {
-      spdlog::warn("keeping the store's earlier keys: {}", error.what());
-    }
-    lock.lock();
-    followed->keys = std::move(keys);
-    followed->read_at = Now();
-    followed->reading = followed->is_stale = false;
-    followed->was_read.notify_all();
-    return followed->keys;
-  };
-}
+store::Credentials ReadStoreKeys(const fs::path& file) { return ReadKeys(file, /*were_refused=*/false); }
+
+std::shared_ptr<store::KeySource> FollowStoreKeys(const fs::path& file) { return std::make_shared<FollowedKeys>(file); }
 
 void WriteStoreKeys(const fs::path& file, const store::Credentials& keys) {
   ReplaceFile(file, fmt::format("{}={}\n{}={}\n{}={}\n", kAccessKey, keys.access_key, kSecretKey, keys.secret_key,

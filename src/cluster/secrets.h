@@ -1,7 +1,7 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -23,7 +23,7 @@ std::optional<store::Credentials> StoreKeysFromEnvironment();
 // asks for a role's keys instead.
 store::Credentials ReadStoreKeys(const std::filesystem::path& file);
 // Gives the file's keys as they are replaced, within a second. While it is unusable, the last good ones stay.
-std::function<store::Credentials()> FollowStoreKeys(const std::filesystem::path& file);
+std::shared_ptr<store::KeySource> FollowStoreKeys(const std::filesystem::path& file);
 void WriteStoreKeys(const std::filesystem::path& file, const store::Credentials& keys);
 // If the environment asks for a role, puts that wish in the file and returns true.
 bool WriteStoreRole(const std::filesystem::path& file);

@@ -99,7 +99,7 @@ class HttpClient::Transfer {
   }
 
   void Sign(const HttpClient& client, std::string_view body) {
-    const Credentials credentials = client.credentials_();
+    const Credentials credentials = client.key_source_ ? client.key_source_->Current() : client.fixed_keys_;
     Set(CURLOPT_AWS_SIGV4, client.signing_scope_.c_str());
     Set(CURLOPT_USERNAME, credentials.access_key.c_str());
     Set(CURLOPT_PASSWORD, credentials.secret_key.c_str());
@@ -173,8 +173,8 @@ class HttpClient::Transfer {
 HttpClient::HttpClient(const S3Options& options)
     : endpoint_(options.endpoint),
       signing_scope_(fmt::format("aws:amz:{}:s3", options.region)),
-      credentials_(options.current_credentials ? options.current_credentials
-                                               : [fixed = options.credentials] { return fixed; }) {
+      fixed_keys_(options.credentials),
+      key_source_(options.key_source) {
   static const CURLcode initialized = curl_global_init(CURL_GLOBAL_DEFAULT);
   VARVE_CHECK(initialized == CURLE_OK);
   if (!std::regex_match(endpoint_,
@@ -203,6 +203,10 @@ HttpResponse HttpClient::Send(const HttpRequest& request, const Patience& patien
   if (response.status != 0) KeepChannel(std::move(channel));
   if (response.status == 403 && response.body.contains("RequestTimeTooSkewed")) FollowStoreClock(response);
   return response;
+}
+
+void HttpClient::NoteKeysRefused() {
+  if (key_source_) key_source_->NoteRefused();
 }
 
 void HttpClient::FollowStoreClock(const HttpResponse& response) {

@@ -55,6 +55,9 @@ class HttpClient {
   // One attempt.
   HttpResponse Send(const HttpRequest& request, const Patience& patience);
 
+  // Asks for new keys, if they have a source.
+  void NoteKeysRefused();
+
   const std::string& endpoint() const { return endpoint_; }
 
  private:
@@ -70,9 +73,10 @@ class HttpClient {
 
   std::string endpoint_;
   const std::string signing_scope_;
-  const std::function<Credentials()> credentials_;
-  std::atomic<Duration> store_clock_lead_{};  // Zero until the store refuses this host's time.
-  std::atomic<int> requests_ = 0;             // Under way.
+  const Credentials fixed_keys_;
+  const std::shared_ptr<KeySource> key_source_;  // If set, it replaces those.
+  std::atomic<Duration> store_clock_lead_{};     // Zero until the store refuses this host's time.
+  std::atomic<int> requests_ = 0;                // Under way.
   std::atomic<int> hedges_ = 0;
   std::mutex mutex_;
   std::vector<Channel> idle_channels_;

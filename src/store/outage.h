@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/cause.h"
 #include "base/error.h"
 
 namespace varve::store {
@@ -11,11 +12,23 @@ inline constexpr std::string_view kIsFull = "the object store is full";
 
 inline constexpr std::string_view kOutage = "the object store is unavailable";
 
-// What a call throws once it has waited for the store in vain, and how to tell that from another 57P03.
-inline Error Outage(std::string_view details) { return {sqlstate::kUnavailable, "{}{}", kOutage, details}; }
+// A call throws this once it has waited for the store in vain.
+inline Error Outage(std::string_view details) {
+  return Error(sqlstate::kUnavailable, "{}{}", kOutage, details).Because(Cause::kStoreOutage);
+}
 
 inline bool IsOutage(const Error& error) {
   return error.code() == sqlstate::kUnavailable && std::string_view(error.what()).contains(kOutage);
 }
+
+// A write throws this if the store has said that it has no room. Throttling and silence never give it.
+inline Error Full(std::string_view details) {
+  return Error("53100", "{}{}", kIsFull, details).Because(Cause::kStoreFull);
+}
+
+inline bool IsFull(const Error& error) { return error.cause() == Cause::kStoreFull; }
+
+// Whether the store has answered a request with a refusal that a repeat would get too, for whatever reason.
+inline bool IsRefusal(const Error& error) { return error.code() == sqlstate::kIoError || IsFull(error); }
 
 }  // namespace varve::store

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "store/http_client.h"
 #include "store/s3_text.h"
+#include "store/write_guard.h"
 
 namespace varve::store {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 const Patience kPatience{.abandon_after = 3s};
 
 std::string Ask(const std::string& service, HttpRequest request) {
+  // This is no write to the store. The caller's guard would ask the store, which needs the keys that are being fetched.
+  const WriteGuard unchecked([] {});
   request.is_signed = false;
   HttpResponse response = HttpClient({.endpoint = service}).Send(request, kPatience);
   if (response.status == 200) return std::move(response.body);

@@ -9,6 +9,7 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/metrics.h"
+#include "store/outage.h"
 #include "store/s3_text.h"
 #include "store/write_guard.h"
 
@@ -21,6 +22,9 @@ constexpr size_t kSmallAnswerBytes = 64 << 10;
 constexpr uint64_t kSlowestStoredBytesPerSecond = 16 << 20;
 // Replaced keys are noticed within a second. After this, another node may as well do the work.
 constexpr Duration kNewKeysLimit = 3s;
+// A single attempt is the log's. Its answer must be heard if it comes before the commit's 10 s are over, since only
+// that tells a slow store from a silent one.
+constexpr Duration kShortestSingleTimeout = 8s;
 constexpr int kThrottledWithoutPause = 3;
 constexpr Duration kFirstThrottledPause = 50ms;
 constexpr int kMostThrottledDoublings = 5;
@@ -38,6 +42,21 @@ void Count(const HttpRequest& request, const HttpResponse& response, Duration el
 
 bool IsThrottling(long status, std::string_view code) {
   return status == 429 || code == "SlowDown" || code.starts_with("Throttl") || code == "RequestLimitExceeded";
+}
+
+// S3 itself is never full. Others answer 507, or name their quota, as in QuotaExceeded (Ceph) and
+// XMinioAdminBucketQuotaExceeded. With a status that asks for a repeat, a quota is one of requests.
+bool SaysFull(long status, std::string_view code, std::string_view message) {
+  // MinIO has no code for a disk that fills during the write. It passes its system's error on in an InternalError.
+  const bool is_disk_full = message.contains("no space left on device") || message.contains("disk quota exceeded");
+  return status == 507 || is_disk_full || (code.ends_with("QuotaExceeded") && status != 429 && status != 503);
+}
+
+bool SaysKeysExpired(std::string_view code) { return code == "ExpiredToken" || code == "TokenRefreshRequired"; }
+
+// Some stores forget temporary keys as they expire, and then call them unknown.
+bool RefusesKeys(std::string_view code) {
+  return SaysKeysExpired(code) || code.starts_with("InvalidToken") || code == "InvalidAccessKeyId";
 }
 
 bool IsSafeRedirect(const HttpResponse& response, std::string_view endpoint) {
@@ -91,7 +110,8 @@ S3Reply S3Caller::Call(const S3Call& call) {
 }
 
 bool S3Caller::TryOnce(const S3Call& call) {
-  const auto reply = Attempt(call, NewRetries(call).timeout(), true);
+  const auto reply =
+      Attempt(call, std::max(NewRetries(call).timeout(), std::min(kShortestSingleTimeout, give_up_after_)), true);
   // The caller tries again by itself, and cannot tell throttling from other faults.
   if (const int excess = throttled_in_a_row_ - kThrottledWithoutPause; !reply && excess >= 0) {
     spdlog::warn("the object store is throttling writes: {}", reply.error());
@@ -163,9 +183,13 @@ std::expected<S3Reply, std::string> S3Caller::Attempt(const S3Call& call, Durati
 
   if (!code.empty() && (code == call.tolerated || (call.is_conditional && code == kConditionFailed))) return reply;
   if (call.ends_at_conflict && (http.status == 409 || code == "ConditionalRequestConflict")) return reply;
-  const std::string failure = describe(fmt::format("HTTP {} {} {}", http.status, code, error.child_value("Message")));
+  const std::string_view message = error.child_value("Message");
+  const std::string failure = describe(fmt::format("HTTP {} {} {}", http.status, code, message));
   if (turn && IsThrottling(http.status, code)) turn->NoteRefusal(failure);
-  if (IsPassing(http.status, code) || (awaits_keys && code == "ExpiredToken")) return std::unexpected(failure);
+  if (call.request.method != "GET" && SaysFull(http.status, code, message))
+    throw Full("; add room, or free some: " + failure);
+  if (RefusesKeys(code)) http_.NoteKeysRefused();
+  if (IsPassing(http.status, code) || (awaits_keys && SaysKeysExpired(code))) return std::unexpected(failure);
   throw Error(sqlstate::kIoError, "the object store {}: {}", Refusal(http.status, code), failure);
 }
 

@@ -35,7 +35,7 @@ struct S3Reply {
 std::string DigestHeader(std::string_view body);
 
 // Tells successes, passing faults and refusals apart. A refusal, such as a 403 or a missing bucket, throws 58030 at
-// once. Thread-safe.
+// once, or 53100 if the store says that it is full. Thread-safe.
 class S3Caller {
  public:
   explicit S3Caller(const S3Options& options) : http_(options), give_up_after_(options.give_up_after) {}

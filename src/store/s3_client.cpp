@@ -119,7 +119,9 @@ class S3Client : public ObjectStore {
       const std::string target = fmt::format("{}{}&max-keys={}{}", bucket_path_, query, wanted, continuation);
       const S3Reply reply = caller_.Call({.request = {.target = target}, .root = "ListBucketResult"});
       const pugi::xml_node page = reply.xml.document_element();
-      for (const pugi::xml_node entry : page.children("Contents")) listed.push_back(ReadListed(entry));
+      // A store may ignore the wish for encoded keys, and a "+" or "%" in one is then just that.
+      const bool is_encoded = std::string_view(page.child_value("EncodingType")) == "url";
+      for (const pugi::xml_node entry : page.children("Contents")) listed.push_back(ReadListed(entry, is_encoded));
       if (!page.child("IsTruncated").text().as_bool()) break;
       continuation = "&continuation-token=" + EscapeUrl(page.child_value("NextContinuationToken"));
       empty_pages = page.child("Contents") ? 0 : empty_pages + 1;
@@ -144,7 +146,7 @@ class S3Client : public ObjectStore {
         try {
           retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
         } catch (const Error& error) {
-          if (!IsOutage(error)) throw;
+          if (error.cause() != Cause::kStoreOutage) throw;
           failure = KeysLeft(error.code(), "{}", error.what());
           break;
         }
@@ -201,10 +203,12 @@ class S3Client : public ObjectStore {
     return path;
   }
 
-  ObjectInfo ReadListed(pugi::xml_node entry) const {
-    std::string escaped = entry.child_value("Key");
-    std::ranges::replace(escaped, '+', ' ');
-    const std::string key = UnescapeUrl(escaped);
+  ObjectInfo ReadListed(pugi::xml_node entry, bool is_encoded) const {
+    std::string key = entry.child_value("Key");
+    if (is_encoded) {
+      std::ranges::replace(key, '+', ' ');
+      key = UnescapeUrl(key);
+    }
     if (!key.starts_with(prefix_)) throw Error(sqlstate::kIoError, "the object store listed a foreign key, {}", key);
     return {key.substr(prefix_.size()), entry.child("Size").text().as_ullong(), entry.child_value("ETag")};
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 
@@ -15,13 +14,23 @@ struct Credentials {
   std::string session_token;
 };
 
+// Gives keys that change while the client runs. Thread-safe.
+class KeySource {
+ public:
+  virtual ~KeySource() = default;
+
+  // It is called for each request, so it must return within a bounded time, and must not call the store.
+  virtual Credentials Current() = 0;
+  // The store has refused keys that Current gave, so the source should fetch new ones though they do not seem due.
+  virtual void NoteRefused() = 0;
+};
+
 struct S3Options {
   std::string endpoint;  // http(s)://host[:port]
   std::string location;  // s3://BUCKET[/PREFIX]; a trailing slash makes no difference.
   std::string region = "us-east-1";
-  Credentials credentials;  // The only source: the client never probes for others.
-  // If set, it replaces `credentials` for each request. Thread-safe.
-  std::function<Credentials()> current_credentials;
+  Credentials credentials;                // The only source: the client never probes for others.
+  std::shared_ptr<KeySource> key_source;  // If set, it replaces `credentials`.
   Duration give_up_after = 30s;
 };
 

@@ -11,6 +11,7 @@ from urllib.parse import parse_qsl, quote, unquote, urlsplit
 
 BUCKET = "locked"
 WEB_TOKEN = "a+web/token"
+ENCODED = "<EncodingType>url</EncodingType>"
 
 
 class StrictS3(ThreadingHTTPServer):
@@ -24,9 +25,12 @@ class StrictS3(ThreadingHTTPServer):
         self.generation = 0  # Only its keys are taken.
         self.throttles_the_log = False
         self.moved = False
+        self.life_of_keys_s = 2
+        self.answers = threading.Event()  # While it is clear, the store is silent, but the role's service is not.
+        self.answers.set()
 
     def keys(self):
-        expiration = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 2))
+        expiration = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + self.life_of_keys_s))
         token = f"token-{self.generation}"
         return {"AccessKeyId": "a", "SecretAccessKey": "s", "Expiration": expiration}, token
 
@@ -38,8 +42,11 @@ def error(status, code, message=""):
 class Handler(BaseHTTPRequestHandler):
     def serve(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        is_for_store = ".localhost" in self.headers["Host"]
+        if is_for_store:
+            self.server.answers.wait()
         with self.server.lock:
-            status, content = (self.store if ".localhost" in self.headers["Host"] else self.role)(body)
+            status, content = (self.store if is_for_store else self.role)(body)
         content = content.encode() if isinstance(content, str) else content
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
@@ -85,7 +92,7 @@ class Handler(BaseHTTPRequestHandler):
                 k for k in sorted(server.objects) if k.startswith(query["prefix"]) and k > query.get("start-after", "")
             ]
             entries = [f"<Contents><Key>{quote(k)}</Key><Size>{len(server.objects[k])}</Size></Contents>" for k in keys]
-            return 200, f"<ListBucketResult>{''.join(entries[: int(query['max-keys'])])}</ListBucketResult>"
+            return 200, f"<ListBucketResult>{ENCODED}{''.join(entries[: int(query['max-keys'])])}</ListBucketResult>"
         if key not in server.objects:
             return error(404, "NoSuchKey")
         if wanted := re.match(r"bytes=(\d+)-(\d+)", self.headers.get("Range", "")):

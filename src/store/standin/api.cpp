@@ -118,6 +118,7 @@ Reply Api::List(const Request& request, bool empty_page) {
   pugi::xml_document document;
   pugi::xml_node page = document.append_child("ListBucketResult");
   const bool escape = request.Parameter("encoding-type") == "url";
+  if (escape) AddElement(page, "EncodingType", "url");
   for (const ObjectInfo& object : found) {
     last_key = object.key.substr(bucket.size());
     const pugi::xml_node entry = page.append_child("Contents");

@@ -48,6 +48,7 @@ std::optional<Refusal> RefusalOf(const std::function<void()>& work) try {
   return refusal;
 } catch (const std::exception& error) {
   spdlog::error("the stand-in store failed a request: {}", error.what());
+  if (CurrentError().code() == "53100") return Refusal(507, "InsufficientStorage", error.what());
   return Refusal(500, "InternalError", error.what());
 }
 

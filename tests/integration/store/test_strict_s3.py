@@ -1,11 +1,14 @@
 """A cluster on a mock of S3 as it is commonly run: a role's keys, Object Lock, the bucket in the host name."""
 
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from tests.support.cluster import CommandError, wait_until
+from tests.support.metrics import get
 from tests.support.strict_s3 import BUCKET, WEB_TOKEN, StrictS3
 
 
@@ -44,6 +47,43 @@ def test_writes_and_cold_reads_go_on_through_new_keys_throttling_and_a_move(
     cluster.empty_caches()
     s3.generation += 1
     assert cluster.sql("SELECT sum(n) FROM t") == [(7,)]
+    cluster.down()
+
+
+def start_with_a_role(s3, make_cluster, monkeypatch):
+    monkeypatch.setenv("VARVE_STORE_ROLE", "instance")
+    monkeypatch.setenv("VARVE_STORE_ROLE_URL", s3.url)
+    cluster = make_cluster(store=f"s3://{BUCKET}/db", store_endpoint=s3.endpoint, workers=1)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    return cluster
+
+
+def test_replicas_report_a_stall_and_go_on_though_their_keys_fell_due_in_it(s3, make_cluster, monkeypatch):
+    cluster = start_with_a_role(s3, make_cluster, monkeypatch)
+
+    def health():
+        return {get(node.metrics, "/health") for node in cluster.nodes("meta")}
+
+    def commits():
+        with contextlib.suppress(psycopg.Error):
+            return cluster.sql("CREATE OR REPLACE TABLE u AS SELECT 2") == []
+
+    s3.answers.clear()
+    try:
+        wait_until(lambda: health() == {(503, "this replica gets no answer from the object store\n")}, "an alarm", 30)
+    finally:
+        s3.answers.set()
+    wait_until(commits, "a commit", 45)
+    wait_until(lambda: health() == {(200, "ok\n")}, "healthy replicas")
+    cluster.down()
+
+
+def test_keys_are_renewed_when_the_store_says_that_they_have_expired(s3, make_cluster, monkeypatch):
+    s3.life_of_keys_s = 3600
+    cluster = start_with_a_role(s3, make_cluster, monkeypatch)
+    s3.generation += 1
+    cluster.sql("INSERT INTO t VALUES (2)")
+    assert cluster.sql("SELECT sum(n) FROM t") == [(3,)]
     cluster.down()
 
 

@@ -23,7 +23,7 @@ TEST(StoreKeys, NoRequestAfterAnIdleTimeGetsTheOldOnes) {
   std::barrier start(kThreads);
   InParallel(kThreads, kThreads, [&](size_t, size_t) {
     start.arrive_and_wait();
-    EXPECT_EQ(keys().access_key, "new");
+    EXPECT_EQ(keys->Current().access_key, "new");
   });
 }
 
