@@ -216,6 +216,7 @@ std::vector<pb::Outcome> Catalog::Apply(Slot slot, const pb::Batch& batch) {
   RequireKnownFields(batch);
   state_->slot = slot;
   const Timestamp time{Duration(batch.timestamp_us())};
+  state_->timeline.NoteShownBy(Timestamp(Duration(batch.previous_shown_by_us())));
   state_->timeline.NoteWallClock(time);
   std::vector<pb::Outcome> outcomes;
   outcomes.reserve(batch.commands_size());

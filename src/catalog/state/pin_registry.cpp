@@ -9,6 +9,7 @@
 #include <set>
 
 #include "catalog/limits.h"
+#include "catalog/state/overdue_round.h"
 #include "catalog/state/state.h"
 #include "catalog/tables/column_trail.h"
 
@@ -38,9 +39,9 @@ struct Reader {
 // The versions in which each table can be read. Rows about no table, with ID 0, follow the default retention.
 using ReadableRanges = std::map<TableId, std::pair<Version, Version>>;
 
-ReadableRanges FindReadableRanges(const State& state) {
+ReadableRanges FindReadableRanges(const State& state, const Tables& tables) {
   ReadableRanges ranges{{0, {state.timeline.AgedBy(Duration(state.settings.default_retention_us())), kNever}}};
-  for (const auto& [id, table] : state.tables.all()) ranges[id] = {table.horizon(), table.dropped()};
+  for (const auto& [id, table] : tables.all()) ranges[id] = {table.horizon(), table.dropped()};
   for (auto& [id, range] : ranges) range.first = std::max(range.first, state.tables.first_version());
   return ranges;
 }
@@ -65,6 +66,7 @@ HistoryEntry ToEntry(const pb::HistoryRecord& row, const ReadableRanges& ranges)
 struct PinRegistry::Shared {
   std::mutex mutex;
   Catalog catalog;
+  OverdueRound overdue_round;
   std::deque<SlotView> recent;  // Consecutive, up to the catalog's.
   std::list<Reader> readers;
   std::deque<std::weak_ptr<const DerivedFiles>> derived_pins;  // Oldest first.
@@ -161,7 +163,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
     const std::lock_guard lock(shared_->mutex);
     RequireExists(at);
-    const TableHistory* history = state().tables.Find(id);
+    const TableHistory* history = readable_tables().Find(id);
     if (history && at < history->created()) return nullptr;
     // UNDROP names the table's last change, which may precede the first version of a restored database.
     auto table = history ? Kept(*history, at) : nullptr;
@@ -173,11 +175,11 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   std::shared_ptr<const Table> FindDropped(const TableName& name, Version at,
                                            std::span<const TableId> passed_over) override {
     const std::lock_guard lock(shared_->mutex);
-    const TableHistory* history = state().tables.LastDropped(name, at, passed_over);
+    const TableHistory* history = readable_tables().LastDropped(name, at, passed_over);
     if (history) return Pinned(history->At(history->dropped() - 1), history->dropped() - 1);
-    const TableHistory* expired = state().tables.LastDroppedOrExpired(name, at);
+    const TableHistory* expired = readable_tables().LastDroppedOrExpired(name, at);
     if (expired && expired->horizon() >= expired->dropped()) {
-      throw state().tables.Expired(name, expired->dropped() - 1);
+      throw readable_tables().Expired(name, expired->dropped() - 1);
     }
     return nullptr;
   }
@@ -201,7 +203,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
       RequireExists(at);
       bool any_expired = false;
       for (const TableName& name : state().tables.Names(at)) {
-        const TableHistory* history = state().tables.HolderOf(name, at);
+        const TableHistory* history = readable_tables().HolderOf(name, at);
         if (auto table = history ? Readable(*history, at) : nullptr) {
           tables.push_back(std::move(table));
         } else {
@@ -234,7 +236,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   std::vector<HistoryEntry> History() override {
     std::unique_lock lock(shared_->mutex);
     const PackedQueue<pb::HistoryRecord> rows = state().history;
-    const ReadableRanges ranges = FindReadableRanges(state());
+    const ReadableRanges ranges = FindReadableRanges(state(), readable_tables());
     lock.unlock();
     std::vector<HistoryEntry> entries;
     for (const pb::HistoryRecord& row : rows.items()) {
@@ -271,6 +273,8 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
 
  private:
   const State& state() const { return shared_->catalog.state(); }
+  // Every check of a horizon goes by these.
+  const Tables& readable_tables() const { return shared_->overdue_round.ReadableTables(state()); }
 
   void RequireExists(Version at) const {
     if (at <= newest_) return;
@@ -278,10 +282,10 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   }
 
   std::shared_ptr<const Table> Read(const TableName& name, Version at) const {
-    const TableHistory* history = state().tables.Resolve(name, at);
+    const TableHistory* history = readable_tables().Resolve(name, at);
     if (!history) return nullptr;
     if (auto table = Readable(*history, at)) return table;
-    throw state().tables.Expired(name, at);
+    throw readable_tables().Expired(name, at);
   }
 
   std::shared_ptr<const Table> Readable(const TableHistory& history, Version at) const {
@@ -303,7 +307,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     const std::lock_guard lock(shared_->mutex);
     RequireExists(std::max(after, through));
     auto before = Pinned(Read(name, after), after);
-    const std::vector<Version> versions = state().tables.VersionsIn(name, after, through);
+    const std::vector<Version> versions = readable_tables().VersionsIn(name, after, through);
     if (versions.size() > kMaxVersionsInChanges) {
       throw Error(sqlstate::kLimitExceeded, "table \"{}\" has {} versions in that range; ask for at most {} at a time",
                   name.name, versions.size(), kMaxVersionsInChanges);
@@ -350,6 +354,11 @@ void PinRegistry::Reset(Catalog catalog) {
   std::swap(shared_->catalog, catalog);  // The old one is freed outside the lock.
   shared_->recent.clear();
   shared_->RememberSlot();
+}
+
+void PinRegistry::NoteTimeSinceRound(uint64_t rounds, Duration elapsed) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->overdue_round.NoteElapsed(shared_->catalog.state(), rounds, elapsed);
 }
 
 Catalog PinRegistry::Copy() const {

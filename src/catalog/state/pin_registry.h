@@ -39,6 +39,8 @@ class PinRegistry {
   std::vector<pb::Outcome> Apply(Slot slot, const pb::Batch& batch);
   // Jumps ahead to a loaded checkpoint. Snapshots and their pins stay.
   void Reset(Catalog catalog);
+  // A replica has counted `elapsed` since that round, which expires versions if the next is overdue (overdue_round.h).
+  void NoteTimeSinceRound(uint64_t rounds, Duration elapsed);
 
   Catalog Copy() const;
   // For a short look, which holds up all pins.

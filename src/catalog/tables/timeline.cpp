@@ -1,5 +1,7 @@
 #include "catalog/tables/timeline.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -21,6 +23,8 @@ Timeline::Timeline(const pb::SavedTimeline& saved)
     jumps_.push_back({Timestamp(Duration(one.from_us())), Timestamp(Duration(one.to_us()))});
   is_ahead_ = saved.is_ahead();
   for (const auto& one : saved.misdated()) misdated_.push_back({Timestamp(Duration(one.since_us())), one.last()});
+  for (const auto& one : saved.doubts())
+    doubts_.Push({Timestamp(Duration(one.since_us())), Timestamp(Duration(one.until_us()))});
 }
 
 void Timeline::Save(pb::SavedTimeline& saved) const {
@@ -45,6 +49,17 @@ void Timeline::Save(pb::SavedTimeline& saved) const {
     out.set_since_us(one.since.time_since_epoch().count());
     out.set_last(one.last);
   }
+  for (const Doubt& one : doubts_.items()) {
+    auto& out = *saved.add_doubts();
+    out.set_since_us(one.since.time_since_epoch().count());
+    out.set_until_us(one.until.time_since_epoch().count());
+  }
+}
+
+void Timeline::NoteShownBy(Timestamp time) {
+  const bool ends_with_commit = !commit_times_.empty() && commit_times_.back() == time_;
+  if (!ends_with_commit || time <= time_) return;
+  if (doubts_.empty() || doubts_.back().until < time) doubts_.Push({time_, time});
 }
 
 void Timeline::NoteWallClock(Timestamp reading) {
@@ -100,13 +115,21 @@ Version Timeline::VersionAt(Timestamp time) const {
   }
   const Version version = first_timed() + count - 1;
   // A time that was taken from sys.history means its version all the same.
-  const bool is_of_commit = count > 0 && commit_times_[count - 1] == time;
+  if (count > 0 && commit_times_[count - 1] == time) return version;
   for (const Misdated& one : misdated_) {
-    if (is_of_commit || time <= one.since || version >= one.last) continue;
+    if (time <= one.since || version >= one.last) continue;
     throw Error(sqlstate::kInvalidParameter,
                 "that time is ambiguous, since the clock was set back and versions {} to {} may be dated too late; "
                 "name a version",
                 version + 1, one.last);
+  }
+  const size_t begun = doubts_.CountLeading([&](const Doubt& one) { return one.since < time; });
+  if (begun > 0 && time < doubts_[begun - 1].until) {
+    const Doubt& doubt = doubts_[begun - 1];
+    throw Error(sqlstate::kInvalidParameter,
+                "that time is ambiguous, since reads may have missed the commit of {:%F %T} UTC until {:%F %T} UTC, "
+                "as in an outage or a crash; name a time outside those two, or a version from sys.history",
+                doubt.since, doubt.until);
   }
   return version;
 }
@@ -115,6 +138,9 @@ void Timeline::ForgetAgesOver(Duration age) { stamps_.Pop(std::max<size_t>(Count
 
 void Timeline::ForgetTimesBefore(Version version) {
   if (version > first_timed()) commit_times_.Pop(version - first_timed());
+  if (!commit_times_.empty()) {
+    doubts_.Pop(doubts_.CountLeading([&](const Doubt& one) { return one.until <= commit_times_.front(); }));
+  }
   if (!is_ahead_) std::erase_if(misdated_, [&](const Misdated& one) { return one.last < version; });
 }
 

@@ -26,7 +26,9 @@ class Timeline {
   Duration clock() const { return clock_; }
   uint64_t rounds() const { return rounds_; }
 
-  // Of a slot, before its commits.
+  // Records that reads may have missed the last slot's commits, if it had any, until `time`. Call it first for a slot.
+  void NoteShownBy(Timestamp time);
+  // Takes a slot's timestamp, before its commits.
   void NoteWallClock(Timestamp reading);
   // The new version's timestamp is then time().
   Version Commit(Timestamp proposed);
@@ -36,7 +38,7 @@ class Timeline {
 
   // The last version that is known to have been committed at least `age` ago.
   Version AgedBy(Duration age) const;
-  // Throws 72000 if that is forgotten, and 22023 if a wrong clock has made it ambiguous.
+  // Throws 72000 if that time is forgotten, and 22023 if a wrong clock or a late commit has put it in doubt.
   Version VersionAt(Timestamp time) const;
 
   void ForgetAgesOver(Duration age);
@@ -62,6 +64,12 @@ class Timeline {
     Version last;
   };
 
+  // A commit is dated `since`, but reads may have missed it until `until`, as when the store was away meanwhile.
+  struct Doubt {
+    Timestamp since;
+    Timestamp until;
+  };
+
   Version first_timed() const { return version_ + 1 - commit_times_.size(); }
   size_t CountStampsAged(Duration age) const;
 
@@ -74,6 +82,7 @@ class Timeline {
   std::vector<Jump> jumps_;  // The last few.
   bool is_ahead_ = false;    // Of the wall clock, as that came back.
   std::vector<Misdated> misdated_;
+  SharedQueue<Doubt> doubts_;  // They are in the order of both their times.
 };
 
 }  // namespace varve::catalog

@@ -284,6 +284,28 @@ TEST_F(RetentionTest, TimestampsRiseAndAnAnsweredTimeGetsNoOtherAnswer) {
   EXPECT_EQ(CodeOf([&] { snapshot->VersionAt(start + 1h); }), "22023");
 }
 
+TEST_F(RetentionTest, RefusesTheTimesInWhichACommitMayNotHaveBeenShown) {
+  const Timestamp start = db.wall;
+  const auto log_that_it_was_shown_by = [&](Duration since) {
+    pb::Batch batch;
+    batch.set_timestamp_us((db.wall = start + since).time_since_epoch().count());
+    batch.set_previous_shown_by_us(batch.timestamp_us());
+    db.registry.Apply(db.replica.slot() + 1, batch);
+    db.replica.Apply(db.replica.slot() + 1, batch);
+  };
+  db.wall = start + 10s;
+  Replace();
+  db.RestartFromCheckpoint();
+  log_that_it_was_shown_by(20s);
+  log_that_it_was_shown_by(30s);  // The slot before this one has no commit.
+  db.RestartFromCheckpoint();
+  const auto snapshot = db.Pin();
+  EXPECT_EQ(snapshot->VersionAt(start + 10s - 1us), 1);
+  for (const Duration since : {10s, 20s, 25s}) EXPECT_EQ(snapshot->VersionAt(start + since), 2);
+  for (const Duration since : {10s + 1us, 20s - 1us})
+    EXPECT_EQ(CodeOf([&] { snapshot->VersionAt(start + since); }), "22023");
+}
+
 TEST_F(RetentionTest, RefusesTheTimesThatAClockWhichWasAheadHasMadeAmbiguous) {
   const Timestamp start = db.wall;
   const auto at = [&](Duration since) { return CodeOf([&] { db.Pin()->VersionAt(start + since); }); };
