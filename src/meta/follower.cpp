@@ -186,6 +186,7 @@ void Follower::OnMessage(NodeId from, const pb::Message& message) {
                 message.replica());
   }
   silence_.Heard(from);
+  registry_.NoteTimeSinceRound(message.rounds(), Duration(message.since_round_us()));
   if (message.store_is_slow()) slow_round_ = std::max(slow_round_, message.round());
   if (message.round() != 0) rounds_.Answered(from, message.round(), message.head());
   if (message.round() < replica_clocks_[from].round) return;

@@ -92,7 +92,7 @@ std::string EncodeSeal(uint64_t slot_hash);
 
 // Calls `decode`, and adds the object's key to its errors.
 auto Decoding(std::string_view key, const auto& decode) try { return decode(); } catch (const Error& error) {
-  throw Error(error.code(), "{}: {}", key, error.what());
+  throw error.Reworded("{}: {}", key, error.what());
 }
 
 }  // namespace varve::meta

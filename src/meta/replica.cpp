@@ -4,8 +4,6 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "catalog/tables/timeline.h"
-#include "meta/room/full_store.h"
 
 namespace varve::meta {
 namespace {
@@ -14,6 +12,10 @@ constexpr Duration kHeartbeatPeriod = 75ms;
 // How long work waits for the preferred replica before any other proposes it.
 constexpr Duration kPatience = 1s;
 constexpr Duration kTakeOverReadingPeriod = 1s;
+// The read lease is renewed each second, so these many seconds without a renewal show a lost store. Only the longer one
+// is told to the operator, so that a single lost request raises no alarm.
+constexpr Duration kStoreSeemsLostAfter = 2s;
+constexpr Duration kStoreIsLostAfter = 15s;
 // A version is refused up to two rounds and one PUT after its window ends, which is then within two intervals.
 constexpr int kRoundsPerInterval = 2;
 // A follower answers a round with a hold, which can take a few more rounds to be logged.
@@ -62,34 +64,27 @@ Replica::Replica(ReplicaConfig config, Effects& effects)
 void Replica::Describe(pb::Message& status) const {
   status.set_replica(config_.index);
   status.set_replica_count(replica_count());
-  status.set_clock_us(clocks_.wall.time_since_epoch().count());
-  const Timestamp redated = clocks_.wall - SinceLastReading();
-  const Timestamp own = redated + catalog::kClockTolerance < last_reading_ ? redated : clocks_.wall;
-  status.set_lowest_clock_us(std::min(own, set_back_to_.value_or(own)).time_since_epoch().count());
   status.set_clock_id(config_.clock_id);
+  slot_clock_.Describe(status);
   // In a full store, there may be no proposal whose stall would tell the others to take over.
-  status.set_can_propose(CanPropose() && (!IsStoreFull() || ReachesStore()));
+  status.set_can_propose(CanPropose() && (!room_.is_full() || (ReachesStore() && room_.can_look_for_room())));
   status.set_store_is_slow(calls_.IsStoreSlow());
-  if (IsStoreFull() && IsActive()) {
-    status.set_rounds(catalog_.rounds());
-    status.set_since_round_us(round_timer_.SinceLast(clocks_.now).count());
-  }
+  status.set_rounds(catalog_.rounds());
+  status.set_since_round_us(round_timer_.SinceLast(clocks_.now).count());
   status.set_read_lease_us(config_.read_lease.count());
   *status.mutable_settings() = settings_;
   peers_.Stamp(clocks_.now, status);
 }
 
 void Replica::OnMessage(NodeId from, const pb::Message& message) {
-  other_clocks_.NoteOwn(clocks_);
+  slot_clock_.NoteOwnClocks();
   if (from < replica_count()) {
     peers_.Heard(clocks_, from, message);
-    other_clocks_.NoteReplica(from, {message.clock_id(), Duration(message.sent_us()), peers_.MadeAfter(from)});
-    lease_watch_.HeardReplica(message);
-    round_timer_.NoteOthers(clocks_.now, message.rounds(), Duration(message.since_round_us()));
+    slot_clock_.HeardReplica(from, message);
+    room_.HeardReplica(clocks_.now, message);
   } else {
     followers_[from] = std::max(followers_[from], message.round());
-    // One that cannot follow the log would answer no round.
-    if (IsStoreFull() && message.head() >= last_round_slot_) lease_watch_.HeardFollower(message);
+    room_.HeardFollower(message);
   }
   for (const pb::Submission& submission : message.submissions()) queue_.Add(clocks_.now, submission);
 }
@@ -101,7 +96,7 @@ void Replica::OnDisconnected(NodeId peer) {
 
 void Replica::OnTick() {
   queue_.DropOlderThan(clocks_.now - (calls_.IsStoreSlow() ? kSlowStoreTimeout : kRequestTimeout));
-  ReleaseReserveIfStuck();
+  MakeRoom();
   if (!IsActive()) return;
   read_lease_.Tick(clocks_, term_, has_witness_);
   if (clocks_.now >= next_heartbeat_) SendToReplicas(Status());
@@ -109,48 +104,26 @@ void Replica::OnTick() {
   if (confirmed() < tail_.head() || catalog_.slot() < tail_.head()) return;
   // Also while no slot gets through, since it may lack the room that garbage takes.
   if (MayWrite() && !peers_.HaveBetterProposer(clocks_.now)) collector_.Tick(clocks_.now);
-  if (IsStoreFull() && CanPropose()) {
-    idle_note_.Tick(clocks_.now, catalog_, round_timer_, IsPreferred());
-    sparing_rounds_.Tick(clocks_.now, catalog_, round_timer_.SinceLast(clocks_.now));
-    if (ReachesStore()) lease_watch_.Tick(catalog_);
-  }
-  if (!IsPreferred()) return;
-  // Room may be added at any time, and the next slot may be far off.
-  if (IsStoreFull() && !proposer_.running() && clocks_.now >= next_look_for_room_) {
-    next_look_for_room_ = clocks_.now + std::max<Duration>(RoundPeriod(config_), kPatience);
-    reserve_.Restore(clocks_.now);
-  }
-  if (IsCheckpointDue()) {
+  room_.Tick(clocks_.now, {.can_propose = CanPropose(),
+                           .is_preferred = IsPreferred(),
+                           .is_proposing = proposer_.running(),
+                           .reaches_store = ReachesStore()});
+  if (IsPreferred() && IsCheckpointDue()) {
     since_checkpoint_ = {};
-    truncator_.Start(
-        stored_log_.Truncate({tail_.head_hash(), term_, catalog_, tail_.ancestry(), clock_origins_}, config_.seed));
+    truncator_.Start(stored_log_.Truncate({tail_.head_hash(), term_, catalog_, tail_.ancestry(), slot_clock_.origins()},
+                                          config_.seed));
   }
 }
 
-// A starting replica must write before it proposes anything: its witness, its probes, or the notice of a take-over.
-void Replica::ReleaseReserveIfStuck() {
+void Replica::MakeRoom() {
   const bool awaits_first_write =
       IsActive() ? !may_write_ && peers_.HaveMajority(clocks_.now) : take_over_.is_writing();
-  if (!awaits_first_write) first_write_due_.reset();
-  if (awaits_first_write && !first_write_due_) first_write_due_ = clocks_.now;
-  if (owes_reserve_ && IsActive() && may_write_) {
-    reserve_.Restore(clocks_.now);
-    owes_reserve_ = !reserve_.found();
-  }
-  const std::optional<Instant> since = proposer_.running() ? proposal_.began : first_write_due_;
-  // All replicas are soon stuck on the same slot. The first releases for all, unless it too fails to.
-  const int64_t turn = awaits_first_write ? 1 : 1 + peers_.LiveCountBefore(clocks_.now);
-  if (!since || clocks_.now - *since <= turn * reserve_.StuckAfter()) return;
-  // A full store seems slow whenever a seal has waited for room.
-  if (calls_.IsStoreSlow() && !IsStoreFull()) return;
-  owes_reserve_ |= awaits_first_write;
-  if (!IsActive() || awaits_first_write || read_lease_.WasRenewedWithin(Reserve::kStuckAfter)) {
-    reserve_.Release(clocks_.now);
-  }
+  room_.MakeRoomForStart(clocks_.now, awaits_first_write, IsActive() && may_write_);
+  if (proposer_.running()) room_.MakeRoomForSlot(clocks_.now, proposal_.began, peers_.LiveCountBefore(clocks_.now));
 }
 
 void Replica::Advance() {
-  other_clocks_.NoteOwn(clocks_);
+  slot_clock_.NoteOwnClocks();
   ApplyNewSlots();
   if (!IsActive()) Join();
   if (!IsActive()) return;
@@ -158,42 +131,38 @@ void Replica::Advance() {
   if (read_lease_.has_rival()) {
     throw Error(sqlstate::kNotAllowed, "another process has taken this replica's address over");
   }
-  WatchClock();
+  NoteHead(config_.index, tail_.head());
+  slot_clock_.Watch(confirmed());
   Announce();
   if (!HasSlotToPropose()) return time_asked_.reset();
   if (!time_asked_) time_asked_ = clocks_.now;
-  if (!KnowsTheTime(*time_asked_)) return;
+  if (!slot_clock_.KnowsTheTime(*time_asked_)) return;
   time_asked_.reset();
-  if (!set_back_to_) return Propose(NextSlot(), queue_.Oldest());
-  pb::Slot step;
-  step.mutable_batch()->set_timestamp_us(set_back_to_->time_since_epoch().count());
-  *step.mutable_clock_origins() = other_clocks_.Origins(peers_.MedianClock(clocks_));
-  Propose(std::move(step), {});
+  slot_clock_.is_set_back() ? Propose(slot_clock_.NewSlot(), {}) : Propose(NextSlot(), queue_.Oldest());
 }
 
 void Replica::ApplyNewSlots() {
-  const Timestamp reading_before = last_reading_;
+  const Timestamp reading_before = slot_clock_.last_reading();
   if (std::optional<Checkpoint> checkpoint = tail_.TakeCheckpoint()) {
     catalog_ = std::move(checkpoint->catalog);
     term_ = std::move(checkpoint->term);
     previous_read_lease_ = term_.read_lease;
-    last_reading_ = catalog_.time();
-    clock_origins_ = std::move(checkpoint->clock_origins);
-    set_back_to_.reset();
     since_checkpoint_ = {};
-    sparing_rounds_ = {};
+    slot_clock_.NoteCheckpoint(catalog_, std::move(checkpoint->clock_origins));
+    room_.NoteCheckpoint();
     round_timer_.Restart(clocks_, catalog_.rounds(), false);
   }
   since_checkpoint_.bytes += tail_.unapplied_bytes();
   while (const auto slot = tail_.TakeSlot(tail_.head())) Apply(*slot);
-  if (IsActive() && last_reading_ != reading_before) peers_.NoteAgreed(clocks_.now, last_reading_);
+  const Timestamp reading = slot_clock_.last_reading();
+  if (IsActive() && reading != reading_before) peers_.NoteAgreed(clocks_.now, reading);
   // Leases count rounds, so one replica's own pace could close them early.
   if (const Duration agreed(catalog_.settings().round_period_us()); agreed > 0s) round_timer_.SetPeriod(agreed);
 }
 
 void Replica::Apply(const pb::Slot& slot) {
   const uint64_t rounds = catalog_.rounds();
-  sparing_rounds_.Note(slot.batch(), RoomAfter(slot) > Room::kForExpiry);
+  const catalog::Version version = catalog_.version();
   catalog_.Apply(slot.number(), slot.batch());
   previous_read_lease_ = term_.read_lease;
   if (!slot.replicas().empty()) {
@@ -206,21 +175,10 @@ void Replica::Apply(const pb::Slot& slot) {
 
   const bool contested = slot.number() == proposal_.number;
   const bool own = contested && slot.proposer_seed() == config_.seed;
-  if (slot.has_batch()) {
-    last_reading_ = Timestamp(Duration(slot.batch().timestamp_us()));
-    clock_origins_ = slot.clock_origins();
-  }
-  // A slot that this replica was proposing may be from before the step.
-  if (!contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
-  if (catalog_.rounds() != rounds) {
-    round_timer_.Restart(clocks_, catalog_.rounds(), own);
-    last_round_slot_ = slot.number();
-  }
-  reserve_.NoteLogged(RoomAfter(slot));
-  log_only_grows_ = slot.log_only_grows();
-  if (!IsStoreFull()) lease_watch_ = {};
-  if (!own) reserve_.Doubt();
-  if (own && IsActive()) reserve_.Restore(clocks_.now);
+  const bool has_round = catalog_.rounds() != rounds;
+  slot_clock_.NoteSlot(slot, catalog_.version() != version, contested);
+  if (has_round) round_timer_.Restart(clocks_, catalog_.rounds(), own);
+  room_.NoteSlot(clocks_.now, slot, has_round, own && IsActive());
   if (contested && !own && IsActive()) HandCommandsTo(slot.proposer());
 }
 
@@ -236,7 +194,7 @@ void Replica::Join() {
     read_lease_.Forget();
   }
   phase_ = Phase::kServing;
-  peers_.NoteAgreed(clocks_.now, last_reading_);
+  peers_.NoteAgreed(clocks_.now, slot_clock_.last_reading());
   round_timer_.Restart(clocks_, catalog_.rounds(), false);
 }
 
@@ -287,36 +245,12 @@ Error Replica::NotOwnTerm() const {
       fmt::join(term_.replicas, ","), fmt::join(config_.replicas, ","));
 }
 
-Duration Replica::SinceLastReading() const {
-  return std::max(other_clocks_.Expected(clock_origins_), last_reading_) - last_reading_;
-}
-
-// The log must learn which times come twice, even if it has nothing else to record, or cannot until they have passed.
-void Replica::WatchClock() {
-  if (!peers_.HaveMajority(clocks_.now)) return doubted_.reset();
-  const Duration since = SinceLastReading();
-  peers_.NoteAgreed(clocks_.now, last_reading_ + since);
-  const Timestamp least = set_back_to_.value_or(last_reading_) + since - catalog::kClockTolerance;
-  if (peers_.MedianClock(clocks_) >= least) return doubted_.reset();
-  // Old heartbeats may show clocks that were behind in turn, and never together.
-  if (!doubted_) doubted_ = clocks_.now;
-  if (peers_.LatestMedian(clocks_, *doubted_) < least) set_back_to_ = peers_.MedianClock(clocks_) - since;
-}
-
-bool Replica::KnowsTheTime(Instant asked) const {
-  if (!peers_.KnowTheTime(clocks_, asked)) return false;
-  // Late heartbeats look like a step too, so the slot waits until WatchClock is sure.
-  const Timestamp when_asked = last_reading_ + std::max<Duration>(SinceLastReading() - (clocks_.now - asked), 0s);
-  return set_back_to_ || peers_.MedianClock(clocks_) + catalog::kClockTolerance >= when_asked;
-}
-
 void Replica::Announce() {
   if (announced_ == tail_.head()) return;
   pb::Message news = Status();
   // The proposer sends the bytes unasked. Whoever misses them fetches them.
   if (proposal_.number == tail_.head()) tail_.CopySlots(tail_.head() - 1, news);
   announced_ = tail_.head();
-  NoteHead(config_.index, announced_);
   SendToReplicas(news);
   for (const auto& [follower, round] : followers_) {
     // Rounds that came before this replica could answer get their answer here.
@@ -326,7 +260,7 @@ void Replica::Announce() {
 }
 
 void Replica::SendToReplicas(pb::Message message) {
-  lease_watch_.PassOn(message);
+  room_.PassOn(message);
   next_heartbeat_ = clocks_.now + kHeartbeatPeriod;
   for (NodeId replica = 0; replica < replica_count(); ++replica) {
     if (replica != config_.index) effects_.Send(replica, message);
@@ -337,8 +271,10 @@ void Replica::SendToReplicas(pb::Message message) {
 bool Replica::MayWrite() const { return may_write_ && peers_.HaveMajority(clocks_.now); }
 
 bool Replica::ReachesStore() const {
-  return read_lease_.WasRenewedWithin(Reserve::kStuckAfter) || calls_.IsStoreSlow();
+  return read_lease_.WasRenewedWithin(kStoreSeemsLostAfter) || calls_.IsStoreSlow();
 }
+
+bool Replica::MissesStore() const { return !read_lease_.WasRenewedWithin(kStoreIsLostAfter) && !calls_.IsStoreSlow(); }
 
 bool Replica::CanPropose() const {
   const bool store_is_stalled = proposer_.running() && clocks_.now - proposal_.began > kPatience;
@@ -347,15 +283,13 @@ bool Replica::CanPropose() const {
 
 bool Replica::IsPreferred() const { return CanPropose() && !peers_.HaveBetterProposer(clocks_.now); }
 
-Instant Replica::RoundDue() const { return IsStoreFull() ? sparing_rounds_.due() : round_timer_.due(); }
-
 bool Replica::HasSlotToPropose() const {
   if (proposer_.running() || confirmed() < tail_.head() || !CanPropose()) return false;
-  const Instant due = std::min(RoundDue(), queue_.oldest_arrival().value_or(Instant::max()));
-  // Slots would otherwise use up the released room before one says that the store is full.
-  if (!IsPreferred() || reserve_.IsInDoubt()) return clocks_.now - kPatience >= due;
-  return clocks_.now >= due || WantedSettings() || WantedReadLease() || set_back_to_ ||
-         reserve_.found().value_or(reserve_.logged()) != reserve_.logged() || !lease_watch_.Silent(catalog_).empty();
+  // A full store has no room for a slot that only follows up a commit, and a round does that there.
+  const Instant follow_up = room_.is_full() ? Instant::max() : slot_clock_.FollowUpDue();
+  const Instant due = std::min({room_.RoundDue(), follow_up, queue_.oldest_arrival().value_or(Instant::max())});
+  if (!IsPreferred()) return clocks_.now - kPatience >= due;
+  return clocks_.now >= due || WantedSettings() || WantedReadLease() || slot_clock_.is_set_back() || room_.HasNews();
 }
 
 // It takes a majority to change them, or one replica started with a wrong retention could expire history.
@@ -370,28 +304,13 @@ std::optional<Duration> Replica::WantedReadLease() const {
   return agreed == term_.read_lease ? std::nullopt : std::optional(agreed);
 }
 
-void Replica::Stamp(pb::Slot& slot) const {
-  // Never lower, or several small drops would add up to a step that WatchClock has not seen.
-  const Timestamp reading = std::max(peers_.MedianClock(clocks_), last_reading_);
-  slot.mutable_batch()->set_timestamp_us(reading.time_since_epoch().count());
-  *slot.mutable_clock_origins() = other_clocks_.Origins(reading);
-}
-
-// Reads do not see a slot while the store refuses it, so each try gets the time that a new slot would. Whichever try
-// wins was stamped before it was sent. While the clocks are in doubt, the last stamp stays.
-void Replica::StampAgain(pb::Slot& slot) {
-  other_clocks_.NoteOwn(clocks_);
-  if (slot.has_batch() && !set_back_to_ && peers_.HaveMajority(clocks_.now) && KnowsTheTime(clocks_.now)) Stamp(slot);
-}
-
 pb::Slot Replica::NextSlot() {
-  pb::Slot slot;
-  Stamp(slot);
+  pb::Slot slot = slot_clock_.NewSlot();
   if (const auto wanted = WantedSettings()) *AddCommand(slot).mutable_configure() = *wanted;
   if (const auto wanted = WantedReadLease()) slot.set_read_lease_us(wanted->count());
   // Before the commits, which have not happened yet at the time that the round measures.
-  if (clocks_.now >= RoundDue()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
-  for (const catalog::LeaseId lease : lease_watch_.Silent(catalog_)) {
+  if (clocks_.now >= room_.RoundDue()) *AddCommand(slot).mutable_round() = round_timer_.Make(clocks_);
+  for (const catalog::LeaseId lease : room_.SilentLeases()) {
     catalog::pb::Command& command = AddCommand(slot);
     command.set_lease(lease);
     command.mutable_close_lease();
@@ -402,16 +321,14 @@ pb::Slot Replica::NextSlot() {
 void Replica::Propose(pb::Slot slot, std::vector<const pb::Submission*> commands) {
   slot.set_number(tail_.head() + 1);
   slot.set_previous_hash(tail_.head_hash());
-  // A replica that has just become the proposer has yet to find out, and goes by the log meanwhile.
-  SetRoom(slot, reserve_.found().value_or(reserve_.logged()));
-  slot.set_log_only_grows(slot.store_is_full() && LacksRoomForCheckpoint());
+  room_.Mark(slot, MostCheckpointBytes());
   // What the slot's holds and closed leases let go then needs no further round.
   if (slot.store_is_full() && slot.has_batch()) commands.push_back(&CollectCommand());
   slot.set_proposer(config_.index);
   slot.set_proposer_seed(config_.seed);
   proposal_ = {.number = slot.number(), .began = clocks_.now};
   auto make_bytes = [this, slot = std::move(slot), commands = EncodeCommands(commands)]() mutable {
-    StampAgain(slot);
+    slot_clock_.StampAgain(slot);
     return EncodeSlot(slot, commands);
   };
   proposer_.Start(stored_log_.Propose(proposal_.number, std::move(make_bytes)));
@@ -425,17 +342,13 @@ void Replica::HandCommandsTo(NodeId winner) {
   effects_.Send(winner, message);
 }
 
-// The next checkpoint is taken to have grown by the whole log since the last that this replica saved or loaded. It may
-// use a quarter of the room, since earlier ones are deleted late. Once the log says that it does not fit, that holds
-// until the store has room again.
-bool Replica::LacksRoomForCheckpoint() const {
-  return log_only_grows_ || 4 * (checkpoints_.bytes() + since_checkpoint_.bytes) > config_.sizes.reserve_bytes;
-}
+// The next checkpoint is taken to have grown by the whole log since the last that this replica saved or loaded.
+size_t Replica::MostCheckpointBytes() const { return checkpoints_.bytes() + since_checkpoint_.bytes; }
 
 bool Replica::IsCheckpointDue() const {
   const uint64_t slots = catalog_.slot() - std::min(catalog_.slot(), checkpoints_.slot());
   if (truncator_.running() || slots < config_.sizes.checkpoint_slots) return false;
-  if (IsStoreFull() && LacksRoomForCheckpoint()) return false;
+  if (!room_.HasRoomForCheckpoint(MostCheckpointBytes())) return false;
   return since_checkpoint_.bytes * kCheckpointBytesPerLogByte >= checkpoints_.bytes() ||
          since_checkpoint_.commands >= kMaxCommandsSinceCheckpoint ||
          slots >= kMaxCheckpointGap * config_.sizes.checkpoint_slots;

@@ -1,19 +1,17 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "meta/collector.h"
 #include "meta/node.h"
-#include "meta/other_clocks.h"
 #include "meta/peers.h"
 #include "meta/read_lease.h"
-#include "meta/room/idle_note.h"
-#include "meta/room/lease_watch.h"
-#include "meta/room/reserve.h"
-#include "meta/room/sparing_rounds.h"
+#include "meta/room/room_keeper.h"
 #include "meta/round_timer.h"
+#include "meta/slot_clock.h"
 
 namespace varve::meta {
 
@@ -31,10 +29,14 @@ struct ReplicaConfig {
   uint64_t folder_id = 0;  // See Claimant.
   uint64_t clock_id = 0;   // The same for all processes of this replica whose monotonic clock is the same.
   LogSizes sizes;
+  std::filesystem::path idle_note_file;  // See IdleNote. It may be empty.
 };
 
 // One metadata replica. It remembers how far the log goes, so that readers need not ask the store. The first live one
 // also proposes slots, collects garbage and truncates the log; when several think they are first, the store decides.
+//
+// This class joins the replica set, and decides who proposes what. SlotClock dates the slots, and RoomKeeper deals with
+// a full store.
 class Replica final : public Node {
  public:
   Replica(ReplicaConfig config, Effects& effects);
@@ -43,7 +45,9 @@ class Replica final : public Node {
   bool IsActive() const override { return phase_ == Phase::kServing; }
   const catalog::Catalog& catalog() const { return catalog_; }
   const Term& term() const { return term_; }
-  // While it waits for the read leases of the replicas that it replaces.
+  // Whether the store has answered none of its reads for many seconds, although it asks in every one.
+  bool MissesStore() const;
+  // It is set while it waits for the read leases of the replicas that it replaces.
   std::optional<Duration> wait_left() const { return wait_left_; }
   // Whether it would take its address from a rival, but no node has come to it yet.
   bool AwaitsCaller() const { return read_lease_.has_rival() && !config_.take_over && !is_reached_; }
@@ -70,8 +74,7 @@ class Replica final : public Node {
   void OnDisconnected(NodeId peer) override;
   void Advance() override;
 
-  void ReleaseReserveIfStuck();
-  bool IsStoreFull() const { return reserve_.logged() != Room::kEnough; }
+  void MakeRoom();
   void ApplyNewSlots();
   void Apply(const pb::Slot& slot);
   void Join();
@@ -80,11 +83,6 @@ class Replica final : public Node {
   void BeginTerm();
   bool IsOwnTerm() const;
   Error NotOwnTerm() const;
-  // No less has passed since the last slot, whatever the wall clocks say.
-  Duration SinceLastReading() const;
-  void WatchClock();
-  // Whether a slot that has waited for its timestamp since `asked` can have one now.
-  bool KnowsTheTime(Instant asked) const;
   void Announce();
   void SendToReplicas(pb::Message message);
 
@@ -92,33 +90,23 @@ class Replica final : public Node {
   bool ReachesStore() const;
   bool CanPropose() const;
   bool IsPreferred() const;
-  Instant RoundDue() const;
   bool HasSlotToPropose() const;
   // If they are not those of the log.
   std::optional<catalog::pb::Settings> WantedSettings() const;
   std::optional<Duration> WantedReadLease() const;
-  void Stamp(pb::Slot& slot) const;
-  void StampAgain(pb::Slot& slot);
   pb::Slot NextSlot();
   void Propose(pb::Slot slot, std::vector<const pb::Submission*> commands);
   void HandCommandsTo(NodeId winner);
-  bool LacksRoomForCheckpoint() const;
+  size_t MostCheckpointBytes() const;
   bool IsCheckpointDue() const;
 
   const ReplicaConfig config_;
   const catalog::pb::Settings settings_;
   Phase phase_ = Phase::kNew;
   bool may_write_ = true;
-  std::optional<Instant> first_write_due_;
-  bool owes_reserve_ = false;  // It released it to start, which the proposer cannot know.
   bool has_witness_ = false;
   bool is_reached_ = false;
-  std::optional<Instant> time_asked_;     // Since when a slot has waited only for its timestamp.
-  Timestamp last_reading_;                // The last slot's timestamp.
-  std::optional<Timestamp> set_back_to_;  // The lowest that the clocks have put it at since, if well below it.
-  std::optional<Instant> doubted_;        // Since when the clocks have seemed set back.
-  ClockOrigins clock_origins_;            // The last slot's.
-  OtherClocks other_clocks_{config_.clock_id};
+  std::optional<Instant> time_asked_;  // Since when a slot has waited only for its timestamp.
   catalog::Catalog catalog_;
   Term term_;
   // Before the last slot. A majority has every slot but that one, so it holds no longer lease than this or the term's.
@@ -129,6 +117,7 @@ class Replica final : public Node {
   } since_checkpoint_;
 
   Peers peers_;
+  SlotClock slot_clock_{config_.clock_id, clocks_, peers_};
   std::map<NodeId, uint64_t> followers_;  // With the last read round of each.
   Instant next_heartbeat_;
   Slot announced_ = 0;
@@ -142,19 +131,13 @@ class Replica final : public Node {
   } proposal_;
 
   const Claimant self_{config_.replicas, config_.index, config_.folder_id, config_.seed};
-  ReadLease read_lease_{calls_, self_, other_clocks_};
+  ReadLease read_lease_{calls_, self_, slot_clock_.other_clocks()};
   TakeOver take_over_{calls_, self_, config_.old_replicas_stopped};
   // In the term that it joins, and under its own address.
   bool may_have_predecessor_ = config_.take_over;
   std::optional<Duration> wait_left_;
   Instant read_at_;
-  Reserve reserve_{calls_, config_.sizes.reserve_bytes};
-  bool log_only_grows_ = false;
-  SparingRounds sparing_rounds_;
-  IdleNote idle_note_{calls_};
-  LeaseWatch lease_watch_;
-  Slot last_round_slot_ = 0;
-  Instant next_look_for_room_;
+  RoomKeeper room_{{config_.sizes.reserve_bytes, config_.idle_note_file}, calls_, catalog_, round_timer_};
   Collector collector_;
   Task proposer_;
   Task truncator_;

@@ -25,6 +25,7 @@ constexpr Duration kLongestReadLease = std::chrono::days(365);
 // After this long without its witness, a replica serves reads all the same.
 constexpr Duration kWitnessPatience = 500ms;
 constexpr const char* kReadingLog = "reading the log from the store";
+constexpr const char* kMissesStore = "this replica gets no answer from the object store";
 constexpr const char* kAwaitingCaller =
     "another process has had this replica's address, and no node has come to this one";
 
@@ -70,6 +71,7 @@ ReplicaConfig ConfigOf(const ServiceOptions& options) {
                        .seed = RandomId(),
                        .folder_id = FolderId(options),
                        .clock_id = BootClockId(options.replicas[options.index])};
+  if (!options.folder_id_file.empty()) config.idle_note_file = options.folder_id_file.parent_path() / "idle-time";
   for (const net::Address& address : options.replicas) config.replicas.push_back(address.ToString());
   return config;
 }
@@ -248,7 +250,7 @@ struct Service::State final : Driver {
     replica.set_may_write(named == witness && witnesses.CountProved() + 1 >= Majority(peers.size()));
     if (const auto left = replica.wait_left()) ReportWait(*left);
     active = !named.empty();
-    obstacle = active                   ? ""
+    obstacle = active                   ? (replica.MissesStore() ? kMissesStore : "")
                : is_leaving_witness     ? "waiting for the store to take a write"
                : replica.wait_left()    ? kAwaitingOldReplicas
                : replica.AwaitsCaller() ? kAwaitingCaller

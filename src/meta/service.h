@@ -39,14 +39,15 @@ struct ServiceOptions {
   std::function<void(const std::string& key)> on_witness;
 };
 
-// One metadata replica, served on `server`. It keeps only an ID on disk. It waits for the store in the background, and
-// answers nobody before it has read the log to its end. Destroy it after `loop` has stopped.
+// One metadata replica, served on `server`. It needs nothing that is on its disk. It waits for the store in the
+// background, and answers nobody before it has read the log to its end. Destroy it after `loop` has stopped.
 class Service {
  public:
   Service(ServiceOptions options, net::EventLoop& loop, net::Server& server, std::shared_ptr<store::ObjectStore> store);
   ~Service();
 
-  // These two are thread-safe. The second says what it waits for before it serves, if anything.
+  // These two are thread-safe. The second says what it waits for, if anything: before it serves, or because
+  // its calls to the store get no answer.
   bool is_active() const;
   std::string Obstacle() const;
 

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "store/keys_left.h"
+#include <ranges>
 
 #include "meta/bounds.h"
+#include "store/keys_left.h"
+#include "store/outage.h"
 
 namespace varve::meta {
 namespace {
@@ -39,14 +41,35 @@ StoreCalls::Pending<bool> StoreCalls::Put(std::string key, std::string bytes) {
   }));
 }
 
-StoreCalls::Pending<bool> StoreCalls::Create(std::string key, std::function<std::string()> make_bytes) {
+StoreCalls::Pending<bool> StoreCalls::CreateSlot(std::string key, std::function<std::string()> make_bytes) {
   Pending<bool> pending = Timed(Pending<bool>());
   const auto make = [state = pending.state_, key = std::move(key), make_bytes = std::move(make_bytes)]() -> StoreCall {
     return [state, key, bytes = make_bytes()](store::ObjectStore& store) {
-      state->result = state->is_answered = store.Create(key, bytes) == store::CreateOutcome::kCreated;
+      state->result = state->is_answered = false;
+      try {
+        state->result = state->is_answered = store.Create(key, bytes) == store::CreateOutcome::kCreated;
+      } catch (const Error& error) {
+        // A full store may say so also of a key that another replica has filled, so the outcome is unsure.
+        if (!store::IsFull(error)) throw;
+        state->lacked_room = true;
+      }
     };
   };
   Add(pending.state_, make(), make);
+  return pending;
+}
+
+StoreCalls::Pending<bool> StoreCalls::PutSeal(std::string key, std::string bytes) {
+  Pending<bool> pending = Timed(Pending<bool>());
+  Add(pending.state_,
+      [state = pending.state_, key = std::move(key), bytes = std::move(bytes)](store::ObjectStore& store) {
+        try {
+          store.Put(key, bytes);
+        } catch (const Error& error) {
+          state->lacked_room = store::IsFull(error);
+          throw;
+        }
+      });
   return pending;
 }
 
@@ -84,11 +107,14 @@ StoreCalls::Pending<bool> StoreCalls::Pause() {
 }
 
 void StoreCalls::Add(std::shared_ptr<Progress> progress, StoreCall call, std::function<StoreCall()> remake) {
-  const Entry& entry = entries_[++last_id_] = {std::move(progress), std::move(call), std::move(remake)};
+  const Entry& entry = entries_[++last_id_] = {std::move(progress), std::move(call), std::move(remake), ++tries_};
   effects_.CallStore(last_id_, entry.call);
 }
 
 void StoreCalls::Ended(uint64_t id, bool succeeded) {
+  if (std::exchange(entries_.at(id).progress->lacked_room, false)) {
+    last_try_without_room_ = std::max(last_try_without_room_, entries_.at(id).try_number);
+  }
   if (!succeeded) {
     entries_.at(id).progress->asked.reset();
     paused_.push_back(id);
@@ -112,12 +138,18 @@ void StoreCalls::NoteAnswer(Instant asked) {
 }
 
 void StoreCalls::Tick(Instant now) {
-  now_ = now;
+  // A gap between ticks is a pause of this process, which must not count as time that the store took.
+  if (const Duration gap = now - std::exchange(now_, now); gap > kSlowAnswer) {
+    for (Entry& entry : entries_ | std::views::values) {
+      if (entry.progress->asked) *entry.progress->asked += gap;
+    }
+  }
   if (now < next_retry_) return;
   next_retry_ = now + kRetryPeriod;
   for (const uint64_t id : std::exchange(paused_, {})) {
     if (Entry& entry = entries_.at(id); entry.call) {
       if (entry.remake) entry.call = entry.remake();
+      entry.try_number = ++tries_;
       effects_.CallStore(id, Checked(entry.call));  // The store that ends an outage may be another.
     } else {
       Ended(id, true);

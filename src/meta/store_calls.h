@@ -19,7 +19,8 @@ namespace varve::meta {
 class StoreCalls {
   struct Progress {
     bool ended = false;
-    bool is_answered = true;  // False for one that may have ended in silence.
+    bool is_answered = true;   // False for one that may have ended in silence.
+    bool lacked_room = false;  // The store has refused the last try of a slot or a seal, saying that it is full.
     std::coroutine_handle<> waiter;
     std::optional<Instant> asked;  // Of a call whose success means that the store has answered.
   };
@@ -64,7 +65,8 @@ class StoreCalls {
   Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);
   Pending<bool> Put(std::string key, std::string bytes);
   // False means "unsure". The bytes are made anew for each try.
-  Pending<bool> Create(std::string key, std::function<std::string()> make_bytes);
+  Pending<bool> CreateSlot(std::string key, std::function<std::string()> make_bytes);
+  Pending<bool> PutSeal(std::string key, std::string bytes);
   // For garbage that a later listing finds again: it ends even if the store keeps some of the keys, so that those hold
   // up no others. Gives the number of keys.
   Pending<size_t> Delete(std::vector<std::string> keys);
@@ -75,12 +77,16 @@ class StoreCalls {
   void Tick(Instant now);
   // Whether the store has lately answered, but slowly.
   bool IsStoreSlow() const { return now_ < slow_until_; }
+  // Whether the store has said that it is full, to a try of a slot or a seal that was sent after ForgetLackOfRoom.
+  bool LogLacksRoom() const { return last_try_without_room_ > forgotten_tries_; }
+  void ForgetLackOfRoom() { forgotten_tries_ = tries_; }
 
  private:
   struct Entry {
     std::shared_ptr<Progress> progress;
     StoreCall call;                     // Empty for a pause.
     std::function<StoreCall()> remake;  // If set, it gives the call for each further try.
+    uint64_t try_number = 0;
   };
 
   template <typename Result>
@@ -96,6 +102,9 @@ class StoreCalls {
   Checks checks_ = [] { return std::vector<StoreCall>(); };
   std::map<uint64_t, Entry> entries_;
   uint64_t last_id_ = 0;
+  uint64_t tries_ = 0;  // The tries of all calls are numbered in the order in which they are sent.
+  uint64_t forgotten_tries_ = 0;
+  uint64_t last_try_without_room_ = 0;
   std::vector<uint64_t> paused_;
   Instant now_;  // As of the last tick.
   Instant next_retry_;

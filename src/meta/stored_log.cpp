@@ -86,16 +86,17 @@ Task StoredLog::CheckEnd(Slot absent, bool& is_end) {
 }
 
 Task StoredLog::Propose(Slot number, std::function<std::string()> make_bytes) {
+  calls_.ForgetLackOfRoom();
   for (int attempt = 0; tail_.head() < number; ++attempt) {
     if (attempt >= kAttemptsWithoutPause) co_await calls_.Pause();
     co_await calls_.RequireSameStore();
     std::optional<std::string> found;
     const auto offer = [&] { return found.emplace(make_bytes()); };
-    const bool created = co_await calls_.Create(NumberedKey(kSlotPrefix, number), offer);
+    const bool created = co_await calls_.CreateSlot(NumberedKey(kSlotPrefix, number), offer);
     if (!created) found = co_await calls_.Get(NumberedKey(kSlotPrefix, number));
 
     std::optional<StoreCalls::Pending<bool>> seal;
-    if (found) seal = calls_.Put(NumberedKey(kSealPrefix, number), EncodeSeal(HashBytes(*found)));
+    if (found) seal = calls_.PutSeal(NumberedKey(kSealPrefix, number), EncodeSeal(HashBytes(*found)));
     StoreCalls::Pending<bool> marker = IsTruncated(number);
     co_await calls_.RequireSameStore();  // Again, since this process may have been paused.
     const bool truncated = co_await marker;

@@ -8,6 +8,7 @@
 #include "base/take_reply.h"
 #include "meta/majority.h"
 #include "net/caller.h"
+#include "store/outage.h"
 #include "store/write_guard.h"
 
 namespace varve::meta {
@@ -27,7 +28,7 @@ constexpr Duration kProbeLimit = 20s;
 bool TryToLeave(store::ObjectStore& store, const std::string& key) try {
   return store.Create(key, "") == store::CreateOutcome::kCreated || store.Get(key);
 } catch (const Error& error) {
-  if (error.code() != sqlstate::kIoError) throw;
+  if (!store::IsRefusal(error)) throw;
   spdlog::warn("{}", error.what());
   return false;
 }

@@ -219,7 +219,7 @@ class Checker:
                 yield "expiry", f"version {version} was read too long after its retention", read
             elif state in FILES_GONE and read["end"] < self._earliest_expiry(tables, version):
                 yield "retention", f"version {version} was refused inside its retention", read
-            elif state == "22023" and self._is_past(read, version):
+            elif state == "22023" and self._is_past(read, version) and not history.is_in_doubt(read, version):
                 yield "retention", f"version {version} exists, but was refused as the future", read
 
     def _failures(self):

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from tests.faults import data
 from tests.faults.record import Timing
+from tests.support.doubts import may_be_in_doubt
 
 OPERATIONS = ("write", "read", "history", "rescheduling", "files", "optimize")
 STALL, STALL_S = "machine_stall", 3
@@ -160,6 +161,13 @@ class History:
     def version_at(self, stamp):
         index = bisect.bisect_right(self.timestamps, stamp, key=lambda pair: pair[1])
         return self.timestamps[index - 1][0] if index else None
+
+    def is_in_doubt(self, read, version):
+        if "at_time" not in read:
+            return False
+        moment, committed = read["at_time"] / 1e6, dict(self.timestamps)[version] / 1e6
+        seen, error = self._first_seen(version), self.timing.clock_error
+        return may_be_in_doubt(read.get("message"), moment, committed, seen, self._disruptions, error)
 
     def last_clearing(self, tables, version):
         """The oldest version whose rows can still be in all the tables at `version`."""

@@ -209,6 +209,16 @@ def test_a_time_that_is_refused_as_the_future(story, seconds_ahead, broken):
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("seen_after", "broken"), [(0.5, {"retention"}), (5, set())])
+def test_a_time_is_in_doubt_only_if_its_commit_was_seen_late(story, seen_after, broken):
+    committed = story.time + 1
+    story.time = committed + seen_after
+    story.write(4, version=4, request_id="fourth")["start"] = committed - 0.1
+    story.history([3, 300, "orders", "third", ROWS], [4, committed * 1e6, "orders", "fourth", ROWS])
+    story.refusal("22023", tables=["orders"], at_time=(committed + 0.4) * 1e6, message="may have missed the commit")
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(("time", "broken"), [(299, set()), (300, {"durable"})])
 def test_a_time_means_the_version_that_was_current(story, time, broken):
     story.history([3, 300, "orders", "third", ROWS])

@@ -9,10 +9,11 @@ from multiprocessing import get_context
 
 from tests.promises import crowd
 from tests.promises.clients import UNDER_FAULTS, UNKNOWN, is_final
-from tests.promises.excuses import Excuses
+from tests.promises.excuses import RECOVERY_S, Excuses
 from tests.promises.queries import columns_read
 from tests.promises.replay import UNKNOWN_NAME, Replay, brief
 from tests.promises.writes import may_conflict
+from tests.support.doubts import may_be_in_doubt
 
 RETENTION_S = 4
 GC_INTERVAL_S = 1
@@ -158,6 +159,14 @@ class Checker:
             return event["at_us"] / 10**6 > (event["sent"] if slack_s < 0 else event["received"]) + slack_s
         return (event.get("as_of") or 0) > self.history[-1][0]
 
+    def is_in_doubt(self, event):
+        if "at_us" not in event or not (version := event["as_of"]):
+            return False
+        seen = min((other["received"] for other in self.answered if other["version"] >= version), default=math.inf)
+        moment, committed = event["at_us"] / 10**6, self.committed_at[version]
+        spans = [(fault["start"], fault["end"] + RECOVERY_S) for fault in self.disruptions]
+        return may_be_in_doubt(event.get("message"), moment, committed, seen, spans, CLOCK_ERROR_S)
+
     def retention(self):
         """A version was replaced after the last read that still found it was sent, and before a later one was seen."""
         current = (event for event in self.answered if event["kind"] == "read" and not event.get("snapshot"))
@@ -203,7 +212,7 @@ class Checker:
             case code if code in crowd.REFUSALS:
                 return event.get("settings", {}).get("warehouse") == crowd.WAREHOUSE
             case "22023":
-                return self.is_future(event, -CLOCK_ERROR_S)
+                return self.is_future(event, -CLOCK_ERROR_S) or self.is_in_doubt(event)
         return event["kind"] == "read" and event["error"] in UNKNOWN_NAME
 
     def errors(self):

@@ -1,5 +1,4 @@
 // Scripted runs, most of them after bugs that were reported in similar systems. The oracle checks each step as well.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -317,6 +316,66 @@ TEST(MetaCase, ACommitThatWaitsOutAnOutageIsDatedAfterIt) {
   }
 }
 
+TEST(MetaCase, ATimeIsRefusedIfItsCommitLandedAsAnOutageBegan) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Script run(seed, 1h, 1h);
+    const FileId file = run.first.UploadNewFile();
+    const Timestamp before = run.s.oracle.TrueTime();
+    const auto commit = run.first.Commit(Script::Append({file}));
+    ASSERT_TRUE(run.world.RunUntil([&] { return run.s.oracle.catalog().version() > run.loaded; }, 1s));
+    run.s.store.Cut(nullptr);
+    run.world.RunFor(6s);
+    const Timestamp during = run.s.oracle.TrueTime();
+    EXPECT_EQ(run.second.Pin().Wait().value().snapshot->version(), run.loaded);
+    for (const auto& replica : run.cluster.replicas | std::views::take(seed % 4)) replica->Crash();
+    run.s.store.Heal();
+    for (const auto& replica : run.cluster.replicas | std::views::take(seed % 4)) replica->Start();
+    EXPECT_EQ(commit.Wait().value().version, run.loaded + 1);
+    if (seed % 4 > 0) run.world.RunFor(1s);  // Replicas that start may hear of each other later than coordinators do.
+    const Timestamp acknowledged = run.s.oracle.TrueTime();
+    const Query query = run.second.Pin().Wait().value();
+    EXPECT_FALSE(run.second.VersionAt(query, during).Wait()) << seed;
+    EXPECT_EQ(run.second.VersionAt(query, before).Wait().value(), run.loaded);
+    EXPECT_EQ(run.second.VersionAt(query, acknowledged).Wait().value(), run.loaded + 1) << seed;
+  }
+}
+
+TEST(MetaCase, ARestartOfOneReplicaJustAfterACommitPutsNoTimeInDoubt) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Script run(seed, 1h, 1h);
+    const Version last = run.Rewrite(run.first);
+    const Timestamp acknowledged = run.s.oracle.TrueTime();
+    run.proposer.Crash();
+    run.world.RunFor(2s);
+    run.proposer.Start();
+    run.world.RunFor(500ms);
+    EXPECT_EQ(run.second.VersionAt(run.second.Pin().Wait().value(), acknowledged).Wait().value(), last) << seed;
+  }
+}
+
+TEST(MetaCase, AVersionIsRefusedOnTimeThoughTheLogGetsNoRound) {
+  Script run(1, 8s);
+  run.Rewrite(run.first);
+  run.world.RunFor(1s);
+  run.Doom(std::deque(10'000, Fate::kRefused));
+  run.world.RunFor(6s);
+  EXPECT_EQ(run.CodeOfReading(run.loaded), "none");
+  run.world.RunFor(3s);
+  EXPECT_EQ(run.CodeOfReading(run.loaded), sqlstate::kVersionExpired);
+  EXPECT_EQ(run.ReadCurrent().first, run.loaded + 1);
+  EXPECT_FALSE(run.s.oracle.StoreHoldsOnlyCurrentFiles());
+}
+
+TEST(MetaCase, ErrorsOfTheStoreReleaseNoReserve) {
+  Script run;
+  run.world.RunFor(10s);
+  const auto reserve = run.s.store.Keys(meta::kReserveKey);
+  run.Doom(std::deque(10'000, Fate::kRefused));
+  run.world.RunFor(20s);
+  EXPECT_EQ(run.s.store.Keys(meta::kReserveKey), reserve);
+  EXPECT_EQ(reserve.size(), 17);
+}
+
 TEST(MetaCase, ATimeAfterTheClocksAreSetBackNeverMissesAnEarlierCommit) {
   for (const Duration step : {3s, 20s, 600s}) {
     for (const Duration asked_after : {0s, 1s, 25s}) {
@@ -392,12 +451,15 @@ TEST(MetaCase, AStepInAStopMissesNoCommitThoughTheClocksHaveCaughtUp) {
 
 TEST(MetaCase, AStepThatIsShorterThanTheLogWasIdleMissesNoCommit) {
   Script run(1, 1h, 1h);
-  const Timestamp acknowledged = run.s.oracle.TrueTime() - 20s;
+  const Timestamp acknowledged = run.s.oracle.TrueTime();
   run.world.RunFor(1min);
+  // The step may have come right after the last slot, which follows the commit up. The clocks then showed this time.
+  const Timestamp shown_again = run.s.oracle.catalog().time() - 20s;
+  ASSERT_LT(shown_again, acknowledged - 15s);
   const Query query = run.first.Pin().Wait().value();
   run.s.clocks_behind_until = run.s.oracle.TrueTime();
   for (Host* host : run.cluster.hosts()) host->wall_clock_error = -20s;
-  EXPECT_FALSE(run.first.VersionAt(query, acknowledged).Wait());
+  EXPECT_FALSE(run.first.VersionAt(query, shown_again).Wait());
 }
 
 TEST(MetaCase, OneWrongClockRefusesNoTimeEvenWithoutTheStore) {
@@ -654,18 +716,11 @@ TEST(MetaCase, AddedRoomIsNoticedThoughTheFirstReplicaHasLostTheStore) {
   }
 }
 
-// Expected to fail: bug 4443.
 TEST(MetaCase, AddedRoomIsNoticedThoughTheFirstReplicaMayNotWrite) {
   FullStore run(1, 1h);
   run.s.store.refused_writer = &run.proposer.process;
   run.world.RunFor(10s);
   run.s.store.AddRoom();
-  run.world.RunFor(10s);
-  const bool can_write = run.first.NewFileId().Wait().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_write), "can_write");
-
-  // A read by time needs a slot, so another replica steps in.
-  EXPECT_TRUE(run.first.VersionAt(run.first.Pin().Wait().value(), run.s.oracle.TrueTime()).Wait());
   run.world.RunFor(10s);
   EXPECT_TRUE(run.first.NewFileId().Wait().has_value());
 }

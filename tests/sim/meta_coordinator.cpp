@@ -114,7 +114,8 @@ Future<Version> Coordinator::VersionAt(const Query& query, Timestamp time) {
         s_.oracle.Resolved(time, version);
         return version;
       } catch (const Error& error) {
-        if (error.code() != sqlstate::kInvalidParameter || time > s_.clocks_behind_until) throw;
+        const bool may_be_ambiguous = time <= s_.clocks_behind_until || s_.oracle.MayBeInDoubt(time);
+        if (error.code() != sqlstate::kInvalidParameter || !may_be_ambiguous) throw;
         return std::unexpected(error);
       }
     });

@@ -18,6 +18,8 @@ using catalog::Version;
 constexpr Timestamp kStartOfTime{std::chrono::days(20'000)};
 // A minority of the clocks may be far ahead, and the others a little.
 constexpr Duration kMaxTimestampLead = 500ms;
+// A read by time may count a commit that plain reads missed for up to this long.
+constexpr Duration kLongestPromptShowing = 1500ms;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ void Oracle::SlotCreated(const std::string& key, const std::string& bytes) {
   }
 
   const auto leases_before = open_leases_;
+  const Version version_before = catalog_.version();
   const std::vector<catalog::pb::Outcome> outcomes = catalog_.Apply(number, slot.batch());
   bool has_round = false;
   for (const auto& [command, outcome] : std::views::zip(slot.batch().commands(), outcomes)) {
@@ -52,7 +55,24 @@ void Oracle::SlotCreated(const std::string& key, const std::string& bytes) {
   }
   std::erase_if(open_leases_, [this](const auto& lease) { return !catalog_.IsOpen(lease.first); });
   if (has_round) NoteCondemned(leases_before);
+  NoteGap(slot, version_before);
   if (catalog_.time() > TrueTime() + kMaxTimestampLead) throw Breach("time: the log's clock ran into the future");
+}
+
+void Oracle::NoteGap(const meta::pb::Slot& slot, Version version_before) {
+  if (slot.has_batch() && !gaps_after_commits_.empty()) {
+    gaps_after_commits_.back().second = std::min(gaps_after_commits_.back().second, TrueTime());
+  }
+  world_.Trace("slot {} of meta-{} is stamped {} ago", slot.number(), slot.proposer(),
+               TrueTime() - Timestamp(Duration(slot.batch().timestamp_us())));
+  if (catalog_.version() != version_before) gaps_after_commits_.emplace_back(catalog_.time(), Timestamp::max());
+}
+
+bool Oracle::MayBeInDoubt(Timestamp time) const {
+  return std::ranges::any_of(gaps_after_commits_, [&](const auto& gap) {
+    const auto [committed, followed] = gap;
+    return committed < time && std::max(time, committed + kLongestPromptShowing) - kMaxTimestampLead < followed;
+  });
 }
 
 void Oracle::Committed(const catalog::pb::Write& write, Version version) {
@@ -134,6 +154,7 @@ void Oracle::Pinned(Floor at_start, Version version) {
   }
   if (version < at_start.seen) throw Breach("promise 3: read version {} after {} was seen", version, at_start.seen);
   floor_.seen = std::max(floor_.seen, version);
+  last_read_began_[version] = std::max(last_read_began_[version], at_start.taken_at);
 }
 
 std::optional<Files> Oracle::FilesAt(const std::string& table, Version at) const {
@@ -177,7 +198,7 @@ bool Oracle::StoreHoldsOnlyCurrentFiles() const {
   return store_.Keys(catalog::kDataPrefix) == needed;
 }
 
-void Oracle::Finish() const {
+void Oracle::Finish(Timestamp clocks_behind_until) const {
   std::map<Version, Timestamp> timestamps;
   for (const catalog::pb::HistoryRecord& row : catalog_.state().history.items()) {
     timestamps[row.version()] = Timestamp(Duration(row.committed_at_us()));
@@ -189,6 +210,14 @@ void Oracle::Finish() const {
   for (const auto& [time, version] : resolved_times_) {
     const Version truth = std::ranges::upper_bound(in_order, time) - in_order.begin();
     if (version != truth) throw Breach("time: a time was read as version {}, but version {} has it", version, truth);
+    // Reads are timed by the true clock, which does not compare with a timestamp from clocks that were behind.
+    if (version == 0 || time == in_order[version - 1] || in_order[version - 1] <= clocks_behind_until) continue;
+    const Timestamp shown_by = std::max(time, in_order[version - 1] + kLongestPromptShowing) + kMaxTimestampLead;
+    for (const auto& [read, began] : last_read_began_) {
+      if (read < version && began > shown_by) {
+        throw Breach("time: a time was read as version {}, but a read that began later got version {}", version, read);
+      }
+    }
   }
 }
 

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "catalog/state/catalog.h"
 #include "meta/committed.h"
+#include "meta/meta.pb.h"
 #include "sim/store.h"
 
 namespace varve::sim {
@@ -24,6 +25,7 @@ class Oracle {
   struct Floor {
     catalog::Version acknowledged = 0;
     catalog::Version seen = 0;
+    Timestamp taken_at;
   };
 
   Oracle(World& world, Store& store, Duration retention, Duration gc_interval);
@@ -32,7 +34,7 @@ class Oracle {
   const catalog::Catalog& catalog() const { return catalog_; }
   const std::vector<std::string>& recorded_replicas() const { return recorded_replicas_; }
   catalog::Slot term() const { return term_; }
-  Floor floor() const { return floor_; }
+  Floor floor() const { return {floor_.acknowledged, floor_.seen, TrueTime()}; }
   // From now on nothing delays collection rounds.
   void ExpectPromptExpiry() { prompt_since_ = world_.now(); }
 
@@ -45,9 +47,12 @@ class Oracle {
   void Scanned(const std::string& holder, catalog::Version at, const Files& files) const;
   void Resolved(Timestamp time, catalog::Version version) { resolved_times_.emplace_back(time, version); }
 
+  // Whether that time is between a commit and the next slot, and those were too far apart for a prompt commit.
+  bool MayBeInDoubt(Timestamp time) const;
+
   bool StoreHoldsOnlyCurrentFiles() const;
   // The checks that need the whole history.
-  void Finish() const;
+  void Finish(Timestamp clocks_behind_until) const;
 
  private:
   struct State {
@@ -57,6 +62,7 @@ class Oracle {
 
   void SlotCreated(const std::string& key, const std::string& bytes);
   void Committed(const catalog::pb::Write& write, catalog::Version version);
+  void NoteGap(const meta::pb::Slot& slot, catalog::Version version_before);
   void Deleted(const std::string& key) const;
   void NoteCondemned(const std::map<catalog::LeaseId, std::string>& leases_before);
   std::optional<Files> FilesAt(const std::string& table, catalog::Version at) const;
@@ -81,6 +87,9 @@ class Oracle {
   // The holders whose leases were open when each file was condemned.
   std::map<catalog::FileId, std::set<std::string>> witnesses_;
   std::vector<std::pair<Timestamp, catalog::Version>> resolved_times_;
+  // From the time of a slot's last commit to the creation of the next slot.
+  std::vector<std::pair<Timestamp, Timestamp>> gaps_after_commits_;
+  std::map<catalog::Version, Timestamp> last_read_began_;
   Floor floor_;
 };
 

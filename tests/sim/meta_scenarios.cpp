@@ -73,7 +73,7 @@ class Run {
     const uint64_t max_slots = (meta::kMaxCheckpointGap + 1) * s.config.sizes.checkpoint_slots;
     Await("the log was not truncated", [&] { return s.store.Keys(meta::kSlotPrefix).size() <= max_slots; });
     for (const auto& coordinator : deployment.coordinators) coordinator->Pin().Wait().value();
-    s.oracle.Finish();
+    s.oracle.Finish(s.clocks_behind_until);
   }
 
   World& world;

@@ -121,6 +121,7 @@ const std::vector<Sabotage> kSabotages = {
     {"median-clock", "time"},
     {"increasing-timestamps", "time"},
     {"await-time", "time"},
+    {"log-late-showing", "a read that began later"},
 };
 
 INSTANTIATE_TEST_SUITE_P(Rules, MetaSabotage, ::testing::ValuesIn(kSabotages));

@@ -1,6 +1,7 @@
 #include "sim/store.h"
 
 #include "base/files.h"
+#include "store/outage.h"
 
 namespace varve::sim {
 namespace {
@@ -36,7 +37,12 @@ bool Store::Serve(const Process& caller, const Call& call) {
               : Fate::kServed;
   reports_failure_ = fate_ != Fate::kServed;
   may_write_ = &caller != refused_writer;
-  call(*this);
+  try {
+    call(*this);
+  } catch (const Error& error) {
+    if (!store::IsFull(error)) throw;
+    return false;
+  }
   return !reports_failure_;
 }
 
@@ -51,8 +57,11 @@ size_t Store::Used() const {
   return blocks;
 }
 
-bool Store::HasRoomFor(std::string_view bytes) const {
-  return may_write_ && (!quota_ || Used() + BlocksOf(bytes) <= *quota_);
+// A request that meets another fault does not hear that the store is full.
+void Store::RequireRoomFor(std::string_view bytes) {
+  const bool has_room = !quota_ || Used() + BlocksOf(bytes) <= *quota_;
+  if (may_write_ && !has_room && fate_ == Fate::kServed) throw store::Full("");
+  if (!may_write_ || !has_room) fate_ = Fate::kRefused;
 }
 
 void Store::Change(Event change) {
@@ -106,7 +115,7 @@ std::string Store::GetRange(const std::string& key, store::ByteRange range) {
 }
 
 void Store::Put(const std::string& key, std::string_view bytes) {
-  if (!HasRoomFor(bytes)) fate_ = Fate::kRefused;
+  RequireRoomFor(bytes);
   reports_failure_ = fate_ != Fate::kServed;
   Change([this, key, bytes = std::string(bytes)] {
     world_.Trace("put {}", key);
@@ -118,7 +127,7 @@ void Store::PutFile(const std::string& key, const std::filesystem::path& file) {
 
 store::CreateOutcome Store::Create(const std::string& key, std::string_view bytes) {
   if (fate_of_create) fate_ = fate_of_create();
-  if (!HasRoomFor(bytes)) fate_ = Fate::kRefused;
+  RequireRoomFor(bytes);
   reports_failure_ = false;
   const bool is_sure = fate_ == Fate::kServed && !Contains(key);
   Change([this, key, bytes = std::string(bytes)] {

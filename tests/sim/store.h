@@ -83,7 +83,7 @@ class Store : private store::ObjectStore {
   void Change(Event change);
   Duration Delay();
   size_t Used() const;
-  bool HasRoomFor(std::string_view bytes) const;
+  void RequireRoomFor(std::string_view bytes);
 
   World& world_;
   std::map<std::string, std::string> objects_;

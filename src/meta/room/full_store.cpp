@@ -112,13 +112,7 @@ Room RoomAfter(const pb::Slot& slot) {
   return std::min(static_cast<Room>(kFirstShare + slot.used_shares()), Room::kForFreeing);
 }
 
-Error StoreIsFull() {
-  return {"53100", "{}; add room, or set tables' retention to 0 and then drop them", store::kIsFull};
-}
-
-bool MayFreeRoom(const catalog::pb::Write& write) {
-  return std::ranges::any_of(write.operations(), Frees) || DropsDerivedFiles(write);
-}
+Error StoreIsFull() { return store::Full("; add room, or set tables' retention to 0 and then drop them"); }
 
 bool ChangesOnlyUsers(const catalog::pb::Write& write) {
   return !write.operations().empty() && std::ranges::all_of(write.operations(), IsOfUsers);

@@ -26,9 +26,6 @@ Room RoomAfter(const pb::Slot& slot);
 
 Error StoreIsFull();
 
-// Whether files may become garbage by this write, at once or when their retention ends.
-bool MayFreeRoom(const catalog::pb::Write& write);
-
 bool ChangesOnlyUsers(const catalog::pb::Write& write);
 
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room);

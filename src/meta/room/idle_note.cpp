@@ -1,9 +1,13 @@
 #include "meta/room/idle_note.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
+#include "base/files.h"
 #include "catalog/state/state.h"
 #include "meta/format.h"
+#include "store/outage.h"
 
 namespace varve::meta {
 namespace {
@@ -11,14 +15,19 @@ namespace {
 // Some stores take no more than one write a second to the same key.
 constexpr Duration kShortestPause = 1s;
 
+// A note only saves time, so one that cannot be read or kept is passed over.
+void AtBestEffort(const std::function<void()>& work) try { work(); } catch (const std::exception& error) {
+  spdlog::warn("passing over a note of the full store's idle time: {}", error.what());
+}
+
 }  // namespace
 
 void IdleNote::Tick(Instant now, const catalog::Catalog& catalog, RoundTimer& timer, bool is_proposer) {
   if (!std::exchange(has_asked_, true)) task_.Start(Read());
   if (task_.running()) return;
   const int64_t clock_us = catalog.state().timeline.clock().count();
-  if (const auto found = std::exchange(found_, std::nullopt); found && found->clock_us() == clock_us) {
-    timer.NoteOthers(now, found->rounds(), Duration(found->since_round_us()));
+  for (const pb::IdleTime& note : std::exchange(found_, {})) {
+    if (note.clock_us() == clock_us) timer.NoteOthers(now, note.rounds(), Duration(note.since_round_us()));
   }
   const Duration period = std::max(Duration(catalog.settings().round_period_us()), kShortestPause);
   if (!is_proposer || now < next_write_ || timer.SinceLast(now) < period) return;
@@ -31,22 +40,26 @@ void IdleNote::Tick(Instant now, const catalog::Catalog& catalog, RoundTimer& ti
 }
 
 Task IdleNote::Read() {
-  const std::optional<std::string> bytes = co_await calls_.Get(kIdleTimeKey);
-  try {
-    if (bytes) found_ = DecodeIdleTime(*bytes);
-  } catch (const Error&) {
-    found_.reset();
-  }
+  auto read = calls_.Start([file = file_](store::ObjectStore& store) {
+    std::vector<pb::IdleTime> notes;
+    if (const auto bytes = store.Get(kIdleTimeKey)) AtBestEffort([&] { notes.push_back(DecodeIdleTime(*bytes)); });
+    AtBestEffort([&] {
+      if (!file.empty() && std::filesystem::exists(file)) notes.push_back(DecodeIdleTime(ReadFile(file)));
+    });
+    return notes;
+  });
+  found_ = co_await read;
 }
 
 // A refused write is not repeated, since the next has a later time.
 Task IdleNote::Write(pb::IdleTime time) {
   co_await calls_.RequireSameStore();
-  auto put = calls_.Start([bytes = EncodeIdleTime(time)](store::ObjectStore& store) {
+  auto put = calls_.Start([file = file_, bytes = EncodeIdleTime(time)](store::ObjectStore& store) {
     try {
       store.Put(kIdleTimeKey, bytes);
     } catch (const Error& error) {
-      if (error.code() != sqlstate::kIoError) throw;
+      if (!store::IsRefusal(error)) throw;
+      if (!file.empty()) AtBestEffort([&] { ReplaceFile(file, bytes); });
     }
     return true;
   });

@@ -5,14 +5,12 @@
 
 #include "base/crypto.h"
 #include "meta/format.h"
+#include "store/outage.h"
 
 namespace varve::meta {
 namespace {
 
 constexpr Duration kCheckPeriod = 10min;
-// Passing errors must not stop writes. Each slot is followed by half as many attempts, so that no outage counts.
-constexpr int kRefusalsOfFullStore = 8;
-constexpr int kAttempts = kRefusalsOfFullStore / 2;
 // Their keys sort after that of the large one.
 constexpr size_t kSmallObjects = 16;
 // These sort before those, so that what a crash leaves of a trial is released early.
@@ -41,28 +39,23 @@ std::vector<std::string> SmallKeysMissingIn(const std::vector<std::string>& keys
   return missing;
 }
 
-// Its bytes are random, since a store may compress.
-auto Fill(StoreCalls& calls, std::string key, size_t bytes) {
-  return calls.Start([key = std::move(key), bytes](store::ObjectStore& store) {
-    try {
-      return store.Create(key, RandomBytes(bytes)) == store::CreateOutcome::kCreated ||
-             std::ranges::contains(store.List(key, "", 1), key, &store::ObjectInfo::key);
-    } catch (const Error& error) {
-      if (error.code() != sqlstate::kIoError) throw;
-      return false;
-    }
-  });
-}
-
 auto DeleteTrial(StoreCalls& calls) { return calls.Delete({kTrialKey, kTrialEndKey}); }
 
 }  // namespace
 
 void Reserve::Release(Instant now) {
-  if (task_.running() || now < next_release_) return;
-  next_release_ = now + StuckAfter();
-  is_suspect_ = true;
-  task_.Start(Delete());
+  if (MayRelease(now)) task_.Start(Delete());
+}
+
+void Reserve::ReleaseIfFull(Instant now) {
+  if (MayRelease(now)) task_.Start(DeleteIfFull());
+}
+
+bool Reserve::MayRelease(Instant now) {
+  if (task_.running() || now < next_release_) return false;
+  // Once writers stand back, nobody races the log for what is released.
+  next_release_ = now + (logged_ == Room::kEnough ? kReleasePeriod : kReleasePeriod / 4);
+  return true;
 }
 
 void Reserve::Restore(Instant now) {
@@ -71,72 +64,82 @@ void Reserve::Restore(Instant now) {
 
 void Reserve::Doubt() {
   next_check_ = {};
-  if (found_ == Room::kEnough) found_.reset();
+  found_.reset();
 }
 
 void Reserve::NoteLogged(Room room) {
   is_suspect_ |= room != Room::kEnough;
-  if (std::exchange(logged_, room) == room || found_ == room) return;
-  // Another replica has looked since this one did.
-  found_.reset();
-  refusals_ = room == Room::kEnough ? 0 : kRefusalsOfFullStore;
+  logged_ = room;
 }
 
-bool Reserve::IsInDoubt() const { return task_.running() && refusals_ > 0 && logged_ == Room::kEnough; }
+StoreCalls::Pending<Reserve::Answer> Reserve::Fill(std::string key, size_t bytes) {
+  return calls_.Start([key = std::move(key), bytes](store::ObjectStore& store) {
+    try {
+      const bool is_there = store.Create(key, RandomBytes(bytes)) == store::CreateOutcome::kCreated ||
+                            std::ranges::contains(store.List(key, "", 1), key, &store::ObjectInfo::key);
+      return is_there ? Answer::kTaken : Answer::kNone;
+    } catch (const Error& error) {
+      if (!store::IsRefusal(error)) throw;
+      return store::IsFull(error) ? Answer::kFull : Answer::kNone;
+    }
+  });
+}
 
+// The next slot says that the store is full, so that writers leave the released room to the log.
 Task Reserve::Delete() {
-  Doubt();
+  is_suspect_ = true;
+  next_check_ = {};
+  found_ = std::max(found_.value_or(logged_), Room::kForTheLog);
   std::vector<std::string> first = co_await calls_.List(kReserveKey, "", 1);
   if (!first.empty()) co_await calls_.Delete(std::move(first));
+  calls_.ForgetLackOfRoom();
 }
 
+Task Reserve::DeleteIfFull() {
+  const Answer answer = co_await Fill(kTrialEndKey, 1);
+  if (answer == Answer::kTaken) co_await DeleteTrial(calls_);
+  if (answer == Answer::kFull) co_await Delete();
+}
+
+// A look that gets no answer decides nothing. The next slot brings another, and so does each period in a full store.
 Task Reserve::Create(Instant now) {
-  bool is_there = false;
-  for (int attempt = 0; attempt < kAttempts && !is_there; ++attempt) {
-    const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
-    if (std::ranges::any_of(keys, IsOfTrial)) co_await DeleteTrial(calls_);
-    is_there = std::ranges::contains(keys, kReserveKey);
-    is_suspect_ |= !is_there && !keys.empty() && attempt == 0;  // Another replica has released it.
-    if (!is_there && is_suspect_) co_await TryRoom(SmallKeysMissingIn(keys).size());
-    if (!is_there && !is_suspect_) is_there = co_await Fill(calls_, kReserveKey, bytes_);
-    refusals_ = is_there ? 0 : std::min(refusals_ + 1, kRefusalsOfFullStore);
-    if (refusals_ == kRefusalsOfFullStore) break;
-  }
-  if (!is_there && refusals_ < kRefusalsOfFullStore) co_return;
-  if (is_there) {
-    next_check_ = now + kCheckPeriod;
-    found_ = Room::kEnough;
-  }
-  size_t missing = 0;
-  co_await CreateSmallObjects(missing);
-  if (!is_there) found_ = RoomWithout(missing);
-}
-
-Task Reserve::CreateSmallObjects(size_t& missing) {
   const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
-  const std::vector<std::string> wanted = SmallKeysMissingIn(keys);
-  missing = wanted.size();
-  for (const std::string& key : wanted) {
-    bool is_there = false;
-    for (int attempt = 0; attempt < kAttempts && !is_there; ++attempt) {
-      is_there = co_await Fill(calls_, key, SmallBytes(bytes_));
-    }
-    if (!is_there) break;
-    --missing;
+  if (std::ranges::any_of(keys, IsOfTrial)) co_await DeleteTrial(calls_);
+  std::vector<std::string> missing = SmallKeysMissingIn(keys);
+  Answer large = Answer::kTaken;
+  if (!std::ranges::contains(keys, kReserveKey)) {
+    // If only small objects are there, another replica has released the large one.
+    if (is_suspect_ || missing.size() < kSmallObjects) co_await TryRoom(missing.size(), large);
+    if (large == Answer::kTaken) large = co_await Fill(kReserveKey, bytes_);
   }
+  gets_answers_ = large != Answer::kNone;
+  if (!gets_answers_) co_return;
+  is_suspect_ = large == Answer::kFull;
+  found_ = is_suspect_ ? std::max(found_.value_or(logged_), Room::kForTheLog) : Room::kEnough;
+
+  missing = SmallKeysMissingIn(co_await calls_.List(kReserveKey, "", kMostObjects));
+  size_t filled = 0;
+  for (; filled < missing.size(); ++filled) {
+    const Answer small = co_await Fill(missing[filled], SmallBytes(bytes_));
+    if (small == Answer::kNone) co_return;
+    if (small == Answer::kFull) break;
+  }
+  if (large == Answer::kTaken) next_check_ = now + kCheckPeriod;
+  if (large == Answer::kFull) found_ = RoomWithout(missing.size() - filled);
 }
 
 // The bytes go in one write, since a store that counts late judges each by itself. Another follows, since a store may
 // refuse only once it is past its quota.
-Task Reserve::TryRoom(size_t missing_small_objects) {
-  if (!co_await Fill(calls_, kTrialKey, bytes_ + (missing_small_objects + 1) * SmallBytes(bytes_))) co_return;
-  bool has_room = false;
-  for (int attempt = 0; attempt < kAttempts && !has_room; ++attempt) has_room = co_await Fill(calls_, kTrialEndKey, 1);
-  // It shows nothing if another replica has made room meanwhile.
+Task Reserve::TryRoom(size_t missing_small_objects, Answer& answer) {
+  answer = co_await Fill(kTrialKey, bytes_ + (missing_small_objects + 1) * SmallBytes(bytes_));
+  if (answer != Answer::kTaken) co_return;
+  answer = co_await Fill(kTrialEndKey, 1);
   const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
   co_await DeleteTrial(calls_);
-  is_suspect_ =
-      !has_room || !std::ranges::contains(keys, kTrialKey) || SmallKeysMissingIn(keys).size() > missing_small_objects;
+  // It shows nothing if another replica has made room meanwhile.
+  const bool is_void =
+      !std::ranges::contains(keys, kTrialKey) || SmallKeysMissingIn(keys).size() > missing_small_objects;
+  if (answer == Answer::kTaken && is_void) answer = Answer::kNone;
 }
 
 }  // namespace varve::meta

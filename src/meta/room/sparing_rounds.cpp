@@ -72,7 +72,7 @@ void SparingRounds::Note(const catalog::pb::Batch& batch, bool is_room_scarce) {
       doublings_ = std::min(doublings_ + 1, kMostDoublings);
     }
     needs_stamp_ |= command.has_commit() && !ChangesOnlyUsers(command.commit().write());
-    if (!is_room_scarce || MayFreeRoom(command.commit().write())) doublings_ = 0;
+    if (!is_room_scarce || needs_stamp_) doublings_ = 0;
   }
 }
 
@@ -84,7 +84,7 @@ void SparingRounds::Tick(Instant now, const Catalog& catalog, Duration since_las
 }
 
 bool SparingRounds::WouldDoSomething(const Catalog& catalog, Duration elapsed) const {
-  if (doublings_ == 0 && needs_stamp_) return true;
+  if (needs_stamp_) return true;
   const Catalog after = AfterRound(catalog, elapsed);
   if (!is_room_scarce_ && HasAnyVersionExpired(catalog, after)) return true;
   const bool is_last_round_done = HaveAllLeasesAnswered(catalog) && catalog.Condemned(1).empty();

@@ -8,8 +8,8 @@ namespace varve::meta {
 // written for nothing. So a round is first tried on a copy of the catalog, and is due only if it would do something.
 class SparingRounds {
  public:
-  // `is_room_scarce`: the reserve's share for expiry is used up. Then a
-  // round must free files. Those may be tiny, so each pause is twice the last, until a commit may free room.
+  // `is_room_scarce` says that the reserve's share for expiry is used up. A round must then free files, or follow a
+  // commit. Those files may be tiny, so each pause is twice the last, until the next commit.
   void Note(const catalog::pb::Batch& batch, bool is_room_scarce);
   void Tick(Instant now, const catalog::Catalog& catalog, Duration since_last_round);
   Instant due() const { return due_; }

@@ -13,6 +13,7 @@ import pytest
 from tests.integration.versions.test_clock_steps import clock_that_is_ahead
 from tests.support.cluster import wait_until
 from tests.support.intercepted_lake import InterceptedLake, failure
+from tests.support.sessions import sqlstate
 from tools.local_cluster import default_binary, to_flags
 
 CLUSTER_OPTIONS = {"workers": 1}
@@ -150,16 +151,7 @@ def stamp_of(slot):
     return sum((byte & 0x7F) << (7 * place) for place, byte in enumerate(found[1]))
 
 
-@pytest.mark.parametrize(
-    ("folder", "status"),
-    [
-        ("log", 503),
-        ("log", 403),
-        pytest.param(
-            "acknowledged", 503, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4270")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("folder", "status"), [("log", 503), ("log", 403), ("acknowledged", 503)])
 def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, options, folder, status):
     own = make_cluster(**options | {"store": f"s3://lake/outage-{folder}-{status}"})
     db, writer = own.connect(), own.connect()
@@ -181,12 +173,27 @@ def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, opt
     lake.intercept = refuse_the_commit
     writer.pgconn.send_query(b"COMMIT")
     wait_until(lambda: len(tries) >= (3 if folder == "log" else 1), "a try for each replica that could step in")
+    if folder == "acknowledged":
+        time.sleep(2)  # A commit's time is exact only to 1.5 s.
     count, moment, read_at = db.execute("SELECT count(*), now()::text, epoch_us(now()) FROM t").fetchone()
     wait_until(lambda: db.execute("SELECT count(*) FROM t").fetchone() == (2,), "the commit")
-    assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')").fetchone() == (count,)
+    at_that_time = f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')"
+    if folder == "log":
+        assert db.execute(at_that_time).fetchone() == (count,)
+        return
+    # The store has taken the slot with its early time, so the log can only refuse the times of the outage.
+    for _ in range(2):
+        with own.connect() as db:
+            with pytest.raises(psycopg.errors.InvalidParameterValue, match="may have missed the commit"):
+                db.execute(at_that_time)
+            assert sqlstate(db, f"RESTORE TABLE t TO TIMESTAMP '{moment}'") == "22023"
+            (listed,) = db.execute("SELECT max(committed_at)::text FROM sys.history").fetchone()
+            for exact in (f"'{listed}'", "now()"):
+                assert db.execute(f"SELECT count(*) FROM t AT (TIMESTAMP => {exact})").fetchone() == (2,)
+        own.kill_all()
+        own.up()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 4541, which depends on timing")
 def test_a_time_in_an_outage_gives_what_a_read_gave_after_the_clock_went_back(make_cluster, lake, options, tmp_path):
     stepped = tmp_path / "stepped"
     stepped.touch()
