@@ -122,7 +122,7 @@ struct Loader::State {
     } catch (...) {
       cancel.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
-      if (error.code() != "53100" || std::string_view(error.what()).contains(store::kIsFull)) throw Error(error);
+      if (error.code() != "53100" || store::IsFull(error)) throw Error(error);
       throw Error(error.code(), "a node's disk is too full for this write; give it room, or load less at once");
     }
   }

@@ -19,6 +19,7 @@ using pb::ToWorker;
 // Whether the cause may lie with the worker: its memory, its disk, or its way to the store. Errors in the data or the
 // statement would be the same everywhere.
 bool MayBeTheWorkers(const Error& error) {
+  if (store::IsFull(error)) return false;
   const std::string_view kind = std::string_view(error.code()).substr(0, 2);
   return error.code() == sqlstate::kUnavailable || kind == "08" || kind == "53" || kind == "58" || kind == "XX";
 }

@@ -7,23 +7,16 @@
 
 namespace varve::store {
 
-// How the error of a full store begins. That of a full disk has the same code.
-inline constexpr std::string_view kIsFull = "the object store is full";
-
-inline constexpr std::string_view kOutage = "the object store is unavailable";
-
 // A call throws this once it has waited for the store in vain.
 inline Error Outage(std::string_view details) {
-  return Error(sqlstate::kUnavailable, "{}{}", kOutage, details).Because(Cause::kStoreOutage);
+  return Error(sqlstate::kUnavailable, "the object store is unavailable{}", details).Because(Cause::kStoreOutage);
 }
 
-inline bool IsOutage(const Error& error) {
-  return error.code() == sqlstate::kUnavailable && std::string_view(error.what()).contains(kOutage);
-}
+inline bool IsOutage(const Error& error) { return error.cause() == Cause::kStoreOutage; }
 
 // A write throws this if the store has said that it has no room. Throttling and silence never give it.
 inline Error Full(std::string_view details) {
-  return Error("53100", "{}{}", kIsFull, details).Because(Cause::kStoreFull);
+  return Error("53100", "the object store is full{}", details).Because(Cause::kStoreFull);
 }
 
 inline bool IsFull(const Error& error) { return error.cause() == Cause::kStoreFull; }

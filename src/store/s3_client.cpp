@@ -146,7 +146,7 @@ class S3Client : public ObjectStore {
         try {
           retries.PauseOrGiveUp("it keeps failing to delete " + left.front());
         } catch (const Error& error) {
-          if (error.cause() != Cause::kStoreOutage) throw;
+          if (!IsOutage(error)) throw;
           failure = KeysLeft(error.code(), "{}", error.what());
           break;
         }
