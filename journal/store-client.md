@@ -46,3 +46,10 @@ where 5% are hedged, with no histogram. HTTP/2 is off, or the hedge would share 
 The retry gets `NoSuchUpload`, which is also what a store says that has lost the upload. Checking the object's size would
 not prove whose bytes it holds, so the client uploads the file again. That is rare, and the same code handles a restart of
 the stand-in.
+
+## A thread that waited for its own keys
+
+A replica runs a guard before each write, which may ask the store. The request for a role's token is a PUT, so it ran the guard too, whose GET waited for the keys that
+its own thread was fetching. After a stall that spanned half of the keys' life, all replicas hung for good, and `/health` said nothing. Three rules end that kind: keys
+are fetched outside any guard, no request waits over 3 s for another's keys, and a replica without an answer from the store for 15 s is unhealthy. A thread of
+its own for the keys was not chosen, since every short-lived client would start one.

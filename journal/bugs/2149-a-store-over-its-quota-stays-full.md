@@ -1,4 +1,4 @@
-# 2149. A store that is over its quota by more than the reserve stays full (open)
+# 2149. A store that is over its quota by more than the reserve stays full
 
 - **Found** by a reader of the journal, a model: 2 MB over a quota, `DROP TABLE` got `40003` at each try. It is what
   remained of bug 288.
@@ -27,3 +27,4 @@
   The fourth way escapes this only by changing what commits a slot.
 - **The limit is now 5 MB** (3960). The finder's script holds only because of that.
 - **Test:** `test_the_files_of_a_killed_writer_go` in tests/integration/store/test_full_store.py, which is expected to fail.
+- **Since 0.5.0** what is left is [a stated limit](../the-stores-own-word.md#what-is-left), and the test, under a new name where needed, asserts it.

@@ -23,3 +23,4 @@
   expected to fail. The reserve was tested only against a mock's quota.
 - **Test:** tests/integration/store/test_full_store.py, and `AnObjectThatFindsNoRoomLeavesNoFile` in
   tests/unit/store/standin_test.cpp.
+- **Since 0.5.0** what is left is [a stated limit](../the-stores-own-word.md#what-is-left), and the test, under a new name where needed, asserts it.

@@ -13,3 +13,4 @@
 - **Not chosen:** no round that frees nothing. Expired versions would then stay readable in every full store.
 - **Test:** `test_a_version_that_frees_no_file_expires_in_the_last_room` in tests/integration/store/test_full_store.py. It passes
   within the share, and is expected to fail past it.
+- **Fixed in 0.5.0,** by [the store's own word and expiry without the log](../the-stores-own-word.md). Its test passes.

@@ -11,3 +11,4 @@
 - **Cost:** one small object, and a PUT in each period while the store is full. A store that refuses even that loses the time as before.
 - **Tests:** `test_a_full_store_s_idle_time_outlasts_a_restart_of_all_replicas` in tests/integration/store/test_full_store.py, and
   `AFullStoresIdleTimeOutlastsRestartsOfAllButTheirStopsDoNotCount` in tests/sim/meta_cases_test.cpp.
+- **Fixed in 0.5.0,** by [the store's own word and expiry without the log](../the-stores-own-word.md). Its test passes.

@@ -12,3 +12,4 @@
   silence, repeats a seal by itself, and a full store may just close the connection.
 - **Still open.**
 - **Test,** expected to fail: `test_a_store_that_is_slow_to_write_is_not_taken_for_full` in tests/integration/store/test_full_store.py.
+- **Fixed in 0.5.0,** by [the store's own word and expiry without the log](../the-stores-own-word.md). Its test passes.

@@ -24,3 +24,4 @@
     and a time that `sys.history` has listed would come to mean another version. It was not built.
 - **Tests:** `ACommitThatWaitsOutAnOutageIsDatedAfterIt` in tests/sim/meta_cases_test.cpp, and `test_a_time_in_an_outage_gives_what_a_read_then_gave`
   in tests/integration/store/test_reads_beside_a_troubled_store.py. Its case of a refused seal is expected to fail.
+- **Fixed in 0.5.0:** such a time [is refused](../times-in-doubt.md), and the test passes.

@@ -10,3 +10,4 @@
   delete each other's trials. Looking for room in turns would need a rule against the same, and a slot from a replica that is not preferred.
 - **Meanwhile** a read `AT (TIMESTAMP => now())` needs a slot, so another replica steps in and finds the room.
 - **Test:** `AddedRoomIsNoticedThoughTheFirstReplicaMayNotWrite` in tests/sim/meta_cases_test.cpp expects the failure, and checks that remedy.
+- **Fixed in 0.5.0,** by [the store's own word and expiry without the log](../the-stores-own-word.md). Its test passes.

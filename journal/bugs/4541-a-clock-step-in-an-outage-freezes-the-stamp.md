@@ -10,3 +10,4 @@
 - **Test,** expected to fail: `test_a_time_in_an_outage_gives_what_a_read_gave_after_the_clock_went_back` in
   tests/integration/store/test_reads_beside_a_troubled_store.py. It is not strict, since on a slow machine a replica may step in only after the step.
   Its clock begins ahead and is corrected. With one that fell behind the kernel's, five copies on a core took 110 s instead of 32, probably because timed waits spun.
+- **Fixed in 0.5.0:** such a time [is refused](../times-in-doubt.md), and the test passes.

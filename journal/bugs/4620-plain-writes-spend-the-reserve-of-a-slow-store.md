@@ -6,3 +6,4 @@
 - **Cause,** from reading: the store counts as full only after eight refused trials. Meanwhile each stuck slot releases more objects.
 - **Open,** and no fix was tried: it was found too late to test one. Nobody has checked whether more writers can take all 16, or whether 0.3.0 has it.
 - **Test:** `test_plain_writes_leave_the_reserve_of_a_store_that_is_slow_to_refuse`, which is expected to fail, though not strictly.
+- **Fixed in 0.5.0,** by [the store's own word and expiry without the log](../the-stores-own-word.md). Its test passes.
