@@ -36,6 +36,9 @@ None of these was built.
 - The follow-up slot broke `AStepThatIsShorterThanTheLogWasIdleMissesNoCommit`, which took the commit for the last slot. A step back is counted
   from the last slot, so any round had the same effect, and the test passed only by its hour between rounds. It now asks for the time
   that lies one step before the last slot, which still precedes the commit.
+- After a crash in which the clocks went back 8 s, the boot clocks' measure put the next 8 s in doubt, and `now()` was refused on a healthy cluster.
+  `test_the_stores_clock_shows_a_step_in_a_stop_that_the_boot_clocks_do_not` caught that. A replica that has just started now goes by the wall clocks alone.
+  A later time is then answered as of the second moment that showed it.
 - The simulator's oracle got a new check: no answered time has a commit that a read which began later missed. Its first form failed in four
   scenarios, all with a single replica whose clock was 3 s behind. The check compared that clock with the true one, and was wrong.
 - Changed timing led seed 751 of `meta-repairs` to an older fault. A replica that had been paused for 12 s counted the pause as the store's

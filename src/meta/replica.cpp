@@ -194,7 +194,7 @@ void Replica::Join() {
     read_lease_.Forget();
   }
   phase_ = Phase::kServing;
-  peers_.NoteAgreed(clocks_.now, slot_clock_.last_reading());
+  slot_clock_.NoteStart();
   round_timer_.Restart(clocks_, catalog_.rounds(), false);
 }
 

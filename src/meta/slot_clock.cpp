@@ -54,6 +54,11 @@ void SlotClock::NoteSlot(const pb::Slot& slot, bool has_commits, bool was_contes
   if (!was_contested || last_reading_ - catalog::kClockTolerance <= set_back_to_) set_back_to_.reset();
 }
 
+void SlotClock::NoteStart() {
+  last_slot_at_start_ = last_slot_;
+  peers_.NoteAgreed(clocks_.now, last_reading_);
+}
+
 Duration SlotClock::SinceLastReading() const {
   return std::max(other_clocks_.Expected(origins_), last_reading_) - last_reading_;
 }
@@ -63,7 +68,10 @@ void SlotClock::Watch(Slot confirmed) {
   WatchForStep();
   if (confirmed < last_slot_ || shown_after_) return;
   // The boot clocks miss a reboot or a paused virtual machine, and the wall clocks miss what a step back has undone.
-  NoteShownAfter(std::max(SinceLastReading(), peers_.MedianClock(clocks_) - last_reading_));
+  // A step in a stop is left out, or the doubt would reach into the future and refuse reads of the present after a
+  // start.
+  const Duration by_wall = peers_.MedianClock(clocks_) - last_reading_;
+  NoteShownAfter(last_slot_ == last_slot_at_start_ ? by_wall : std::max(SinceLastReading(), by_wall));
 }
 
 void SlotClock::NoteShownAfter(Duration delay) { shown_after_ = std::min(shown_after_.value_or(delay), delay); }

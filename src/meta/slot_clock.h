@@ -37,6 +37,8 @@ class SlotClock {
   void NoteCheckpoint(const catalog::Catalog& catalog, ClockOrigins origins);
   // `was_contested` says that this replica was proposing a slot of that number.
   void NoteSlot(const pb::Slot& slot, bool has_commits, bool was_contested);
+  // The replica has read the log to its end, and begins to serve.
+  void NoteStart();
   // Looks for a step back of the clocks, and notes when a majority first has the last slot.
   void Watch(Slot confirmed);
 
@@ -61,6 +63,8 @@ class SlotClock {
   const Clocks& clocks_;
   Peers& peers_;
   OtherClocks other_clocks_;
+
+  Slot last_slot_at_start_ = 0;
 
   // The next six describe the last slot that has a timestamp.
   Slot last_slot_ = 0;
