@@ -85,13 +85,19 @@ StoreCalls::Pending<Reserve::Answer> Reserve::Fill(std::string key, size_t bytes
   });
 }
 
-// The next slot says that the store is full, so that writers leave the released room to the log.
-Task Reserve::Delete() {
+// The next slot then says that the store is full, so that writers leave the released room to the log. Until a look has
+// tried to put them back, all missing objects count as used.
+void Reserve::NoteFull(size_t missing_small_objects) {
   is_suspect_ = true;
   next_check_ = {};
-  found_ = std::max(found_.value_or(logged_), Room::kForTheLog);
-  std::vector<std::string> first = co_await calls_.List(kReserveKey, "", 1);
-  if (!first.empty()) co_await calls_.Delete(std::move(first));
+  found_ = found_.value_or(logged_);
+  if (found_ == Room::kEnough) found_ = RoomWithout(missing_small_objects);
+}
+
+Task Reserve::Delete() {
+  const std::vector<std::string> keys = co_await calls_.List(kReserveKey, "", kMostObjects);
+  NoteFull(SmallKeysMissingIn(keys).size());
+  if (!keys.empty()) co_await calls_.Delete(std::vector(1, keys.front()));
   calls_.ForgetLackOfRoom();
 }
 
@@ -114,8 +120,12 @@ Task Reserve::Create(Instant now) {
   }
   gets_answers_ = large != Answer::kNone;
   if (!gets_answers_) co_return;
-  is_suspect_ = large == Answer::kFull;
-  found_ = is_suspect_ ? std::max(found_.value_or(logged_), Room::kForTheLog) : Room::kEnough;
+  if (large == Answer::kFull) {
+    NoteFull(missing.size());
+  } else {
+    is_suspect_ = false;
+    found_ = Room::kEnough;
+  }
 
   missing = SmallKeysMissingIn(co_await calls_.List(kReserveKey, "", kMostObjects));
   size_t filled = 0;

@@ -41,6 +41,7 @@ class Reserve {
   enum class Answer { kTaken, kFull, kNone };
 
   bool MayRelease(Instant now);
+  void NoteFull(size_t missing_small_objects);
   Task Delete();
   Task DeleteIfFull();
   Task Create(Instant now);
