@@ -122,7 +122,7 @@ bool ChangesOnlyUsers(const catalog::pb::Write& write) {
 bool GoesOnInFullStore(const catalog::pb::Write& write, const catalog::Catalog& catalog, Room room) {
   // A write with files began before the store was full, and needs room only for its slot.
   if (!catalog::NewFileIds(write).empty()) return room <= Room::kForTheLog && write.ByteSizeLong() <= kLargestLateWrite;
-  if (write.operations().empty()) return DropsDerivedFiles(write);
+  if (write.operations().empty()) return DropsDerivedFiles(write) || write.has_expiry();
   auto changes = write.operations() | std::views::filter([&](const Operation& one) { return !IsIdle(one, catalog); });
   if (changes.empty()) return false;
   if (room <= Room::kForTheLog) return std::ranges::all_of(changes, GoesOn);

@@ -605,6 +605,19 @@ def test_a_dropped_table_can_be_freed_in_the_last_share(lake, make_cluster):
     wait_until(lambda: sales not in files(lake), "room")
 
 
+def test_vacuum_frees_a_dropped_table_in_the_last_share(lake, make_cluster):
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    others = files(lake)
+    cluster.sql("CREATE TABLE sales AS SELECT 1")
+    (sales,) = files(lake) - others
+    cluster.sql("DROP TABLE sales")
+    wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
+    fill(cluster, quota)
+    take_the_reserve(lake, cluster, quota, FOR_FREEING)
+    cluster.sql("VACUUM sales RETAIN 0 HOURS")
+    wait_until(lambda: sales not in files(lake), "room")
+
+
 def test_access_can_be_ended_after_many_new_schemas(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=16 << 10)
     db = cluster.connect()
