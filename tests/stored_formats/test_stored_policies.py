@@ -1,4 +1,4 @@
-"""The policies that 6e2826f6 stored open what they should or nothing."""
+"""The policies that 0.3.0 and 0.4.0 stored open what they should or nothing."""
 
 import pytest
 
@@ -8,6 +8,7 @@ from tests.integration.access.test_random_rebuilds import play
 from tests.stored_formats import guarded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.stored_formats.returned import HISTORIES
+from tests.stored_formats.swapped import RENAMES
 from tests.support.bucket import Bucket
 from tests.support.cluster import Cluster
 from tests.support.rebuild_model import History
@@ -16,9 +17,9 @@ CLUSTER_OPTIONS = {"workers": 1}
 each_place = pytest.mark.parametrize("place", guarded.PLACES)
 
 
-def open_sample(cluster, name):
+def open_sample(cluster, name, commit="6e2826f6"):
     bucket = Bucket(cluster, "stored")
-    upload(bucket, name, FOLDER / "samples" / f"{name}-6e2826f6.tar.xz")
+    upload(bucket, name, FOLDER / "samples" / f"{name}-{commit}.tar.xz")
     options = {"old_replicas_stopped": True, **bucket.cluster_options(name)}
     with reported(Cluster(workers=1, take_over=True, **options)) as opened:
         yield opened.up()
@@ -32,6 +33,11 @@ def opened(cluster):
 @pytest.fixture(scope="module")
 def swapped(cluster):
     yield from open_sample(cluster, "swapped")
+
+
+@pytest.fixture(scope="module")
+def spared(cluster):
+    yield from open_sample(cluster, "spared", "24e0f495")
 
 
 @pytest.fixture
@@ -85,6 +91,28 @@ def test_a_name_that_passed_on_before_the_upgrade_is_followed(swapped, place, hi
         [first] = outcome(ann, "FROM first")
         assert outcome(ann, "SELECT amount FROM sales ORDER BY 1") == present
         assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first}) ORDER BY 1") == past
+
+
+@each_place
+@pytest.mark.parametrize(
+    ("history", "past"), [("alike", [10]), ("spare", [10]), ("renamed", "42501"), ("staged", "42501")]
+)
+def test_the_tables_of_0_4_0_get_their_families(spared, place, history, past):
+    with as_ann(spared, f"{place}_{history}") as ann:
+        [first] = outcome(ann, "FROM first")
+        assert outcome(ann, f"SELECT amount FROM sales AT (VERSION => {first})") == past
+
+
+def test_the_swaps_of_0_4_0_replay_by_its_spare_names(spared):
+    swapped = "SELECT count(DISTINCT version) FROM sys.history WHERE table_name = 'logged_spare.access'"
+    assert spared.sql(swapped) == [(2,)]
+    assert spared.sql("FROM logged_alike.access") == spared.sql("FROM counted") == [(1,)]
+
+
+@each_place
+def test_a_model_that_0_4_0_opened_is_still_rebuilt(spared, place):
+    with spared.connect(options=f"-c search_path={place}_opened") as db:
+        assert outcome(db, RENAMES) is None
 
 
 def test_rebuilds_that_began_before_the_upgrade_neither_open_nor_close_a_past(republished):
