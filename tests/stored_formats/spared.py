@@ -11,6 +11,7 @@ import pytest
 from tests.stored_formats.guarded import KEPT, OWN
 from tests.stored_formats.make import save
 from tests.stored_formats.swapped import ENABLE, RENAMES, checkpointed, fill
+from tests.support.policy_model import swap
 
 REBUILT = [f"{ENABLE}; {OWN}", f"{RENAMES}; {ENABLE}; {OWN}", "DROP TABLE old"]
 HISTORIES = {
@@ -19,7 +20,7 @@ HISTORIES = {
     "opened": [*REBUILT, "ALTER TABLE sales DISABLE ROW LEVEL SECURITY"],
     "renamed": [
         *REBUILT,
-        "ALTER TABLE sales RENAME shop TO x; ALTER TABLE sales RENAME amount TO shop; ALTER TABLE sales RENAME x TO amount",
+        swap("sales", "shop", "amount"),
         *REBUILT[1:],
     ],
     # The name `sales` stands for the staging name of bug 3962.

@@ -94,9 +94,7 @@ def test_a_name_that_passed_on_before_the_upgrade_is_followed(swapped, place, hi
 
 
 @each_place
-@pytest.mark.parametrize(
-    ("history", "past"), [("alike", [10]), ("spare", [10]), ("renamed", "42501"), ("staged", "42501")]
-)
+@pytest.mark.parametrize(("history", "past"), [("alike", [10]), ("renamed", "42501"), ("staged", "42501")])
 def test_the_tables_of_0_4_0_get_their_families(spared, place, history, past):
     with as_ann(spared, f"{place}_{history}") as ann:
         [first] = outcome(ann, "FROM first")

@@ -32,42 +32,44 @@ TableDefinition SteadyColumns(const FamilyRule::Past& past, const FamilyMarks& m
 
 }  // namespace
 
-const FamilyRule::Demands* FamilyRule::DemandsOn(const Past& past) {
+FamilyRule::Demands* FamilyRule::DemandsOn(const Past& past) {
   const bool keeps_name =
       past.lineage.dropped == kNever && KeyOf(past.lineage.last.fate.name) == KeyOf(past.table.name);
   if (past.at >= today_ || keeps_name) return nullptr;
   if (!demands_.contains(past.table.id)) {
     const Family family = snapshot_.FamilyOf(past.table.id, today_);
-    const auto demands = std::make_shared<const Demands>(BindersIn(family), UnreadableHoldersIn(family), family.marks);
+    const auto demands =
+        std::make_shared<Demands>(Demands{.holders = UnreadableHoldersIn(family), .marks = family.marks});
+    demands->unexamined.push_range(family.without_heir);
     demands_[past.table.id] = demands;
     for (const TableId member : family.members) demands_[member] = demands;
   }
   return demands_.at(past.table.id).get();
 }
 
-std::vector<FamilyRule::Binder> FamilyRule::BindersIn(const Family& family) {
-  std::vector<Binder> all;
-  for (const TableId id : family.without_heir) {
-    const Lineage* lineage = lineages_.Of(id);
-    if (!lineage) {
-      all.push_back({.table = id});  // It was forgotten just now, so its mark is not among the family's.
-      continue;
-    }
-    if (lineage->last.id != id || rights_.On(*lineage) == pb::ADMIN) continue;
-    const auto last = LastDefinition(snapshot_, today_, lineage->last);
-    if (last && !IsProtected(*last)) continue;
-    const auto security = last ? TodaysSecurity(snapshot_, today_, *lineage, *last) : std::nullopt;
-    all.push_back({id, lineage->dropped, security ? last : nullptr, security.value_or(pb::RowSecurity())});
-  }
-  std::ranges::stable_sort(all, std::greater(), &Binder::dropped);
-  // Rebuilds give the same policies again and again. Two of each run are enough, as one may be the table that is read.
-  std::vector<Binder> binders;
-  for (Binder& binder : all) {
-    const auto is_alike = [&](const Binder& later) { return BindAlike(later, binder); };
+void FamilyRule::FindBinders(Demands& demands, Version at) {
+  std::vector<Binder>& binders = demands.binders;
+  for (; !demands.unexamined.empty() && demands.unexamined.top().first > at; demands.unexamined.pop()) {
+    const auto [dropped, table] = demands.unexamined.top();
+    std::optional<Binder> binder = AsBinder(table, dropped);
+    if (!binder) continue;
+    // Rebuilds give the same policies again and again. Two of a run are enough, as one may be the table that is read.
+    const auto is_alike = [&](const Binder& later) { return BindAlike(later, *binder); };
     if (binders.size() < 2 || !std::all_of(binders.end() - 2, binders.end(), is_alike))
-      binders.push_back(std::move(binder));
+      binders.push_back(*std::move(binder));
   }
-  return binders;
+}
+
+std::optional<FamilyRule::Binder> FamilyRule::AsBinder(TableId table, Version dropped) {
+  const Binder unknown{table, dropped};
+  const Lineage* lineage = lineages_.Of(table);
+  if (!lineage) return unknown;  // It was forgotten just now, so its mark is not among the family's.
+  if (lineage->last.id != table || rights_.On(*lineage) == pb::ADMIN) return std::nullopt;
+  const auto last = LastDefinition(snapshot_, today_, lineage->last);
+  if (!last) return unknown;
+  if (!IsProtected(*last)) return std::nullopt;
+  const auto security = TodaysSecurity(snapshot_, today_, *lineage, *last);
+  return security ? Binder{table, dropped, last, *security} : unknown;
 }
 
 bool FamilyRule::BindAlike(const Binder& a, const Binder& b) const {
@@ -102,10 +104,11 @@ std::vector<FamilyRule::Holder> FamilyRule::UnreadableHoldersIn(const Family& fa
 }
 
 std::optional<std::string> FamilyRule::RefusalByPolicies(const Past& past, const std::optional<pb::RowRule>& own) {
-  const Demands* demands = DemandsOn(past);
+  Demands* demands = DemandsOn(past);
   if (!demands) return std::nullopt;
   if (past.at < demands->marks.closed_before)
     return Refusal(past, "a table that shared a name with it has expired, and its row policies are no longer known");
+  FindBinders(*demands, past.at);
   const TableDefinition steady = demands->binders.empty() ? TableDefinition() : SteadyColumns(past, demands->marks);
   for (const Binder& binder : demands->binders) {
     if (binder.dropped <= past.at) break;

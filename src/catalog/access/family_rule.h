@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <queue>
 #include <set>
 #include <string>
 #include <vector>
@@ -58,16 +59,19 @@ class FamilyRule {
     std::set<std::string> readable;   // The names of those columns, in lower case.
     std::map<TableId, Version> left;  // When each lineage, known by its last table, last left the name.
   };
-  // Both lists begin with the members that lasted longest.
+  // What one family asks. The binders and the holders begin with those that lasted longest.
   struct Demands {
+    std::priority_queue<std::pair<Version, TableId>> unexamined;  // A recent version needs only the first few.
     std::vector<Binder> binders;
     std::vector<Holder> holders;
     FamilyMarks marks;
   };
 
-  // Null if the family has no say in that version.
-  const Demands* DemandsOn(const Past& past);
-  std::vector<Binder> BindersIn(const Family& family);
+  // It gives null if the family has no say in that version.
+  Demands* DemandsOn(const Past& past);
+  // Makes sure that the binders stand for all the members that existed after that version.
+  void FindBinders(Demands& demands, Version at);
+  std::optional<Binder> AsBinder(TableId table, Version dropped);
   std::vector<Holder> UnreadableHoldersIn(const Family& family);
   bool BindAlike(const Binder& a, const Binder& b) const;
 
@@ -75,7 +79,7 @@ class FamilyRule {
   const Version today_;
   const Rights& rights_;
   Lineages& lineages_;
-  std::map<TableId, std::shared_ptr<const Demands>> demands_;
+  std::map<TableId, std::shared_ptr<Demands>> demands_;
 };
 
 }  // namespace varve::catalog

@@ -41,7 +41,8 @@ struct Family {
   };
 
   std::vector<TableId> members;
-  std::vector<TableId> without_heir;  // Their grants and policies stand for those of the other members.
+  // These members' policies stand for those of the others. Each comes after the version that dropped it, or kNever.
+  std::vector<std::pair<Version, TableId>> without_heir;
   std::vector<Name> names;
   FamilyMarks marks;
 };

@@ -290,7 +290,7 @@ Family Tables::FamilyOf(TableId id, Version newest) const {
   const auto exists = [&](TableId table) { return Find(table) && Find(table)->created() <= newest; };
   for (const TableId member : record->members | std::views::filter(exists)) {
     family.members.push_back(member);
-    if (!exists(Find(member)->heir())) family.without_heir.push_back(member);
+    if (!exists(Find(member)->heir())) family.without_heir.emplace_back(Find(member)->dropped(), member);
   }
   for (const auto& [key, known] : record->names) {
     Family::Name& name = family.names.emplace_back(key);
