@@ -10,3 +10,4 @@
 - **Rejected later:** freeing a spare name for any rename once the drop is committed. That is less code and would pass the test, but it lets
   the second history through, so it would trade a refusal for a leak.
 - **Test:** in tests/integration/access/test_spare_names.py.
+- **Status:** The refusal is now the documented rule of [families of names](../families-of-names.md).

@@ -15,3 +15,4 @@
 - **Rejected:** no spare names at all. dbt could then not rebuild a model whose row security had been turned off.
 - **Tests:** in tests/integration/access/test_exchanged_names.py, and `test_a_name_to_which_tables_only_ever_moved_up_is_protected` in
   test_spare_names.py, whose second case is expected to fail.
+- **Status:** Fixed with [families of names](../families-of-names.md): no name is spare any more.

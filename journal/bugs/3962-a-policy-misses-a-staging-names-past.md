@@ -35,3 +35,4 @@
   name under which a policy was made would not help where tables are protected before they are published.
 - **Test:** `test_a_policy_closes_the_past_of_a_staging_name_that_is_in_use_again` in tests/integration/access/test_spare_names.py. Its last
   case is expected to fail. `looks_published` in tests/support/rebuild_model.py now excuses a read only if a commit left the published name free.
+- **Status:** Fixed by [families of names](../families-of-names.md).

@@ -16,3 +16,4 @@
 - **Not covered:** beyond 10,000 expired names the catalog forgets the oldest, and whatever gets one of them is new.
 - **Tests:** tests/unit/catalog/collected_successors_test.cpp, and `test_a_later_holder_counts_though_the_table_between_has_expired` in
   tests/integration/access/test_spare_names.py, which now waits for collection.
+- **Status:** Fixed by [families of names](../families-of-names.md), which keep a name while a table from its time is kept.

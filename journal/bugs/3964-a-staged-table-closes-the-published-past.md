@@ -34,3 +34,4 @@
   cases of `test_dropped_backups_close_with_the_rebuilt_table`, for the cost. A plain `REVOKE` on `sales` does reach the dropped backups.
 - **Checked** by the auditor of open bugs, a model, by reading: point 5 of the manual's rule now closes less, by the cost above. No released promise is
   weaker, since that reader still has her grant on the table that she reads. The README lists it all the same.
+- **Status:** The leak is fixed by [families of names](../families-of-names.md), and the refusals are now their documented rule.

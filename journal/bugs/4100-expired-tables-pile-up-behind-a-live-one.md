@@ -8,3 +8,4 @@
 - **Cause:** the first table may be dropped one day, and later holders of its names then have a say in its past. Each ties `new` to another name.
 - **Fix:** none. Forgetting them would bring back bug 3963. It needs a record of the ties between names that does not go through tables.
 - **Test:** `TablesThatShareAStagingNameAreForgottenThoughAnEarlierOneStays` in tests/unit/catalog/lineage_test.cpp, expected to fail.
+- **Status:** Fixed by [families of names](../families-of-names.md), each of which keeps at most eight expired tables.

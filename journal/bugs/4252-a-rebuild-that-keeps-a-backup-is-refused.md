@@ -1,4 +1,4 @@
-# 4252. A rebuild that drops a protected backup is refused (open)
+# 4252. A rebuild that drops a protected backup is refused
 
 - **Found by** the tester of restores and pasts, a model. The second fix of [3511](3511-a-published-name-passes-for-a-spare-one.md) caused it, and 0.3.0 does not have it.
 - **Shown:** after `DISABLE ROW LEVEL SECURITY` on `sales`, the transaction `DROP sales_old; sales TO sales_old; sales_new TO sales` gets `55000`
@@ -9,3 +9,4 @@
   name either. The refusal changes nothing and says what to do, so it is the lesser harm.
 - **Test:** `test_a_table_that_was_opened_on_purpose_takes_its_backup_s_name` in
   tests/integration/access/test_spare_names.py, whose second case is expected to fail.
+- **Status:** The refusal is now the documented rule of [families of names](../families-of-names.md).

@@ -61,7 +61,7 @@ void FamilyRule::FindBinders(Demands& demands, Version at) {
 }
 
 std::optional<FamilyRule::Binder> FamilyRule::AsBinder(TableId table, Version dropped) {
-  const Binder unknown{table, dropped};
+  Binder unknown{table, dropped};
   const Lineage* lineage = lineages_.Of(table);
   if (!lineage) return unknown;  // It was forgotten just now, so its mark is not among the family's.
   if (lineage->last.id != table || rights_.On(*lineage) == pb::ADMIN) return std::nullopt;
