@@ -73,12 +73,17 @@ SELECT interval '2' days;
 SELECT (-1)::oid, length(repeat('a', 70)::name), pg_typeof('a'::varchar(3));
 SELECT ROW(ROW(NULL::int)) IS NULL, nullif(ROW(1, NULL::int), ROW(1, NULL::int)) IS NULL;
 SELECT store, 'x' AS label, count(*) OVER (PARTITION BY 'x') FROM sales GROUP BY ROLLUP (1, 2);
+-- refused 0A000
 SELECT store, 5::int AS n, count(*) OVER (PARTITION BY 5), rank() OVER (ORDER BY '5'::int), count(*) OVER (PARTITION BY 5::bigint) FROM sales GROUP BY ROLLUP (1, 2) ORDER BY 1, 2;
+-- refused 0A000
 SELECT store, 5 AS n FROM sales GROUP BY ROLLUP (1, 5::int);
 SELECT interval '30 days' AS a, interval '1 month' AS b FROM sales GROUP BY ROLLUP (interval '1 month');
+-- refused 0A000
 SELECT '7'::float8 AS n FROM sales GROUP BY ROLLUP (7::float8);
 SELECT array_agg(DISTINCT (SELECT (i % 2)::text::char(4)))::text AS padded FROM generate_series(1, 5) i;
+-- refused 0A000
 SELECT store, 'x' AS label FROM sales GROUP BY ROLLUP (1, 2) ORDER BY 'x'::text, store LIMIT 1;
+-- refused 0A000
 SELECT store, 'x' AS label, count(*) OVER (PARTITION BY 'x'::text) FROM sales GROUP BY ROLLUP (1, 2);
 SELECT array_agg(DISTINCT floor(random() * 9)), string_agg(DISTINCT (i % 7 + floor(random()))::text, ',') FROM generate_series(1, 2000) i;
 SELECT string_agg(DISTINCT (SELECT (i % 7)::text), ',' ORDER BY (SELECT (i % 7)::text) DESC), array_agg(DISTINCT (SELECT nullif(i % 5, 2)) ORDER BY (SELECT nullif(i % 5, 2)) DESC) FROM generate_series(1, 20) i;
