@@ -23,7 +23,8 @@ add_custom_command(TARGET duckdb POST_BUILD
 
 cmake_path(SET environment NORMALIZE ${CMAKE_CXX_COMPILER}/../..)
 set(make_zone_rules ${CMAKE_SOURCE_DIR}/../tools/zone_rules.py)
-add_custom_command(OUTPUT zone_rules.inc COMMAND ${environment}/bin/python ${make_zone_rules} ${environment} zone_rules.inc
+add_custom_command(OUTPUT zone_rules.inc zone_abbreviations.inc
+  COMMAND ${environment}/bin/python ${make_zone_rules} ${environment} zone_rules.inc zone_abbreviations.inc
   DEPENDS ${make_zone_rules} ${environment}/share/zoneinfo/tzdata.zi)
 set_source_files_properties(zone_rules.cpp PROPERTIES INCLUDE_DIRECTORIES ${CMAKE_BINARY_DIR})
 

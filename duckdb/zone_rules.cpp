@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
 
 namespace duckdb {
 namespace {
@@ -26,7 +27,28 @@ struct Package {
   const void* data = kRules;
 };
 
+// From `since` on, the zone calls that offset by this abbreviation. A zone's rows are in the order of time.
+struct Abbreviation {
+  const char* zone;
+  int32_t seconds_east;
+  int64_t since;
+  const char* text;
+};
+
+const Abbreviation kAbbreviations[] = {
+#include "zone_abbreviations.inc"
+};
+
 }  // namespace
+
+// The instant is in seconds since 1970. Null if the zone has not had that offset by then.
+const char* ZoneAbbreviation(const std::string& zone, int32_t seconds_east, int64_t instant) {
+  const char* latest = nullptr;
+  for (const Abbreviation& row : kAbbreviations) {
+    if (row.seconds_east == seconds_east && row.since <= instant && zone == row.zone) latest = row.text;
+  }
+  return latest;
+}
 
 // Must come before anything uses ICU's data.
 UErrorCode UseZoneRules() {

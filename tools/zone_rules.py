@@ -1,9 +1,11 @@
-"""Usage: zone_rules.py PREFIX OUTPUT
+"""Usage: zone_rules.py PREFIX RULES ABBREVIATIONS
 
 Turns the environment's tzdata into ICU's resource zoneinfo64, and writes that as a list of bytes for C++ to include.
+ICU's resource has no place for the zones' abbreviations, so they go into a second file, as the rows of a table.
 """
 
 import calendar
+import itertools
 import re
 import struct
 import subprocess
@@ -12,6 +14,7 @@ import tempfile
 import time
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 HOUR = 3600
 DAY = 24 * HOUR
@@ -23,18 +26,40 @@ YEARLY_RULE = re.compile(rf"{NAME}{CLOCK}{NAME}{CLOCK}?{CHANGE}{CHANGE}")
 type Offset = tuple[int, int]  # Seconds east in winter, and what summer adds.
 
 
-def read_tzif(data: bytes) -> tuple[Offset, list[tuple[int, Offset]], str]:
-    """The first offset, each change of it, and the POSIX rule for later years (RFC 8536)."""
+class Period(NamedTuple):
+    since: int
+    offset: Offset
+    abbreviation: str
+
+
+def read_periods(data: bytes) -> list[Period]:
+    """All that a TZif file (RFC 8536) lists, in order. The first has no beginning."""
     utc, standard, leaps, times, types, characters = struct.unpack_from(">6i", data, 20)
     data = data[44 + times * 5 + types * 6 + characters + leaps * 8 + standard + utc :]
     times, types = struct.unpack_from(">2i", data, 32)
-    kinds = struct.iter_unpack(">i?x", data[44 + times * 9 :][: types * 6])
-    offsets = [(east - summer * HOUR, summer * HOUR) for east, summer in kinds]
-    changes: list[tuple[int, Offset]] = []
-    for instant, kind in zip(struct.unpack_from(f">{times}q", data, 44), data[44 + times * 8 :], strict=False):
-        if offsets[kind] != (changes[-1][1] if changes else offsets[0]):
-            changes.append((instant, offsets[kind]))
-    return offsets[0], changes, data.split(b"\n")[-2].decode()
+    names = data[44 + times * 9 + types * 6 :]
+    kinds = [
+        ((east - summer * HOUR, summer * HOUR), names[start:].partition(b"\0")[0].decode())
+        for east, summer, start in struct.iter_unpack(">i?B", data[44 + times * 9 :][: types * 6])
+    ]
+    changes = zip(struct.unpack_from(f">{times}q", data, 44), data[44 + times * 8 :], strict=False)
+    return [Period(since, *kinds[kind]) for since, kind in [(-(2**62), 0), *changes]]
+
+
+def read_tzif(data: bytes) -> tuple[Offset, list[tuple[int, Offset]], str]:
+    """The first offset, each change of it, and the POSIX rule for later years."""
+    periods = read_periods(data)
+    changes = [(new.since, new.offset) for old, new in itertools.pairwise(periods) if new.offset != old.offset]
+    return periods[0].offset, changes, data.split(b"\n")[-2].decode()
+
+
+def abbreviation_rows(zone: str, data: bytes) -> Iterable[str]:
+    """One row for each time that an offset of the zone got another abbreviation."""
+    latest: dict[int, str] = {}
+    for since, offset, abbreviation in read_periods(data):
+        if latest.get(sum(offset)) != abbreviation:
+            latest[sum(offset)] = abbreviation
+            yield f'{{"{zone}", {sum(offset)}, {since}, "{abbreviation}"}},\n'
 
 
 def seconds(clock: str) -> int:
@@ -108,7 +133,7 @@ def resource_text(version: str, zones: dict[str, bytes]) -> str:
     }}"""
 
 
-def main(prefix: Path, output: Path) -> None:
+def main(prefix: Path, output: Path, abbreviations: Path) -> None:
     source = prefix / "share/zoneinfo/tzdata.zi"
     version = source.read_text().split()[2]
     with tempfile.TemporaryDirectory() as scratch:
@@ -119,11 +144,12 @@ def main(prefix: Path, output: Path) -> None:
         Path(scratch, "zoneinfo64.txt").write_text(resource_text(version, zones))
         subprocess.run([prefix / "bin/genrb", "--quiet", "zoneinfo64.txt"], cwd=scratch, check=True)
         output.write_text(",".join(map(str, Path(scratch, "zoneinfo64.res").read_bytes())))
+        abbreviations.write_text("".join(row for zone in sorted(zones) for row in abbreviation_rows(zone, zones[zone])))
 
 
 if __name__ == "__main__":
     match sys.argv[1:]:
-        case [prefix_path, output_path]:
-            main(Path(prefix_path).resolve(), Path(output_path))
+        case [prefix_path, output_path, abbreviations_path]:
+            main(Path(prefix_path).resolve(), Path(output_path), Path(abbreviations_path))
         case _:
             raise SystemExit(__doc__)
