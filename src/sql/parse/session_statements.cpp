@@ -77,7 +77,9 @@ std::optional<std::string> ReadSettingValue(TokenReader& reader, bool lists_sche
 }
 
 // A number is the hours east of Greenwich, and gets PostgreSQL's name for such a zone.
+// An offset with a colon, such as +05:30, counts westward there, as it does after the name UTC.
 std::string NameOfZone(std::string zone) {
+  if (zone.contains(':') && zone.find_first_not_of("+-:0123456789") == std::string::npos) return "UTC" + zone;
   double hours = 0;
   if (!absl::SimpleAtod(zone, &hours) || !std::isfinite(hours) || std::abs(hours) > 24) return zone;
   const double minutes = std::abs(hours) * 60;

@@ -41,3 +41,22 @@ SELECT date_part(CASE WHEN current_date > '2000-01-01' THEN 'month' END, date '2
 CREATE TABLE instants (z timestamptz);
 INSERT INTO instants VALUES ('2024-11-03 01:40-04'), ('2024-11-03 01:10:20.5-05'), ('2024-03-10 03:30-04'), ('2024-02-29 23:00-05'), ('1969-12-31 23:59:59.9995+00'), ('1500-03-01 12:00+00'), ('0044-03-15 12:00+00 BC'), (NULL);
 SELECT age(a.z, b.z), age(a.z, b.z::date), age(a.z::date, b.z), age(a.z::timestamp, b.z), age(a.z, b.z::timestamp), age(a.z, '2024-01-31 12:00') FROM instants a, instants b;
+
+-- Units, ranges of fields and zones, as tools write them.
+SET TimeZone = 'UTC';
+SELECT date_trunc('qtr', t), date_trunc('QTR', t::timestamptz), date_part('qtr', t), extract(qtr FROM t), date_part('j', t::date)
+  FROM (VALUES (timestamp '2024-05-15 10:11:12')) v(t);
+SELECT interval '1-2' year to month, interval '-1-11' year to month, interval '3 4' day to hour, interval '-3 4' day to hour;
+SELECT interval '1 12:30' day to minute, interval '-1 2:03:04.5' day to second, interval '+0 00:00:01' day to second;
+SELECT interval '05:30' hour to minute, interval '-00:30' hour to minute, interval '-100:00:01' hour to second, interval '-1:02.25' minute to second;
+-- refused 0A000
+SELECT interval '1 day 2 hours 3 seconds' day to hour;
+SELECT t AT TIME ZONE interval '05:30' hour to minute, t AT TIME ZONE 'EST5', t AT TIME ZONE 'JST-9', t AT TIME ZONE 'IST-5:30'
+  FROM (VALUES (timestamp '2024-05-15 10:00')) v(t);
+SELECT z, ('2024-05-15 10:00 ' || z)::timestamptz FROM unnest('{IDT,NPT,MYT,PHT,COT,PET,BOT,UYT,BRST}'::text[]) z;
+SET TIME ZONE '+05:30';
+SELECT timestamptz '2024-05-15 10:00+00';
+SET TIME ZONE '+00:00';
+SELECT timestamptz '2024-05-15 10:00+00';
+SET TIME ZONE 'EST5';
+SELECT timestamptz '2024-05-15 10:00+00';
