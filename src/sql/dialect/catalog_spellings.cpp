@@ -99,6 +99,29 @@ void UseVectorsAsArrays(Syntax& expression, const duckdb::case_insensitive_set_t
   }
 }
 
+// _pg_truetypid(a.*, t.*) and _pg_truetypmod take rows of pg_attribute and pg_type, and look through a domain. There
+// are no domains here, so the answer is in the first row.
+void ReadTrueType(FunctionExpression& call) {
+  const bool is_id = call.function_name == "_pg_truetypid";
+  if ((!is_id && call.function_name != "_pg_truetypmod") || call.children.size() != 2) return;
+  const auto* star = dynamic_cast<duckdb::StarExpression*>(call.children[0].get());
+  const auto* row = dynamic_cast<duckdb::ColumnRefExpression*>(call.children[0].get());
+  if (star == nullptr && row == nullptr) return;
+  call.children[0] = make_uniq<duckdb::ColumnRefExpression>(is_id ? "atttypid" : "atttypmod",
+                                                            star ? star->relation_name : row->GetColumnName());
+  call.children.pop_back();
+}
+
+// The parser names no column that has a star, since that usually stands for several.
+void NameTrueTypes(duckdb::QueryNode& query) {
+  auto* select = dynamic_cast<duckdb::SelectNode*>(&query);
+  if (select == nullptr) return;
+  for (const Syntax& column : select->select_list) {
+    const FunctionExpression* call = AsCall(column, {"_pg_truetypid", "_pg_truetypmod"});
+    if (call && !column->HasAlias()) column->SetAlias(call->function_name);
+  }
+}
+
 class Rewriter {
  public:
   Rewriter(std::string_view text, bool of_catalogs) : text_(text), of_catalogs_(of_catalogs) {}
@@ -115,6 +138,7 @@ class Rewriter {
     if (!call) return;
     if (call->is_operator && call->function_name == pg::kCatalogSchema) return ResolveOperator(expression);
     if (IsCatalogSchema(call->schema)) call->schema.clear();
+    ReadTrueType(*call);
     if (of_catalogs_ && call->function_name.starts_with("json_build_")) call->function_name.erase(4, 6);
     // psycopg2 writes an empty list so, as in x = ANY('{}').
     const std::string* list =
@@ -208,6 +232,11 @@ std::string RespellForParser(std::string_view text) {
     TokenReader reader({tokens.data() + i, tokens.size() - i}, text);
     if (!reader.AcceptAnyOf({"::", "as"})) continue;
     if (reader.Accept({pg::kCatalogSchema, "."})) replace(tokens[i + 1].text.data(), reader.Rest().data(), "");
+    if (reader.Accept({pg::kInformationSchema, "."})) {
+      const bool is_number = reader.At({"cardinal_number"});
+      if (reader.AcceptAnyOf({"cardinal_number", "character_data", "sql_identifier", "yes_or_no"}))
+        replace(tokens[i + 1].text.data(), std::to_address(tokens[i + 3].text.end()), is_number ? "int4" : "text");
+    }
     if (const auto digits = HexDigitsOf(tokens[i - 1]); digits && tokens[i].text == "::" && reader.At({"bytea"})) {
       replace(tokens[i - 1].text.data(), reader.Rest().data() + std::string_view("bytea").size(),
               fmt::format("unhex('{}')", *digits));
@@ -221,6 +250,7 @@ void ResolveCatalogSpellings(duckdb::SQLStatement& statement, std::string_view t
   const auto in_expression = [&](Syntax& expression) { rewriter.Rewrite(expression); };
   Walk{.expression = in_expression,
        .table = [&](Table& table) { rewriter.Rewrite(*table); },
+       .query = NameTrueTypes,
        .table_call = in_expression}
       .Over(statement);
 }

@@ -49,6 +49,8 @@ CREATE MACRO pg_encoding_to_char(code) AS CASE WHEN code = 6 THEN 'UTF8'
   WHEN code BETWEEN 0 AND 41 THEN error('pg_encoding_to_char knows only UTF8') WHEN code IS NOT NULL THEN '' END;
 CREATE MACRO pg_client_encoding() AS current_setting('client_encoding');
 CREATE MACRO getdatabaseencoding() AS 'UTF8';
+-- A statement does not know its connection's addresses. PostgreSQL gives NULL too where there are none.
+CREATE MACRO inet_server_addr() AS NULL::text;
 -- Each foreign key comes with a key of the columns that it refers to, if they have one.
 CREATE MACRO varve_constraints() AS TABLE
   SELECT DISTINCT ON (k.oid) k.*, u.oid AS unique_oid, u.schema_name AS unique_schema, u.name AS unique_name,
@@ -71,6 +73,19 @@ CREATE MACRO array_upper(a, dimension) AS nullif(array_length(a, dimension), 0);
 CREATE MACRO array_lower(a, dimension) AS CASE WHEN array_length(a, dimension) > 0 THEN 1 END;
 CREATE MACRO array_remove(a, x) AS list_filter(a, lambda element: element IS DISTINCT FROM x);
 CREATE MACRO _pg_expandarray(a) AS unnest(list_transform(a, lambda element, place: {'x': element, 'n': place}));
+-- Their rows have become one column by now. See catalog_spellings.cpp.
+CREATE MACRO _pg_truetypid(type) AS type;
+CREATE MACRO _pg_truetypmod(modifier) AS modifier;
+-- The OIDs are those of int8 (20), int2 (21), int4 (23), float4 (700), float8 (701), bpchar (1042), varchar (1043),
+-- date (1082), numeric (1700), and of the other times and interval.
+CREATE MACRO _pg_char_max_length(type, modifier) AS
+  CASE WHEN type IN (1042, 1043) THEN nullif(modifier, -1) - 4 END::int4;
+CREATE MACRO _pg_numeric_precision(type, modifier) AS CASE type WHEN 20 THEN 64 WHEN 21 THEN 16 WHEN 23 THEN 32
+  WHEN 700 THEN 24 WHEN 701 THEN 53 WHEN 1700 THEN (nullif(modifier, -1) - 4) >> 16 END::int4;
+CREATE MACRO _pg_numeric_scale(type, modifier) AS
+  CASE WHEN type IN (20, 21, 23) THEN 0 WHEN type = 1700 THEN (nullif(modifier, -1) - 4) & 65535 END::int4;
+CREATE MACRO _pg_datetime_precision(type, modifier) AS CASE WHEN type = 1082 THEN 0
+  WHEN type IN (1083, 1114, 1184, 1186, 1266) THEN coalesce(nullif(modifier, -1), 6) END::int4;
 CREATE MACRO "~*"(x, pattern) AS regexp_matches(x, pattern, 'is');
 CREATE MACRO "!~*"(x, pattern) AS NOT regexp_matches(x, pattern, 'is');
 CREATE MACRO pg_matches(x, pattern) AS regexp_matches(x, pattern, 's');
@@ -228,6 +243,19 @@ CREATE VIEW information_schema.schemata AS SELECT 'varve' AS catalog_name, nspna
   NULL::text AS default_character_set_name, NULL::text AS sql_path FROM pg_catalog.pg_namespace;
 CREATE VIEW information_schema.character_sets AS SELECT NULL::text AS character_set_catalog,
   NULL::text AS character_set_schema, 'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
+CREATE VIEW information_schema.sql_implementation_info AS SELECT id AS implementation_info_id,
+  name AS implementation_info_name, NULL::int4 AS integer_value, value AS character_value, NULL::text AS comments
+  FROM (SELECT setting::int4 AS number FROM varve_catalog('settings') WHERE name = 'server_version_num'),
+  LATERAL (VALUES ('17', 'DBMS NAME', 'PostgreSQL'),
+    ('18', 'DBMS VERSION', printf('%02d.%02d.0000', number // 10000, number % 10000)),
+    ('10003', 'CATALOG NAME', 'Y'), ('10004', 'COLLATING SEQUENCE', 'C')) t(id, name, value);
+-- A limit of 0 means none. Names may be longer here than the 63 bytes that drivers are told.
+CREATE VIEW information_schema.sql_sizing AS SELECT id AS sizing_id, 'MAXIMUM ' || name AS sizing_name,
+  value AS supported_value, NULL::text AS comments FROM (VALUES (30, 'COLUMN NAME LENGTH', 63),
+    (31, 'CURSOR NAME LENGTH', 63), (32, 'SCHEMA NAME LENGTH', 63), (34, 'CATALOG NAME LENGTH', 63),
+    (35, 'TABLE NAME LENGTH', 63), (97, 'COLUMNS IN GROUP BY', 0), (99, 'COLUMNS IN ORDER BY', 0),
+    (100, 'COLUMNS IN SELECT', 1664), (101, 'COLUMNS IN TABLE', 1600), (106, 'TABLES IN SELECT', 0),
+    (107, 'USER NAME LENGTH', 63), (10005, 'IDENTIFIER LENGTH', 63)) t(id, name, value);
 CREATE VIEW information_schema.tables AS SELECT 'varve' AS table_catalog, nspname AS table_schema,
   relname AS table_name, if(relkind = 'v', 'VIEW', if(relpersistence = 't', 'LOCAL TEMPORARY', 'BASE TABLE'))
     AS table_type,
@@ -241,15 +269,12 @@ CREATE VIEW information_schema.views AS SELECT 'varve' AS table_catalog, scheman
 CREATE VIEW information_schema.columns AS SELECT 'varve' AS table_catalog, nspname AS table_schema,
   relname AS table_name, attname AS column_name, attnum::int4 AS ordinal_position, adbin AS column_default,
   if(attnotnull, 'NO', 'YES') AS is_nullable, if(typelem > 0, 'ARRAY', format_type(atttypid, NULL)) AS data_type,
-  CASE WHEN typcategory = 'S' THEN nullif(atttypmod, -1) - 4 END::int4 AS character_maximum_length,
+  _pg_char_max_length(atttypid, atttypmod) AS character_maximum_length,
   CASE WHEN typcategory = 'S' THEN coalesce(4 * character_maximum_length, 1 << 30) END AS character_octet_length,
-  CASE WHEN typname LIKE 'int_' THEN 8 * typlen WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53
-    WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) >> 16 END AS numeric_precision,
+  _pg_numeric_precision(atttypid, atttypmod) AS numeric_precision,
   CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
-  CASE WHEN typname LIKE 'int_' THEN 0 WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) & 65535 END
-    AS numeric_scale,
-  CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END::int4
-    AS datetime_precision,
+  _pg_numeric_scale(atttypid, atttypmod) AS numeric_scale,
+  _pg_datetime_precision(atttypid, atttypmod) AS datetime_precision,
   NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
   NULL::text AS domain_schema, NULL::text AS domain_name, 'varve' AS udt_catalog, 'pg_catalog' AS udt_schema,
   typname AS udt_name, 'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated,
