@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pgtypes/changed_result.h"
+#include "pgtypes/echoed_numeric.h"
 #include "pgtypes/oids.h"
 #include "pgwire/keeping.h"
 #include "pgwire/message_types.h"
@@ -282,6 +283,7 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
 // Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
 void Conversation::TypeOpenParameters(Portal& portal) {
   const Prepared& prepared = *portal.prepared;
+  described_numerics_.MarkEchoes(prepared, portal.parameters);
   std::optional<std::vector<pgtypes::TypeOid>> types;
   for (size_t i = 0; i < portal.parameters.size(); ++i) {
     pgtypes::Parameter& parameter = portal.parameters[i];
@@ -318,6 +320,7 @@ void Conversation::DescribeStatement(Prepared& prepared) {
   prepared.has_changed_columns |= prepared.named && Differ(prepared.portal_columns, description.columns);
   prepared.described_in_turn = turn_;
   prepared.promised = std::move(description);
+  described_numerics_.Note(prepared);
   prepared.portal_columns.reset();
   channel_.out.ParameterDescription(prepared.promised->parameters);
   SendColumns(prepared.promised->columns, {});
@@ -339,9 +342,7 @@ void Conversation::DescribePortal(const std::string& name) {
 
 void Conversation::DescribeWaitingPortal(Portal& portal) {
   std::vector<pgtypes::TypeOid> types(portal.parameters.size());
-  std::ranges::transform(portal.parameters, types.begin(), [](const pgtypes::Parameter& parameter) {
-    return parameter.described == 0 ? parameter.type : pgtypes::oid::kOpen;
-  });
+  std::ranges::transform(portal.parameters, types.begin(), pgtypes::DeclaredTypeOf);
   portal.promised = runner_.Describe(*portal.prepared, types);
   for (auto [parameter, type] : std::views::zip(portal.parameters, portal.promised->parameters)) {
     if (portal.promised->columns && pgtypes::oid::IsOpen(parameter.type)) parameter.described = type;

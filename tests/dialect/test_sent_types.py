@@ -60,9 +60,11 @@ def answers(db, query):
         "SELECT a[NULL], d[NULL], b || NULL FROM (VALUES (ARRAY[1], ARRAY[current_date], 'b'::bytea)) v(a, d, b)",
         "SELECT interval '1 day' + NULL",
         "SELECT NULL + span, span - NULL, NULL - span FROM (VALUES (interval '1 day')) v(span)",
-        pytest.param(
-            "SELECT current_date - NULL", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4471")
-        ),
+        "SELECT current_date - NULL, NULL - current_date, now() - NULL, NULL - localtimestamp, now() + NULL",
+        "SELECT localtime - NULL, NULL - localtime, localtime + NULL, NULL + localtime",
+        "SELECT s - NULL, NULL - ms FROM (SELECT now()::timestamp(0) AS s, now()::timestamp(3) AS ms) v",
+        "SELECT t - NULL FROM (SELECT timetz '10:00+02' AS t) v",
+        "SELECT gcd(k, NULL), lcm(NULL, k) FROM (SELECT 4 AS k) v",
     ],
 )
 def test_as_in_postgres(both, query):

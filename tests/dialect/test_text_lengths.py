@@ -117,7 +117,7 @@ def old_arrays(db):
 )
 def test_an_old_array_of_chars_matches_one_of_its_values(old_arrays, condition):
     assert old_arrays.execute(f"SELECT codes FROM old, k WHERE {condition}").fetchall() == [(["a  "],)]
-    old_arrays.execute("INSERT INTO old SELECT array_agg(code) FROM k")
+    old_arrays.execute("INSERT INTO old SELECT array_agg(code)::text[] FROM k")
     assert old_arrays.execute(f"DELETE FROM old WHERE NOT EXISTS (SELECT 1 FROM k WHERE {condition})").rowcount == 1
 
 

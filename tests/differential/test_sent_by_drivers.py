@@ -134,37 +134,79 @@ def test_a_function_of_integers_is_described_with_their_width(both, value):
     assert answers[0] == answers[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4553")
-def test_a_divisor_that_is_declared_as_it_was_described_divides_integers(both):
-    query, answers = "SELECT (qty / coalesce($1, 2))::int FROM (SELECT 3 AS qty) t", []
-    for db in both:
-        db.pgconn.prepare(b"", query.encode())
-        answers.append(answer(db, query, [None], [db.pgconn.describe_prepared(b"").param_type(0)]))
-    assert answers[0] == answers[1]
+def refusal(connection, statement, values, types=None):
+    result = connection.pgconn.exec_params(statement.encode(), [value and value.encode() for value in values], types)
+    return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 4611 and 4612")
+def described_types(connection, statement):
+    connection.pgconn.prepare(b"", statement.encode())
+    return [connection.pgconn.describe_prepared(b"").param_type(0)]
+
+
+@pytest.mark.parametrize("value", [None, "2"])
 @pytest.mark.parametrize(
-    "query",
+    "statement",
+    ["SELECT qty / coalesce($1, 2) FROM halved", "UPDATE halved SET qty = (qty + coalesce($1, 2)) / 2"],
+)
+def test_a_numeric_that_only_repeats_its_description_divides_no_integers(both, statement, value):
+    varve = both[0]
+    varve.execute("CREATE TEMP TABLE halved AS SELECT 3 AS qty")
+    assert refusal(varve, statement, [value], described_types(varve, statement)) == b"42P18"
+    assert answer(varve, "SELECT qty FROM halved", []) == [b"3"]
+    assert refusal(varve, statement, ["0.5"], described_types(varve, statement)) is None
+
+
+@pytest.mark.parametrize("value", [None, "2"])
+@pytest.mark.parametrize(
+    "result",
     [
-        "SELECT count(*), array_agg(DISTINCT a && $1) FROM {rows} WHERE c = ANY($1)",
-        "SELECT c = ANY($1) AND j ?| $1 FROM {rows}",
+        "qty * $1",
+        "qty / 2 + $1",
+        "price / coalesce($1, 2)",
+        "qty / coalesce($1::int, 2)",
+        "qty / coalesce($1::numeric, 2)",
+        "qty * $1 / 4.0",
     ],
 )
-def test_an_array_has_the_trailing_spaces_of_its_first_use(both, query):
-    rows = """(SELECT 'ab'::char(4) AS c, '{x}'::text[] AS a, '{"ab": 1}'::jsonb AS j) t"""
-    varve, postgres = (answer(db, query.format(rows=rows), ['{"ab "}']) for db in both)
+def test_a_parameter_that_is_declared_as_it_was_described_is_otherwise_taken(both, result, value):
+    query = f"SELECT ({result})::float8 FROM (SELECT 3 AS qty, 1.5 AS price) t"
+    varve, postgres = (answer(db, query, [value], described_types(db, query)) for db in both)
     assert varve == postgres
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4614")
+def test_a_numeric_that_was_never_described_keeps_the_fraction(both):
+    query = "SELECT (qty / coalesce($1, 2))::float8 FROM (SELECT 3 AS qty) t"
+    for db in both:
+        assert answer(db, query, [None]) == [b"1"]
+        assert answer(db, query, ["2"], [psycopg.postgres.types["numeric"].oid]) == [b"1.5"]
+
+
+PADDED_ROW = """(SELECT 'ab'::char(4) AS c, '{x}'::text[] AS a, '{"ab": 1}'::jsonb AS j) t"""
+
+
+@pytest.mark.parametrize("use", ["j ?| $1", "j ?& $1", "j #> $1", "j - $1::text[]", "j ?| ARRAY[c]"])
+def test_an_array_of_chars_loses_its_spaces_as_keys_of_json(both, use):
+    query = f"SELECT later FROM (SELECT c = ANY($1), {use} AS later FROM {PADDED_ROW}) uses"
+    varve, postgres = (answer(db, query, ['{"ab "}']) for db in both)
+    assert varve == postgres
+
+
+def test_trailing_spaces_are_refused_in_an_array_whose_first_use_is_unclear(both):
+    query = f"SELECT count(*), array_agg(DISTINCT a && $1) FROM {PADDED_ROW} WHERE c = ANY($1)"
+    assert refusal(both[0], query, ['{"ab "}']) == b"42P18"
+    for statement, value in [(query, "{ab}"), (query.replace("$1", "$1::text[]"), '{"ab "}')]:
+        varve, postgres = (answer(db, statement, [value]) for db in both)
+        assert varve == postgres
+
+
 def test_having_takes_no_alias_for_a_column_in_a_respelled_key(both):
     query = "SELECT i / 2 AS i FROM (VALUES (2), (4)) t(i) GROUP BY i / 2 HAVING i::int / 2 >= 1 ORDER BY 1"
     varve, postgres = (answer(db, query, []) for db in both)
     assert varve == postgres
+    assert answer(both[0], "SELECT sum(i) AS i FROM (VALUES (2), (4)) t(i) GROUP BY i / 2 HAVING i > 3", []) == [b"4"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4610")
 def test_a_made_column_has_its_precision_beside_an_idle_cast_of_a_sort_key(both):
     for db in both:
         db.execute("""CREATE TEMP TABLE made AS SELECT z::timestamptz(0) AS z, array_agg(DISTINCT d::date ORDER BY d)

@@ -7,9 +7,9 @@ from tests.support.sessions import rows
 CLUSTER_OPTIONS = {"workers": 1}
 
 
-def open_sample(cluster, make_cluster, name):
+def open_sample(cluster, make_cluster, name, commit="6e2826f6"):
     bucket = Bucket(cluster, name)
-    upload(bucket, name, FOLDER / "samples" / f"{name}-6e2826f6.tar.xz")
+    upload(bucket, name, FOLDER / "samples" / f"{name}-{commit}.tar.xz")
     return make_cluster(workers=1, take_over=True, old_replicas_stopped=True, **bucket.cluster_options(name))
 
 
@@ -22,3 +22,10 @@ def test_a_stored_name_keeps_its_scope(cluster, make_cluster):
 def test_a_stored_spelling_keeps_its_meaning(cluster, make_cluster):
     with open_sample(cluster, make_cluster, "spellings").connect() as admin:
         assert rows(admin, "spelled") == [("true", f"{5:032b}")]
+
+
+def test_a_stored_null_beside_a_time_keeps_its_type(cluster, make_cluster):
+    with open_sample(cluster, make_cluster, "nulls", "24e0f495").connect() as admin:
+        assert admin.execute("SELECT is_recent, day::text FROM recent").fetchall() == [(None, "2026-01-01")]
+        admin.execute("CREATE VIEW newer AS SELECT coalesce(day - NULL, 7) FROM recent")
+        assert rows(admin, "newer") == [(7,)]

@@ -4,6 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from tests.stored_formats.padded import INSERT
@@ -39,8 +40,15 @@ def test_the_guides_query_names_each_view_that_fails(cluster):
     assert sorted(re.findall(r"FROM public\.(\w+)", told)) == ["fails_late", "kept"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4210")
-def test_an_old_array_of_chars_equals_one_written_later(cluster, make_cluster):
+def test_an_old_array_of_chars_gets_no_unequal_twin(cluster, make_cluster):
     opened = open_sample(cluster, make_cluster, "padded")
+    for write in (
+        INSERT,
+        "INSERT INTO offers VALUES (ARRAY['EU'::char(4)])",
+        "UPDATE offers SET regions = (SELECT array_agg(region) FROM shops)",
+    ):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="rebuild the column"):
+            opened.sql(write)
+    opened.sql("CREATE OR REPLACE TABLE offers AS SELECT regions::char(4)[] FROM offers")
     opened.sql(INSERT)
     assert opened.sql("SELECT count(*), count(DISTINCT regions) FROM offers") == [(2, 1)]

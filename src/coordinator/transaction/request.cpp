@@ -45,7 +45,7 @@ void Request::Add(const Write& write) {
     content += parameter.bytes ? fmt::format("{}:{}", parameter.bytes->size(), *parameter.bytes) : "-";
     // As the client sent it, whether or not it had asked for the type on this connection.
     const bool is_text = parameter.format == pgtypes::Format::kText;
-    const bool is_open = is_text && (parameter.described != 0 || pgtypes::oid::IsOpen(parameter.type));
+    const bool is_open = is_text && pgtypes::oid::IsOpen(parameter.type);
     if (parameter.bytes) types += fmt::format("{}:{},", is_open ? 0 : parameter.type, is_text);
   }
   Extend(content_, content + write.files);

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "pgtypes/dimensions.h"
 #include "sql/bind/text_operands.h"
 #include "sql/bind/written_values.h"
 #include "sql/dialect/added_columns/keyed_sets.h"
@@ -117,9 +118,20 @@ class Follower {
     const Types types = written.table->GetTypes();
     const auto values = rows.GetColumnBindings();
     for (const auto& [value, column] : written.columns) {
-      if (types[column].IsNested() ? lengths.at(column).is_padded : lengths.at(column) == kBpchar)
-        stored_with_padding_.insert(std::ranges::find(values, value) - values.begin());
+      const size_t place = std::ranges::find(values, value) - values.begin();
+      const bool is_nested = types[column].IsNested();
+      if (is_nested ? lengths.at(column).is_padded : lengths.at(column) == kBpchar) stored_with_padding_.insert(place);
+      if (is_nested && !lengths.at(column) && IsText(pgtypes::InnermostElement(types[column])))
+        stored_as_text_arrays_.insert(place);
     }
+  }
+
+  // Takes an array or a row for a column that holds only text. Up to release 0.3.0, a column of char(n) arrays was
+  // stored as a text[] with padded elements, and nothing tells it from a true text[]. Trimming would be wrong for the
+  // first and padding for the second, so an element for which that matters needs a cast.
+  ExpressionPtr StoredAsText(ExpressionPtr value, const TextShape& shape, size_t place) const {
+    return stored_as_text_arrays_.contains(place) ? RequiredUnpadded(connection_, std::move(value), shape)
+                                                  : Converted(connection_, std::move(value), shape, {});
   }
 
   // A table's arrays and rows hold only text, unless the column is an array of char. A bpchar keeps its padding.
@@ -132,8 +144,8 @@ class Follower {
       if (!shapes[place].HasChar() || has_padding == stored_with_padding_.contains(place)) continue;
       if (rows->type != LogicalOperatorType::LOGICAL_PROJECTION) known_.AddProjection(rows);
       ExpressionPtr& value = rows->expressions[place];
-      value = has_padding ? Converted(connection_, std::move(value), shapes[place], {})
-                          : padding_.Padded(*rows, std::move(value));
+      value =
+          has_padding ? StoredAsText(std::move(value), shapes[place], place) : padding_.Padded(*rows, std::move(value));
     }
   }
 
@@ -204,8 +216,11 @@ class Follower {
                               values->expressions | std::views::transform([&](auto& row) { return &row[place]; }));
         if (values == inserted_ && stored_with_padding_.contains(place)) {
           for (ExpressionPtr* value : column) padding_.Pad(op, *value);
-        } else if (values == inserted_) {
-          operands_.TakeAsText(column);
+        } else if (values == inserted_ && values->expr_types[place].IsNested()) {
+          for (ExpressionPtr* value : column) {
+            const TextShape shape = known_.ShapeOf(**value);
+            *value = StoredAsText(std::move(*value), shape, place);
+          }
         }
         shapes.push_back(values == inserted_ ? TextShape() : operands_.Unite(column));
       }
@@ -221,8 +236,9 @@ class Follower {
   TextOperands operands_;
   duckdb::ClientContext& connection_;
   const LogicalOperator* inserted_;
-  std::set<size_t> stored_with_padding_;  // The places of the written values whose columns hold it.
-  Shapes correlated_;                     // Of the outer query's columns that the subquery being visited reads.
+  std::set<size_t> stored_with_padding_;    // The places of the written values whose columns hold it.
+  std::set<size_t> stored_as_text_arrays_;  // The places of those whose columns are a plain text[].
+  Shapes correlated_;                       // Of the outer query's columns that the subquery being visited reads.
 };
 
 // Null unless it is an INSERT ... VALUES.

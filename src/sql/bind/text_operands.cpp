@@ -13,6 +13,7 @@
 #include "sql/dialect/binding.h"
 #include "sql/dialect/lambdas.h"
 #include "sql/dialect/numbers/place_finder.h"
+#include "sql/dialect/quoted_in.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/dialect/typed_text.h"
 
@@ -229,6 +230,13 @@ void TextOperands::FollowNullif(LogicalOperator& op, duckdb::BoundCaseExpression
 void TextOperands::MindSpaces(LogicalOperator& op, ExpressionPtr& expression) {
   if (TestOfNullif(*expression)) return FollowNullif(op, expression->Cast<duckdb::BoundCaseExpression>());
   duckdb::ExpressionIterator::EnumerateChildren(*expression, [&](ExpressionPtr& operand) { MindSpaces(op, operand); });
+  if (dialect::IsSplitFromItsList(*expression) &&
+      std::ranges::any_of(known_.ShapesOf(InputsOf(*expression)), &TextShape::HasChar)) {
+    throw Error(
+        sqlstate::kNotSupported,
+        "the type of a quoted value before IN is unclear, since the list has a char(n) and a subquery or an outer "
+        "query's column; cast the quoted value to text or bpchar");
+  }
   if (NeedsEachComparison(*expression)) {
     expression = CompareWithEach(*expression);
     return;

@@ -99,6 +99,11 @@ ExpressionPtr Converted(duckdb::ClientContext& connection, ExpressionPtr value, 
   });
 }
 
+ExpressionPtr RequiredUnpadded(duckdb::ClientContext& connection, ExpressionPtr value, const TextShape& shape) {
+  return WithSpaces(connection, std::move(value), {shape},
+                    [](const Shapes& parts) { return parts[0].length.is_padded ? Spaces::kRefused : Spaces::kKept; });
+}
+
 ExpressionPtr AsCompared(duckdb::ClientContext& connection, ExpressionPtr value, const TextShape& shape,
                          const Shapes& all) {
   Shapes shapes = all;

@@ -47,6 +47,8 @@ TextShape TakenOut(const TextShape& inside, const duckdb::LogicalType& type);
 // Drops the padding of the chars that are none in `wanted`.
 ExpressionPtr Converted(duckdb::ClientContext& connection, ExpressionPtr value, const TextShape& shape,
                         const TextShape& wanted);
+// Fails when it runs if any of its chars has padding.
+ExpressionPtr RequiredUnpadded(duckdb::ClientContext& connection, ExpressionPtr value, const TextShape& shape);
 // Drops the trailing spaces that do not count in a comparison among values of the shapes `all`.
 ExpressionPtr AsCompared(duckdb::ClientContext& connection, ExpressionPtr value, const TextShape& shape,
                          const std::vector<TextShape>& all);

@@ -38,7 +38,8 @@ namespace {
 
 // One of these starts a stored query. One without was written by 0.1.0, and is read in that release's dialect.
 constexpr std::string_view kDuckDbMark = "-- dialect 2\n";
-constexpr std::string_view kPostgresMark = "-- dialect postgres\n";
+constexpr std::string_view kPostgresMark = "-- dialect postgres 2\n";
+constexpr std::string_view kOldPostgresMark = "-- dialect postgres\n";  // Releases 0.3.0 and 0.4.0 wrote this one.
 // Starts a line before that, with ViewSources in Base64. Releases before 0.2.0 wrote schemas into the query instead.
 constexpr std::string_view kSourcesMark = "-- sources ";
 
@@ -53,7 +54,7 @@ struct StoredView {
     if (catalog::IsTied(view)) stored.remove_prefix(catalog::kTiedMark.size());
     auto [first_line, rest] =
         std::pair<std::string_view, std::string_view>(absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
-    if ((rest.starts_with(kDuckDbMark) || rest.starts_with(kPostgresMark)) &&
+    if ((rest.starts_with(kDuckDbMark) || rest.starts_with(kPostgresMark) || rest.starts_with(kOldPostgresMark)) &&
         absl::ConsumePrefix(&first_line, kSourcesMark)) {
       std::string bytes;
       if (!absl::Base64Unescape(first_line, &bytes) || !sources.ParseFromString(bytes)) {
@@ -62,7 +63,8 @@ struct StoredView {
       stored = rest;
       has_sources = true;
     }
-    if (has_sources && absl::ConsumePrefix(&stored, kPostgresMark)) dialect = Dialect::kPostgres;
+    has_old_nulls = has_sources && absl::ConsumePrefix(&stored, kOldPostgresMark);
+    if (has_old_nulls || (has_sources && absl::ConsumePrefix(&stored, kPostgresMark))) dialect = Dialect::kPostgres;
     has_dialect_mark = dialect == Dialect::kPostgres || absl::ConsumePrefix(&stored, kDuckDbMark);
     query = stored;
   }
@@ -70,6 +72,7 @@ struct StoredView {
   catalog::pb::ViewSources sources;
   bool has_sources = false;
   bool has_dialect_mark = false;
+  bool has_old_nulls = false;
   Dialect dialect = Dialect::kDuckDb;
   std::string query;
 };
@@ -110,6 +113,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
         std::ranges::all_of(stored_.sources.sources(), dialect::IsCatalogSchema, &catalog::pb::ViewSource::schema);
     dialect::GiveMeaning(*parsed, stored_.query, stored_.dialect, only_catalogs, stored_.sources.has_time_zone());
     if (!stored_.has_sources) KeepOldReading(*parsed, !stored_.has_dialect_mark);
+    if (stored_.has_old_nulls) KeepOldNullsBesideTimes(*parsed);
     // These positions are not in the statement's text.
     SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*parsed);
     return parsed;

@@ -11,6 +11,7 @@
 #include "pgtypes/array_text.h"
 #include "pgtypes/dimensions.h"
 #include "sql/dialect/by_row.h"
+#include "sql/dialect/quoted_in.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
 #include "sql/dialect/text_output.h"
@@ -62,28 +63,6 @@ void CompareWithLiteral(Syntax& expression) {
     element = make_uniq<duckdb::ComparisonExpression>(any.comparison_type, any.child->Copy(), std::move(element));
   }
   expression = Combine(ExpressionType::CONJUNCTION_OR, *std::move(elements));
-}
-
-// In '2026-01-01 12:00' IN (day, sold_at), PostgreSQL reads the quoted value anew beside each column. Several
-// constants in the list get one type.
-void CompareQuotedWithEach(Syntax& expression) {
-  const bool is_in = expression->GetExpressionType() == ExpressionType::COMPARE_IN;
-  if (!is_in && expression->GetExpressionType() != ExpressionType::COMPARE_NOT_IN) return;
-  auto& operands = expression->Cast<duckdb::OperatorExpression>().children;
-  if (!TextOf(*operands[0]) || expression->IsScalar()) return;
-  duckdb::vector<Syntax> tests;
-  auto constants = make_uniq<duckdb::OperatorExpression>(expression->GetExpressionType(), operands[0]->Copy());
-  for (Syntax& item : operands | std::views::drop(1)) {
-    if (item->IsScalar()) {
-      constants->children.push_back(std::move(item));
-      continue;
-    }
-    tests.push_back(make_uniq<duckdb::ComparisonExpression>(
-        is_in ? ExpressionType::COMPARE_EQUAL : ExpressionType::COMPARE_NOTEQUAL, operands[0]->Copy(),
-        std::move(item)));
-  }
-  if (constants->children.size() > 1) tests.push_back(std::move(constants));
-  expression = Combine(is_in ? ExpressionType::CONJUNCTION_OR : ExpressionType::CONJUNCTION_AND, std::move(tests));
 }
 
 void PutElement(Syntax& test, const duckdb::ParsedExpression& element) {
@@ -359,7 +338,7 @@ void AddArrays(Rules& rules) {
   const LogicalType number = LogicalType::BIGINT;
   rules.AddMacros(kMacros);
   rules.OnExpression(CompareWithLiteral);
-  rules.OnExpression(CompareQuotedWithEach);
+  AddQuotedIn(rules);
   rules.OnExpression(TestElements);
 
   rules.OnExpression(UnnestAllDimensions);

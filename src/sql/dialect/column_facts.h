@@ -57,6 +57,9 @@ class ColumnFacts {
   // Of a column that has rows of both kinds. Applying it again and again must come to an end.
   virtual Fact OfEither(Fact one, Fact other) const = 0;
 
+  // Of a column of an EXCEPT or an INTERSECT, whose rows are all among those of the left side.
+  virtual Fact OfSubset(Fact left, Fact right) const { return OfEither(left, right); }
+
   // Empty for a table's column, unless OfScan tells of it.
   std::optional<Fact> OfColumn(duckdb::ColumnBinding column) const {
     const auto known = columns_.find(column);
@@ -89,9 +92,12 @@ class ColumnFacts {
         inputs.clear();
         for (const Arguments& row : op.Cast<duckdb::LogicalExpressionGet>().expressions) inputs.push_back(OfEach(row));
         return OfRows(inputs);
-      case LOGICAL_UNION:
       case LOGICAL_EXCEPT:
       case LOGICAL_INTERSECT:
+        std::ranges::transform(inputs[0], inputs[1], inputs[0].begin(),
+                               [&](Fact left, Fact right) { return OfSubset(left, right); });
+        return inputs[0];
+      case LOGICAL_UNION:
       case LOGICAL_RECURSIVE_CTE:
         return OfRows(inputs);
       case LOGICAL_CTE_REF:

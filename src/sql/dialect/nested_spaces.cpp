@@ -9,11 +9,16 @@ using duckdb::FlatVector;
 using duckdb::LogicalType;
 using duckdb::string_t;
 
-void TrimTexts(duckdb::Vector& texts, size_t count) {
+void TrimTexts(duckdb::Vector& texts, size_t count, Spaces spaces) {
   for (size_t row = 0; row < count; ++row) {
     if (FlatVector::IsNull(texts, row)) continue;
     string_t& text = FlatVector::GetData<string_t>(texts)[row];
     const size_t size = std::string_view(text.GetData(), text.GetSize()).find_last_not_of(' ') + 1;
+    if (spaces == Spaces::kRefused && size < text.GetSize()) {
+      throw duckdb::NotImplementedException(
+          "a padded char(n) would lose its padding in this text[] column, whose rows from release 0.3.0 or earlier "
+          "would have theirs; cast the array to text[], or rebuild the column as char(n)[]");
+    }
     text = string_t(text.GetData(), static_cast<uint32_t>(size));
   }
 }
@@ -27,7 +32,7 @@ void Treat(duckdb::Vector& values, size_t count, std::string_view& letters) {
   } else if (!letters.empty()) {
     const auto spaces = static_cast<Spaces>(letters.front());
     letters.remove_prefix(1);
-    if (spaces != Spaces::kKept && IsText(values.GetType())) TrimTexts(values, count);
+    if (spaces != Spaces::kKept && IsText(values.GetType())) TrimTexts(values, count, spaces);
   }
 }
 

@@ -12,6 +12,7 @@
 #include <ranges>
 #include <regex>
 
+#include "sql/dialect/syntax.h"
 #include "sql/syntax/syntax_tree.h"
 
 namespace varve::sql {
@@ -148,6 +149,12 @@ void HideInCoalesce(Expression& value) {
   });
 }
 
+// Binding removes a COALESCE of one operand.
+void HideConstant(Expression& value) {
+  HideInCoalesce(value);
+  value->Cast<duckdb::OperatorExpression>().children.push_back(make_uniq<duckdb::ConstantExpression>(duckdb::Value()));
+}
+
 // Whether it is text that PostgreSQL may read otherwise than DuckDB's cast to bytes or a nested value does.
 bool HasTwoReadings(const duckdb::ParsedExpression& expression) {
   if (const auto* cast = dynamic_cast<const duckdb::CastExpression*>(&expression)) {
@@ -166,10 +173,7 @@ void HideLiteralsOfSide(duckdb::QueryNode& side) {
   for (Expression& column : select->select_list) {
     if (!HasTwoReadings(*column)) continue;
     column->SetAlias(column->GetName());
-    HideInCoalesce(column);
-    // Binding removes a COALESCE of one operand.
-    column->Cast<duckdb::OperatorExpression>().children.push_back(
-        make_uniq<duckdb::ConstantExpression>(duckdb::Value()));
+    HideConstant(column);
   }
 }
 
@@ -235,6 +239,17 @@ void KeepOldReading(duckdb::SelectStatement& view, bool is_of_first_release) {
     return !rewritten->Equals(*column);
   });
   rewrite.Visit(view);
+}
+
+void KeepOldNullsBesideTimes(duckdb::SelectStatement& view) {
+  SyntaxVisitor{.after_children = [](Expression& expression) {
+    FunctionExpression* difference = dialect::AsCall(expression, {"-"});
+    if (difference == nullptr) return;
+    for (Expression& operand : difference->children) {
+      const auto* constant = dynamic_cast<duckdb::ConstantExpression*>(operand.get());
+      if (constant && constant->value.IsNull()) HideConstant(operand);
+    }
+  }}.Visit(view);
 }
 
 std::vector<duckdb::ScalarFunction> FunctionsOfOldViews() {

@@ -151,16 +151,26 @@ bool IsSentInPostgres(const ParsedQuery& query) {
   return query.dialect == Dialect::kPostgres && !query.makes_table && query.is_select();
 }
 
-// A cast of a time to its own type lifts its precision, but the binder drops it. Empty if the query cannot be bound
-// with those casts, as where a sort key must equal an operand.
+// A cast of a time to its own type lifts its precision, but the binder drops it. So the query is bound once more,
+// with those casts.
 std::vector<int> TimePlacesAfterIdleCasts(duckdb::ClientContext& connection, const duckdb::SQLStatement& statement,
                                           const ParameterValues& values) try {
   duckdb::WrittenCast::keeps_idle_ones_of_times = true;
   const absl::Cleanup restore = [] { duckdb::WrittenCast::keeps_idle_ones_of_times = false; };
-  return dialect::FindTimePlaces(*BindQuery(connection, statement, values).plan);
+  const BoundQuery bound = BindQuery(connection, statement, values);
+  std::vector<int> places = dialect::FindTimePlaces(*bound.plan);
+  for (const auto& [name, count] : std::views::zip(bound.names, places)) {
+    if (count != dialect::kDoubtfulTimePlaces) continue;
+    throw Error(
+        sqlstate::kNotSupported,
+        "column \"{}\" comes from a join on times of two precisions with USING; cast it to the type it should have",
+        name);
+  }
+  return places;
 } catch (const duckdb::Exception& error) {
   if (duckdb::ErrorData(error).Type() != duckdb::ExceptionType::BINDER) throw;
-  return {};
+  throw Error(sqlstate::kNotSupported,
+              "a cast of a time to its own type leaves the new table's precisions unclear; leave that cast out");
 }
 
 // Also notes the precision of each time.

@@ -1,5 +1,10 @@
 #include "sql/engine/parameter_values.h"
 
+#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
+
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "base/cause.h"
@@ -8,10 +13,14 @@
 #include "embedded/jsonb.h"
 #include "pgtypes/changed_result.h"
 #include "pgtypes/dimensions.h"
+#include "pgtypes/echoed_numeric.h"
 #include "pgtypes/nested_text.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 #include "sql/dialect/numbers/array_places.h"
+#include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/place_finder.h"
+#include "sql/logical/plan_tree.h"
 #include "sql/parameters/kind_of_text.h"
 #include "sql/parse/trees.h"
 
@@ -26,7 +35,7 @@ bool HasTimeOfDay(const pgtypes::Parameter& parameter) { return parameter.bytes 
 
 // Whoever sends an untyped value in binary, even a NULL, goes by a description, perhaps one from another connection.
 bool MayKnowDescription(const pgtypes::Parameter& parameter) {
-  return parameter.described != 0 ||
+  return (parameter.described != 0 && !pgtypes::IsEchoedNumeric(parameter)) ||
          (parameter.format == pgtypes::Format::kBinary && pgtypes::oid::IsOpen(parameter.type));
 }
 
@@ -37,13 +46,24 @@ std::optional<embedded::TextLength> TextTypeOf(pgtypes::TypeOid declared) {
   return embedded::TextLength{embedded::TextLength::kAny, type == pgtypes::oid::kBpchar};
 }
 
+size_t CountIntegerDivisions(duckdb::LogicalOperator& plan) {
+  size_t count = 0;
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](auto* root) {
+      duckdb::ExpressionIterator::EnumerateExpression(*root, [&](duckdb::Expression& part) {
+        if (dialect::Calls(part, {"//", dialect::kCheckedIntegerDivide})) ++count;
+      });
+    });
+  });
+  return count;
+}
+
 class Reader {
  public:
   Reader(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
          std::span<const pgtypes::Parameter> parameters)
       : signatures_(signatures), workspace_(workspace), query_(query), parameters_(parameters) {
-    for (const pgtypes::Parameter& parameter : parameters)
-      declared_.push_back(parameter.described == 0 ? parameter.type : pgtypes::oid::kOpen);
+    for (const pgtypes::Parameter& parameter : parameters) declared_.push_back(pgtypes::DeclaredTypeOf(parameter));
   }
 
   ReadValues Read() {
@@ -74,6 +94,7 @@ class Reader {
                         (signature && signature->chosen_beside_char.contains(i));
       }
     }
+    RefuseDoubtfulDivisions(values);
     // Otherwise a varchar is like a literal.
     if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
     if (signature && query_.dialect == Dialect::kPostgres) TypeRepeatedTexts(*signature, values, texts);
@@ -97,6 +118,38 @@ class Reader {
     }
   }
 
+  // An echoed numeric may stand for an integer. That matters only if the statement would then divide integers.
+  void RefuseDoubtfulDivisions(const ParameterValues& values) const {
+    if (query_.dialect != Dialect::kPostgres || !query_.text.contains('/') ||
+        std::ranges::none_of(parameters_, pgtypes::IsEchoedNumeric)) {
+      return;
+    }
+    std::vector<pgtypes::TypeOid> open = declared_;
+    for (auto [type, parameter] : std::views::zip(open, parameters_)) {
+      if (pgtypes::IsEchoedNumeric(parameter)) type = pgtypes::oid::kOpen;
+    }
+    const std::optional<Signature> untyped = Infer(open);
+    ParameterValues as_wholes = values;
+    std::vector<std::string> numbers;
+    for (size_t i = 0; untyped && i < query_.parameter_count; ++i) {
+      const Signature::Parameter& wanted = untyped->parameters[i];
+      if (!pgtypes::IsEchoedNumeric(parameters_[i]) || !wanted.takes_fraction) continue;
+      const Value value = AsWritten(parameters_[i], wanted.type.value());
+      if (!value.type().IsIntegral()) continue;
+      numbers.push_back(std::to_string(i + 1));
+      as_wholes.at(numbers.back()) = duckdb::BoundParameterData(value);
+    }
+    const auto divisions = [&](const ParameterValues& given) {
+      return CountIntegerDivisions(*BindQuery(workspace_.connection(), *TreeOf(query_), given).plan);
+    };
+    if (numbers.empty() || divisions(as_wholes) == divisions(values)) return;
+    throw Error(
+        sqlstate::kIndeterminateType,
+        "${} is declared numeric as it was described, so it is unclear whether the division keeps its fraction; "
+        "cast the parameter to int or numeric",
+        fmt::join(numbers, " or $"));
+  }
+
   // As a literal, a text with several uses would be a char beside a char, and text elsewhere.
   void TypeRepeatedTexts(const Signature& signature, ParameterValues& values, dialect::TextParameters& texts) const {
     const auto bind = [&](const duckdb::SQLStatement& tree) {
@@ -110,6 +163,11 @@ class Reader {
       if (is_array && values.at(number).GetValue().IsNull()) continue;
       const bool ends_with_space = dialect::EndsWithSpace(values.at(number).GetValue());
       if (!ends_with_space && !signature.may_have_char) continue;
+      if (ends_with_space && signature.parameters[i].has_doubtful_kind) {
+        throw Error(sqlstate::kIndeterminateType,
+                    "it is unclear whether the trailing spaces in ${0} count; write ${0}::text[] or ${0}::bpchar[]",
+                    number);
+      }
       try {
         const auto kind =
             is_array ? signature.parameters[i].kind_of_elements : KindOfText(*TreeOf(query_), number, bind);
@@ -149,7 +207,7 @@ class Reader {
 
   Value ValueOf(size_t index, const std::optional<Signature>& signature) try {
     const pgtypes::Parameter& parameter = parameters_[index];
-    auto [type, takes_fraction, uses, is_stored_in_two_types, kind_of_elements] =
+    auto [type, takes_fraction, uses, is_stored_in_two_types, kind_of_elements, has_doubtful_kind] =
         signature ? signature->parameters[index] : Signature::Parameter();
     if (takes_fraction) return AsWritten(parameter, type.value());
     if (pgtypes::TypeOfOid(parameter.type)) return DeclaredValue(index);

@@ -218,7 +218,7 @@ class MarkedArrays {
     std::optional<MarkedKinds> marked;
     KindsByIndex kinds;
     for (const Use& use : uses_ | std::views::values) {
-      if (use.kind) kinds.emplace(use.index, *use.kind);
+      if (use.kind || use.is_unmarked) kinds.emplace(use.index, use.kind);
       if (kinds.contains(use.index)) continue;
       if (!marked) FindMarks(*bind(*statement_).plan, marked.emplace());
       if (marked->contains(use.label)) kinds.emplace(use.index, marked->at(use.label));
@@ -231,6 +231,7 @@ class MarkedArrays {
     size_t index = 0;
     std::optional<TextLength> kind;  // If the syntax tells.
     std::string label;
+    bool is_unmarked = false;  // It would tell, but this copy has no mark for it.
   };
 
   // Empty unless it is one of the arrays.
@@ -255,10 +256,10 @@ class MarkedArrays {
     if (user.GetExpressionClass() == ExpressionClass::CAST && cast != query_.cast_arrays.end())
       kind = KindWithOid(cast->second);
     if (peer && peer->GetExpressionClass() == ExpressionClass::LAMBDA) kind = TextLength();  // As in x LIKE ANY($1).
-    if (!kind && !(peer && marks_peers)) return std::nullopt;
+    if (!kind && !peer) return std::nullopt;
     const std::string label = std::to_string(PlaceOf(*uses[0]));
-    for (const Syntax* use : uses) uses_[PlaceOf(*use)] = {IndexOf(*use).value(), kind, label};
-    if (kind) return std::nullopt;
+    for (const Syntax* use : uses) uses_[PlaceOf(*use)] = {IndexOf(*use).value(), kind, label, !kind && !marks_peers};
+    if (kind || !marks_peers) return std::nullopt;
     return std::pair(uses[0], WithMarkedType((*uses[0])->Copy(), *peer, label));
   }
 
@@ -309,7 +310,9 @@ KindsByIndex KindsOfElements(const ParsedQuery& query, const std::set<size_t>& a
       if (!IsRefusal(embedded::CurrentDuckDbError())) throw;
     }
   }
-  return {};
+  KindsByIndex unknown;
+  for (const size_t index : arrays) unknown[index] = std::nullopt;
+  return unknown;
 }
 
 }  // namespace varve::sql

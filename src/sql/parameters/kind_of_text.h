@@ -20,7 +20,8 @@ bool IsChoice(const duckdb::ParsedExpression& expression);
 std::optional<embedded::TextLength> KindOfText(const duckdb::SQLStatement& statement, const std::string& number,
                                                const std::function<BoundQuery(const duckdb::SQLStatement&)>& bind);
 
-using KindsByIndex = std::map<size_t, embedded::TextLength>;
+// An entry without a value means that the array's first use could not be examined.
+using KindsByIndex = std::map<size_t, std::optional<embedded::TextLength>>;
 
 // Likewise for each of those untyped arrays of texts, by the first of its uses that tells. It binds at most twice.
 KindsByIndex KindsOfElements(const ParsedQuery& query, const std::set<size_t>& arrays,

@@ -410,7 +410,10 @@ void NoteKindsOfElements(duckdb::ClientContext& connection, const ParsedQuery& q
     if (!slots[i].is_declared && slots[i].type == LogicalType::LIST(LogicalType::VARCHAR)) arrays.insert(i);
   }
   if (arrays.empty()) return;
-  for (const auto& [i, kind] : KindsOfElements(query, arrays, bind)) slots[i].kind_of_elements = kind;
+  for (const auto& [i, kind] : KindsOfElements(query, arrays, bind)) {
+    slots[i].kind_of_elements = kind;
+    slots[i].has_doubtful_kind = !kind;
+  }
 }
 
 }  // namespace

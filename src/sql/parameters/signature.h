@@ -27,6 +27,7 @@ struct Signature {
     // Of an untyped array of texts, in a statement that may have a char. It is described so, since some drivers go on
     // to declare what they were told.
     std::optional<embedded::TextLength> kind_of_elements;
+    bool has_doubtful_kind = false;  // Its first use decides that kind, but could not be examined.
 
     pgtypes::TypeOid oid() const;  // What a client is told.
   };

@@ -45,11 +45,22 @@ SELECT a.id, b.id FROM t a JOIN t b ON (a.code, a.id + 1) = (b.flag, b.id);
 SELECT count(DISTINCT (code, 1)), count(DISTINCT (coalesce(flag, 'y'), 1)) FROM t;
 
 CREATE TABLE kept (id int, codes text[]);
-INSERT INTO kept SELECT id, ARRAY[code] FROM t WHERE id < 4;
-INSERT INTO kept VALUES (6, ARRAY['a'::char(3)]), (7, '{"a "}');
-UPDATE kept SET codes = (SELECT mixed FROM lists) WHERE id = 2;
-MERGE INTO kept USING t ON t.id = kept.id WHEN MATCHED AND t.id = 3 THEN UPDATE SET codes = ARRAY[code, code] WHEN NOT MATCHED THEN INSERT VALUES (t.id, ARRAY[flag]);
+INSERT INTO kept SELECT id, ARRAY[code]::text[] FROM t WHERE id < 4;
+INSERT INTO kept VALUES (6, ARRAY['a'::char(3)]::text[]), (8, ARRAY['abc'::char(3)]), (7, '{"a "}');
+UPDATE kept SET codes = (SELECT mixed FROM lists)::text[] WHERE id = 2;
+MERGE INTO kept USING t ON t.id = kept.id WHEN MATCHED AND t.id = 3 THEN UPDATE SET codes = ARRAY[code, code]::text[] WHEN NOT MATCHED THEN INSERT VALUES (t.id, ARRAY[flag]::text[]);
 SELECT * FROM kept;
+CREATE TABLE varying (codes varchar[]);
+INSERT INTO varying SELECT ARRAY[code] FROM t;
+INSERT INTO varying VALUES (ARRAY['a'::char(3)]);
+SELECT * FROM varying;
+-- A text[] may be a char(n)[] of release 0.3.0, so an element with padding needs a cast.
+-- refused 0A000
+INSERT INTO kept SELECT id, ARRAY[code] FROM t WHERE id < 4;
+-- refused 0A000
+INSERT INTO kept VALUES (6, ARRAY['a'::char(3)]), (7, '{"a "}');
+-- refused 0A000
+MERGE INTO kept USING t ON t.id = kept.id WHEN MATCHED AND t.id = 3 THEN UPDATE SET codes = ARRAY[code, code];
 CREATE TABLE unpadded AS SELECT array_agg(code) AS codes FROM t WHERE id = 5;
 SELECT codes, 'full' = ANY(codes) FROM unpadded;
 CREATE TABLE padded AS SELECT codes FROM lists;

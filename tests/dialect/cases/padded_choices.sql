@@ -80,7 +80,18 @@ SELECT t, c IN ((SELECT max(t) FROM listed), 'z'), c IN ((SELECT max(t) FROM lis
 DELETE FROM listed WHERE v IN ((SELECT min(c) FROM listed), 'z');
 SELECT v FROM listed;
 -- Beside a literal, the first constant that has a type decides.
-SELECT 'ab ' IN ('x'::text, 'ab'::char(4)), 'ab' IN ('x'::char(2), 'ab '::text), 'ab' IN ('x'::char(2), 'ab '), 'ab ' IN ('z', (SELECT 'ab'::char(4)));
+SELECT 'ab ' IN ('x'::text, 'ab'::char(4)), 'ab' IN ('x'::char(2), 'ab '::text), 'ab' IN ('x'::char(2), 'ab ');
 SELECT 'ab ' IN ('x'::varchar, 'ab'::char(4)), 'ab ' NOT IN ('x', 'ab', c || ''), 'cd ' IN ('x', 'y', c), NULL IN ('x', 'y'::char(2)) FROM listed;
--- bug 4330
+-- Subqueries and outer columns are compared one by one, so a char(n) among them needs the quoted value's cast.
+-- refused 0A000
 SELECT 'ab ' IN ('x'::text, (SELECT 'ab'::char(4)));
+-- refused 0A000
+SELECT 'ab' IN ('x'::char(2), (SELECT max(v) FROM listed));
+-- refused 0A000
+SELECT 'ab' NOT IN ('ab ', (SELECT min(c) FROM listed));
+-- refused 0A000
+SELECT (SELECT count(*) FROM listed i WHERE 'cd ' IN ('x'::text, o.c)) FROM listed o;
+-- refused 0A000
+SELECT 1 FROM listed a JOIN listed b ON 'cd ' IN ((SELECT max(t) FROM listed), (SELECT max(c) FROM listed));
+SELECT 'ab '::text IN ('x'::text, (SELECT 'ab'::char(4))), 'ab '::bpchar IN ('z', (SELECT 'ab'::char(4)));
+SELECT c, 'ab' IN ('x', (SELECT max(t) FROM listed)), 'cd ' IN (t, c, (SELECT max(c) FROM listed)), 'cd ' IN ('x', (SELECT o.c)) FROM listed o;

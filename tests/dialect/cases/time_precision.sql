@@ -37,7 +37,6 @@ CREATE TABLE derived AS SELECT z, z::timestamptz a, z::timestamptz(6) b, z::time
   (SELECT z FROM declared WHERE k = 1) p, NULL::timestamptz(0) q FROM declared;
 CREATE TABLE grouped AS WITH q AS (SELECT * FROM recast) SELECT z, lifted, max(z) FROM q GROUP BY 1, 2 ORDER BY 1;
 CREATE TABLE united AS SELECT z a, z b, z c FROM declared UNION ALL SELECT z, w, NULL FROM declared;
-CREATE TABLE joined AS SELECT z, s FROM declared JOIN (SELECT w z, s FROM declared) o USING (z, s);
 SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
   WHERE relnamespace = 'time_precision'::regnamespace AND relname <> 'stamped' AND relkind = 'r' AND attnum > 0 AND NOT attisdropped
     AND (relname, attname) <> ('derived', 'b');
@@ -51,13 +50,27 @@ CREATE TABLE totals AS SELECT d::date, id, count(*) FROM plain GROUP BY GROUPING
 CREATE TABLE stamped_totals AS SELECT s::timestamp, id, current_timestamp(0) z FROM plain GROUP BY s, ROLLUP (1, 2);
 SELECT * FROM totals;
 SELECT s, id FROM stamped_totals;
--- bug 4562
+-- refused 0A000
 SELECT date_trunc('day', s::timestamp) FROM plain GROUP BY s, ROLLUP (date_trunc('day', s));
 
 CREATE TABLE emptied AS SELECT nullif(t::time(0), '00:00') t FROM declared WHERE false;
 INSERT INTO emptied VALUES ('10:00:00.6');
--- bug 4025
 SELECT * FROM emptied;
+
+-- A join with ON leaves both sides their precision, and EXCEPT and INTERSECT have that of their left side.
+CREATE TABLE beside_on AS SELECT a.z, b.w FROM declared a JOIN declared b ON a.z = b.w;
+CREATE TABLE beside_except AS SELECT z, w FROM declared EXCEPT SELECT w, now() FROM declared;
+CREATE TABLE beside_intersect AS SELECT z, w FROM declared INTERSECT SELECT w, w FROM declared;
+CREATE TABLE beside_nullif AS SELECT nullif(z, w) a, nullif(now(), z) b, CASE WHEN z = w THEN NULL ELSE z END c FROM declared;
+CREATE TABLE beside_sort_key AS SELECT s::time(0), array_agg(DISTINCT s::timestamp ORDER BY s) FROM plain GROUP BY 1;
+CREATE TABLE beside_group_key AS SELECT now()::time(1), date_trunc('day', s::timestamp) FROM plain GROUP BY date_trunc('day', s);
+CREATE TABLE beside_using AS SELECT z::timestamptz, s FROM declared JOIN (SELECT w z, s FROM declared) o USING (z, s);
+CREATE TABLE beside_plain_key AS SELECT z, w FROM (SELECT now() z) o LEFT JOIN declared USING (z);
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+  WHERE relnamespace = 'time_precision'::regnamespace AND relname LIKE 'beside%' AND attnum > 0;
+-- In PostgreSQL, z has no precision here, and declared.z has.
+-- refused 0A000
+CREATE TABLE joined AS SELECT z, s FROM declared JOIN (SELECT w z, s FROM declared) o USING (z, s);
 
 CREATE TABLE created (k int, ms timestamp(3) NOT NULL DEFAULT CURRENT_TIMESTAMP, s timestamp(0) DEFAULT now());
 SET TimeZone = 'Asia/Kolkata';

@@ -1,5 +1,7 @@
 #include "sql/dialect/json/parts.h"
 
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
 #include <absl/strings/numbers.h>
 
 #include "embedded/json_text.h"
@@ -19,7 +21,11 @@ void AddJson(Rules& rules) {
 }
 
 Bound BindTextsAsJson(duckdb::ClientContext& connection, Bound texts) {
-  return BindAsJson(connection, BindCast(connection, std::move(texts), LogicalType::LIST(LogicalType::VARCHAR)));
+  const LogicalType type = LogicalType::LIST(LogicalType::VARCHAR);
+  // As in a written cast to text[], a cast that does nothing marks where elements of char(n) lose their padding.
+  if (texts->return_type == type && texts->GetExpressionClass() != duckdb::ExpressionClass::BOUND_CONSTANT)
+    texts = duckdb::make_uniq<duckdb::BoundCastExpression>(std::move(texts), type, duckdb::DefaultCasts::NopCast);
+  return BindAsJson(connection, BindCast(connection, std::move(texts), type));
 }
 
 std::optional<std::string> JsonAsText(std::string_view value) {

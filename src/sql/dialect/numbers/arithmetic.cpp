@@ -43,13 +43,23 @@ bool AreNumeric(const Arguments& operands) {
   return IsExact(left) && IsExact(right) && (left == Kind::kNumeric || right == Kind::kNumeric);
 }
 
-Bound ResolveSum(ClientContext& connection, Arguments& operands) {
-  if (operands.size() != 2) return nullptr;
-  for (const size_t side : {0, 1}) {
-    // PostgreSQL takes a bare NULL for an interval too. DuckDB could not choose between that and a time.
-    if (operands[side]->return_type == LogicalType::SQLNULL && operands[1 - side]->return_type == LogicalType::INTERVAL)
-      CastInPlace(connection, operands[side], LogicalType::INTERVAL);
+// PostgreSQL gives a bare NULL the other operand's type if there is such an operator, and else takes it for an
+// interval. DuckDB would take its cheapest operator, or could not choose.
+void TypeNullBesideTime(bool subtracts, ClientContext& connection, Bound& null, const LogicalType& time) {
+  if (null->return_type != LogicalType::SQLNULL) return;
+  // A parameter has an alias, and the NULL of an earlier release's view is no constant. They keep DuckDB's reading.
+  const bool is_written = null->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONSTANT && !null->HasAlias();
+  if (time == LogicalType::INTERVAL || time == LogicalType::TIME_TZ || (time == LogicalType::TIME && !subtracts)) {
+    CastInPlace(connection, null, LogicalType::INTERVAL);
+  } else if (subtracts && is_written && time.IsTemporal()) {
+    CastInPlace(connection, null, time);
   }
+}
+
+Bound ResolveSum(bool subtracts, ClientContext& connection, Arguments& operands) {
+  if (operands.size() != 2) return nullptr;
+  for (const size_t side : {0, 1})
+    TypeNullBesideTime(subtracts, connection, operands[side], operands[1 - side]->return_type);
   Promote(connection, operands);
   if (!AreNumeric(operands)) return nullptr;
   const Digits left = DigitsOf(operands[0]);
@@ -191,8 +201,8 @@ Bound ResolveBitwise(ClientContext& connection, Arguments& operands) {
 }  // namespace
 
 void AddArithmetic(Rules& rules) {
-  rules.Add(Replacing("+"), ResolveSum);
-  rules.Add(Replacing("-"), ResolveSum);
+  rules.Add(Replacing("+"), std::bind_front(ResolveSum, false));
+  rules.Add(Replacing("-"), std::bind_front(ResolveSum, true));
   rules.Add(Replacing("*"), ResolveProduct);
   rules.Add(Replacing("/"), ResolveQuotient);
   rules.Add(Replacing("%"), ResolveRemainder);

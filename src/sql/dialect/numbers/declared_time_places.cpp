@@ -24,25 +24,30 @@ bool HasTimePlaces(const LogicalType& declared) {
 // As in PostgreSQL, a precision comes from a table or a cast, and passes a choice among values that all have it.
 class TimePlacesFinder : public ColumnFacts<int> {
  public:
-  // The shared column of a USING has a precision only if both sides have it. A plan does not tell USING from ON, and
-  // too many places lose nothing. It needs a visit before it, and one after.
-  void LiftUnlikeJoinKeys(const duckdb::LogicalOperator& op) {
-    for (const auto& child : op.children) LiftUnlikeJoinKeys(*child);
+  // It needs a visit before it, and one after. Unlike those of ON, the keys of USING have no place in the text.
+  void DoubtUnlikeKeysOfUsing(const duckdb::LogicalOperator& op) {
+    for (const auto& child : op.children) DoubtUnlikeKeysOfUsing(*child);
     const auto* join = dynamic_cast<const duckdb::LogicalComparisonJoin*>(&op);
     if (join == nullptr || join->join_type == duckdb::JoinType::MARK) return;
     for (const duckdb::JoinCondition& condition : join->conditions) {
       if (condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL || Of(*condition.left) == Of(*condition.right))
         continue;
       for (const Expression* side : {condition.left.get(), condition.right.get()}) {
-        if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(side))
-          lifted_.insert(column->binding);
+        const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(side);
+        if (column && !column->GetQueryLocation().IsValid() && Of(*column) < kAllTimePlaces)
+          doubtful_.insert(column->binding);
       }
     }
   }
 
  private:
   int OfStored(const LogicalType&) const override { return kAllTimePlaces; }
-  int OfEither(int one, int other) const override { return one == other ? one : kAllTimePlaces; }
+  int OfEither(int one, int other) const override {
+    if (one == other) return one;
+    const bool may_agree = std::min(one, other) == kDoubtfulTimePlaces && std::max(one, other) < kAllTimePlaces;
+    return may_agree ? kDoubtfulTimePlaces : kAllTimePlaces;
+  }
+  int OfSubset(int left, int) const override { return left; }
 
   Facts OfScan(duckdb::LogicalGet& scan) const override {
     Facts all;
@@ -53,10 +58,15 @@ class TimePlacesFinder : public ColumnFacts<int> {
 
   int Of(const Expression& value) const override {
     if (const auto* column = dynamic_cast<const duckdb::BoundColumnRefExpression*>(&value))
-      return lifted_.contains(column->binding) ? kAllTimePlaces : OfColumn(column->binding).value_or(kAllTimePlaces);
+      return doubtful_.contains(column->binding) ? kDoubtfulTimePlaces
+                                                 : OfColumn(column->binding).value_or(kAllTimePlaces);
     if (!value.return_type.IsTemporal()) return kAllTimePlaces;
     if (Calls(value, {embedded::kRoundTimeFunction}))
       return PlacesGivenBy(*value.Cast<duckdb::BoundFunctionExpression>().children.at(1));
+    if (const auto* cases = dynamic_cast<const duckdb::BoundCaseExpression*>(&value);
+        cases && cases->else_expr->GetAlias() == kTimeOfNullif) {
+      return Of(*cases->else_expr);
+    }
     // A subquery's plan chooses between its first row and an error.
     const bool chooses = value.GetExpressionClass() == duckdb::ExpressionClass::BOUND_CASE ||
                          value.GetExpressionType() == duckdb::ExpressionType::OPERATOR_COALESCE ||
@@ -78,7 +88,7 @@ class TimePlacesFinder : public ColumnFacts<int> {
     return static_cast<int>(std::clamp<int64_t>(constant->value.GetValue<int64_t>(), 0, kAllTimePlaces));
   }
 
-  duckdb::column_binding_set_t lifted_;
+  duckdb::column_binding_set_t doubtful_;
 };
 
 }  // namespace
@@ -95,7 +105,7 @@ std::vector<int> FindTimePlaces(duckdb::LogicalOperator& query) {
   query.ResolveOperatorTypes();
   TimePlacesFinder finder;
   finder.Visit(query);
-  finder.LiftUnlikeJoinKeys(query);
+  finder.DoubtUnlikeKeysOfUsing(query);
   return finder.Visit(query);
 }
 

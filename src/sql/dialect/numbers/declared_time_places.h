@@ -12,7 +12,14 @@ namespace varve::sql::dialect {
 int DeclaredTimePlaces(const duckdb::LogicalType& declared);
 duckdb::LogicalType WithoutTimePlaces(const duckdb::LogicalType& declared);
 
-// For each column of a table that is made from the query.
+// nullif() binds to a CASE, which would lift its operand's precision. Its ELSE has this alias.
+inline constexpr const char* kTimeOfNullif = "time of nullif";
+
+// The column comes from a key of USING that has a precision, which the other side's key lacks. PostgreSQL keeps that
+// precision if the query names the key's table, and lifts it otherwise, but a plan does not tell which it did.
+inline constexpr int kDoubtfulTimePlaces = -1;
+
+// Gives the places, or kDoubtfulTimePlaces, for each column of a table that is made from the query.
 std::vector<int> FindTimePlaces(duckdb::LogicalOperator& query);
 
 }  // namespace varve::sql::dialect

@@ -51,6 +51,10 @@ Bound ResolveOfIntegers(const char* name, duckdb::ClientContext& connection, Arg
   const auto is_narrow = [](const Bound& argument) {
     return argument->return_type == LogicalType::INTEGER || argument->return_type == LogicalType::SMALLINT;
   };
+  for (Bound& argument : arguments) {
+    if (argument->return_type == LogicalType::SQLNULL && std::ranges::any_of(arguments, is_narrow))
+      CastInPlace(connection, argument, LogicalType::INTEGER);
+  }
   if (!std::ranges::all_of(arguments, is_narrow)) return nullptr;
   return BindCall(connection, kNarrowed, BindCall(connection, name, std::move(arguments)));
 }

@@ -10,6 +10,7 @@
 #include "pgtypes/array_text.h"
 #include "pgtypes/dimensions.h"
 #include "sql/dialect/numbers/column_scales.h"
+#include "sql/dialect/numbers/declared_time_places.h"
 #include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/dialect/numbers/operands.h"
 #include "sql/dialect/numbers/parts.h"
@@ -143,6 +144,8 @@ Bound ResolveAsCompared(ClientContext& connection, Arguments& arguments) {
     if (value->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT)
       value = BindFit(connection, std::move(value), {embedded::TextLength::kAny});
     value->SetAlias(kTextOfNullif);
+  } else if (value->return_type.IsTemporal()) {
+    value->SetAlias(kTimeOfNullif);
   }
   return std::move(value);
 }
