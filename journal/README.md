@@ -182,6 +182,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Numbers that went through doubles, and rewrites of random()](wrong-numbers.md)
 - [Wrong plans](wrong-plans.md)
 - [Wrong times and spellings](wrong-times-and-spellings.md)
+- [Rare spellings get PostgreSQL's answer or a refusal](rare-spellings.md)
 - [Numbers that wrap, and values that compare differently in different places](wrong-values.md)
 - [Wrong answers of ASOF joins, windows, patterns and PIVOT](wrong-windows.md)
 

@@ -7,7 +7,7 @@
   dialect puts a call there to read a date. A window's key looked for an equal key, where PostgreSQL looks for an equal column.
 - **Fix:** with several grouping sets, an expression is a key if only their literals are written otherwise, and those have
   the same types and values once they are bound
-  (`zzz-keys-of-sets-go-by-their-meaning.patch`). That covers literals inside expressions too. A window's constant reads the
+  (`zzzz-keys-go-by-their-outline.patch`). That covers literals inside expressions too. A window's constant reads the
   group of the first column that equals it.
 - **The rest:** a second spelling still got `42803` under a plain `GROUP BY` and in `grouping()`. Keys are now compared where the
   binder looks one up, and no longer in a pass over the columns. Bug 3438 has the rule.

@@ -1,4 +1,4 @@
-# 4025. `CREATE TABLE AS` forgot a time's precision (fixed but for rare expressions)
+# 4025. `CREATE TABLE AS` forgot a time's precision
 
 - **Found by** the tester of clients, a model.
 - **Shown:** a column made from `now()::timestamptz(0)`, `::time(0)` or `::timestamp(2)` kept the fractions of later writes, which
@@ -12,3 +12,4 @@
 - **Still open:** `nullif` binds to a `CASE` with a NULL, a plan does not tell `ON` from `USING`, and PostgreSQL gives an `EXCEPT` its left
   side's precision. Those columns keep all six places, as before. A view's columns show no precision in the catalogs.
 - **Test:** tests/dialect/cases/time_precision.sql, where `nullif` is expected to fail, and tests/dialect/test_time_places.py.
+- **Since 0.5.0 it is** closed: `nullif`, `ON`, `EXCEPT` and `INTERSECT` keep the precision, and a doubtful `USING` gets `0A000`. See [the rule for rare spellings](../rare-spellings.md).

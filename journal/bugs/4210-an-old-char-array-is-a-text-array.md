@@ -1,4 +1,4 @@
-# 4210. A column of `char(n)` arrays from 0.3.0 is a `text[]` (open)
+# 4210. A column of `char(n)` arrays from 0.3.0 is a `text[]`
 
 - **Found by** the tester of the operator's tools, a model, as part of [4052](4052-old-char-arrays-stopped-matching.md).
 - **Shown:** the `INSERT` that stored `{"EU  "}` in 0.3.0 now stores `{EU}` beside it, and the two are different values.
@@ -12,3 +12,4 @@
 - **Meanwhile:** `CREATE OR REPLACE TABLE t AS SELECT * REPLACE (regions::char(4)[] AS regions) FROM t` makes both kinds of row equal.
 - **Test:** `test_an_old_array_of_chars_equals_one_written_later` in tests/stored_formats/test_upgrade_steps.py, expected to fail,
   on a store of 0.3.0. A first form made the column by hand, as a true `text[]`. Its reviewer saw that no right fix could pass that.
+- **Since 0.5.0 it is** closed: a padded element needs a cast to go into a `text[]`. See [the rule for rare spellings](../rare-spellings.md).

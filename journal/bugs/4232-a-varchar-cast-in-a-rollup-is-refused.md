@@ -1,4 +1,4 @@
-# 4232. A `ROLLUP` key with a cast to `varchar` in one place was refused (partly open)
+# 4232. A `ROLLUP` key with a cast to `varchar` in one place was refused
 
 - **Found by** the tester of the fixes to SQL, a model. 99808c88 answers it, and 0.3.0 refuses it too.
 - **Shown:** `coalesce(v, 'n/a'::varchar)` beside `ROLLUP (coalesce(v, 'n/a'))` got `0A000`. So do `i = 1 OR i = 2` beside the key `i IN (1, 2)`,
@@ -12,3 +12,4 @@
   plan tells. Earlier attempts at 3438 to equate more spellings gave wrong totals.
 - **Test:** `test_a_constant_declared_as_varchar_matches_its_rollup_key` in tests/differential/test_declared_parameters.py, and the last
   statements of tests/dialect/cases/group_keys.sql, of which the very last is expected to fail.
+- **Since 0.5.0 it is** closed: the remaining refusals are now the documented rule. See [the rule for rare spellings](../rare-spellings.md).

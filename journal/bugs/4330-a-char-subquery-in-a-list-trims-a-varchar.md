@@ -1,4 +1,4 @@
-# 4330. A subquery of `char(n)` in a list hid a `varchar`'s trailing spaces (fixed but for a quoted operand)
+# 4330. A subquery of `char(n)` in a list hid a `varchar`'s trailing spaces
 
 - **Found by** the auditor of open bugs, a model, from a lead.
 - **Shown:** `v IN ((SELECT c ...), 'z')` found the `varchar` `'ab '` if the subquery gave the `char(4)` `ab`, and `NOT IN` left it out.
@@ -12,3 +12,4 @@
   a list while it is syntax, when nothing tells whether a subquery is correlated. Leaving subqueries in the list would read the quoted
   value only once beside correlated ones of several types.
 - **Test:** the last statements of tests/dialect/cases/padded_choices.sql. The very last is expected to fail.
+- **Since 0.5.0 it is** closed: a quoted operand gets `0A000` where a `char(n)` would make the split matter. See [the rule for rare spellings](../rare-spellings.md).

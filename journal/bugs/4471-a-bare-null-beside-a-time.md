@@ -1,4 +1,4 @@
-# 4471. A bare NULL beside a time gets another type than in PostgreSQL (open)
+# 4471. A bare NULL beside a time gets another type than in PostgreSQL
 
 - **Found by** the fixer of parameters, a model, among the neighbours of [4312](4312-a-computed-null-is-sent-as-text.md). 0.3.0 has it too.
 - **Shown:** `day - NULL` is a `date` and `ts - NULL` a `timestamp`, where PostgreSQL has `integer` and `interval`. `span + NULL` is refused as
@@ -11,3 +11,4 @@
   runs, was refused.
 - **Still open:** those differences, `gcd`, and `time + NULL` and `NULL - time`, which are refused.
 - **Test:** cases of `test_as_in_postgres` in tests/dialect/test_sent_types.py. That of `current_date - NULL` is expected to fail.
+- **Since 0.5.0 it is** fixed: the rule that was tried is back, and earlier views keep their reading. See [the rule for rare spellings](../rare-spellings.md).

@@ -1,4 +1,4 @@
-# 4553. A divisor that is declared as it was described keeps the quotient's fraction (open)
+# 4553. A divisor that is declared as it was described keeps the quotient's fraction
 
 - **Found by** the tester of the fixes to SQL, a model. 0.3.0 has it too.
 - **Shown:** after JDBC's `getParameterMetaData`, `SET half = qty / coalesce(?, 2)` with a NULL or an untyped `2` stores 2 for a `qty` of 3.
@@ -23,3 +23,4 @@
 - **Not tried:** another description. By reading, an integer would have asyncpg cut the fraction in `cents * $1`, against docs/clients.md.
   A domain over `numeric` with an OID of its own would tell the two apart, but every driver would have to cope with that type.
 - **Test:** `test_a_divisor_that_is_declared_as_it_was_described_divides_integers` in tests/differential/test_sent_by_drivers.py, expected to fail.
+- **Since 0.5.0 it is** closed: the connection remembers the description, and a doubtful division gets `42P18`. See [the rule for rare spellings](../rare-spellings.md).

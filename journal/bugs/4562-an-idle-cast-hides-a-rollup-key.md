@@ -1,4 +1,4 @@
-# 4562. An idle cast of a column hides a `ROLLUP` key (partly open)
+# 4562. An idle cast of a column hides a `ROLLUP` key
 
 - **Found by** the tester of times, a model. 0.3.0 has it too.
 - **Shown:** `date_trunc('day', s::timestamp)` beside `GROUP BY s, ROLLUP (date_trunc('day', s))` gave the day in the totals, and PostgreSQL NULL.
@@ -16,3 +16,4 @@
   cast that PostgreSQL would add itself, as in `coalesce(s::int, 0)` for a `smallint`.
 - **Test:** "A column's cast to its own type hides no key" in tests/dialect/cases/group_keys.sql. The statements marked with this bug, there and
   in time_precision.sql, are expected to fail.
+- **Since 0.5.0 it is** closed: each such spelling is the key or gets `0A000`. See [the rule for rare spellings](../rare-spellings.md).

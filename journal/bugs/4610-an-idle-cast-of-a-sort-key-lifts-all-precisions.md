@@ -6,3 +6,4 @@
 - **Open,** and no fix was built. To fall back on the first binding's precisions would round later writes wherever an idle cast has lifted one. That loses
   digits, where this bug only keeps too many.
 - **Test:** `test_a_made_column_has_its_precision_beside_an_idle_cast_of_a_sort_key`, which is expected to fail.
+- **Since 0.5.0 it is** fixed: the second binding drops idle casts inside aggregates, and no longer guesses if it fails. See [the rule for rare spellings](../rare-spellings.md).

@@ -5,3 +5,4 @@
 - **Cause,** from reading: the mark of the first use is refused there, and the plainer try (4554) marks only `ANY`.
 - **Open,** and no fix was built. It would take a third way of marking, where the kinds should rather come from the binder itself.
 - **Test:** the first case of `test_an_array_has_the_trailing_spaces_of_its_first_use`, which is expected to fail.
+- **Since 0.5.0 it is** closed: an element that ends in a space gets `42P18` there. See [the rule for rare spellings](../rare-spellings.md).

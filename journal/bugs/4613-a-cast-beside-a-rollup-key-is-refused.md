@@ -6,3 +6,4 @@
 - **Cause:** the binder does not know modifiers, so it cannot tell such a cast from an idle one, for which PostgreSQL has another answer.
 - **Open.** The fix stays, since the same refusal took the place of 58 silently wrong answers in 600 cases.
 - **Test:** none of its own.
+- **Since 0.5.0 it is** closed: the refusal is now the documented rule. See [the rule for rare spellings](../rare-spellings.md).

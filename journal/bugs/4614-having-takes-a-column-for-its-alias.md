@@ -7,3 +7,4 @@
 - **Open,** and no fix was tried: it was found too late to test one. The likely rule is that in `postgres`, a name that `FROM` has is no alias in `HAVING`.
   That would also refuse `sum(x) AS x ... HAVING x > 1`, as PostgreSQL does.
 - **Test:** `test_having_takes_no_alias_for_a_column_in_a_respelled_key`, which is expected to fail.
+- **Since 0.5.0 it is** fixed: `HAVING` now reads the columns of whatever may be a key, before it looks at aliases. See [the rule for rare spellings](../rare-spellings.md).
