@@ -40,6 +40,12 @@ compilers of idle priority. That these two loads weigh the same on a fault test 
 pytest-xdist can neither pin a worker nor keep a file from it, so `tools/run_suites.py` starts a pytest for each file. That also
 deletes each file's temporary folder as soon as it has passed, and gives the times by which the next run orders them.
 
+## A test that was silently skipped
+
+With `.deps` in root's home, `test_passing_limits.py` passed in one second. It runs its nodes as another user, who could no longer
+read the program's libraries, and so it skipped itself. Only the printed times showed that. Its nodes now keep the right to read
+files, and the runner prints every skip with its reason.
+
 ## A wrong guess
 
 A new test of 82 cases took ten minutes, and I blamed the busy machine. Its fixture had a module's scope, but was parametrized

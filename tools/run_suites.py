@@ -112,7 +112,7 @@ def run_suite(suite: str, cores: list[int], deps: Path) -> Outcome:
     python = deps / Path(suite).name / "bin/python" if suite in CLIENT_FOLDERS else sys.executable
     report, log = folder / "report.xml", folder / "output.log"
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), str(python), "-m", "pytest", suite]
-    command += ["-p", "no:cacheprovider", f"--basetemp={folder}/tmp", f"--junitxml={report}"]
+    command += ["-p", "no:cacheprovider", "-rfEs", f"--basetemp={folder}/tmp", f"--junitxml={report}"]
     start = time.monotonic()
     # A pipe would keep us waiting for any node that has outlived its test.
     with log.open("w") as output:
@@ -159,6 +159,9 @@ def report(outcomes: list[Outcome]) -> None:
     for outcome in sorted(outcomes, key=lambda outcome: -outcome.seconds)[:15]:
         print(f"{outcome.seconds:6.0f} s {outcome.suite}")
     for outcome in outcomes:
+        for line in outcome.output.splitlines():
+            if line.startswith("SKIPPED "):
+                print(line)
         if not outcome.is_failure and " warnings summary " in outcome.output:
             print(f"\n-- {outcome.suite} warned:\n{outcome.output.partition(' warnings summary ')[2].lstrip('=')}")
     failures = [outcome for outcome in outcomes if outcome.is_failure]

@@ -22,8 +22,10 @@ from tests.support.cluster import Cluster, default_binary, has_ended, wait_until
 SECONDS = float(os.environ.get("VARVE_LIMITS_SECONDS", "25"))
 ROWS = 200_000
 LIMITS = ["nproc", "nofile", "fsize"]
-# A limit on threads does not hold for root.
-AS_USER = ["setpriv", "--reuid=64321", "--regid=64321", "--clear-groups"] if os.getuid() == 0 else []
+# A limit on threads does not hold for root. The other user must still read the program's libraries, which .ci/run keeps
+# in root's home.
+MAY_READ = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+AS_USER = ["setpriv", "--reuid=64321", "--regid=64321", "--clear-groups", *MAY_READ] if os.getuid() == 0 else []
 STATEMENTS = [
     "SELECT count(*) FROM t a JOIN t b USING (s)",
     "SELECT * FROM t ORDER BY s",
