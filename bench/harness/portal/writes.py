@@ -3,6 +3,7 @@
 import random
 import threading
 import time
+import uuid
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
@@ -12,36 +13,61 @@ from typing import Any
 
 import psycopg
 
-from tools.local_cluster import Cluster
+from tools.local_cluster import Cluster, wait_until
 
-# A write that overload or a conflict refuses has changed nothing, so the run can go on.
-REFUSALS = ("53", "40001")
+# A write that overload, a conflict or a stalled node refuses has changed nothing, so the run can go on.
+REFUSALS = ("53", "40000", "40001", "57P03", "58030")
 
 
 @dataclass
 class Write:
-    """One commit. It runs `staging`, copies each CSV file of `rows` into its table, and then runs `sql`."""
+    """One commit. It copies each CSV file of `rows` into its table, and then runs `sql`. If those tables are temporary
+    ones, `staging` makes them."""
 
     kind: str
     sql: str = ""
     rows: dict[str, Path] = field(default_factory=dict)
     staging: str = ""
+    request_id: uuid.UUID = field(default_factory=uuid.uuid4)
     version: int | None = None  # It stays None if the write is refused.
     began: float = 0
     acknowledged: float = 0
 
     def apply(self, db: psycopg.Connection[Any]) -> None:
+        """A commit whose outcome is unknown is repeated under its request ID, since the oracle must know of it."""
         self.began = time.monotonic()
         if self.staging:
             db.execute(self.staging.encode())
+            self._copy(db)
+        try:
+            self._commit(db)
+        except psycopg.errors.StatementCompletionUnknown:
+            wait_until(lambda: self._repeat(db), "the outcome of a write")
+        finally:
+            db.execute("RESET request_id")
+
+    def _copy(self, db: psycopg.Connection[Any]) -> None:
+        for table, file in self.rows.items():
+            with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)".encode()) as copy:
+                copy.write(file.read_bytes())
+
+    def _commit(self, db: psycopg.Connection[Any]) -> None:
+        db.execute(f"SET request_id = '{self.request_id}'".encode())
         with db.transaction() if len(self.rows) > 1 else nullcontext():
-            for table, file in self.rows.items():
-                with db.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)".encode()) as copy:
-                    copy.write(file.read_bytes())
+            if not self.staging:
+                self._copy(db)
             if self.sql:
                 db.execute(self.sql.encode())
         self.acknowledged = time.monotonic()
         self.version = int(db.info.parameter_status("varve.version") or "")
+
+    def _repeat(self, db: psycopg.Connection[Any]) -> bool:
+        try:
+            self._commit(db)
+        except psycopg.Error as error:
+            if not (error.sqlstate or "").startswith((*REFUSALS, "40003")):
+                raise
+        return self.version is not None
 
 
 # It takes the kind, the write's number among those of its kind, a source of chance, and a folder for the rows.
