@@ -101,7 +101,7 @@ peers have had.
 
 ## The rules in full
 
-The manual gives these in short.
+These are the rules as they were decided. [The manual](../docs/inside/metadata.md) has today's.
 
 ### Clocks
 
