@@ -44,6 +44,8 @@ class Reporter {
   ReportRows Run() && {
     AddRewrites();
     for (const TableId id : erasure_.tables) AddExpiry(id);
+    if (erasure_.live == 0 && before_.state().tables.HolderOf(erasure_.name, before_.version()))
+      Remains("view", OwnName(), "a view has the name today, and the tables that it reads are not touched");
     AddDroppedColumns();
     for (const auto& [id, table] : after_.state().tables.all()) AddIfRelated(id, table);
     AddMappings();

@@ -163,7 +163,9 @@ def test_a_dropped_table_goes_by_its_name(db, after):
     first = commit(db, CREATE)
     db.execute("DROP TABLE customers")
     db.execute(after)
-    assert answer(db, ERASE)[0][:2] == ("expired", "dropped table")
+    report = answer(db, ERASE)
+    assert report[0][:2] == ("expired", "dropped table")
+    assert remaining(report) == ({("view", "customers")} if "VIEW" in after else set())
     assert read(db, first) == "72000"
     db.execute("DROP VIEW IF EXISTS customers")
     assert sqlstate(db, "UNDROP TABLE customers") in ("72000", "42P01")
