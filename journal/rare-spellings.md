@@ -21,10 +21,10 @@ It replaces three matchers: one for constants that modelled which types and plac
 
 | | Before | After |
 |---|--:|--:|
-| Lines of `base_select_binder.cpp` | 577 | 478 |
-| Patches for it | 3, with 620 lines | 1, with 484 |
+| Lines of `base_select_binder.cpp` | 577 | 484 |
+| Patches for it | 3, with 620 lines | 1, with 490 |
 
-So 208 lines went and 109 came. The review had estimated a saving of about 150; the calls that the dialect makes of casts took more code than it foresaw.
+So 210 lines went and 117 came. The review had estimated a saving of about 150; the calls that the dialect makes of casts took more code than it foresaw.
 
 **The cost** is that 25 statements of tests/dialect, which were answered rightly, are now refused. Each spells one key in two ways on purpose.
 Four statements that were expected to fail with wrong totals are refused too.

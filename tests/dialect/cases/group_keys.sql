@@ -172,6 +172,10 @@ SELECT date_trunc('year', d)::date, date_trunc('month', d)::date::text, to_char(
   GROUP BY ROLLUP (date_trunc('year', d)::date, date_trunc('month', d)::date, d);
 SELECT extract(year FROM d)::int, extract(year FROM d)::int::text, 0 AS zero, 'all' AS label, count(*) FROM kinds GROUP BY ROLLUP (1, 3, 4);
 SELECT CASE WHEN a IS NULL THEN 1 ELSE 0 END, CASE WHEN a IS NOT NULL THEN 1 ELSE 0 END FROM kinds GROUP BY a, ROLLUP (1);
+SELECT NULL::text g, NULL::varchar h, NULL i, a FROM kinds GROUP BY ROLLUP (1, a);
+SELECT 'a' IN (v, w) g FROM labels GROUP BY ROLLUP ('a' = v OR 'a' = w);
+-- refused 0A000
+SELECT 'a' = v OR 'a' = w g FROM labels GROUP BY v, w, ROLLUP ('a' IN (v, w));
 
 -- In HAVING, a key in another spelling reads its columns, and not the aliases that hide them.
 SELECT b / 2 AS b FROM t GROUP BY b / 2 HAVING b::int / 2 >= 2 ORDER BY 1;
