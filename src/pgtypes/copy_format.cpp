@@ -85,7 +85,8 @@ bool Apply(const std::string& name, const std::string& value, CopyEnd end, CopyF
   const bool has_quotes = has_lines && format.kind != Kind::kText;
   const bool reads = end != CopyEnd::kToClient;
   if (name == "header" && has_lines) {
-    format.header = (reads && Lowercase(value) == "match") || ParseSwitch(name, value);
+    format.header_must_match = reads && Lowercase(value) == "match";
+    format.header = format.header_must_match || ParseSwitch(name, value);
   } else if (name == "delimiter" && has_lines) {
     format.delimiter = ParseMark(name, value);
   } else if (name == "null" && has_lines) {
@@ -150,6 +151,10 @@ CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optiona
   }
   if (by_name.contains("reject_limit") && format.rejects_table.empty()) {
     throw Error(sqlstate::kInvalidParameter, "REJECT_LIMIT needs a REJECTS_TABLE for the bad rows");
+  }
+  if (format.header_must_match && format.ignore_extra_columns) {
+    throw Error(sqlstate::kInvalidParameter,
+                "HEADER match allows no extra column, so it cannot go with IGNORE_EXTRA_COLUMNS");
   }
   if (format.objects.only_new && format.objects.mark_loaded) {
     throw Error(sqlstate::kInvalidParameter, "MARK_LOADED reads no object, so it cannot go with ONLY_NEW");

@@ -25,6 +25,7 @@ struct CopyFormat {
 
   Kind kind = Kind::kByName;
   bool header = true;
+  bool header_must_match = false;  // The header must name just the columns that are loaded, in their order.
   std::optional<char> delimiter;  // Without it, the header shows it.
   std::string null;
   char quote = '"';
@@ -47,6 +48,7 @@ struct CopyFormat {
   // What a load from the store does with its table's record of objects.
   struct Objects {
     bool only_new = false;
+    bool reload = false;         // ONLY_NEW also takes those that have lapsed.
     bool forget_others = false;  // Those that the pattern does not match.
     bool mark_loaded = false;    // They count as loaded, and none is read.
 

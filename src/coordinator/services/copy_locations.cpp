@@ -76,6 +76,10 @@ class Search {
       if (has_wildcard() && IsOfUnfinishedExport(object.key)) load::RefuseUnfinishedExport(object.key);
     }
     if (has_wildcard()) AddStreamLogsAbove();
+    if (!has_wildcard() && is_folder_ && listing_.bytes() == 0) {
+      throw Error(sqlstate::kMissingFile, "{} is a folder and no file; end it with / to load all that lies in it",
+                  listing_.pattern.ToString());
+    }
     if (hidden_ == 0) return;
     listing_.notice = fmt::format(
         "{}{} left out, since wildcards pass over names that start with _ or a dot; to load one, spell such a name "
@@ -137,6 +141,7 @@ class Search {
       finished_exports_.insert(folder);
     }
     last_key_ = key;
+    is_folder_ |= std::string_view(key).substr(prefix_.size()).starts_with('/');
 
     const Location& pattern = listing_.pattern;
     if (key == folder || database_.Holds({pattern.bucket, key}) || !MatchesPattern(pattern.key, key)) return;
@@ -228,6 +233,7 @@ class Search {
   std::optional<std::set<std::string>> finished_earlier_;  // By the end of the first listing, during a second.
   std::string last_key_;
   bool has_late_marker_ = false;
+  bool is_folder_ = false;  // Some key goes on with a slash after the pattern's fixed part.
   size_t hidden_ = 0;
   std::string first_hidden_;
 };
@@ -318,7 +324,9 @@ Listing CopyLocations::List(std::string_view pattern, const Cancellation& cancel
 }
 
 Listing CopyLocations::ListAny(std::string_view pattern, const Cancellation& cancel, bool all_are_parquet) const {
-  const Location wanted = Location::Parse(pattern);
+  Location wanted = Location::Parse(pattern);
+  // A folder stands for all that lies in it, as it does for varve load.
+  if (wanted.key.empty() || wanted.key.ends_with('/')) wanted.key += "**";
   const Location fixed_part{wanted.bucket, wanted.key.substr(0, wanted.key.find_first_of("*?"))};
   RequireReadable(fixed_part, pattern);
   Listing listing{wanted, open_bucket(wanted.bucket)};

@@ -17,6 +17,7 @@ constexpr uint64_t kBytesInFlight = 32 << 20;
 load::InputOptions OptionsOf(const pb::StoreInput& input) {
   return {.format = {.kind = static_cast<CopyFormat::Kind>(input.kind()),
                      .header = input.header(),
+                     .header_must_match = input.header_must_match(),
                      .delimiter = input.has_delimiter() ? std::optional<char>(input.delimiter()) : std::nullopt,
                      .null = input.null(),
                      .quote = static_cast<char>(input.quote()),
@@ -46,6 +47,7 @@ pb::StoreInput StoreInputOf(const load::InputOptions& options) {
   input.set_time_zone(options.time_zone);
   input.set_kind(std::to_underlying(format.kind));
   input.set_header(format.header);
+  input.set_header_must_match(format.header_must_match);
   if (format.delimiter) input.set_delimiter(*format.delimiter);
   input.set_null(format.null);
   input.set_quote(format.quote);

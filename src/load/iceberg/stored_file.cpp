@@ -100,8 +100,8 @@ Projection Constant(const pb::Field& field, const std::string& sql) {
   Projection value = Assemble(field, parts);
   if (field.kind() == pb::Field::LEAF) {
     value.type = embedded::ParseType(field.type());
-    const bool has_zone = field.is_instant() && value.type == LogicalType::TIMESTAMP_NS;
-    value.form.leaves = {has_zone ? LeafForm{LeafForm::Kind::kNanos, LeafForm::Zone::kStated} : LeafForm()};
+    const auto unit = value.type == LogicalType::TIMESTAMP_NS ? LeafForm::Kind::kNanos : LeafForm::Kind::kMicros;
+    value.form.leaves = {field.is_instant() ? LeafForm{unit, LeafForm::Zone::kStated} : LeafForm()};
   }
   value.sql = fmt::format("CAST({} AS {})", sql, value.type.ToString());
   return value;

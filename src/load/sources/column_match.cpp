@@ -32,6 +32,9 @@ using duckdb::LogicalType;
 
 constexpr size_t kMostNamedColumns = 20;
 constexpr size_t kMostNoticedLayouts = 10;
+constexpr std::string_view kHeaderAdvice =
+    " (its first line must name the columns; if that calls them otherwise, list the table's columns in the file's "
+    "order, as in COPY t (a, b) FROM)";
 
 // One of the table's columns as a file gives it, before any cast.
 struct Input {
@@ -108,8 +111,8 @@ Match MatchColumns(std::span<const SourceFile> files, const std::vector<Column>&
   }
 
   Match match{std::vector<Input>(by_name.size()), layout.left_out};
-  const bool is_csv = layout.kind == pgtypes::CopyFormat::Kind::kCsv;
-  const std::string_view header_advice = is_csv ? " (its first line must name the columns)" : "";
+  using enum pgtypes::CopyFormat::Kind;
+  const std::string_view header_advice = layout.kind == kCsv || layout.kind == kText ? kHeaderAdvice : "";
   for (size_t i = 0; i < layout.names.size(); ++i) {
     const auto found = by_name.find(Lowercase(layout.names[i]));
     if (found == by_name.end() && !layout.ignores_extra_columns) {

@@ -79,6 +79,9 @@ class SourceOpener {
                      .date_format = format().date_format,
                      .timestamp_format = format().timestamp_format,
                      .ignores_extra_columns = format().ignore_extra_columns};
+    if (format().header_must_match && source.layout.kind != Kind::kCsv && source.layout.kind != Kind::kText) {
+      throw Error(sqlstate::kNotSupported, "it has no header, so HEADER match cannot check it");
+    }
     const bool has_header = format().header && source.layout.kind == Kind::kCsv;
     if (has_header && File(source.path, O_RDONLY).Size() == 0) return;
     source.layout.is_parquet() ? OpenParquet(source) : OpenFields(source, name.ends_with(".tsv"));
@@ -100,7 +103,9 @@ class SourceOpener {
     if (source.layout.kind == Kind::kCsv) {
       OpenCsv(source, is_named_tsv);
     } else if (source.layout.kind == Kind::kText) {
-      source.layout.names = NamesOfFields(format().header ? ReadTextHeader(source.path, format()) : Names());
+      const Names header = format().header ? ReadTextHeader(source.path, format()) : Names();
+      if (format().header_must_match) RequireMatch(header, source);
+      source.layout.names = NamesOfFields(header);
       source.dropped_lines = format().header ? 1 : 0;
       const size_t fields = source.layout.names.size();
       Rewrite(source,
@@ -250,6 +255,11 @@ class SourceOpener {
                         : CsvHeader{.dialect = DialectOf(format(), source.path), .first_row = FirstRow(source)};
     source.first_row = header.first_row;
     source.title_lines = header.title_lines;
+    if (format().header_must_match) {
+      Names fields = header.names;
+      if (header.has_spare_delimiter) fields.emplace_back();
+      RequireMatch(fields, source);
+    }
     source.layout.names = NamesOfFields(header.names);
     source.layout.csv = {header.dialect, source.layout.names.size(), format().empty_rows};
     source.layout.csv.has_spare_delimiter =
@@ -283,6 +293,24 @@ class SourceOpener {
     auto alike = by_name_ | std::views::keys |
                  std::views::filter([&](const std::string& column) { return folded(column) == folded(name); });
     return std::ranges::distance(alike) == 1 ? alike.front() : name;
+  }
+
+  // This is PostgreSQL's HEADER match, except that the header need not name a column which the file's folder fills.
+  void RequireMatch(const Names& header, const SourceFile& source) const {
+    if (source.title_lines > 0) throw Error(sqlstate::kBadFile, "HEADER match allows no title above the header");
+    if (by_name_.empty()) throw Error(sqlstate::kUndefinedTable, "HEADER match needs a table that exists");
+    const auto key_of = [this](const std::string& name) { return Lowercase(ColumnFor(name)); };
+    Names wanted =
+        listed_ | std::views::transform([](const Column& column) { return column.name(); }) | std::ranges::to<Names>();
+    for (const auto& [column, value] : FolderValues(source)) {
+      if (std::ranges::contains(header, key_of(column), key_of)) continue;
+      std::erase_if(wanted, [&](const std::string& name) { return key_of(name) == key_of(column); });
+    }
+    const auto [given, due] = std::ranges::mismatch(header, wanted, {}, key_of, key_of);
+    if (given == header.end() && due == wanted.end()) return;
+    throw Error(sqlstate::kBadFile, "its header has {} as field {}, where HEADER match expects {}",
+                given == header.end() ? "nothing" : Shown(*given), given - header.begin() + 1,
+                due == wanted.end() ? "no further one" : Shown(*due));
   }
 
   // A list of columns overrides the header, as in PostgreSQL, unless that would swap two of them.

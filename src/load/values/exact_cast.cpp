@@ -219,6 +219,15 @@ std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from
   return Unfit(type, FindTextLoss(texts, count, type));
 }
 
+// As in PostgreSQL, only text and json have a cast to jsonb. Any other value becomes what a json column would get.
+std::optional<std::string> CastThroughJson(duckdb::ClientContext& context, Vector& from, Vector& to,
+                                           duckdb::idx_t count) {
+  const auto as_json = [](const LogicalType& part) { return embedded::IsJsonb(part) ? LogicalType::JSON() : part; };
+  Vector jsons(duckdb::TypeVisitor::VisitReplace(to.GetType(), as_json), count);
+  if (auto problem = TryCastExactly(context, from, jsons, count)) return problem;
+  return TryCast(context, jsons, to, count) ? std::nullopt : std::optional(NotValid(to.GetType(), {}));
+}
+
 duckdb::ScalarFunction CastFunction() {
   const auto run = [](duckdb::DataChunk& arguments, duckdb::ExpressionState& state, Vector& result) {
     const ValueForm& form = Bound<ValueForm>::Of(state);
@@ -281,7 +290,8 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   const LogicalType type = to.GetType();
   if (!form.leaves.empty()) {
     auto read = ReadLeaves(context, from, count, form, type);
-    return read ? TryCastExactly(context, *read, to, count) : std::optional(read.error());
+    if (!read) return read.error();
+    return TryCastExactly(context, *read, to, count, {.date_format = form.date_format});
   }
   if (HasRepeatedKey(from, count)) return Unfit(type, kRepeatedKey);
   if (from.GetType() == type) {
@@ -291,6 +301,7 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   if (from.GetType() == LogicalType::BLOB && IsText(type)) return CastBytesAsText(context, from, to, count);
   if (IsText(from.GetType()) && type.IsNested()) return CastNestedText(context, from, to, count);
   if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, form);
+  if (duckdb::TypeVisitor::Contains(type, embedded::IsJsonb)) return CastThroughJson(context, from, to, count);
   if (!TryCast(context, from, to, count)) return NotValid(type, {});
   if (HasMoreDimensions(from.GetType(), type) && duckdb::VectorOperations::HasNotNull(from, count))
     return Unfit(type, "it has more dimensions");

@@ -300,9 +300,10 @@ class LeafReader {
     if (!needs_zone && !leaf.is_julian && type == stored.GetType() && leaf.kind != Kind::kInt96) {
       return Vector(stored);
     }
-    // A column without a zone gets an implied instant as it is written, in UTC.
+    // A date or time without a zone gets an instant's clock in UTC, as it does from a text that ends in Z. A cast from
+    // TIMESTAMPTZ would give it the session's clock instead.
     const bool is_instant =
-        leaf.zone == Zone::kStated || (leaf.zone != Zone::kNone && type == LogicalType::TIMESTAMP_TZ);
+        type == LogicalType::TIMESTAMP_TZ ? leaf.zone != Zone::kNone : leaf.zone == Zone::kStated && !type.IsTemporal();
     const LogicalType zoneless = leaf.kind == Kind::kTimeNanos ? LogicalType::TIME : LogicalType::TIMESTAMP;
     SplitTimes times(stored, count, leaf, is_instant ? LogicalType::TIMESTAMP_TZ : zoneless, form_.writer_zone);
     if (type.id() == (leaf.kind == Kind::kTimeNanos ? LogicalTypeId::TIME_NS : LogicalTypeId::TIMESTAMP_NS)) {
