@@ -14,3 +14,4 @@
 - **Limit:** a mark that 0.3.0 made looks like a load, so a restore still takes it back.
 - **Test:** `test_an_object_whose_mark_a_restore_took_back_is_refused_beside_its_rows` in
   tests/integration/loads/test_records_of_replaced_tables.py.
+- **Closed** by the rule of [lapsed objects](../lapsed-objects.md). That a mark which was undone needs `RELOAD` is now the rule, also for the marks of 0.3.0.

@@ -17,3 +17,4 @@
   tests/integration/loads/test_records_of_replaced_tables.py, of which two cases are expected to fail.
   So are `test_undone_rows_that_came_back_from_outside_the_folders_for_exports_are_in_doubt` and, for the restores and marks of 0.3.0,
   `test_what_was_undone_before_the_upgrade_is_in_doubt_only_beside_a_copy` in tests/stored_formats/test_old_requests.py.
+- **Closed** by the rule of [lapsed objects](../lapsed-objects.md). Any write after the restore now makes the undone objects need `RELOAD`, however their rows came back.

@@ -18,3 +18,4 @@
   that such loads are not refused.
   The remaining refusals are expected failures of `test_an_undone_load_can_wait_while_nothing_is_copied`, and of
   `test_what_was_undone_before_the_upgrade_is_in_doubt_only_beside_a_copy` in tests/stored_formats/test_old_requests.py. No fix was tried for them.
+- **Closed** by the rule of [lapsed objects](../lapsed-objects.md). A restore across tables counts like any other. After a write, one `COPY` with `RELOAD` is the documented way.

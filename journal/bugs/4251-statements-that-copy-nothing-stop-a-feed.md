@@ -14,3 +14,4 @@
 - **Tests,** in tests/integration/loads/test_records_of_replaced_tables.py: `test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid`, and
   `test_undone_rows_that_were_put_back_are_in_doubt` for what must stay refused. The second fix, and the open part as expected to fail,
   are in `test_an_undone_load_can_wait_while_nothing_is_copied`.
+- **Closed** by the rule of [lapsed objects](../lapsed-objects.md). `MayReadTables` is gone, since every write now counts alike.

@@ -99,7 +99,7 @@ struct FileCount {
 
 struct Family;
 struct TableFiles;
-class EarlierTables;
+struct FamilyLoads;
 class ObjectRecord;
 class OldViewSources;
 class PolicyUse;
@@ -228,8 +228,11 @@ class Snapshot {
   virtual std::optional<Version> FindLoad(TableId /*table*/, uint64_t /*fingerprint*/) { return std::nullopt; }
   // Which of the store's objects the table has had by now(). Null for none.
   virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& /*table*/) { return nullptr; }
-  // By now(). Null only in a snapshot that no write is drafted on.
-  virtual std::shared_ptr<const EarlierTables> earlier_tables() { return nullptr; }
+  // Tells which objects the family of a name has recorded by now(), apart from the committed record of the table
+  // `except`. It is null only in a snapshot that no write is drafted on.
+  virtual std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& /*name*/, TableId /*except*/) {
+    return nullptr;
+  }
 };
 
 inline std::shared_ptr<Snapshot> Unrecorded(std::shared_ptr<Snapshot> snapshot) {

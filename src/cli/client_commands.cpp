@@ -75,8 +75,11 @@ void AddLoad(CLI::App& program) {
   CLI::Option* multiline = add_switch("--multiline", "multiline", true, "Quoted CSV values span lines, even like rows");
   add_switch("--single-line", "multiline", false, "Each line of CSV is a row, and a stray quote is text")
       ->excludes(multiline);
+  CLI::Option* only_new = add_switch("--only-new", "only_new", true, "Skip the store's objects that the table has had");
+  add_switch("--reload", "reload", true, "Also load those that only an earlier table or version had")->needs(only_new);
   command.add_option("TABLE", arguments->table, "Created if it is missing")->required();
-  command.add_option("FILE", arguments->files, "Parquet, CSV with a header, JSON lines, or a folder of them")
+  command
+      .add_option("FILE", arguments->files, "Parquet, CSV with a header, JSON lines, a folder, or an s3:// location")
       ->required();
   command.callback([arguments] {
     ExitIfFailed(RunLoad(arguments->destination.Dsn(), arguments->table, arguments->files, arguments->request_id,

@@ -68,6 +68,8 @@ bool ApplyToLoad(const std::string& name, const std::string& value, CopyEnd end,
     }
   } else if (name == "only_new" && from_store) {
     format.objects.only_new = ParseSwitch(name, value);
+  } else if (name == "reload" && from_store) {
+    format.objects.reload = ParseSwitch(name, value);
   } else if (name == "forget_deleted" && from_store) {
     format.objects.forget_others = ParseSwitch(name, value);
   } else if (name == "mark_loaded" && from_store) {
@@ -155,6 +157,11 @@ CopyFormat ParseCopyFormat(const std::vector<std::pair<std::string, std::optiona
   if (format.header_must_match && format.ignore_extra_columns) {
     throw Error(sqlstate::kInvalidParameter,
                 "HEADER match allows no extra column, so it cannot go with IGNORE_EXTRA_COLUMNS");
+  }
+  if (format.objects.reload && !format.objects.only_new) {
+    throw Error(sqlstate::kInvalidParameter,
+                "RELOAD needs ONLY_NEW, and then loads the objects that the table's record lacks; a COPY with neither "
+                "loads every object");
   }
   if (format.objects.only_new && format.objects.mark_loaded) {
     throw Error(sqlstate::kInvalidParameter, "MARK_LOADED reads no object, so it cannot go with ONLY_NEW");

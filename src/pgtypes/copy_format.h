@@ -26,7 +26,7 @@ struct CopyFormat {
   Kind kind = Kind::kByName;
   bool header = true;
   bool header_must_match = false;  // The header must name just the columns that are loaded, in their order.
-  std::optional<char> delimiter;  // Without it, the header shows it.
+  std::optional<char> delimiter;   // Without it, the header shows it.
   std::string null;
   char quote = '"';
   char escape = '"';

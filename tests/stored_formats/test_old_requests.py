@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.stored_formats import forgotten, rebuilt, renamed, replaced_aside, restored, unrecorded
+from tests.stored_formats import fed, forgotten, rebuilt, renamed, replaced_aside, restored, unrecorded
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
 from tests.support.sessions import commit, rows, sqlstate
@@ -71,13 +71,11 @@ def test_a_table_that_left_its_name_before_the_upgrade_is_an_earlier_table(clust
     db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
     reloaded, *copied = renamed.NAMES
 
-    # That release's entry could be of a mark, so a rebuild by two loads is in doubt until it has run once.
     Bucket(cluster, "landing").request("PUT", "seed.csv", body=b"n\n0\n")
     seed = f"CREATE OR REPLACE TABLE {reloaded} (n INT); COPY {reloaded} FROM 's3://landing/seed.csv'"
     rebuild = f"{seed}; {renamed.LOAD.format(reloaded)}"
     assert sqlstate(db, rebuild) == "55000"
-    db.execute(rebuild.replace("ONLY_NEW", "ONLY_NEW false"))
-    db.execute(rebuild)
+    db.execute(rebuild.replace("ONLY_NEW", "ONLY_NEW, RELOAD"))
     assert rows(db, reloaded) == [(0,), (1,)]
 
     for name in copied:
@@ -126,26 +124,31 @@ def test_a_name_keeps_the_loads_of_a_table_that_was_renamed_and_replaced_before_
         assert sqlstate(db, renamed.LOAD.format(name)) == "55000"
 
 
-def failing(*values, bug, raises=pytest.fail.Exception):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=raises, reason=f"bug {bug}"))
-
-
-@pytest.mark.parametrize(
-    ("name", "has_copy"),
-    [
-        failing("loaded", True, bug=3900),
-        failing("marked", True, bug=3900),
-        failing("replaced", False, bug=3941, raises=psycopg.errors.ObjectNotInPrerequisiteState),
-    ],
-)
-def test_what_was_undone_before_the_upgrade_is_in_doubt_only_beside_a_copy(cluster, make_cluster, name, has_copy):
+@pytest.mark.parametrize(("name", "has_copy"), [("loaded", True), ("marked", True), ("replaced", False)])
+def test_what_was_undone_before_the_upgrade_has_lapsed(cluster, make_cluster, name, has_copy):
     bucket = Bucket(cluster, "stored")
     upload(bucket, f"restored_{name}", FOLDER / "samples" / "restored-6e2826f6.tar.xz")
     renamed.deliver(cluster)
     options = {"old_replicas_stopped": True, **bucket.cluster_options(f"restored_{name}")}
     db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
     db.execute("INSERT INTO loaded FROM kept")
-    if has_copy:
-        assert sqlstate(db, restored.LOAD.format(name)) == "55000"
-    else:
-        assert db.execute(restored.LOAD.format(name)).rowcount == 1
+    load = restored.LOAD.format(name)
+    assert sqlstate(db, load) == "55000"
+    db.execute(load.replace("ONLY_NEW", "MARK_LOADED" if has_copy else "ONLY_NEW, RELOAD"))
+    assert (db.execute(load).rowcount, rows(db, f"{name} WHERE n = 1")) == (0, [(1,)])
+
+
+def test_what_the_last_release_recorded_doubles_nothing_after_the_upgrade(cluster, make_cluster):
+    bucket = Bucket(cluster, "stored")
+    upload(bucket, "fed", FOLDER / "samples" / "fed-24e0f495.tar.xz")
+    renamed.deliver(cluster)
+    options = {"old_replicas_stopped": True, **bucket.cluster_options("fed")}
+    db = make_cluster(workers=1, take_over=True, copy_from="s3://landing", **options).connect()
+    for schema in fed.SCHEMAS:
+        db.execute(f"SET search_path = {schema}")
+        for name in [*fed.WAYS, "raced", "emptied"]:
+            if name in ("reloaded", "emptied"):
+                db.execute(renamed.LOAD.format(name))
+            else:
+                assert sqlstate(db, renamed.LOAD.format(name)) == "55000", name
+            assert rows(db, name) == [(1,)], name

@@ -4,6 +4,8 @@ Each object has one row of its own, so the rows show what was doubled or left ou
 has, as the manual tells it, and nothing of when a load is in doubt.
 """
 
+import contextlib
+import copy
 import itertools
 import random
 from collections import Counter
@@ -24,7 +26,13 @@ class Table:
     past: list = field(default_factory=list)  # Its version, name and record after each commit.
 
 
+class RolledBackError(Exception):
+    """The transaction would have put a changed clone in the place of its changed source."""
+
+
 class FeedHistory:
+    TRANSACTIONAL = ("tables", "exports", "ever_recorded")
+
     def __init__(self, cluster, db, seed):
         self.cluster, self.db, self.random, self.folder = cluster, db, random.Random(seed), f"lake/history{seed}"
         self.tables, self.objects, self.exports, self.ever_recorded = {}, {}, [], set()
@@ -38,19 +46,27 @@ class FeedHistory:
 
     def play(self, transactions):
         self.create("t")
+        self.commit()
         for _ in range(transactions):
-            self.run("BEGIN")
-            for step in self.random.choices(self.steps(), k=self.random.choice([1, 1, 1, 5])):
-                name = self.random.choice(NAMES)
-                (step if name in self.tables else self.random.choice([self.create, self.copy]))(name)
-            self.commit()
+            with contextlib.suppress(RolledBackError):
+                self.run("BEGIN")
+                for step in self.random.choices(self.steps(), k=self.random.choice([1, 1, 1, 5])):
+                    name = self.random.choice(NAMES)
+                    (step if name in self.tables else self.random.choice([self.create, self.copy]))(name)
+                self.commit()
         for name in sorted(self.tables):
             self.try_to_double(name)
 
     def commit(self):
-        self.run("COMMIT")
+        try:
+            self.run("COMMIT")
+        except psycopg.errors.ObjectNotInPrerequisiteState as error:
+            self.check("and its clone have both changed" in str(error), "nothing else is refused at its commit")
+            vars(self).update(copy.deepcopy(self.committed))
+            raise RolledBackError from error
         for name, table in self.tables.items():
             table.past.append((version(self.db), name, table.record))
+        self.committed = copy.deepcopy({part: getattr(self, part) for part in self.TRANSACTIONAL})
 
     def run(self, statement):
         self.statements.append(statement)
@@ -108,7 +124,7 @@ class FeedHistory:
             self.run(f"RESTORE TABLE {name} TO VERSION {at}")
 
     def export(self, name):
-        self.exports.append((f"s3://{self.folder}/out/{len(self.exports)}.csv", self.rows(name)))
+        self.exports.append((f"s3://{self.folder}/out/{len(self.statements)}.csv", self.rows(name)))
         self.run(f"COPY {name} TO '{self.exports[-1][0]}'")
 
     def load_export(self, name):
@@ -135,7 +151,7 @@ class FeedHistory:
         try:
             self.run(f"COPY {name} FROM '{url}' (ONLY_NEW)")
         except psycopg.errors.ObjectNotInPrerequisiteState as error:
-            self.check("MARK_LOADED" in str(error) and "without ONLY_NEW" in str(error), "both remedies are named")
+            self.check("MARK_LOADED" in str(error) and "RELOAD" in str(error), "both remedies are named")
             self.run("ROLLBACK TO load")
             return False
         return True
@@ -157,10 +173,14 @@ class FeedHistory:
         prefix = key.rsplit("/", self.random.randrange(3))[0]
         new = {n for n, other in self.objects.items() if other.startswith(prefix)} - self.tables[name].record
         before, is_reload = self.rows(name), bool(new & self.ever_recorded)
-        if not self.try_only_new(name, f"s3://{key}" if prefix == key else f"s3://{prefix}/**"):
+        url = f"s3://{key}" if prefix == key else f"s3://{prefix}/**"
+        if not self.try_only_new(name, url):
             self.check(self.may_refuse(name, new), "objects of which the table can have no copy are loaded")
             self.outcomes["refused"] += 1
-            return
+            if new & before.keys() or self.random.random() < 0.5:
+                return
+            self.run(f"COPY {name} FROM '{url}' (ONLY_NEW, RELOAD)")
+            self.outcomes["reloaded when told"] += 1
         self.check(self.rows(name) == before + Counter(new), "each unrecorded object is loaded once")
         self.check(name != "t" or not new & before.keys(), "no row is doubled")
         self.note(name, new)

@@ -1,6 +1,7 @@
 """The histories of feed_model.py with many restores, also across tables, and rows that precede their object's record.
 
-It also knows one case in which a load must not be refused: that of what a restore undid, until rows are copied in.
+It also knows one case in which a load must not be refused: that of what a restore undid and nobody marked, until the
+table is written.
 """
 
 from tests.support.feed_model import FeedHistory, Table
@@ -8,11 +9,13 @@ from tests.support.sessions import version
 
 
 class RestoreHistory(FeedHistory):
+    TRANSACTIONAL = (*FeedHistory.TRANSACTIONAL, "undone")
+
     def __init__(self, cluster, db, seed):
         super().__init__(cluster, db, seed)
         self.versions = {}  # Each name's record, and all objects that had been recorded by then.
-        self.marked_first = set()
-        self.undone = {}  # Objects, by each table that has got no copies since its restore.
+        self.marked = set()
+        self.undone = {}  # Objects, by each table that has not been written since its restore.
 
     def steps(self):
         more = [self.insert_value, self.put_back, self.backfill, self.stage, self.undrop]
@@ -28,9 +31,9 @@ class RestoreHistory(FeedHistory):
         self.run("BEGIN")
 
     def may_refuse(self, name, new):
-        return super().may_refuse(name, new - (self.undone.get(self.tables[name], set()) - self.marked_first))
+        return super().may_refuse(name, new - (self.undone.get(self.tables[name], set()) - self.marked))
 
-    def note_copies(self, name):
+    def note_write(self, name):
         self.undone.pop(self.tables[name], None)
 
     def any_version(self, name):
@@ -45,14 +48,29 @@ class RestoreHistory(FeedHistory):
 
     def place(self, name, table):
         super().place(name, table)
-        self.note_copies(name)
+        self.note_write(name)
 
     def insert(self, name):
         super().insert(name)
-        self.note_copies(name)
+        self.note_write(name)
 
     def insert_value(self, name):
-        self.run(f"INSERT INTO {name} VALUES (NULL)")
+        gone = sorted(self.ever_recorded - self.rows(name).keys())
+        self.run(f"INSERT INTO {name} VALUES ({self.random.choice([*gone, 'NULL'])})")
+        self.note_write(name)
+
+    def remove(self, name):
+        super().remove(name)
+        self.note_write(name)
+
+    def mark(self, name):
+        before = self.tables[name].record
+        super().mark(name)
+        self.marked |= self.tables[name].record - before
+
+    def note(self, name, numbers):
+        super().note(name, numbers)
+        self.note_write(name)
 
     def rows(self, name):
         return super().rows(f"{name} WHERE n IS NOT NULL")
@@ -60,19 +78,17 @@ class RestoreHistory(FeedHistory):
     def put_back(self, name):
         if at := self.any_version(name):
             self.run(f"INSERT INTO {name} SELECT n FROM {name} AT (VERSION => {at}) EXCEPT SELECT n FROM {name}")
-            self.note_copies(name)
+            self.note_write(name)
 
     def load_export(self, name):
-        """Never by ONLY_NEW, which after a restore is the open part of bug 3900."""
-        if self.exports:
-            self.run(f"COPY {name} FROM '{self.random.choice(self.exports[-2:])[0]}'")
-            self.note_copies(name)
+        super().load_export(name)
+        self.note_write(name)
 
     def backfill(self, name):
         if name == "t":
             number = self.deliver()
             self.run(f"INSERT INTO t VALUES ({number})")
-            self.marked_first.add(number)
+            self.marked.add(number)
             self.record_later(number, "MARK_LOADED")
 
     def stage(self, name):

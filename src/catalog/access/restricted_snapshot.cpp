@@ -29,7 +29,9 @@ class RestrictedSnapshot final : public Snapshot {
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
     return base_->ObjectsOf(table);
   }
-  std::shared_ptr<const EarlierTables> earlier_tables() override { return base_->earlier_tables(); }
+  std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& name, TableId except) override {
+    return base_->LoadsOfFamily(name, except);
+  }
   std::shared_ptr<const Users> users() override { return base_->users(); }
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
   Family FamilyOf(TableId id, Version newest) override { return base_->FamilyOf(id, newest); }

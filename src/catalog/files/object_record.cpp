@@ -11,20 +11,6 @@ namespace varve::catalog {
 using Entry = ObjectRecord::Entry;
 static_assert(sizeof(Entry) == 32, "Checkpoints have these bytes.");
 
-// An entry for each INSERT would take too much room, so kOtherRows with this tag leaves the date to a field that only
-// rises. A restore brings back an older date, which it adds to the second tag.
-constexpr uint64_t kDatedByField = 1;
-constexpr uint64_t kDatedByTag = 2;
-
-// Forgetting a restore can only bring more doubts.
-constexpr size_t kMostUndone = 100;
-
-namespace {
-
-bool IsCopy(const ObjectRecord::Undone& versions) { return versions.after == versions.through; }
-
-}  // namespace
-
 ObjectRecord::Run::Run(Blob entries, Version last) : blob(std::move(entries)), through(last) {
   for (size_t i = 0; i < size(); ++i) {
     const Entry entry = (*this)[i];
@@ -64,28 +50,26 @@ std::vector<Entry> ObjectRecord::Merged(std::span<const Run> runs) {
 
 ObjectRecord::ObjectRecord(const pb::SavedObjectRecord& saved, const Blobs& blobs)
     : last_forgot_(saved.last_forgot()),
-      last_other_rows_(saved.last_other_rows()),
-      last_other_change_(saved.last_other_change()),
-      named_(saved.named()) {
+      rows_as_of_(saved.rows_as_of()),
+      as_of_since_(saved.as_of_since()),
+      as_of_until_(saved.as_of_until()) {
   for (const pb::SavedObjectRecord::Run& run : saved.runs()) runs_.emplace_back(blobs.at(run.blob()), run.through());
-  for (const pb::SavedObjectRecord::Undone& undone : saved.undone())
-    undone_.push_back({undone.after(), undone.through()});
+  old_notes_.set_last_other_rows(saved.last_other_rows());
+  old_notes_.set_last_other_change(saved.last_other_change());
+  old_notes_.set_named(saved.named());
+  *old_notes_.mutable_undone() = saved.undone();
 }
 
 void ObjectRecord::Save(pb::SavedObjectRecord& saved, BlobNumbers& blobs) const {
+  saved.MergeFrom(old_notes_);
   saved.set_last_forgot(last_forgot_);
-  saved.set_last_other_rows(last_other_rows_);
-  saved.set_last_other_change(last_other_change_);
-  saved.set_named(named_);
+  saved.set_rows_as_of(rows_as_of_);
+  saved.set_as_of_since(as_of_since_);
+  saved.set_as_of_until(as_of_until_);
   for (const Run& run : runs_) {
     pb::SavedObjectRecord::Run& saved_run = *saved.add_runs();
     saved_run.set_blob(blobs.Of(run.blob));
     saved_run.set_through(run.through);
-  }
-  for (const Undone& undone : undone_) {
-    pb::SavedObjectRecord::Undone& saved_undone = *saved.add_undone();
-    saved_undone.set_after(undone.after);
-    saved_undone.set_through(undone.through);
   }
 }
 
@@ -108,48 +92,34 @@ std::optional<Entry> ObjectRecord::FindOldest(const ObjectName& name, Version af
   return std::nullopt;
 }
 
-ObjectRecord::Moment ObjectRecord::HadBy(const Entry& object) const {
-  std::optional<Entry> had = FindOldest(object.name);
-  if (had && had->content() != object.content()) had = Find(object.name);
-  if (!had || had->content() != object.content() || object.name == kGap) return {kNever, 0};
-  const bool is_ordered = had->first_load != 0 && had->first_load != kLastLoadNumber;
-  return {had->version, is_ordered ? had->first_load : UINT64_MAX};
-}
-
-Version ObjectRecord::last_other_rows() const {
-  const std::optional<Entry> note = Find(kOtherRows);
-  if (!note) return 0;
-  return note->tag == kDatedByField ? last_other_rows_ : note->tag - kDatedByTag;
-}
-
-void ObjectRecord::NoteOtherRows(Version came, Version version) {
-  last_other_rows_ = std::max({last_other_rows_, last_other_rows(), came});
-  if (const auto note = Find(kOtherRows); !note || note->tag != kDatedByField)
-    Add({{kOtherRows, kDatedByField}}, version);
-}
-
-void ObjectRecord::NoteNamed(Version version) {
-  named_ = version;
-  NoteCopiedRows();
-}
-
-void ObjectRecord::NoteUndone(Undone versions) {
-  // Only the first copy after a restore matters: no restore takes it back and leaves a later one.
-  if (IsCopy(versions) && (undone_.empty() || IsCopy(undone_.back()))) return;
-  if (undone_.size() == kMostUndone) undone_.erase(undone_.begin());
-  undone_.push_back(versions);
-}
-
-// A restore or a copy counts unless a later restore has undone it. A copy that counts ends all restores before it.
-std::vector<ObjectRecord::Undone> ObjectRecord::StillUndone() const {
-  std::vector<Undone> still;
-  for (const Undone& undone : undone_ | std::views::reverse) {
-    if (!still.empty() && undone.through > still.back().after) continue;
-    if (IsCopy(undone)) break;
-    still.push_back(undone);
+std::optional<Version> ObjectRecord::FirstLoad(const ObjectName& name) const {
+  if (!Find(name)) return std::nullopt;
+  Version first = kNever;
+  for (const Run& run : runs_) {
+    for (const size_t place : run.PlacesOf(name)) {
+      const Entry entry = run[place];
+      if (entry.version > run.through || !entry.is_had()) continue;
+      // An entry without a digest may be a mark of 0.3.0.
+      first = std::min<Version>(first, entry.is_unread() || entry.digest == 0 ? 0 : entry.version);
+    }
   }
-  std::ranges::reverse(still);
-  return still;
+  return first;
+}
+
+std::vector<Entry> ObjectRecord::FirstLoads() const {
+  std::vector<Entry> firsts;
+  for (const Entry& entry : Entries()) {
+    if (entry.name == kOtherRows) continue;
+    firsts.push_back({entry.name, entry.tag});
+    firsts.back().version = *FirstLoad(entry.name);
+  }
+  return firsts;
+}
+
+void ObjectRecord::NoteRowsAsOf(Version as_of, Version version) {
+  rows_as_of_ = as_of;
+  as_of_since_ = version;
+  as_of_until_ = kNever;
 }
 
 std::vector<Entry> ObjectRecord::Entries() const {
@@ -193,9 +163,7 @@ ObjectRecord ObjectRecord::WithoutForgotten(Version version) const {
 ObjectRecord ObjectRecord::At(Version version) const {
   ObjectRecord past = *this;
   for (Run& run : past.runs_) run.through = std::min(run.through, version);
-  past.last_other_rows_ = std::min(last_other_rows_, version);
-  past.last_other_change_ = std::min(last_other_change_, version);
-  past.named_ = std::min(named_, version);
+  if (as_of_until_ > version) past.as_of_until_ = as_of_since_ <= version ? kNever : 0;
   return past;
 }
 
@@ -262,6 +230,15 @@ std::vector<Entry> ForgottenBy(const pb::ObjectChange& change) {
   return forgotten;
 }
 
+std::vector<ObjectName> NamesForgottenBy(const pb::ObjectChange& change) {
+  std::vector<ObjectName> names;
+  for (const Entry& entry : ForgottenBy(change)) names.push_back(entry.name);
+  for (const Entry& entry : TakenBy(change)) {
+    if (!entry.is_had()) names.push_back(entry.name);
+  }
+  return names;
+}
+
 size_t EntryCounter::Add(const ObjectRecord& record) {
   const size_t before = entries_;
   for (const ObjectRecord::Run& run : record.runs_) {
@@ -308,7 +285,7 @@ void ObjectRecords::Collect(const std::function<std::optional<Version>(TableId)>
 void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number) {
   Forget(record, ForgottenBy(change));
   Renew(record, change);
-  const bool is_ordered = keeps_past_ && !record.Find(ObjectRecord::kGap);
+  const bool is_ordered = number > 0 && keeps_past_ && !record.Find(ObjectRecord::kGap);
   std::vector<Entry> taken;
   for (Entry& entry : TakenBy(change)) {
     const std::optional<Entry> had = record.Find(entry.name);
@@ -331,9 +308,7 @@ void ObjectRecorder::Load(ObjectRecord& record, const pb::ObjectChange& change, 
   AddOrLeaveGap(record, std::move(taken));
 }
 
-void ObjectRecorder::Restore(ObjectRecord& record, ObjectRecord past) {
-  if (past.has_other_rows()) past.Add({{ObjectRecord::kOtherRows, kDatedByTag + past.last_other_rows()}}, version_);
-  record.named_ = std::max(record.named_, past.named_);
+void ObjectRecorder::Restore(ObjectRecord& record, const ObjectRecord& past) {
   std::vector<Entry> way = record.WayTo(past);
   for (Entry& entry : way) entry.first_load = 0;
   if (keeps_past_) {

@@ -31,16 +31,8 @@ class ObjectRecord {
   // The digest of an object that MARK_LOADED recorded.
   static constexpr uint32_t kUnread = kContentBits;
 
-  // A transaction's loads from this one on share its number.
+  // Release 0.4.0 gave this number to all of a transaction's later loads.
   static constexpr uint64_t kLastLoadNumber = 15;
-
-  using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
-
-  // The versions that a restore took back. An empty range stands for a copy of rows into the table in that version.
-  struct Undone {
-    Version after = 0;
-    Version through = 0;
-  };
 
   struct Entry {
     bool is_had() const { return tag != 0 && tag != kForgotten; }
@@ -51,13 +43,13 @@ class ObjectRecord {
     ObjectName name;
     uint64_t tag = 0;
     Version version : 36 = 0;
-    // If the table got the object's rows in that version, and never before: by which of that version's loads, from 1.
+    // Only 0.4.0 set this: if the table first got the object's rows in that version, by which of its loads, from 1.
     uint64_t first_load : 4 = 0;
     uint64_t digest : 24 = 0;  // Of the content that was read, if that is known.
   };
   // A table has had this if it may have had objects for which there was no room.
   static constexpr ObjectName kGap{};
-  // And this if a statement has given it rows other than those of recorded objects.
+  // This is no object, but a note of release 0.4.0. See replay/row_notes.h.
   static constexpr ObjectName kOtherRows{0, 1};
 
   ObjectRecord() = default;
@@ -67,26 +59,27 @@ class ObjectRecord {
   std::optional<Entry> Find(const ObjectName& name, Version at = kNever) const;
   // Of those that are still kept, whatever became of the object later.
   std::optional<Entry> FindOldest(const ObjectName& name, Version after = 0) const;
-  // When the table surely had had the object with this content. The version is kNever if it had not.
-  Moment HadBy(const Entry& object) const;
+  // Returns the version that first loaded an object which the table has, or nothing if it lacks the object. That is 0
+  // if the object was ever marked, since its rows may then have come at any time before.
+  std::optional<Version> FirstLoad(const ObjectName& name) const;
   // One for each object that the table has had, in the order of their names.
   std::vector<Entry> Entries() const;
+  // These are the same entries, each with its FirstLoad as its version.
+  std::vector<Entry> FirstLoads() const;
+  // These come in the order of their names, and for each name the newest first.
+  std::vector<Entry> EntriesOfAllVersions() const { return Merged(runs_); }
   ObjectRecord At(Version version) const;
   // What Add must be given for this to say what `wanted` does.
   std::vector<Entry> WayTo(const ObjectRecord& wanted) const;
   // The last version that took an object out.
   Version last_forgot() const { return last_forgot_; }
-  bool has_other_rows() const { return Find(kOtherRows).has_value(); }
-  // Whether it has an entry other than that one.
   bool has_objects() const;
-  // None of its other rows came after this version.
-  Version last_other_rows() const;
-  // Only ONLY_NEW has changed its rows or objects after this version.
-  Version last_other_change() const { return last_other_change_; }
-  // When a rename or a clone brought the table's rows to its name, or 0.
-  Version named() const { return named_; }
-  // The versions of which the table can have no rows, the oldest first.
-  std::vector<Undone> StillUndone() const;
+  // Returns the version whose rows the table has, if it has not been written since a restore to that. This is 0, the
+  // empty database, for a table that was created empty and never written, and kNever for any other.
+  Version rows_as_of() const { return as_of_until_ == kNever ? rows_as_of_ : kNever; }
+  // Only the fields that replay/row_notes.h uses are set in this.
+  const pb::SavedObjectRecord& old_notes() const { return old_notes_; }
+  pb::SavedObjectRecord& old_notes() { return old_notes_; }
   // Whether that version recorded an object.
   bool HasEntryOf(Version version) const;
   // Whether WithoutForgotten has anything to do.
@@ -96,12 +89,9 @@ class ObjectRecord {
 
   // The names must differ, and `version` be no older than any before.
   void Add(std::vector<Entry> entries, Version version);
-  // In `version`, of rows that came no later than `came`.
-  void NoteOtherRows(Version came, Version version);
-  void NoteOtherChange(Version version) { last_other_change_ = version; }
-  void NoteNamed(Version version);
-  void NoteCopiedRows() { undone_.clear(); }
-  void NoteUndone(Undone versions);
+  // `version` is that of the commit which does this to the table.
+  void NoteRowsAsOf(Version as_of, Version version);
+  void NoteUnknownRows(Version version) { as_of_until_ = version; }
   // Takes them out of the past too, as logged writes of 0.3.0 do.
   void Erase(std::vector<ObjectName> names, Version version);
 
@@ -129,10 +119,11 @@ class ObjectRecord {
 
   std::vector<Run> runs_;  // The oldest first.
   Version last_forgot_ = 0;
-  Version last_other_rows_ = 0;
-  Version last_other_change_ = 0;
-  Version named_ = 0;
-  std::vector<Undone> undone_;  // Restores and copies since the table got its name or another's past, in order.
+  // The table had just the rows of `rows_as_of_` in the versions [as_of_since_, as_of_until_).
+  Version rows_as_of_ = 0;
+  Version as_of_since_ = 0;
+  Version as_of_until_ = 0;
+  pb::SavedObjectRecord old_notes_;
 };
 
 // Throws 40001 if a restore or a load has taken objects out of it after that version. It may be null.
@@ -140,6 +131,8 @@ void RequireNoneForgotten(const ObjectRecord* record, Version since);
 
 std::vector<ObjectRecord::Entry> TakenBy(const pb::ObjectChange& change);
 std::vector<ObjectRecord::Entry> ForgottenBy(const pb::ObjectChange& change);
+// Besides those objects, this has the gap that MARK_LOADED ends.
+std::vector<ObjectName> NamesForgottenBy(const pb::ObjectChange& change);
 
 // Counts once what records share.
 class EntryCounter {
@@ -185,9 +178,9 @@ class ObjectRecorder {
       : entries_(entries), version_(version), keeps_past_(keeps_past) {}
 
   // Throws 40001 or 54000 only for objects that must be new. If there is no room for others, it records a gap.
-  // `number` counts the write's loads, from 1.
-  void Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number);
-  void Restore(ObjectRecord& record, ObjectRecord past);
+  // Only the replay of 0.4.0 gives a `number`, which counts the write's loads from 1.
+  void Load(ObjectRecord& record, const pb::ObjectChange& change, uint64_t number = 0);
+  void Restore(ObjectRecord& record, const ObjectRecord& past);
 
  private:
   void Renew(ObjectRecord& record, const pb::ObjectChange& change) const;

@@ -7,7 +7,9 @@
 #include "catalog/files/masked_file.h"
 #include "catalog/limits.h"
 #include "catalog/replay/first_families.h"
+#include "catalog/replay/old_records.h"
 #include "catalog/state/commit.h"
+#include "catalog/state/family_loads.h"
 #include "catalog/state/state.h"
 #include "catalog/stored_messages.h"
 
@@ -34,27 +36,6 @@ void CloseLease(State& state, LeaseId lease) {
 // No coordinator since 0.1.0 has had a lease, and that release has committed nothing.
 bool IsNew(const State& state) { return !state.old_view_sources && state.timeline.version() == 0; }
 
-// Release 0.3.0 left no record with a name, but it kept those of its tables, and which names they had.
-std::shared_ptr<const EarlierTables> EarlierTablesAtUpgrade(const State& state, uint32_t rules) {
-  std::vector<Tables::Naming> namings = state.tables.Namings();
-  std::ranges::stable_sort(namings, {}, &Tables::Naming::to);
-  const auto earlier = std::make_shared<EarlierTables>();
-  std::map<std::pair<TableId, Version>, NameKey> arrivals;
-  for (const Tables::Naming& naming : namings) arrivals[{naming.table, naming.from}] = naming.name;
-  for (const Tables::Naming& naming : namings) {
-    if (naming.table == 0) continue;
-    const TableName name{naming.name.first, naming.name.second};
-    const auto record = state.object_records.Of(naming.table);
-    if (naming.to != kNever) {
-      const auto next = arrivals.find({naming.table, naming.to});
-      earlier->Add(name, naming.to, record, next == arrivals.end() ? std::nullopt : std::optional(next->second));
-    } else if (rules > 4 && record && earlier->IsFollowed(name)) {
-      earlier->AddSoFar(name, state.timeline.version(), record);
-    }
-  }
-  return earlier;
-}
-
 pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
   if (IsNew(state)) {
     const auto users = std::make_shared<Users>(*state.users);
@@ -65,12 +46,14 @@ pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
     state.old_view_sources = std::make_shared<OldViewSources>(state.tables, state.timeline.version());
   }
   if (request.rules() >= 4 && !std::exchange(state.has_old_earlier_tables, true)) {
-    state.earlier_tables = EarlierTablesAtUpgrade(state, request.rules());
+    state.earlier_tables =
+        EarlierTablesAtUpgrade(state.tables, state.object_records, state.timeline.version(), request.rules());
   }
   // Replicas that began at different checkpoints of an earlier release may know different names, so all start afresh.
   if (request.rules() >= 7 && !std::exchange(state.has_agreed_families, true)) {
     state.tables.set_families(FirstFamilies(state.tables, state.timeline.version()));
     NoteOpenedTables(state.tables, state.timeline.version());
+    CarryOverOldRecords(state);
   }
   pb::Outcome outcome;
   outcome.set_lease(state.leases.Open(request));
@@ -138,6 +121,10 @@ void Collect(State& state) {
   state.object_records.Collect([&](TableId id) {
     const TableHistory* table = state.tables.Find(id);
     return table ? std::optional(table->oldest_kept()) : std::nullopt;
+  });
+  state.clone_origins.Collect([&](TableId id) {
+    const TableHistory* table = state.tables.Find(id);
+    return table && !table->collected();
   });
   CollectDerived(state, holds);
 }

@@ -26,6 +26,8 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   state.batches.Save(head, blobs);
   state.loaded_files.Save(*head.mutable_loaded_files(), blobs);
   state.object_records.Save(head, blobs);
+  state.lapsed_objects->Save(*head.mutable_lapsed_objects(), blobs);
+  state.clone_origins.Save(head);
   state.earlier_tables->Save(head, blobs);
   head.set_has_old_earlier_tables(state.has_old_earlier_tables);
   if (state.old_view_sources) state.old_view_sources->Save(*head.mutable_old_view_sources());
@@ -71,6 +73,8 @@ Catalog Catalog::Load(const Blobs& blobs) {
   state.batches = Batches(head.batches(), blobs);
   state.loaded_files = LoadedFiles(head.loaded_files(), blobs);
   state.object_records = ObjectRecords(head, blobs);
+  state.lapsed_objects = std::make_shared<LapsedObjects>(head.lapsed_objects(), blobs);
+  state.clone_origins = CloneOrigins(head);
   state.earlier_tables = std::make_shared<EarlierTables>(head, blobs);
   state.has_old_earlier_tables = head.has_old_earlier_tables();
   if (head.has_old_view_sources()) state.old_view_sources = std::make_shared<OldViewSources>(head.old_view_sources());

@@ -13,6 +13,7 @@
 #include "catalog/state/definition_reads.h"
 #include "catalog/state/draft.h"
 #include "catalog/state/expiry.h"
+#include "catalog/state/family_loads.h"
 
 namespace varve::catalog {
 namespace {
@@ -121,8 +122,12 @@ class LatestState final : public DraftBase {
     return state_.object_records.Of(table.id);
   }
 
+  std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& name, TableId except) const override {
+    return std::make_shared<FamilyLoads>(catalog::LoadsOfFamily(state_, name, except, version()));
+  }
+
   std::shared_ptr<const EarlierTables> earlier_tables() const override { return state_.earlier_tables; }
-  size_t CountRecordedObjects() const override { return state_.object_records.Counted().present(); }
+  const ObjectRecords* object_records() const override { return &state_.object_records; }
 
  private:
   const State& state_;
@@ -185,6 +190,17 @@ Draft CheckedDraft(const State& state, const pb::Write& write) {
         write.rules() > 6 ? IfOpenedAndFree(state.tables) : IfSpare(state.tables, draft.tables, write.rules()));
   }
   return draft;
+}
+
+CloneOrigins CheckedCloneOrigins(const State& state, const pb::Write& write) {
+  CloneOrigins origins = state.clone_origins;
+  if (write.rules() < 7) return origins;
+  origins.Follow(write, [&](TableId id) {
+    const TableHistory* table = state.tables.Find(id);
+    return table && table->dropped() > write.base_version() &&
+           table->MayHaveChanged(write.base_version(), {}, /*trusts_pins=*/true);
+  });
+  return origins;
 }
 
 void AddHistory(State& state, const pb::Write& write, const std::vector<std::string>& labels, pb::HistoryRecord row) {
@@ -257,6 +273,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (write.rules() > 3 && write.rules() < 7) NoteSpareNames(state.tables, draft.tables);
   if (!with_grants.empty())
     GrantOnNewTables(draft.users ? *draft.users : draft.users.emplace(*state.users), state.tables, with_grants);
+  ApplyFamilyChanges(state, draft.families);
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
@@ -316,6 +333,8 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     if (write.has_expiry()) RequireToExpire(state, write);
     CheckFiles(state, files);
     draft = CheckedDraft(state, write);
+    state.clone_origins =
+        CheckedCloneOrigins(state, write);  // This is last, since nothing may refuse the write after it.
   } catch (const Error& error) {
     return Refusal(error);
   }

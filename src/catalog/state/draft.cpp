@@ -64,6 +64,7 @@ class Drafter {
   void UntieLastDropped() { ties_.UntieLastDropped(); }
 
   Draft Finish() && {
+    objects_.Finish(draft_);
     for (TableChange& change : tables_.changes()) {
       if (change.base && !HaveSameSources(change.definition, change.base->definition())) {
         change.redefined = true;
@@ -75,7 +76,6 @@ class Drafter {
       if (!leaves_no_trace) draft_.tables.push_back(std::move(change));
     }
     draft_.users = std::move(access_).Finish();
-    draft_.earlier_tables = objects_.ChangedEarlierTables();
     return std::move(draft_);
   }
 
@@ -91,7 +91,7 @@ class Drafter {
       if (operation.keeps_grants() && last_dropped_) conflicts_.RequireSamePolicies(*last_dropped_);
       if (Replaces(operation, name)) Continue(*last_dropped_, created.definition);
       access_.OnCreated(created, operation.keeps_grants() ? last_dropped_ : nullptr);
-      objects_.OnCreated(created, operation.clone().undrop());
+      objects_.OnCreated(created, operation);
       if (operation.keeps_grants() && last_dropped_ && !operation.has_clone())
         objects_.OnReplaced(created, *last_dropped_);
       if (operation.keeps_grants() && last_dropped_)
@@ -323,8 +323,11 @@ class Drafter {
     if (!clone.undrop()) definition.options.clear_row_security();
     TableChange& change = Create(std::move(definition));
     change.Restore(past ? past->files() : FilesAsSeen(*own));
-    change.objects = past ? base_.ObjectsOf(past->definition()) : objects_.Of(*own);
-    if (past && change.objects) change.objects = std::make_shared<ObjectRecord>(change.objects->At(clone.version()));
+    if (past) {
+      objects_.OnClonedFromPast(change, past->definition(), clone.version());
+    } else {
+      change.objects = objects_.Of(*own);
+    }
     if (clone.undrop()) {
       change.undrops = clone.source().id();
       ties_.OnUndropped(change.undrops, change.definition.name);
@@ -365,8 +368,8 @@ class Drafter {
   Lineages lineages_;
   Draft draft_;
   AccessDraft access_;
-  ObjectDraft objects_{base_, writer_saw_, rules_};
   DraftTables tables_{base_};
+  ObjectDraft objects_{base_, tables_, writer_saw_, rules_};
   TieDraft ties_{base_, tables_, writer_saw_, rules_};
   const DraftConflicts conflicts_{base_, writer_saw_};
   const TableChange* last_dropped_ = nullptr;
@@ -388,7 +391,7 @@ void GrowingDraft::Add(const pb::Operation& operation) {
   drafter_->Add(operation);
 }
 
-// The copy's names and ties point into the original, but Finish does not use them.
+// The copy's names and ties point into the original, which Finish at most reads.
 Draft GrowingDraft::SoFar() const {
   drafter_->UntieLastDropped();
   return Drafter(*drafter_).Finish();

@@ -6,9 +6,12 @@
 #include <vector>
 
 #include "catalog/access/users.h"
+#include "catalog/files/lapsed_objects.h"
 #include "catalog/tables/table_change.h"
 
 namespace varve::catalog {
+
+class EarlierTables;
 
 // A write that has been checked and can no longer fail, ready to be committed or shown to its own transaction.
 struct Draft {
@@ -16,8 +19,9 @@ struct Draft {
   std::vector<TableChange> passing_heirs;  // Each succeeded a table, and was dropped by the same write.
   std::vector<pb::Warehouse> warehouses;
   bool changes_warehouses = false;
-  std::optional<Users> users;                           // Empty if they are unchanged.
-  std::shared_ptr<const EarlierTables> earlier_tables;  // Null if they are unchanged.
+  std::optional<Users> users;  // Empty if they are unchanged.
+  FamilyChanges families;
+  std::shared_ptr<const EarlierTables> earlier_tables;  // Only a write of 0.4.0 may set these.
   std::vector<std::string> labels;                      // Of the operations that change no table.
 };
 
@@ -47,9 +51,12 @@ class DraftBase {
   virtual std::optional<Compaction> CompactionAt(TableId table, Version at) const = 0;
   // Null for none.
   virtual std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const = 0;
-  virtual std::shared_ptr<const EarlierTables> earlier_tables() const = 0;
-  // Of all tables. Only a commit is held to their bound.
-  virtual size_t CountRecordedObjects() const { return 0; }
+  // The rest is asked only at a commit. That alone is held to the bound on all tables' records, or is ever replayed.
+  virtual std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& /*name*/, TableId /*except*/) const {
+    return nullptr;
+  }
+  virtual const ObjectRecords* object_records() const { return nullptr; }
+  virtual std::shared_ptr<const EarlierTables> earlier_tables() const { return nullptr; }
 };
 
 class Drafter;

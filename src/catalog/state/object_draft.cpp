@@ -6,6 +6,11 @@
 
 namespace varve::catalog {
 
+ObjectDraft::ObjectDraft(const DraftBase& base, DraftTables& tables, Version writer_saw, uint32_t rules)
+    : base_(base), tables_(tables), writer_saw_(writer_saw) {
+  if (rules < 7) old_.emplace(*base.object_records(), base.earlier_tables(), new_version(), writer_saw, rules);
+}
+
 std::shared_ptr<const ObjectRecord> ObjectDraft::Of(const TableChange& change) const {
   return change.objects || !change.base ? change.objects : base_.ObjectsOf(change.base->definition());
 }
@@ -18,80 +23,67 @@ ObjectRecord& ObjectDraft::ToChange(TableChange& change) const {
 }
 
 ObjectRecorder& ObjectDraft::recorder() {
-  if (!recorder_) recorder_.emplace(base_.CountRecordedObjects(), new_version(), !is_of_release_0_3());
+  const ObjectRecords* all = base_.object_records();
+  if (!recorder_) recorder_.emplace(all ? all->Counted().present() : 0, new_version(), /*keeps_past=*/true);
   return *recorder_;
 }
 
-EarlierTables& ObjectDraft::EarlierToChange() {
-  if (!earlier_) earlier_ = std::make_shared<EarlierTables>(*base_.earlier_tables());
-  return *earlier_;
+void ObjectDraft::NoteUnknownRows(TableChange& change) const {
+  const auto record = Of(change);
+  if (record && record->rows_as_of() != kNever) ToChange(change).NoteUnknownRows(new_version());
 }
 
-std::shared_ptr<const EarlierTables> ObjectDraft::ChangedEarlierTables() const {
-  return earlier_ ? std::make_shared<EarlierTables>(*earlier_) : nullptr;
+// A restored version's rows are known to lack only what the family of their name at that time had yet to load.
+void ObjectDraft::NoteArrival(TableChange& change) const {
+  if (const auto record = Of(change); record && record->rows_as_of() != 0) NoteUnknownRows(change);
 }
 
-void ObjectDraft::OnCreated(TableChange& created, bool is_undrop) {
-  if (is_of_release_0_3()) return;
-  if (!is_undrop) return NoteNamed(created);
-  NoteOldRows(created, new_version());
-  const TableName& name = created.definition.name;
-  if (earlier()->IsFollowed(name)) EarlierToChange().AddReturn(name, new_version());
+void ObjectDraft::OnClonedFromPast(TableChange& clone, const TableDefinition& source, Version version) {
+  if (old_) return old_->OnClonedFromPast(clone, source, version);
+  if (const auto record = base_.ObjectsOf(source)) clone.objects = std::make_shared<ObjectRecord>(record->At(version));
+}
+
+void ObjectDraft::OnCreated(TableChange& created, const pb::Operation& operation) {
+  if (old_) return old_->OnCreated(created, operation.clone().undrop());
+  if (operation.has_clone()) return NoteArrival(created);
+  if (created.definition.kind == pb::TABLE) ToChange(created).NoteRowsAsOf(0, new_version());
 }
 
 void ObjectDraft::OnDropping(const TableChange& change) {
-  const auto record = is_of_release_0_3() ? nullptr : Of(change);
-  if (record) EarlierToChange().Add(change.definition.name, new_version(), record);
+  if (old_) return old_->OnDropping(change);
+  of_last_dropped_ = Of(change);
+  const NameKey name = KeyOf(change.definition.name);
+  if (of_last_dropped_ && of_last_dropped_->has_objects()) changes_.left.push_back({name, name, of_last_dropped_});
 }
 
 void ObjectDraft::OnRenamed(TableChange& change, const TableName& before) {
-  if (is_of_release_0_3() || change.definition.kind != pb::TABLE) return;
-  EarlierToChange().Add(before, new_version(), Of(change), KeyOf(change.definition.name));
-  NoteNamed(change);
-}
-
-void ObjectDraft::NoteNamed(TableChange& change) {
-  NoteOldRows(change, new_version());
-  if (Of(change)) ToChange(change).NoteNamed(new_version());
-}
-
-void ObjectDraft::TellFormerNames(const TableChange& change) {
-  const TableName& name = change.definition.name;
-  if (earlier()->IsFollowed(name)) EarlierToChange().AddSoFar(name, new_version(), change.objects);
-}
-
-void ObjectDraft::NoteOldRows(TableChange& change, Version came) {
-  const auto record = Of(change);
-  if (is_of_release_0_3() || (record && (record->has_objects() || record->has_other_rows()))) return;
-  if (change.files.row_count > 0) ToChange(change).NoteOtherRows(came, new_version());
+  if (old_) return old_->OnRenamed(change, before);
+  if (change.definition.kind != pb::TABLE) return;
+  changes_.left.push_back({KeyOf(before), KeyOf(change.definition.name), Of(change)});
+  NoteArrival(change);
 }
 
 void ObjectDraft::OnReplaced(const TableChange& created, const TableChange& replaced) {
-  if (auto record = Of(replaced)) of_replaced_[&created] = std::move(record);
+  if (old_) return old_->OnReplaced(created, replaced);
+  if (of_last_dropped_) of_replaced_[&created] = of_last_dropped_;
 }
 
-// The kind of statement decides, and not how many rows it happens to bring.
+// The kind of statement decides whether a table was written, and not how many rows it happens to bring.
 void ObjectDraft::Record(TableChange& change, const pb::Operation& operation) {
-  NoteOldRows(change, new_version());
-  const pb::ObjectChange& objects = operation.append().objects();
-  const bool is_load = objects.ByteSizeLong() > 0;
-  // No load gives an empty change. It comes with the rows of CREATE OR REPLACE ... AS.
-  if (!is_load && operation.append().has_objects()) {
+  if (old_) return old_->Record(change, operation);
+  if (const pb::ObjectChange& objects = operation.append().objects(); objects.ByteSizeLong() > 0) {
+    Load(change, objects);
+    if (operation.append().files().empty()) return;  // It has only marked or forgotten objects.
+  } else if (operation.append().has_objects()) {
+    // No load gives an empty change. It comes with the rows of CREATE OR REPLACE ... AS.
     if (const auto replaced = of_replaced_.extract(&change)) {
       change.objects = replaced.mapped();
-      if (earlier_) earlier_->TakeBack(change.definition.name, new_version(), *change.objects);
-      TellFormerNames(change);
+      if (!changes_.left.empty() && changes_.left.back().record == change.objects) changes_.left.pop_back();
     }
   }
-  // The copy is dated, since a later restore may take it back.
-  if (operation.may_copy_rows()) ToChange(change).NoteUndone({new_version(), new_version()});
-  if (is_load) return Load(change, objects);
-  const bool writes_rows = operation.has_append() || (operation.has_rewrite() && !operation.rewrite().same_rows());
-  if (is_of_release_0_3() || !(writes_rows || operation.has_truncate())) return;
-  ObjectRecord& record = ToChange(change);
-  record.NoteOtherChange(new_version());
-  if (writes_rows && operation.label() != "UPDATE" && operation.label() != "DELETE")
-    record.NoteOtherRows(new_version(), new_version());
+  if (operation.has_append() || operation.has_truncate() ||
+      (operation.has_rewrite() && !operation.rewrite().same_rows()))
+    NoteUnknownRows(change);
 }
 
 void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
@@ -100,65 +92,54 @@ void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
     RequireNoneForgotten(base_.ObjectsOf(change.base->definition()).get(), writer_saw_);
   ObjectRecord& record = ToChange(change);
   const ObjectRecord before = record;
-  recorder().Load(record, objects, ++loads_);
-  if (is_of_release_0_3()) return;
-  if (objects.must_be_new()) {
-    RequireNoDoubts(change.definition.name, before, objects);
-  } else {
-    record.NoteOtherChange(new_version());
-  }
-  Forget(change, before, objects);
-  TellFormerNames(change);
+  recorder().Load(record, objects);
+  if (objects.must_be_new() && !objects.reloads() && base_.is_commit()) RequireNoneLapsed(change, before, objects);
+  if (std::vector<ObjectName> forgotten = NamesForgottenBy(objects); !forgotten.empty())
+    changes_.forgotten.emplace_back(KeyOf(change.definition.name), std::move(forgotten));
 }
 
-// The writer has checked this too, but other rows may have come meanwhile.
-void ObjectDraft::RequireNoDoubts(const TableName& table, const ObjectRecord& before,
-                                  const pb::ObjectChange& objects) const {
-  Doubts doubts = rules_ == 4 ? Doubts::OfRules4(before, *earlier(), table) : Doubts(before, earlier()->Of(table));
+// The writer has checked this too, but the table or its family may have changed since.
+void ObjectDraft::RequireNoneLapsed(const TableChange& change, const ObjectRecord& before,
+                                    const pb::ObjectChange& objects) const {
+  FamilyChanges changes = Changes();
+  std::erase_if(changes.changed, [&](const auto& table) { return table.second == change.objects; });
+  const FamilyLoads family = changes.LoadsOf(
+      change.definition.name, [&](const TableName& name) { return base_.LoadsOfFamily(name, change.definition.id); });
   for (const ObjectRecord::Entry& taken : TakenBy(objects)) {
-    if (!doubts.Cover(taken.name)) continue;
+    if (!family.Bars(before, taken.name)) continue;
     throw Error("55000",
-                "an earlier table of this name, or a version that was undone, had some of these objects, and this "
-                "table may have got their rows from there; nothing was committed. {}",
-                Doubts::kRemedy);
+                "another write came first, and table \"{}\" may now have the rows of some of these objects; nothing "
+                "was committed. Run the COPY again, which then names them",
+                change.definition.name.name);
   }
-}
-
-// A forgotten object is new if it comes again, whichever table had it. Its old rows stay, and have no record now.
-void ObjectDraft::Forget(TableChange& change, const ObjectRecord& before, const pb::ObjectChange& objects) {
-  std::vector<ObjectName> names;
-  for (const ObjectRecord::Entry& entry : ForgottenBy(objects)) names.push_back(entry.name);
-  for (const ObjectRecord::Entry& entry : TakenBy(objects)) {
-    if (!entry.is_had()) names.push_back(entry.name);
-  }
-  if (names.empty()) return;
-  Version came = 0;
-  for (const ObjectName& name : names) {
-    const auto had = before.Find(name);
-    if (had && !had->is_unread())
-      came = std::max<Version>(came, name == ObjectRecord::kGap ? new_version() : had->version);
-  }
-  if (came > 0) ToChange(change).NoteOtherRows(came, new_version());
-  EarlierToChange().Forget(change.definition.name, names, new_version());
 }
 
 void ObjectDraft::Restore(TableChange& change, const TableDefinition& source, Version version) {
-  const auto record = base_.ObjectsOf(source);
-  const auto undone = Of(change);
-  ObjectRecord past = record ? record->At(version) : ObjectRecord();
-  if (rules_ == 4) past.NoteNamed(0);  // Those did not bring back when the rows came to their name.
-  if (record || undone) recorder().Restore(ToChange(change), std::move(past));
-  if (is_of_release_0_3()) return;
-  NoteOldRows(change, version);
-  const TableName& name = change.definition.name;
-  ObjectRecord& restored = ToChange(change);
-  restored.NoteOtherChange(new_version());
-  // Another table's restores say nothing of this one's past, to which it may yet return.
-  if (source.id != change.definition.id) restored.NoteCopiedRows();
-  // Rows from under another name may be copies of whatever this name's tables loaded before they came to it.
-  const bool has_followed_others = KeyOf(source.name) != KeyOf(name) && !earlier()->Of(name).empty();
-  restored.NoteUndone({has_followed_others ? std::max(version, restored.named()) : version, new_version()});
-  if (restored.last_forgot() == new_version()) EarlierToChange().AddUndone(name, new_version(), undone);
+  if (old_) return old_->Restore(change, source, version);
+  const auto past = base_.ObjectsOf(source);
+  const NameKey name = KeyOf(change.definition.name);
+  if (auto undone = Of(change); undone && undone->has_objects())
+    changes_.left.push_back({name, name, std::move(undone)});
+  ObjectRecord& record = ToChange(change);
+  recorder().Restore(record, past ? past->At(version) : ObjectRecord());
+  record.NoteRowsAsOf(version, new_version());
+  if (KeyOf(source.name) != name) NoteArrival(change);
+}
+
+FamilyChanges ObjectDraft::Changes() const {
+  FamilyChanges changes = changes_;
+  for (const TableChange& table : tables_.changes()) {
+    if (table.objects && !table.dropped) changes.changed.emplace_back(KeyOf(table.definition.name), table.objects);
+  }
+  return changes;
+}
+
+void ObjectDraft::Finish(Draft& draft) const {
+  if (old_) {
+    draft.earlier_tables = old_->ChangedEarlierTables();
+  } else {
+    draft.families = Changes();
+  }
 }
 
 }  // namespace varve::catalog

@@ -4,54 +4,53 @@
 #include <memory>
 #include <optional>
 
-#include "catalog/files/earlier_tables.h"
+#include "catalog/files/lapsed_objects.h"
+#include "catalog/replay/old_object_draft.h"
 #include "catalog/state/draft.h"
+#include "catalog/state/draft_tables.h"
 
 namespace varve::catalog {
 
 // What one write does to its tables' records of loaded objects. A record goes with the rows where a statement says
-// that they come along, and stays with the name that its table leaves.
+// that they come along, and otherwise stays with the family of the name that it leaves. See lapsed_objects.h.
 class ObjectDraft {
  public:
-  ObjectDraft(const DraftBase& base, Version writer_saw, uint32_t rules)
-      : base_(base), writer_saw_(writer_saw), rules_(rules) {}
+  ObjectDraft(const DraftBase& base, DraftTables& tables, Version writer_saw, uint32_t rules);
 
-  // Null for none.
+  // Returns null if the table has no record.
   std::shared_ptr<const ObjectRecord> Of(const TableChange& change) const;
-  // Null if they are unchanged.
-  std::shared_ptr<const EarlierTables> ChangedEarlierTables() const;
 
-  void OnCreated(TableChange& created, bool is_undrop);
+  // The drafter calls this for a clone before OnCreated.
+  void OnClonedFromPast(TableChange& clone, const TableDefinition& source, Version version);
+  void OnCreated(TableChange& created, const pb::Operation& operation);
   void OnDropping(const TableChange& change);
   void OnRenamed(TableChange& change, const TableName& before);
+  // `replaced` must be the table that was dropped last.
   void OnReplaced(const TableChange& created, const TableChange& replaced);
-  // Before the operation's files come to the table.
+  // The drafter calls this before the operation's files come to the table.
   void Record(TableChange& change, const pb::Operation& operation);
-  // After the source's files have come to it.
+  // The drafter calls this after the source's files have come to the table.
   void Restore(TableChange& change, const TableDefinition& source, Version version);
+  void Finish(Draft& draft) const;
 
  private:
-  bool is_of_release_0_3() const { return rules_ < 4; }
   Version new_version() const { return base_.version() + 1; }
-  // Earlier releases did not note other rows, but a table without objects can have no others.
-  void NoteOldRows(TableChange& change, Version came);
-  void NoteNamed(TableChange& change);
-  void TellFormerNames(const TableChange& change);
   void Load(TableChange& change, const pb::ObjectChange& objects);
-  void RequireNoDoubts(const TableName& table, const ObjectRecord& before, const pb::ObjectChange& objects) const;
-  void Forget(TableChange& change, const ObjectRecord& before, const pb::ObjectChange& objects);
+  void RequireNoneLapsed(const TableChange& change, const ObjectRecord& before, const pb::ObjectChange& objects) const;
+  void NoteUnknownRows(TableChange& change) const;
+  void NoteArrival(TableChange& change) const;
+  FamilyChanges Changes() const;
   ObjectRecord& ToChange(TableChange& change) const;
-  std::shared_ptr<const EarlierTables> earlier() const { return earlier_ ? earlier_ : base_.earlier_tables(); }
-  EarlierTables& EarlierToChange();
   ObjectRecorder& recorder();
 
   const DraftBase& base_;
+  DraftTables& tables_;
   const Version writer_saw_;
-  const uint32_t rules_;
+  std::optional<OldObjectDraft> old_;  // It takes every call if an earlier release logged the write.
   std::optional<ObjectRecorder> recorder_;
-  std::shared_ptr<EarlierTables> earlier_;
-  uint64_t loads_ = 0;
-  // By the replacement, until that gets the rows of its query.
+  FamilyChanges changes_;
+  std::shared_ptr<const ObjectRecord> of_last_dropped_;
+  // A replacement takes this record over once it gets the rows of its query.
   std::map<const TableChange*, std::shared_ptr<const ObjectRecord>> of_replaced_;
 };
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "catalog/limits.h"
+#include "catalog/state/family_loads.h"
 #include "catalog/state/overdue_round.h"
 #include "catalog/state/state.h"
 #include "catalog/tables/column_trail.h"
@@ -264,11 +265,9 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     return newest ? std::make_shared<ObjectRecord>(newest->At(view_.version)) : nullptr;
   }
 
-  std::shared_ptr<const EarlierTables> earlier_tables() override {
-    std::unique_lock lock(shared_->mutex);
-    const std::shared_ptr<const EarlierTables> newest = state().earlier_tables;
-    lock.unlock();
-    return std::make_shared<EarlierTables>(newest->At(view_.version));
+  std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& name, TableId except) override {
+    const std::lock_guard lock(shared_->mutex);
+    return std::make_shared<FamilyLoads>(catalog::LoadsOfFamily(state(), name, except, view_.version));
   }
 
  private:

@@ -6,13 +6,15 @@
 
 #include "catalog/access/users.h"
 #include "catalog/derived/derived_files.h"
-#include "catalog/files/earlier_tables.h"
 #include "catalog/files/file_fates.h"
+#include "catalog/files/lapsed_objects.h"
 #include "catalog/files/loaded_files.h"
 #include "catalog/files/object_record.h"
+#include "catalog/replay/earlier_tables.h"
 #include "catalog/state/batches.h"
 #include "catalog/state/later_milestones.h"
 #include "catalog/state/requests.h"
+#include "catalog/tables/clone_origins.h"
 #include "catalog/tables/leases.h"
 #include "catalog/tables/old_view_sources.h"
 #include "catalog/tables/tables.h"
@@ -40,6 +42,8 @@ struct State {
   Batches batches;
   LoadedFiles loaded_files;
   ObjectRecords object_records;
+  std::shared_ptr<const LapsedObjects> lapsed_objects = std::make_shared<LapsedObjects>();
+  CloneOrigins clone_origins;
   std::shared_ptr<const EarlierTables> earlier_tables = std::make_shared<EarlierTables>();
   bool has_old_earlier_tables = false;                     // Those that left their names under 0.3.0 have been added.
   std::shared_ptr<const OldViewSources> old_view_sources;  // Null until this release opens its first lease.

@@ -29,7 +29,6 @@ class SnapshotBase final : public DraftBase {
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) const override {
     return snapshot_.ObjectsOf(table);
   }
-  std::shared_ptr<const EarlierTables> earlier_tables() const override { return snapshot_.earlier_tables(); }
 
   std::vector<TableName> Names() const override {
     std::vector<TableName> names;
@@ -77,7 +76,7 @@ class UncommittedSnapshot final : public Snapshot {
       changed_[KeyOf(change.definition.name)] =
           MakeTable(std::make_shared<TableDefinition>(change.definition), std::move(change.files));
     }
-    earlier_tables_ = std::move(draft.earlier_tables);
+    families_ = std::move(draft.families);
     warehouses_ = std::move(draft.warehouses);
     users_ = draft.users ? std::make_shared<const Users>(*std::move(draft.users)) : base_->users();
   }
@@ -124,8 +123,9 @@ class UncommittedSnapshot final : public Snapshot {
     return staged == objects_.end() ? base_->ObjectsOf(table) : staged->second;
   }
 
-  std::shared_ptr<const EarlierTables> earlier_tables() override {
-    return earlier_tables_ ? earlier_tables_ : base_->earlier_tables();
+  std::shared_ptr<const FamilyLoads> LoadsOfFamily(const TableName& name, TableId except) override {
+    return std::make_shared<FamilyLoads>(
+        families_.LoadsOf(name, [&](const TableName& other) { return base_->LoadsOfFamily(other, except); }));
   }
 
   std::vector<TableDefinition> ListObjects(Version at) override {
@@ -159,7 +159,7 @@ class UncommittedSnapshot final : public Snapshot {
   std::map<NameKey, std::shared_ptr<const Table>> changed_;  // Null if dropped or renamed.
   std::map<TableId, TableName> committed_names_;
   std::map<std::pair<TableId, NameKey>, std::shared_ptr<const ObjectRecord>> objects_;
-  std::shared_ptr<const EarlierTables> earlier_tables_;
+  FamilyChanges families_;
   const std::vector<pb::Warehouse> first_warehouses_;
   std::vector<pb::Warehouse> warehouses_;
   std::shared_ptr<const Users> users_;

@@ -1,6 +1,9 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "base/files.h"
 #include "cli/client/commands.h"
 #include "cli/client/file_search.h"
@@ -51,10 +54,10 @@ void SendFile(PgClient& client, const std::filesystem::path& path, const std::st
   }
 }
 
-// Returns the command tag. Once the end of the data is on its way, the server may commit without us hearing of it.
-std::string Commit(PgClient& client, bool has_request_id) {
+// Returns the command tag. Once `send_rest` has begun, the server may commit without us hearing of it.
+std::string Commit(PgClient& client, bool has_request_id, const std::function<void()>& send_rest) {
   try {
-    client.EndCopy();
+    send_rest();
     const PgResult result = client.Next();
     client.Finish();
     return PQcmdStatus(result.get());
@@ -66,29 +69,48 @@ std::string Commit(PgClient& client, bool has_request_id) {
   }
 }
 
+bool IsInStore(const std::filesystem::path& path) { return path.string().starts_with("s3://"); }
+
 }  // namespace
 
 int RunLoad(const std::string& dsn, const std::string& table, const std::vector<std::filesystem::path>& paths,
             const std::optional<std::string>& request_id, const std::map<std::string, std::string>& copy_options) {
   return ReportFailure([&] {
-    const FoundFiles found = FindFiles(paths);
+    const bool is_from_store = std::ranges::any_of(paths, IsInStore);
+    if (is_from_store && paths.size() > 1)
+      throw Error(sqlstate::kInvalidParameter, "a load from the store takes one s3:// location and nothing else");
+    if (!is_from_store && copy_options.contains("only_new")) {
+      throw Error(sqlstate::kInvalidParameter,
+                  "--only-new needs an s3:// location, since a table keeps no record of a client's files");
+    }
+    const FoundFiles found = is_from_store ? FoundFiles() : FindFiles(paths);
     const uint64_t total_bytes = TotalBytes(found.files);
     NoticeHidden(found.hidden);
     PgClient client(dsn);
     // In one message with the COPY, since a pooler may reset or swap the connection between two.
     const std::string set_id =
         request_id ? fmt::format("SET LOCAL request_id = {};", client.QuoteText(*request_id)) : "";
-    std::string options;
-    for (const auto& [name, value] : copy_options) options += fmt::format(", {} {}", name, client.QuoteText(value));
-    client.Send(fmt::format("{}COPY {} FROM STDIN (FORMAT bundle{})", set_id, QuoteTable(client, table), options));
-    if (request_id) client.Next();
-    if (PQresultStatus(client.Next().get()) != PGRES_COPY_IN) {
-      throw Error(sqlstate::kProtocolViolation, "the server did not ask for the data");
+    std::vector<std::string> options;
+    if (!is_from_store) options.emplace_back("FORMAT bundle");
+    for (const auto& [name, value] : copy_options) options.push_back(name + " " + client.QuoteText(value));
+    const auto start = [&] {
+      client.Send(fmt::format("{}COPY {} FROM {}{}", set_id, QuoteTable(client, table),
+                              is_from_store ? client.QuoteText(paths.front().string()) : "STDIN",
+                              options.empty() ? "" : fmt::format(" ({})", fmt::join(options, ", "))));
+      if (request_id) client.Next();
+    };
+    std::string tag;
+    if (is_from_store) {
+      tag = Commit(client, request_id.has_value(), start);
+    } else {
+      start();
+      if (PQresultStatus(client.Next().get()) != PGRES_COPY_IN) {
+        throw Error(sqlstate::kProtocolViolation, "the server did not ask for the data");
+      }
+      ProgressBar progress(total_bytes);
+      for (const auto& path : found.files) SendFile(client, path, found.NameOf(path), progress);
+      tag = Commit(client, request_id.has_value(), [&] { client.EndCopy(); });
     }
-    std::optional<ProgressBar> progress(total_bytes);
-    for (const auto& path : found.files) SendFile(client, path, found.NameOf(path), *progress);
-    const std::string tag = Commit(client, request_id.has_value());
-    progress.reset();
     client.PrintNotices();
     const auto version = client.Setting("varve.version");
     if (!version) throw Error(sqlstate::kProtocolViolation, "the load committed, but the server named no version");

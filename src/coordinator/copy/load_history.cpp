@@ -9,9 +9,11 @@ namespace varve::coordinator {
 
 LoadHistory::LoadHistory(const std::optional<catalog::TableDefinition>& table, catalog::Snapshot& staged,
                          catalog::Snapshot& committed)
-    : table_(table ? table->id : 0), committed_(committed) {
+    : table_(table ? table->id : 0),
+      name_(table ? table->name : catalog::TableName()),
+      staged_(staged),
+      committed_(committed) {
   if (const auto record = table ? staged.ObjectsOf(*table) : nullptr) record_ = *record;
-  if (table) earlier_ = staged.earlier_tables()->Of(table->name);
 }
 
 std::optional<catalog::Version> LoadHistory::Find(uint64_t logged) const {

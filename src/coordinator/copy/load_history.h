@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "catalog/files/earlier_tables.h"
+#include "catalog/files/lapsed_objects.h"
 #include "catalog/snapshot.h"
 
 namespace varve::coordinator {
@@ -14,13 +14,14 @@ namespace varve::coordinator {
 // What is known of a table's earlier loads: which objects they recorded, and which content they read.
 class LoadHistory {
  public:
-  // `table` is empty if the load creates it. `staged` has the transaction's own changes. `committed` must outlive this.
+  // `table` is empty if the load creates it. `staged` has the transaction's own changes. Both must outlive this.
   LoadHistory(const std::optional<catalog::TableDefinition>& table, catalog::Snapshot& staged,
               catalog::Snapshot& committed);
 
   const catalog::ObjectRecord& record() const { return record_; }
-  // Those of the earlier tables of its name, the newest first.
-  const std::vector<std::shared_ptr<const catalog::ObjectRecord>>& earlier() const { return earlier_; }
+  // This asks the catalog each time, and only a table that exists has a family.
+  std::shared_ptr<const catalog::FamilyLoads> family() const { return staged_.LoadsOfFamily(name_, table_); }
+  bool is_table_empty() const { return staged_.FindTable(name_, staged_.now())->row_count() == 0; }
 
   // What a commit stores for a file's fingerprint. Releases up to 0.3.0 stored that itself, which tells their loads.
   static uint64_t AsLogged(uint64_t fingerprint) { return ~fingerprint; }
@@ -33,9 +34,10 @@ class LoadHistory {
   std::optional<catalog::Version> Find(uint64_t logged) const;
 
   catalog::TableId table_;
+  catalog::TableName name_;
+  catalog::Snapshot& staged_;
   catalog::Snapshot& committed_;
   catalog::ObjectRecord record_;
-  std::vector<std::shared_ptr<const catalog::ObjectRecord>> earlier_;
 };
 
 }  // namespace varve::coordinator

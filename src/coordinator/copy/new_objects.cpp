@@ -53,13 +53,14 @@ void ForgetDeleted(const Listing& listing, const LoadHistory& history, ObjectCha
   std::ranges::sort(listed);
   const uint64_t pattern = PatternTag(listing);
   std::set<ObjectName> deleted;
-  const auto look_through = [&](const ObjectRecord& record) {
-    for (const ObjectRecord::Entry& entry : record.Entries()) {
+  const auto look_through = [&](const std::vector<ObjectRecord::Entry>& entries) {
+    for (const ObjectRecord::Entry& entry : entries) {
       if (entry.pattern() == pattern && !std::ranges::binary_search(listed, entry.name)) deleted.insert(entry.name);
     }
   };
-  look_through(history.record());
-  for (const auto& earlier : history.earlier()) look_through(*earlier);
+  look_through(history.record().Entries());
+  const auto family = history.family();
+  for (const catalog::ObjectSet& lapsed : family->lapsed) look_through(lapsed.Entries());
   for (const ObjectName& name : deleted) change.mutable_forgotten()->Add(name.begin(), name.end());
 }
 
@@ -93,30 +94,47 @@ void RenewOrRefuse(const Listing& listing, std::span<const store::ObjectInfo> re
               FirstOf(listing, changed));
 }
 
-void LeaveOutLoaded(Listing& listing, const LoadHistory& history, const Cancellation& cancel, ObjectChange& change) {
+// `listing` has only objects that the table's record lacks.
+void RefuseLapsed(const Listing& listing, const LoadHistory& history) {
+  if (listing.objects.empty()) return;
+  const auto family = history.family();
+  std::vector<store::ObjectInfo> lapsed;
+  for (const store::ObjectInfo& object : listing.objects) {
+    if (family->Bars(history.record(), HashName(listing, object))) lapsed.push_back(object);
+  }
+  if (lapsed.empty()) return;
+  throw Error("55000",
+              "{} {}, so this table may already have its rows; nothing was loaded. COPY the objects whose rows it has "
+              "with MARK_LOADED, and the others with ONLY_NEW, RELOAD or without ONLY_NEW",
+              FirstOf(listing, lapsed),
+              family->HasGap() ? "may be among the objects of an earlier table of this name that there was no room to "
+                                 "remember, as any is until the next MARK_LOADED"
+                               : "was loaded into an earlier table of this name, or recorded in a version that a "
+                                 "restore undid");
+}
+
+void LeaveOutLoaded(Listing& listing, const LoadHistory& history, const Cancellation& cancel,
+                    const load::Notify& notify, ObjectChange& change) {
   if (history.record().Find(ObjectRecord::kGap)) {
     throw Error("55000",
                 "ONLY_NEW cannot tell what is new, since this table was loaded or restored while there was no room to "
                 "remember more objects; make room, and then COPY those that it has with MARK_LOADED");
   }
-  catalog::Doubts doubts(history.record(), history.earlier());
-  std::vector<store::ObjectInfo> in_doubt;
+  size_t loaded = 0;
   std::vector<store::ObjectInfo> replaced;
   std::erase_if(listing.objects, [&](const store::ObjectInfo& object) {
     if (object.bytes == 0) return true;
-    const ObjectName name = HashName(listing, object);
-    const auto had = history.record().Find(name);
+    const auto had = history.record().Find(HashName(listing, object));
     if (had && had->content() != ContentTag(object)) replaced.push_back(object);
-    if (!had && doubts.Cover(name)) in_doubt.push_back(object);
+    loaded += had ? 1 : 0;
     return had.has_value();
   });
-  if (!in_doubt.empty()) {
-    throw Error("55000",
-                "{} was loaded into an earlier table of this name, or recorded in a version that was undone, and this "
-                "table may have got its rows from there; nothing was loaded. {}",
-                FirstOf(listing, in_doubt), catalog::Doubts::kRemedy);
-  }
   if (!replaced.empty()) RenewOrRefuse(listing, replaced, history, cancel, change);
+  if (loaded == 0 || !listing.objects.empty() || !history.is_table_empty()) return;
+  notify(fmt::format(
+      "the table is empty, but has had every object that matches ({}), and TRUNCATE and DELETE keep that record; to "
+      "load them again, COPY them without ONLY_NEW",
+      loaded));
 }
 
 }  // namespace
@@ -141,27 +159,24 @@ ObjectChange WithDigests(ObjectChange change, std::span<const std::string> names
   return change;
 }
 
-bool MayHaveExport(std::span<const std::string> names, const CopyLocations& locations) {
-  return std::ranges::any_of(names, [&](const std::string& url) {
-    const auto holds = [&](const Location& folder) {
-      const std::string bucket = Location(folder.bucket, "").ToString();
-      return url.starts_with(bucket) && folder.Holds({folder.bucket, url.substr(bucket.size())});
-    };
-    return std::ranges::any_of(locations.for_exports, holds);
-  });
-}
-
 ObjectChange ChooseObjects(Listing& listing, const LoadHistory& history, const pgtypes::CopyFormat::Objects& wanted,
                            const Cancellation& cancel, const load::Notify& notify) {
-  if (listing.objects.empty()) notify(fmt::format("no object matches {}", listing.pattern.ToString()));
+  if (listing.objects.empty()) {
+    const bool crosses_folders = listing.pattern.key.contains("**");
+    const bool has_star = listing.pattern.key.contains('*');
+    notify(fmt::format("no object matches {}{}", listing.pattern.ToString(),
+                       has_star && !crosses_folders ? "; * stays within one folder, and ** does not" : ""));
+  }
   ObjectChange change;
   if (wanted.forget_others) ForgetDeleted(listing, history, change);
-  if (wanted.only_new) LeaveOutLoaded(listing, history, cancel, change);
+  if (wanted.only_new) LeaveOutLoaded(listing, history, cancel, notify, change);
+  if (wanted.only_new && !wanted.reload) RefuseLapsed(listing, history);
   // FORGET_DELETED alone only makes room.
   const bool takes = wanted.only_new || wanted.mark_loaded;
   std::erase_if(listing.objects, [&](const store::ObjectInfo& object) { return !takes || object.bytes == 0; });
   change.MergeFrom(RecordOf(listing));
   change.set_must_be_new(!wanted.mark_loaded && change.ByteSizeLong() > 0);
+  change.set_reloads(wanted.reload && change.must_be_new());
   if (wanted.mark_loaded) {
     change.mutable_digests()->resize(change.taken_size() / 3, ObjectRecord::kUnread);
     Take(change, ObjectRecord::kGap, 0);

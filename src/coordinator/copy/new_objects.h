@@ -14,9 +14,6 @@ catalog::pb::ObjectChange RecordOf(const Listing& listing);
 catalog::pb::ObjectChange WithDigests(catalog::pb::ObjectChange change, std::span<const std::string> names,
                                       std::span<const uint64_t> fingerprints);
 
-// Whether one of these URLs lies in a folder for exports.
-bool MayHaveExport(std::span<const std::string> names, const CopyLocations& locations);
-
 // Leaves in `listing` the objects that are to be read, and returns what the commit must record. `history` must be older
 // than the listing, or an object that has just arrived would pass for a deleted one. Throws 55000 if ONLY_NEW cannot
 // tell whether the table has had an object's rows.

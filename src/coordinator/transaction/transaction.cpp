@@ -103,14 +103,6 @@ bool Transaction::HasSchema(const std::string& schema) const {
   return Lowercase(schema) == catalog::kDefaultSchema || view_->FindTable(catalog::NameOfSchema(schema), view_->now());
 }
 
-bool Transaction::MayCopyRows(const sql::Query& query) const {
-  const auto exists = [this](const catalog::TableName& name) {
-    return view_->FindTable(name, view_->now()) != nullptr;
-  };
-  return sql::MayReadTables(
-      query, [&](const std::string& name) { return std::ranges::any_of(Candidates({"", name}), exists); });
-}
-
 TemporaryChanges Transaction::temporary_changes() const {
   if (std::ranges::none_of(operations(), IsOnTemporary)) return TemporaryChanges::kNone;
   return std::ranges::all_of(operations(), IsOnTemporary) ? TemporaryChanges::kAll : TemporaryChanges::kSome;

@@ -71,8 +71,6 @@ class Transaction {
   // Whether the search path has pg_temp before any schema that exists.
   bool CreatesInTemporarySchema() const;
   bool HasSchema(const std::string& schema) const;
-  // Whether the rows that the query adds may come from a table.
-  bool MayCopyRows(const sql::Query& query) const;
 
   void NoteReads(const std::vector<catalog::TableId>& tables);
   // `rows` is asked at the commit, for those of the tables that were also written.

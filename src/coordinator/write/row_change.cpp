@@ -255,7 +255,6 @@ uint64_t RowChange::StagePieces(const Pass& pass) const {
   uint64_t removed_rows = 0;
   for (const LiveFile& live : removed) removed_rows += live.file.row_count();
   operation.mutable_rewrite()->set_rows_carried(removed_rows - changed_rows);
-  operation.set_may_copy_rows(operation.label() == "MERGE" && pass.transaction.MayCopyRows(pass.statement.rows));
   pass.transaction.Stage({operation});
   NoteReadsOfWrite(pass.transaction, tables_read_, table.id, reads_);
   return affected_rows;

@@ -118,10 +118,7 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   const bool keeps_objects = existing && may_have_rows;
   if (may_have_rows || !files.empty())
     operations.push_back(Append(table, files.empty() ? "CREATE TABLE" : "INSERT", files));
-  if (keeps_objects) {
-    operations.back().mutable_append()->mutable_objects();
-    operations.back().set_may_copy_rows(transaction_.MayCopyRows(*statement.as));
-  }
+  if (keeps_objects) operations.back().mutable_append()->mutable_objects();
   const auto kept = keeps_objects && files.empty() ? transaction_.snapshot()->ObjectsOf(*existing) : nullptr;
   if (kept && kept->has_objects()) tools_.notices.push_back(KeptObjectsNotice(table));
   transaction_.Stage(std::move(operations));
@@ -153,9 +150,7 @@ uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const auto room = loader_.AwaitRoomForArrays(table.columns, cancel_);
   const auto files =
       Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name), ClusterKeys(table)).Write(table);
-  Operation operation = Append(table, "INSERT", files);
-  operation.set_may_copy_rows(transaction_.MayCopyRows(statement.rows));
-  transaction_.Stage({operation});
+  transaction_.Stage({Append(table, "INSERT", files)});
   return CountRows(files);
 }
 
@@ -193,7 +188,8 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
   const auto rejects_table =
       statement.rejects_table.transform([&](const auto& name) { return RequireRejectsTable(name); });
   const load::Notify notify = [&](std::string notice) { tools_.notices.push_back(std::move(notice)); };
-  const LoadHistory history(table, *transaction_.snapshot(), transaction_.committed());
+  const auto staged = transaction_.snapshot();
+  const LoadHistory history(table, *staged, transaction_.committed());
   if (spool_->depends_on_table()) spool_->FillFor(history, cancel_, notify);
   if (spool_->options().format.objects.only_new) transaction_.NoteObjectsRead(table->id);
   if (spool_->notice()) notify(*spool_->notice());
@@ -225,10 +221,6 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
     loaded.fingerprints = spool_->fingerprints();
   }
   operations.push_back(Append(*table, "LOAD", loaded.files));
-  // A client may send back what COPY gave it. A job's objects are new, or no restore would let a second job go on.
-  operations.back().set_may_copy_rows(
-      !statement.location ||
-      (!spool_->depends_on_table() && MayHaveExport(loaded.input_names, tools_.services.copy_locations)));
   if (changes_record) {
     *operations.back().mutable_append()->mutable_objects() =
         WithDigests(spool_->objects(), loaded.input_names, loaded.fingerprints);

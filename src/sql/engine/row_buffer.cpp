@@ -2,19 +2,13 @@
 
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/parser/expression/constant_expression.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
-#include <duckdb/parser/statement/merge_into_statement.hpp>
-#include <duckdb/parser/tableref/basetableref.hpp>
 
 #include <ranges>
-#include <set>
 
-#include "base/text.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
-#include "sql/dialect/walk.h"
 #include "sql/syntax/parsed_query.h"
 #include "sql/syntax/syntax_tree.h"
 #include "sql/wire/batch.h"
@@ -24,49 +18,6 @@ namespace {
 
 // A whole chunk of long arrays would take tens of megabytes, however few its rows.
 duckdb::idx_t RoomFor(uint64_t rows) { return std::clamp<uint64_t>(rows, 1, STANDARD_VECTOR_SIZE); }
-
-bool IsMergeWithoutInsert(const duckdb::SQLStatement& statement) {
-  const auto* merge = dynamic_cast<const duckdb::MergeIntoStatement*>(&statement);
-  const auto inserts = [](const auto& action) { return action->action_type == duckdb::MergeActionType::MERGE_INSERT; };
-  return merge != nullptr && std::ranges::none_of(merge->actions | std::views::values | std::views::join, inserts);
-}
-
-// Of a MERGE, an INSERT or a SELECT.
-const duckdb::CommonTableExpressionMap& OutermostWith(const duckdb::SQLStatement& statement) {
-  if (const auto* merge = dynamic_cast<const duckdb::MergeIntoStatement*>(&statement)) return merge->cte_map;
-  const auto* insert = dynamic_cast<const duckdb::InsertStatement*>(&statement);
-  if (insert == nullptr) return statement.Cast<duckdb::SelectStatement>().node->cte_map;
-  const bool is_in_query = insert->cte_map.map.empty() && insert->select_statement;
-  return is_in_query ? insert->select_statement->node->cte_map : insert->cte_map;
-}
-
-// At any depth.
-duckdb::case_insensitive_set_t WithNames(duckdb::SQLStatement& statement) {
-  duckdb::case_insensitive_set_t names;
-  const auto add = [&](const duckdb::CommonTableExpressionMap& queries) {
-    for (const auto& named : queries.map) names.insert(named.first);
-  };
-  add(OutermostWith(statement));
-  dialect::Walk{.query = [&](duckdb::QueryNode& node) { add(node.cte_map); }}.Over(statement);
-  return names;
-}
-
-bool NamesTable(duckdb::SQLStatement& statement, const std::function<bool(const std::string&)>& means_with_query) {
-  static constexpr std::array kReaders = {"histogram",   "histogram_values", "query",
-                                          "query_table", "table_changes",    "varve_changed_files"};
-  bool found = false;
-  const auto in_call = [&](dialect::Syntax& expression) {
-    const auto* call = dynamic_cast<const duckdb::FunctionExpression*>(expression.get());
-    found |= call && std::ranges::contains(kReaders, Lowercase(call->function_name));
-  };
-  const auto in_table = [&](dialect::Table& table) {
-    const auto* named = dynamic_cast<const duckdb::BaseTableRef*>(table.get());
-    found |= named && (named->at_clause || !named->schema_name.empty() || !means_with_query(named->table_name));
-    found |= table->type == duckdb::TableReferenceType::SHOW_REF;
-  };
-  dialect::Walk{.table = in_table, .table_call = in_call}.Over(statement);
-  return found;
-}
 
 // Joins the statements' chunks, which mostly have one row each.
 class Reader {
@@ -98,22 +49,6 @@ class Reader {
 bool InsertsOnlyValues(const Statement& statement) {
   const auto* insert = std::get_if<Insert>(&statement.body);
   return insert && InsertsOnlyValues(*insert);
-}
-
-bool MayReadTables(const Query& query, const std::function<bool(const std::string&)>& is_table_name) {
-  duckdb::SQLStatement& statement = *query.parsed->statement;
-  if (IsMergeWithoutInsert(statement)) return false;
-  // A name that no table has cannot mean one, whatever its scope.
-  duckdb::case_insensitive_set_t free_names = WithNames(statement);
-  std::erase_if(free_names, is_table_name);
-  // Any other is sure to hide its table only in the same letter case, and after the outermost WITH has defined it.
-  std::set<std::string> defined;
-  const auto means_with = [&](const std::string& name) { return free_names.contains(name) || defined.contains(name); };
-  for (const auto& [name, with] : OutermostWith(statement).map) {
-    if (NamesTable(*with->query, means_with)) return true;
-    defined.insert(name);
-  }
-  return NamesTable(statement, means_with);
 }
 
 bool AsksForNoRows(const Query& query) {

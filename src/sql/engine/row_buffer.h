@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "sql/cursor.h"
@@ -11,9 +10,6 @@ namespace varve::sql {
 // Whether the statement is INSERT ... VALUES without a subquery, so that it reads no table.
 bool InsertsOnlyValues(const Statement& statement);
 bool InsertsOnlyValues(const Insert& insert);
-// Whether it can add rows and may name a table or a view, other than as its target.
-// `is_table_name` says whether the search path has one of those under a name.
-bool MayReadTables(const Query& query, const std::function<bool(const std::string&)>& is_table_name);
 // Whether it ends in LIMIT 0, which is also what WITH NO DATA is parsed as.
 bool AsksForNoRows(const Query& query);
 

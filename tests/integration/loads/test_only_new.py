@@ -73,6 +73,32 @@ def test_each_object_is_taken_once_and_nothing_new_makes_no_version(feed):
     assert feed.numbers() == [1, 1, 5, 6]
 
 
+def test_a_folder_stands_for_all_that_lies_in_it(feed):
+    assert feed.copy(pattern="") == 0
+    feed.put(1)
+    feed.put(2, name="day=1/deeper")
+    feed.put(3, name="_temporary/part")
+    assert (feed.copy(pattern=""), feed.copy(pattern="**"), feed.numbers()) == (2, 0, [1, 2])
+    assert feed.copy("ONLY_NEW false", pattern="day=1/") == 1
+
+
+@pytest.mark.parametrize("options", ["ONLY_NEW", "ONLY_NEW false", "MARK_LOADED"])
+def test_a_folder_without_its_slash_is_refused(feed, options):
+    feed.put(1, name="sales/first")
+    with pytest.raises(psycopg.errors.UndefinedFile, match="is a folder and no file; end it with /"):
+        feed.copy(options, pattern="sales")
+
+
+@pytest.mark.parametrize("emptying", ["TRUNCATE t", "DELETE FROM t"])
+def test_a_load_that_leaves_an_emptied_table_empty_says_why(owner, emptying):
+    owner.put(1, 2)
+    owner.copy()
+    owner.db.execute(emptying)
+    assert owner.copy() == 0
+    [notice] = owner.notices
+    assert "has had every object that matches (2)" in notice and "without ONLY_NEW" in notice
+
+
 @pytest.mark.parametrize(("remedy", "numbers"), [("ONLY_NEW false", [1, 2, 3]), ("MARK_LOADED", [1, 3])])
 def test_an_object_that_was_overwritten_with_other_content_fails_the_load(feed, remedy, numbers):
     feed.put(1, name="a")
@@ -307,18 +333,15 @@ def test_a_name_forgets_deleted_objects_of_its_earlier_tables(owner):
 @pytest.mark.parametrize(
     "start", ["DROP TABLE t; CREATE TABLE t (n INT)", "CREATE TABLE e (n INT); DROP TABLE t; ALTER TABLE e RENAME TO t"]
 )
-def test_a_new_table_may_repeat_loads_until_it_has_an_object_that_could_be_an_export(owner, start):
-    owner.put(11, 21, 31, 41)
+def test_a_new_table_may_repeat_loads_in_one_statement(owner, start):
+    owner.put(11, 21, 31)
     owner.copy()
-    owner.db.execute("INSERT INTO t VALUES (0)")
-    owner.put(32, "x")
+    owner.put(12, 41, "x")
     owner.db.execute(start)
     owner.copy("MARK_LOADED", pattern="x*")
-    assert (owner.copy(pattern="1*"), owner.copy(pattern="2*")) == (1, 1)
-    owner.db.execute("UPDATE t SET n = -n WHERE n = 11; DELETE FROM t WHERE n = 21")
-    owner.db.execute("OPTIMIZE t")
-    assert (owner.copy(pattern="3*"), owner.numbers()) == (2, [-11, 31, 32])
+    assert (owner.copy(pattern="1*"), owner.copy(pattern="4*")) == (2, 1)
     assert sqlstate(owner.db, owner.sql()) == "55000"
+    assert (owner.copy("ONLY_NEW, RELOAD"), owner.copy(), owner.numbers()) == (2, 0, [11, 12, 21, 31, 41])
 
 
 def test_an_emptied_table_that_took_a_name_is_in_doubt_too(owner):
@@ -328,13 +351,14 @@ def test_an_emptied_table_that_took_a_name_is_in_doubt_too(owner):
     assert sqlstate(owner.db, owner.sql()) == "55000"
 
 
-def test_a_table_that_loads_filled_anew_may_take_a_name(owner):
+def test_a_table_that_loads_filled_anew_catches_up_by_reload_once_it_takes_a_name(owner):
     owner.put(1)
     owner.db.execute(f"CREATE TABLE green (n INT); {owner.sql(table='green')}")
     owner.put(2)
     owner.copy()
     owner.db.execute("DROP TABLE t; ALTER TABLE green RENAME TO t")
-    assert (owner.copy(), owner.numbers()) == (1, [1, 2])
+    assert sqlstate(owner.db, owner.sql()) == "55000"
+    assert (owner.copy("ONLY_NEW, RELOAD"), owner.numbers()) == (1, [1, 2])
 
 
 def test_a_table_that_took_a_name_and_is_first_filled_by_loads_starts_anew(owner):
@@ -342,7 +366,7 @@ def test_a_table_that_took_a_name_and_is_first_filled_by_loads_starts_anew(owner
     owner.copy()
     owner.db.execute("DROP TABLE t")
     owner.db.execute("CREATE TABLE t (n INT)")
-    assert (owner.copy(pattern="1*"), owner.copy(), owner.numbers()) == (1, 1, [1, 2])
+    assert (owner.copy(), owner.numbers()) == (2, [1, 2])
 
 
 @pytest.mark.parametrize("new", [[2], []])
@@ -375,7 +399,8 @@ def test_a_job_goes_on_after_a_restore_and_the_load_of_a_correction(owner):
     owner.delete(2)
     owner.put(3, name="corrected")
     owner.copy("ONLY_NEW false", pattern="corrected.csv")
-    assert (owner.copy(), owner.numbers()) == (1, [1, 3])
+    assert sqlstate(owner.db, owner.sql()) == "55000"
+    assert (owner.copy("ONLY_NEW, RELOAD"), owner.copy(), owner.numbers()) == (1, 0, [1, 3])
 
 
 def test_a_past_version_keeps_what_was_forgotten_later(owner):

@@ -1,9 +1,8 @@
-"""ONLY_NEW doubts an object whose rows were copied out of a table before that was replaced or restored."""
+"""ONLY_NEW refuses an object that has lapsed: one that a table's family has recorded, but its own record lacks."""
 
 import itertools
 from collections import Counter
 
-import psycopg
 import pytest
 
 from tests.support.feed_model import FeedHistory
@@ -15,8 +14,12 @@ CLUSTER_OPTIONS = {"workers": 1, "copy_from": "s3://lake,s3://elsewhere", "copy_
 numbers = itertools.count()
 
 
-def failing(steps, bug):
-    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"bug {bug}"))
+def play(db, steps):
+    """A step that starts with ! must be refused, and is then run with RELOAD."""
+    for step in steps.split(" | "):
+        if step.startswith("!"):
+            assert sqlstate(db, step[1:]) == "55000", step
+        db.execute(step[1:].replace("ONLY_NEW", "ONLY_NEW, RELOAD") if step.startswith("!") else step)
 
 
 @pytest.fixture
@@ -82,21 +85,20 @@ def test_rows_that_came_after_an_object_s_load_may_be_copies_of_it(feed, steps):
 @pytest.mark.parametrize(
     "steps",
     [
-        "{first} | {second} | DROP TABLE t | CREATE TABLE t (n INT) | {second} | {first}",
-        "{first} | {restore} | INSERT INTO t VALUES (0)",
+        "{first} | {second} | DROP TABLE t | CREATE TABLE t (n INT) | {second} | !{first} | {both}",
+        "{first} | {restore} | INSERT INTO t VALUES (0) | !{both}",
         "ALTER TABLE t RENAME TO old | DROP TABLE old | CREATE TABLE u (n INT) | COPY u FROM '{folder}/in/*'"
-        " | ALTER TABLE u RENAME TO old | DROP TABLE old | CREATE TABLE t AS SELECT 0 AS n",
-        "{first} | INSERT INTO t VALUES (0) | {restore}",
-        "{first} | CREATE OR REPLACE TABLE t AS FROM t | TRUNCATE t | COPY t FROM '{folder}/in/1.csv'",
+        " | ALTER TABLE u RENAME TO old | DROP TABLE old | CREATE TABLE t AS SELECT 0 AS n | !{both}",
+        "{first} | INSERT INTO t VALUES (0) | {restore} | {both}",
+        "{first} | CREATE OR REPLACE TABLE t AS FROM t | TRUNCATE t | COPY t FROM '{folder}/in/1.csv' | {both}",
     ],
     ids=["in another order", "written since the restore", "shared spare name", "restored", "truncated"],
 )
-def test_a_table_that_cannot_have_a_copy_loads_again(feed, steps):
+def test_a_table_loads_again_unasked_only_while_it_is_new_or_just_restored(feed, steps):
     db, folder = feed
     restore = f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (0)')}"
     first, second, both = (f"COPY t FROM '{folder}/in/{name}.csv' (ONLY_NEW)" for name in "12*")
-    for step in [*steps.format(first=first, second=second, restore=restore, folder=folder).split(" | "), both]:
-        db.execute(step)
+    play(db, steps.format(first=first, second=second, both=both, restore=restore, folder=folder))
     assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
 
 
@@ -108,18 +110,25 @@ def test_no_random_history_doubles_or_drops_an_object(cluster, model, seeds):
             history = model(cluster, db, seed)
             history.play(25)
             outcomes += history.outcomes
-    assert outcomes.keys() == {"loaded", "reloaded beside rows", "refused"}
+    assert outcomes.keys() == {"loaded", "reloaded beside rows", "refused", "reloaded when told"}
 
 
 @pytest.mark.parametrize(
     "steps",
     [
-        "{first} | {second} | {restore} | {first}",
-        "{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW)",
-        "{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded}",
-        "{second} | CREATE OR REPLACE TABLE t (n INT) | {restore} | INSERT INTO t VALUES (0)",
+        "{first} | {second} | {restore} | {first} | !{both}",
+        "{first} | {second} | {restore} | COPY t FROM '{folder}/*/1.csv' (ONLY_NEW) | !{both}",
+        "{first} | CREATE OR REPLACE TABLE t (n INT) | {second} | RESTORE TABLE t TO VERSION {loaded} | {both}",
+        "{second} | CREATE OR REPLACE TABLE t (n INT) | {restore} | INSERT INTO t VALUES (0) | !{both}",
+        "{second} | {restore} | OPTIMIZE t | COPY t FROM '{folder}/late/*' (MARK_LOADED) | {both}",
     ],
-    ids=["two feeds", "two feeds, of which one has grown", "restored across a replacement", "and written since"],
+    ids=[
+        "two feeds",
+        "two feeds, of which one has grown",
+        "restored across a replacement",
+        "and written since",
+        "marked",
+    ],
 )
 def test_a_restored_table_loads_again(cluster, feed, steps):
     db, folder = feed
@@ -127,9 +136,7 @@ def test_a_restored_table_loads_again(cluster, feed, steps):
     first, second, both = (f"COPY t FROM '{folder}/in/{name}.csv' (ONLY_NEW)" for name in "12*")
     restore = f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (0)')}"
     loaded = commit(db, first)
-    for step in steps.format(first=first, second=second, restore=restore, loaded=loaded, folder=folder).split(" | "):
-        db.execute(step)
-    db.execute(both)
+    play(db, steps.format(first=first, second=second, both=both, restore=restore, loaded=loaded, folder=folder))
     assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
 
 
@@ -185,55 +192,31 @@ def test_a_restored_copy_of_staged_rows_stays_in_doubt(feed, mistake):
 
 
 def test_a_mistaken_mark_can_be_taken_back(feed):
+    """These are also the commits of a mark that was right, so the user must say which it was."""
     db, folder = feed
     load = f"COPY t FROM '{folder}/in/*'"
-    empty = commit(db, "TRUNCATE t")
-    db.execute(f"{load} (MARK_LOADED)")
-    db.execute(f"RESTORE TABLE t TO VERSION {empty}")
-    with db.transaction(force_rollback=True):
-        assert db.execute(f"{load} (ONLY_NEW)").rowcount == 2
-
-    # Beside rows, these are the commits of a mark that was right, so the user must say which it was.
     filled = commit(db, "INSERT INTO t VALUES (0)")
-    db.execute(f"{load} (MARK_LOADED)")
-    db.execute(f"RESTORE TABLE t TO VERSION {filled}")
-    assert sqlstate(db, f"{load} (ONLY_NEW)") == "55000"
-    db.execute(f"{load}; {load} (ONLY_NEW)")
+    play(db, f"{load} (MARK_LOADED) | RESTORE TABLE t TO VERSION {filled} | !{load} (ONLY_NEW) | {load} (ONLY_NEW)")
     assert rows(db, "t") == [(0,), (1,), (2,)]
 
 
 @pytest.mark.parametrize(
     "mistake",
     [
-        "CREATE OR REPLACE TABLE t (n INT)",
-        "DROP TABLE t | UNDROP TABLE t",
-        "CREATE TABLE u AS FROM t | ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t | {load} (MARK_LOADED)",
+        "CREATE OR REPLACE TABLE t (n INT) | {restore} | {load} (ONLY_NEW)",
+        "DROP TABLE t | UNDROP TABLE t | {restore} | {load} (ONLY_NEW)",
+        "{restore} | INSERT INTO t VALUES (0) | CREATE OR REPLACE TABLE t (n INT) | {restore} | {load} (ONLY_NEW)",
+        "CREATE TABLE u AS FROM t | ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t | {load} (MARK_LOADED)"
+        " | {restore} | !{load} (ONLY_NEW)",
     ],
-    ids=["replaced", "undropped", "swapped and marked"],
+    ids=["replaced", "undropped", "restored twice", "swapped and marked"],
 )
-def test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid(cluster, feed, mistake):
+def test_a_restore_across_tables_loads_again_what_was_never_marked(feed, mistake):
     db, folder = feed
-    put_object(cluster, f"{folder.removeprefix('s3://')}/late.csv", b"n\n0\n")
     load = f"COPY t FROM '{folder}/in/*'"
-    good = commit(db, "INSERT INTO t VALUES (0)")
-    for step in [
-        f"{load} (ONLY_NEW)",
-        *mistake.format(load=load).split(" | "),
-        f"RESTORE TABLE t TO VERSION {good}",
-        "INSERT INTO t SELECT 0 FROM generate_series(1, 2)",
-        "MERGE INTO t USING (VALUES (-1)) s (n) ON s.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (s.n)",
-        "DELETE FROM t WHERE n = (SELECT min(n) FROM t)",
-        "CREATE TABLE gone AS SELECT -5 AS n",
-        "WITH v (n) AS (VALUES (-5)), w AS (FROM v) INSERT INTO t SELECT n FROM w",
-        "MERGE INTO t USING gone ON gone.n = t.n WHEN MATCHED THEN UPDATE SET n = -6",
-        "INSERT INTO t WITH v (n) AS (VALUES (-5)) SELECT n FROM v",
-        "MERGE INTO t USING gone ON gone.n = t.n WHEN MATCHED THEN DELETE",
-        "WITH v (n) AS (VALUES (-7)) MERGE INTO t USING v ON v.n = t.n WHEN NOT MATCHED THEN INSERT VALUES (v.n)",
-        f"COPY t FROM '{folder}/late.csv' (ONLY_NEW)",
-        f"{load} (ONLY_NEW)",
-    ]:
-        db.execute(step)
-    assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
+    restore = f"RESTORE TABLE t TO VERSION {commit(db, 'INSERT INTO t VALUES (0)')}"
+    play(db, f"{load} (ONLY_NEW) | " + mistake.format(load=load, restore=restore))
+    assert rows(db, "t") == [(0,), (1,), (2,)]
 
 
 @pytest.mark.parametrize(
@@ -261,8 +244,9 @@ def test_new_rows_do_not_stop_the_reload_of_what_a_restore_undid(cluster, feed, 
         "COPY t FROM {export}",
         "COPY t FROM {export}; RESTORE TABLE t TO VERSION {empty}; COPY t FROM {export}",
         "COPY t FROM STDIN",
-        failing("COPY t FROM {export} (ONLY_NEW)", 3900),
-        failing("INSERT INTO t VALUES (1)", 3900),
+        "COPY t FROM {export} (ONLY_NEW)",
+        "INSERT INTO t VALUES (1)",
+        "INSERT INTO t VALUES (0); UPDATE t SET n = 1",
     ],
 )
 def test_undone_rows_that_were_put_back_are_in_doubt(feed, way_back):
@@ -281,14 +265,15 @@ def test_undone_rows_that_were_put_back_are_in_doubt(feed, way_back):
     assert sqlstate(db, job) == "55000"
 
 
-def test_a_restore_to_before_a_rename_doubts_only_the_loads_of_the_name_s_earlier_tables(feed):
+def test_a_restore_to_before_a_rename_needs_reload(feed):
     db, folder = feed
     job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
     inserted = commit(db, "INSERT INTO t VALUES (0)")
     db.execute(f"COPY t {job}")
     copied = commit(db, "CREATE TABLE green AS FROM t; ALTER TABLE t RENAME TO u")
     db.execute(f"RESTORE TABLE u TO VERSION {inserted}")
-    assert db.execute(f"COPY u {job}").rowcount == 1
+    play(db, f"!COPY u {job}")
+    assert rows(db, "u") == [(0,), (1,)]
 
     db.execute(f"CREATE TABLE live (n INT); COPY live {job}")
     db.execute("DROP TABLE live; ALTER TABLE green RENAME TO live")
@@ -296,7 +281,7 @@ def test_a_restore_to_before_a_rename_doubts_only_the_loads_of_the_name_s_earlie
     assert sqlstate(db, f"COPY live {job}") == "55000"
 
 
-def test_a_restore_takes_back_a_copy_s_doubt_with_its_rows(feed):
+def test_a_restore_to_after_an_object_s_first_load_needs_reload(feed):
     db, folder = feed
     job = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)"
     loaded = commit(db, job)
@@ -305,14 +290,12 @@ def test_a_restore_takes_back_a_copy_s_doubt_with_its_rows(feed):
     copied = commit(db, f"INSERT INTO t FROM t AT (VERSION => {loaded})")
     copied_again = commit(db, "INSERT INTO t FROM t WHERE n = 0")
     for with_copy in (copied, copied_again):
-        db.execute(f"RESTORE TABLE t TO VERSION {good}")
-        assert db.execute(job).rowcount == 1
+        play(db, f"RESTORE TABLE t TO VERSION {good} | !{job}")
         assert rows(db, "t") == [(0,), (1,)]
         db.execute(f"RESTORE TABLE t TO VERSION {with_copy}")
         assert sqlstate(db, job) == "55000"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 3900")
 def test_undone_rows_that_came_back_from_outside_the_folders_for_exports_are_in_doubt(cluster, feed):
     db, folder = feed
     job = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)"
@@ -323,27 +306,53 @@ def test_undone_rows_that_came_back_from_outside_the_folders_for_exports_are_in_
     assert sqlstate(db, job) == "55000"
 
 
-def refused(steps, bug):
-    refusal = psycopg.errors.ObjectNotInPrerequisiteState
-    return pytest.param(steps, marks=pytest.mark.xfail(strict=True, raises=refusal, reason=f"bug {bug}"))
-
-
 @pytest.mark.parametrize(
     "steps",
     [
         "DELETE FROM t | {restore}",
-        refused("CREATE OR REPLACE TABLE t (n INT) | {restore}", 3941),
-        "INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s",
-        "WITH RECURSIVE v (n) AS (SELECT 0 UNION SELECT n FROM v) INSERT INTO t FROM v",
-        "MERGE INTO t USING (WITH v (n) AS (VALUES (5)) FROM v) s ON false WHEN NOT MATCHED THEN INSERT VALUES (s.n)",
-        refused("CREATE TABLE v (n INT) | INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s", 4251),
+        "CREATE OR REPLACE TABLE t (n INT) | {restore}",
+        "CREATE TABLE v (n INT) | INSERT INTO t FROM (WITH v (n) AS (VALUES (0)) FROM v) s",
+        "MERGE INTO t USING (VALUES (-1)) s (n) ON false WHEN NOT MATCHED THEN INSERT VALUES (s.n)",
     ],
 )
-def test_an_undone_load_can_wait_while_nothing_is_copied(feed, steps):
+def test_after_a_write_one_reload_brings_back_what_a_restore_undid(feed, steps):
     db, folder = feed
-    job = f"COPY t FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    job = f"COPY t FROM '{folder}/in/*' (ONLY_NEW)"
     db.execute(f"RESTORE TABLE t TO VERSION {commit(db, job) - 1}")
     good = commit(db, "INSERT INTO t VALUES (0)")
-    for step in steps.format(restore=f"RESTORE TABLE t TO VERSION {good}").split(" | "):
-        db.execute(step)
-    assert db.execute(job).rowcount == 1
+    play(db, steps.format(restore=f"RESTORE TABLE t TO VERSION {good}") + f" | !{job} | {job}")
+    assert db.execute(job.replace("ONLY_NEW", "ONLY_NEW, RELOAD")).rowcount == 0
+    assert rows(db, "t WHERE n > 0") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("separator", ["; ", " | "], ids=["in one transaction", "apart"])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "COPY t {job} | ALTER TABLE t RENAME TO a | ALTER TABLE a RENAME TO b | CREATE TABLE t AS FROM b",
+        "ALTER TABLE t RENAME TO a | ALTER TABLE a RENAME TO b | COPY b {job} | CREATE TABLE t AS FROM b",
+        "CREATE TABLE a (n INT) | COPY a {job} | CREATE TABLE b AS FROM a | DROP TABLE a | ALTER TABLE b RENAME TO a"
+        " | DROP TABLE t | ALTER TABLE a RENAME TO t",
+    ],
+    ids=["loaded before", "loaded after", "through a shared name"],
+)
+def test_a_family_goes_by_all_its_names(feed, steps, separator):
+    db, folder = feed
+    job = f"FROM '{folder}/in/1.csv' (ONLY_NEW)"
+    steps = steps.format(job=job).replace(" | ", separator)
+    assert sqlstate(db, steps.replace(" | ", "; ") + f"; COPY t {job}") == "55000"
+    play(db, steps)
+    assert sqlstate(db, f"COPY t {job}") == "55000"
+
+
+def test_varve_load_takes_a_location_and_reloads_when_told(cluster, feed, loads):
+    db, folder = feed
+    loads.create("(n INT)")
+    for request in range(2):
+        loads.load(f"{folder}/in/", "--only-new", "--request-id", f"{folder} {request}")
+    cluster.sql(f"CREATE OR REPLACE TABLE {loads.table} (n INT); INSERT INTO {loads.table} VALUES (0)")
+    assert "RELOAD" in loads.refusal(f"{folder}/in/", "--only-new")
+    assert "needs an s3:// location" in loads.refusal(loads.csv("n / 1"), "--only-new")
+    loads.load(f"{folder}/in/", "--only-new", "--reload")
+    assert loads.texts() == ["0", "1", "2"]
+    assert sqlstate(db, f"COPY t FROM '{folder}/in/' (RELOAD)") == "22023"

@@ -24,6 +24,7 @@ def test_a_rebuild_from_two_folders_can_run_again(cluster, table, between):
     for folder in ("east", "west"):
         put_object(cluster, f"lake/{table}/{folder}/1.csv", f"region\n{folder}\n".encode())
     east, west = (f"COPY {table} FROM 's3://lake/{table}/{folder}/*' (ONLY_NEW);" for folder in ("east", "west"))
+    west = west.replace("ONLY_NEW", "ONLY_NEW, RELOAD")
     for _ in range(2):
         cluster.sql(f"BEGIN; CREATE OR REPLACE TABLE {table} (region TEXT); {east} {between} {west} COMMIT")
         assert cluster.sql(f"FROM {table} ORDER BY 1") == [("east",), ("west",)]

@@ -3,8 +3,9 @@
 #include <random>
 #include <set>
 
-#include "catalog/files/earlier_tables.h"
+#include "catalog/files/lapsed_objects.h"
 #include "catalog/limits.h"
+#include "catalog/state/state.h"
 #include "sales_fixture.h"
 #include "support/error_code.h"
 
@@ -27,6 +28,24 @@ class ObjectRecordTest : public SalesTest {
 
   static void Add(pb::Operation& operation, uint64_t name, uint64_t tag = 7) {
     for (const uint64_t word : {name, name, tag}) operation.mutable_append()->mutable_objects()->add_taken(word);
+    operation.mutable_append()->mutable_objects()->add_digests(1);
+  }
+
+  pb::Operation Reload(const Names& names, const std::string& table = "sales") {
+    pb::Operation operation = Take(names, true, table);
+    operation.mutable_append()->mutable_objects()->set_reloads(true);
+    return operation;
+  }
+
+  bool IsRefused(uint64_t name, const std::string& table = "sales") {
+    return db.Pin()->LoadsOfFamily({.name = table}, Now(table)->definition().id)->Bars(*Record(table), {name, name});
+  }
+
+  void Upgrade(uint32_t to_rules = kRules) {
+    pb::Command upgrade;
+    upgrade.mutable_open_lease()->set_token(1000 + to_rules);
+    upgrade.mutable_open_lease()->set_rules(rules = to_rules);
+    db.Log(upgrade);
   }
 
   pb::Operation Forget(uint64_t name, const std::string& table = "sales") {
@@ -74,7 +93,7 @@ TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
       ++done["conflict"];
     } else {
       had.insert(names.begin(), names.end());
-      versions[Commit({Take(names, true, table)})] = had;
+      versions[Commit({Reload(names, table)})] = had;
       ++done["load"];
     }
     for (const std::string& checked : tables) {
@@ -84,7 +103,7 @@ TEST_F(ObjectRecordTest, AgreesWithASetForEachVersion) {
         if (record->Find({name, name})) found.insert(name);
       }
       ASSERT_EQ(found, model[checked].rbegin()->second) << step;
-      ASSERT_EQ(record->Entries().size(), found.size() + record->has_other_rows());
+      ASSERT_EQ(record->Entries().size(), found.size());
     }
   }
   EXPECT_EQ(done.size(), 6);
@@ -97,7 +116,44 @@ TEST_F(ObjectRecordTest, ASlowLoadCannotTakeWhatWasLoadedAndForgottenMeanwhile) 
   EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({1})}, seen); }), "40001");
 }
 
-TEST_F(ObjectRecordTest, ACheckpointKeepsWhatARestoreUndidUntilRowsAreCopied) {
+TEST_F(ObjectRecordTest, ACheckpointKeepsWhatARestoreUndidAndWhetherTheTableWasWrittenSince) {
+  const Version first = Commit({Take({1})});
+  Commit({Take({2, 3})});
+  Commit({Restore("sales", 1, 1, first)});
+  db.RestartFromCheckpoint();
+  EXPECT_FALSE(IsRefused(2));
+  const Version seen = db.replica.version();
+  Load();
+  db.RestartFromCheckpoint();
+  EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({2})}, seen); }), "55000");
+  Commit({Take({4}), Reload({2})});
+  EXPECT_TRUE(IsRefused(3));
+  Commit({Forget(3)});
+  EXPECT_FALSE(IsRefused(3));
+}
+
+TEST_F(ObjectRecordTest, TheUpgradeCarriesOverWhatTheLastReleaseRecorded) {
+  rules = 6;
+  Commit({Take({1})});
+  Commit({Take({2})});
+  Commit({Restore("sales", 1, 1, db.replica.version() - 1)});
+  Commit({Rename("sales", 1, "aside"), Create("sales")});
+  Commit({Take({3}, true, "aside")});
+  Commit({Drop("aside", 1), Create("aside")});
+  Load();
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  Upgrade();
+  db.RestartFromCheckpoint();
+  for (const uint64_t name : {1, 2, 3}) {
+    EXPECT_TRUE(IsRefused(name));
+    EXPECT_FALSE(IsRefused(name, "aside")) << "It was never written.";
+  }
+  EXPECT_FALSE(IsRefused(4));
+}
+
+TEST_F(ObjectRecordTest, ALoadAfterARestoreReplaysAsRules6JudgedIt) {
+  rules = 6;
   Commit({Take({1, 2})});
   Commit({Restore("sales", 1, 1, 1)});
   Commit({Take({3})});
@@ -115,8 +171,18 @@ TEST_F(ObjectRecordTest, WhatIsForgottenGoesOnceNoKeptVersionHasIt) {
   EXPECT_EQ(Record()->At(loaded).Entries().size(), 3);
   db.Age(2h);
   EXPECT_EQ(Record()->At(loaded).Entries().size(), 1);
-  EXPECT_TRUE(Record()->has_other_rows());
-  EXPECT_EQ(Record()->Entries().size(), 3);
+  EXPECT_EQ(Record()->Entries().size(), 2);
+}
+
+TEST_F(ObjectRecordTest, ACheckpointKeepsWhereAChangedCloneCameFrom) {
+  Commit({Clone("trial", 1, db.replica.version())});
+  Commit({Truncate("trial", 2)});
+  Load();
+  db.RestartFromCheckpoint();
+  const auto publish = [&] { Commit({Drop("sales", 1), Rename("trial", 2, "sales")}); };
+  EXPECT_EQ(varve::testing::CodeOf(publish), "55000");
+  rules = 6;
+  EXPECT_NO_THROW(publish());
 }
 
 TEST_F(ObjectRecordTest, WritesOfAnEarlierReleaseReplayAsTheyDid) {
@@ -137,7 +203,7 @@ TEST_F(ObjectRecordTest, ALoadAfterARestoreReplaysAsRules4JudgedIt) {
   pb::Operation copy = Append("sales", 1, File(db.NewFileId()));
   copy.set_may_copy_rows(true);
   for (const pb::Operation& operation : {Take({1}), Restore("sales", 1, 1, before), copy}) Commit({operation});
-  rules = kRules;
+  rules = 6;
   EXPECT_EQ(varve::testing::CodeOf([&] { Commit({Take({1})}); }), "55000");
   rules = 4;
   EXPECT_EQ(Commit({Take({1})}), before + 4);
@@ -148,10 +214,7 @@ TEST_F(ObjectRecordTest, AnUpgradeByRules4LeavesTheDoubtsThatItDid) {
   Commit({Rename("sales", 1, "old")});
   Commit({Drop("old", 1), Create("old")});
   Commit({Take({1}, true, "old")});
-  pb::Command upgrade;
-  upgrade.mutable_open_lease()->set_token(1000);
-  upgrade.mutable_open_lease()->set_rules(rules = 4);
-  db.Log(upgrade);
+  Upgrade(4);
   Commit({Create("sales")});
   Load();
   EXPECT_NO_THROW(Commit({Take({1})}));
@@ -173,7 +236,35 @@ TEST_F(ObjectRecordTest, WithoutRoomNewObjectsAreRefusedAndOthersLeaveAGap) {
   Commit({Take({kNew}, true, "fresh")});
 }
 
-TEST_F(ObjectRecordTest, ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom) {
+TEST_F(ObjectRecordTest, LapsedObjectsThatMakeRoomLeaveAGapUntilAMark) {
+  Commit({Take({1})});
+  Commit({Drop("sales", 1), Create("sales")});
+  Load();
+  constexpr uint64_t kMany = LapsedObjects::kMostEntries * 2 / 3;
+  for (const std::string table : {"first", "second"}) {
+    Commit({Create(table)});
+    pb::Operation many = Take({}, true, table);
+    for (uint64_t name = 1; name <= kMany; ++name) Add(many, name);
+    Commit({many, Drop(table, Now(table)->definition().id)});
+  }
+  db.RestartFromCheckpoint();
+  for (const std::string table : {"first", "second"}) {
+    Commit({Create(table)});
+    EXPECT_FALSE(IsRefused(1, table));
+    Commit({Truncate(table, Now(table)->definition().id)});
+  }
+  for (const std::string table : {"sales", "first", "second"}) {
+    EXPECT_TRUE(IsRefused(1, table));
+    EXPECT_EQ(IsRefused(kMany + 1, table), table == "first");
+  }
+  pb::Operation mark = Take({1}, /*must_be_new=*/false, "first");
+  Add(mark, 0, /*tag=*/0);
+  Commit({mark});
+  EXPECT_FALSE(IsRefused(kMany + 1, "first"));
+}
+
+TEST_F(ObjectRecordTest, ByRules6ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom) {
+  rules = 6;
   Commit({Take({1})});
   Commit({Drop("sales", 1), Create("sales")});
   for (const std::string table : {"first", "second"}) {
@@ -182,7 +273,9 @@ TEST_F(ObjectRecordTest, ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom)
     for (uint64_t name = 1; name <= EarlierTables::kMostSpareEntries; ++name) Add(many, name);
     Commit({many, Drop(table, Now(table)->definition().id)});
   }
-  const auto records_of = [&](const std::string& table) { return db.Pin()->earlier_tables()->Of({"", table}).size(); };
+  const auto records_of = [&](const std::string& table) {
+    return db.replica.state().earlier_tables->Of({"", table}).size();
+  };
   db.Age(1s);
   EXPECT_EQ(records_of("first"), 1);
   db.Age(2h);
@@ -192,7 +285,8 @@ TEST_F(ObjectRecordTest, ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom)
   EXPECT_EQ(records_of("second"), 1);
 }
 
-TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
+TEST_F(ObjectRecordTest, ByRules6AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
+  rules = 6;
   const auto earlier_after_replacement = [&](const std::string& table, bool restarts) {
     Commit({Create(table)});
     const Version loaded = Commit({Take({1}, true, table)});
@@ -209,7 +303,7 @@ TEST_F(ObjectRecordTest, AReplacementTakesTheSameRecordsBackAfterACheckpoint) {
     rows_of_query.mutable_append()->mutable_objects();
     Commit({Drop(table, id), replacement, rows_of_query});
     EXPECT_TRUE(Record(table)->Find({1, 1}));
-    return db.Pin()->earlier_tables()->Of({"", table}).size();
+    return db.replica.state().earlier_tables->Of({"", table}).size();
   };
   EXPECT_EQ(earlier_after_replacement("running", false), 1);
   EXPECT_EQ(earlier_after_replacement("restarted", true), 1);

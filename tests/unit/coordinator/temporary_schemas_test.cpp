@@ -94,7 +94,6 @@ class EmptySchemas : public catalog::DraftBase {
     return {};
   }
   bool is_commit() const override { return true; }
-  std::shared_ptr<const catalog::EarlierTables> earlier_tables() const override { return {}; }
   std::shared_ptr<const catalog::ObjectRecord> ObjectsOf(const catalog::TableDefinition&) const override { return {}; }
   std::vector<catalog::pb::Warehouse> Warehouses() const override { return {}; }
   std::shared_ptr<const catalog::Users> users() const override { return std::make_shared<catalog::Users>(); }

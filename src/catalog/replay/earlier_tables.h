@@ -9,9 +9,10 @@
 
 #include "catalog/files/object_record.h"
 #include "catalog/names.h"
+#include "catalog/replay/row_notes.h"
 
-// A job knows its table by name, and a rebuilt table may have got the old one's rows in any way. So ONLY_NEW loads an
-// object that an earlier table of the name had only if the present one provably lacks its rows.
+// Release 0.4.0 refused ONLY_NEW where it guessed that a table had an object's rows from an earlier table of its name.
+// A logged write that it refused must be refused again, so its guesses are kept here. No new write comes this way.
 namespace varve::catalog {
 
 // The records that tables had when they were dropped, renamed or restored, in the order of those events. They outlast
@@ -23,13 +24,22 @@ class EarlierTables {
   static constexpr size_t kMostRecords = 10'000;
   static constexpr size_t kMostSpareEntries = 250'000;
 
+  struct Earlier {
+    NameKey name;
+    Version left = 0;
+    std::shared_ptr<const ObjectRecord> record;  // Null if only the rename is known.
+    std::optional<NameKey> new_name;             // The same as `name` for an UNDROP.
+    bool goes_on = false;
+    bool is_own_past = false;  // Undone by the table that still has the name.
+  };
+
   EarlierTables() = default;
   EarlierTables(const pb::CheckpointHead& head, const Blobs& blobs);
   void Save(pb::CheckpointHead& head, BlobNumbers& blobs) const;
 
   // The newest first.
   std::vector<std::shared_ptr<const ObjectRecord>> Of(const TableName& name, bool with_own_past = true) const;
-  EarlierTables At(Version version) const;
+  const std::vector<Earlier>& all() const { return tables_; }
 
   // `left` must be no older than any before. `record` may be null.
   void Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
@@ -50,15 +60,6 @@ class EarlierTables {
   void Trim(const ObjectRecords& present, const std::function<bool(const NameKey&)>& is_in_use);
 
  private:
-  struct Earlier {
-    NameKey name;
-    Version left = 0;
-    std::shared_ptr<const ObjectRecord> record;  // Null if only the rename is known.
-    std::optional<NameKey> new_name;             // The same as `name` for an UNDROP.
-    bool goes_on = false;
-    bool is_own_past = false;  // Undone by the table that still has the name.
-  };
-
   void EraseSoFar(const NameKey& name);
   // The places in `tables_` of the records that the name sees.
   std::vector<size_t> SeenBy(const TableName& name) const;
@@ -74,9 +75,6 @@ class EarlierTables {
 // until a statement copies rows into it.
 class Doubts {
  public:
-  static constexpr std::string_view kRemedy =
-      "COPY just the objects whose rows it has with MARK_LOADED, and the others without ONLY_NEW";
-
   // `earlier` has the newest first.
   Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier);
   // For writes of rules 4. A restore then ended all doubt of the table's own loads and marks, and none of other
@@ -87,7 +85,7 @@ class Doubts {
 
  private:
   using Entry = ObjectRecord::Entry;
-  using Moment = ObjectRecord::Moment;
+  using Moment = std::array<uint64_t, 2>;  // A version, and one of its loads.
 
   // When the newest source is known to have existed.
   struct Age {
@@ -95,12 +93,14 @@ class Doubts {
     bool had_all = true;  // The earlier table had each source, unchanged.
   };
 
+  // When the table surely had had the object with this content. The version is kNever if it had not.
+  static Moment HadBy(const ObjectRecord& record, const Entry& object);
   bool IsUndone(const ObjectRecord& earlier, const Entry& had) const;
   const Age& AgeBy(const ObjectRecord& earlier);
   bool MayHaveCopy(const ObjectRecord& earlier, const Entry& first);
 
   const ObjectRecord& own_;
-  std::vector<ObjectRecord::Undone> undone_;
+  std::vector<Undone> undone_;
   bool dates_undone_marks_ = false;
   std::vector<std::shared_ptr<const ObjectRecord>> earlier_;
   std::optional<std::vector<Entry>> sources_;  // The objects whose rows the table has read.

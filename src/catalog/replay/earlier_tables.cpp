@@ -1,4 +1,4 @@
-#include "catalog/files/earlier_tables.h"
+#include "catalog/replay/earlier_tables.h"
 
 #include <algorithm>
 #include <ranges>
@@ -62,12 +62,6 @@ std::vector<std::shared_ptr<const ObjectRecord>> EarlierTables::Of(const TableNa
     if (with_own_past || !table.is_own_past || table.name != KeyOf(name)) records.push_back(table.record);
   }
   return records;
-}
-
-EarlierTables EarlierTables::At(Version version) const {
-  EarlierTables past;
-  past.tables_.assign(tables_.begin(), std::ranges::upper_bound(tables_, version, {}, &Earlier::left));
-  return past;
 }
 
 void EarlierTables::Add(const TableName& name, Version left, std::shared_ptr<const ObjectRecord> record,
@@ -151,8 +145,8 @@ void EarlierTables::Trim(const ObjectRecords& present, const std::function<bool(
 }
 
 Doubts::Doubts(const ObjectRecord& own, std::vector<std::shared_ptr<const ObjectRecord>> earlier)
-    : own_(own), undone_(own.StillUndone()), earlier_(std::move(earlier)) {
-  if (!own.has_other_rows() && !own.has_objects()) earlier_.clear();
+    : own_(own), undone_(StillUndone(own)), earlier_(std::move(earlier)) {
+  if (!HasOtherRows(own) && !own.has_objects()) earlier_.clear();
 }
 
 Doubts Doubts::OfRules4(const ObjectRecord& own, const EarlierTables& earlier, const TableName& name) {
@@ -162,8 +156,16 @@ Doubts Doubts::OfRules4(const ObjectRecord& own, const EarlierTables& earlier, c
   return doubts;
 }
 
+Doubts::Moment Doubts::HadBy(const ObjectRecord& record, const Entry& object) {
+  std::optional<Entry> had = record.FindOldest(object.name);
+  if (had && had->content() != object.content()) had = record.Find(object.name);
+  if (!had || had->content() != object.content() || object.name == ObjectRecord::kGap) return {kNever, 0};
+  const bool is_ordered = had->first_load != 0 && had->first_load != ObjectRecord::kLastLoadNumber;
+  return {had->version, is_ordered ? had->first_load : UINT64_MAX};
+}
+
 bool Doubts::IsUndone(const ObjectRecord& earlier, const Entry& had) const {
-  const auto undone = std::ranges::lower_bound(undone_, Version{had.version}, {}, &ObjectRecord::Undone::through);
+  const auto undone = std::ranges::lower_bound(undone_, Version{had.version}, {}, &Undone::through);
   if (undone == undone_.end() || earlier.Find(had.name, undone->after)) return false;
   const Entry first = earlier.FindOldest(had.name, undone->after).value_or(had);
   // A mark may be of rows that the restored version has, unless a load came first.
@@ -182,8 +184,8 @@ const Doubts::Age& Doubts::AgeBy(const ObjectRecord& earlier) {
                   [](const Entry& entry) { return entry.is_unread() || entry.name == ObjectRecord::kOtherRows; });
   }
   for (const Entry& source : *sources_) {
-    const Moment there = earlier.HadBy(source);
-    const Moment here = std::max(own_.HadBy(source), Moment{own_.named(), UINT64_MAX});
+    const Moment there = HadBy(earlier, source);
+    const Moment here = std::max(HadBy(own_, source), Moment{own_.old_notes().named(), UINT64_MAX});
     age.newest = std::max(age.newest, std::min(there, here));
     age.had_all = age.had_all && there[0] != kNever;
   }
@@ -195,10 +197,10 @@ bool Doubts::MayHaveCopy(const ObjectRecord& earlier, const Entry& first) {
   const std::optional<Entry> taken_back = dates_undone_marks_ ? own_.FindOldest(first.name) : std::nullopt;
   const bool is_dated = first.first_load != 0 || (taken_back && taken_back->version == first.version);
   const Moment came = is_dated ? Moment{first.version, first.first_load} : Moment{};
-  if (own_.has_other_rows() && std::max(own_.last_other_rows(), own_.named()) >= came[0]) return true;
+  if (HasOtherRows(own_) && std::max(LastOtherRows(own_), own_.old_notes().named()) >= came[0]) return true;
   const Age& age = AgeBy(earlier);
   // What ONLY_NEW put beside these rows is no more a copy of them than what came in the same load.
-  return age.newest > came && !(age.had_all && earlier.last_other_change() < came[0]);
+  return age.newest > came && !(age.had_all && earlier.old_notes().last_other_change() < came[0]);
 }
 
 bool Doubts::Cover(const ObjectName& object) {
@@ -213,7 +215,7 @@ bool Doubts::Cover(const ObjectName& object) {
     // An entry of 0.3.0 may be of a load or of a mark, so it neither gives a proof nor speaks against a later one.
     if (has_proof && first && first->digest == 0) continue;
     if (MayHaveCopy(*earlier, first.value_or(Entry{object}))) return true;
-    has_proof = AgeBy(*earlier).had_all && !own_.has_other_rows();
+    has_proof = AgeBy(*earlier).had_all && !HasOtherRows(own_);
   }
   return false;
 }

@@ -1,0 +1,122 @@
+"""A clone may not take the place of its source if both have changed since it was made."""
+
+import itertools
+
+import psycopg
+import pytest
+
+from tests.support.sessions import rows, sqlstate
+
+CLUSTER_OPTIONS = {"workers": 1}
+numbers = itertools.count()
+
+REPAIR, LOAD = "UPDATE trial SET amount = 20 WHERE id = 2", "INSERT INTO sales VALUES (3, 30)"
+REPLACE = "CREATE OR REPLACE TABLE sales CLONE trial"
+SWAP = "ALTER TABLE sales RENAME TO spare; ALTER TABLE trial RENAME TO sales; ALTER TABLE spare RENAME TO trial"
+# A bar parts transactions. The last one publishes.
+WAYS = [
+    REPLACE,
+    SWAP,
+    "DROP TABLE sales; ALTER TABLE trial RENAME TO sales",
+    "DROP TABLE sales; CREATE TABLE sales CLONE trial",
+    "ALTER TABLE sales RENAME TO old | ALTER TABLE trial RENAME TO sales",
+    "DROP TABLE sales | ALTER TABLE trial RENAME TO sales",
+    "CREATE TABLE second CLONE trial | CREATE OR REPLACE TABLE sales CLONE second",
+    "ALTER TABLE trial RENAME TO second | CREATE OR REPLACE TABLE sales CLONE second",
+    f"CREATE OR REPLACE TABLE trial CLONE trial | {REPLACE}",
+    f"DROP TABLE trial | UNDROP TABLE trial | {REPLACE}",
+    f"DROP TABLE sales | UNDROP TABLE sales | {REPLACE}",
+    f"ALTER TABLE sales RENAME TO old | ALTER TABLE old RENAME TO sales | {REPLACE}",
+]
+
+
+@pytest.fixture
+def db(cluster):
+    name = f"published{next(numbers)}"
+    with cluster.connect(options=f"-c search_path={name}") as db:
+        db.execute(f"CREATE SCHEMA {name}; CREATE TABLE sales (id INT, amount INT)")
+        play(db, "INSERT INTO sales VALUES (1, 10) | INSERT INTO sales VALUES (2, 2000)")
+        db.execute("CREATE TABLE trial CLONE sales")
+        yield db
+
+
+def play(db, steps):
+    for step in steps.split(" | "):
+        db.execute(step)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_no_spelling_takes_back_a_load(db, way):
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=r"both changed.*TRUNCATE it first"):
+        play(db, f"{REPAIR} | {LOAD} | {way}")
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_repair_is_published_if_its_source_was_only_compacted(db, way):
+    play(db, f"{REPAIR} | OPTIMIZE sales | DELETE FROM sales WHERE id = 9 | COMMENT ON TABLE sales IS 'x' | {way}")
+    assert rows(db, "sales") == [(1, 10), (2, 20)]
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_backup_that_was_only_compacted_can_go_back(db, way):
+    play(db, f"DELETE FROM sales | {LOAD} | OPTIMIZE trial | {way}")
+    assert rows(db, "sales") == [(1, 10), (2, 2000)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "DELETE FROM {} WHERE id = 1",
+        "TRUNCATE {}",
+        "ALTER TABLE {} ADD note TEXT",
+        "MERGE INTO {} t USING (VALUES (1)) s (id) ON s.id = t.id WHEN MATCHED THEN UPDATE SET amount = 0",
+    ],
+)
+def test_each_change_of_rows_or_columns_counts(db, change):
+    play(db, f"{change.format('trial')} | {change.format('sales')}")
+    assert sqlstate(db, REPLACE) == "55000"
+
+
+def test_a_rebuilt_or_renamed_source_counts_too(db):
+    db.execute(REPAIR)
+    assert sqlstate(db, f"CREATE OR REPLACE TABLE sales AS FROM sales; {REPLACE}") == "55000"
+    play(db, f"{LOAD} | ALTER TABLE sales RENAME TO revenue")
+    assert sqlstate(db, "CREATE OR REPLACE TABLE revenue CLONE trial") == "55000"
+
+
+def test_a_load_counts_that_commits_while_the_clone_s_transaction_is_open(cluster, db):
+    [(schema,)] = db.execute("SELECT current_schema()")
+    db.execute("BEGIN; CREATE OR REPLACE TABLE trial CLONE sales")
+    cluster.sql(LOAD.replace("sales", f"{schema}.sales"))
+    play(db, f"COMMIT | {REPAIR}")
+    assert sqlstate(db, REPLACE) == "55000"
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        f"TRUNCATE sales; {REPLACE}",
+        f"TRUNCATE sales; {SWAP}",
+        "CREATE OR REPLACE TABLE sales AS SELECT * FROM trial",
+        f"CREATE OR REPLACE TABLE trial CLONE sales | {REPAIR} | DELETE FROM trial WHERE id = 3 | {REPLACE}",
+    ],
+)
+def test_the_ways_round_that_the_error_names_work(db, way):
+    play(db, f"{REPAIR} | {LOAD}")
+    assert sqlstate(db, REPLACE) == "55000"
+    assert rows(db, "sales") == [(1, 10), (2, 2000), (3, 30)]
+    play(db, way)
+    assert rows(db, "sales") == [(1, 10), (2, 20)]
+
+
+def test_a_published_clone_can_be_published_again_until_its_source_changes(db):
+    play(db, f"{REPAIR} | {REPLACE} | DELETE FROM trial WHERE id = 1 | {REPLACE} | {REPAIR} | {LOAD}")
+    assert sqlstate(db, REPLACE) == "55000"
+    db.execute("CREATE OR REPLACE TABLE trial CLONE sales")
+    assert rows(db, "trial") == [(2, 20), (3, 30)]
+
+
+def test_two_tables_that_began_as_clones_can_go_on_swapping(db):
+    for _ in range(3):
+        play(db, f"{REPAIR} | {SWAP} | {LOAD}")
+    assert rows(db, "sales") == [(1, 10), (2, 20), (3, 30), (3, 30)]
