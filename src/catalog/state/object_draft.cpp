@@ -45,6 +45,8 @@ void ObjectDraft::OnClonedFromPast(TableChange& clone, const TableDefinition& so
 
 void ObjectDraft::OnCreated(TableChange& created, const pb::Operation& operation) {
   if (old_) return old_->OnCreated(created, operation.clone().undrop());
+  const pb::Operation::Clone& clone = operation.clone();
+  if (clone.undrop() && KeyOf(NameOf(clone.source())) == KeyOf(created.definition.name)) return;
   if (operation.has_clone()) return NoteArrival(created);
   if (created.definition.kind == pb::TABLE) ToChange(created).NoteRowsAsOf(0, new_version());
 }

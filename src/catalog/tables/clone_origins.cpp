@@ -66,9 +66,6 @@ class CloneOrigins::Follower {
   void Drop(uint64_t name, TableId table) {
     of_last_dropped_ = Take(name);
     if (table != 0) Keep(table, of_last_dropped_);
-    for (Origin& origin : origins_) {
-      if (origin.source_now == name) origin.source_now = origin.source_then;
-    }
   }
 
   void Undrop(const pb::Operation& operation) {

@@ -35,7 +35,7 @@ class CloneOrigins {
   struct Origin {
     uint64_t clone = 0;
     uint64_t source_then = 0;
-    uint64_t source_now = 0;  // It differs from `source_then` while a rename has the source elsewhere.
+    uint64_t source_now = 0;  // This follows the source's renames.
     bool clone_changed = false;
     bool source_changed = false;
 

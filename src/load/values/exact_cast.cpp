@@ -222,8 +222,7 @@ std::optional<std::string> CastText(duckdb::ClientContext& context, Vector& from
 // As in PostgreSQL, only text and json have a cast to jsonb. Any other value becomes what a json column would get.
 std::optional<std::string> CastThroughJson(duckdb::ClientContext& context, Vector& from, Vector& to,
                                            duckdb::idx_t count) {
-  const auto as_json = [](const LogicalType& part) { return embedded::IsJsonb(part) ? LogicalType::JSON() : part; };
-  Vector jsons(duckdb::TypeVisitor::VisitReplace(to.GetType(), as_json), count);
+  Vector jsons(LogicalType::JSON(), count);
   if (auto problem = TryCastExactly(context, from, jsons, count)) return problem;
   return TryCast(context, jsons, to, count) ? std::nullopt : std::optional(NotValid(to.GetType(), {}));
 }
@@ -301,7 +300,7 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   if (from.GetType() == LogicalType::BLOB && IsText(type)) return CastBytesAsText(context, from, to, count);
   if (IsText(from.GetType()) && type.IsNested()) return CastNestedText(context, from, to, count);
   if (from.GetType() == LogicalType::VARCHAR) return CastText(context, from, to, count, form);
-  if (duckdb::TypeVisitor::Contains(type, embedded::IsJsonb)) return CastThroughJson(context, from, to, count);
+  if (embedded::IsJsonb(type)) return CastThroughJson(context, from, to, count);
   if (!TryCast(context, from, to, count)) return NotValid(type, {});
   if (HasMoreDimensions(from.GetType(), type) && duckdb::VectorOperations::HasNotNull(from, count))
     return Unfit(type, "it has more dimensions");

@@ -61,24 +61,22 @@ def test_a_time_in_utc_loads_alike_in_any_zone(db):
 
 
 @pytest.mark.parametrize(
-    ("column", "values"),
+    "values",
     [
-        ("{}", [{"b": 1, "a": ["x", None]}, None]),
-        ("{}", [[1.5, 2.0], []]),
-        ("{}", pa.array([[("k", 1)]], pa.map_(pa.string(), pa.int64()))),
-        ("{}", [{"at": dt.datetime(2026, 1, 31, 20, tzinfo=dt.UTC), "day": dt.date(2026, 1, 31)}]),
-        ("{}", [7, None]),
-        ("{}[]", [[{"b": 1, "a": 2}, None]]),
-        ("STRUCT(n INT, doc {})", [{"n": 1, "doc": {"b": [1], "a": True}}]),
-        ("STRUCT(n INT, doc {})", [{"n": 1, "doc": '{"b":1,"a":2}'}]),
+        [{"b": 1, "a": ["x", None]}, None],
+        [[1.5, 2.0], []],
+        pa.array([[("k", 1)]], pa.map_(pa.string(), pa.int64())),
+        [{"at": dt.datetime(2026, 1, 31, 20, tzinfo=dt.UTC), "day": dt.date(2026, 1, 31)}],
+        [[{"b": 1, "a": 2}, None]],
+        [7, None],
     ],
 )
-def test_parquet_loads_into_jsonb_as_into_json(db, column, values):
-    for table in ("json", "jsonb"):
-        db.execute(f"CREATE OR REPLACE TABLE of_{table} (v {column.format(table)})")
-        copy(db, "FORMAT parquet", parquet(values), f"of_{table}")
+def test_parquet_loads_into_jsonb_as_into_json(db, values):
+    for kind in ("json", "jsonb"):
+        db.execute(f"CREATE OR REPLACE TABLE of_{kind} (v {kind})")
+        copy(db, "FORMAT parquet", parquet(values), f"of_{kind}")
     loaded = rows(db, "(SELECT v::text FROM of_jsonb)")
-    assert loaded == rows(db, f"(SELECT v::{column.format('jsonb')}::text FROM of_json)")
+    assert loaded == rows(db, "(SELECT v::jsonb::text FROM of_json)")
     assert len(loaded) == len(values)
 
 

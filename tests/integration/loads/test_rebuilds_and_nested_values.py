@@ -81,13 +81,14 @@ def test_what_a_table_loaded_after_its_renaming_is_in_doubt_under_the_old_name(c
     assert numbers_after(cluster, job, name) == [1, 2]
 
 
-def test_a_renamed_table_and_its_filled_successor_may_share_a_feed(cluster, name):
+def test_a_renamed_table_and_its_filled_successor_share_a_feed_by_reload(cluster, name):
     job = feed(cluster, name)
     cluster.sql(f"ALTER TABLE {name} RENAME TO {name}_old; CREATE TABLE {name} AS FROM {name}_old")
     cluster.sql(job.replace("ONLY_NEW", "MARK_LOADED"))
     put_object(cluster, f"lake/{name}/in/2.csv", b"n\n2\n")
     cluster.sql(job.replace(name, f"{name}_old", 1))
-    assert numbers_after(cluster, job, name) == [1, 2]
+    assert numbers_after(cluster, job, name) == [1]
+    assert numbers_after(cluster, job.replace("ONLY_NEW", "ONLY_NEW, RELOAD"), name) == [1, 2]
 
 
 SHAPES = [
