@@ -196,9 +196,11 @@ CloneOrigins CheckedCloneOrigins(const State& state, const pb::Write& write) {
   CloneOrigins origins = state.clone_origins;
   if (write.rules() < 7) return origins;
   origins.Follow(write, [&](TableId id) {
-    const TableHistory* table = state.tables.Find(id);
-    return table && table->dropped() > write.base_version() &&
-           table->MayHaveChanged(write.base_version(), {}, /*trusts_pins=*/true);
+    const TableHistory& table = *state.tables.Find(id);
+    const auto now = table.At(state.timeline.version());
+    return CloneOrigins::Source{.name = now ? std::optional(KeyOf(now->definition().name)) : std::nullopt,
+                                .changed_unseen = table.dropped() > write.base_version() &&
+                                                  table.MayHaveChanged(write.base_version(), {}, /*trusts_pins=*/true)};
   });
   return origins;
 }
@@ -333,8 +335,8 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     if (write.has_expiry()) RequireToExpire(state, write);
     CheckFiles(state, files);
     draft = CheckedDraft(state, write);
-    state.clone_origins =
-        CheckedCloneOrigins(state, write);  // This is last, since nothing may refuse the write after it.
+    // This comes last, since nothing may refuse the write after it.
+    state.clone_origins = CheckedCloneOrigins(state, write);
   } catch (const Error& error) {
     return Refusal(error);
   }

@@ -12,7 +12,8 @@ namespace {
 // No table's ID has this bit, so it tells a name from a dropped clone.
 constexpr uint64_t kIsName = uint64_t{1} << 63;
 
-uint64_t HashOf(const auto& table) { return kIsName | HashOfName(KeyOf({table.schema(), table.name()})); }
+uint64_t HashOf(const NameKey& name) { return kIsName | HashOfName(name); }
+uint64_t HashOf(const auto& table) { return HashOf(KeyOf({table.schema(), table.name()})); }
 
 bool ChangesRowsOrColumns(const pb::Operation& operation) {
   const pb::Operation::Rewrite& rewrite = operation.rewrite();
@@ -26,8 +27,8 @@ bool ChangesRowsOrColumns(const pb::Operation& operation) {
 // Takes the operations of one write, in order.
 class CloneOrigins::Follower {
  public:
-  Follower(std::vector<Origin>& origins, const std::function<bool(TableId)>& changed_unseen)
-      : origins_(origins), changed_unseen_(changed_unseen) {}
+  Follower(std::vector<Origin>& origins, const FindSource& find_source)
+      : origins_(origins), find_source_(find_source) {}
 
   void Add(const pb::Operation& operation) {
     const uint64_t name = HashOf(operation.table());
@@ -95,12 +96,17 @@ class CloneOrigins::Follower {
   void Clone(const pb::Operation& operation) {
     const pb::Operation::Clone& clone = operation.clone();
     const uint64_t name = HashOf(operation.table());
-    const uint64_t source = HashOf(clone.source());
+    const uint64_t source_then = HashOf(clone.source());
+    // The name that a past version had may be another table's by now.
+    const Source past = clone.has_version() ? find_source_(clone.source().id()) : Source();
+    const bool is_dropped = clone.has_version() && !past.name;
+    const uint64_t source_now = past.name ? HashOf(*past.name) : source_then;
+    const uint64_t source = is_dropped ? clone.source().id() : source_now;
     // A table that replaces itself by its clone stays the clone of what it was.
     std::vector<Origin> origins = source == name && operation.keeps_grants() ? of_last_dropped_ : Of(source);
-    if (source != name) {
-      const bool is_behind = clone.has_version() && changed_unseen_(clone.source().id());
-      origins.insert(origins.begin(), {.source_then = source, .source_now = source, .source_changed = is_behind});
+    if (source_then != name && source_now != name) {
+      origins.insert(origins.begin(),
+                     {.source_then = source_then, .source_now = source_now, .source_changed = past.changed_unseen});
     }
     origins.resize(std::min(origins.size(), kMostOrigins));
     NoteChangeOfSource(name);
@@ -132,7 +138,7 @@ class CloneOrigins::Follower {
   }
 
   std::vector<Origin>& origins_;
-  const std::function<bool(TableId)>& changed_unseen_;
+  const FindSource& find_source_;
   std::vector<Origin> of_last_dropped_;
   std::set<uint64_t> truncated_;  // The writer has given up these tables' rows.
 };
@@ -160,8 +166,8 @@ void CloneOrigins::Collect(const std::function<bool(TableId)>& is_kept) {
                 [&](const Origin& origin) { return (origin.clone & kIsName) == 0 && !is_kept(origin.clone); });
 }
 
-void CloneOrigins::Follow(const pb::Write& write, const std::function<bool(TableId)>& changed_unseen) {
-  Follower follower(origins_, changed_unseen);
+void CloneOrigins::Follow(const pb::Write& write, const FindSource& find_source) {
+  Follower follower(origins_, find_source);
   for (const pb::Operation& operation : write.operations()) follower.Add(operation);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "catalog/checkpoint.pb.h"
@@ -20,13 +21,20 @@ class CloneOrigins {
   // A clone of a clone remembers this many of the tables before it.
   static constexpr size_t kMostOrigins = 8;
 
+  // What has become of a table whose committed version a write clones.
+  struct Source {
+    std::optional<NameKey> name;  // It has none if it is dropped.
+    bool changed_unseen = false;  // It has changed since the writer's snapshot.
+  };
+  using FindSource = std::function<Source(TableId)>;
+
   CloneOrigins() = default;
   explicit CloneOrigins(const pb::CheckpointHead& head);
   void Save(pb::CheckpointHead& head) const;
 
   // Follows a write that is otherwise allowed. It throws 55000 if that publishes such a clone, and is then of no
-  // further use. `changed_unseen` tells whether a table has changed since the writer's snapshot.
-  void Follow(const pb::Write& write, const std::function<bool(TableId)>& changed_unseen);
+  // further use.
+  void Follow(const pb::Write& write, const FindSource& find_source);
   // Forgets the dropped clones that no UNDROP can bring back any more.
   void Collect(const std::function<bool(TableId)>& is_kept);
 

@@ -1,6 +1,7 @@
 """Random histories of grants, roles, replacements, restores, clones, moves and dropped columns, against a model."""
 
 import contextlib
+import copy
 import os
 import random
 from collections import Counter
@@ -87,9 +88,17 @@ def test_users_get_what_is_open_and_nothing_else(cluster, seed, swaps):
         first = commit(admin, "; ".join(history.setup()))
         users = {user: stack.enter_context(cluster.connect(user=user, password="p")) for user in history.users}
         for _ in range(STEPS):
+            before = copy.deepcopy(history, {id(chance): chance})
             statement = history.step(version(admin) + 1)
             print(history.version, statement)
-            assert commit(admin, statement) == history.version
+            try:
+                assert commit(admin, statement) == history.version
+            except psycopg.errors.ObjectNotInPrerequisiteState as error:
+                # The model does not follow which clones have changed, so it takes such a step back.
+                if "and its clone have both changed" not in str(error):
+                    raise
+                history = before
+                continue
             check_changes(admin, history, first)
             listed = answer(admin, f"FROM sys.grants WHERE starts_with(user_name, 'h{seed}_')")
             assert set(listed) == history.listed_grants()

@@ -59,7 +59,7 @@ def test_a_clone_and_its_source_go_their_own_ways(cluster, db):
     assert data_objects(cluster) == files
     db.execute("INSERT INTO past VALUES (7); TRUNCATE t; CREATE TABLE IF NOT EXISTS past CLONE t")
     assert [rows(db, name) for name in ("past", "present", "t")] == [[(1,), (7,)], [(1,), (2,)], []]
-    db.execute("CREATE OR REPLACE TABLE t CLONE past")
+    db.execute("TRUNCATE t; CREATE OR REPLACE TABLE t CLONE past")
     assert rows(db, "t") == [(1,), (7,)]
 
 

@@ -133,7 +133,7 @@ TEST_F(ObjectRecordTest, ACheckpointKeepsWhatARestoreUndidAndWhetherTheTableWasW
 }
 
 TEST_F(ObjectRecordTest, TheUpgradeCarriesOverWhatTheLastReleaseRecorded) {
-  rules = 6;
+  Upgrade(6);
   Commit({Take({1})});
   Commit({Take({2})});
   Commit({Restore("sales", 1, 1, db.replica.version() - 1)});
