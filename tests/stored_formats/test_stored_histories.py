@@ -17,6 +17,8 @@ CASES = [(sample, history) for sample, own in histories.SAMPLES.items() for hist
 CHANGED = {
     # The staged table is of one family with the protected table that it replaced, which binds her by a policy.
     "opened": {"user reads staged after step 3": "42501"},
+    # That release did not note whether a restore was a table's last write, so the object that it undid needs RELOAD.
+    "load_undone": {"admin loads b": "55000", "admin reads what is loaded": "[(2, 3, 400)]"},
 }
 
 
