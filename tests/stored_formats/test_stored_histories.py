@@ -13,7 +13,7 @@ CLUSTER_OPTIONS = {"workers": 1}
 CASES = [(sample, history) for sample, own in histories.SAMPLES.items() for history in own]
 
 # Where a later release's rule answers otherwise on purpose, this has the new answers, by history and question.
-# CHANGELOG.md must name that rule. The record itself never changes.
+# docs/upgrading/ must name that rule. The record itself never changes.
 CHANGED = {
     # The staged table is of one family with the protected table that it replaced, which binds her by a policy.
     "opened": {"user reads staged after step 3": "42501"},

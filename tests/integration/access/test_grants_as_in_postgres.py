@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.sessions import answer, sqlstate
 
-CHANGELOG = Path(__file__).parents[3] / "CHANGELOG.md"
+UPGRADING = Path(__file__).parents[3] / "docs/upgrading.md"
 USERS = "CREATE USER ada PASSWORD 'p'; CREATE ROLE team; CREATE ROLE bob; GRANT team TO ada"
 TABLES = """CREATE SCHEMA s; CREATE TABLE s.t (region text, a int); INSERT INTO s.t VALUES ('north', 1), ('south', 2);
     CREATE TABLE s.bound (region text, a int); INSERT INTO s.bound VALUES ('north', 1), ('south', 2);
@@ -198,8 +198,8 @@ def test_a_revocation_on_a_table_tells_of_a_grant_on_its_schema(cluster, varve):
     assert notices == ['"ada" still has that through a grant on schema "s"; revoke that too']
 
 
-def test_the_changelog_lists_the_grants_to_look_at(varve):
+def test_the_upgrade_lists_the_grants_to_look_at(varve):
     varve.admin.execute("GRANT ADMIN ON s.t TO bob; GRANT SELECT ON s.bound TO ada; GRANT READ ON SCHEMA s TO team")
-    query = re.search(r"### Grants and erasing.*?```sql\n(.*?)```", CHANGELOG.read_text(), re.DOTALL)[1]
+    query = re.search(r"Check the stored grants.*?```sql\n(.*?)```", UPGRADING.read_text(), re.DOTALL)[1]
     listed = [row for row in answer(varve.admin, query) if row[1] != "dropped table"]
     assert listed == [("bob", "table", "s.t", "admin"), ("ada", "table", "s.bound", "read")]

@@ -2,7 +2,7 @@
 
 Each page gets a new cluster, on which its `sql` blocks run in order, in one session. The page may say more:
 
-- A page that links to shop.sql starts with that shop.
+- A page that links to shop.sql starts with that shop. COPY may use the bucket s3://lake.
 - A statement whose comment says "fails with 42501" must fail with that code.
 - A `text` block right after an `sql` block is the result of its last statement. There, "..." stands for any text.
 - A block after the comment "<!-- not run: REASON -->" is left out.
@@ -20,10 +20,10 @@ from tests.support.cluster import Cluster, default_binary
 
 ROOT = Path(__file__).parents[3]
 # The examples of these pages need tables that the pages do not make.
-NOT_RUN = {"derived-files", "loading", "sort-order", "summaries", "versions"}
+NOT_RUN = {"derived-files", "sort-order", "summaries"}
 PAGES = [page for page in sorted(ROOT.glob("docs/*.md")) if "```sql" in page.read_text() and page.stem not in NOT_RUN]
 SQL_BLOCK = re.compile(
-    r"(<!-- not run: .*? -->\n)?^```sql\n(.*?)^```\n(?:```text\n(.*?)^```)?", re.DOTALL | re.MULTILINE
+    r"(<!-- not run: .*? -->\n)?^ *```sql\n(.*?)^ *```\n(?:```text\n(.*?)^```)?", re.DOTALL | re.MULTILINE
 )
 STATEMENT = re.compile(r"(.*?);( *--[^\n]*)?\n", re.DOTALL)
 
@@ -57,11 +57,13 @@ def run_statement(connection, statement, comment):
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.stem)
 def test_a_pages_sql_does_what_it_shows(make_cluster, page):
     text = page.read_text()
-    cluster = make_cluster(workers=1)
+    blocks = SQL_BLOCK.findall(text)
+    assert sum(bool(printed) for *_, printed in blocks) == text.count("```text"), "a result follows no statement"
+    cluster = make_cluster(workers=1, copy_from="s3://lake", copy_to="s3://lake")
     if "(shop.sql)" in text:
         cluster.varve("sql", input=(ROOT / "docs/shop.sql").read_text())
     with cluster.connect() as connection:
-        for is_left_out, block, printed in SQL_BLOCK.findall(text):
+        for is_left_out, block, printed in blocks:
             if is_left_out:
                 continue
             assert not STATEMENT.sub("", block).strip(), f"a statement lacks its semicolon in\n{block}"
