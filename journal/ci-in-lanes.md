@@ -12,7 +12,7 @@ so each further one cost another run.
 | Change | What was measured |
 |---|---|
 | `.deps` lies outside the clone | In a second clone, all 354 compilations of DuckDB were hits. So were a precompiled header and an object of the AddressSanitizer build. One build takes 0.3 GB of the cache, which is bounded at 10 GB |
-| clang-tidy's passes are remembered | Two files took 22 s, and under 1 s the second time. A second clone found the first one's pass |
+| clang-tidy's passes are remembered | Two files took 22 s, and under 1 s the second time. A second clone found the first one's pass. Naming the passes of all 995 files takes 22 s with four jobs |
 | Nothing compiles once a cluster runs | Not timed |
 | The test that waits ten minutes has a lane of its own | It no longer takes one of the eight places |
 | A side lane runs files that are no fault tests | Not timed by itself |

@@ -50,7 +50,10 @@ that end in a random order. No lane was ever idle while a file awaited its sort.
 The background also gains by leaving a period alone until the first sort has brought all its rows. The two changes were not
 measured apart, and the time to settle a real table was not measured.
 
-`compaction.cpp` had 297 lines that planned, ran and committed. Those jobs now have four files, with about twice as many.
+`chosen-3` passed twice of two on four cores of a busy host, with an ordinary build. It had 41 and 167 reads of the chosen copy, where
+5 are needed. It was not run under a sanitizer for this entry.
+
+`compaction.cpp` had 297 lines that planned, ran and committed. Those jobs now have four files, with 540.
 
 ## Left as it is
 
