@@ -122,10 +122,7 @@ void Collect(State& state) {
     const TableHistory* table = state.tables.Find(id);
     return table ? std::optional(table->oldest_kept()) : std::nullopt;
   });
-  state.clone_origins.Collect([&](TableId id) {
-    const TableHistory* table = state.tables.Find(id);
-    return table && !table->collected();
-  });
+  state.clone_origins.Collect(state.tables);
   CollectDerived(state, holds);
 }
 

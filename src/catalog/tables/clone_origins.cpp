@@ -1,5 +1,7 @@
 #include "catalog/tables/clone_origins.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -132,7 +134,8 @@ class CloneOrigins::Follower {
     throw Error("55000",
                 "table \"{0}\" and its clone have both changed since the clone was made, so putting the clone in its "
                 "place would take back the changes of \"{0}\"; nothing was committed. Repair \"{0}\" itself, or a new "
-                "clone. To give those changes up, TRUNCATE it first in the same transaction, or make it with CREATE OR "
+                "clone. To give those changes up, TRUNCATE it first in the same transaction (after UNDROP, if it is "
+                "dropped), or make it with CREATE OR "
                 "REPLACE TABLE ... AS SELECT",
                 spelling);
   }
@@ -161,9 +164,16 @@ void CloneOrigins::Save(pb::CheckpointHead& head) const {
   }
 }
 
-void CloneOrigins::Collect(const std::function<bool(TableId)>& is_kept) {
-  std::erase_if(origins_,
-                [&](const Origin& origin) { return (origin.clone & kIsName) == 0 && !is_kept(origin.clone); });
+void CloneOrigins::Collect(const Tables& tables) {
+  if (origins_.empty()) return;
+  absl::flat_hash_set<uint64_t> kept;
+  for (const Tables::Naming& naming : tables.Namings()) {
+    const TableHistory* table = tables.Find(naming.table);
+    if (table && table->horizon() < naming.to) kept.insert({naming.table, HashOf(naming.name)});
+  }
+  std::erase_if(origins_, [&](const Origin& origin) {
+    return !kept.contains(origin.clone) || !(kept.contains(origin.source_then) || kept.contains(origin.source_now));
+  });
 }
 
 void CloneOrigins::Follow(const pb::Write& write, const FindSource& find_source) {

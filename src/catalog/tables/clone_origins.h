@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "catalog/checkpoint.pb.h"
-#include "catalog/names.h"
+#include "catalog/tables/tables.h"
 
 namespace varve::catalog {
 
@@ -35,8 +35,8 @@ class CloneOrigins {
   // Follows a write that is otherwise allowed. It throws 55000 if that publishes such a clone, and is then of no
   // further use.
   void Follow(const pb::Write& write, const FindSource& find_source);
-  // Forgets the dropped clones that no UNDROP can bring back any more.
-  void Collect(const std::function<bool(TableId)>& is_kept);
+  // Forgets each origin whose clone or source is gone, so that no UNDROP can bring it back any more.
+  void Collect(const Tables& tables);
 
  private:
   // Each table is given by the hash of its name, except that a dropped clone is given by its ID.

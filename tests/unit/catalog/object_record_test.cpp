@@ -185,6 +185,19 @@ TEST_F(ObjectRecordTest, ACheckpointKeepsWhereAChangedCloneCameFrom) {
   EXPECT_NO_THROW(publish());
 }
 
+TEST_F(ObjectRecordTest, AChangedCloneMayTakeItsSourcesNameOnceThatHasLeftRetention) {
+  Commit({Clone("trial", 1, db.replica.version())});
+  Commit({Truncate("trial", 2)});
+  Load();
+  const auto publish = [&] { Commit({Rename("trial", 2, "sales")}); };
+  db.Age(2h);
+  Commit({Drop("sales", 1)});
+  db.Age(1s);
+  EXPECT_EQ(varve::testing::CodeOf(publish), "55000");
+  db.Age(2h);
+  EXPECT_NO_THROW(publish());
+}
+
 TEST_F(ObjectRecordTest, WritesOfAnEarlierReleaseReplayAsTheyDid) {
   rules = 3;
   const Version loaded = Commit({Take({1, 2})});
