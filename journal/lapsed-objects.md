@@ -50,6 +50,9 @@ reaches them. So the program as a whole grew, against an estimate of 450 lines f
 At the first lease of this release, the old records become lapsed objects, and so do the objects that restores of 0.3.0 undid.
 What 0.4.0 had already dropped to make room cannot come back.
 
+On a running cluster, 119 further random histories doubled no row and met no refusal that the rule forbids. Thirty histories that
+0.4.0 played kept their versions and rows through the upgrade, and all 55 loads that would have doubled a row were then refused.
+
 ## What users lose
 
 - A table that is refilled by two statements needs `RELOAD` in the second.

@@ -106,5 +106,5 @@ class RestoreHistory(FeedHistory):
 
     def undrop(self, name):
         self.begin_anew()
-        for statement in [f"DROP TABLE {name}", "COMMIT", "BEGIN", f"UNDROP TABLE {name}"]:
+        for statement in [f"DROP TABLE {name}", "COMMIT", f"UNDROP TABLE {name}", "BEGIN"]:
             self.run(statement)

@@ -289,8 +289,7 @@ std::optional<std::string> TryCastExactly(duckdb::ClientContext& context, Vector
   const LogicalType type = to.GetType();
   if (!form.leaves.empty()) {
     auto read = ReadLeaves(context, from, count, form, type);
-    if (!read) return read.error();
-    return TryCastExactly(context, *read, to, count, {.date_format = form.date_format});
+    return read ? TryCastExactly(context, *read, to, count) : std::optional(read.error());
   }
   if (HasRepeatedKey(from, count)) return Unfit(type, kRepeatedKey);
   if (from.GetType() == type) {
