@@ -133,10 +133,14 @@ class RestrictedSnapshot final : public Snapshot {
 
   // Null unless some of `open` has been closed since. Hiding it instead would change a table within a transaction.
   std::shared_ptr<Visibility> RevokingVisibility(const TableDefinition& table, Version at,
-                                                 const std::set<ColumnId>& open) const {
+                                                 const std::set<ColumnId>& open) {
     std::shared_ptr<Visibility> newer = newer_visibility_;
-    return !newer || std::ranges::includes(newer->OpenColumns(table, at, Purpose::kKeepReading), open) ? nullptr
-                                                                                                       : newer;
+    if (!newer) return nullptr;
+    // A later rebuild must not end the transaction's reads. But a table that was gone before it began is open only
+    // through the grants on its family, so a revocation of those must reach it.
+    const Purpose purpose =
+        at < version() && visibility_.IsGone(table.id) ? Purpose::kReadChanges : Purpose::kKeepReading;
+    return std::ranges::includes(newer->OpenColumns(table, at, purpose), open) ? nullptr : newer;
   }
 
   std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at, Purpose purpose) {

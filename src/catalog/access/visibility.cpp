@@ -40,6 +40,11 @@ const Lineage* Visibility::LineageOf(TableId table) {
   return lineages_.Of(table);
 }
 
+bool Visibility::IsGone(TableId table) {
+  const Lineage* lineage = LineageOf(table);
+  return lineage && lineage->last.fate.dropped != kNever;
+}
+
 std::optional<std::set<ColumnId>> Visibility::LimitOn(const pb::Grant& grant, const Past& past, Purpose purpose) {
   if (purpose == Purpose::kKeepReading) return std::nullopt;
   const std::lock_guard lock(mutex_);

@@ -32,6 +32,8 @@ class Visibility {
   bool HidesRowsOf(TableId table);
   // Whether a grant on more than its columns opens some version.
   bool OpensAnyVersion(TableId table);
+  // Whether the table is dropped, and no live one has replaced it or brought it back.
+  bool IsGone(TableId table);
   // Throws 42501.
   [[noreturn]] void Refuse(const TableDefinition& table, Version at);
 

@@ -188,6 +188,44 @@ def test_a_revocation_reaches_an_open_transaction(shop, first, give, take):
         shop.user.rollback()
 
 
+@pytest.mark.parametrize(
+    "take",
+    [
+        "REVOKE {0}_role FROM {0}",
+        "REVOKE SELECT ON t FROM {0}_role",
+        "REVOKE SELECT ON t FROM {0}_role; GRANT SELECT (y) ON t TO {0}_role",
+    ],
+)
+def test_a_revocation_closes_a_rebuilt_tables_past_in_an_open_transaction(shop, take):
+    """Her grant on the dropped table stays, and counts only while she may read today's."""
+    shop.grant("SELECT ON t")
+    shop.admin.execute(f"""CREATE ROLE {shop.name}_role; GRANT {shop.name}_role TO {shop.name};
+        ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT x, 2 AS y FROM old; DROP TABLE old;
+        GRANT SELECT ON t TO {shop.name}_role""")
+    shop.user.execute("BEGIN; FROM t")
+    assert rows(shop.user, shop.past) == [(1,)]
+    shop.admin.execute(take.format(shop.name))
+    try:
+        assert sqlstate(shop.user, f"FROM {shop.past}") == DENIED
+    finally:
+        shop.user.rollback()
+
+
+def test_an_open_transaction_reads_a_rebuilt_tables_past_during_the_next_rebuild(shop):
+    shop.grant("SELECT ON t")
+    steps = [
+        "CREATE TABLE new AS FROM t",
+        f"ALTER TABLE t RENAME TO old; ALTER TABLE new RENAME TO t; GRANT SELECT ON t TO {shop.name}",
+        "DROP TABLE old",
+    ]
+    versions = [commit(shop.admin, step) for step in steps * 2]
+    past = f"t AT (VERSION => {versions[2]})"
+    shop.user.execute("BEGIN; FROM t")
+    for step in steps:
+        shop.admin.execute(step)
+        assert rows(shop.user, past) == rows(shop.user, "t") == [(1,)]
+
+
 @pytest.mark.parametrize("change", ["CREATE OR REPLACE TABLE t (y INT)", "DROP TABLE t; CREATE TABLE t (y INT)"])
 def test_an_open_transaction_reads_on_without_a_revocation(shop, change):
     shop.grant("READ ON t")
