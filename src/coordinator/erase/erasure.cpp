@@ -19,22 +19,30 @@ using catalog::TableId;
 Erasure ErasureOf(const Catalog& catalog, const catalog::TableName& name) {
   const catalog::Tables& tables = catalog.state().tables;
   Erasure erasure{name};
+  std::set<TableId> holders;
   for (const catalog::Tables::Naming& naming : tables.NamingsOf(name)) {
-    const auto definition = LastDefinitionOfTable(catalog, naming.table);
-    if (!definition) continue;
-    if (naming.to == kNever) {
+    holders.insert(naming.table);
+    if (const auto definition = naming.to == kNever ? LastDefinitionOfTable(catalog, naming.table) : nullptr) {
       erasure.name = definition->name;
       erasure.live = naming.table;
     }
-    if (naming.to == kNever || tables.Find(naming.table)->dropped() != kNever) erasure.tables.insert(naming.table);
   }
-  // An heir has a higher ID than the table that it continues, so one pass from the newest finds the whole line.
-  std::set<TableId> line = {erasure.live};
+  // What a table has replaced or brought back is its own past, and is spared with it.
+  catalog::Lineages lineages([&](TableId id) { return tables.FateOf(id, catalog.version()); });
+  const auto is_spared = [&](TableId id) {
+    const catalog::Lineage* lineage = lineages.Of(id);
+    return lineage && lineage->last.id != erasure.live && lineage->last.fate.dropped == kNever &&
+           LastDefinitionOfTable(catalog, lineage->last.id);
+  };
+  // An heir has a higher ID than the table that it continues, so one pass from the newest finds each whole line.
+  std::set<TableId> lines;
   for (const auto& [id, table] : tables.all() | std::views::reverse) {
-    const bool is_of_line = table.heir() != 0 && line.contains(table.heir());
-    if (is_of_line) line.insert(id);
     const bool was_dropped_so = table.dropped_as() && catalog::KeyOf(*table.dropped_as()) == catalog::KeyOf(name);
-    if ((is_of_line || was_dropped_so) && LastDefinitionOfTable(catalog, id)) erasure.tables.insert(id);
+    const bool is_of_line = lines.contains(table.heir());
+    if (!is_of_line && (!(holders.contains(id) || was_dropped_so) || is_spared(id))) continue;
+    const bool is_table = LastDefinitionOfTable(catalog, id) != nullptr;
+    if (is_table || is_of_line) lines.insert(id);
+    if (is_table) erasure.tables.insert(id);
   }
   return erasure;
 }

@@ -14,8 +14,9 @@ namespace varve::coordinator {
 
 using DataFiles = absl::flat_hash_set<catalog::FileId>;
 
-// An Erasure names the tables whose past one VACUUM expires: the table that has the name, those that it has replaced or
-// brought back, and every dropped table that has had the name. It never has a second live table.
+// An Erasure names the tables whose past one VACUUM expires: the table that has the name, every dropped table that has
+// had it, and those that these have replaced or brought back. It never has a second live table, nor one that a second
+// live table has replaced or brought back.
 //
 // After dbt has rebuilt `customers` twice, those are today's table and the two that were dropped as
 // `customers__dbt_backup`.

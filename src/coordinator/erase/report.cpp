@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/files/table_files.h"
 #include "catalog/state/state.h"
 #include "sql/derived/copy_order.h"
 
@@ -34,8 +35,10 @@ class Reporter {
     for (const TableId id : erasure.tables) {
       own_families_.insert(families().Of(id));
       const auto definition = LastDefinitionOfTable(before, id);
-      for (const catalog::pb::TableRef& source : definition->options.cloned_from())
+      for (const catalog::pb::TableRef& source : definition->options.cloned_from()) {
+        source_names_.insert(catalog::KeyOf({source.schema(), source.name()}));
         source_families_.insert(FamilyOf({source.schema(), source.name()}));
+      }
       for (const catalog::IndexedFile& file : KeptFiles(*before.state().tables.Find(id)))
         own_files_.insert(file.data_id());
     }
@@ -70,6 +73,7 @@ class Reporter {
   const catalog::Families& families() const { return after_.state().tables.families(); }
   FamilyId FamilyOf(const catalog::TableName& name) const { return families().Of(catalog::KeyOf(name)); }
   bool IsOwn(FamilyId family) const { return family != 0 && own_families_.contains(family); }
+  bool IsSource(FamilyId family) const { return family != 0 && source_families_.contains(family); }
   std::string OwnName() const { return catalog::DisplayName(erasure_.name); }
 
   void AddRewrites() {
@@ -99,16 +103,15 @@ class Reporter {
     if (keeps_past) Remains(kind, name, fmt::format("RETAIN keeps its versions from {} on", later.horizon()));
   }
 
-  // A file does not tell the catalog which columns it has, so any that is older than the last change of columns counts.
+  // A file does not tell the catalog which columns it has. Nor does its age, since the commit that drops a column may
+  // also add files that have it. So every file counts, until a rebuild gives the table new columns.
   void AddDroppedColumns() {
     const TableHistory* history = after_.state().tables.Find(erasure_.live);
     const auto table = history ? history->At(after_.version()) : nullptr;
     if (!table || table->definition().last_column_id <= table->definition().columns.size()) return;
-    const Version changed = std::max(table->definition().columns_changed, history->created());
-    const auto is_older = [&](const catalog::LiveFile& live) { return live.file.birth_version() < changed; };
-    if (std::ranges::none_of(table->Prune({}), is_older)) return;
+    if (table->files().file_count == 0) return;
     Remains("dropped columns", OwnName(),
-            "older files may keep their values; rebuild it with CREATE OR REPLACE TABLE ... AS SELECT");
+            "its files may keep their values; rebuild it with CREATE OR REPLACE TABLE ... AS SELECT");
   }
 
   // Gives the reason why another table may have the rows, if there is one.
@@ -117,12 +120,17 @@ class Reporter {
       const catalog::TableName name{source.schema(), source.name()};
       if (IsOwn(FamilyOf(name))) return fmt::format("it is a clone of \"{}\"", catalog::DisplayName(name));
     }
+    const auto is_own_source = [&](const catalog::pb::TableRef& source) {
+      return source_names_.contains(catalog::KeyOf({source.schema(), source.name()})) ||
+             IsSource(FamilyOf({source.schema(), source.name()}));
+    };
+    if (std::ranges::any_of(definition.options.cloned_from(), is_own_source))
+      return fmt::format("it was cloned from the same source as \"{}\"", OwnName());
     const auto is_shared = [&](const catalog::IndexedFile& file) { return own_files_.contains(file.data_id()); };
     if (std::ranges::any_of(KeptFiles(other), is_shared)) return fmt::format("it shares files with \"{}\"", OwnName());
     const FamilyId family = families().Of(definition.id);
     if (IsOwn(family)) return fmt::format("renames or rebuilds link its names with \"{}\"", OwnName());
-    if (family != 0 && source_families_.contains(family))
-      return fmt::format("\"{}\" is a clone of it, or of a table that shared its names", OwnName());
+    if (IsSource(family)) return fmt::format("\"{}\" is a clone of it, or of a table that shared its names", OwnName());
     return std::nullopt;
   }
 
@@ -130,7 +138,12 @@ class Reporter {
     if (erasure_.tables.contains(id) || other.horizon() >= other.dropped()) return;
     const auto definition = LastDefinitionOfTable(after_, id);
     const auto relation = definition ? Relation(other, *definition) : std::nullopt;
-    if (relation) RemainsIn(other.dropped() == kNever ? "table" : "dropped table", id, *relation);
+    const catalog::Lineage* lineage = relation ? lineages_.Of(id) : nullptr;
+    if (!lineage) return;
+    // A table that was replaced or brought back is erased by the name of the last one in its line.
+    const TableId last = LastDefinitionOfTable(after_, lineage->last.id) ? lineage->last.id : id;
+    if (!named_.insert(last).second) return;
+    RemainsIn(after_.state().tables.Find(last)->dropped() == kNever ? "table" : "dropped table", last, *relation);
   }
 
   void RemainsIn(std::string kind, TableId id, std::string detail) {
@@ -184,7 +197,9 @@ class Reporter {
   std::set<FamilyId> own_families_;
   std::set<FamilyId> source_families_;
   DataFiles own_files_;
+  std::set<catalog::NameKey> source_names_;           // These outlast the families of sources that are forgotten.
   std::vector<std::pair<Version, Version>> expired_;  // Each range leaves out its end.
+  std::set<TableId> named_;                           // These related tables are listed already.
   ReportRows done_;
   ReportRows remains_;
   std::set<std::vector<std::string>> listed_;

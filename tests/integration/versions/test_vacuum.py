@@ -150,10 +150,38 @@ def test_a_clone_is_listed_once_it_shares_no_file(cluster, db, schema):
     assert remaining(answer(db, "VACUUM twin RETAIN 0 HOURS")) == {("table", "clients")}
 
 
-def test_a_renamed_table_takes_those_that_it_replaced(db):
+def test_another_clone_of_the_same_source_is_listed(cluster, db, schema):
+    db.execute(CREATE.replace("customers", "source"))
+    db.execute("CREATE TABLE customers CLONE source; CREATE TABLE twin CLONE source")
+    shared = keys(db, schema)
+    db.execute("DROP TABLE source; DELETE FROM twin WHERE id = 8; DELETE FROM customers WHERE id = 9")
+    for table in "source", "twin", "customers":
+        db.execute(f"VACUUM {table} RETAIN 0 HOURS")
+    wait_until(lambda: not any(is_stored(cluster, key) for key in shared), "the shared file to go")
+    db.execute("DELETE FROM customers WHERE id = 7")
+    assert remaining(answer(db, ERASE)) == {("table", "twin")}
+
+
+@pytest.mark.parametrize(
+    "later", ["CREATE OR REPLACE TABLE archive AS SELECT 1 AS id", "DROP TABLE archive | UNDROP TABLE archive"]
+)
+def test_the_past_of_a_table_that_once_had_the_name_is_spared(db, later):
+    db.execute(CREATE)
+    archived = commit(db, "ALTER TABLE customers RENAME TO archive")
+    for transaction in f"{later} | {CREATE}".split(" | "):
+        db.execute(transaction)
+    assert remaining(answer(db, ERASE)) == {("table", "archive")}
+    assert read(db, archived, "archive") == [(7,)]
+    db.execute("VACUUM archive RETAIN 0 HOURS")
+    assert read(db, archived, "archive") == "72000"
+
+
+@pytest.mark.parametrize("later", ["SELECT 1", "DROP TABLE clients"])
+def test_a_renamed_table_takes_those_that_it_replaced(db, later):
     first = commit(db, CREATE)
     db.execute("CREATE OR REPLACE TABLE customers AS SELECT * FROM customers WHERE id <> 7")
     db.execute("ALTER TABLE customers RENAME TO clients")
+    db.execute(later)
     db.execute("VACUUM clients RETAIN 0 HOURS")
     assert read(db, first) == "72000"
 
@@ -241,9 +269,17 @@ def test_derived_files_are_built_again(cluster, db, schema):
     wait_until(lambda: not any(is_stored(cluster, key) for key in old_files), "the old files to go")
 
 
-def test_dropped_columns_are_listed_until_a_rebuild(db):
-    db.execute(CREATE)
-    db.execute("ALTER TABLE customers DROP email")
+@pytest.mark.parametrize(
+    "history",
+    [
+        f"{CREATE} | ALTER TABLE customers DROP email",
+        f"{CREATE}; ALTER TABLE customers DROP email",
+        f"{CREATE} | TRUNCATE customers; INSERT INTO customers VALUES (7, 'c7'); ALTER TABLE customers DROP email",
+    ],
+)
+def test_dropped_columns_are_listed_until_a_rebuild(db, history):
+    for transaction in history.split(" | "):
+        db.execute(transaction)
     assert remaining(answer(db, ERASE)) == {("dropped columns", "customers")}
     db.execute("CREATE OR REPLACE TABLE customers AS SELECT * FROM customers")
     assert remaining(answer(db, ERASE)) == set()
