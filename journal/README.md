@@ -41,6 +41,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Reads without the store have a lease](read-lease.md)
 - [Retention and pins in the catalog](retention-and-pins.md)
 - [Erasing rows with `VACUUM`](erasing.md)
+- [Trying the new rights and `VACUUM`](trying-the-new-rights.md)
 - [The file index](file-index.md)
 - [Rewrites, restores and clones in the catalog](repairs.md)
 - [A repeat is never executed](repeats.md)

@@ -86,8 +86,7 @@ wrong: it fits only the rule itself.
 The guess at spare names moved from `protected_names` to `replay/spare_names` (68 lines), where only old logs reach it. So the code is no
 shorter. What went is the guessing: the manual's five rules became two.
 
-## Left
+## The limits in a replay
 
-Expired tables now leave the catalog at other times than in 0.4.0, and they count towards the limit of 100,000. So a logged write of
-0.4.0 that was decided by that limit could replay otherwise. Only keeping `successions` for the replay would prevent it. The changelog has a step for
-such a store, and no test shows it.
+Expired tables now leave the catalog at other times than in 0.4.0, where they counted towards two limits. A replay that this could
+change stops instead: see [the trial of these rules](trying-the-new-rights.md).

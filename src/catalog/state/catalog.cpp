@@ -36,6 +36,15 @@ void CloseLease(State& state, LeaseId lease) {
 // No coordinator since 0.1.0 has had a lease, and that release has committed nothing.
 bool IsNew(const State& state) { return !state.old_view_sources && state.timeline.version() == 0; }
 
+// From rules 7 on, a record goes when its table expires, so that no limit rests on which expired tables are known.
+void CollectObjectRecords(State& state) {
+  state.object_records.Collect([&](TableId id) {
+    const TableHistory* table = state.tables.Find(id);
+    const bool stays = table && !(state.has_agreed_families && table->collected());
+    return stays ? std::optional(table->oldest_kept()) : std::nullopt;
+  });
+}
+
 pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
   if (IsNew(state)) {
     const auto users = std::make_shared<Users>(*state.users);
@@ -54,6 +63,7 @@ pb::Outcome OpenLease(State& state, const pb::Command::OpenLease& request) try {
     state.tables.set_families(FirstFamilies(state.tables, state.timeline.version()));
     NoteOpenedTables(state.tables, state.timeline.version());
     CarryOverOldRecords(state);
+    CollectObjectRecords(state);
   }
   pb::Outcome outcome;
   outcome.set_lease(state.leases.Open(request));
@@ -114,14 +124,14 @@ void Collect(State& state) {
   const Holds holds = state.leases.CombineHolds(state.slot);
   // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
   if (holds.seen_slot == 0) return;
+  const size_t known_before = state.tables.size();
   Garbage garbage = state.tables.Collect(holds, state.timeline.version());
+  if (!state.has_agreed_families)
+    state.expired_room.NoteForgotten(known_before - state.tables.size(), state.tables, state.object_records);
   state.has_more_garbage = garbage.full();
   state.files.Release(std::move(garbage.dead.ids));
   state.files.Release(std::move(garbage.dead.masked_data));
-  state.object_records.Collect([&](TableId id) {
-    const TableHistory* table = state.tables.Find(id);
-    return table ? std::optional(table->oldest_kept()) : std::nullopt;
-  });
+  CollectObjectRecords(state);
   state.clone_origins.Collect(state.tables);
   CollectDerived(state, holds);
 }
@@ -152,6 +162,8 @@ pb::Outcome ApplyCommand(State& state, const pb::Command& command, Timestamp tim
   pb::Outcome outcome;
   switch (command.kind_case()) {
     case pb::Command::kCommit:
+      if (const pb::Write& write = command.commit().write(); write.rules() < 7)
+        state.expired_room.RequireSameOutcome(write, state.tables, state.object_records, *state.earlier_tables);
       return ApplyCommit(state, command.lease(), command.commit(), time);
     case pb::Command::kOpenLease:
       return OpenLease(state, command.open_lease());

@@ -29,8 +29,8 @@ class Catalog {
   static Catalog Load(const Blobs& blobs);
   Blobs Save() const;
 
-  // `slot` must be slot() + 1. One outcome for each command. Throws 0A000, and changes nothing, only if the batch has a
-  // command from a newer release.
+  // `slot` must be slot() + 1. One outcome for each command. It throws only if the log cannot be followed, and the
+  // catalog is then of no further use: 0A000 for a command of a newer release, and 55000 as replay/expired_room.h says.
   std::vector<pb::Outcome> Apply(Slot slot, const pb::Batch& batch);
 
   // For a copy that starts a new database: closes all leases, and drops every past version and derived file.

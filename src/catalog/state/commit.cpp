@@ -174,13 +174,20 @@ void CheckNewSchemas(const State& state, const pb::Write& write) {
   }
 }
 
+// Replicas may differ in the expired tables that they still know, so those take no room. They did under earlier rules,
+// but ExpiredRoom lets no such write get here if that could matter.
+void CheckTableCount(const Tables& tables, const Draft& draft) {
+  const size_t created = std::ranges::count(draft.tables, nullptr, &TableChange::base);
+  if (created == 0 || tables.size() + created <= kMaxTables) return;
+  const size_t expired = std::ranges::count_if(tables.all() | std::views::values, &TableHistory::collected);
+  if (tables.size() - expired + created <= kMaxTables) return;
+  throw Error(sqlstate::kLimitExceeded, "there may be at most {} tables, with dropped ones still in retention",
+              kMaxTables);
+}
+
 Draft CheckedDraft(const State& state, const pb::Write& write) {
   Draft draft = MakeDraft(write, LatestState(state));
-  const size_t created = std::ranges::count(draft.tables, nullptr, &TableChange::base);
-  if (state.tables.size() + created > kMaxTables) {
-    throw Error(sqlstate::kLimitExceeded, "there may be at most {} tables, with dropped ones still in retention",
-                kMaxTables);
-  }
+  CheckTableCount(state.tables, draft);
   if (write.rules() > 0) CheckDefinitionBytes(state, draft);
   CheckNewSchemas(state, write);
   if (write.rules() > 3) CheckDeclaredNames(state.tables, draft, write.base_version(), state.timeline.version());

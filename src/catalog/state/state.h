@@ -11,6 +11,7 @@
 #include "catalog/files/loaded_files.h"
 #include "catalog/files/object_record.h"
 #include "catalog/replay/earlier_tables.h"
+#include "catalog/replay/expired_room.h"
 #include "catalog/state/batches.h"
 #include "catalog/state/later_milestones.h"
 #include "catalog/state/requests.h"
@@ -34,6 +35,7 @@ struct State {
   FileFates files;
   Tables tables;
   bool has_agreed_families = false;  // A lease of rules 7 or later has been opened.
+  ExpiredRoom expired_room;
   std::shared_ptr<const DerivedFiles> derived = std::make_shared<DerivedFiles>();
   bool has_more_garbage = false;  // The last step of collection stopped at its bound.
   PackedQueue<pb::HistoryRecord> history;
