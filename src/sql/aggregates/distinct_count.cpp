@@ -258,6 +258,17 @@ bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb
 
 void ThrowOutsideDomain() { throw duckdb::InternalException("a value lies outside its table's statistics"); }
 
+void WriteHashedValues(Vector& values, size_t count, SetWriter& writer) {
+  WithHashedType(values.GetType(), [&]<typename T, typename Kind>(T, Kind) {
+    values.Flatten(count);
+    const std::span<const T> items(FlatVector::GetData<T>(values), count);
+    if constexpr (std::is_same_v<T, string_t>) {
+      for (const string_t& text : items) __builtin_prefetch(text.GetData());
+    }
+    for (const T& item : items) Kind::Set::Write(Kind::ValueOf(item), writer);
+  });
+}
+
 void CollectDistinctValues(BoundAggregateExpression& count, const pb::IntegerDomain& domain) {
   const LogicalType& type = count.children[0]->return_type;
   const auto collect = [&]<typename T, typename Kind>(T, Kind) {

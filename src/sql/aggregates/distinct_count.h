@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "sql/wire/fragment_plan.pb.h"
+#include "sql/wire/set_encoding.h"
 
 // count(DISTINCT x) by sets. Grouping by x on the workers barely shrinks their input, and every row is then hashed
 // twice more; sets are small to send and cheap to unite, above all those of integers with known bounds.
@@ -17,6 +18,9 @@ std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, cons
 // Whether one thread is sure to hold the hash sets of an argument of that type.
 bool HashSetsFit(duckdb::ClientContext& context, const duckdb::LogicalType& type, duckdb::LogicalOperator& input);
 [[noreturn]] void ThrowOutsideDomain();
+
+// Adds the first `count` of `values`, none of which is NULL, to the hash set that `writer` is writing.
+void WriteHashedValues(duckdb::Vector& values, size_t count, SetWriter& writer);
 
 // Turns a count into the aggregate that returns the set of its argument's values as a BLOB.
 void CollectDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);

@@ -3,16 +3,16 @@
 #include <duckdb/common/exception.hpp>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <span>
 
-// A piece has its values in the order of their slots, so a reader that first makes room for all writes its own slots
-// in order too.
 namespace varve::sql {
 namespace {
 
 constexpr int kMaxBits = 32;
+constexpr size_t kValuesAhead = 32;
 
 template <typename T>
 T Load(const char* from) {
@@ -129,14 +129,20 @@ void ValueSet<Value>::InsertPiece(std::string_view piece, duckdb::ArenaAllocator
   std::string_view bytes = piece.substr(1);
   const auto count = Load<uint32_t>(Take(bytes, sizeof(uint32_t)));
   Reserve(std::min<size_t>(count, bytes.size() / sizeof(uint32_t)), arena);
-  for (uint32_t i = 0; i < count; ++i) {
-    if constexpr (kHoldsBytes) {
-      const auto size = Load<uint32_t>(Take(bytes, sizeof(uint32_t)));
-      const std::string_view value(Take(bytes, size), size);
-      Add(value, HashOf(value), arena);
-    } else {
-      Add({}, Load<uint64_t>(Take(bytes, sizeof(uint64_t))), arena);
+  // It hashes some values before it adds them, so that their cache misses overlap.
+  std::array<std::pair<std::string_view, uint64_t>, kValuesAhead> room;
+  for (size_t done = 0; done < count; done += room.size()) {
+    const auto batch = std::span(room).first(std::min(room.size(), count - done));
+    for (auto& [value, hash] : batch) {
+      if constexpr (kHoldsBytes) {
+        const auto size = Load<uint32_t>(Take(bytes, sizeof(uint32_t)));
+        hash = HashOf(value = {Take(bytes, size), size});
+      } else {
+        hash = Load<uint64_t>(Take(bytes, sizeof(uint64_t)));
+      }
+      Prefetch(hash);
     }
+    for (const auto& [value, hash] : batch) Add(value, hash, arena);
   }
 }
 

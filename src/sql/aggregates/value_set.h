@@ -24,6 +24,15 @@ class ValueSet {
     }
   }
 
+  // Adds `value` to a set that is being written, just as Encode would.
+  static void Write(Value value, SetWriter& writer) {
+    if constexpr (kHoldsBytes) {
+      writer.AddBytes(value, HashOf(value));
+    } else {
+      writer.AddHash(HashOf(value));
+    }
+  }
+
   void Prefetch(uint64_t hash) const { __builtin_prefetch(slots_ + (hash >> 32 >> (32 - bits_))); }
   void Insert(Value value, uint64_t hash, duckdb::ArenaAllocator& arena);
   void InsertAll(const ValueSet& other, duckdb::ArenaAllocator& arena);

@@ -1,5 +1,7 @@
 #include "exec/kernels/groups/distinct_sets.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <ranges>
 
 #include "sql/aggregates/distinct_count.h"
@@ -12,8 +14,7 @@ DistinctSets::DistinctSets(Terms& terms, const duckdb::BoundAggregateExpression&
       domain_(domain),
       key_(terms, *call.children[0], numberings,
            domain.size() != 0 ? GroupKey::Wanted::kValues : GroupKey::Wanted::kSmallNumbers),
-      taken_(terms, call),
-      arena_(duckdb::BufferAllocator::Get(terms.scan().context)) {}
+      taken_(terms, call) {}
 
 void DistinctSets::Add(const Batch& batch, const simd::Groups& groups) {
   const Integers keys = key_.Get(batch);
@@ -42,14 +43,7 @@ void DistinctSets::Close(size_t groups, bool is_whole) {
 
 void DistinctSets::Finalize(const int64_t* groups, size_t count, duckdb::Vector& out) {
   for (size_t i = 0; i < count; ++i) {
-    if (!is_whole_ && !key_.is_value()) {
-      EncodeNumbered(pairs_.ValuesOf(groups[i]), out, i);
-      continue;
-    }
-    const std::span<const uint64_t> bitmap = pairs_.BitmapOf(groups[i]);
-    const std::string_view set = is_whole_        ? writer_.OfCount(pairs_.CountOf(groups[i]))
-                                 : bitmap.empty() ? writer_.OfAscending(pairs_.ValuesOf(groups[i]))
-                                                  : writer_.OfBitmap(bitmap);
+    const std::string_view set = Encode(groups[i]);
     duckdb::FlatVector::GetData<duckdb::string_t>(out)[i] =
         set.size() <= duckdb::string_t::INLINE_LENGTH
             ? duckdb::string_t(set.data(), set.size())
@@ -57,20 +51,31 @@ void DistinctSets::Finalize(const int64_t* groups, size_t count, duckdb::Vector&
   }
 }
 
-void DistinctSets::EncodeNumbered(std::span<const uint32_t> numbers, duckdb::Vector& out, size_t row) {
-  const duckdb::AggregateFunction& function = call_.function;
-  arena_.Reset();
-  duckdb::AggregateInputData input(call_.bind_info.get(), arena_);
-  duckdb::data_ptr_t state = arena_.AllocateAligned(function.state_size(function));
-  function.initialize(function, state);
+std::string_view DistinctSets::Encode(size_t group) {
+  if (is_whole_) return writer_.OfCount(pairs_.CountOf(group));
+  if (!key_.is_value()) return EncodeNumbered(pairs_.ValuesOf(group));
+  const std::span<const uint64_t> bitmap = pairs_.BitmapOf(group);
+  return bitmap.empty() ? writer_.OfAscending(pairs_.ValuesOf(group)) : writer_.OfBitmap(bitmap);
+}
+
+std::string_view DistinctSets::EncodeNumbered(std::span<const uint32_t> numbers) {
+  listed_.clear();
   for (const auto batch : numbers | std::views::chunk(kBatchRows)) {
     std::ranges::copy(batch, values_.get());
     duckdb::Vector& values = decoded_.Fresh(call_.children[0]->return_type);
     key_.Decode({values_.get()}, batch.size(), values);
-    function.simple_update(&values, input, 1, state, batch.size());
+    if (domain_.size() == 0) {
+      sql::WriteHashedValues(values, batch.size(), writer_);
+      continue;
+    }
+    const int64_t* integers = ToIntegers(values, batch.size(), integers_).value().values;
+    if (simd::Offsets(integers, domain_.min(), domain_.size(), 0, batch.size(), offsets_.get()))
+      sql::ThrowOutsideDomain();
+    listed_.append_range(std::span(offsets_.get(), batch.size()));
   }
-  duckdb::Vector states(duckdb::LogicalType::POINTER, duckdb::data_ptr_cast(&state));
-  function.finalize(states, input, out, 1, row);
+  if (domain_.size() == 0) return writer_.TakeHashed();
+  hwy::VQSort(listed_.data(), listed_.size(), hwy::SortAscending());
+  return writer_.OfAscending(listed_);
 }
 
 void DistinctSets::GiveResults(const int64_t* groups, size_t count, duckdb::Vector& out) {

@@ -22,8 +22,9 @@ class DistinctSets : public Accumulator {
   size_t bytes() const override { return key_.bytes() + pairs_.bytes(); }
 
  private:
-  // Has the call's own functions encode the values that the numbers stand for.
-  void EncodeNumbered(std::span<const uint32_t> numbers, duckdb::Vector& out, size_t row);
+  // What these two give is valid until the next call. The second encodes the values that the numbers stand for.
+  std::string_view Encode(size_t group);
+  std::string_view EncodeNumbered(std::span<const uint32_t> numbers);
 
   const duckdb::BoundAggregateExpression& call_;
   const sql::pb::IntegerDomain& domain_;
@@ -32,8 +33,9 @@ class DistinctSets : public Accumulator {
   PairSet pairs_;
   bool is_whole_ = false;
   sql::SetWriter writer_{domain_};
-  duckdb::ArenaAllocator arena_;
   VectorRoom decoded_;
+  IntegerRoom integers_;
+  std::vector<uint32_t> listed_;
   Buffer groups_, values_, offsets_;
 };
 
