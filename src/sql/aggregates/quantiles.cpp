@@ -30,6 +30,9 @@ using duckdb::Vector;
 constexpr size_t kFirstBlockValues = 4;
 constexpr size_t kMostBlockValues = 4096;
 constexpr size_t kPrefetchedRows = 32;
+constexpr size_t kLineBytes = 64;
+constexpr int kPrefetchedBlocks = 4;
+constexpr size_t kListsBetweenBlocks = 2;
 
 // An aggregate's state. It starts as zeros, and its blocks are in an arena.
 class ValueList {
@@ -42,6 +45,14 @@ class ValueList {
   }
 
   void PrefetchRoom() const { __builtin_prefetch(next_, 1, 2); }
+
+  // Reading a list follows a chain of blocks. This fetches the block at `depth`, once those before it have come.
+  void PrefetchBlock(int depth) const {
+    const Block* block = newest_;
+    for (; block != nullptr && depth > 0; --depth) block = block->older;
+    __builtin_prefetch(block);
+    __builtin_prefetch(reinterpret_cast<const char*>(block) + kLineBytes);
+  }
 
   // The caller sets them.
   int64_t* AddMany(size_t count, duckdb::ArenaAllocator& arena) {
@@ -176,8 +187,13 @@ void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t 
 void GiveAll(Vector& states, AggregateInputData&, Vector& result, idx_t count, idx_t offset) {
   std::vector<int64_t> values;
   std::string room;
-  for (const ValueList* list : StatesIn<ValueList>(states, count)) {
-    list->CopyTo(values);
+  const std::span<ValueList*> lists = StatesIn<ValueList>(states, count);
+  for (size_t i = 0; i < count; ++i) {
+    for (int depth = 0; depth < kPrefetchedBlocks; ++depth) {
+      const size_t ahead = i + (kPrefetchedBlocks - depth) * kListsBetweenBlocks;
+      if (ahead < count) lists[ahead]->PrefetchBlock(depth);
+    }
+    lists[i]->CopyTo(values);
     FlatVector::GetData<string_t>(result)[offset++] = Pack(values, 0, room, result);
   }
 }

@@ -17,7 +17,9 @@ namespace {
 
 constexpr int kFewestPieceBits = 10;
 // A RiceCode takes as long for these as for 64.
-constexpr size_t kFewOffsets = 16;
+constexpr size_t kFewOffsets = 48;
+// However few its values, a RiceCode takes longer to write and read than sending this much more does.
+constexpr size_t kLeastBytesSavedByGaps = 128;
 
 struct [[gnu::packed]] PieceHeader {
   uint16_t part = 0;
@@ -36,14 +38,18 @@ T Load(const char* from) {
 
 size_t BitmapWords(uint32_t limit) { return (size_t{limit} + 63) / 64; }
 
-// By enough to repay their work.
-bool GapsBeatBitmap(size_t count, uint32_t limit) {
-  return RiceCode(count, limit).usual_bytes() * 5 / 4 < BitmapWords(limit) * sizeof(uint64_t);
+// Any form but the bitmap must be smaller by enough to repay its work.
+PieceTag ChooseForm(size_t count, uint32_t limit) {
+  const size_t bitmap_bytes = BitmapWords(limit) * sizeof(uint64_t);
+  if (count <= kFewOffsets && 2 * count * sizeof(uint32_t) <= bitmap_bytes) return PieceTag::kFew;
+  const bool gaps_pay = bitmap_bytes > kLeastBytesSavedByGaps &&
+                        RiceCode(count, limit).usual_bytes() * 5 / 4 + kLeastBytesSavedByGaps < bitmap_bytes;
+  return gaps_pay ? PieceTag::kGaps : PieceTag::kBitmap;
 }
 
 void ReadOffsets(std::string_view piece, uint32_t limit, absl::FunctionRef<void(std::span<const uint32_t>)> visit) {
   if (piece.starts_with(std::to_underlying(PieceTag::kFew))) {
-    std::array<uint32_t, kFewOffsets> room{};
+    std::array<uint32_t, kFewOffsets> room;  // NOLINT(*-member-init): written before it is read.
     const std::span<uint32_t> offsets = std::span(room).first(CountOffsets(piece));
     for (size_t i = 0; i < offsets.size(); ++i) {
       offsets[i] = Load<uint32_t>(&piece[2 + i * sizeof(uint32_t)]);
@@ -82,12 +88,13 @@ void SetWriter::ClosePiece(const char* end) {
 }
 
 void SetWriter::AddOffsets(uint32_t part, std::span<const uint32_t> offsets, uint32_t first) {
-  if (offsets.size() <= kFewOffsets && offsets.size_bytes() * 8 < limit_) {
+  const PieceTag form = ChooseForm(offsets.size(), limit_);
+  if (form == PieceTag::kFew) {
     char* out = Store<uint8_t>(offsets.size(), OpenPiece(part, PieceTag::kFew, 1 + offsets.size_bytes()));
     for (const uint32_t offset : offsets) out = Store(offset - first, out);
     return ClosePiece(out);
   }
-  if (GapsBeatBitmap(offsets.size(), limit_)) {
+  if (form == PieceTag::kGaps) {
     const RiceCode code(offsets.size(), limit_);
     char* out = OpenPiece(part, PieceTag::kGaps, sizeof(uint32_t) + code.most_bytes());
     return ClosePiece(code.Write(offsets, first, Store<uint32_t>(offsets.size(), out)));
@@ -104,7 +111,7 @@ std::string_view SetWriter::OfBitmap(std::span<const uint64_t> words) {
   for (const auto [part, bits] : words | std::views::chunk(BitmapWords(limit_)) | std::views::enumerate) {
     const uint64_t count = CountBits(bits);
     if (count == 0) continue;
-    if (!GapsBeatBitmap(count, limit_)) {
+    if (ChooseForm(count, limit_) == PieceTag::kBitmap) {
       const auto bytes = std::as_bytes(std::span(bits));
       char* out = OpenPiece(part, PieceTag::kBitmap, bytes.size());
       ClosePiece(static_cast<char*>(std::memcpy(out, bytes.data(), bytes.size())) + bytes.size());
