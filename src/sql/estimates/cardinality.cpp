@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "sql/estimates/earlier_result.h"
 #include "sql/estimates/estimates.h"
@@ -24,6 +25,8 @@ using duckdb::LogicalOperatorType;
 constexpr double kMaxRows = 1e18;
 // A function of a time, such as its hour or its month, is usually there to make few groups.
 constexpr double kValuesFromTime = 400;
+// The catalog's counts of values are estimates, so a column with this many for each row is taken to be unique.
+constexpr double kUniqueShare = 0.8;
 
 double RowsOf(const LogicalOperator& op) { return std::max(static_cast<double>(op.estimated_cardinality), 1.0); }
 
@@ -31,12 +34,20 @@ bool IsCount(const Expression& call) {
   return call.Cast<duckdb::BoundAggregateExpression>().function.name.starts_with("count");
 }
 
+// A table whose row decides a value. The values that one table decides have no more combinations than it has rows.
+struct Decider {
+  const void* table = nullptr;
+  double rows = kMaxRows;  // Only those count that filters and joins leave.
+};
+
 // The values of one expression.
 struct Spread {
   double values = 1;
-  double in_table = 1;           // Before any filter or join.
-  const void* table = nullptr;   // Columns of one table have no more combinations than it has rows.
-  double table_rows = kMaxRows;  // That are left.
+  double in_table = 1;     // Before any filter or join.
+  bool is_unique = false;  // In its own table, by estimate.
+  // The expression's own table comes first, and each further one looks the one before it up by a unique key. For a
+  // category's name, they could be the categories, the products and the sales.
+  std::vector<Decider> deciders;
 };
 
 // Where files overlap, the catalog counts the values of its richest one. The rarer they repeat there, the more nearly
@@ -52,7 +63,8 @@ double InAllFiles(double values, const TableScanData& data) {
 
 class Estimator {
  public:
-  explicit Estimator(duckdb::ClientContext& context) : context_(context) {}
+  // Only spreads that are to be combined need to know which tables look theirs up.
+  explicit Estimator(duckdb::ClientContext& context, bool combines = false) : context_(context), combines_(combines) {}
 
   Spread Of(LogicalOperator& input, const Expression& expression) const {
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_COLUMN_REF) {
@@ -80,14 +92,23 @@ class Estimator {
     return spread;
   }
 
-  static double Combine(const std::vector<Spread>& spreads) {
-    std::map<const void*, double> by_table;
-    for (const Spread& spread : spreads) {
-      double& combinations = by_table.try_emplace(spread.table, 1).first->second;
-      combinations = std::min(combinations * spread.values, spread.table ? spread.table_rows : kMaxRows);
-    }
+  // It takes the last decider off each spread, and combines those that share it before it applies that table's limit.
+  static double Combine(std::vector<Spread> spreads) {
+    std::map<const void*, std::pair<double, std::vector<Spread>>> by_table;
     double all = 1;
-    for (const auto& [table, combinations] : by_table) all = std::min(all * combinations, kMaxRows);
+    for (Spread& spread : spreads) {
+      if (spread.deciders.empty()) {
+        all = std::min(all * spread.values, kMaxRows);
+        continue;
+      }
+      auto& [rows, decided] = by_table[spread.deciders.back().table];
+      rows = std::max(rows, spread.deciders.back().rows);
+      spread.deciders.pop_back();
+      decided.push_back(std::move(spread));
+    }
+    for (auto& [rows, decided] : by_table | std::views::values) {
+      all = std::min(all * std::min(Combine(std::move(decided)), rows), kMaxRows);
+    }
     return all;
   }
 
@@ -106,7 +127,7 @@ class Estimator {
   Spread OfColumn(LogicalOperator& op, ColumnBinding column) const {
     Spread spread = Trace(op, column);
     spread.values = std::clamp(spread.values, 1.0, RowsOf(op));
-    spread.table_rows = std::min(spread.table_rows, RowsOf(op));
+    for (Decider& decider : spread.deciders) decider.rows = std::min(decider.rows, RowsOf(op));
     return spread;
   }
 
@@ -137,7 +158,7 @@ class Estimator {
       case LOGICAL_EXCEPT:
       case LOGICAL_INTERSECT: {
         Spread spread = OfColumn(*op.children[0], op.children[0]->GetColumnBindings()[column.column_index]);
-        if (op.type == LOGICAL_UNION) spread.table_rows *= 2;
+        for (Decider& decider : spread.deciders) decider.rows *= op.type == LOGICAL_UNION ? 2 : 1;
         return spread;
       }
       default:
@@ -149,19 +170,27 @@ class Estimator {
     return {.values = RowsOf(op), .in_table = RowsOf(op)};
   }
 
-  // A key keeps only the values that the other side has too, and counts as a column of the smaller table.
   Spread AfterJoin(LogicalOperator& op, size_t side, ColumnBinding column, Spread spread) const {
     if (!MayFilter(op, side)) return spread;
     const std::array<Keys, 2> keys = FindJoinKeys(op);
+    const auto key_of = [&](size_t input, size_t i) { return Of(*op.children[input], *keys[input][i]); };
+    const auto rows_of = [](const Spread& of) { return of.deciders.empty() ? kMaxRows : of.deciders[0].rows; };
     for (size_t i = 0; i < keys[side].size(); ++i) {
       if (ColumnsUsedBy(*keys[side][i]) != Bindings{column}) continue;
-      const Spread other = Of(*op.children[1 - side], *keys[1 - side][i]);
+      // A key keeps only the values that the other side has too, and counts as a column of the smaller table.
+      Spread other = key_of(1 - side, i);
       spread.values = std::min(spread.values, other.values);
-      if (other.table && other.table_rows < spread.table_rows) {
-        spread.table = other.table;
-        spread.table_rows = other.table_rows;
-      }
+      if (rows_of(other) >= rows_of(spread)) continue;
+      if (other.is_unique) other.deciders.append_range(spread.deciders);
+      spread.deciders = std::move(other.deciders);
+      return spread;
     }
+    if (!combines_ || keys[side].size() != 1 || spread.deciders.empty()) return spread;
+    // The column is looked up if its side's key is unique, so whatever decides the other side's key decides it too.
+    const Spread own = key_of(side, 0);
+    if (!own.is_unique || own.deciders.size() != 1 || own.deciders[0].table != spread.deciders.back().table)
+      return spread;
+    if (const Spread other = key_of(1 - side, 0); !other.is_unique) spread.deciders.append_range(other.deciders);
     return spread;
   }
 
@@ -172,10 +201,12 @@ class Estimator {
     if (values == 0) values = data.table ? static_cast<double>(data.table->row_count()) : RowsOf(get);
     const auto possible = static_cast<double>(CountPossibleValues(statistics.get()).value_or(UINT64_MAX));
     values = std::max(values, std::min(InAllFiles(values, data), possible));
-    return {.values = values, .in_table = values, .table = &get};
+    const bool is_unique = data.table && values >= kUniqueShare * static_cast<double>(data.table->row_count());
+    return {.values = values, .in_table = values, .is_unique = is_unique, .deciders = {{&get}}};
   }
 
   duckdb::ClientContext& context_;
+  const bool combines_;
 };
 
 bool ReadsEarlierResult(LogicalOperator& plan) {
@@ -220,19 +251,20 @@ void PrepareEstimates(duckdb::ClientContext& context, LogicalOperator& plan) {
 
 double EstimateGroups(duckdb::ClientContext& context, LogicalOperator& input, const Keys& keys) {
   std::vector<Spread> spreads;
-  for (const Expression* key : keys) spreads.push_back(Estimator(context).Of(input, *key));
-  return std::min(Estimator::Combine(spreads), RowsOf(input));
+  for (const Expression* key : keys) spreads.push_back(Estimator(context, keys.size() > 1).Of(input, *key));
+  return std::min(Estimator::Combine(std::move(spreads)), RowsOf(input));
 }
 
 double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate) {
   std::vector<Spread> spreads;
+  const Estimator estimator(context, aggregate.groups.size() > 1);
   for (size_t i = 0; i < aggregate.groups.size(); ++i) {
-    Spread& spread = spreads.emplace_back(Estimator(context).Of(*aggregate.children[0], *aggregate.groups[i]));
+    Spread& spread = spreads.emplace_back(estimator.Of(*aggregate.children[0], *aggregate.groups[i]));
     const auto possible =
         CountPossibleValues(i < aggregate.group_stats.size() ? aggregate.group_stats[i].get() : nullptr);
     if (possible) spread.values = std::min(spread.values, static_cast<double>(*possible));
   }
-  return std::min(Estimator::Combine(spreads), RowsOf(*aggregate.children[0]));
+  return std::min(Estimator::Combine(std::move(spreads)), RowsOf(*aggregate.children[0]));
 }
 
 double EstimateMatchingShare(duckdb::ClientContext& context, LogicalOperator& scan, const Expression& column,

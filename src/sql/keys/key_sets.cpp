@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "embedded/key_set_filter.h"
+#include "embedded/order_key.h"
 #include "sql/derived/copy_order.h"
 #include "sql/estimates/key_sources.h"
 #include "sql/keys/passing_keys.h"
@@ -30,6 +31,9 @@ constexpr double kMostUsefulShare = 0.6;
 constexpr size_t kMostRangesWithoutJoin = 16;
 // Past this, a worker cannot test keys by a bit each.
 constexpr uint64_t kMostSpanWithoutJoin = 1 << 22;
+// An estimate is left alone unless the keys show it to be this many times too low.
+constexpr double kLeastSurprise = 2;
+constexpr double kMostEstimatedRows = 1e18;
 
 // An equality of a join, by which a small table on one side limits the rows of the other.
 struct Link {
@@ -42,7 +46,8 @@ struct Link {
   LogicalGet* target = nullptr;
   duckdb::idx_t column = 0;  // Of the target, by its position among the table's.
   std::shared_ptr<const KeySet> keys;
-  double share = 1;  // Of the target's rows that are expected to pass.
+  double share = 1;     // Of the target's rows that are expected to pass.
+  double surprise = 1;  // That share is this many times the share of the small table's rows that pass.
   bool replaces_join = false;
 };
 
@@ -96,6 +101,60 @@ void AddLinks(const DerivedUse* derived, LogicalComparisonJoin& join, size_t sid
   }
 }
 
+using KeyRange = embedded::IntegerSet::Range;
+
+catalog::pb::ColumnStats StatisticsOf(LogicalGet& scan, duckdb::idx_t column) {
+  const TableScanData& data = *AsTableScan(scan);
+  return Unwatched(data.table)->Summarize(data.scan.columns(static_cast<int>(column)).id());
+}
+
+// It gives the bounds in multiples of `unit`, and the widest ones where they are unknown.
+KeyRange RangeOf(const catalog::pb::ColumnStats& statistics, int64_t unit) {
+  const auto bound = [&](const std::string& key, int64_t otherwise) {
+    const auto value = key.empty() ? std::nullopt : embedded::FromOrderKey(key, duckdb::LogicalType::BIGINT);
+    return value ? value->GetValue<int64_t>() / unit : otherwise;
+  };
+  return {bound(statistics.min(), INT64_MIN), bound(statistics.max(), INT64_MAX)};
+}
+
+double CountCommon(KeyRange a, KeyRange b) {
+  const __int128 count = __int128{std::min(a.high, b.high)} - std::max(a.low, b.low) + 1;
+  return std::max(static_cast<double>(count), 0.0);
+}
+
+// Only the keys within the target's own range count, since a calendar may be a hundred times as long as the facts.
+void EstimateShare(Link& link, bool keys_are_dates_of_times) {
+  const catalog::pb::ColumnStats of_target = StatisticsOf(*link.target, link.column);
+  const KeyRange used = RangeOf(of_target, keys_are_dates_of_times ? duckdb::Interval::MICROS_PER_DAY : 1);
+  const KeyRange listed = RangeOf(StatisticsOf(*link.origin.scan, link.origin.column), 1);
+  double passing = 0;
+  for (const KeyRange range : link.keys->keys.ranges) passing += CountCommon(range, used);
+  const auto rows = static_cast<double>(link.origin.table()->row_count());
+  const double known = keys_are_dates_of_times ? 0 : static_cast<double>(of_target.distinct_count());
+  const double listed_and_used = rows * CountCommon(listed, used) / std::max(CountCommon(listed, listed), 1.0);
+  link.share = passing / std::max({known, listed_and_used, passing, 1.0});
+  link.surprise = link.share * std::max(known, rows) / std::max(static_cast<double>(link.keys->count), 1.0);
+}
+
+// The optimiser took each join to keep the same share of the target as of the small table. This raises the estimates
+// that are far too low for that reason, and returns by what factor that of `op` grew.
+double RaiseEstimates(LogicalOperator& op, const std::vector<Link>& links) {
+  using enum duckdb::LogicalOperatorType;
+  double factor = 1;
+  for (const OperatorPtr& child : op.children) factor *= RaiseEstimates(*child, links);
+  if (op.type != LOGICAL_COMPARISON_JOIN && op.type != LOGICAL_FILTER && op.type != LOGICAL_PROJECTION) return 1;
+  if (!op.has_estimated_cardinality) return factor;
+  const double before = std::max(static_cast<double>(op.estimated_cardinality), 1.0);
+  double rows = before * factor;
+  for (const Link& link : links) {
+    if (link.join != &op || link.surprise < kLeastSurprise) continue;
+    const auto joined = static_cast<double>(op.children[1 - link.small_side]->estimated_cardinality);
+    rows = std::max(rows, std::min(rows * link.surprise, joined * link.share));
+  }
+  if (rows > before) op.estimated_cardinality = static_cast<duckdb::idx_t>(std::min(rows, kMostEstimatedRows));
+  return rows / before;
+}
+
 // The smallest tables go first, so that a snowflake's filters travel inwards.
 void FindKeys(duckdb::ClientContext& connection, SmallTables& held, std::vector<Link>& links) {
   std::ranges::stable_sort(links, {}, [](const Link& link) { return link.origin.table()->row_count(); });
@@ -106,14 +165,9 @@ void FindKeys(duckdb::ClientContext& connection, SmallTables& held, std::vector<
     }
     link.keys = PassingKeys(connection, held, link.origin, limits);
     if (!link.keys) continue;
-    const TableScanData& data = *AsTableScan(*link.target);
     const auto* time = AsDatedColumn(link.KeyOf(1 - link.small_side));
+    EstimateShare(link, time != nullptr);
     if (time) link.keys = TimesOn(*link.keys, time->return_type == duckdb::LogicalType::TIMESTAMP_TZ);
-    const uint64_t known =
-        time ? 0
-             : Unwatched(data.table)->Summarize(data.scan.columns(static_cast<int>(link.column)).id()).distinct_count();
-    const uint64_t values = std::max({known, link.origin.table()->row_count(), uint64_t{1}});
-    link.share = static_cast<double>(link.keys->count) / static_cast<double>(values);
   }
 }
 
@@ -224,6 +278,7 @@ void ApplyKeySets(duckdb::ClientContext& connection, OperatorPtr& plan) {
   SmallTables* held = links.empty() ? nullptr : SmallTables::Of(connection);
   if (held == nullptr) return;
   FindKeys(connection, *held, links);
+  RaiseEstimates(*plan, links);
   DropFilteringJoins(plan, links);
   AddOptionalFilters(*plan, links);
 }
