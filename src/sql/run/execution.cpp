@@ -253,6 +253,10 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
         branches_.HideStandIn(error);
         throw;
       }
+      if (attempt_ && attempt_->steps.HasProvedLarge()) {
+        options_.shuffles_all_groups = true;
+        continue;
+      }
       if (branches_.MayAvoid(error)) continue;
       if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }

@@ -25,6 +25,7 @@ struct SplitOptions {
   // A lone worker is expected to sum a scan of at most this many rows into one batch.
   uint64_t whole_scan_rows = 128'000'000;
   uint64_t most_groups = UINT64_MAX;  // That any aggregate is expected to have.
+  bool shuffles_all_groups = false;   // It is set once a statement's groups have proved far more than expected.
   bool keeps_partials = false;        // For later queries, which makes somewhat larger ones worth gathering.
   // A scan of fewer rows is not worth filtering by a join's keys.
   uint64_t filtered_rows = 200'000;

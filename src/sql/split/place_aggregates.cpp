@@ -37,6 +37,9 @@ constexpr double kMostGrowthByLateJoins = 4;
 // One thread merges this many rows sooner than many would if they had to be sent as text.
 constexpr double kMostRowsForOneThread = 1'000'000;
 
+// Uniting this much of sets or lists takes about as long as merging one row.
+constexpr double kCollectedBytesPerRow = 24;
+
 // What values usually take in a batch.
 constexpr double kBytesOfNumber = 3;
 constexpr double kBytesOfText = 12;
@@ -126,6 +129,14 @@ bool HasQuantile(const LogicalAggregate& aggregate) {
   });
 }
 
+// Whether it has a call that needs its argument's values, and not just a state of fixed size.
+bool Collects(const LogicalAggregate& aggregate) {
+  const auto is_distinct = [](const ExpressionPtr& call) {
+    return call->Cast<BoundAggregateExpression>().IsDistinct();
+  };
+  return std::ranges::any_of(aggregate.expressions, is_distinct) || HasQuantile(aggregate);
+}
+
 // Gives a first half its WholeScan, if its groups are the aggregate's own.
 void AllowWholeScan(PartialAggregate& partial, const LogicalAggregate& merge,
                     const std::optional<pb::WholeScan>& whole_scan) {
@@ -153,20 +164,20 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return AfterGrouping(*input, aggregate);
 
-  const bool few_groups = IsFew(groups) && groups <= kMostGroupsForSets;
+  const auto are_few = [&](double count) { return aggregate.groups.empty() ? IsFew(count) : AreFewGroups(count); };
+  const bool few_groups = are_few(groups) && groups <= kMostGroupsForSets;
   const double group_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions));
   const bool keeps = PaysToKeep(*child, groups * group_bytes + CollectedBytes(aggregate, groups));
   const std::optional<pb::WholeScan> whole_scan = keeps ? std::nullopt : ExpectWholeScan(aggregate, groups);
   // If it comes in one batch, only a little of it is sent.
   const auto is_worth_the_risk = [&](double rows, double bytes) {
-    return whole_scan && (few_groups || whole_scan->leaders() != 0) && IsFew(rows / kRiskFactor) &&
+    return whole_scan && (few_groups || whole_scan->leaders() != 0) && are_few(rows / kRiskFactor) &&
            bytes < kRiskFactor * static_cast<double>(options_.gathered_bytes);
   };
-  // Sets and lists cannot spill, so they suit few groups, or few rows.
+  // Sets and lists cannot spill, so they suit few groups, few rows, or groups that a shuffle divides.
+  const bool has_few_values = whole_scan && !aggregate.groups.empty() && RowsOf(*child) <= kMostValuesInOneBatch;
   Distincts distincts =
-      few_groups || (whole_scan && !aggregate.groups.empty() && RowsOf(*child) <= kMostValuesInOneBatch)
-          ? Distincts::kAsSets
-          : Distincts::kAsGroups;
+      few_groups || has_few_values || CanShuffleSets(aggregate) ? Distincts::kAsSets : Distincts::kAsGroups;
   double collected_bytes = distincts == Distincts::kAsSets ? CollectedBytes(aggregate, groups) : 0;
   std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, distincts);
   const bool all_are_exported = extra_groups && extra_groups->empty();
@@ -185,7 +196,7 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const double row_bytes = group_bytes + BytesOf(extra_groups.value_or(Keys()));
   const double sent_rows = std::min(partial_rows * CountSenders(*child), RowsOf(*child));
   const double sent_bytes = sent_rows * row_bytes + collected_bytes;
-  const bool is_little = (IsFew(partial_rows) && SendsLittle(*child, sent_bytes)) ||
+  const bool is_little = (are_few(partial_rows) && SendsLittle(*child, sent_bytes)) ||
                          (may_be_whole && is_worth_the_risk(partial_rows, sent_bytes));
   if (!is_little && (!extra_groups || !extra_groups->empty()) && groups < kTooFewToSpread &&
       SpreadDistinctArguments(aggregate, *input)) {
@@ -201,13 +212,31 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
     const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
                                               keys.size() == aggregate.groups.size() && LieScattered(child, keys));
     const auto by_unit = sends_rows || !extra_groups->empty() ? std::nullopt : ExpectWholeGroups(aggregate);
-    return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts), sent_rows,
-                          by_unit ? by_unit : whole_scan);
+    return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts),
+                          sent_rows + collected_bytes / kCollectedBytesPerRow, by_unit ? by_unit : whole_scan);
   }
+  const bool could_shuffle = !keys.empty();
   const bool sets_apart = CanKeepSetsApart(aggregate);
   if (extra_groups) AllowWholeScan(AddPartialAggregate(binder_, aggregate, distincts), aggregate, whole_scan);
   const bool spreads_sets = !IsFew(partial_rows) && extra_groups && extra_groups->empty() && sets_apart;
-  return spreads_sets ? SpreadGroupingSets(op) : Gather(child, input);
+  if (spreads_sets) return SpreadGroupingSets(op);
+  return could_shuffle ? GatherGroups(child, input, sent_bytes) : Gather(child, input);
+}
+
+// Whether every DISTINCT and every quantile can travel as a set or a list, to the one worker that gets its group.
+bool Placer::CanShuffleSets(LogicalAggregate& aggregate) {
+  LogicalOperator& rows = *aggregate.children[0];
+  if (!Collects(aggregate) || aggregate.groups.empty() || aggregate.grouping_sets.size() > 1 ||
+      FindExtraGroups(context_, aggregate, Distincts::kAsSets) != Keys()) {
+    return false;
+  }
+  // One group may have all the values, and its bitmaps must then fit.
+  uint64_t bitmap_bytes = 0;
+  for (const ExpressionPtr& expression : aggregate.expressions) {
+    const auto& call = expression->Cast<BoundAggregateExpression>();
+    if (call.IsDistinct()) bitmap_bytes += FindDomain(context_, *call.children[0], rows).value().size() / 8;
+  }
+  return bitmap_bytes <= RoomOnWorkers();
 }
 
 // Each sends a group once, since a worker's threads merge theirs.
@@ -231,9 +260,7 @@ bool Placer::PaysToKeep(LogicalOperator& rows, double bytes) const {
 }
 
 std::optional<pb::WholeScan> Placer::ExpectWholeScan(LogicalAggregate& aggregate, double groups) {
-  const auto collects = [](const ExpressionPtr& call) { return call->Cast<BoundAggregateExpression>().IsDistinct(); };
-  const bool gains =
-      groups >= kTooFewToSpread || std::ranges::any_of(aggregate.expressions, collects) || HasQuantile(aggregate);
+  const bool gains = groups >= kTooFewToSpread || Collects(aggregate);
   const TableScanData* driving = DrivingScanOf(aggregate);
   if (!gains || groups > kMostGroupsInOneBatch || !driving || RowsInFiles(*driving) > options_.whole_scan_rows ||
       CountWorkers() != 1) {

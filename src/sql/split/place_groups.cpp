@@ -5,6 +5,7 @@
 
 #include "sql/aggregates/mobility.h"
 #include "sql/estimates/cardinality.h"
+#include "sql/estimates/estimates.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/split/placer.h"
 
@@ -60,7 +61,8 @@ Distribution Placer::PlaceDistinct(duckdb::LogicalDistinct& distinct) {
   if (distinct.order_by) reducer->order_by = distinct.order_by->Copy();
   reducer->SetEstimatedCardinality(distinct.estimated_cardinality);
   PutAbove(child, std::move(reducer));
-  return IsFew(rows) ? Gather(child, input) : BringTogether(child, {}, targets);
+  return AreFewGroups(rows) ? GatherGroups(child, input, static_cast<double>(EstimateResultBytes(distinct)))
+                            : BringTogether(child, {}, targets);
 }
 
 Distribution Placer::PlaceWindow(OperatorPtr& op) {

@@ -39,14 +39,6 @@ size_t ChooseFirstSide(LogicalOperator& join) {
   return join.children[0]->estimated_cardinality / ratio < join.children[1]->estimated_cardinality ? 0 : 1;
 }
 
-// What the warehouse's smallest worker keeps of joined tables.
-uint64_t RoomOnWorkers(duckdb::ClientContext& context) {
-  constexpr uint64_t kAssumedBytes = 1 << 30;
-  const auto& ask = StatementState::Find(context)->context.operator_bytes;
-  const uint64_t bytes = ask ? ask() : 0;
-  return kernels::RoomForLookUps(bytes != 0 ? bytes : kAssumedBytes);
-}
-
 // Rows that an outer join fills with NULLs are not where their keys would be.
 Partitioning AfterJoin(JoinType type, Partitioning left, Partitioning right) {
   if (type == JoinType::INNER) left.AddAliases(right);
@@ -91,7 +83,7 @@ std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
   };
   const auto is_small = [&](size_t side) { return work[side] <= options_.repeated_bytes / kSmallShare; };
   const auto is_cheap_look_up = [&](size_t side) {
-    return IsCheapLookUp(context_, join, side, {CountWorkers(), RoomOnWorkers(context_), options_.always_filters_late});
+    return IsCheapLookUp(context_, join, side, {CountWorkers(), RoomOnWorkers(), options_.always_filters_late});
   };
 
   const size_t smaller = work[0] < work[1] ? 0 : 1;
@@ -225,6 +217,13 @@ void Placer::AddNullWitness(duckdb::LogicalComparisonJoin& join) {
   keys = ColumnsOf(*rows);
   for (size_t i = 0; i < keys.size(); ++i) join.conditions[i].right = std::move(keys[i]);
   join.right_projection_map.clear();
+}
+
+uint64_t Placer::RoomOnWorkers() const {
+  constexpr uint64_t kAssumedBytes = 1 << 30;
+  const auto& ask = StatementState::Find(context_)->context.operator_bytes;
+  const uint64_t bytes = ask ? ask() : 0;
+  return kernels::RoomForLookUps(bytes != 0 ? bytes : kAssumedBytes);
 }
 
 uint64_t Placer::CountWorkers() {

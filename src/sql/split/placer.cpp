@@ -19,6 +19,9 @@ using duckdb::LogicalOperatorType;
 constexpr double kEnoughValues = 10'000;
 // Rows that only need spreading are routed by this many of their columns.
 constexpr size_t kMaxArbitraryKeys = 3;
+// Scanning again is repaid only if the coordinator would otherwise merge tens of megabytes in its one thread.
+constexpr size_t kMostSurprise = 32;
+constexpr size_t kLeastExpectedBytes = 1 << 20;
 
 // The operator that drops, from any part of the input of `op`, rows that `op` would drop too. Null if there is none.
 OperatorPtr MakeReducer(LogicalOperator& op) {
@@ -178,6 +181,13 @@ Distribution Placer::PlaceLimit(LogicalOperator& op) {
 
 Distribution Placer::Gather(OperatorPtr& op, const Distribution& distribution) {
   if (distribution) steps_.Gather(op, Stage::Output::kGathered, recursion_depth_ > 0);
+  return std::nullopt;
+}
+
+Distribution Placer::GatherGroups(OperatorPtr& op, const Distribution& distribution, double bytes) {
+  Gather(op, distribution);
+  if (const std::shared_ptr<Stage> stage = options_.shuffles_all_groups ? nullptr : GatheredStage(*op))
+    stage->GiveUpAfter(kMostSurprise * std::max(static_cast<size_t>(bytes), kLeastExpectedBytes));
   return std::nullopt;
 }
 

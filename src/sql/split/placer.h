@@ -33,6 +33,8 @@ class Placer {
   Distribution PlaceLimit(duckdb::LogicalOperator& op);
   // Makes `op` whole.
   Distribution Gather(OperatorPtr& op, const Distribution& distribution);
+  // Gathers partial groups that are expected to take `bytes`. If they prove far larger, the statement starts again.
+  Distribution GatherGroups(OperatorPtr& op, const Distribution& distribution, double bytes);
   // Shuffles `op` unless it is partitioned by exactly `keys`.
   Partitioning Partition(OperatorPtr& op, const Partitioning& now, const Keys& keys);
   // Makes rows that agree in all `candidates` meet.
@@ -47,10 +49,12 @@ class Placer {
                       Bindings bindings);
   Keys WithoutVolatile(Keys keys);
   bool IsFew(double rows) const { return rows < static_cast<double>(options_.gathered_rows); }
+  bool AreFewGroups(double groups) const { return IsFew(groups) && !options_.shuffles_all_groups; }
   bool IsSurelySmall(duckdb::LogicalOperator& op) const;
 
   // place_aggregates.cpp
   Distribution PlaceAggregate(OperatorPtr& op);
+  bool CanShuffleSets(duckdb::LogicalAggregate& aggregate);
   double CountSenders(duckdb::LogicalOperator& rows);
   // Whether the coordinator should merge partial results of this size.
   // Whether later queries gain by partial results of that size.
@@ -93,6 +97,8 @@ class Placer {
   Distribution Broadcast(duckdb::LogicalOperator& join, size_t side, Partitioning other);
   void AddNullWitness(duckdb::LogicalComparisonJoin& join);
   uint64_t CountWorkers();
+  // The bytes that the warehouse's smallest worker can spare for something that cannot spill.
+  uint64_t RoomOnWorkers() const;
 
   // place_join_filters.cpp
   bool BoundsClusteredScan(duckdb::LogicalOperator& join, size_t side) const;

@@ -178,7 +178,10 @@ std::optional<std::string> Stage::NextOfStreams() {
     if (!branch.stream) throw Error(sqlstate::kInternal, "fragment {} was read while it was not running", number_);
     branch.is_held = false;
     std::optional<std::string> batch = branch.first.valid() ? branch.first.get() : branch.stream->Next();
-    if (batch) return batch;
+    if (!batch) continue;
+    gathered_bytes_ += batch->size();
+    if (proved_large()) throw Error(kRestartStatement, "the statement must start again to shuffle its groups");
+    return batch;
   }
   if (!elapsed_) elapsed_ = Now() - started_;
   return std::nullopt;

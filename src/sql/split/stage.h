@@ -44,6 +44,9 @@ class Stage {
   size_t ReadAhead(size_t bytes);
   // Waits until each branch that reads a shuffle lets its output go. Throws only kRestartStatement.
   void AwaitHeldOutput();
+  // Once more than `bytes` have been gathered, reading throws kRestartStatement and `proved_large` is true.
+  void GiveUpAfter(size_t bytes) { most_bytes_ = bytes; }
+  bool proved_large() const { return gathered_bytes_ > most_bytes_; }
   bool is_running() const { return !elapsed_ && !is_closed_; }
   // Whether it may yet read files that may be derived ones. Lost shuffled rows are computed again for any that runs.
   bool MayYetReadDerivedFiles(bool is_any_running) const {
@@ -81,6 +84,8 @@ class Stage {
   bool has_other_files_ = false;  // Than those that pruning left, in a scan that runs.
   std::vector<Branch> branches_;
   size_t read_branches_ = 0;
+  size_t gathered_bytes_ = 0;
+  size_t most_bytes_ = SIZE_MAX;
   std::deque<std::string> read_ahead_;
   std::optional<ShuffleSize> size_;
   Instant started_ = Now();

@@ -34,8 +34,18 @@ std::shared_ptr<Stage> Steps::StartStage(OperatorPtr plan, Stage::Output output)
 
 void Steps::AwaitHeldOutputs() {
   for (const auto& step : steps_) {
-    if (const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step)) (*stage)->AwaitHeldOutput();
+    const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step);
+    if (stage == nullptr) continue;
+    (*stage)->AwaitHeldOutput();
+    (*stage)->GiveUpAfter(SIZE_MAX);
   }
+}
+
+bool Steps::HasProvedLarge() const {
+  return std::ranges::any_of(steps_, [](const auto& step) {
+    const auto* stage = std::get_if<std::shared_ptr<Stage>>(&step);
+    return stage != nullptr && (*stage)->proved_large();
+  });
 }
 
 bool Steps::MayYetReadDerivedFiles() const {

@@ -40,6 +40,8 @@ class Steps {
   // could take back must be complete.
   void AwaitHeldOutputs();
   bool MayYetReadDerivedFiles() const;
+  // Whether a stage gave up because of its size. None does after AwaitHeldOutputs.
+  bool HasProvedLarge() const;
 
   // For EXPLAIN, if `described`. It also shows what each stage has done so far.
   std::vector<std::string> Describe() const;

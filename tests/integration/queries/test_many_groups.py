@@ -1,0 +1,73 @@
+"""Distinct counts and quantiles of many groups travel between workers as sets and lists, and not as rows."""
+
+from collections import Counter
+
+import duckdb
+import pytest
+
+from tests.support.cluster import Cluster
+
+ROWS = 1_500_000
+TABLES = [
+    # Some items are not listed, some are listed twice, and some share their title.
+    """CREATE TABLE items AS SELECT (n % 14900)::INT AS item, nullif('title ' || n % 14000, 'title 7') AS title,
+        'brand ' || n % 3000 AS brand, (n % 500)::INT AS shelf FROM range(15000) r(n)""",
+    "CREATE TABLE shelves AS SELECT n::INT AS shelf, 'shelf ' || n AS label FROM range(500) r(n)",
+    "CREATE TABLE sold (item INT, shop INT, day DATE, basket BIGINT, sparse BIGINT, card UUID, note TEXT, cents INT)",
+]
+# A third of the rows are of one item.
+LOAD = f"""INSERT INTO sold SELECT CASE WHEN n % 3 = 0 THEN 9 ELSE nullif(n * 7 % 15013, 5) END, nullif(n // 11 % 120, 3),
+    DATE '2026-01-01' + (n // 3000)::INT, n // 4 - 1000, n * 31 % 5003 * 7001, md5((n % 9001)::TEXT)::UUID,
+    nullif('a note that is long, ' || n % 701, 'a note that is long, 4'), n * 13 % 1009 FROM range({ROWS}) r(n)"""
+MEASURES = [
+    "count(DISTINCT shop), sum(cents)",
+    "count(DISTINCT if(cents > 900, shop, NULL)), count(DISTINCT day) FILTER (cents < 5), count(DISTINCT basket)",
+    "count(DISTINCT sparse), min(note)",
+    "count(DISTINCT card), count(DISTINCT note), count(*)",
+    "median(cents), quantile_disc(basket, 0.9), count(DISTINCT shop)",
+]
+SOURCES = [
+    "SELECT item, {} FROM sold GROUP BY 1",
+    "SELECT title, {} FROM sold LEFT JOIN items USING (item) GROUP BY 1",
+    "SELECT brand, shop % 5 AS kind, {} FROM sold JOIN items USING (item) GROUP BY 1, 2",
+]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(workers=4, worker_threads=2, dialect="duckdb") as cluster:
+        for statement in [*TABLES, "ALTER TABLE sold SET (file_rows = 150000, auto_compact = false)", LOAD]:
+            cluster.sql(statement)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def peer():
+    with duckdb.connect(config={"threads": 2}) as peer:
+        for statement in [*TABLES, LOAD]:
+            peer.execute(statement)
+        yield peer
+
+
+def plan_of(connection, query):
+    return "\n".join(line for (line,) in connection.execute("EXPLAIN " + query))
+
+
+@pytest.mark.parametrize("measures", MEASURES)
+@pytest.mark.parametrize("source", SOURCES)
+def test_sets_and_lists_of_many_groups_give_the_same_answers_as_rows(cluster, peer, source, measures):
+    query = source.format(measures)
+    expected = Counter(peer.execute(query).fetchall())
+    for fused in "on", "off":
+        with cluster.connect(options=f"-c result_reuse=off -c derived_files=off -c fused_kernels={fused}") as db:
+            plan = plan_of(db, query)
+            assert "count_union" in plan, plan
+            assert Counter(db.execute(query).fetchall()) == expected
+
+
+def test_a_small_domain_takes_a_few_bytes_for_each_group_however_many_rows_it_has(cluster):
+    query = "SELECT item, count(DISTINCT shop) FROM sold GROUP BY 1"
+    with cluster.connect(options="-c result_reuse=off -c derived_files=off") as db:
+        db.execute(query)
+    [(moved,)] = cluster.sql("SELECT shuffled_bytes + output_bytes FROM sys.queries WHERE sql = %s", [query])
+    assert moved < 2 * ROWS
