@@ -16,9 +16,10 @@ TABLES = [
     "CREATE TABLE sold (item INT, shop INT, day DATE, basket BIGINT, sparse BIGINT, card UUID, note TEXT, cents INT)",
 ]
 # A third of the rows are of one item.
-LOAD = f"""INSERT INTO sold SELECT CASE WHEN n % 3 = 0 THEN 9 ELSE nullif(n * 7 % 15013, 5) END, nullif(n // 11 % 120, 3),
-    DATE '2026-01-01' + (n // 3000)::INT, n // 4 - 1000, n * 31 % 5003 * 7001, md5((n % 9001)::TEXT)::UUID,
-    nullif('a note that is long, ' || n % 701, 'a note that is long, 4'), n * 13 % 1009 FROM range({ROWS}) r(n)"""
+LOAD = f"""INSERT INTO sold SELECT CASE WHEN n % 3 = 0 THEN 9 ELSE nullif(n * 7 % 15013, 5) END,
+    nullif(n // 11 % 120, 3), DATE '2026-01-01' + (n // 3000)::INT, n // 4 - 1000, n * 31 % 5003 * 7001,
+    md5((n % 9001)::TEXT)::UUID, nullif('a note that is long, ' || n % 701, 'a note that is long, 4'), n * 13 % 1009
+    FROM range({ROWS}) r(n)"""
 MEASURES = [
     "count(DISTINCT shop), sum(cents)",
     "count(DISTINCT if(cents > 900, shop, NULL)), count(DISTINCT day) FILTER (cents < 5), count(DISTINCT basket)",
