@@ -24,6 +24,7 @@
 #include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
 #include "sql/run/run_probes.h"
+#include "sql/split/early_look_ups.h"
 #include "sql/split/result_reader.h"
 #include "sql/split/splitter.h"
 #include "sql/split/steps.h"
@@ -91,6 +92,7 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   for (UniqueKey& key : DropUnusedJoins(workspace.connection(), query.plan)) {
     query.premises.emplace_back([key = std::move(key)](Workspace& later) { return key.Holds(later.connection()); });
   }
+  FilterBeforeLargeJoins(query.plan);
   dialect::CompareMidnightsLocally(workspace.connection(), *query.plan);
   RewriteForScans(*query.binder, query.plan);
   query.premises.emplace_back([seen = PrepareForSummaries(*query.binder, query.plan)](Workspace& later) {

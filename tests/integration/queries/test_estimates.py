@@ -85,3 +85,24 @@ def test_groups_that_prove_large_after_the_first_rows_have_left_are_still_gather
     expected = db.execute(rare).fetchall()
     rows = db.execute(f"SELECT i::text FROM generate_series(1, 300000) t(i) UNION ALL {rare}").fetchall()
     assert sorted(rows[300_000:]) == sorted(expected) != []
+
+
+@pytest.mark.parametrize(
+    ("test", "moves"),
+    [
+        ("aisle = 's7'", True),
+        ("maker = 3 OR maker IS NULL", True),
+        ("note < '1'", False),
+        ("homes.zip < '1001'", False),
+    ],
+)
+def test_a_look_up_that_filters_goes_before_a_left_join_of_two_facts(db, test, moves):
+    ticks = "LEFT JOIN ticks ON moment = sold_at + buyer * INTERVAL '5 seconds'"
+    homes = "LEFT JOIN homes ON homes.home = extract(minute FROM moment)::bigint"
+    products = "LEFT JOIN products USING (product) LEFT JOIN shelves USING (shelf)"
+    query = f"SELECT count(*), count(note), sum(cents), min(aisle), max(zip) FROM sales {{}} WHERE {test}"
+    as_tools_write = query.format(f"{ticks} {homes} {products}")
+    by_hand = query.format(f"{products} {ticks} {homes}")
+    assert db.execute(as_tools_write).fetchall() == db.execute(by_hand).fetchall()
+    plan = plan_of(db, as_tools_write)
+    assert not moves or plan.index("Table: products") < plan.index("Table: ticks"), plan
