@@ -11,6 +11,7 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/column_replacement.h"
 #include "sql/logical/join_sides.h"
+#include "sql/row_rules/ruled_scans.h"
 
 namespace varve::sql {
 namespace {
@@ -20,6 +21,9 @@ using duckdb::JoinType;
 using duckdb::LogicalComparisonJoin;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
+
+// Grouping before a join on ranges costs a further stage, so it must spare the join most of its rows.
+constexpr double kFewestRowsPerRangeKey = 8;
 
 void ForEachExpression(LogicalOperator& op, const auto& visit) {
   duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) { visit(*expression); });
@@ -57,6 +61,20 @@ bool IsPlainLookUp(LogicalComparisonJoin& join) {
            return condition.comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
                   kernels::EqualsByBytes(condition.left->return_type);
          });
+}
+
+bool IsOnRanges(LogicalOperator& op) {
+  if (op.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
+  const auto& join = op.Cast<LogicalComparisonJoin>();
+  return join.join_type == JoinType::INNER && !join.predicate &&
+         std::ranges::all_of(join.conditions, [](const duckdb::JoinCondition& condition) {
+           return !IsEquality(condition) && kernels::EqualsByBytes(condition.left->return_type);
+         });
+}
+
+LogicalOperator& UnderProjections(LogicalOperator& op) {
+  LogicalOperator& child = *op.children[0];
+  return child.type == LogicalOperatorType::LOGICAL_PROJECTION ? UnderProjections(child) : child;
 }
 
 // A projection would hide the joins' keys from the aggregate.
@@ -126,14 +144,8 @@ OperatorPtr SemiJoinLike(duckdb::ClientContext& context, LogicalComparisonJoin& 
 }  // namespace
 
 LateJoins::LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, double most_growth)
-    : binder_(binder), aggregate_(aggregate) {
-  if (aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty() ||
-      MobilityOf(binder.context, aggregate) != Mobility::kRepeatable) {
-    return;
-  }
-  LogicalOperator* below = aggregate.children[0].get();
-  while (below->type == LogicalOperatorType::LOGICAL_PROJECTION) below = below->children[0].get();
-  if (!LetsJoinsPass(binder.context, *below)) return;
+    : LateJoins(binder, aggregate) {
+  if (!MayWait()) return;
   InlineProjections(aggregate);
   LiftJoinsOutOfSides(binder.context, aggregate.children[0]);
 
@@ -145,18 +157,61 @@ LateJoins::LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate
   }
 }
 
+LateJoins LateJoins::OnRanges(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate) {
+  LateJoins late(binder, aggregate);
+  if (!IsOnRanges(UnderProjections(aggregate)) || !late.MayWait()) return late;
+  InlineProjections(aggregate);
+  OperatorPtr& child = aggregate.children[0];
+  if (!IsOnRanges(*child)) return late;
+  LogicalOperator& rows = *child->children[0];
+  const Bindings columns = child->children[1]->GetColumnBindings();
+  const std::optional<Keys> supplied = late.GroupsSuppliedBy(columns);
+  if (!supplied) return late;
+
+  Keys keys = KeysOf(aggregate.groups);
+  std::erase_if(keys, [&](const duckdb::Expression* group) { return std::ranges::contains(*supplied, group); });
+  // These will be computed also for rows that have no partner, which must raise no error.
+  Keys early = keys;
+  for (const ExpressionPtr& call : aggregate.expressions) {
+    duckdb::ExpressionIterator::EnumerateChildren(*call,
+                                                  [&](const duckdb::Expression& read) { early.push_back(&read); });
+  }
+  const auto needs_join = [&](const auto* value) { return Reads(*value, columns) || MayFail(*value); };
+  if (std::ranges::any_of(early, needs_join)) return late;
+
+  for (const duckdb::JoinCondition& condition : child->Cast<LogicalComparisonJoin>().conditions) {
+    const auto is_same = [&](const duckdb::Expression* key) { return key->Equals(*condition.left); };
+    if (std::ranges::none_of(keys, is_same)) keys.push_back(condition.left.get());
+  }
+  const double groups = EstimateGroups(binder.context, rows, keys);
+  if (groups * kFewestRowsPerRangeKey <= static_cast<double>(rows.estimated_cardinality))
+    late.joins_.push_back({.place = &child, .columns = columns});
+  return late;
+}
+
+bool LateJoins::MayWait() const {
+  return aggregate_.grouping_sets.size() <= 1 && aggregate_.grouping_functions.empty() &&
+         MobilityOf(binder_.context, aggregate_) == Mobility::kRepeatable &&
+         LetsJoinsPass(binder_.context, UnderProjections(aggregate_));
+}
+
+std::optional<Keys> LateJoins::GroupsSuppliedBy(const Bindings& columns) const {
+  Keys supplied;
+  for (const ExpressionPtr& group : aggregate_.groups) {
+    if (!Reads(*group, columns)) continue;
+    const auto is_own = [&](ColumnBinding column) { return std::ranges::contains(columns, column); };
+    if (!std::ranges::all_of(ColumnsUsedBy(*group), is_own)) return std::nullopt;
+    supplied.push_back(group.get());
+  }
+  return supplied;
+}
+
 void LateJoins::Consider(OperatorPtr& op, const Bindings& needed, double most_growth) {
   auto& join = op->Cast<LogicalComparisonJoin>();
   LogicalOperator& side = *join.children[1];
   const Bindings columns = side.GetColumnBindings();
   if (!IsPlainLookUp(join) || std::ranges::find_first_of(needed, columns) != needed.end()) return;
-  Keys supplied;
-  for (const ExpressionPtr& group : aggregate_.groups) {
-    if (!Reads(*group, columns)) continue;
-    const auto is_own = [&](ColumnBinding column) { return std::ranges::contains(columns, column); };
-    if (!std::ranges::all_of(ColumnsUsedBy(*group), is_own)) return;
-    supplied.push_back(group.get());
-  }
+  Keys supplied = GroupsSuppliedBy(columns).value_or(Keys());
   if (supplied.empty()) return;
 
   Keys keys;
@@ -180,7 +235,8 @@ bool LateJoins::IsSupplied(const duckdb::Expression& group) const {
 // The side's own key would unite all the rows that a left join finds no partner for.
 bool LateJoins::IsRoutingKey(const LogicalComparisonJoin& join, const duckdb::JoinCondition& condition) const {
   return std::ranges::any_of(own_groups_.empty() ? aggregate_.groups : own_groups_, [&](const ExpressionPtr& group) {
-    return group->Equals(*condition.left) || (join.join_type == JoinType::INNER && group->Equals(*condition.right));
+    return group->Equals(*condition.left) ||
+           (join.join_type == JoinType::INNER && IsEquality(condition) && group->Equals(*condition.right));
   });
 }
 
@@ -213,7 +269,8 @@ void LateJoins::Postpone() {
       aggregate_.groups.push_back(condition.left->Copy());
     }
     OperatorPtr rows = std::move(join.children[0]);
-    if (join.join_type == JoinType::INNER) rows = SemiJoinLike(binder_.context, join, std::move(rows));
+    if (join.join_type == JoinType::INNER && !IsOnRanges(join))
+      rows = SemiJoinLike(binder_.context, join, std::move(rows));
     *late.place = std::move(rows);
   }
 }

@@ -4,6 +4,7 @@
 #include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 
+#include <optional>
 #include <vector>
 
 #include "sql/logical/partitioning.h"
@@ -19,13 +20,17 @@ class LateJoins {
   // as the groups that it supplies.
   LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate, double most_growth);
 
+  // Finds a join right under `aggregate` that has only inequalities, as between sales and the days whose last week they
+  // fall in. It gives each row many partners, so grouping by its keys first spares more than a look-up would.
+  static LateJoins OnRanges(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate);
+
   bool empty() const { return joins_.empty(); }
   // How many times as many groups there are before these joins.
   double growth() const { return growth_; }
   // About how many values the keys take that RoutingKeys will give.
   double EstimateRoutes() const;
 
-  // Takes the joins out, apart from dropping the rows without a partner, and groups by their keys instead.
+  // Takes the joins out, and groups by their keys instead. A join on equal keys still drops the rows without a partner.
   void Postpone();
   // In between: the aggregate's groups in which any two rows agree that end up in one group.
   Keys RoutingKeys() const;
@@ -40,6 +45,12 @@ class LateJoins {
     double routes = 1;
   };
 
+  LateJoins(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate) : binder_(binder), aggregate_(aggregate) {}
+
+  // Whether the aggregate and its input allow any join to wait.
+  bool MayWait() const;
+  // Returns the groups that read `columns`, or nothing if one of them reads other columns too.
+  std::optional<Keys> GroupsSuppliedBy(const Bindings& columns) const;
   void Consider(OperatorPtr& op, const Bindings& needed, double most_growth);
   bool IsSupplied(const duckdb::Expression& group) const;
   bool IsRoutingKey(const duckdb::LogicalComparisonJoin& join, const duckdb::JoinCondition& condition) const;

@@ -15,7 +15,6 @@
 #include "sql/fragment/own_keys.h"
 #include "sql/fragment/whole_scan.h"
 #include "sql/prune/pruning.h"
-#include "sql/split/late_joins.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {
@@ -61,6 +60,8 @@ constexpr double kMostPartCounts = 20'000;
 // But a part of a hash set must fit one thread, even if all rows have different values.
 constexpr double kMostRowsPerHashedPart = 1'000'000;
 constexpr double kMostParts = 1024;
+// Estimates of a join on ranges are far too high, so each of its rows is taken to have this many partners.
+constexpr double kUsualPartnersInRange = 8;
 
 // Whether the keys come from scans, and none of those is clustered by them.
 bool LieScattered(OperatorPtr& input, const Keys& keys) {
@@ -163,6 +164,8 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const double groups = std::min(EstimateGroups(context_, aggregate), static_cast<double>(options_.most_groups));
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return AfterGrouping(*input, aggregate);
+
+  if (IsFew(groups) && GroupBeforeRanges(aggregate, groups)) return Gather(child, input);
 
   const auto are_few = [&](double count) { return aggregate.groups.empty() ? IsFew(count) : AreFewGroups(count); };
   const bool few_groups = are_few(groups) && groups <= kMostGroupsForSets;
@@ -329,8 +332,9 @@ double Placer::CollectedBytes(LogicalAggregate& aggregate, double groups) {
   return bytes;
 }
 
-// Cuts each set into parts, and counts each part where its pieces meet.
-bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan) {
+// Cuts each set into parts, and counts each part where its pieces meet. Any `late` join is made there too.
+bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan,
+                        LateJoins* late) {
   OperatorPtr& child = aggregate.children[0];
   const std::optional<Keys> extra_groups = FindExtraGroups(context_, aggregate, Distincts::kAsParts);
   const TableScanData* driving = DrivingScanOf(*child);
@@ -339,7 +343,9 @@ bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::o
     const auto& call = expression->Cast<BoundAggregateExpression>();
     return call.IsDistinct() && FindDomain(context_, *call.children[0], *child).value().size() == 0;
   });
-  const double most_rows = std::max(RowsOf(*child), driving ? static_cast<double>(RowsInFiles(*driving)) : 0);
+  const double scanned = driving ? static_cast<double>(RowsInFiles(*driving)) : 0;
+  const double most_rows = late ? std::min(scanned * kUsualPartnersInRange, kMostParts * kMostRowsPerHashedPart)
+                                : std::max(RowsOf(*child), scanned);
   const double parts = std::max(std::clamp(kMostPartCounts / groups, 2.0, kUsualParts),
                                 is_hashed ? most_rows / kMostRowsPerHashedPart : 0);
   // Rows that are in a shuffle already are better left there, if equal values have met.
@@ -349,14 +355,37 @@ bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::o
   // It must be a column of its own.
   if (std::ranges::any_of(aggregate.groups, [&](const ExpressionPtr& group) { return group->Equals(*part); }))
     return false;
+  if (late) late->Postpone();
   aggregate.groups.push_back(std::move(part));
   const uint64_t own_rows = aggregate.estimated_cardinality;
   AllowWholeScan(AddPartialAggregate(binder_, aggregate, Distincts::kAsParts, bits), aggregate, whole_scan);
   aggregate.SetEstimatedCardinality(own_rows << bits);
-  Partition(child, {}, WithoutVolatile(KeysOf(aggregate.groups)));
+  Keys routes = late ? late->RoutingKeys() : WithoutVolatile(KeysOf(aggregate.groups));
+  if (late) routes.push_back(aggregate.groups.back().get());
+  Partition(child, {}, routes);
+  if (late) {
+    ExpressionPtr part_column = std::move(aggregate.groups.back());
+    late->Restore();
+    aggregate.groups.push_back(std::move(part_column));
+  }
   AddEarlierMerge(binder_, aggregate);
   aggregate.groups.pop_back();
   aggregate.SetEstimatedCardinality(own_rows);
+  return true;
+}
+
+// The workers group by the join's keys, shuffle those groups, join them, and merge what they can of the result.
+bool Placer::GroupBeforeRanges(LogicalAggregate& aggregate, double groups) {
+  LateJoins late = LateJoins::OnRanges(binder_, aggregate);
+  if (late.empty()) return false;
+  if (Collects(aggregate)) return SpreadSets(aggregate, groups, std::nullopt, &late);
+  if (FindExtraGroups(context_, aggregate, Distincts::kAsGroups) != Keys() || !ToleratesEmptyParts(aggregate))
+    return false;
+  late.Postpone();
+  AddPartialAggregate(binder_, aggregate, Distincts::kAsGroups);
+  Partition(aggregate.children[0], {}, KeysOf(aggregate.groups));
+  late.Restore();
+  AddEarlierMerge(binder_, aggregate);
   return true;
 }
 

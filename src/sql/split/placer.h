@@ -7,6 +7,7 @@
 
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/logical/partitioning.h"
+#include "sql/split/late_joins.h"
 #include "sql/split/options.h"
 #include "sql/split/steps.h"
 
@@ -68,7 +69,10 @@ class Placer {
                               const std::optional<pb::WholeScan>& whole_scan);
   // Of the sets and the quantiles' values that the parts would send.
   double CollectedBytes(duckdb::LogicalAggregate& aggregate, double groups);
-  bool SpreadSets(duckdb::LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan);
+  bool SpreadSets(duckdb::LogicalAggregate& aggregate, double groups, const std::optional<pb::WholeScan>& whole_scan,
+                  LateJoins* late = nullptr);
+  // If it returns true, the child of `aggregate` is ready to be gathered. See LateJoins::OnRanges.
+  bool GroupBeforeRanges(duckdb::LogicalAggregate& aggregate, double groups);
   Distribution SpreadGroupingSets(OperatorPtr& op);
   bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
 

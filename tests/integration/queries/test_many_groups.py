@@ -72,3 +72,34 @@ def test_a_small_domain_takes_a_few_bytes_for_each_group_however_many_rows_it_ha
         db.execute(query)
     [(moved,)] = cluster.sql("SELECT shuffled_bytes + output_bytes FROM sys.queries WHERE sql = %s", [query])
     assert moved < 2 * ROWS
+
+
+DAYS = "(SELECT DATE '2025-12-20' + n::INT AS last FROM range(0, 520, 9) r(n)) AS days"
+WEEK = "day <= last AND day > last - 7"
+GROUPED_FIRST = [
+    f"SELECT last, count(DISTINCT card), count(DISTINCT basket), count(*) FROM {DAYS} JOIN sold ON {WEEK} GROUP BY 1",
+    f"SELECT last, shop > 9, count(DISTINCT note), max(note) FROM sold JOIN {DAYS} ON {WEEK} GROUP BY 1, 2",
+    f"SELECT last, sum(cents), avg(cents), min(note), count(shop) FROM {DAYS} JOIN sold ON day <= last GROUP BY 1",
+    f"SELECT month(last), day, count(DISTINCT shop) FILTER (cents < 9) FROM {DAYS} JOIN sold ON {WEEK} GROUP BY 1, 2",
+    f"SELECT count(DISTINCT basket), sum(cents) FROM {DAYS} JOIN sold ON {WEEK}",
+    f"SELECT count(*), sum(cents) FROM {DAYS} JOIN sold ON day < last - 9000",
+    f"SELECT last FROM {DAYS} JOIN sold ON {WEEK} GROUP BY 1",
+    "SELECT shelf, count(DISTINCT item) FROM shelves JOIN sold ON shop <> shelf WHERE shelf < 4 GROUP BY 1",
+]
+JOINED_FIRST = [
+    f"SELECT last, sum(day - last), count(DISTINCT card) FROM {DAYS} JOIN sold ON {WEEK} GROUP BY 1",
+    f"SELECT last - day, count(DISTINCT shop) FROM {DAYS} JOIN sold ON {WEEK} GROUP BY 1",
+    f"SELECT last, count(*), count(DISTINCT shop) FROM {DAYS} LEFT JOIN sold ON {WEEK} GROUP BY 1",
+    # Only rows without a partner are too large for the cast.
+    f"SELECT last, sum((day - DATE '2026-01-01')::TINYINT) FROM {DAYS} JOIN sold ON day < last - 400 GROUP BY 1",
+]
+
+
+@pytest.mark.parametrize("query", GROUPED_FIRST + JOINED_FIRST)
+def test_rows_are_grouped_before_a_join_on_ranges_where_that_is_exact(cluster, peer, query):
+    expected = Counter(peer.execute(query).fetchall())
+    for fused in "on", "off":
+        with cluster.connect(options=f"-c result_reuse=off -c derived_files=off -c fused_kernels={fused}") as db:
+            assert Counter(db.execute(query).fetchall()) == expected
+            [scan] = [part for part in plan_of(db, query).split("\nFragment") if "Table: sold" in part]
+            assert query in JOINED_FIRST or ("AGGREGATE" in scan and "JOIN" not in scan), scan
