@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -37,7 +38,7 @@ class CloneOrigins::Follower {
     if (operation.has_drop_table()) {
       Drop(name, operation.table().id());
     } else if (operation.has_rename()) {
-      Rename(name, operation.rename());
+      Rename(name, operation.table().id(), operation.rename());
     } else if (operation.has_clone()) {
       operation.clone().undrop() ? Undrop(operation) : Clone(operation);
     } else if (operation.has_create_table() || ChangesRowsOrColumns(operation)) {
@@ -47,6 +48,12 @@ class CloneOrigins::Follower {
   }
 
  private:
+  // Where a committed table is at this point of the write.
+  struct Place {
+    uint64_t name = 0;  // It is the last one if the table is dropped.
+    bool is_dropped = false;
+  };
+
   std::vector<Origin> Of(uint64_t clone) const {
     return origins_ | std::views::filter([&](const Origin& origin) { return origin.clone == clone; }) |
            std::ranges::to<std::vector>();
@@ -68,7 +75,9 @@ class CloneOrigins::Follower {
 
   void Drop(uint64_t name, TableId table) {
     of_last_dropped_ = Take(name);
-    if (table != 0) Keep(table, of_last_dropped_);
+    if (table == 0) return;
+    Keep(table, of_last_dropped_);
+    moved_[table] = {name, /*is_dropped=*/true};
   }
 
   void Undrop(const pb::Operation& operation) {
@@ -80,9 +89,10 @@ class CloneOrigins::Follower {
     origins_.append_range(origins);
   }
 
-  void Rename(uint64_t from, const pb::Operation::Rename& rename) {
+  void Rename(uint64_t from, TableId table, const pb::Operation::Rename& rename) {
     const uint64_t to = HashOf(rename);
     if (from == to) return;
+    if (table != 0) moved_[table] = {to};
     Arrive(to, rename.name(), Take(from));
     for (Origin& origin : origins_) {
       if (origin.source_now == from) {
@@ -95,55 +105,80 @@ class CloneOrigins::Follower {
     if (truncated_.contains(from)) truncated_.insert(to);
   }
 
+  // The name that a past version had may be another table's by now, also through this write.
+  Place PlaceOfSource(const pb::Operation::Clone& clone, const Source& committed) const {
+    if (!clone.has_version()) return {HashOf(clone.source())};
+    if (const auto moved = moved_.find(clone.source().id()); moved != moved_.end()) return moved->second;
+    return committed.name ? Place{HashOf(*committed.name)} : Place{HashOf(clone.source()), /*is_dropped=*/true};
+  }
+
   void Clone(const pb::Operation& operation) {
     const pb::Operation::Clone& clone = operation.clone();
     const uint64_t name = HashOf(operation.table());
-    const uint64_t source_then = HashOf(clone.source());
-    // The name that a past version had may be another table's by now.
-    const Source past = clone.has_version() ? find_source_(clone.source().id()) : Source();
-    const bool is_dropped = clone.has_version() && !past.name;
-    const uint64_t source_now = past.name ? HashOf(*past.name) : source_then;
+    const Source committed = clone.has_version() ? find_source_(clone.source().id()) : Source();
+    const auto [source_now, is_dropped] = PlaceOfSource(clone, committed);
     const uint64_t source = is_dropped ? clone.source().id() : source_now;
     // A table that replaces itself by its clone stays the clone of what it was.
     std::vector<Origin> origins = source == name && operation.keeps_grants() ? of_last_dropped_ : Of(source);
-    if (source_then != name && source_now != name) {
-      origins.insert(origins.begin(),
-                     {.source_then = source_then, .source_now = source_now, .source_changed = past.changed_unseen});
+    if (source_now != name) {
+      const uint64_t source_then = HashOf(clone.source());
+      origins.insert(origins.begin(), {.source_then = source_then == name ? source_now : source_then,
+                                       .source_now = source_now,
+                                       .source_changed = committed.changed_unseen});
     }
     origins.resize(std::min(origins.size(), kMostOrigins));
     NoteChangeOfSource(name);
     Arrive(name, operation.table().name(), std::move(origins));
     truncated_.erase(name);
-    // A clone that has been published like this is level with its source again, and may be published once more.
-    for (Origin& origin : origins_) {
-      if (origin.clone == source && origin.IsFrom(name)) origin.clone_changed = origin.source_changed = false;
-    }
+    NotePublished(source, name);
+  }
+
+  // The table of that name now has nothing that the clone could take back, so the clone may be published once more. If
+  // the source was renamed, that says nothing of the table under its other name.
+  void NotePublished(uint64_t clone, uint64_t name) {
+    const auto published = std::ranges::find_if(
+        origins_, [&](const Origin& origin) { return origin.clone == clone && origin.IsFrom(name); });
+    if (published == origins_.end()) return;
+    Origin other = *published;
+    other.source_then = other.source_now = other.source_then == name ? other.source_now : other.source_then;
+    published->source_then = published->source_now = name;
+    published->source_changed = false;
+    if (other.source_now != name) origins_.insert(published + 1, other);
   }
 
   void NoteChangeOfSource(uint64_t name) {
     for (Origin& origin : origins_) origin.source_changed |= origin.IsFrom(name);
   }
 
-  // A table with these origins gets the name. One that takes the place of a source is no clone from then on.
+  // A table with these origins gets the name. One that takes the place of a source is from then on a clone only of the
+  // tables that this source came from.
   void Arrive(uint64_t name, const std::string& spelling, std::vector<Origin> origins) {
-    const auto replaced = std::ranges::find_if(origins, [&](const Origin& origin) { return origin.IsFrom(name); });
-    if (replaced == origins.end()) return Keep(name, std::move(origins));
-    if (!replaced->clone_changed || !replaced->source_changed || truncated_.contains(name) ||
-        truncated_.contains(replaced->source_now))
+    const auto is_replaced = [&](const Origin& origin) { return origin.IsFrom(name); };
+    if (const auto replaced = std::ranges::find_if(origins, is_replaced); replaced != origins.end()) {
+      RequireNothingTakenBack(*replaced, name, spelling);
+      origins.erase(origins.begin(), replaced);
+      std::erase_if(origins, is_replaced);
+    }
+    Keep(name, std::move(origins));
+  }
+
+  void RequireNothingTakenBack(const Origin& replaced, uint64_t name, const std::string& spelling) const {
+    if (!replaced.clone_changed || !replaced.source_changed || truncated_.contains(name) ||
+        truncated_.contains(replaced.source_now))
       return;
     throw Error("55000",
                 "table \"{0}\" and its clone have both changed since the clone was made, so putting the clone in its "
                 "place would take back the changes of \"{0}\"; nothing was committed. Repair \"{0}\" itself, or a new "
                 "clone. To give those changes up, TRUNCATE it first in the same transaction (after UNDROP, if it is "
-                "dropped), or make it with CREATE OR "
-                "REPLACE TABLE ... AS SELECT",
+                "dropped), or make it with CREATE OR REPLACE TABLE ... AS SELECT",
                 spelling);
   }
 
   std::vector<Origin>& origins_;
   const FindSource& find_source_;
   std::vector<Origin> of_last_dropped_;
-  std::set<uint64_t> truncated_;  // The writer has given up these tables' rows.
+  std::map<TableId, Place> moved_;  // The write has renamed or dropped these tables.
+  std::set<uint64_t> truncated_;    // The writer has given up these tables' rows.
 };
 
 CloneOrigins::CloneOrigins(const pb::CheckpointHead& head) {

@@ -5,7 +5,7 @@ import itertools
 import psycopg
 import pytest
 
-from tests.support.sessions import rows, sqlstate
+from tests.support.sessions import rows, sqlstate, version
 
 CLUSTER_OPTIONS = {"workers": 1}
 numbers = itertools.count()
@@ -120,3 +120,44 @@ def test_two_tables_that_began_as_clones_can_go_on_swapping(db):
     for _ in range(3):
         play(db, f"{REPAIR} | {SWAP} | {LOAD}")
     assert rows(db, "sales") == [(1, 10), (2, 20), (3, 30), (3, 30)]
+
+
+@pytest.mark.parametrize(
+    "way_back",
+    ["CREATE OR REPLACE TABLE trial CLONE second", "DROP TABLE trial; ALTER TABLE second RENAME TO trial"],
+)
+def test_a_clone_stays_one_when_its_own_clone_takes_its_place(db, way_back):
+    play(db, f"CREATE TABLE second CLONE trial | {REPAIR.replace('trial', 'second')} | {way_back} | {LOAD}")
+    assert sqlstate(db, REPLACE) == "55000"
+
+
+def test_a_repair_that_is_published_again_takes_back_no_load(db):
+    play(db, f"{REPAIR} | {REPLACE} | {LOAD}")
+    assert sqlstate(db, REPLACE) == "55000"
+
+
+def test_publishing_a_clone_s_past_leaves_its_later_changes_unpublished(db):
+    cloned = version(db)
+    play(db, f"{REPAIR} | DELETE FROM trial WHERE id = 1 | {REPLACE} AT (VERSION => {cloned + 1}) | {LOAD}")
+    assert sqlstate(db, REPLACE) == "55000"
+
+
+@pytest.mark.parametrize(
+    "before", ["DROP TABLE trial", "ALTER TABLE trial RENAME TO other", "CREATE OR REPLACE TABLE trial (n INT)"]
+)
+def test_a_clone_s_past_counts_after_the_transaction_has_taken_its_name(db, before):
+    play(db, f"{REPAIR} | {LOAD}")
+    assert sqlstate(db, f"{before}; {REPLACE} AT (VERSION => {version(db)})") == "55000"
+
+
+def test_a_copy_under_the_source_s_old_name_does_not_level_the_renamed_source(db):
+    play(db, f"{LOAD} | ALTER TABLE sales RENAME TO revenue | CREATE TABLE sales CLONE trial | {REPAIR}")
+    assert sqlstate(db, "CREATE OR REPLACE TABLE revenue CLONE trial") == "55000"
+    db.execute(REPLACE)
+
+
+def test_a_clone_is_checked_that_was_made_under_its_renamed_source_s_old_name(db):
+    play(db, "DROP TABLE trial | ALTER TABLE sales RENAME TO trial")
+    db.execute(f"CREATE TABLE sales CLONE sales AT (VERSION => {version(db) - 1})")
+    play(db, f"{REPAIR} | {LOAD}")
+    assert sqlstate(db, "CREATE OR REPLACE TABLE trial CLONE sales") == "55000"
