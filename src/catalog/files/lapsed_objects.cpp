@@ -117,6 +117,14 @@ void LapsedObjects::LeaveGap(const std::set<NameKey>& names) {
   }
 }
 
+std::set<NameKey> LapsedObjects::NamesTiedTo(const std::set<NameKey>& names) const {
+  std::set<NameKey> tied;
+  for (const auto& set : sets_) {
+    if (Meet(set->names, names)) tied.insert_range(set->names);
+  }
+  return tied;
+}
+
 void LapsedObjects::Tell(FamilyLoads& family) const {
   for (const auto& set : sets_) {
     if (Meet(set->names, family.names)) family.lapsed.push_back(set->objects);
@@ -126,6 +134,7 @@ void LapsedObjects::Tell(FamilyLoads& family) const {
 
 void LapsedObjects::Add(std::set<NameKey> names, std::vector<Entry> entries,
                         std::span<const std::shared_ptr<const ObjectRecord>> live) {
+  const bool ties_names = !entries.empty() && names.size() > 1;
   std::erase_if(entries, [&](const Entry& entry) {
     return std::ranges::any_of(
         live, [&](const auto& record) { return record->FirstLoad(entry.name).value_or(kNever) <= entry.version; });
@@ -138,9 +147,10 @@ void LapsedObjects::Add(std::set<NameKey> names, std::vector<Entry> entries,
     names.insert_range(set->names);
     if (!objects) entries.append_range(set->objects.Entries());
   }
+  const bool needs_set = !entries.empty() || ties_names || !joined.empty();
   sets_.erase(joined.begin(), joined.end());
   if (has_gap || HasGap(names)) LeaveGap(names);
-  if (!entries.empty()) objects.emplace(std::move(entries));
+  if (!objects && needs_set) objects.emplace(std::move(entries));
   if (objects) sets_.push_back(std::make_shared<Set>(std::move(names), *std::move(objects)));
 }
 
@@ -155,7 +165,8 @@ void LapsedObjects::Forget(const std::set<NameKey>& names, std::span<const Objec
     if (going.empty()) continue;
     std::vector<Entry> kept = set->objects.Entries();
     std::erase_if(kept, [&](const Entry& entry) { return going.contains(entry.name); });
-    set = kept.empty() ? nullptr : std::make_shared<const Set>(set->names, ObjectSet(std::move(kept)));
+    const bool is_needed = !kept.empty() || set->names.size() > 1;
+    set = is_needed ? std::make_shared<const Set>(set->names, ObjectSet(std::move(kept))) : nullptr;
   }
   std::erase(sets_, nullptr);
 }

@@ -78,6 +78,10 @@ class LapsedObjects {
   LapsedObjects(const pb::SavedLapsedObjects& saved, const Blobs& blobs);
   void Save(pb::SavedLapsedObjects& saved, BlobNumbers& blobs) const;
 
+  // The catalog's families forget old names, and the sets do not. So a set stays even without objects, if it ties a
+  // name to the table that has taken that name's objects along. This returns the names of all sets that have one of
+  // `names`.
+  std::set<NameKey> NamesTiedTo(const std::set<NameKey>& names) const;
   // Fills in `lapsed` and `has_lost_some`, by the family's names.
   void Tell(FamilyLoads& family) const;
 

@@ -1,6 +1,7 @@
 #include "catalog/state/family_loads.h"
 
 #include <ranges>
+#include <utility>
 
 #include "catalog/replay/old_records.h"
 
@@ -14,6 +15,17 @@ std::set<NameKey> NamesOfFamily(const State& state, const NameKey& name) {
   std::set<NameKey> names = {name};
   if (const Families::Record* family = families.Find(families.Of(name)))
     names.insert_range(family->names | std::views::keys);
+  return names;
+}
+
+// These include the names that the families have forgotten since.
+std::set<NameKey> NamesEverShared(const State& state, const NameKey& name) {
+  std::set<NameKey> names = NamesOfFamily(state, name);
+  for (size_t known = 0; std::exchange(known, names.size()) < names.size();) {
+    for (const NameKey& tied : state.lapsed_objects->NamesTiedTo(names)) {
+      if (!names.contains(tied)) names.merge(NamesOfFamily(state, tied));
+    }
+  }
   return names;
 }
 
@@ -49,7 +61,7 @@ void Keep(State& state, LapsedObjects lapsed) {
 }  // namespace
 
 FamilyLoads LoadsOfFamily(const State& state, const TableName& name, TableId except, Version at) {
-  FamilyLoads family{.names = NamesOfFamily(state, KeyOf(name))};
+  FamilyLoads family{.names = NamesEverShared(state, KeyOf(name))};
   for (const auto& record : RecordsOfHolders(state, family.names, at, except))
     family.records.push_back(std::make_shared<ObjectRecord>(record->At(at)));
   state.lapsed_objects->Tell(family);

@@ -276,6 +276,36 @@ TEST_F(ObjectRecordTest, LapsedObjectsThatMakeRoomLeaveAGapUntilAMark) {
   EXPECT_FALSE(IsRefused(kMany + 1, "first"));
 }
 
+TEST_F(ObjectRecordTest, ANameKeepsWhatItsRenamedTableLoadedAfterTheFamilyHasForgottenIt) {
+  Upgrade();
+  Commit({Take({1})});
+  Commit({Rename("sales", 1, "aside")});
+  pb::Operation replacement = Create("aside");
+  replacement.set_keeps_grants(true);
+  pb::Operation rows_of_query = On("aside", 0, "CREATE TABLE AS");
+  rows_of_query.mutable_append()->mutable_objects();
+  Commit({Drop("aside", 1), replacement, rows_of_query});
+  db.Age(2h);
+  pb::Write create;
+  pb::Write drop;
+  for (size_t i = 0; i <= kMaxForgottenNames; ++i) {
+    *create.add_operations() = Create(std::to_string(i));
+    if (i > 0) *drop.add_operations() = Drop(std::to_string(i), 3 + i);
+  }
+  db.Commit(create);
+  db.Commit(drop);
+  db.Age(2h);
+  db.RestartFromCheckpoint();
+  ASSERT_EQ(db.replica.state().tables.families().Of(KeyOf({.name = "sales"})), 0);
+
+  Commit({Create("sales")});
+  Commit({Truncate("sales", Now("sales")->definition().id)});
+  EXPECT_TRUE(IsRefused(1));
+  EXPECT_FALSE(IsRefused(2));
+  Commit({Drop("aside", 2)});
+  EXPECT_TRUE(IsRefused(1));
+}
+
 TEST_F(ObjectRecordTest, ByRules6ANameInUseKeepsItsLastRecordWhileThoseOfOthersMakeRoom) {
   rules = 6;
   Commit({Take({1})});
