@@ -131,3 +131,26 @@ No seed, limit or timing changed, and no minimum fell. Old clients keep their na
 | Tests of overload, admission and pacing | Only additions, but for one: a shape now stays light until its second failure, as the product intends |
 | `LostHolder` (430d5390) | Stricter: the old case only shares its set-up with a new one |
 | The simulator lets a commit wait 2 minutes (8f6fac3a) | Wider, with the documented limit (bug 408). It holds only while the store gives slow answers; otherwise 10 s stands |
+
+## Times in doubt and the store's word for full, checked by a tester, a model
+
+These are the changes from 0.4.0 to f1ed6fe6. Two promises changed on purpose: a time in doubt is refused, and what a finite reserve
+cannot do is a stated limit.
+
+| Change | Was it as strict? | What was done |
+|---|---|---|
+| `AStepThatIsShorter...` asks for a time 3 s later | Yes. It still asks for the earliest time that can have come twice. The slot that follows the commit up has the unstepped time, which proves that the 3 s before came only once | It now asks for each second from there to the commit. A new case steps the clocks before that slot, and asks for the old time |
+| The simulator accepts `22023` between a commit and a late next slot | No. It took any `22023` for a doubt, and the 3 s after each isolated commit count as late | The error must name a missed commit. A new case has all times after an isolated commit answered |
+| The oracle checks reads by time against plain reads, and a sabotage shows that it notices | It is stricter | |
+| The simulated store says when it is full, and other refusals stay plain errors | Yes | |
+| `AddedRoomIsNoticed...MayNotWrite` lost its expected failure, and its read by time | All but for that read | The read is back |
+| Both checkers accept a doubt | No. Any disruptive fault excused one, even a coordinator's or the workers' | Only a fault that may reach the replicas or the store does. `test_checker.py` has both cases |
+| The outage of `acknowledged/` sleeps 2 s before its read | No. Its time was no longer the outage's first | It reads at once as before, and the outage then lasts 2 s more |
+| `fill` waits for the log's refusal, and not for any `53100` | It is stricter | |
+| The expected failures for bugs 288, 3942, 3960, 4003 and 4271 now assert the limit | Yes, since the reserve is finite. But two never showed that the work goes on once there is room | The refused `REVOKE` and `DROP USER` must then succeed, and the late `DROP TABLE` must free its files |
+| Those for bugs 3862, 4004, 4270, 4443, 4541 and 4620 must now pass | It is stricter | |
+| `test_minio.py`'s fixture, and the new tests | They only add | |
+
+`test_passing_limits.py` now leaves its nodes `CAP_DAC_READ_SEARCH`. With those flags, `/proc/self/status` showed no other
+capability, and a fork under `--nproc=0` failed, so the limits still hold. A new test shows the latter. It does not skip itself, so a host
+on which `setpriv` cannot give that capability fails the suite where the other test would only be skipped.

@@ -12,6 +12,8 @@ from tests.support.doubts import may_be_in_doubt
 
 OPERATIONS = ("write", "read", "history", "rescheduling", "files", "optimize")
 STALL, STALL_S = "machine_stall", 3
+# These faults leave all replicas and the store alone, so they can put no time in doubt.
+SPARING_THE_LOG = ("kill_coordinator", "pause_coordinator", "sleep_past_lease", "kill_all_workers")
 COMPACT, COMPACTOR, OPTIMIZE = "COMPACT", "compaction", "OPTIMIZE"
 
 LogRow = namedtuple("LogRow", "version stamp table request_id rows_added rows_removed operation user")
@@ -142,7 +144,9 @@ class History:
         answers = sorted(entry["end"] for entry in self.operations if entry["outcome"] == "ok")
         silences = [(a, b) for a, b in itertools.pairwise([*answers, math.inf]) if b - a > STALL_S]
         faults = [fault for fault in self.entries["fault"] if not fault["harmless"]]
-        self._disruptions = self._spans(f for f in faults if f["name"] != STALL or overlaps(f, silences))
+        disruptive = [f for f in faults if f["name"] != STALL or overlaps(f, silences)]
+        self._disruptions = self._spans(disruptive)
+        self._disruptions_of_log = self._spans(f for f in disruptive if f["name"] not in SPARING_THE_LOG)
         self._injected = self._spans(f for f in faults if f["name"] != STALL)
 
     def _spans(self, faults):
@@ -167,7 +171,7 @@ class History:
             return False
         moment, committed = read["at_time"] / 1e6, dict(self.timestamps)[version] / 1e6
         seen, error = self._first_seen(version), self.timing.clock_error
-        return may_be_in_doubt(read.get("message"), moment, committed, seen, self._disruptions, error)
+        return may_be_in_doubt(read.get("message"), moment, committed, seen, self._disruptions_of_log, error)
 
     def last_clearing(self, tables, version):
         """The oldest version whose rows can still be in all the tables at `version`."""

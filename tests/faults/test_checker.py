@@ -209,11 +209,21 @@ def test_a_time_that_is_refused_as_the_future(story, seconds_ahead, broken):
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("seen_after", "broken"), [(0.5, {"retention"}), (5, set())])
-def test_a_time_is_in_doubt_only_if_its_commit_was_seen_late(story, seen_after, broken):
+@pytest.mark.parametrize(
+    ("seen_after", "fault", "broken"),
+    [
+        (0.5, None, {"retention"}),
+        (5, None, set()),
+        (0.5, "kill_everything", set()),
+        (0.5, "kill_coordinator", {"retention"}),
+    ],
+)
+def test_a_time_is_in_doubt_only_if_its_commit_was_seen_late_or_the_log_was_struck(story, seen_after, fault, broken):
     committed = story.time + 1
     story.time = committed + seen_after
     story.write(4, version=4, request_id="fourth")["start"] = committed - 0.1
+    if fault:
+        story.fault(name=fault)
     story.history([3, 300, "orders", "third", ROWS], [4, committed * 1e6, "orders", "fourth", ROWS])
     story.refusal("22023", tables=["orders"], at_time=(committed + 0.4) * 1e6, message="may have missed the commit")
     assert story.broken() == broken

@@ -164,7 +164,8 @@ class Checker:
             return False
         seen = min((other["received"] for other in self.answered if other["version"] >= version), default=math.inf)
         moment, committed = event["at_us"] / 10**6, self.committed_at[version]
-        spans = [(fault["start"], fault["end"] + RECOVERY_S) for fault in self.disruptions]
+        of_log = (fault for fault in self.disruptions if not fault.get("node", "").startswith("coordinator"))
+        spans = [(fault["start"], fault["end"] + RECOVERY_S) for fault in of_log]
         return may_be_in_doubt(event.get("message"), moment, committed, seen, spans, CLOCK_ERROR_S)
 
     def retention(self):

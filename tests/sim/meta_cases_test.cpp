@@ -340,6 +340,20 @@ TEST(MetaCase, ATimeIsRefusedIfItsCommitLandedAsAnOutageBegan) {
   }
 }
 
+// The oracle would excuse a doubt here, since the next slot comes only after seconds.
+TEST(MetaCase, AnIsolatedCommitPutsNoTimeInDoubt) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Script run(seed, 1h, 1h);
+    const Version last = run.Rewrite(run.first);
+    const Timestamp acknowledged = run.s.oracle.TrueTime();
+    run.world.RunFor(10s);
+    const Query query = run.second.Pin().Wait().value();
+    for (Duration later = 0s; later < 5s; later += 250ms) {
+      EXPECT_EQ(run.second.VersionAt(query, acknowledged + later).Wait().value(), last) << seed;
+    }
+  }
+}
+
 TEST(MetaCase, ARestartOfOneReplicaJustAfterACommitPutsNoTimeInDoubt) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Script run(seed, 1h, 1h);
@@ -459,7 +473,18 @@ TEST(MetaCase, AStepThatIsShorterThanTheLogWasIdleMissesNoCommit) {
   const Query query = run.first.Pin().Wait().value();
   run.s.clocks_behind_until = run.s.oracle.TrueTime();
   for (Host* host : run.cluster.hosts()) host->wall_clock_error = -20s;
-  EXPECT_FALSE(run.first.VersionAt(query, shown_again).Wait());
+  for (Timestamp time = shown_again; time < acknowledged - 1s; time += 1s) {
+    EXPECT_FALSE(run.first.VersionAt(query, time).Wait());
+  }
+}
+
+TEST(MetaCase, AStepBeforeACommitIsFollowedUpMissesNoCommit) {
+  Script run(1, 1h, 1h);
+  const Timestamp acknowledged = run.s.oracle.TrueTime();
+  run.s.clocks_behind_until = acknowledged;
+  for (Host* host : run.cluster.hosts()) host->wall_clock_error = -20s;
+  run.world.RunFor(1min);
+  EXPECT_FALSE(run.first.VersionAt(run.first.Pin().Wait().value(), acknowledged - 20s).Wait());
 }
 
 TEST(MetaCase, OneWrongClockRefusesNoTimeEvenWithoutTheStore) {
@@ -723,6 +748,7 @@ TEST(MetaCase, AddedRoomIsNoticedThoughTheFirstReplicaMayNotWrite) {
   run.s.store.AddRoom();
   run.world.RunFor(10s);
   EXPECT_TRUE(run.first.NewFileId().Wait().has_value());
+  EXPECT_TRUE(run.first.VersionAt(run.first.Pin().Wait().value(), run.s.oracle.TrueTime()).Wait());
 }
 
 TEST(MetaCase, ALongQueryTakesNoRoomInAFullStore) {

@@ -5,7 +5,8 @@ FOLLOW_UP_S = 4  # By then a slot has followed a commit and said that it was sho
 
 
 def may_be_in_doubt(message, moment, committed, first_seen, disruptions, clock_error):
-    """`committed` and `first_seen` are of the last commit by that moment. Each disruption is a start and an end."""
+    """`committed` and `first_seen` are of the last commit by that moment. Each disruption is the start and the end of
+    a fault that may have reached the replicas or the store."""
     if "may have missed the commit" not in (message or "") or moment <= committed:
         return False
     if first_seen + clock_error > max(moment, committed + PROMPT_S):

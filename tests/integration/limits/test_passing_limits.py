@@ -84,6 +84,14 @@ def run_statements(cluster, client, until):
     return outcomes
 
 
+def test_the_limit_on_threads_holds_for_the_nodes_user():
+    def forks(*limit):
+        return subprocess.run([*AS_USER, *limit, "sh", "-c", "true & wait"], capture_output=True).returncode == 0
+
+    assert forks()
+    assert not forks("prlimit", "--nproc=0:")
+
+
 def test_no_node_ends_and_every_statement_does(cluster):
     Bucket(cluster, "lake").request("PUT", "in.csv", body=b"n,s\n3,three\n")
     cluster.sql(f"CREATE TABLE t WITH (file_rows = 20000) AS SELECT i AS n, md5(i::TEXT) AS s FROM range({ROWS}) r(i)")

@@ -561,6 +561,9 @@ def test_access_can_be_ended_until_its_share_is_used(lake, make_cluster, left, c
     take_the_reserve(lake, cluster, quota, left)
     assert outcome(db, "REVOKE READ ON large FROM ada") == code
     assert outcome(db, "DROP USER ada") == code
+    if code:
+        add_room(db, quota)
+        db.execute("REVOKE READ ON large FROM ada; DROP USER ada")
 
 
 @pytest.mark.parametrize(("free_mb", "code"), [(5, None), (0, "53100")])
@@ -774,6 +777,7 @@ def test_a_file_that_the_store_has_no_room_for_is_refused_by_that_name(lake, mak
 
 def test_a_drop_waits_for_added_room_once_changes_of_retention_have_used_the_last(lake, make_cluster):
     cluster, quota, _ = start_with_a_large_table(lake, make_cluster, block=64 << 10)
+    large = files(lake)
     cluster.sql("CREATE TABLE other (n INT)")
     wait_until(lambda: len(lake.bucket.list("database/meta/reserve")) == RESERVE_OBJECTS, "the whole reserve")
     fill(cluster, quota)
@@ -785,3 +789,4 @@ def test_a_drop_waits_for_added_room_once_changes_of_retention_have_used_the_las
         assert outcome(db, "DROP TABLE large") == "40003"
         add_room(db, quota)
         db.execute("DROP TABLE IF EXISTS large")
+    wait_until(lambda: not large & files(lake), "room")

@@ -173,9 +173,10 @@ def test_a_time_in_an_outage_gives_what_a_read_then_gave(make_cluster, lake, opt
     lake.intercept = refuse_the_commit
     writer.pgconn.send_query(b"COMMIT")
     wait_until(lambda: len(tries) >= (3 if folder == "log" else 1), "a try for each replica that could step in")
+    count, moment, counted_at = db.execute("SELECT count(*), now()::text, epoch_us(now()) FROM t").fetchone()
     if folder == "acknowledged":
-        time.sleep(2)  # A commit's time is exact only to 1.5 s.
-    count, moment, read_at = db.execute("SELECT count(*), now()::text, epoch_us(now()) FROM t").fetchone()
+        time.sleep(2)  # Only an outage of over 1.5 s puts its times in doubt, but then even the earliest.
+    read_at = counted_at
     wait_until(lambda: db.execute("SELECT count(*) FROM t").fetchone() == (2,), "the commit")
     at_that_time = f"SELECT count(*) FROM t AT (TIMESTAMP => '{moment}')"
     if folder == "log":
