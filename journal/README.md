@@ -194,6 +194,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The fault harness](fault-harness.md)
 - [An independent check of the promises](independent-check.md)
 - [A review of the fault tests](review-of-the-fault-tests.md)
+- [Trying the rules that fail closed](trying-the-rules-that-fail-closed.md)
 - [A fault test began its second fault too early](two-faults-in-a-row.md)
 - [Random queries against plain DuckDB](differential-testing.md)
 - [Oracles that do not share DuckDB's faults](oracles.md)

@@ -23,4 +23,4 @@
 - **Not tried:** another description. By reading, an integer would have asyncpg cut the fraction in `cents * $1`, against docs/clients.md.
   A domain over `numeric` with an OID of its own would tell the two apart, but every driver would have to cope with that type.
 - **Test:** `test_a_divisor_that_is_declared_as_it_was_described_divides_integers` in tests/differential/test_sent_by_drivers.py, expected to fail.
-- **Since 0.5.0 it is** closed: the connection remembers the description, and a doubtful division gets `42P18`. See [the rule for rare spellings](../rare-spellings.md).
+- **Since 0.5.0 it is** [open only behind a pooler](../trying-the-rules-that-fail-closed.md#bug-4553-behind-a-pooler). Otherwise the connection remembers the description, and a doubtful division gets `42P18`. See [the rule for rare spellings](../rare-spellings.md).

@@ -175,6 +175,16 @@ def test_a_parameter_that_is_declared_as_it_was_described_is_otherwise_taken(bot
     assert varve == postgres
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4553")
+@pytest.mark.parametrize("value", [None, "2"])
+def test_a_numeric_that_repeats_another_connection_s_description_keeps_no_fraction(cluster, both, value):
+    """A pooler may give a client's next statement to another connection than the one that described it."""
+    query = "SELECT (qty / coalesce($1, 2))::float8 FROM (SELECT 3 AS qty) t"
+    with cluster.connect() as describer:
+        types = described_types(describer, query)
+    assert refusal(both[0], query, [value], types) == b"42P18" or answer(both[0], query, [value], types) == [b"1"]
+
+
 def test_a_numeric_that_was_never_described_keeps_the_fraction(both):
     query = "SELECT (qty / coalesce($1, 2))::float8 FROM (SELECT 3 AS qty) t"
     for db in both:
