@@ -13,10 +13,12 @@
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
+#include "embedded/order_key.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
 #include "sql/table_scan.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -55,6 +57,21 @@ class TableEntry : public ReadOnlyEntry {
   // DuckDB's own tables need further columns to update a list.
   void BindUpdateConstraints(duckdb::Binder&, duckdb::LogicalGet&, duckdb::LogicalProjection&, duckdb::LogicalUpdate&,
                              ClientContext&) override {}
+
+  // The search for a join order asks this of every column. It proves nothing, so no kept plan or result rests on it.
+  unique_ptr<duckdb::BaseStatistics> GetStatistics(ClientContext& connection, duckdb::column_t index) override {
+    if (index >= GetColumns().LogicalColumnCount()) return nullptr;  // A scan may also read hidden columns.
+    return embedded::FromDuckDb([&] {
+      const auto table =
+          Unwatched(StatementState::Find(connection)->context.snapshot->FindTable({schema.name, name}, version_));
+      const duckdb::LogicalType& type = GetColumn(duckdb::LogicalIndex(index)).Type();
+      auto statistics = duckdb::BaseStatistics::CreateUnknown(type).ToUnique();
+      if (!embedded::HasOrderKeys(type)) return statistics;
+      const uint64_t values = table->Summarize(table->definition().columns.at(index).id()).distinct_count();
+      statistics->SetDistinctCount(std::min(values, table->row_count()));
+      return statistics;
+    });
+  }
 
   TableFunction GetScanFunction(ClientContext& connection, unique_ptr<FunctionData>& bind_data) override {
     auto data = duckdb::make_uniq<TableScanData>();

@@ -1,18 +1,23 @@
 #include "sql/plans/condition_forms.h"
 
+#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/parser/expression/bound_expression.hpp>
+#include <duckdb/parser/expression/subquery_expression.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_binder/constant_binder.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
+#include <duckdb/transaction/meta_transaction.hpp>
 
 #include <absl/strings/str_cat.h>
 
 #include "sql/bind/dialect_scope.h"
 #include "sql/dialect/numbers/array_places.h"
+#include "sql/dialect/syntax.h"
 #include "sql/parse/trees.h"
 
 namespace varve::sql {
@@ -22,6 +27,10 @@ using duckdb::Expression;
 using duckdb::ExpressionType;
 
 constexpr size_t kBytesPerForm = 1024;
+// Its calls hold calendars.
+constexpr size_t kBytesPerFormWithClock = 16 << 10;
+const duckdb::ColumnBinding kOperand(0, 0);
+const duckdb::ColumnBinding kClock(1, 0);
 
 // Whether it only compares its column with values.
 bool IsPlain(const Expression& form) {
@@ -72,6 +81,46 @@ bool PassesOneValue(const Expression& form) {
   return KeepsValuesApart(*equality.left) && equality.right->IsFoldable();
 }
 
+bool IsNow(const duckdb::ParsedExpression& expression) {
+  return std::ranges::any_of(std::array{"now", "get_current_timestamp", "transaction_timestamp"},
+                             [&](const char* name) { return expression.Equals(*dialect::MakeCall(name)); });
+}
+
+// The x of `(SELECT x)`, or null.
+dialect::Syntax* LoneValueOf(duckdb::ParsedExpression& expression) {
+  auto* subquery = dynamic_cast<duckdb::SubqueryExpression*>(&expression);
+  if (subquery == nullptr || subquery->subquery_type != duckdb::SubqueryType::SCALAR) return nullptr;
+  auto* select = dynamic_cast<duckdb::SelectNode*>(subquery->subquery->node.get());
+  const bool is_lone = select != nullptr && select->select_list.size() == 1 &&
+                       select->from_table->type == duckdb::TableReferenceType::EMPTY_FROM &&
+                       select->modifiers.empty() && select->cte_map.map.empty() && !select->where_clause &&
+                       select->groups.grouping_sets.empty() && !select->having && !select->qualify && !select->sample;
+  return is_lone ? select->select_list.data() : nullptr;
+}
+
+// Puts x in the place of each `(SELECT x)`, which is how tools write relative dates. False if a part may mean something
+// else in its query: a name that could be a column's, or a subquery of no time, whose literal would have another type.
+// A column takes the place of now(), so that nothing which is bound can rest on its value.
+bool MakeSelfContained(dialect::Syntax& part, duckdb::ConstantBinder& binder) {
+  if (IsNow(*part)) {
+    part = duckdb::make_uniq<duckdb::BoundExpression>(
+        duckdb::make_uniq<duckdb::BoundColumnRefExpression>(duckdb::LogicalType::TIMESTAMP_TZ, kClock));
+  }
+  if (part->GetExpressionClass() == duckdb::ExpressionClass::COLUMN_REF) return false;
+  if (dialect::Syntax* value = LoneValueOf(*part)) {
+    if (!MakeSelfContained(*value, binder)) return false;
+    ExpressionPtr bound = binder.Bind(*value);
+    if (!bound->return_type.IsTemporal()) return false;
+    part = duckdb::make_uniq<duckdb::BoundExpression>(std::move(bound));
+    return true;
+  }
+  if (part->GetExpressionClass() == duckdb::ExpressionClass::BOUND_EXPRESSION) return true;
+  bool fits = true;
+  duckdb::ParsedExpressionIterator::EnumerateChildren(
+      *part, [&](dialect::Syntax& child) { fits = fits && MakeSelfContained(child, binder); });
+  return fits;
+}
+
 ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condition, const OpenUse& use,
                        ParameterValues parameters) {
   duckdb::ClientContext& connection = workspace.connection();
@@ -83,24 +132,62 @@ ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condit
   auto* operand = OperandOf(*term);
   if (operand == nullptr || (*operand)->GetExpressionClass() != duckdb::ExpressionClass::COLUMN_REF) return nullptr;
   *operand = duckdb::make_uniq<duckdb::BoundExpression>(
-      duckdb::make_uniq<duckdb::BoundColumnRefExpression>(use.type, duckdb::ColumnBinding(0, 0)));
+      duckdb::make_uniq<duckdb::BoundColumnRefExpression>(use.type, kOperand));
   if (const ExpressionType test = term->GetExpressionType(); use.is_negated) {
     term->SetExpressionTypeUnsafe(test == ExpressionType::COMPARE_IN ? ExpressionType::COMPARE_NOT_IN
                                                                      : duckdb::NegateComparisonExpression(test));
   }
-  const bool is_equality = term->GetExpressionType() == ExpressionType::COMPARE_EQUAL;
 
   duckdb::BoundParameterMap values(parameters);
   const auto binder = duckdb::Binder::CreateBinder(connection);
   binder->parameters = &values;
   Stability& stability = workspace.state().stability;
   binder->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
+  duckdb::ConstantBinder constants(*binder, connection, "WHERE");
+  if (!MakeSelfContained(term, constants)) return nullptr;
+  ExpressionPtr bound = constants.Bind(term);
+  stability.NoteExpression(*bound);
+  return bound;
+}
+
+// Computes each largest part that reads no column. The rewriter would too, but only after trying all of its rules.
+void FoldConstants(duckdb::ClientContext& connection, ExpressionPtr& part) {
+  if (part->GetExpressionClass() == duckdb::ExpressionClass::BOUND_CONSTANT) return;
+  duckdb::Value value;
+  if (part->IsFoldable() && duckdb::ExpressionExecutor::TryEvaluateScalar(connection, *part, value)) {
+    part = duckdb::make_uniq<duckdb::BoundConstantExpression>(std::move(value));
+    return;
+  }
+  duckdb::ExpressionIterator::EnumerateChildren(*part, [&](ExpressionPtr& child) { FoldConstants(connection, child); });
+}
+
+// Null unless it comes down to comparisons of its column with values.
+ExpressionPtr Simplify(duckdb::ClientContext& connection, ExpressionPtr bound, bool is_equality) {
   // In a filter, the rewriter could make false of NULL.
-  duckdb::LogicalProjection holder(0, ListOf(duckdb::ConstantBinder(*binder, connection, "WHERE").Bind(term)));
-  stability.NoteExpression(*holder.expressions[0]);
-  duckdb::Optimizer(*binder, connection).rewriter.VisitOperator(holder);
+  duckdb::LogicalProjection holder(0, ListOf(std::move(bound)));
+  duckdb::Optimizer(*duckdb::Binder::CreateBinder(connection), connection).rewriter.VisitOperator(holder);
   ExpressionPtr& form = holder.expressions[0];
   return !form->IsFoldable() && IsPlain(*form) && (!is_equality || PassesOneValue(*form)) ? std::move(form) : nullptr;
+}
+
+// The form with the statement's own time.
+ExpressionPtr SetClock(Workspace& workspace, const Expression& bound) {
+  Stability& stability = workspace.state().stability;
+  stability.stable = false;
+  stability.other_input = "now()";
+  const duckdb::timestamp_tz_t now(duckdb::MetaTransaction::Get(workspace.connection()).start_timestamp);
+  ExpressionPtr form = bound.Copy();
+  duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
+      form, [&](duckdb::BoundColumnRefExpression& column, ExpressionPtr& place) {
+        if (column.binding == kClock)
+          place = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::TIMESTAMPTZ(now));
+      });
+  FoldConstants(workspace.connection(), form);
+  return form;
+}
+
+bool IsEquality(const QueryShape::Condition& condition, const OpenUse& use) {
+  return use.is_negated ? condition.test == "<>" || condition.test == "!=" : condition.test == "=";
 }
 
 }  // namespace
@@ -121,20 +208,41 @@ ConditionForm ConditionForms::Find(Workspace& workspace, const ReuseKey& setting
   if (use.type.id() == duckdb::LogicalTypeId::VARCHAR && !condition.is_literal) return nullptr;
   const std::string key = absl::StrCat(settings.digest(), use.type.ToString(), use.is_negated ? " not " : " ",
                                        condition.text, "\x01", ParametersIn(condition.text, parameters));
-  if (const auto known = known_.Find(key)) return *known;
-
-  ExpressionPtr bound;
+  std::shared_ptr<const Known> known = known_.Find(key);
+  if (known && known->today && *known->today != workspace.Today()) known = nullptr;
   try {
-    bound = BindForm(workspace, condition, use, parameters);
+    if (!known) known = Make(workspace, settings, key, condition, use, parameters);
+    workspace.state().stability.reads_today |= known->today.has_value();
+    if (!known->lacks_clock) return known->form;
+    return ConditionForm(
+        Simplify(workspace.connection(), SetClock(workspace, *known->form), IsEquality(condition, use)).release());
   } catch (const std::exception&) {
+    workspace.ThrowIfCanceled();
     return nullptr;  // Binding the whole query gives the error its place in the text.
   }
+}
+
+std::shared_ptr<const ConditionForms::Known> ConditionForms::Make(Workspace& workspace, const ReuseKey& settings,
+                                                                  const std::string& key,
+                                                                  const QueryShape::Condition& condition,
+                                                                  const OpenUse& use,
+                                                                  const ParameterValues& parameters) {
+  Stability& stability = workspace.state().stability;
+  const OwnInputs own(stability);
+  ExpressionPtr form = BindForm(workspace, condition, use, parameters);
+  const bool lacks_clock = form && std::ranges::contains(ColumnsUsedBy(*form), kClock);
+  if (lacks_clock) {
+    FoldConstants(workspace.connection(), form);
+  } else if (form) {
+    form = Simplify(workspace.connection(), std::move(form), IsEquality(condition, use));
+  }
   workspace.ThrowIfCanceled();
-  if (!settings.CoversAllInputs() || workspace.state().stability.reads_today) return ConditionForm(bound.release());
+  if (!settings.CoversAllInputs()) return std::make_shared<Known>(ConditionForm(form.release()), lacks_clock);
+  const std::optional<int32_t> today = stability.reads_today ? std::optional(workspace.Today()) : std::nullopt;
   const memory::WorkingFor shared(memory::kNobody);
-  const auto form = std::make_shared<ConditionForm>(bound ? bound->Copy().release() : nullptr);
-  known_.Insert(key, form, kBytesPerForm + 3 * key.size());
-  return *form;
+  auto known = std::make_shared<Known>(ConditionForm(form ? form->Copy().release() : nullptr), lacks_clock, today);
+  known_.Insert(key, known, (lacks_clock ? kBytesPerFormWithClock : kBytesPerForm) + 3 * key.size());
+  return known;
 }
 
 }  // namespace varve::sql

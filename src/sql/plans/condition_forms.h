@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "base/bounded_map.h"
 #include "sql/bind/bound_query.h"
@@ -27,7 +29,37 @@ class ConditionForms {
                      const OpenUse& use, const ParameterValues& parameters);
 
  private:
-  BoundedMap<std::string, ConditionForm> known_;
+  struct Known {
+    ConditionForm form;
+    bool lacks_clock = false;      // Then it has a column in the place of now(), and is not yet simplified.
+    std::optional<int32_t> today;  // It holds only on this day, if it read the date.
+  };
+
+  std::shared_ptr<const Known> Make(Workspace& workspace, const ReuseKey& settings, const std::string& key,
+                                    const QueryShape::Condition& condition, const OpenUse& use,
+                                    const ParameterValues& parameters);
+
+  BoundedMap<std::string, Known> known_;
+};
+
+// While it lives, the statement's stability tells only what has been read since. A plan and each of its open conditions
+// are kept apart, so one that reads the clock must not count against the others. The statement still answers for all.
+class OwnInputs {
+ public:
+  explicit OwnInputs(Stability& stability)
+      : stability_(stability),
+        was_stable_(std::exchange(stability.stable, true)),
+        read_today_(std::exchange(stability.reads_today, false)) {}
+  OwnInputs(const OwnInputs&) = delete;
+  ~OwnInputs() {
+    stability_.stable &= was_stable_;
+    stability_.reads_today |= read_today_;
+  }
+
+ private:
+  Stability& stability_;
+  const bool was_stable_;
+  const bool read_today_;
 };
 
 // The values of the parameters that `text` may use, as a part of a key.

@@ -116,6 +116,9 @@ class PlanCache::Planner {
     const absl::Cleanup restore = [&, own = std::exchange(state.context.snapshot, snapshot)] {
       state.context.snapshot = own;
     };
+    const OwnInputs own(state.stability);
+    state.stability.stable = is_stable_;
+    const absl::Cleanup note = [&] { is_stable_ = state.stability.stable; };
     workspace_.ForgetBinding();
     const auto tree = ParseTree(text, request_.query->dialect)->Copy();
     ConditionOpener opener(shape_, closed_, *tree);
@@ -134,7 +137,7 @@ class PlanCache::Planner {
     if (is_open && joins_large_tables) return {.misfits = ConditionSet().set()};
     if (is_open) CarryOverJoins(*query.plan);
     Entry entry;
-    is_typical_ = snapshot->reads().has_value();
+    is_typical_ &= snapshot->reads().has_value();
     if (is_typical_ && settings_.CoversAllInputs()) {
       entry.plan = KeptPlan::Of(workspace_, query, *snapshot->reads(), opener.uses());
     }
@@ -148,7 +151,9 @@ class PlanCache::Planner {
   const QueryShape& shape_;
   const ReuseKey settings_;
   ConditionSet closed_;
-  bool is_typical_ = true;  // It has seen no uncommitted changes.
+  bool is_stable_ = workspace_.state().stability.stable;  // But for what the open conditions have read.
+  // What it finds holds for the shape: it has seen no uncommitted changes, and had read no clock before it began.
+  bool is_typical_ = is_stable_;
   std::optional<BoundQuery> as_written_;
 };
 

@@ -70,7 +70,14 @@ catalog::pb::ColumnStats CoarseSummary(const catalog::Table& table, catalog::Col
   const auto& columns = table.definition().columns;
   const auto listed = std::ranges::find(columns, column, &catalog::pb::Column::id);
   if (listed == columns.end() || !summary.has_min() || !summary.has_max()) return summary;
-  const Span span = RoundableSpan(embedded::ParseType(listed->type()));
+  const LogicalType type = embedded::ParseType(listed->type());
+  // Planning uses only the bounds of integers. Those of a text such as an order's number rise with every load.
+  if (type.IsFloating() || !embedded::FromOrderKey(summary.min(), type)) {
+    summary.clear_min();
+    summary.clear_max();
+    return summary;
+  }
+  const Span span = RoundableSpan(type);
   if (span.min == span.max) return summary;
   const std::optional<int64_t> min = IntegerOf(summary.min());
   const std::optional<int64_t> max = IntegerOf(summary.max());

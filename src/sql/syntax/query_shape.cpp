@@ -76,23 +76,32 @@ class QueryShape::Finder {
                   "window", "union", "join",  "left",  "except", "intersect", "qualify", "inner",  "full"});
   }
 
-  // Whether the word is a function's or a type's name, or a part of one, and so no column.
-  bool IsConstantWord(size_t i) const {
-    return Is(i + 1, {"("}) ? !Is(i, {"select", "values", "from", "any", "all", "some", "over", "filter"})
-           : KindAt(i + 1) == Kind::kString ? !Is(i, {"select"})
-                                            : Is(i - 1, {"::", "as"}) || Is(i, {"as"}) ||
-                                                  (Is(i, {"with", "time", "zone", "precision"}) &&
-                                                   Is(i - 1, {"timestamp", "with", "time", "double"}));
+  bool IsClock(size_t i) const {
+    return Is(i + 1, {"("}) ? Is(i, {"now", "today", "transaction_timestamp", "statement_timestamp"})
+                            : Is(i, {"current_timestamp", "current_date", "localtimestamp"});
   }
 
-  // Of an expression that has values, and no column.
+  // Whether the word seems to belong to the grammar, or to name a function, a type or a unit, and so no column.
+  bool IsConstantWord(size_t i, size_t depth) const {
+    if (Is(i, {"select"})) return depth > 0;
+    if (Is(i, {"from"})) return Is(i - 3, {"extract"});
+    if (Is(i + 1, {"("})) return !Is(i, {"values", "any", "all", "some", "over", "filter"});
+    const bool names_type = Is(i - 1, {"::", "as"}) || Is(i, {"as"}) || KindAt(i + 1) == Kind::kString;
+    const bool continues_phrase = Is(i, {"with", "without", "time", "zone", "precision"}) &&
+                                  Is(i - 1, {"timestamp", "with", "without", "at", "time", "double"});
+    const bool names_unit =
+        Is(i - 2, {"extract"}) || Is(i + 1, {"=>"}) || (Is(i - 2, {"interval"}) && KindAt(i - 1) == Kind::kString);
+    return names_type || continues_phrase || names_unit || IsClock(i) || (Is(i, {"at"}) && Is(i + 1, {"time"}));
+  }
+
+  // Of an expression that has values or the clock, and no column.
   std::optional<size_t> EndOfConstant(size_t i) {
     bool has_value = false;
     for (size_t depth = 0; depth > 0 || !EndsCondition(i); ++i) {
       if (i >= tokens_.spans.size() || KindAt(i) == Kind::kQuotedName) return std::nullopt;
-      if (KindAt(i) == Kind::kWord && !IsConstantWord(i)) return std::nullopt;
+      if (KindAt(i) == Kind::kWord && !IsConstantWord(i, depth)) return std::nullopt;
       depth = depth + Is(i, {"("}) - Is(i, {")"});
-      has_value |= IsValue(i);
+      has_value |= IsValue(i) || IsClock(i);
       found_.has_parameters |= TextAt(i).starts_with('$');
       found_.is_literal &= KindAt(i) != Kind::kWord || Is(i, {"text"});
     }

@@ -180,3 +180,66 @@ def test_a_parameter_may_have_leading_zeros(cluster):
             ask = psycopg.RawCursor(db).execute
             assert ask("SELECT shop FROM padded WHERE shop = $01", [shop]).fetchall() == [(shop,)]
             assert len(ask("SELECT shop FROM padded LIMIT $01", [shop]).fetchall()) == shop
+
+
+CLOCKS = [
+    "now() - INTERVAL '{} day'",
+    "CURRENT_TIMESTAMP - INTERVAL '{}' DAY",
+    "current_date - {}",
+    "LOCALTIMESTAMP - make_interval(days => {})",
+    "statement_timestamp() - {} * INTERVAL '1 day'",
+    "CAST(CAST((NOW() + INTERVAL '-{} day') AS date) AS timestamp with time zone)",
+    "now() - (extract(year FROM now())::int / 3000 + {}) * INTERVAL '1 day'",
+    """((SELECT ((DATE_TRUNC('day', CURRENT_TIMESTAMP AT TIME ZONE 'Europe/Paris') + (-{} || ' day')::INTERVAL)
+        AT TIME ZONE 'Europe/Paris')))""",
+]
+
+
+@pytest.mark.parametrize("clock", CLOCKS)
+def test_the_clock_is_open_in_any_spelling(cluster, session, clock):
+    session.execute("SET dialect = postgres")
+    session.execute("CREATE TABLE events AS SELECT now() - (10 * k - 5) * INTERVAL '1 day' AS at FROM t")
+    query = f"SELECT count(*) FROM events WHERE (events.at) >= {clock}"
+    assert value(session, query.format(10)) == 1
+    before = count(cluster, "plans_reused")
+    assert [value(session, query.format(days)) for days in (20, 30, 40)] == [2, 3, 4]
+    assert count(cluster, "plans_reused") == before + 3
+
+
+def test_a_kept_condition_reads_the_clock_anew(session):
+    session.execute("SET dialect = postgres")
+    session.execute("CREATE TABLE events AS SELECT now() + INTERVAL '2 seconds' AS due")
+    due = value(session, "SELECT due FROM events")
+    is_past = False
+    while not is_past:
+        with session.transaction():
+            is_past = value(session, "SELECT now()") >= due
+            assert value(session, "SELECT count(*) FROM events WHERE due <= (SELECT now())") == is_past
+
+
+def test_a_plan_with_the_clock_is_made_anew_when_it_is_out_of_date(cluster, session):
+    session.execute("CREATE TABLE events AS SELECT current_date - k AS day, k FROM t")
+    query = "SELECT count(*) FROM events WHERE day > CAST(now() - INTERVAL '500 day' AS date) AND k <= {}"
+    assert value(session, query.format(1)) == 1
+    session.execute("INSERT INTO events SELECT day, k + 1000 FROM events, range(9)")
+    assert value(session, query.format(2)) == 2
+    before = count(cluster, "plans_reused")
+    assert value(session, query.format(3)) == 3
+    assert count(cluster, "plans_reused") == before + 1
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sum(v) FROM (SELECT * FROM wide) w WHERE k = {}",
+        "WITH w AS (SELECT * FROM wide) SELECT sum(w.v) FROM w JOIN t USING (k) WHERE k = {}",
+        "SELECT sum(v) FROM wide WHERE k = {} AND reference IS NOT NULL",
+    ],
+)
+def test_a_write_to_unread_columns_or_of_a_greater_text_keeps_the_plan(cluster, session, query):
+    session.execute("CREATE TABLE wide AS SELECT k, v, 1::BIGINT AS revision, 'r1' AS reference FROM t")
+    assert value(session, query.format(5)) == 5
+    session.execute("UPDATE wide SET revision = 1000000, reference = 'r2' WHERE k = 50")
+    before = count(cluster, "plans_reused")
+    assert value(session, query.format(6)) == 6
+    assert count(cluster, "plans_reused") == before + 1
