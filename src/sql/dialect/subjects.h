@@ -20,6 +20,7 @@ void AddNumbers(Rules& rules);
 void AddPatterns(Rules& rules);
 void AddRegexFunctions(Rules& rules);
 void AddSets(Rules& rules);
+void AddSymmetricSums(Rules& rules);
 void AddTextCasts(Rules& rules);
 void AddTextFunctions(Rules& rules);
 void AddTimes(Rules& rules);
@@ -41,6 +42,7 @@ inline constexpr std::array kSubjects = {
     AddPatterns,
     AddRegexFunctions,
     AddSets,
+    AddSymmetricSums,
     AddTextCasts,
     AddTextFunctions,
     AddTimes,
