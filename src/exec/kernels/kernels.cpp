@@ -57,6 +57,8 @@ std::vector<size_t> FilterOnlyColumns(const sql::kernels::Pipeline& pipeline) {
   std::ranges::for_each(pipeline.orders, note_read, &duckdb::BoundOrderByNode::expression);
   for (const Relation& relation : pipeline.relations) {
     std::ranges::for_each(relation.probe_keys, note_read);
+    if (relation.pair_test) note_read(relation.pair_test);
+    if (relation.band_value) note_read(relation.band_value);
     for (const Step& step : relation.steps) {
       if (step.filter && step.pushed == nullptr) note_read(step.filter);
     }

@@ -24,6 +24,7 @@ class Joining {
           Dimensions& dimensions, JoinSides& sides)
       : pipeline_(pipeline), setup_(setup), connection_(connection), dimensions_(dimensions), sides_(sides) {}
 
+  // Null if the kernels cannot hold it.
   std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
     Relation& relation = pipeline_.relations[number];
     const auto rows = relation.scan == nullptr ? ComputeSide(connection_, relation, setup_.reads->cancel) : nullptr;
@@ -37,20 +38,52 @@ class Joining {
     Kept& kept = dimensions_.derived();
     auto passing = may_keep && Describe(number, table, name) ? kept.Get(name, setup_.reads->cancel, filter)
                                                              : std::make_shared<const PassingRows>(filter());
-    return std::make_shared<JoinSide>(std::move(table), relation, std::move(passing));
+    std::optional<Bands> bands = relation.band_value ? Bands::Of(BandsOf(number, table, passing->mask)) : std::nullopt;
+    if (relation.band_value && !bands) return nullptr;
+    return std::make_shared<JoinSide>(std::move(table), relation, std::move(passing), std::move(bands));
   }
 
  private:
+  Scan ScanOf(uint32_t number, const IndexedTable& table) const {
+    return {.context = *connection_.context,
+            .pipeline = pipeline_,
+            .sides = sides_,
+            .relation = number,
+            .column = [&table](uint32_t i) -> const auto& { return table.column(i); },
+            .rows = table.rows,
+            .table = &table};
+  }
+
   PassingRows Filter(uint32_t number, const IndexedTable& table) const {
-    const Scan scan{.context = *connection_.context,
-                    .pipeline = pipeline_,
-                    .sides = sides_,
-                    .relation = number,
-                    .column = [&](uint32_t i) -> const auto& { return table.column(i); },
-                    .rows = table.rows,
-                    .table = &table};
+    const Scan scan = ScanOf(number, table);
     Terms terms(scan);
     return {table, pipeline_.relations[number], Selector(terms, setup_.reads->cancel).Passing()};
+  }
+
+  // The ranges of the `chosen` rows, but for those that hold no value.
+  std::vector<Bands::Band> BandsOf(uint32_t number, const IndexedTable& table, const RowMask& chosen) const {
+    const Scan scan = ScanOf(number, table);
+    Terms terms(scan);
+    Batch batch;
+    batch.rows[0].relation = number;
+    batch.ascends = true;
+    int64_t* rows = batch.rows[0].numbers.get();
+    std::vector<Bands::Band> bands;
+    for (size_t word = 0; word < chosen.words().size();) {
+      batch.Changed(simd::ListBits(chosen.words().data(), word, chosen.words().size(), rows, kBatchRows));
+      if (batch.size == 0) break;
+      const size_t first = bands.size();
+      for (size_t i = 0; i < batch.size; ++i) bands.push_back({.row = static_cast<int32_t>(rows[i])});
+      for (const auto& [comparison, bound] : pipeline_.relations[number].band_ends) {
+        const Integers& ends = *terms.Get(*bound).AsIntegers(batch);
+        for (size_t i = 0; i < batch.size; ++i) {
+          const bool is_null = ends.nulls != nullptr && ends.nulls[i] != 0;
+          bands[first + i].Narrow(comparison, is_null ? std::nullopt : std::optional(ends.values[i]));
+        }
+      }
+    }
+    std::erase_if(bands, [](const Bands::Band& band) { return band.low > band.high; });
+    return bands;
   }
 
   // Adds to `name` all that decides which rows pass. False if that may differ from query to query.
@@ -84,6 +117,7 @@ class Joining {
 // sieves.
 void FilterByOnlyRow(uint32_t number, const JoinSide& side, sql::kernels::Pipeline& pipeline) {
   const Relation& relation = pipeline.relations[number];
+  if (relation.band_value) return;
   if (!relation.probe_keys.empty() || relation.join != duckdb::JoinType::INNER || side.table().rows != 1 ||
       side.is_empty())
     return;
@@ -117,6 +151,7 @@ bool JoinSidesOf(sql::kernels::Pipeline& pipeline, const RunnerSetup& setup, duc
       if (embedded::CurrentDuckDbError().code() == sqlstate::kOutOfMemory) return false;  // That path can spill.
       throw;
     }
+    if (!sides[relation]) return false;
     if (pipeline.relations[relation].matches_nulls && sides[relation]->has_null_key()) return false;
     if (pipeline.relations[relation].must_be_unique && !sides[relation]->is_unique()) return false;
   }

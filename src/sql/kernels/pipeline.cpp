@@ -29,6 +29,8 @@ constexpr size_t kMaxExpressionNodes = 20'000;
 constexpr uint64_t kMaxTestedRows = 1 << 24;
 // Each is tried for every row.
 constexpr uint64_t kMaxRowsWithoutKey = 24;
+// The ends of their ranges are sorted for each query.
+constexpr uint64_t kMaxBands = 1 << 16;
 
 // A run holds twice as many, and cannot spill.
 constexpr uint64_t kMaxTopRows = 20'000;
@@ -58,6 +60,15 @@ bool IsColumnOf(const Expression& expression, uint32_t relation) {
 
 bool IsFilteredLate(const Relation& relation) {
   return relation.scan != nullptr && AsTableScan(*relation.scan)->scan.is_filtered_late();
+}
+
+bool OrdersIntegers(const duckdb::JoinCondition* condition) {
+  using enum ExpressionType;
+  constexpr std::array kOrders = {COMPARE_LESSTHAN, COMPARE_LESSTHANOREQUALTO, COMPARE_GREATERTHAN,
+                                  COMPARE_GREATERTHANOREQUALTO};
+  const LogicalType& type = condition->left->return_type;
+  return std::ranges::contains(kOrders, condition->comparison) && type == condition->right->return_type &&
+         IsNarrowInteger(type) && (type.IsNumeric() || type.IsTemporal()) && EqualsByBytes(type);
 }
 
 void AddFilter(ExpressionPtr filter, std::vector<Step>& steps) {
@@ -280,9 +291,13 @@ class Analysis {
                           condition.left->return_type == condition.right->return_type;
       (is_key ? keys : others).push_back(&condition);
     }
-    if (keys.empty() && op.children[1]->estimated_cardinality > kMaxRowsWithoutKey)
+    const uint64_t side_rows = op.children[1]->estimated_cardinality;
+    if (keys.empty() && side_rows > (std::ranges::any_of(others, OrdersIntegers) ? kMaxBands : kMaxRowsWithoutKey))
       throw Unsupported{"a join has no exact key"};
-    if (!others.empty() && type != JoinType::INNER) throw Unsupported{"an outer or semi join has more than keys"};
+    const bool must_be_unique = op.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN &&
+                                op.Cast<duckdb::LogicalJoin>().join_type == JoinType::SINGLE;
+    if (!others.empty() && (must_be_unique || (type != JoinType::INNER && type != JoinType::LEFT)))
+      throw Unsupported{"the join of a subquery has more than keys"};
 
     Rows rows = Walk(*op.children[0]);
     std::optional<Rows> table = TryTableSide(*op.children[1], type, keys);
@@ -293,8 +308,7 @@ class Analysis {
     Rows side = table ? std::move(*table) : ComputedSide(op.children[1], keys);
     Relation& relation = relations()[side.relation];
     relation.join = type;
-    relation.must_be_unique = op.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN &&
-                              op.Cast<duckdb::LogicalJoin>().join_type == JoinType::SINGLE;
+    relation.must_be_unique = must_be_unique;
     for (const duckdb::JoinCondition* key : keys) {
       relation.matches_nulls |= key->comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
       StripWidening(relation.probe_keys.emplace_back(Inline(*key->left, rows)));
@@ -305,17 +319,53 @@ class Analysis {
           Reference({side.relation, Slot::kMark}, LogicalType::BOOLEAN);
       return rows;
     }
+    // One row, such as a scalar subquery's, is better taken as constants.
+    if (keys.empty() && side_rows > 1) TakeBands(others, rows, side);
+    if (keys.empty() && side_rows > kMaxRowsWithoutKey && !relation.band_value)
+      throw Unsupported{"a join has no exact key"};
     if (type != JoinType::LEFT) AddMatch(side.relation, rows);
     if (type == JoinType::SEMI || type == JoinType::ANTI) return rows;
     rows.steps.push_back({.kind = Step::Kind::kExpand, .relation = side.relation});
     std::ranges::move(side.steps, std::back_inserter(rows.steps));
     for (const duckdb::JoinCondition* other : others) {
-      AddFilter(duckdb::make_uniq<duckdb::BoundComparisonExpression>(other->comparison, Inline(*other->left, rows),
-                                                                     Inline(*other->right, side)),
-                rows.steps);
+      ExpressionPtr test = duckdb::make_uniq<duckdb::BoundComparisonExpression>(
+          other->comparison, Inline(*other->left, rows), Inline(*other->right, side));
+      if (type == JoinType::INNER) {
+        AddFilter(std::move(test), rows.steps);
+      } else if (relation.pair_test) {
+        relation.pair_test = duckdb::make_uniq<duckdb::BoundConjunctionExpression>(
+            ExpressionType::CONJUNCTION_AND, std::move(relation.pair_test), std::move(test));
+      } else {
+        relation.pair_test = std::move(test);
+      }
     }
     rows.columns.merge(side.columns);
     return rows;
+  }
+
+  // Moves to the side's relation those `conditions` that put one value of `rows` between ends of the side's own table.
+  void TakeBands(std::vector<const duckdb::JoinCondition*>& conditions, const Rows& rows, const Rows& side) {
+    Relation& relation = relations()[side.relation];
+    ExpressionPtr value;
+    std::vector<BandEnd> ends;
+    std::vector<const duckdb::JoinCondition*> rest;
+    for (const duckdb::JoinCondition* condition : conditions) {
+      ExpressionPtr left = Inline(*condition->left, rows);
+      ExpressionPtr bound = Inline(*condition->right, side);
+      const auto is_own = [&](Slot slot) { return slot.relation == side.relation; };
+      if (OrdersIntegers(condition) && (!value || value->Equals(*left)) &&
+          std::ranges::all_of(SlotsOf(*bound), is_own)) {
+        value = std::move(left);
+        ends.emplace_back(condition->comparison, std::move(bound));
+      } else {
+        rest.push_back(condition);
+      }
+    }
+    // An end must not be computed, and perhaps fail, for a row that a later step of the side would drop.
+    if (!value || !side.steps.empty() || (relation.join == JoinType::LEFT && !rest.empty())) return;
+    relation.band_value = std::move(value);
+    relation.band_ends = std::move(ends);
+    conditions = std::move(rest);
   }
 
   // If the keys are columns of a relation that was joined earlier, the match chooses among that one's rows, and so
@@ -327,6 +377,7 @@ class Analysis {
                                : Slot::Of(*side.probe_keys[0]).relation;
     const bool is_chained = owner != rows.relation && side.join != JoinType::ANTI && !side.matches_nulls &&
                             !IsFilteredLate(relations()[owner]) && !relations()[owner].must_be_unique &&
+                            !relations()[owner].needs_more_than_keys() &&
                             std::ranges::all_of(side.probe_keys, [&](const ExpressionPtr& key) {
                               return IsColumnOf(*key, owner) && Slot::Of(*key).column != Slot::kMark;
                             });

@@ -51,8 +51,17 @@ struct Step {
   const duckdb::TableFilter* pushed = nullptr;  // The same filter as the scan has it, if it does.
 };
 
+// A value of the driving rows compares so with `bound`, which is computed from a row of a join's side.
+struct BandEnd {
+  duckdb::ExpressionType comparison = duckdb::ExpressionType::INVALID;  // One of <, <=, > and >=.
+  ExpressionPtr bound;
+};
+
 // The driving table, or the other side of a join.
 struct Relation {
+  // Then a row's partners do not follow from its keys, and each batch carries them.
+  bool needs_more_than_keys() const { return pair_test || band_value; }
+
   // A table. `columns` are those of the scan, and its filters are among the steps.
   duckdb::LogicalGet* scan = nullptr;
   std::vector<catalog::pb::Column> columns;
@@ -65,6 +74,11 @@ struct Relation {
   // Each probe key must equal that column. Integers may differ in width.
   std::vector<ExpressionPtr> probe_keys;
   std::vector<uint32_t> key_columns;
+  // Of a left join: what a partner must meet beside the keys, such as a window of validity.
+  ExpressionPtr pair_test;
+  // Of a join without keys: its partners are the rows between whose ends this integer or time lies. Otherwise null.
+  ExpressionPtr band_value;
+  std::vector<BandEnd> band_ends;
   // A NULL equals a NULL in some key. The kernels can run that only if no key of the side turns out to be NULL.
   bool matches_nulls = false;
   // As a scalar subquery's. Otherwise the general path must find out whether that is an error.

@@ -13,6 +13,7 @@
 #include "sql/dialect/times/midnights.h"
 #include "sql/keys/contents.h"
 #include "sql/keys/key_sets.h"
+#include "sql/keys/open_ends.h"
 #include "sql/keys/outer_joins.h"
 #include "sql/keys/scattered_keys.h"
 #include "sql/logical/fallible_calls.h"
@@ -99,6 +100,7 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
     return seen.Confirm(later.connection());
   });
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
+  CompareWithOpenEnds(workspace.connection(), query.plan);
   MakeJoinsInner(*query.plan);
 }
 

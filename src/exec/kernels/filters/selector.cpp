@@ -31,7 +31,7 @@ Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), ca
     repeats_rows_ |= step.kind == Step::Kind::kExpand;
     if (std::unique_ptr<Sieve> sieve = Sieve::For(scan, step)) sieves_.push_back(std::move(sieve));
   }
-  rounds_.resize(steps_.size());
+  pairings_.resize(steps_.size());
   batch_.rows[0].relation = scan.relation;
   batch_.ascends = true;
 }
@@ -115,23 +115,84 @@ void Selector::RunSteps(size_t first, Batch& batch, const Consume& consume) {
   consume(batch);
 }
 
-// Each round runs the later steps on the rows that have one more partner.
+// Each round runs the later steps on the rows that lie in one more band. The first also has a left join's other rows.
+void Selector::ExpandByBands(size_t step, const Batch& batch, const Consume& consume) {
+  const uint32_t number = left_[step]->relation;
+  const sql::kernels::Relation& relation = terms_.scan().pipeline.relations[number];
+  const Bands& bands = *terms_.scan().sides[number]->bands();
+  Pairing& pairing = pairings_[step];
+  int64_t* next = pairing.next.get();
+  int64_t* ends = pairing.ends.get();
+  const Integers& values = *terms_.Get(*relation.band_value).AsIntegers(batch);
+  bands.Find(values.values, batch.size, next, ends);
+  if (values.nulls != nullptr) simd::Choose(values.nulls, next, ends, batch.size, ends);
+  Batch& round = pairing.round;
+  round.Take(batch, nullptr, batch.size);
+  for (bool pads = relation.join == duckdb::JoinType::LEFT;; pads = false) {
+    cancel_.ThrowIfCanceled();
+    simd::Apply(simd::Operation::kLess, next, ends, round.size, scratch_.get());
+    const size_t count = pads ? round.size : simd::ListFlags(scratch_.get(), 1, round.size, positions_.get());
+    if (count == 0) return;
+    if (count < round.size) {
+      simd::Take(next, positions_.get(), count, next);
+      simd::Take(ends, positions_.get(), count, ends);
+      round.Take(round, positions_.get(), count);
+    }
+    pairing.copy.Take(round, nullptr, count);
+    int64_t* partners = pairing.copy.rows.emplace_back(number).numbers.get();
+    for (size_t i = 0; i < count; ++i) partners[i] = next[i] < ends[i] ? bands.rows()[next[i]++] : -1;
+    RunSteps(step + 1, pairing.copy, consume);
+  }
+}
+
+size_t Selector::TestPairs(const duckdb::Expression& test, Pairing& pairing) {
+  const int64_t* passes = terms_.Get(test).Truth(pairing.round);
+  const int64_t* partners = pairing.round.rows.back().numbers.get();
+  const int64_t* origins = pairing.origins.get();
+  int64_t* chosen = pairing.chosen.get();
+  int64_t* further = positions_.get();
+  size_t count = 0;
+  for (size_t i = 0; i < pairing.round.size; ++i) {
+    const bool is_partner = passes[i] != 0 && partners[i] >= 0;
+    int64_t& first = chosen[origins[i]];
+    further[count] = static_cast<int64_t>(i);
+    count += is_partner && first >= 0;
+    first = is_partner && first < 0 ? partners[i] : first;
+  }
+  return count;
+}
+
+// Each round runs the later steps on the rows that have one more partner. With a pair test, most rows have one partner
+// among several candidates, so the first that passes is put aside, and all rows go on together at the end.
 void Selector::Expand(size_t step, const Batch& batch, const Consume& consume) {
   const uint32_t relation = left_[step]->relation;
   const JoinSide& side = *terms_.scan().sides[relation];
-  auto& [round, copy] = rounds_[step];
+  const duckdb::Expression* test = terms_.scan().pipeline.relations[relation].pair_test.get();
+  if (side.bands()) return ExpandByBands(step, batch, consume);
+  auto& [round, copy, origins, chosen, next, ends] = pairings_[step];
   const Integers& first = terms_.RowsOf(relation, batch);
   round.Take(batch, nullptr, batch.size);
   int64_t* partners = round.rows.emplace_back(relation).numbers.get();
   simd::Choose(first.nulls != nullptr ? first.nulls : Repeated<0>(), Repeated<-1>(), first.values, batch.size,
                partners);
+  if (test != nullptr) {
+    std::copy_n(Counting(), batch.size, origins.get());
+    chosen.Fill(-1, batch.size);
+  }
   while (round.size != 0) {
     cancel_.ThrowIfCanceled();
-    copy.Take(round, nullptr, round.size);
-    RunSteps(step + 1, copy, consume);
+    if (const size_t pairs = test != nullptr ? TestPairs(*test, pairings_[step]) : round.size; pairs != 0) {
+      copy.Take(round, pairs < round.size ? positions_.get() : nullptr, pairs);
+      RunSteps(step + 1, copy, consume);
+    }
     const size_t count = side.NextPartners(partners, round.size, scratch_, positions_.get());
+    if (test != nullptr) simd::Take(origins.get(), positions_.get(), count, origins.get());
     round.Take(round, count < round.size ? positions_.get() : nullptr, count);
   }
+  if (test == nullptr) return;
+  copy.Take(batch, nullptr, batch.size);
+  std::copy_n(chosen.get(), batch.size, copy.rows.emplace_back(relation).numbers.get());
+  RunSteps(step + 1, copy, consume);
 }
 
 }  // namespace varve::exec::kernels

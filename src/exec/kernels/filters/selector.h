@@ -35,9 +35,22 @@ class Selector {
   RowMask Passing();
 
  private:
+  // The room of a step that joins rows to their partners.
+  struct Pairing {
+    Batch round;
+    Batch copy;
+    Buffer origins;  // For each row of the round, its place in the step's input.
+    Buffer chosen;   // For each row of the input, its first partner that passes the pair test.
+    Buffer next;     // For each row of the round, its place in the lists of the side's bands,
+    Buffer ends;     // and where its own list ends.
+  };
+
   void RunBatch(size_t& word, size_t end, const Consume& consume);
   void RunSteps(size_t first, Batch& batch, const Consume& consume);
   void Expand(size_t step, const Batch& batch, const Consume& consume);
+  void ExpandByBands(size_t step, const Batch& batch, const Consume& consume);
+  // Notes each row's first partner that passes, and lists the pairs that pass beyond that.
+  size_t TestPairs(const duckdb::Expression& test, Pairing& pairing);
 
   Terms& terms_;
   const Cancellation& cancel_;
@@ -50,7 +63,7 @@ class Selector {
   size_t next_word_ = 0;
   Batch batch_;
   Buffer positions_, scratch_;
-  std::vector<std::pair<Batch, Batch>> rounds_;  // By step.
+  std::vector<Pairing> pairings_;  // By step.
 };
 
 }  // namespace varve::exec::kernels

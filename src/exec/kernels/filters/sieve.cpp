@@ -5,6 +5,7 @@
 #include "columns/integers.h"
 #include "columns/range_set.h"
 #include "exec/kernels/filters/filter_range.h"
+#include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/growth.h"
 
 namespace varve::exec::kernels {
@@ -25,10 +26,13 @@ constexpr size_t kFlagSlack = 64;  // For whole words of bits, at both ends.
 constexpr uint64_t kFlaggedEntriesPerRow = 2;
 constexpr uint64_t kMaxEntriesAsBits = 1 << 13;
 constexpr size_t kMaxAlternatives = 12;
+// Printing a side's key costs about as much as this spares a scanned row, and a scan has several units.
+constexpr size_t kPrintedKeysPerRow = 8;
 
 // These are roughly cycles for 64 rows or codes.
 constexpr double kCostOfTrying = 2000;
 constexpr double kCostOfComparingText = 400;
+constexpr double kCostOfWideValues = 200;
 
 double CostOf(const Column& column, const CodeChoice& choice) {
   if (!choice.test || column.width == 0 || !column.run_ends.empty()) return 1;
@@ -200,9 +204,46 @@ void Sieve::KeepKeyed(RowMask& mask) const {
   }
 }
 
+void Sieve::KeepByPrints(RowMask& mask, size_t rows) {
+  if (step_.kind != Step::Kind::kMatch || inverts_ || !prints_pay_ || scan_.origin == nullptr) return;
+  const sql::kernels::Relation& relation = scan_.pipeline.relations[step_.relation];
+  const JoinSide& side = *scan_.sides[step_.relation];
+  // Nearly every row has a partner in a whole table.
+  if ((relation.scan != nullptr && side.is_whole()) || side.passing().count > kPrintedKeysPerRow * rows) return;
+  const auto key = std::ranges::find_if(relation.probe_keys, [](const sql::ExpressionPtr& part) {
+    return sql::kernels::IsSlot(*part) && KeyPrints::Suits(part->return_type);
+  });
+  if (key == relation.probe_keys.end()) return;
+  const Column& column = scan_.ColumnAt(Slot::Of(**key));
+  if (column.has_codes()) return;
+  side.PrintsOf(key - relation.probe_keys.begin()).Keep(column, mask);
+  const double share = static_cast<double>(mask.Count()) / static_cast<double>(rows);
+  prints_pay_ = rows < kBatchRows || share < 0.75;
+  passing_share_ = share;
+  cost_ = kCostOfWideValues;
+}
+
+bool Sieve::KeepWideValue(const Column& column, RowMask& mask) {
+  if (!step_.filter || step_.filter->GetExpressionType() != ExpressionType::COMPARE_EQUAL) return false;
+  const auto& sides = step_.filter->Cast<duckdb::BoundComparisonExpression>();
+  const duckdb::Value* value = ValueOf(*sides.right);
+  const duckdb::LogicalType& type = sides.left->return_type;
+  if (value == nullptr || !sql::kernels::IsSlot(*sides.left) || value->type() != type ||
+      type.InternalType() != duckdb::PhysicalType::INT128)
+    return false;
+  mask.KeepValid(column);
+  mask.KeepIf(
+      [wanted = value->GetValueUnsafe<duckdb::hugeint_t>(), all = column.data_as<duckdb::hugeint_t>()](size_t row) {
+        return ((all[row].lower ^ wanted.lower) | static_cast<uint64_t>(all[row].upper ^ wanted.upper)) == 0;
+      });
+  cost_ = kCostOfWideValues;
+  return true;
+}
+
 bool Sieve::Apply(RowMask& mask, size_t& rows) {
   const bool applies = (column_ && KeepByColumn(mask, rows)) || KeepByPartners(mask, rows) || KeepAlternatives(mask);
   if (!applies) KeepKeyed(mask);
+  if (!applies) KeepByPrints(mask, rows);
   const size_t before = std::exchange(rows, mask.Count());
   if (applies) passing_share_ += (static_cast<double>(rows) / static_cast<double>(before) - passing_share_) / 4;
   return applies;
@@ -307,6 +348,7 @@ bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
     return true;
   }
   if (!column.has_codes()) {
+    if (KeepWideValue(column, mask)) return true;
     if (!search_ || search_->ranges() > kMaxAlternatives) return false;
     cost_ = kCostOfComparingText;
     search_->Keep(column, mask);

@@ -46,8 +46,12 @@ class Sieve {
   void Keep(const columns::Column& column, const CodeChoice& choice, RowMask& mask);
   // For a range of a joined table's keys that count up. Says whether the step was one.
   bool KeepCountingKeys(RowMask& mask) const;
-  // For a match that must run on rows: removes those without a key.
+  // For a column of UUIDs or the like without codes, and an equality.
+  bool KeepWideValue(const columns::Column& column, RowMask& mask);
+  // These two are for a match that must still run on rows. They remove those without a key, and most of those whose
+  // UUID or text has no partner.
   void KeepKeyed(RowMask& mask) const;
+  void KeepByPrints(RowMask& mask, size_t rows);
   // Speeds up a test that was made from `values_`.
   void AddFlags(const columns::Column& column, size_t rows, simd::CodeTest& test);
   // The entries of a dictionary that have a partner, if their rows in the joined table are known.
@@ -59,6 +63,7 @@ class Sieve {
   const std::optional<uint32_t> column_;
   double cost_ = 0;
   double passing_share_ = 0;
+  bool prints_pay_ = true;
 
   // What passes, if that is known in advance. For an anti join, what does not.
   const IntegerBits* values_ = nullptr;

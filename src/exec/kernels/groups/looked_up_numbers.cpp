@@ -34,6 +34,7 @@ std::vector<uint32_t> ChainTo(const Scan& scan, uint32_t last) {
   const IndexedTable& table = scan.sides[last]->table();
   // A row whose partner fails the filters of an inner join is gone.
   const bool ignores_filters = relation.join == duckdb::JoinType::INNER || relation.steps.empty();
+  if (relation.needs_more_than_keys()) return {};
   if (table.derived == nullptr || !table.index->is_unique() || relation.probe_keys.size() != 1 || !ignores_filters)
     return {};
   const duckdb::Expression& key = *relation.probe_keys[0];

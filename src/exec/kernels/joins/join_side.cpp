@@ -79,6 +79,11 @@ const KeyIndex* JoinSide::SmallIndex() const {
   return &*small_index_;
 }
 
+const KeyPrints& JoinSide::PrintsOf(size_t part) const {
+  std::call_once(printing_, [&] { prints_.emplace(table_.KeyOf(relation_)[part], passing_->mask); });
+  return *prints_;
+}
+
 bool JoinSide::Find(std::span<const Keys> key, size_t count, bool matched, Buffer& scratch, int64_t* rows) const {
   if (const KeyIndex* small = SmallIndex()) return small->Find(key, count, scratch, rows);
   const bool missing = table_.index->Find(key, count, scratch, rows);
@@ -98,6 +103,7 @@ bool JoinSide::Filter(size_t count, bool matched, int64_t* rows) const {
 }
 
 size_t JoinSide::NextPartners(int64_t* rows, size_t count, Buffer& scratch, int64_t* positions) const {
+  if (passing_->unique) return 0;
   const std::vector<int32_t>& next = passing_->next_rows;
   simd::Offsets(rows, 0, table_.rows, table_.rows, count, scratch.get());
   simd::LookUp(next.data(), table_.rows + 1, 0, scratch.get(), count, rows);

@@ -5,7 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "exec/kernels/joins/bands.h"
 #include "exec/kernels/joins/indexed_table.h"
+#include "exec/kernels/joins/key_prints.h"
 
 namespace varve::exec::kernels {
 
@@ -36,8 +38,9 @@ struct PassingRows {
 // One query's view of a joined table. Its threads share it.
 class JoinSide {
  public:
-  JoinSide(IndexedTable table, const sql::kernels::Relation& relation, std::shared_ptr<const PassingRows> passing)
-      : table_(std::move(table)), relation_(relation), passing_(std::move(passing)) {}
+  JoinSide(IndexedTable table, const sql::kernels::Relation& relation, std::shared_ptr<const PassingRows> passing,
+           std::optional<Bands> bands = std::nullopt)
+      : table_(std::move(table)), relation_(relation), passing_(std::move(passing)), bands_(std::move(bands)) {}
 
   // Gives each key's first partner, or -1. Says whether it may have given -1. If the keys are known to be `matched`,
   // it need not look at the filters.
@@ -46,18 +49,23 @@ class JoinSide {
   bool Filter(size_t count, bool matched, int64_t* rows) const;
   // Sets a flag for each of the first `count` entries that has a partner.
   void FlagPartnered(const EntryRows& entries, size_t count, uint8_t* flags) const;
-  // Unless it is unique: moves each of `rows` but -1 on to the next partner, and lists those that have one.
+  // Moves each of `rows` but -1 on to the next partner, and lists those that have one.
   size_t NextPartners(int64_t* rows, size_t count, Buffer& scratch, int64_t* positions) const;
 
   const IndexedTable& table() const { return table_; }
   const PassingRows& passing() const { return *passing_; }
-  bool is_unique() const { return passing_->unique; }
+  // Whether a row's key tells its one partner.
+  bool is_unique() const { return passing_->unique && !relation_.needs_more_than_keys(); }
   bool is_empty() const { return passing_->count == 0; }
   bool is_whole() const { return passing_->count == table_.rows; }
   bool has_null_key() const { return passing_->has_null_key; }
   double passing_share() const { return static_cast<double>(passing_->count) / std::max(table_.rows, 1U); }
   // The keys that have a partner, if they are integers that lie close enough together.
   const std::optional<IntegerBits>& keys() const { return passing_->keys; }
+  // If the relation is joined by ranges.
+  const std::optional<Bands>& bands() const { return bands_; }
+  // Of the passing rows' values in one part of the key. All callers must name the same part.
+  const KeyPrints& PrintsOf(size_t part) const;
 
  private:
   // Null unless few rows pass.
@@ -66,6 +74,9 @@ class JoinSide {
   const IndexedTable table_;
   const sql::kernels::Relation& relation_;
   const std::shared_ptr<const PassingRows> passing_;
+  const std::optional<Bands> bands_;
+  mutable std::once_flag printing_;
+  mutable std::optional<KeyPrints> prints_;
   mutable std::once_flag indexing_;
   mutable std::optional<KeyIndex> small_index_;
 };

@@ -69,6 +69,12 @@ class RowMask {
   void KeepIf(const auto& passes) {
     for (size_t word = 0; word < words_.size(); ++word) {
       uint64_t kept = 0;
+      if (words_[word] == UINT64_MAX) {
+#pragma GCC unroll 8
+        for (size_t bit = 0; bit < 64; ++bit) kept |= uint64_t{passes(word * 64 + bit)} << bit;
+        words_[word] = kept;
+        continue;
+      }
       for (uint64_t bits = words_[word]; bits != 0; bits &= bits - 1) {
         kept |= uint64_t{passes(word * 64 + std::countr_zero(bits))} << std::countr_zero(bits);
       }

@@ -1,125 +1,134 @@
 #include "exec/kernels/terms/zone_shift.h"
 
-#include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/expression/list.hpp>
 
-#include "exec/kernels/batches/memo.h"
 #include "exec/kernels/terms/calculator.h"
+#include "exec/kernels/terms/column_memo.h"
 #include "exec/kernels/terms/granule.h"
 #include "exec/kernels/terms/terms.h"
+#include "exec/kernels/terms/zone_clock.h"
 
 namespace varve::exec::kernels {
 namespace {
 
-constexpr int64_t kHour = duckdb::Interval::MICROS_PER_HOUR;
-constexpr Granule kHours{kHour};
+using duckdb::Expression;
+
+constexpr Granule kHours{duckdb::Interval::MICROS_PER_HOUR};
 constexpr int64_t kSecond = duckdb::Interval::MICROS_PER_SEC;
 // About 1,000 years from 1970, far from the infinities.
 constexpr int64_t kMostMicros = int64_t{1} << 55;
-// A memo holds no negative number, so it has a shift in seconds plus this.
-constexpr int64_t kBias = 1 << 24;
-// In place of that, for an hour in which the clocks change.
-constexpr int64_t kUneven = 0;
+// The world has fewer, and each takes some memory.
+constexpr size_t kMostZones = 600;
 
-// Asks DuckDB for the first and the last moment of each hour. No zone has changed its clocks and changed them back
-// within one, so if those two move alike, all between them do.
+// Adds to each time the shift of its hour in its zone.
 class ZoneShift : public Term {
  public:
-  ZoneShift(Terms& terms, const duckdb::Expression& expression, const duckdb::Expression& time)
-      : Term(terms, expression), time_(terms.Get(time)), of_input_(expression.Copy()), executor_(terms.scan().context) {
-    duckdb::ExpressionIterator::EnumerateChildren(*of_input_, [&](sql::ExpressionPtr& child) {
-      if (child->return_type == time.return_type)
-        child = duckdb::make_uniq<duckdb::BoundReferenceExpression>(time.return_type, 0);
-    });
-    executor_.AddExpression(*of_input_);
-    input_.Initialize(duckdb::Allocator::DefaultAllocator(), {time.return_type});
+  // `zone` is null if all rows have the same.
+  ZoneShift(Terms& terms, const Expression& expression, const Expression& time, const Expression* zone)
+      : Term(terms, expression), time_type_(time.return_type), time_(terms.Get(time)), zone_(zone) {
+    if (zone != nullptr) zone_memo_.emplace(terms, *zone, 1);
   }
 
  private:
   std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    Calculator& c = calculator_;
-    c.Start(batch.size);
     const Integers& times = *time_.AsIntegers(batch);
     if (times.min < -kMostMicros || times.max > kMostMicros) return std::nullopt;
-    if (const int64_t common = CommonShift(kHours.Of(times.min), kHours.Of(times.max)); common != kUneven) {
-      Integers moved = c.Scale(times, 1, (common - kBias) * kSecond);
-      moved.nulls = times.nulls;
-      return moved;
+    if (zone_ != nullptr) {
+      const int64_t* zones = ZonesOf(batch);
+      return zones != nullptr ? std::optional(MoveEach(times, zones, batch.size)) : std::nullopt;
     }
-    Integers hours = c.Divide(times, kHour, simd::Rounding::kDown);
-    hours.nulls = nullptr;
-    const int64_t* shifts = c.failed() ? nullptr : ShiftsOf(hours, batch.size);
-    if (shifts == nullptr) return std::nullopt;
+    if (clocks_.empty()) clocks_.push_back(NewClock(nullptr));
+    const int32_t common = clocks_[0]->CommonShift(kHours.Of(times.min), kHours.Of(times.max));
+    if (common == ZoneClock::kUneven) return MoveEach(times, Repeated<0>(), batch.size);
+    calculator_.Start(batch.size);
+    Integers moved = calculator_.Scale(times, 1, common * kSecond);
+    moved.nulls = times.nulls;
+    return moved;
+  }
+
+  // Each row's place in `clocks_`. Null if there are too many.
+  const int64_t* ZonesOf(const Batch& batch) {
+    if (names_.size() > kMostZones) return nullptr;
+    const auto number = [&](Terms& terms, const Batch& rows, int64_t* numbers) {
+      names_.Assign(terms.Get(*zone_).AsKeys(rows), rows.size, numbers);
+    };
+    const int64_t* zones = zone_memo_->Get(batch, number);
+    if (zones == nullptr) number(terms_, batch, numbers_.get());
+    if (names_.size() > kMostZones) return nullptr;
+    while (clocks_.size() < names_.size()) {
+      duckdb::Vector name(zone_->return_type, 1);
+      names_.Decode(Counting() + clocks_.size(), 1, name);
+      const duckdb::Value value = name.GetValue(0);
+      clocks_.push_back(value.IsNull() ? nullptr : NewClock(&value));
+    }
+    return zones != nullptr ? zones : numbers_.get();
+  }
+
+  std::unique_ptr<ZoneClock> NewClock(const duckdb::Value* zone) const {
+    sql::ExpressionPtr change = expression_.Copy();
+    auto time = duckdb::make_uniq<duckdb::BoundReferenceExpression>(time_type_, 0);
+    if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(change.get())) {
+      if (zone != nullptr) call->children[0] = duckdb::make_uniq<duckdb::BoundConstantExpression>(*zone);
+      call->children[1] = std::move(time);
+    } else {
+      change->Cast<duckdb::BoundCastExpression>().child = std::move(time);
+    }
+    change->ClearAlias();
+    return std::make_unique<ZoneClock>(terms_.scan().context, std::move(change), time_type_);
+  }
+
+  Integers MoveEach(const Integers& times, const int64_t* zones, size_t count) {
     int64_t* out = room_.values.get();
-    simd::Scale(shifts, kSecond, -kBias * kSecond, batch.size, out);
-    simd::Apply(simd::Operation::kAdd, out, times.values, batch.size, out);
-    if (const size_t uneven = simd::ListFlags(shifts, kUneven, batch.size, positions_.get()); uneven != 0) {
-      simd::Take(times.values, positions_.get(), uneven, moments_.get());
-      const int64_t* moved = Move(moments_.get(), uneven);
-      for (size_t i = 0; i < uneven; ++i) out[positions_.get()[i]] = moved[i];
-    }
-    const simd::Bounds bounds = simd::FindBounds(out, batch.size);
-    return Integers{out, times.nulls, bounds.min, bounds.max};
-  }
-
-  // Of all those hours, which mostly are the same for a whole row group.
-  int64_t CommonShift(int64_t first, int64_t last) {
-    if (std::exchange(common_hours_, {first, last}) == std::pair(first, last)) return common_shift_;
-    common_shift_ = kUneven;
-    const size_t count = last - first + 1;
-    if (count > kBatchRows) return kUneven;
-    simd::Scale(Counting(), 1, first, count, positions_.get());
-    const int64_t* shifts = ShiftsOf({positions_.get(), nullptr, first, last}, count);
-    if (const simd::Bounds bounds = simd::FindBounds(shifts, count); bounds.min == bounds.max)
-      common_shift_ = bounds.min;
-    return common_shift_;
-  }
-
-  // Null if they span many years.
-  const int64_t* ShiftsOf(const Integers& hours, size_t count) {
-    if (!shifts_.Accepts(hours.min, hours.max, count)) return nullptr;
-    return shifts_.Get({hours}, count, std::bind_front(&ZoneShift::FindShifts, this, hours.values));
-  }
-
-  void FindShifts(const int64_t* hours, const int64_t* positions, size_t count, int64_t* shifts) {
-    int64_t* moments = moments_.get();
-    for (size_t i = 0; i < count; ++i) moments[i] = hours[positions[i]] * kHour;
-    simd::Apply(simd::Operation::kSubtract, Move(moments, count), moments, count, shifts);
-    simd::Scale(moments, 1, kHour - 1, count, moments);
-    const int64_t* ends = Move(moments, count);
+    int64_t* nulls = room_.nulls.get();
+    bool has_nulls = false;
+    uneven_.clear();
     for (size_t i = 0; i < count; ++i) {
-      const bool is_even =
-          shifts[i] == ends[i] - moments[i] && shifts[i] % kSecond == 0 && std::abs(shifts[i]) < kBias * kSecond;
-      shifts[i] = is_even ? shifts[i] / kSecond + kBias : kUneven;
+      ZoneClock* clock = clocks_[zones[i]].get();
+      const bool is_null = clock == nullptr || (times.nulls != nullptr && times.nulls[i] != 0);
+      const int32_t shift = is_null ? 0 : clock->ShiftOf(kHours.Of(times.values[i]));
+      if (shift == ZoneClock::kUneven) uneven_.emplace_back(zones[i], i);
+      out[i] = times.values[i] + shift * kSecond;
+      nulls[i] = is_null;
+      has_nulls |= is_null;
+    }
+    MoveUneven(times.values, out);
+    const simd::Bounds bounds = simd::FindBounds(out, count);
+    return {out, has_nulls ? nulls : nullptr, bounds.min, bounds.max};
+  }
+
+  void MoveUneven(const int64_t* times, int64_t* out) {
+    std::ranges::sort(uneven_);
+    const auto have_one_zone = [](const auto& a, const auto& b) { return a.first == b.first; };
+    for (const auto rows : uneven_ | std::views::chunk_by(have_one_zone)) {
+      std::ranges::transform(rows, moments_.get(), [&](const auto& row) { return times[row.second]; });
+      const int64_t* moved = clocks_[rows.front().first]->Move(moments_.get(), rows.size());
+      for (const auto& row : rows) out[row.second] = *moved++;
     }
   }
 
-  const int64_t* Move(const int64_t* times, size_t count) {
-    input_.Reset();
-    ToVector({times}, count, input_.data[0]);
-    input_.SetCardinality(count);
-    duckdb::Vector& result = result_.Fresh(type());
-    executor_.ExecuteExpression(input_, result);
-    return ToIntegers(result, count, moved_).value().values;
-  }
-
+  const duckdb::LogicalType time_type_;
   Term& time_;
-  const sql::ExpressionPtr of_input_;
-  duckdb::ExpressionExecutor executor_;
-  duckdb::DataChunk input_;
-  VectorRoom result_;
-  IntegerRoom moved_;
+  const Expression* const zone_;
+  std::optional<ColumnMemo> zone_memo_;
+  ValueIds names_;
+  std::vector<std::unique_ptr<ZoneClock>> clocks_;  // By the ID of the zone's name, and null for NULL.
+  std::vector<std::pair<int64_t, size_t>> uneven_;  // The zone and the place of each row that DuckDB must move.
   Calculator calculator_;
-  Memo shifts_{1};
-  std::pair<int64_t, int64_t> common_hours_;
-  int64_t common_shift_ = kUneven;
-  Buffer positions_, moments_;
+  Buffer numbers_, moments_;
 };
 
 }  // namespace
 
-std::unique_ptr<Term> NewZoneShift(Terms& terms, const duckdb::Expression& expression) {
-  const duckdb::Expression* time = TimeChangingZone(expression);
-  return time != nullptr ? std::make_unique<ZoneShift>(terms, expression, *time) : nullptr;
+std::unique_ptr<Term> NewZoneShift(Terms& terms, const Expression& expression) {
+  if (const Expression* time = TimeChangingZone(expression))
+    return std::make_unique<ZoneShift>(terms, expression, *time, nullptr);
+  const duckdb::BoundFunctionExpression* call = AsCall(expression);
+  const bool has_own_zones = call != nullptr && call->function.name == "timezone" && call->children.size() == 2 &&
+                             call->children[0]->return_type == duckdb::LogicalType::VARCHAR &&
+                             !sql::kernels::SlotsOf(*call->children[0]).empty() && IsTimestamp(*call) &&
+                             IsTimestamp(*call->children[1]);
+  if (!has_own_zones) return nullptr;
+  return std::make_unique<ZoneShift>(terms, expression, *call->children[1], call->children[0].get());
 }
 
 }  // namespace varve::exec::kernels

@@ -6,7 +6,7 @@
 
 namespace varve::exec::kernels {
 
-// For a change between an instant and its local time. Null for any other expression.
+// For a change between an instant and its local time, in one zone or in each row's own. Null for any other expression.
 std::unique_ptr<Term> NewZoneShift(Terms& terms, const duckdb::Expression& expression);
 
 }  // namespace varve::exec::kernels
