@@ -15,7 +15,6 @@
 #include "sql/dialect/repeated_operands.h"
 #include "sql/dialect/rules.h"
 #include "sql/dialect/subjects.h"
-#include "sql/dialect/symmetric_sums.h"
 #include "sql/dialect/walk.h"
 
 namespace varve::sql::dialect {
@@ -80,7 +79,7 @@ void ApplyRules(duckdb::SQLStatement& statement) {
       for (const auto& rule : rules) rule(part);
     };
   };
-  SumOncePerKey(statement);
+  each_of(TheRules().for_written_statements)(statement);
   TheRules().repeated_operands.ComputeOnce(statement);
   Walk{.expression = Rewrite, .table = each_of(TheRules().for_tables), .query = each_of(TheRules().for_queries)}.Over(
       statement);

@@ -36,6 +36,10 @@ struct Rules {
   void OnTable(std::function<void(Table&)> rule) { for_tables.push_back(std::move(rule)); }
   void OnQuery(std::function<void(duckdb::QueryNode&)> rule) { for_queries.push_back(std::move(rule)); }
   void OnStatement(std::function<void(duckdb::SQLStatement&)> rule) { for_statements.push_back(std::move(rule)); }
+  // This comes before the pass, for a rule that must know several parts as they were written.
+  void OnWrittenStatement(std::function<void(duckdb::SQLStatement&)> rule) {
+    for_written_statements.push_back(std::move(rule));
+  }
   // For each cast that binding adds: one that is written, of an argument, or of a value to its column.
   void OnCast(CastRule rule) { for_casts.push_back(std::move(rule)); }
 
@@ -56,6 +60,7 @@ struct Rules {
   std::vector<std::function<void(Table&)>> for_tables;
   std::vector<std::function<void(duckdb::QueryNode&)>> for_queries;
   std::vector<std::function<void(duckdb::SQLStatement&)>> for_statements;
+  std::vector<std::function<void(duckdb::SQLStatement&)>> for_written_statements;
   std::vector<CastRule> for_casts;
   std::map<std::string, std::vector<Resolver>> resolvers;
   std::map<std::string, std::string, std::less<>> set_returning;

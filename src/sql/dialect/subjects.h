@@ -20,7 +20,6 @@ void AddNumbers(Rules& rules);
 void AddPatterns(Rules& rules);
 void AddRegexFunctions(Rules& rules);
 void AddSets(Rules& rules);
-void AddSymmetricSums(Rules& rules);
 void AddTextCasts(Rules& rules);
 void AddTextFunctions(Rules& rules);
 void AddTimes(Rules& rules);
@@ -42,7 +41,6 @@ inline constexpr std::array kSubjects = {
     AddPatterns,
     AddRegexFunctions,
     AddSets,
-    AddSymmetricSums,
     AddTextCasts,
     AddTextFunctions,
     AddTimes,

@@ -160,6 +160,14 @@ OperatorPtr CopyOwn(const duckdb::LogicalColumnDataGet& op) {
   return make_uniq<duckdb::LogicalColumnDataGet>(op.table_index, op.chunk_types, std::move(rows));
 }
 
+OperatorPtr CopyOwn(const duckdb::LogicalExpressionGet& op) {
+  duckdb::vector<Expressions> rows;
+  for (const Expressions& row : op.expressions) rows.push_back(Copy(row));
+  return make_uniq<duckdb::LogicalExpressionGet>(op.table_index, op.expr_types, std::move(rows));
+}
+
+OperatorPtr CopyOwn(const duckdb::LogicalDummyScan& op) { return make_uniq<duckdb::LogicalDummyScan>(op.table_index); }
+
 OperatorPtr CopyOwn(const duckdb::LogicalEmptyResult& op) {
   return make_uniq<duckdb::LogicalEmptyResult>(op.return_types, op.bindings);
 }
@@ -179,13 +187,13 @@ OperatorPtr CopyAsOneOf(const LogicalOperator& op) {
 }  // namespace
 
 OperatorPtr CopyPlan(const LogicalOperator& plan) {
-  OperatorPtr copy =
-      CopyAsOneOf<duckdb::LogicalGet, duckdb::LogicalProjection, duckdb::LogicalFilter, duckdb::LogicalAggregate,
-                  duckdb::LogicalComparisonJoin, duckdb::LogicalAnyJoin, duckdb::LogicalCrossProduct,
-                  duckdb::LogicalOrder, duckdb::LogicalTopN, duckdb::LogicalLimit, duckdb::LogicalDistinct,
-                  duckdb::LogicalWindow, duckdb::LogicalUnnest, duckdb::LogicalSetOperation,
-                  duckdb::LogicalMaterializedCTE, duckdb::LogicalCTERef, duckdb::LogicalDelimGet,
-                  duckdb::LogicalColumnDataGet, duckdb::LogicalEmptyResult>(plan);
+  OperatorPtr copy = CopyAsOneOf<
+      duckdb::LogicalGet, duckdb::LogicalProjection, duckdb::LogicalFilter, duckdb::LogicalAggregate,
+      duckdb::LogicalComparisonJoin, duckdb::LogicalAnyJoin, duckdb::LogicalCrossProduct, duckdb::LogicalOrder,
+      duckdb::LogicalTopN, duckdb::LogicalLimit, duckdb::LogicalDistinct, duckdb::LogicalWindow, duckdb::LogicalUnnest,
+      duckdb::LogicalSetOperation, duckdb::LogicalMaterializedCTE, duckdb::LogicalCTERef, duckdb::LogicalDelimGet,
+      duckdb::LogicalColumnDataGet, duckdb::LogicalExpressionGet, duckdb::LogicalDummyScan, duckdb::LogicalEmptyResult>(
+      plan);
   if (!copy) return nullptr;
   copy->expressions = Copy(plan.expressions);
   copy->types = plan.types;

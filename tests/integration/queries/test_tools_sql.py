@@ -10,11 +10,12 @@ from tests.support.sessions import sqlstate
 
 TABLES = """
 CREATE TABLE shops AS SELECT i AS shop,
-    (ARRAY['America/New_York', 'Europe/Paris', 'Asia/Kolkata', 'Australia/Sydney', 'UTC', '-03', NULL])[1 + i % 7] AS zone
+    (ARRAY['America/New_York', 'Europe/Paris', 'Asia/Kolkata', 'Australia/Sydney', 'UTC', '-03', NULL])[1 + i % 7]
+    AS zone
   FROM generate_series(0, 39) t(i);
 CREATE TABLE sales AS SELECT i AS line, nullif(i % 43, 42) AS shop, i % 11 AS quantity,
     CASE WHEN i % 501 > 0 THEN md5((i / 3)::text)::uuid END AS order_id, 'order-' || i / 3 AS order_ref,
-    CASE WHEN i % 997 > 0 THEN timestamptz '2026-03-01 00:00+00' + i * 7919 % 40000 * interval '97 seconds' END AS sold_at
+    CASE WHEN i % 997 > 0 THEN timestamptz '2026-03-01 00:00+00' + i * 7919 % 40000 * interval '97 s' END AS sold_at
   FROM generate_series(1, 40000) t(i);
 CREATE TABLE odd_sales AS SELECT i AS line, i % 43 AS shop, i % 11 AS quantity, (ARRAY['infinity', '-infinity', NULL,
     '1969-12-31 23:30+00', '2026-03-20 00:00+00', '1950-07-01 12:00+00', '2026-03-29 01:00+00'])[1 + i % 7]::timestamptz
@@ -145,7 +146,7 @@ def test_a_join_by_ranges_is_fused(both):
         "SELECT number, line FROM orders o JOIN sales s USING ({0}) WHERE o.shop = 7",
         "SELECT number FROM orders WHERE {0} IN (SELECT {0} FROM sales WHERE line % 100 = 1)",
         "SELECT count(*) FROM orders o WHERE NOT EXISTS (SELECT FROM sales s WHERE s.{0} = o.{0} AND line < 900)",
-        "SELECT number, n FROM orders JOIN (SELECT {0}, shop, count(*) AS n FROM sales GROUP BY 1, 2) s USING (shop, {0})",
+        "SELECT number FROM orders JOIN (SELECT DISTINCT {0}, shop FROM sales) s USING (shop, {0})",
         "SELECT number FROM orders WHERE {0} = (SELECT min({0}::text) FROM orders)::text::{1}",
         "SELECT number FROM orders WHERE order_id = 'c4ca4238-a0b9-2382-0dcc-509a6f75849b' AND {0} IS NOT NULL",
     ],
@@ -169,7 +170,7 @@ def symmetric_sum(value, key):
     "query",
     [
         "SELECT ({} / (1000000*1.0))::text, count(line) FROM {}",
-        "SELECT quantity, COALESCE(CAST({} AS DOUBLE PRECISION) / 1000000, 0), count(DISTINCT number) FROM {} GROUP BY 1",
+        "SELECT quantity, COALESCE(CAST({} AS FLOAT8) / 1000000, 0), count(DISTINCT number) FROM {} GROUP BY 1",
         "SELECT o.shop, {0} FROM {1} GROUP BY 1 HAVING {0} > 0",
         "SELECT {} FROM {} WHERE number < 0",
     ],

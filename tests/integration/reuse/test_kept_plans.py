@@ -128,6 +128,8 @@ def test_a_list_guards_a_later_cast(session):
         "SELECT sum(CASE WHEN k = {0} THEN v END) AS s FROM t WHERE k = {0} OR k IN (1, 2, 3, 4, 5)",
         "SELECT max(s) FROM (SELECT sum(v) AS s FROM t WHERE k BETWEEN {0} AND {0} GROUP BY ROLLUP (k)) AS r",
         "SELECT k FROM t WHERE v IN (SELECT max(k) FROM t WHERE k <= {0})",
+        "SELECT max(k) FROM (VALUES (10), (20), (30)) AS series (n) JOIN t ON k = n WHERE v <= {0}",
+        "WITH limits AS (SELECT 50 AS most) SELECT max(k) FROM t, limits WHERE k < most AND v <= {0}",
         "SELECT count(*) FROM days WHERE CAST(noon AS DATE) < DATE '2026-01-01' + {0}",
     ],
 )

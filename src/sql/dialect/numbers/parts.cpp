@@ -19,6 +19,7 @@ void AddNumbers(Rules& rules) {
   AddNumericCalls(rules);
   AddPlacedNumbers(rules);
   AddStatistics(rules);
+  AddSymmetricSums(rules);
   AddTimeFields(rules);
 }
 

@@ -20,6 +20,7 @@ void AddNumberCasts(Rules& rules);
 void AddNumberTemplates(Rules& rules);
 void AddPlacedNumbers(Rules& rules);
 void AddStatistics(Rules& rules);
+void AddSymmetricSums(Rules& rules);
 void AddTimeFields(Rules& rules);
 
 }  // namespace varve::sql::dialect

@@ -1,15 +1,20 @@
-#include "sql/dialect/symmetric_sums.h"
+// Looker sums a value whose rows a join repeats by adding a 128-bit hash of the rows' key to it:
+//
+//   SUM(DISTINCT value + hash(key)) - SUM(DISTINCT hash(key))
+//
+// The hash can have 39 digits, which no exact number here holds, and it cancels out. So this puts a sum of each key's
+// one value in its place. If a key has several values, or NULL, the hashes would not cancel, and the sum is refused.
 
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
-#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
+#include <map>
 
 #include "sql/dialect/by_row.h"
-#include "sql/dialect/rules.h"
-#include "sql/dialect/subjects.h"
+#include "sql/dialect/numbers/parts.h"
 #include "sql/dialect/walk.h"
 
 namespace varve::sql::dialect {
@@ -19,21 +24,23 @@ using duckdb::hugeint_t;
 using duckdb::LogicalType;
 using duckdb::ParsedExpression;
 
-// In these two, `key` and `amount` stand for any expression.
+constexpr const char* kIdentity = "pg_identity_of_key";
+
+// In these two, `key`, `identity` and `amount` stand for expressions.
 constexpr const char* kWithHashes = R"(
     sum(DISTINCT amount::DECIMAL(65, 0) + ('x' || md5(key))::bit(64)::bigint::DECIMAL(65, 0) * 18446744073709551616
                  + ('x' || substr(md5(key), 17))::bit(64)::bigint::DECIMAL(65, 0))
     - sum(DISTINCT ('x' || md5(key))::bit(64)::bigint::DECIMAL(65, 0) * 18446744073709551616
                    + ('x' || substr(md5(key), 17))::bit(64)::bigint::DECIMAL(65, 0)))";
 constexpr const char* kWithoutHashes = R"(
-    pg_symmetric_sum(pg_sum_of_pairs(DISTINCT pg_hashed_key(key), amount::DECIMAL(38, 0)),
-                     pg_count_of_pairs(DISTINCT pg_hashed_key(key), amount::DECIMAL(38, 0)),
-                     count(DISTINCT pg_hashed_key(key)))::DECIMAL(38, 0))";
+    pg_symmetric_sum(pg_sum_of_pairs(DISTINCT identity, amount::DECIMAL(38, 0)),
+                     pg_count_of_pairs(DISTINCT identity, amount::DECIMAL(38, 0)),
+                     count(DISTINCT identity))::DECIMAL(38, 0))";
 
-Syntax Filled(const char* pattern, const ParsedExpression& key, const ParsedExpression& amount) {
+Syntax Filled(const char* pattern, const std::map<std::string, const ParsedExpression*>& parts) {
   const auto fill = [&](this const auto& self, Syntax& part) -> void {
     if (const auto* name = dynamic_cast<const duckdb::ColumnRefExpression*>(part.get())) {
-      part = name->GetColumnName() == "key" ? key.Copy() : amount.Copy();
+      part = parts.at(name->GetColumnName())->Copy();
       return;
     }
     part->query_location = duckdb::optional_idx();  // It is a place in the pattern.
@@ -62,6 +69,11 @@ Syntax* FirstArgumentOf(Syntax* expression, std::string_view name, size_t count)
   return call != nullptr && call->children.size() == count ? call->children.data() : nullptr;
 }
 
+const ParsedExpression& WithoutCastToText(const ParsedExpression& key) {
+  const auto* cast = dynamic_cast<const duckdb::CastExpression*>(&key);
+  return cast != nullptr && Filled("key::varchar", {{"key", cast->child.get()}})->Equals(key) ? *cast->child : key;
+}
+
 // This only looks where the amount and the key would be, and then compares the whole with the pattern.
 void DropHashes(Syntax& difference) {
   Syntax* summed = FirstArgumentOf(FirstArgumentOf(&difference, "-", 2), "sum", 1);
@@ -69,20 +81,22 @@ void DropHashes(Syntax& difference) {
   const auto* amount = first != nullptr ? dynamic_cast<const duckdb::CastExpression*>(first->get()) : nullptr;
   if (amount == nullptr) return;
   const ParsedExpression* key = FirstHashedIn(difference->Cast<duckdb::FunctionExpression>().children[1]);
-  if (key == nullptr || !Filled(kWithHashes, *key, *amount->child)->Equals(*difference)) return;
-  Syntax sum = Filled(kWithoutHashes, *key, *amount->child);
+  if (key == nullptr || !Filled(kWithHashes, {{"key", key}, {"amount", amount->child.get()}})->Equals(*difference))
+    return;
+  const Syntax identity = MakeCall(kIdentity, WithoutCastToText(*key).Copy(), key->Copy());
+  Syntax sum = Filled(kWithoutHashes, {{"identity", identity.get()}, {"amount", amount->child.get()}});
   sum->SetAlias(difference->GetAlias());
   difference = std::move(sum);
 }
 
-// Integers and UUIDs differ exactly where their texts do, and are cheaper to tell apart.
-Bound ResolveHashedKey(duckdb::ClientContext& connection, Arguments& arguments) {
-  if (arguments.size() != 1) return nullptr;
-  if (auto* cast = dynamic_cast<duckdb::BoundCastExpression*>(arguments[0].get()); cast && IsText(cast->return_type)) {
-    const LogicalType& type = cast->child->return_type;
-    if (!type.HasAlias() && (type.IsIntegral() || type == LogicalType::UUID)) return std::move(cast->child);
-  }
-  return BindCall(connection, "md5_number", std::move(arguments[0]));
+// Of a key and its text. Integers and UUIDs differ exactly where their texts do, and are cheaper to tell apart. Any
+// other key goes by the bytes that would have been hashed.
+Bound ResolveIdentity(duckdb::ClientContext& connection, Arguments& arguments) {
+  if (arguments.size() != 2) return nullptr;
+  const LogicalType& type = arguments[0]->return_type;
+  if (!type.HasAlias() && (type.IsIntegral() || type == LogicalType::UUID)) return std::move(arguments[0]);
+  if (arguments[1]->return_type == LogicalType::BLOB) return std::move(arguments[1]);
+  return BindCall(connection, "encode", std::move(arguments[1]));
 }
 
 [[noreturn]] void RefuseHashes() {
@@ -161,10 +175,9 @@ hugeint_t RequireOneValuePerKey(Row row) {
 
 }  // namespace
 
-void SumOncePerKey(duckdb::SQLStatement& statement) { Walk{.expression = DropHashes}.Over(statement); }
-
 void AddSymmetricSums(Rules& rules) {
-  rules.Add("pg_hashed_key", ResolveHashedKey);
+  rules.OnWrittenStatement([](duckdb::SQLStatement& statement) { Walk{.expression = DropHashes}.Over(statement); });
+  rules.Add(kIdentity, ResolveIdentity);
   // A HUGEINT, so that the cast after it refuses a sum of 39 digits.
   rules.Add(AggregateOfPairs<hugeint_t>("pg_sum_of_pairs", LogicalType::HUGEINT));
   rules.Add(AggregateOfPairs<int64_t>("pg_count_of_pairs", LogicalType::BIGINT));
