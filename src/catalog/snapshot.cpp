@@ -17,7 +17,7 @@ const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Oper
   return operation.has_rewrite() ? operation.rewrite().files() : operation.append().files();
 }
 
-std::vector<FileId> NewFileIds(const pb::Write& write) {
+std::vector<FileId> NewTableFileIds(const pb::Write& write) {
   std::vector<FileId> files;
   for (const pb::Operation& operation : write.operations()) {
     for (const pb::NewFile& file : NewFilesOf(operation)) {
@@ -25,9 +25,17 @@ std::vector<FileId> NewFileIds(const pb::Write& write) {
       if (IsBornMasked(file)) files.push_back(file.file().mask().data_id());
     }
   }
-  for (const pb::DerivedPart& part : write.derived().add_parts()) {
-    for (const pb::NewFile& file : part.files()) files.push_back(file.file().id());
-    for (const pb::DataFile& attachment : part.attachments()) files.push_back(attachment.id());
+  std::ranges::sort(files);
+  return files;
+}
+
+std::vector<FileId> NewFileIds(const pb::Write& write) {
+  std::vector<FileId> files = NewTableFileIds(write);
+  for (const auto* parts : {&write.derived().add_parts(), &write.prepared_states()}) {
+    for (const pb::DerivedPart& part : *parts) {
+      for (const pb::NewFile& file : part.files()) files.push_back(file.file().id());
+      for (const pb::DataFile& attachment : part.attachments()) files.push_back(attachment.id());
+    }
   }
   std::ranges::sort(files);
   return files;

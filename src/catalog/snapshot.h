@@ -147,6 +147,8 @@ struct VersionChange {
 
 // The files that an operation brings to the catalog.
 const google::protobuf::RepeatedPtrField<pb::NewFile>& NewFilesOf(const pb::Operation& operation);
+// Both lists ascend. The second also has the write's derived files, of which some may have been committed before.
+std::vector<FileId> NewTableFileIds(const pb::Write& write);
 std::vector<FileId> NewFileIds(const pb::Write& write);
 
 struct HistoryEntry {

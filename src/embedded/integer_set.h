@@ -1,11 +1,14 @@
 #pragma once
 
-#include <duckdb/planner/table_filter.hpp>
-
 #include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
+
+namespace duckdb {
+struct LogicalType;
+class TableFilter;
+}  // namespace duckdb
 
 namespace varve::embedded {
 

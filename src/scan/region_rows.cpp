@@ -7,46 +7,64 @@
 
 namespace varve::scan {
 
-RegionRequest::RegionRequest(const std::string& region, std::shared_ptr<cache::ReadContext> reads) {
+RegionRequests::RegionRequests(const std::string& region, const std::shared_ptr<cache::ReadContext>& reads) {
+  const auto has_ranges = [](const sql::pb::Region::Set& set) {
+    return !set.ends().empty() && set.ends_size() % 2 == 0;
+  };
   sql::pb::Region parsed;
-  if (!parsed.ParseFromString(region) || parsed.values().empty())
+  if (!parsed.ParseFromString(region) || parsed.sets().empty() || !std::ranges::all_of(parsed.sets(), has_ranges))
     throw Error(sqlstate::kCorrupt, "a scan has a damaged region");
   is_outside = parsed.is_outside();
-  for (const int64_t value : parsed.values()) values->Add({value, value});
-  filters.filters[0] = embedded::KeySetFilter(values, embedded::ParseType(parsed.column().type()));
-  request = {.columns = {parsed.column()}, .filters = &filters, .reads = std::move(reads)};
+  for (const sql::pb::Region::Set& listed : parsed.sets()) {
+    Set& set = sets.emplace_back();
+    for (const auto ends : listed.ends() | std::views::chunk(2)) set.values->Add({ends[0], ends[1]});
+    set.filters.filters[0] = embedded::KeySetFilter(set.values, embedded::ParseType(listed.column().type()));
+    set.request = {.columns = {listed.column()}, .filters = &set.filters, .reads = reads};
+  }
 }
 
 void FlagUnitsOutsideRegion(const Footer& footer, std::span<const columns::Unit> units, std::span<uint8_t> flags) {
   if (units.front().file.region().empty()) return;
-  const RegionRequest listed(units.front().file.region());
-  if (!listed.is_outside) FlagEmptyUnits(ScanColumnsOf(listed.request), footer, units, flags);
+  const RegionRequests listed(units.front().file.region());
+  if (listed.is_outside) return;
+  std::vector<size_t> sets_lacking(units.size());
+  for (const RegionRequests::Set& set : listed.sets) {
+    std::vector<uint8_t> lacks(units.size());
+    FlagEmptyUnits(ScanColumnsOf(set.request), footer, units, lacks);
+    for (auto [count, flag] : std::views::zip(sets_lacking, lacks)) count += flag;
+  }
+  for (auto [flag, count] : std::views::zip(flags, sets_lacking)) flag = flag != 0 || count == listed.sets.size();
 }
 
 RegionRows::RegionRows(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
-                       std::shared_ptr<cache::ReadContext> reads, std::string region)
-    : region_(std::move(region)),
-      listed_(region_, std::move(reads)),
-      keys_(context, chunks, footers, listed_.request, UnitColumns::Convert::kAlways) {}
+                       const std::shared_ptr<cache::ReadContext>& reads, std::string region)
+    : region_(std::move(region)), listed_(region_, reads) {
+  for (const RegionRequests::Set& set : listed_.sets)
+    keys_.emplace_back(context, chunks, footers, set.request, UnitColumns::Convert::kAlways);
+}
 
 bool RegionRows::ExcludeOthers(const columns::Unit& unit, columns::RowRange rows, ExcludedRows& excluded) {
   columns::Unit whole = unit;
   whole.file.clear_region();
-  const uint32_t found = keys_.Start(whole);
-  const uint32_t first = keys_.part().first_row;
-  // Both ranges begin with a zone.
-  const columns::RowRange both{std::max(first, rows.first), std::min(first + found, rows.end)};
-  if (both.first >= both.end) return listed_.is_outside;
-  const columns::Column& keys = keys_.Get(0);
-  const columns::CodeFilter filter(keys, columns::CodesOf(*listed_.values, keys));
-  const uint64_t flip = listed_.is_outside ? 0 : ~uint64_t{0};
-  std::vector<uint64_t> others((rows.count() + 63) / 64, flip);
-  for (uint32_t row = both.first; row < both.end; row += STANDARD_VECTOR_SIZE) {
-    const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, both.end - row);
-    const columns::RowBits listed = filter.Passing(row - first, count);
-    for (uint32_t word = 0; word * 64 < count; ++word) others[(row - rows.first) / 64 + word] = listed[word] ^ flip;
+  std::vector<uint64_t> words;  // At first they mark the rows inside.
+  for (auto [set, reader] : std::views::zip(listed_.sets, keys_)) {
+    const uint32_t found = reader.Start(whole);
+    const uint32_t first = reader.part().first_row;
+    // Both ranges begin with a zone.
+    const columns::RowRange both{std::max(first, rows.first), std::min(first + found, rows.end)};
+    if (both.first >= both.end) continue;
+    words.resize((rows.count() + 63) / 64);
+    const columns::Column& keys = reader.Get(0);
+    const columns::CodeFilter filter(keys, columns::CodesOf(*set.values, keys));
+    for (uint32_t row = both.first; row < both.end; row += STANDARD_VECTOR_SIZE) {
+      const uint32_t count = std::min<uint32_t>(STANDARD_VECTOR_SIZE, both.end - row);
+      const columns::RowBits listed = filter.Passing(row - first, count);
+      for (uint32_t word = 0; word * 64 < count; ++word) words[(row - rows.first) / 64 + word] |= listed[word];
+    }
   }
-  excluded.AddWords(std::move(others));
+  if (words.empty()) return listed_.is_outside;
+  if (!listed_.is_outside) std::ranges::transform(words, words.begin(), std::bit_not());
+  excluded.AddWords(std::move(words));
   return columns::CountSetBits(excluded.words().data(), excluded.words().size()) < rows.count();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 
@@ -8,15 +9,19 @@
 
 namespace varve::scan {
 
-// A DataFile.region, as a request for the rows that have its values.
-struct RegionRequest {
-  explicit RegionRequest(const std::string& region, std::shared_ptr<cache::ReadContext> reads = nullptr);
-  RegionRequest(const RegionRequest&) = delete;
+// A DataFile.region, with each of its sets as a request for the rows that have those values.
+struct RegionRequests {
+  struct Set {
+    const std::shared_ptr<columns::IntegerSet> values = std::make_shared<columns::IntegerSet>();
+    duckdb::TableFilterSet filters;
+    ScanRequest request;
+  };
+
+  explicit RegionRequests(const std::string& region, const std::shared_ptr<cache::ReadContext>& reads = nullptr);
+  RegionRequests(const RegionRequests&) = delete;
 
   bool is_outside = false;
-  const std::shared_ptr<columns::IntegerSet> values = std::make_shared<columns::IntegerSet>();
-  duckdb::TableFilterSet filters;
-  ScanRequest request;
+  std::deque<Set> sets;
 };
 
 // Of some units of one entry, flags those that statistics show to have no row of its region.
@@ -26,7 +31,7 @@ void FlagUnitsOutsideRegion(const Footer& footer, std::span<const columns::Unit>
 class RegionRows {
  public:
   RegionRows(duckdb::ClientContext& context, cache::ChunkReader& chunks, FooterCache& footers,
-             std::shared_ptr<cache::ReadContext> reads, std::string region);
+             const std::shared_ptr<cache::ReadContext>& reads, std::string region);
 
   const std::string& region() const { return region_; }
   // Adds the others to `excluded`, which is about `rows`, in the order of the file. False if none is left.
@@ -34,8 +39,8 @@ class RegionRows {
 
  private:
   const std::string region_;
-  const RegionRequest listed_;
-  UnitColumns keys_;
+  const RegionRequests listed_;
+  std::deque<UnitColumns> keys_;  // There is one for each set.
 };
 
 }  // namespace varve::scan

@@ -70,7 +70,10 @@ bool Fits(const pb::DerivedDefinition& definition, const TableDefinition& table)
 
 std::vector<FileId> ObjectsOf(const pb::DerivedPart& part) {
   std::vector<FileId> objects;
-  for (const pb::NewFile& file : part.files()) objects.push_back(file.file().id());
+  for (const pb::NewFile& file : part.files()) {
+    objects.push_back(file.file().id());
+    if (file.file().has_mask()) objects.push_back(DataId(file.file()));
+  }
   for (const pb::DataFile& attachment : part.attachments()) objects.push_back(attachment.id());
   for (const pb::DataFile& source : part.sources()) {
     if (source.has_mask()) objects.push_back(source.id());

@@ -58,7 +58,8 @@ using DerivedPart = Decodable<pb::DerivedPart>;
 std::vector<FileId> ObjectsOf(const pb::DerivedPart& part);
 uint64_t BytesOf(const pb::DerivedPart& part);
 
-// All that has been built for one definition. A data file is a source of at most one part, under whichever mask.
+// All that has been built for one definition: a sorted copy's parts, or a summary's states (see state_name.h). A data
+// file is a source of at most one part, under whichever mask.
 struct DerivedSet {
   struct Source {
     const DerivedPart* part = nullptr;
@@ -75,8 +76,8 @@ struct DerivedSet {
   absl::flat_hash_map<FileId, Source> by_data_file;  // Exactly the sources of `parts`.
 };
 
-// The registry of sorted copies and summaries. It has no versions: each part is a fact about immutable files. Copies
-// share their sets.
+// The registry of sorted copies and summaries. It has no versions: each part is a fact about immutable files, and
+// each state one about immutable versions. Copies of the registry share their sets.
 class DerivedFiles {
  public:
   struct Claim {

@@ -17,6 +17,10 @@ struct TableFiles {
   bool committed = true;
   uint64_t row_count = 0;
   uint64_t file_count = 0;
+  // This is the last committed version that added, changed or removed rows. A compaction does none of that.
+  Version rows_written = 0;
+  // This is the last committed version that did more to the rows than load new files.
+  Version rows_revised = 0;
 };
 
 std::shared_ptr<const Table> MakeTable(std::shared_ptr<const TableDefinition> definition, TableFiles files);

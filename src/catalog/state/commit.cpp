@@ -14,6 +14,7 @@
 #include "catalog/state/draft.h"
 #include "catalog/state/expiry.h"
 #include "catalog/state/family_loads.h"
+#include "catalog/state/prepared_states.h"
 
 namespace varve::catalog {
 namespace {
@@ -331,7 +332,6 @@ void PassClaimsToClones(State& state, const pb::Write& write) {
 
 pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
   if (write.has_derived()) return ApplyDerived(state, write.derived());
-  const std::vector<FileId> files = NewFileIds(write);
   Draft draft;
   try {
     if (const auto first = state.requests.Check(write); first) return Success(*first, true);
@@ -340,16 +340,20 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     CheckDefinitionReads(state.tables, write, state.timeline.version());
     CheckUndrops(state, write);
     if (write.has_expiry()) RequireToExpire(state, write);
-    CheckFiles(state, files);
+    CheckFiles(state, NewTableFileIds(write));
     draft = CheckedDraft(state, write);
     // This comes last, since nothing may refuse the write after it.
     state.clone_origins = CheckedCloneOrigins(state, write);
   } catch (const Error& error) {
     return Refusal(error);
   }
+  PreparedStates prepared(state.tables, write, state.timeline.version());
   Publish(state, write, std::move(draft), time);
   PassClaimsToClones(state, write);
-  for (const FileId file : files) state.files.GiveUp(file);  // Those that the write itself truncated or dropped.
+  for (const pb::DerivedChange& change : std::move(prepared).Named(state.tables, state.timeline.version()))
+    ApplyDerived(state, change);
+  // This gives up the files that the write itself truncated or dropped, and those of states that were left out.
+  for (const FileId file : NewFileIds(write)) state.files.GiveUp(file);
   return Success(state.timeline.version(), false);
 }
 

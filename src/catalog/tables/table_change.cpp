@@ -17,7 +17,7 @@ TableChange::TableChange(std::shared_ptr<const Table> table, Version version) : 
     files.index.Rewind(files.at);
   } else {
     files.generation = version;
-    redefined = changes_rows = true;
+    redefined = changes_rows = revises_rows = true;
   }
   files.at = version;
   files.committed = false;
@@ -40,7 +40,7 @@ void TableChange::Rewrite(const pb::Operation::Rewrite& rewrite, Version base_ve
   }
   rows_added += added - carried;
   rows_removed += removed - carried;
-  changes_rows |= !rewrite.same_rows() && !(selection.ids.empty() && rewrite.files().empty());
+  if (!rewrite.same_rows() && !(selection.ids.empty() && rewrite.files().empty())) changes_rows = revises_rows = true;
 }
 
 void TableChange::Truncate() {
@@ -48,19 +48,19 @@ void TableChange::Truncate() {
   references = {};
   rows_added = 0;
   rows_removed = base ? base->row_count() : 0;
-  changes_rows = true;
+  changes_rows = revises_rows = true;
 }
 
 void TableChange::Restore(const TableFiles& source) {
   if (files.file_count == 0) {
     rows_added += Adopt(source.index, source.at, nullptr);
-    changes_rows |= source.file_count > 0;
+    if (source.file_count > 0) changes_rows = revises_rows = true;
     return;
   }
   const IndexDiff since = Diff(source, files);
   rows_removed += Remove(since.added, nullptr);
   rows_added += Adopt(source.index, source.at, &since.removed);
-  changes_rows |= !since.added.ids.empty() || !since.removed.ids.empty();
+  if (!since.added.ids.empty() || !since.removed.ids.empty()) changes_rows = revises_rows = true;
 }
 
 uint64_t TableChange::Add(const google::protobuf::RepeatedPtrField<pb::NewFile>& added, Version born,

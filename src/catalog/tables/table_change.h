@@ -47,6 +47,7 @@ struct TableChange {
   bool redefined = false;
   bool dropped = false;
   bool changes_rows = false;
+  bool revises_rows = false;  // It changes them by more than appending new files.
   bool is_renamed = false;
   bool sets_retention = false;  // Perhaps to what it was.
   bool opens_rows = false;      // See Operation.opens_rows.

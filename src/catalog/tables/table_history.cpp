@@ -63,6 +63,8 @@ void TableHistory::Apply(const TableChange& change, Version version) {
   }
 
   State state{version, nullptr, change.files.row_count, change.files.file_count};
+  state.rows_written = change.changes_rows ? version : states_.back().rows_written;
+  state.rows_revised = change.revises_rows ? version : states_.back().rows_revised;
   if (change.redefined) {
     TableDefinition definition = change.definition;
     definition.id = id_;
@@ -187,7 +189,12 @@ const TableHistory::State* TableHistory::StateAt(Version version) const {
 std::shared_ptr<const Table> TableHistory::At(Version version) const {
   const State* state = StateAt(version);
   if (!state) return nullptr;
-  TableFiles files{.table = id_, .at = state->from, .row_count = state->row_count, .file_count = state->file_count};
+  TableFiles files{.table = id_,
+                   .at = state->from,
+                   .row_count = state->row_count,
+                   .file_count = state->file_count,
+                   .rows_written = state->rows_written,
+                   .rows_revised = state->rows_revised};
   // A version without files may have lost its generation.
   const auto generation = std::ranges::upper_bound(generations_, version, {}, &Generation::to);
   if (generation != generations_.end() && generation->from <= version) {
@@ -306,6 +313,8 @@ void TableHistory::Save(pb::SavedTable& saved, BlobNumbers& blobs) const {
     out->set_from(state.from);
     out->set_row_count(state.row_count);
     out->set_file_count(state.file_count);
+    if (state.rows_written != state.from) out->set_rows_written(state.rows_written);
+    if (state.rows_revised != state.from) out->set_rows_revised(state.rows_revised);
     if (std::exchange(previous, state.identity()) == state.identity()) return out;
     PackedDefinition::Difference difference;
     if (state.packed) {
@@ -365,6 +374,8 @@ TableHistory TableHistory::Load(const pb::SavedTable& saved, const Blobs& blobs,
     state.from = in.from();
     state.row_count = in.row_count();
     state.file_count = in.file_count();
+    state.rows_written = in.has_rows_written() ? in.rows_written() : in.from();
+    state.rows_revised = in.has_rows_revised() ? in.rows_revised() : in.from();
     in.has_to() ? table.pinned_.push_back({state, in.to()}) : table.PushState(state);
   }
   if (saved.has_last_definition()) {

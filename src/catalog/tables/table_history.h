@@ -91,6 +91,8 @@ class TableHistory {
     std::shared_ptr<const TableDefinition> definition;
     uint64_t row_count = 0;
     uint64_t file_count = 0;
+    Version rows_written = 0;  // These two are as in TableFiles.
+    Version rows_revised = 0;
     uint64_t definition_bytes = 0;                   // Without what it shares with the one before.
     uint64_t defined_so_far = 0;                     // The bytes of its definition and the earlier ones.
     std::shared_ptr<const PackedDefinition> packed;  // In place of `definition`. Never so in the last state.

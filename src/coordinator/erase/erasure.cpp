@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "catalog/derived/state_name.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
 #include "catalog/tables/definition.h"
@@ -101,11 +102,21 @@ std::vector<TableId> TablesToExpire(const Catalog& catalog, const Erasure& erasu
   return expiring;
 }
 
-std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure, const DataFiles& outgoing) {
+std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure, MaskedCells masks,
+                                 const DataFiles& outgoing) {
   const catalog::DerivedFiles& registry = *catalog.state().derived;
   std::set<catalog::DefinitionId> definitions;
   for (const TableId id : erasure.tables)
     definitions.insert_range(registry.ClaimsOf(id) | std::views::transform(&catalog::DerivedFiles::Claim::definition));
+  // A summary's state has deleted values if rows have changed since it was made, or in its masked cells.
+  const auto is_stale_state = [&](const catalog::pb::DerivedPart& part) {
+    if (!part.has_state()) return false;
+    const TableHistory* history = catalog.state().tables.Find(part.state().table_id());
+    const auto table = history ? history->At(catalog.version()) : nullptr;
+    const auto has_mask = [](const catalog::pb::NewFile& file) { return file.file().has_mask(); };
+    return !table || !catalog::HasRowsOf(part.state(), *table) ||
+           (masks == MaskedCells::kAreStale && std::ranges::any_of(part.files(), has_mask));
+  };
   std::vector<uint64_t> stale;
   for (const catalog::DefinitionId definition : definitions) {
     DataFiles live;
@@ -119,7 +130,7 @@ std::vector<uint64_t> StaleParts(const Catalog& catalog, const Erasure& erasure,
     }
     const auto is_live = [&](const catalog::pb::DataFile& source) { return live.contains(catalog::DataId(source)); };
     for (const auto& [id, part] : registry.sets().at(definition)->parts) {
-      if (!std::ranges::all_of(part->stored.sources(), is_live)) stale.push_back(id);
+      if (!std::ranges::all_of(part->stored.sources(), is_live) || is_stale_state(part->stored)) stale.push_back(id);
     }
   }
   return stale;

@@ -33,9 +33,12 @@ Erasure FindErasure(const catalog::Catalog& catalog, std::span<const catalog::Ta
 std::vector<catalog::TableId> TablesToExpire(const catalog::Catalog& catalog, const Erasure& erasure,
                                              const catalog::Rights& rights);
 
-// Gives the parts of the tables' sorted copies and summaries that may hold a deleted row, since no live table has one
-// of their sources. The erased table counts as if it had lost the files in `outgoing`.
-std::vector<uint64_t> StaleParts(const catalog::Catalog& catalog, const Erasure& erasure,
+// A summary's masked cells still hold deleted values. Folding takes them out for less than a new build costs.
+enum class MaskedCells : uint8_t { kAreStale, kWillBeFolded };
+
+// Gives the parts of the tables' sorted copies and summaries that may hold a deleted row, since no live table has the
+// rows that they were made from. The erased table counts as if it had lost the files in `outgoing`.
+std::vector<uint64_t> StaleParts(const catalog::Catalog& catalog, const Erasure& erasure, MaskedCells masks,
                                  const DataFiles& outgoing = {});
 
 // Gives a table's definition of today, or its last one. It is null if that is forgotten, or for a view or schema.

@@ -30,7 +30,7 @@ class Vacuum {
       DataFiles outgoing;
       for (const catalog::LiveFile& live : FilesToRewrite(*Pin())) outgoing.insert(catalog::DataId(live.file));
       outcome_.masked_files = outgoing.size();
-      outcome_.derived_parts = StaleParts(before_, erasure_, outgoing).size();
+      outcome_.derived_parts = StaleParts(before_, erasure_, MaskedCells::kAreStale, outgoing).size();
       outcome_.through = LastToExpire(before_.version());
     } else {
       const auto listed = services_.optimized_tables.Add(erasure_.live);
@@ -150,8 +150,8 @@ class Vacuum {
                 catalog::DisplayName(erasure_.name));
   }
 
-  size_t DropStaleParts() {
-    const std::vector<uint64_t> stale = StaleParts(Newest(), erasure_);
+  size_t DropStaleParts(MaskedCells masks) {
+    const std::vector<uint64_t> stale = StaleParts(Newest(), erasure_, masks);
     if (stale.empty()) return 0;
     catalog::pb::Write write;
     write.mutable_derived()->mutable_drop_parts()->Assign(stale.begin(), stale.end());
@@ -159,11 +159,17 @@ class Vacuum {
     return stale.size();
   }
 
-  // The parts go first, so that a build that fails leaves none of them. A build that was under way may add another.
+  // The parts go first, so that a build that fails leaves none of them. A build that was under way may add another. A
+  // summary with masked cells is folded rather than built anew, but goes too if that fails.
   void RebuildDerivedFiles() {
-    outcome_.derived_parts = DropStaleParts();
-    if (erasure_.live != 0) services_.upkeep.Complete(erasure_.name, tools_.warehouse, cancel_);
-    outcome_.derived_parts += DropStaleParts();
+    outcome_.derived_parts = DropStaleParts(MaskedCells::kWillBeFolded);
+    try {
+      if (erasure_.live != 0) services_.upkeep.Complete(erasure_.name, tools_.warehouse, cancel_);
+    } catch (const Error&) {
+      DropStaleParts(MaskedCells::kAreStale);
+      throw;
+    }
+    outcome_.derived_parts += DropStaleParts(MaskedCells::kAreStale);
   }
 
   const VacuumTools& tools_;

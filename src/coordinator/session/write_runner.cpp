@@ -178,7 +178,12 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
   work.SetLastSavepoint({});  // None is rolled back to any more.
   StageHeldRows(work, services_.loader, cancel);
   StageCommitActions(work);
-  if (!state_.transaction().writes().hold) services_.table_holds.AwaitHolders(work.TablesChanged(), cancel);
+  std::shared_ptr<void> turn;
+  // Other commits must not wait for a summary's step.
+  if (!state_.transaction().writes().hold) {
+    turn = services_.upkeep.preparer().Prepare(work, run->deadline(), cancel);
+    services_.table_holds.AwaitHolders(work.TablesChanged(), cancel);
+  }
   const auto receipt = guard.Receipt(work.temporary_changes(), state_.transaction().began_at());
   meta::Committed committed;
   try {

@@ -79,6 +79,11 @@ class QueryRun {
   // Between these two a thread works for it. Otherwise it waits for its client.
   void BeginWork(std::optional<Instant> deadline);
   void EndWork();
+  // Returns when the work under way times out, if ever.
+  std::optional<Instant> deadline() const {
+    const std::lock_guard lock(mutex_);
+    return deadline_;
+  }
   // In the midst of work. The time that `wait` takes does not count towards the deadline.
   void AwaitClient(const std::function<void()>& wait);
   // Only the first call counts. No SQLSTATE means success.

@@ -116,7 +116,7 @@ std::set<catalog::TableId> Transaction::TablesChanged() const {
 }
 
 bool Transaction::HasLostFiles() {
-  const std::vector<catalog::FileId> files = catalog::NewFileIds(write_);
+  const std::vector<catalog::FileId> files = catalog::NewTableFileIds(write_);
   if (files.empty()) return false;
   meta_.Pin("lease", meta::PinScope::kTablesRead, Cancellation());  // So as to have heard of it.
   return catalog::LeaseOf(files.front()) != catalog::LeaseOf(upload().NewFileId());
@@ -256,6 +256,17 @@ meta::Upload& Transaction::upload() {
   return *upload_;
 }
 
+std::string Transaction::SerializedOperations() const {
+  catalog::pb::Write bare;
+  *bare.mutable_operations() = write_.operations();
+  return bare.SerializeAsString();
+}
+
+void Transaction::Bring(std::vector<catalog::pb::DerivedPart> states, catalog::Version prepared_at) {
+  const bool has_any = !states.empty();
+  prepared_ = {std::move(states), prepared_at, has_any ? SerializedOperations() : ""};
+}
+
 meta::Committed Transaction::Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel) {
   VARVE_CHECK(held_rows_.empty());
   if (write_.operations().empty() && receipt.request_id.empty()) return {version()};
@@ -282,6 +293,10 @@ meta::Committed Transaction::Commit(const std::string& user, const Receipt& rece
     auto& noted = *write_.add_reads();
     noted.set_table_id(read.key());
     *noted.mutable_rows() = catalog::ToCondition(read.mapped());
+  }
+  if (prepared_ && !prepared_->states.empty() && prepared_->operations == SerializedOperations()) {
+    write_.mutable_prepared_states()->Assign(prepared_->states.begin(), prepared_->states.end());
+    write_.set_prepared_at(prepared_->at);
   }
   try {
     return meta_.Commit(write_, cancel);

@@ -101,10 +101,23 @@ class Transaction {
   // again.
   void Rebase(std::shared_ptr<catalog::Snapshot> base);
 
+  // Whether no states of summaries have been prepared for it yet, nor has that been tried.
+  bool LacksStates() const { return !prepared_; }
+  // The commit brings these states, which were prepared for its present operations at that version. After a Rebase it
+  // does so only if its operations are the same again.
+  void Bring(std::vector<catalog::pb::DerivedPart> states, catalog::Version prepared_at);
+
   // The version that holds the changes, or the pinned one if there were none and there is no request_id to record.
   meta::Committed Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel);
 
  private:
+  struct Prepared {
+    std::vector<catalog::pb::DerivedPart> states;
+    catalog::Version at = 0;
+    std::string operations;  // They are serialised.
+  };
+
+  std::string SerializedOperations() const;
   void NameWriter();
   // Among held_rows_, from the first that no savepoint shares. Their number if there is none.
   size_t FindBuffer(const catalog::TableName& name) const;
@@ -127,6 +140,7 @@ class Transaction {
   std::set<catalog::TableId> policies_copied_;
   std::set<catalog::TableId> dependents_read_;
   std::unique_ptr<meta::Upload> upload_;
+  std::optional<Prepared> prepared_;
 };
 
 }  // namespace varve::coordinator

@@ -19,6 +19,8 @@ constexpr Duration kPauseAfterSilence = 10s;
 
 }  // namespace
 
+catalog::PartId LastPartOf(const catalog::DerivedSet& set) { return set.parts.empty() ? 0 : set.parts.rbegin()->first; }
+
 // Nobody has tried it again, so the job is gone.
 bool BuildFailures::Failure::is_stale() const { return Now() > next_try + kLongestPause; }
 

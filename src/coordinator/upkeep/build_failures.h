@@ -21,9 +21,13 @@ class BuildFailures {
  public:
   using Job = std::pair<catalog::DefinitionId, catalog::FileId>;  // With its first source.
 
+  // This stands in for the first source of a job that is for a whole summary, or that only plans.
+  static constexpr catalog::FileId kWholeSet = 0;
+
   void Serve(net::Server& server) const;
 
-  // False if the job's last error was the same. `part` served its first source then, or is 0.
+  // Returns false if the job's last error was the same. `part` served its first source then, or is 0. For a whole set
+  // it is the LastPartOf that set.
   bool Note(const Job& job, catalog::PartId part, const Error& error);
   // `is_due` is called without the lock.
   void KeepOnly(const std::function<bool(const Job&, catalog::PartId part)>& is_due);
@@ -52,5 +56,8 @@ class BuildFailures {
   mutable std::mutex mutex_;
   std::map<Job, Failure> failures_;
 };
+
+// Returns the ID of the part that was added last, or 0. A later one shows that some coordinator has built for the set.
+catalog::PartId LastPartOf(const catalog::DerivedSet& set);
 
 }  // namespace varve::coordinator

@@ -22,8 +22,6 @@ constexpr uint64_t kMergesUpTo = 2;
 constexpr uint64_t kLiveBytesForEachPastByte = 4;
 // A query pays for each part, and a key with many values shrinks only large ones. So parts grow with their table.
 constexpr double kUsualParts = 64;
-constexpr double kMostGrowthOfSummary = 16;
-constexpr uint64_t kExcessForPeriodDivisor = 4;
 // One worker sorts such a part.
 constexpr double kMostGrowthOfCopy = 4;
 
@@ -38,7 +36,6 @@ struct Piece {
   const DerivedPart* part = nullptr;
   PlannedBuild build;
   bool is_due = true;
-  bool is_follower = false;
 };
 
 void Judge(Piece& piece, const BuildRules& rules) {
@@ -62,9 +59,7 @@ std::vector<Piece> PiecesOf(const catalog::DerivedSet& set, const std::vector<Da
   for (const DataFile& file : files) {
     const DerivedPart* part = set.PartOf(file);
     const size_t place = part ? places.try_emplace(part, pieces.size()).first->second : pieces.size();
-    if (place == pieces.size())
-      pieces.push_back(
-          {.part = part, .is_follower = rules.followers != nullptr && rules.followers->contains(file.id())});
+    if (place == pieces.size()) pieces.push_back({.part = part});
     pieces[place].build.sources.push_back(file);
   }
   for (Piece& piece : pieces) Judge(piece, rules);
@@ -77,16 +72,6 @@ void Add(PlannedBuild& build, const PlannedBuild& more) {
   build.unserved_rows += more.unserved_rows;
 }
 
-// Whether a build of `rows` has room for that piece. One that begins a period needs room for its due followers too.
-bool HasRoom(const std::vector<Piece>& lane, size_t next, uint64_t rows, uint64_t most_rows) {
-  rows += lane[next].build.rows;
-  size_t end = next + 1;
-  for (; !lane[next].is_follower && end < lane.size() && lane[end].is_due && lane[end].is_follower; ++end)
-    rows += lane[end].build.rows;
-  const bool is_of_period = lane[next].is_follower || end > next + 1;
-  return rows <= most_rows + (is_of_period ? most_rows / kExcessForPeriodDivisor : 0);
-}
-
 // Each run of due pieces, with the small parts before it.
 void Gather(const std::vector<Piece>& lane, uint64_t fewest_rows, uint64_t most_rows,
             std::vector<PlannedBuild>& builds) {
@@ -96,7 +81,7 @@ void Gather(const std::vector<Piece>& lane, uint64_t fewest_rows, uint64_t most_
     if (!lane[begin].is_due) continue;
     uint64_t rows = lane[begin].build.rows;
     bool replaces = lane[begin].part != nullptr;
-    for (; end < lane.size() && lane[end].is_due && HasRoom(lane, end, rows, most_rows); ++end) {
+    for (; end < lane.size() && lane[end].is_due && rows + lane[end].build.rows <= most_rows; ++end) {
       rows += lane[end].build.rows;
       replaces |= lane[end].part != nullptr;
     }
@@ -129,26 +114,13 @@ std::vector<DataFile> FilesByTime(const catalog::Table& table) {
   return files;
 }
 
-std::set<catalog::FileId> FollowersInPeriods(const catalog::Table& table, const std::vector<DataFile>& files) {
-  std::set<catalog::FileId> followers;
-  const catalog::ColumnId period = table.definition().options.period().column_id();
-  if (period == 0) return followers;
-  auto bounds = catalog::BoundsOfFiles(table, {}, period);
-  const auto end_of = [&](const DataFile& file) { return std::string(bounds[file.id()].max.view()); };
-  for (const auto& [before, file] : files | std::views::pairwise) {
-    if (end_of(before) == end_of(file)) followers.insert(file.id());
-  }
-  return followers;
-}
-
 Density DensityOf(const catalog::DerivedSet& set) {
   double source_rows = 0;
   Density sum{.rows = 0};
   for (const auto& part : set.parts | std::views::values) {
-    const auto rows = static_cast<double>(RowsOf(part->stored.sources()));
+    const auto rows = static_cast<double>(RowsOf(part->stored.sources()) + part->stored.state().rows());
     source_rows += rows;
     sum.bytes += static_cast<double>(catalog::BytesOf(part->stored));
-    if (part->stored.files().empty()) sum.rows += rows;  // Its sources are read instead.
     for (const auto& file : part->stored.files()) sum.rows += static_cast<double>(file.file().row_count());
   }
   return source_rows == 0 ? Density() : Density{sum.rows / source_rows, sum.bytes / source_rows};
@@ -168,11 +140,7 @@ std::vector<PlannedBuild> PlanBuilds(const catalog::DerivedSet& set, const std::
   const uint64_t fewest_rows = rules.is_complete ? 0 : std::min(kFewestRows, RowsOf(files) / kSmallestShareOfTable);
   const double usual_rows = static_cast<double>(rules.most_source_rows);
   const double growth = std::max(1.0, static_cast<double>(RowsOf(files)) / kUsualParts / usual_rows);
-  const bool is_copy = set.definition && set.definition->stored.kind() == catalog::pb::DerivedDefinition::SORTED_COPY;
-  // A summary's first part is small, and so has more cells for each row than larger ones will.
-  const double own_rows =
-      static_cast<double>(rules.full_part_rows) *
-      (is_copy ? std::min(growth, kMostGrowthOfCopy) : std::min(growth * growth, kMostGrowthOfSummary));
+  const double own_rows = static_cast<double>(rules.full_part_rows) * std::min(growth, kMostGrowthOfCopy);
   const double most_rows = std::min(usual_rows * growth, own_rows / DensityOf(set).rows);
   std::vector<PlannedBuild> builds;
   for (const auto& lane : lanes) Gather(lane, fewest_rows, static_cast<uint64_t>(most_rows), builds);

@@ -16,8 +16,6 @@ struct BuildRules {
   std::function<double(const catalog::DerivedPart&, const std::vector<catalog::pb::DataFile>&)> decay;
   // Whether the part has rows of a file that no retained version of its tables has.
   std::function<bool(const catalog::DerivedPart&)> outlives_source;
-  // As FollowersInPeriods gives them, if the table has periods.
-  const std::set<catalog::FileId>* followers = nullptr;
 };
 
 struct PlannedBuild {
@@ -28,10 +26,6 @@ struct PlannedBuild {
 
 // Parts take neighbours in this order, so that a window of time meets few of them.
 std::vector<catalog::pb::DataFile> FilesByTime(const catalog::Table& table);
-// Those of FilesByTime that lie in the same period as the one before. Parts rather end where periods do: a cut within
-// one repeats its cells in both parts, and may divide a counted value's rows.
-std::set<catalog::FileId> FollowersInPeriods(const catalog::Table& table,
-                                             const std::vector<catalog::pb::DataFile>& files);
 
 // Chooses the parts to build over `files`, which are in the order of time. Building them and asking again comes to an
 // end.

@@ -42,7 +42,7 @@ struct BuildTools {
   const FileNames::Ticket& ticket;  // For workers that write under `upload`.
 };
 
-// Knows what is inside the derived files of one kind. Thread-safe.
+// Knows what is inside the parts of sorted copies. Thread-safe.
 class Builder {
  public:
   virtual ~Builder() = default;
@@ -63,8 +63,5 @@ class Builder {
   virtual std::string Describe(const catalog::pb::DerivedDefinition& definition,
                                const catalog::TableDefinition& table) const = 0;
 };
-
-using Builders = std::map<catalog::pb::DerivedDefinition::Kind, std::unique_ptr<Builder>>;
-Builders MakeBuilders();
 
 }  // namespace varve::coordinator

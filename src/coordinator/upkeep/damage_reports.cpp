@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/cause.h"
+#include "catalog/files/masked_file.h"
 #include "coordinator/upkeep/visit.h"
 
 namespace varve::coordinator {
@@ -21,7 +22,10 @@ void DamageReports::Note(const Error& error) {
   };
   for (const auto registry = meta_.PinDerived(); const auto& set : registry->sets() | std::views::values) {
     for (const auto& [id, part] : set->parts) {
-      for (const catalog::pb::NewFile& file : part->stored.files()) note_if_named(id, file.file());
+      for (const catalog::pb::NewFile& file : part->stored.files()) {
+        note_if_named(id, catalog::Unmasked(file.file()));
+        if (file.file().has_mask()) note_if_named(id, catalog::MaskObject(file.file()));
+      }
       for (const catalog::pb::DataFile& attachment : part->stored.attachments()) note_if_named(id, attachment);
     }
   }

@@ -13,7 +13,7 @@ using Definition = catalog::pb::DerivedDefinition;
 
 // The rows of a commoner value are likely to lie all over the table.
 constexpr double kMostRowsOfValue = 200;
-// A value has a cell in each part that has it.
+// The estimate of distinct values may be far too low.
 constexpr double kFewestCellsForEachRow = 0.1;
 constexpr double kBytesOfNumbersCell = 2;
 constexpr double kBytesOfTextsCell = 12;
@@ -32,6 +32,8 @@ std::vector<Situation::Index> PossibleIndexes(const catalog::Table& table, std::
   if (definition.options.cluster_by().empty()) return {};
   const Column& sort_key = catalog::ColumnWithId(definition.columns, definition.options.cluster_by(0));
   if (!load::IsInteger(sort_key) && sort_key.type() != "DATE") return {};
+  std::vector<Column> places = {sort_key};
+  if (const Column* period = load::PeriodColumn(definition)) places.push_back(*period);
   std::set<catalog::ColumnId> sought;
   for (const Sample& sample : samples) {
     for (const auto& filter : sample.scan.filters | std::views::filter(SuitsIndex))
@@ -48,7 +50,7 @@ std::vector<Situation::Index> PossibleIndexes(const catalog::Table& table, std::
     if (!is_number && column.type() != "VARCHAR" && column.type() != "UUID") continue;
     const double cells = std::max(values_for_each_row, kFewestCellsForEachRow);
     const auto declared = std::ranges::find_if(required, std::bind_back(Locates, id));
-    indexes.emplace_back(id, declared != required.end() ? *declared : sql::DefineIndex(id, sort_key, definition),
+    indexes.emplace_back(id, declared != required.end() ? *declared : sql::DefineIndex(id, places, definition),
                          Density{cells, cells * (is_number ? kBytesOfNumbersCell : kBytesOfTextsCell)});
   }
   return indexes;

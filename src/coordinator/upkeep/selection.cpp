@@ -1,5 +1,6 @@
 #include "coordinator/upkeep/selection.h"
 
+#include "catalog/derived/state_name.h"
 #include "coordinator/upkeep/indexes.h"
 
 namespace varve::coordinator {
@@ -20,9 +21,15 @@ double BytesForEachRow(const catalog::Table& table) {
 std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
                                                       const catalog::DerivedFiles& registry) {
   std::map<catalog::DefinitionId, double> shares;
+  // A summary that has any state is at most a step behind.
+  for (const auto& claim : registry.ClaimsOf(table.definition().id)) {
+    if (catalog::LatestState(*registry.sets().at(claim.definition), table.definition().id))
+      shares[claim.definition] = 1;
+  }
   for (const catalog::LiveFile& live : table.Prune({})) {
     for (const auto& claim : registry.ClaimsOf(table.definition().id)) {
-      if (!registry.sets().at(claim.definition)->PartOf(live.file)) continue;
+      const catalog::DerivedSet& set = *registry.sets().at(claim.definition);
+      if (set.definition->stored.kind() == Definition::SUMMARY || !set.PartOf(live.file)) continue;
       shares[claim.definition] += static_cast<double>(live.file.row_count()) / static_cast<double>(table.row_count());
     }
   }

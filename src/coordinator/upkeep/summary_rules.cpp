@@ -5,7 +5,7 @@
 #include "base/fallback.h"
 #include "coordinator/upkeep/spread.h"
 #include "sql/derived/copy_order.h"
-#include "sql/engine/summary_work.h"
+#include "sql/engine/summary_spreads.h"
 #include "sql/summary/definitions.h"
 #include "sql/summary/sign_grain.h"
 
@@ -33,12 +33,6 @@ sql::SummaryKey WholeKey(catalog::ColumnId column) {
   return key;
 }
 
-auto CountedIn(const Summary& summary) {
-  return summary.measures() |
-         std::views::filter([](const auto& measure) { return measure.kind() == sql::Measure::DISTINCT_COUNT; }) |
-         std::views::transform([](const auto& measure) { return measure.column_ids(0); });
-}
-
 // From the middle of the table, where compaction has had its time.
 std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table, uint64_t most_rows = kSoundedRows) {
   std::vector<catalog::pb::DataFile> files;
@@ -57,7 +51,7 @@ std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table, uin
 struct Sounder {
   // Empty if it cannot be counted.
   const std::vector<double>& Ask(const std::string& question, const Summary& summary, uint64_t rows,
-                                 const std::function<std::vector<double>(const sql::SummaryWork&)>& count) const {
+                                 const std::function<std::vector<double>(const sql::SummaryTarget&)>& count) const {
     // A table that has doubled is asked again.
     const std::string key =
         fmt::format("{} {} {} {}", tools.table->definition().id, std::bit_width(tools.table->row_count()), question,
@@ -65,8 +59,10 @@ struct Sounder {
     if (const auto known = soundings.find(key); known != soundings.end()) return known->second;
     std::vector<double> answer;
     try {
-      answer =
-          count({tools.services.engine, tools.ContextOver(FilesToSound(*tools.table, rows)), *tools.table, summary});
+      sql::SharedAnswers answers;
+      sql::ClassMaps unused(0);
+      answer = count(
+          {tools.services.engine, tools.ContextOver(FilesToSound(*tools.table, rows)), *tools.table, answers, unused});
     } catch (const Error& error) {
       // What fails for its SQL or its data could not be built either.
       if (IsFault(error)) throw;
@@ -86,7 +82,7 @@ struct Sounder {
 
   Spread ClassesOf(const Summary& keys) const {
     if (IsHopeless(keys.keys(0))) return {};
-    return SpreadOfSizes(Ask("classes", keys, kSoundedRows, &sql::SummaryWork::SizesOfCells));
+    return SpreadOfSizes(Ask("classes", keys, kSoundedRows, std::bind_back(sql::SizesOfCells, std::cref(keys))));
   }
 
   // Whether rows that agree in `counted` may differ in `column`.
@@ -96,8 +92,8 @@ struct Sounder {
     sql::Measure& measure = *only.add_measures();
     measure.set_kind(sql::Measure::DISTINCT_COUNT);
     measure.add_column_ids(counted);
-    const auto count = [](const sql::SummaryWork& work) {
-      return std::vector<double>(1, work.FindFacts(nullptr).value_or({}).spreads_size());
+    const auto count = [&](const sql::SummaryTarget& target) {
+      return std::vector<double>(1, sql::SpansColumn(target, counted, column) ? 1 : 0);
     };
     return counted != column && Ask("spreads", only, kSoundedRows / 4, count) != std::vector{0.0};
   }
@@ -180,7 +176,7 @@ class SoundedRules : public SummaryRules {
     }
     if (Estimate(wish.preferred, false).rows > kMostCellsForEachRow) return std::nullopt;
     // A query is taken to pin the keys that it needs.
-    for (const catalog::ColumnId counted : CountedIn(needed)) {
+    for (const catalog::ColumnId counted : sql::CountedColumns(needed)) {
       for (const auto& [column, traits] : of_column_) {
         const bool is_hopeless = traits.count() == 1 && sounder_.IsHopeless(WholeKey(column));
         if (is_hopeless || sounder_.Spreads(counted, column)) wish.spoilers |= traits & ~wish.preferred;
@@ -315,7 +311,7 @@ void SettleDistinctCounts(Sample& sample, const BuildTools& tools, Soundings& so
   if (!sample.summary) return;
   const Summary needed = sql::SummaryOf(*sample.summary);
   Summary settled = needed;
-  for (const catalog::ColumnId counted : CountedIn(needed)) {
+  for (const catalog::ColumnId counted : sql::CountedColumns(needed)) {
     for (const auto& filter : sample.scan.filters) {
       const sql::SummaryKey* key = sql::FindKey(needed.keys(), filter.attribute.column_id());
       const bool may_pin = filter.values == 1 || (key != nullptr && key->grain() == sql::kSignGrain);

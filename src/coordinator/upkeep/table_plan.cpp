@@ -14,10 +14,6 @@ using catalog::pb::DataFile;
 // With so much of a table unserved, its queries cost more than building does.
 constexpr double kUrgentShare = 0.02;
 
-bool IsSummary(const catalog::DerivedSet& set) {
-  return set.definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY;
-}
-
 // Returns the data files of every version that is kept of these tables.
 absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,
                                                    const std::vector<catalog::TableId>& tables) {
@@ -48,7 +44,6 @@ TablePlan::TablePlan(const catalog::Table& table, const catalog::DerivedFiles& r
       is_complete_(is_complete),
       is_hurried_(!is_complete && now < transition_.hurry_until),
       files_(FilesByTime(table)),
-      followers_(FollowersInPeriods(table, files_)),
       unsorted_(is_complete ? std::set<catalog::FileId>() : FilesAwaitingSort(table)) {}
 
 bool TablePlan::AwaitsSort() const { return is_hurried_ && IsBeingSorted(table_); }
@@ -68,8 +63,7 @@ void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& bu
                          .most_source_rows = builder.MostSourceRows(),
                          .is_complete = is_complete_,
                          .decay = decay,
-                         .outlives_source = outlives_source,
-                         .followers = IsSummary(set) ? &followers_ : nullptr};
+                         .outlives_source = outlives_source};
 
   // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
   std::vector<DataFile> live = files_;
@@ -89,12 +83,9 @@ void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& bu
   if (builds.empty() && claimants.size() == 1) settled_.insert(set.id);
   if (transition_.retiring.contains(set.id))
     std::erase_if(builds, [&](const PlannedBuild& build) { return !set.PartOf(build.sources.front()); });
-  // Beside a slow sort, a summary that the traffic needs repays building it twice.
-  if (is_hurried_ || !claim.is_chosen || !IsSummary(set)) {
-    std::erase_if(builds, [&](const PlannedBuild& build) {
-      return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted_.contains(file.id()); });
-    });
-  }
+  std::erase_if(builds, [&](const PlannedBuild& build) {
+    return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted_.contains(file.id()); });
+  });
   AddTasks(claim, std::move(builds));
 }
 
@@ -113,14 +104,11 @@ void TablePlan::AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<
       const auto* part = set->PartOf(source);
       if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
     }
-    // Queries that lack a summary can take all cores, and would then keep it from being built or mended.
-    const bool is_missed = !is_complete_ && IsSummary(*set) && (claim.is_chosen || !job.replaced.empty());
-    job.is_hurried = is_urgent ? is_hurried_ || is_missed : is_missed && is_minor;
+    job.is_hurried = is_urgent && is_hurried_;
     tasks_.push_back({.job = std::move(job),
                       .is_urgent = is_urgent,
                       .is_declared = !claim.is_chosen,
                       .unserved_rows = build.unserved_rows,
-                      .gain = transition_.gains.contains(set->id) ? transition_.gains.at(set->id) : 0,
                       .serves_nothing = build.unserved_rows >= static_cast<double>(build.rows)});
   }
 }
@@ -129,8 +117,7 @@ std::vector<BuildTask> TablePlan::TakeTasks() {
   // Refreshes never end, so they follow the rows that have no part at all.
   std::ranges::stable_sort(tasks_, std::greater(), [](const BuildTask& task) {
     return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
-                      task.is_urgent && task.serves_nothing, task.is_urgent || task.job.is_hurried ? task.gain : 0,
-                      task.is_urgent ? 0 : task.unserved_rows);
+                      task.is_urgent && task.serves_nothing, task.is_urgent ? 0 : task.unserved_rows);
   });
   return std::move(tasks_);
 }

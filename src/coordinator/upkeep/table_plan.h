@@ -15,18 +15,16 @@ namespace varve::coordinator {
 // One part to build, with all that decides when.
 struct BuildTask {
   BuildFailures::Job key() const { return {job.set->id, job.sources.front().id()}; }
-  bool is_summary() const { return job.set->definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY; }
 
   BuildJob job;
   bool is_urgent = false;
   bool is_declared = false;
   double unserved_rows = 0;
-  double gain = 0;  // That of its whole set.
   bool serves_nothing = false;
 };
 
-// The parts that one visit should build and drop for a table. Add each of the table's claims, and then take the tasks.
-// It does no I/O itself: all that only data can tell comes through `decay`.
+// The parts of sorted copies that one visit should build and drop for a table. Add each such claim, and then take the
+// tasks. It does no I/O itself: all that only data can tell comes through `decay`.
 class TablePlan {
  public:
   // As Builder::Decay.
@@ -58,12 +56,15 @@ class TablePlan {
   const bool is_complete_;
   const bool is_hurried_;
   const std::vector<catalog::pb::DataFile> files_;
-  const std::set<catalog::FileId> followers_;
   const std::set<catalog::FileId> unsorted_;
   std::vector<BuildTask> tasks_;
   catalog::pb::DerivedChange drops_;
   std::set<catalog::DefinitionId> settled_;
 };
+
+inline bool IsSummary(const catalog::DerivedSet& set) {
+  return set.definition->stored.kind() == catalog::pb::DerivedDefinition::SUMMARY;
+}
 
 // Returns null if the table has been dropped.
 std::shared_ptr<const catalog::Table> NewestOf(const catalog::Catalog& catalog, catalog::TableId table);

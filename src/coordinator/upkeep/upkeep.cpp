@@ -7,6 +7,7 @@
 #include "base/in_parallel.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
+#include "sql/summary/definitions.h"
 
 namespace varve::coordinator {
 namespace {
@@ -18,8 +19,7 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kSearchPeriod = 3s;
 // The first part of a set shows how large the others may be.
 constexpr int kPassesToComplete = 2;
-// This stands in for a job's first source if the planning of a set has failed.
-constexpr catalog::FileId kWholeSet = 0;
+constexpr catalog::FileId kWholeSet = BuildFailures::kWholeSet;
 
 catalog::PartId PartIdOf(const catalog::DerivedSet& set, const DataFile& source) {
   const catalog::DerivedPart* part = set.PartOf(source);
@@ -40,6 +40,28 @@ std::set<std::pair<catalog::FileId, catalog::PartId>> LiveSourcesWithParts(const
   return sources;
 }
 
+// What a set has for one version of a table.
+struct Coverage {
+  std::vector<const catalog::DerivedPart*> parts;
+  uint64_t rows = 0;
+};
+
+Coverage CoverageOf(const catalog::DerivedSet& set, const catalog::Table& table, const catalog::Catalog& newest) {
+  Coverage coverage;
+  if (!IsSummary(set)) {
+    for (const catalog::LiveFile& live : table.Prune({})) {
+      const catalog::DerivedPart* part = set.PartOf(live.file);
+      if (part) coverage.rows += live.file.row_count();
+      if (part && !std::ranges::contains(coverage.parts, part)) coverage.parts.push_back(part);
+    }
+  } else if (const catalog::DerivedPart* state = catalog::ServingState(set, table, NewestLookedUp(newest))) {
+    coverage = {{state}, state->stored.state().rows()};
+  } else if (const catalog::DerivedPart* latest = catalog::LatestState(set, table.definition().id)) {
+    coverage.parts = {latest};
+  }
+  return coverage;
+}
+
 }  // namespace
 
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
@@ -47,11 +69,13 @@ Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> sto
 
 void Upkeep::Start() {
   traffic_.Start();
+  summaries_.Start();
   thread_ = std::jthread(std::bind_front(&Upkeep::Work, this));
 }
 
 void Upkeep::Stop() {
   thread_ = {};
+  summaries_.Stop();
   traffic_.Stop();
 }
 
@@ -79,6 +103,7 @@ void Upkeep::Work(const std::stop_token& stop) {
       tables = FindTables(cancel);
       next_search = Now() + kSearchPeriod;
       planner_.KeepVisitsOf(tables);
+      summaries_.SetTables(tables);
       for (const auto& [id, transition] : planner_.OpenTransitions())
         attempt([&] { chooser_.EndTransition(id, transition, cancel); });
     });
@@ -128,6 +153,7 @@ void Upkeep::Complete(const catalog::TableName& table, const std::string& wareho
   const Visit visit{services_, *store_,   snapshot, snapshot->FindTable(table, snapshot->version()),
                     cancel,    warehouse, true};
   for (int pass = 0; visit.table && pass < kPassesToComplete && Tend(visit) == Outcome::kBuilt;) ++pass;
+  if (visit.table) summaries_.Complete(visit.table->definition().id, warehouse, cancel);
 }
 
 Upkeep::Outcome Upkeep::Tend(const Visit& visit) {
@@ -161,28 +187,27 @@ Upkeep::Outcome Upkeep::Tend(const Visit& visit) {
 
 std::vector<BuildTask> Upkeep::Plan(const Visit& visit, const catalog::DerivedFiles& registry, Outcome& outcome) {
   const catalog::TableDefinition& table = visit.table->definition();
-  if (registry.ClaimsOf(table.id).empty()) return {};
+  if (registry.SetsFor(table, catalog::pb::DerivedDefinition::SORTED_COPY).empty()) return {};
   const catalog::Catalog newest = services_.meta.CopyCatalog();
   TablePlan plan(*visit.table, registry, newest, planner_.TransitionOf(table.id), visit.is_complete, Now());
   if (plan.AwaitsSort()) {
     outcome = Outcome::kPutOff;
     return {};
   }
-  // It hurries, because queries wait for the same probes.
   visit.WithTools(Pace::kHurried, [&](const BuildTools& tools) {
     for (const auto& claim : registry.ClaimsOf(table.id)) {
       const catalog::DerivedSet& set = *registry.sets().at(claim.definition);
       // Another coordinator may have claimed it for columns that the visit's snapshot lacks.
-      if (!catalog::Fits(set.definition->stored, table)) continue;
+      if (IsSummary(set) || !catalog::Fits(set.definition->stored, table)) continue;
       try {
-        Builder& builder = *builders_.at(set.definition->stored.kind());
+        Builder& builder = *copies_;
         plan.Add(claim, builder,
                  [&](const auto& part, const auto& live) { return builder.Decay(set, part, live, tools); });
         failures_.Forget({set.id, kWholeSet});
         if (plan.IsSettled(set.id)) failures_.ForgetSet(set.id);  // An error must not outlast its rows.
       } catch (...) {
         outcome = Outcome::kPutOff;
-        NoteFailure(visit, set, nullptr, !claim.is_chosen, CurrentError());
+        NoteFailure(failures_, visit, set, nullptr, !claim.is_chosen, CurrentError());
       }
     }
   });
@@ -204,16 +229,10 @@ Upkeep::Outcome Upkeep::BuildAll(const Visit& visit, const std::vector<BuildTask
       Build(visit, task);
       outcome = Outcome::kBuilt;
     } catch (...) {
-      NoteFailure(visit, *task.job.set, &task.job.sources.front(), task.is_declared, CurrentError());
+      NoteFailure(failures_, visit, *task.job.set, &task.job.sources.front(), task.is_declared, CurrentError());
     }
   };
-  // A copy's job takes ten times as long as a summary's, which mostly waits. So neither kind queues behind the other.
-  std::array<std::vector<const BuildTask*>, 2> queues;
-  const std::array widths = {allowance.summary_jobs, allowance.copy_jobs};
-  for (const BuildTask& task : tasks) queues[task.is_urgent && !task.is_summary() ? 1 : 0].push_back(&task);
-  InParallel(queues.size(), queues[1].empty() ? 1 : queues.size(), [&](size_t queue, size_t) {
-    InParallel(queues[queue].size(), widths[queue], [&](size_t index, size_t) { attempt(*queues[queue][index]); });
-  });
+  InParallel(tasks.size(), allowance.copy_jobs, [&](size_t index, size_t) { attempt(tasks[index]); });
   return outcome;
 }
 
@@ -223,7 +242,7 @@ void Upkeep::Build(const Visit& visit, const BuildTask& task) {
   const Duration work = visit.WithTools(pace, [&](const BuildTools& tools) {
     catalog::pb::DerivedChange change;
     catalog::pb::DerivedPart& part = *change.add_add_parts();
-    part = builders_.at(task.job.set->definition->stored.kind())->Build(task.job, tools);
+    part = copies_->Build(task.job, tools);
     part.set_definition(task.job.set->id);
     if (part.sources().empty()) part.mutable_sources()->Assign(task.job.sources.begin(), task.job.sources.end());
     CommitDerived(services_.meta, std::move(change), visit.cancel);
@@ -232,25 +251,14 @@ void Upkeep::Build(const Visit& visit, const BuildTask& task) {
   if (!task.is_urgent) planner_.Charge(began, work, visit.Threads());
 }
 
-void Upkeep::NoteFailure(const Visit& visit, const catalog::DerivedSet& set, const DataFile* source, bool is_declared,
-                         const Error& error) {
-  visit.cancel.ThrowIfCanceled();
-  const std::string name = sql::NameOfDerived(visit.table->definition(), set.definition->stored);
-  NoteFallback("building derived files", error, Expected::kFaultsAndRefusals);
-  const BuildFailures::Job job{set.id, source ? source->id() : kWholeSet};
-  if (failures_.Note(job, source ? PartIdOf(set, *source) : 0, error))
-    spdlog::warn("cannot build {} just now: {}", name, error.what());
-  // A build reads all rows with an administrator's rights, and any reader's view may cause it. So OPTIMIZE tells
-  // neither its error's text nor whether the data has failed it.
-  if (visit.is_complete && is_declared && !IsRefusal(error))
-    throw Error(error.code(), "cannot build {} just now; sys.derived tells an administrator why", name);
-}
-
 // A job that failed in this coordinator's OPTIMIZE may have been done by another since, or have lost its source.
 void Upkeep::ForgetPassedFailures() {
   std::map<catalog::DefinitionId, std::set<std::pair<catalog::FileId, catalog::PartId>>> sources;
   failures_.KeepOnly([&](const BuildFailures::Job& job, catalog::PartId part) {
-    if (job.second == kWholeSet) return true;
+    if (job.second == kWholeSet) {
+      const auto registry = services_.meta.PinDerived();
+      return registry->sets().contains(job.first) && LastPartOf(*registry->sets().at(job.first)) <= part;
+    }
     const auto [of_set, is_new] = sources.try_emplace(job.first);
     if (is_new) of_set->second = LiveSourcesWithParts(services_.meta.CopyCatalog(), job.first);
     return of_set->second.contains({job.second, part});
@@ -270,14 +278,14 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
     const auto& [derived, is_chosen] = entry;
     if (!catalog::Fits(derived, definition)) continue;
     sql::DerivedState& state = states.emplace_back(sql::NameOfDerived(definition, derived), derived.kind(), is_chosen);
-    state.definition = builders_.at(derived.kind())->Describe(derived, definition);
+    state.definition = derived.kind() == catalog::pb::DerivedDefinition::SUMMARY
+                           ? sql::Describe(sql::SummaryOf(derived), definition)
+                           : copies_->Describe(derived, definition);
     if (!registry->sets().contains(id)) continue;
     const catalog::DerivedSet& set = *registry->sets().at(id);
-    std::set<const catalog::DerivedPart*> listed;  // Unrelated tables may have the same definition.
-    for (const catalog::LiveFile& live : table.Prune({})) {
-      const catalog::DerivedPart* part = set.PartOf(live.file);
-      if (part) state.rows_covered += live.file.row_count();
-      if (!part || !listed.insert(part).second) continue;
+    const Coverage coverage = CoverageOf(set, table, services_.meta.CopyCatalog());
+    state.rows_covered = coverage.rows;
+    for (const catalog::DerivedPart* part : coverage.parts) {
       state.bytes += catalog::BytesOf(part->stored);
       state.objects.append_range(catalog::ObjectsOf(part->stored));
       state.files += part->stored.files_size();

@@ -8,7 +8,10 @@
 #include "coordinator/upkeep/attachment_reader.h"
 #include "coordinator/upkeep/build_failures.h"
 #include "coordinator/upkeep/chooser.h"
+#include "coordinator/upkeep/copy_builder.h"
 #include "coordinator/upkeep/damage_reports.h"
+#include "coordinator/upkeep/state_preparer.h"
+#include "coordinator/upkeep/summary_keeper.h"
 #include "coordinator/upkeep/table_plan.h"
 #include "sql/derived/derived_use.h"
 
@@ -16,7 +19,8 @@ namespace varve::coordinator {
 
 // Builds and drops the sorted copies and summaries of the tables that hash to this coordinator. If two coordinators
 // disagree about that, they only waste work. It carries out what others decide: Chooser says what a table should have,
-// UpkeepPlanner when to visit it and at what pace, and TablePlan which parts to build. Thread-safe.
+// UpkeepPlanner when to visit it and at what pace, and TablePlan which parts of copies to build. SummaryKeeper looks
+// after the summaries on threads of its own. Thread-safe.
 class Upkeep : public sql::DerivedHost {
  public:
   Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store);
@@ -27,6 +31,7 @@ class Upkeep : public sql::DerivedHost {
 
   void Serve(net::Server& server) const { failures_.Serve(server); }
   Traffic& traffic() { return traffic_; }
+  StatePreparer& preparer() { return preparer_; }
 
   // Whether its queries cost so much, for want of what was chosen, that sorting and building should not give way.
   bool IsHurried(catalog::TableId table) const { return planner_.IsHurried(table, Now()); }
@@ -36,10 +41,13 @@ class Upkeep : public sql::DerivedHost {
 
   std::string ReadAttachment(const catalog::pb::DataFile& attachment) override { return attachments_.Read(attachment); }
   void DropDamaged(const Error& error) override { damage_.Note(error); }
+  void NoteWanted(catalog::DefinitionId summary) override { summary_planner_.NoteWanted(summary, Now()); }
   std::vector<sql::DerivedState> List(const catalog::Table& table) override;
 
  private:
   using Outcome = UpkeepPlanner::Outcome;
+
+  static constexpr size_t kBytesOfClassMaps = 256 << 20;
 
   void Work(const std::stop_token& stop);
   std::vector<catalog::TableId> FindTables(const Cancellation& cancel);
@@ -50,20 +58,21 @@ class Upkeep : public sql::DerivedHost {
   std::vector<BuildTask> Plan(const Visit& visit, const catalog::DerivedFiles& registry, Outcome& outcome);
   Outcome BuildAll(const Visit& visit, const std::vector<BuildTask>& tasks);
   void Build(const Visit& visit, const BuildTask& task);
-  // Keeps the error with that set, so that the others go on. Throws only if the visit must fail.
-  void NoteFailure(const Visit& visit, const catalog::DerivedSet& set, const catalog::pb::DataFile* source,
-                   bool is_declared, const Error& error);
   void ForgetPassedFailures();
 
   const Services& services_;
   const std::shared_ptr<store::ObjectStore> store_;
-  const Builders builders_ = MakeBuilders();
+  const std::unique_ptr<Builder> copies_ = NewCopyBuilder();
   AttachmentReader attachments_{*store_};
   Traffic traffic_{services_, *store_};
   UpkeepPlanner planner_;
   Chooser chooser_{services_, traffic_, planner_};
   DamageReports damage_{services_.meta, *store_};
   BuildFailures failures_;
+  SummaryPlanner summary_planner_;
+  sql::ClassMaps class_maps_{kBytesOfClassMaps};
+  SummaryKeeper summaries_{services_, *store_, {summary_planner_, planner_, failures_, damage_, class_maps_}};
+  StatePreparer preparer_{services_, *store_, summary_planner_, class_maps_};
 
   std::mutex mutex_;  // It guards `tended_`.
   std::condition_variable_any changed_;

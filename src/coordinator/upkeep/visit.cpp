@@ -1,10 +1,13 @@
 #include "coordinator/upkeep/visit.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "base/cancel_scope.h"
+#include "base/fallback.h"
 #include "base/memory/budget.h"
 #include "base/metrics.h"
+#include "sql/derived/derived_use.h"
 
 namespace varve::coordinator {
 
@@ -23,12 +26,13 @@ Duration Visit::WithTools(Pace pace, const std::function<void(const BuildTools&)
       cancel.token(), [&] { run->cancel()->Cancel(Error(sqlstate::kShutdown, "the build was stopped")); });
   const Duration own_before = ThreadCpuTime();
   const CancelScope scope(run->cancel());
-  const auto upload = services.meta.BeginUpload();
-  const FileNames::Ticket ticket(services.file_names, *upload);
+  const auto own_upload = upload ? nullptr : services.meta.BeginUpload();
+  meta::Upload& names = upload ? *upload : *own_upload;
+  const FileNames::Ticket ticket(services.file_names, names);
   // As a statement does, a job gets 53200 before it takes the node past its limit.
   memory::Account(run->cancel()).Charging([&] {
     use({services, store, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, pace), run->cancel(),
-         *upload, ticket});
+         names, ticket});
   });
   static metrics::Counter spent("upkeep_cpu_microseconds_total",
                                 "What choosing and building derived files took of the workers and upkeep's threads.");
@@ -43,6 +47,21 @@ size_t Visit::Threads() const {
     if (member.warehouse() == warehouse) threads += member.threads();
   }
   return std::max<size_t>(threads, 1);
+}
+
+void NoteFailure(BuildFailures& failures, const Visit& visit, const catalog::DerivedSet& set,
+                 const catalog::pb::DataFile* source, bool is_declared, const Error& error) {
+  visit.cancel.ThrowIfCanceled();
+  const std::string name = sql::NameOfDerived(visit.table->definition(), set.definition->stored);
+  NoteFallback("building derived files", error, Expected::kFaultsAndRefusals);
+  const BuildFailures::Job job{set.id, source ? source->id() : BuildFailures::kWholeSet};
+  const catalog::DerivedPart* part = source ? set.PartOf(*source) : nullptr;
+  if (failures.Note(job, part ? part->stored.id() : source ? 0 : LastPartOf(set), error))
+    spdlog::warn("cannot build {} just now: {}", name, error.what());
+  // A build reads all rows with an administrator's rights, and any reader's view may cause it. So OPTIMIZE tells
+  // neither its error's text nor whether the data has failed it.
+  if (visit.is_complete && is_declared && !IsRefusal(error))
+    throw Error(error.code(), "cannot build {} just now; sys.derived tells an administrator why", name);
 }
 
 void CommitDerived(meta::Client& meta, catalog::pb::DerivedChange change, const Cancellation& cancel) {

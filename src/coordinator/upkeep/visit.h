@@ -5,6 +5,7 @@
 #include <string>
 
 #include "coordinator/services/warehouse_exchange.h"
+#include "coordinator/upkeep/build_failures.h"
 #include "coordinator/upkeep/builder.h"
 
 namespace varve::coordinator {
@@ -18,7 +19,7 @@ struct Visit {
   static Visit Of(const Services& services, store::ObjectStore& store, catalog::TableId table,
                   const Cancellation& cancel);
 
-  // Calls `use` as one job, with an upload and a memory account of its own. Returns the CPU time that it took here and
+  // Calls `use` as one job, with a memory account of its own. Returns the CPU time that it took here and
   // on the workers.
   Duration WithTools(Pace pace, const std::function<void(const BuildTools&)>& use) const;
   // Returns the threads of the warehouse's workers, and at least 1.
@@ -32,7 +33,14 @@ struct Visit {
   std::string warehouse = catalog::kDefaultWarehouse;
   // An OPTIMIZE waits for it, so it builds all that is missing.
   bool is_complete = false;
+  // If this is set, all its jobs name their files under it, and the files can be committed after a job has ended.
+  meta::Upload* upload = nullptr;
 };
+
+// Keeps the error of a job with its set, so that the others go on. `source` is the job's first, or null. Throws only if
+// the visit must fail.
+void NoteFailure(BuildFailures& failures, const Visit& visit, const catalog::DerivedSet& set,
+                 const catalog::pb::DataFile* source, bool is_declared, const Error& error);
 
 // An empty change is not logged.
 void CommitDerived(meta::Client& meta, catalog::pb::DerivedChange change, const Cancellation& cancel);

@@ -34,6 +34,8 @@ class DerivedHost {
   virtual std::string ReadAttachment(const catalog::pb::DataFile& attachment) = 0;
   // Drops the parts that have an object which the error names.
   virtual void DropDamaged(const Error& error) = 0;
+  // A query has just needed this summary, so writes should bring its next state with them.
+  virtual void NoteWanted(catalog::DefinitionId summary) = 0;
   virtual std::vector<DerivedState> List(const catalog::Table& table) = 0;
 };
 

@@ -433,12 +433,6 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
   });
 }
 
-void Engine::WithProbes(StatementContext context, const std::function<void(Probes&)>& use) {
-  const auto workspace = state_->Open(std::move(context));
-  Probes probes = ProbesFor(*workspace, 1h);
-  workspace->Run([&] { use(probes); });
-}
-
 ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
   const auto workspace = state_->Open(std::move(context), *view.query.parsed);
   return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });

@@ -20,7 +20,6 @@ namespace varve::sql {
 struct QueryNeeds;
 
 struct Probe;
-class Probes;
 
 // Plans queries, hands their fragments to an exchange and runs the rest on the calling thread. Thread-safe.
 // It throws nothing but varve::Error.
@@ -49,7 +48,6 @@ class Engine {
   QueryNeeds NeedsOf(const Query& query, std::span<const pgtypes::Parameter> parameters, StatementContext context);
   // Like Execute, with the probe's text and inputs.
   std::unique_ptr<Cursor> Execute(const Probe& query, StatementContext context);
-  void WithProbes(StatementContext context, const std::function<void(Probes&)>& use);
 
   ViewText DefineView(const CreateView& view, StatementContext context);
 

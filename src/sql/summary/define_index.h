@@ -4,8 +4,9 @@
 
 namespace varve::sql {
 
-// A summary that tells where each value of `sought` has its rows, by the extremes of an integer or date.
-catalog::pb::DerivedDefinition DefineIndex(catalog::ColumnId sought, const catalog::pb::Column& place,
+// A summary that tells where each value of `sought` has its rows, by their extremes of each of the `places`. Those
+// are integers, dates or timestamps.
+catalog::pb::DerivedDefinition DefineIndex(catalog::ColumnId sought, std::span<const catalog::pb::Column> places,
                                            const catalog::TableDefinition& table);
 
 }  // namespace varve::sql

@@ -9,9 +9,9 @@
 
 #include "base/error.h"
 #include "base/hash.h"
-#include "catalog/files/masked_file.h"
+#include "catalog/files/stats_block.h"
 #include "catalog/find_column.h"
-#include "catalog/stored_places.h"
+#include "catalog/sorted_ranges.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/queries.h"
@@ -112,15 +112,23 @@ Message Parsed(const std::string& bytes) {
   return message;
 }
 
-struct DecodedPart {
+struct DecodedState {
   pb::SummaryFacts facts;
-  absl::flat_hash_map<catalog::FileId, const catalog::pb::DataFile*> sources;
+  std::vector<catalog::StatsRow> stats;  // There is one for each file.
 };
 
-DecodedPart DecodePart(const catalog::pb::DerivedPart& stored) {
-  DecodedPart part{Parsed<pb::SummaryFacts>(stored.facts())};
-  for (const catalog::pb::DataFile& source : stored.sources()) part.sources[catalog::DataId(source)] = &source;
-  return part;
+DecodedState DecodeState(const catalog::pb::DerivedPart& stored) {
+  DecodedState state{Parsed<pb::SummaryFacts>(stored.facts())};
+  for (const catalog::pb::NewFile& file : stored.files()) state.stats.emplace_back(file);
+  return state;
+}
+
+bool MayMatch(const catalog::StatsRow& stats, const catalog::Predicate& condition) {
+  const auto may_match = [&](const catalog::Predicate& child) { return MayMatch(stats, child); };
+  if (condition.kind == catalog::Predicate::Kind::kAnd) return std::ranges::all_of(condition.children, may_match);
+  if (catalog::IsGroup(condition)) return std::ranges::any_of(condition.children, may_match);
+  return condition.kind == catalog::Predicate::Kind::kOpaque ||
+         stats.Find(condition.column).Judge(condition) != catalog::Match::kNone;
 }
 
 }  // namespace
@@ -229,33 +237,24 @@ const pb::Summary& SummaryOf(const catalog::DerivedSet& set) {
   return set.definition->Decoded([](const auto& stored) { return SummaryOf(stored); });
 }
 
-const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part) { return part.Decoded(DecodePart).facts; }
-
-// Any text may have been a char(n) then. The types of a further look-up's keys were not recorded at all.
-bool MayHaveMiscomparedTexts(const pb::Summary& summary, const catalog::DerivedPart& part,
-                             const catalog::TableDefinition& table) {
-  if (FactsOf(part).read_texts_as_stored() || part.stored.files().empty()) return false;
-  const auto is_text = [&](catalog::ColumnId id) {
-    return catalog::ColumnWithId(table.columns, id).type() == "VARCHAR";
-  };
-  const auto joins_texts = [&](const SummaryKey& key) {
-    return std::ranges::any_of(key.look_ups(), [&](const SummaryLookUp& look_up) {
-      return is_text(key.column_id()) || !look_up.further().empty();
-    });
-  };
-  const auto computes_with_text = [&](const Measure& measure) {
-    return std::ranges::any_of(measure.column_ids(), [&](catalog::ColumnId id) {
-      return measure.argument() != TextOfColumn(id) && is_text(catalog::ListedId(id));
-    });
-  };
-  return std::ranges::any_of(summary.keys(), joins_texts) ||
-         std::ranges::any_of(summary.measures(), computes_with_text);
+std::vector<catalog::ColumnId> CountedColumns(const pb::Summary& summary) {
+  std::vector<catalog::ColumnId> columns;
+  for (const Measure& measure : summary.measures()) {
+    if (measure.kind() == Measure::DISTINCT_COUNT) columns.push_back(measure.column_ids(0));
+  }
+  SortWithoutRepeats(columns);
+  return columns;
 }
 
-const catalog::pb::DataFile* FindSource(const catalog::DerivedPart& part, catalog::FileId data_file) {
-  const auto& sources = part.Decoded(DecodePart).sources;
-  const auto found = sources.find(data_file);
-  return found == sources.end() ? nullptr : found->second;
+const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& state) { return state.Decoded(DecodeState).facts; }
+
+std::vector<const catalog::pb::DataFile*> CellFilesOf(const catalog::DerivedPart& state,
+                                                      const catalog::Predicate& condition) {
+  std::vector<const catalog::pb::DataFile*> files;
+  for (const auto [file, stats] : std::views::zip(state.stored.files(), state.Decoded(DecodeState).stats)) {
+    if (MayMatch(stats, condition)) files.push_back(&file.file());
+  }
+  return files;
 }
 
 }  // namespace varve::sql

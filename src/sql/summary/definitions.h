@@ -13,9 +13,8 @@ using SummaryKeys = google::protobuf::RepeatedPtrField<SummaryKey>;
 using SummaryLookUp = pb::Summary::LookUp;
 using Measure = pb::Summary::Measure;
 
-// A query pays for each part that it reads, but a part is lost with any one of its sources.
-inline constexpr uint64_t kSourceRowsOfPart = 1 << 23;
-inline constexpr uint64_t kCellsOfPart = 1 << 20;
+// A file of cells is worth about so many, and no query of upkeep should make many more at once.
+inline constexpr uint64_t kCellsOfFile = 1 << 20;
 
 // Merges and sorts its lists, and drops what follows from the rest.
 void Normalize(SummaryKeys& keys);
@@ -40,11 +39,12 @@ catalog::ColumnId FieldOf(const Measure& measure);
 catalog::pb::DerivedDefinition DefineSummary(pb::Summary summary, const catalog::TableDefinition& table);
 pb::Summary SummaryOf(const catalog::pb::DerivedDefinition& definition);
 const pb::Summary& SummaryOf(const catalog::DerivedSet& set);
-const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& part);
-// Whether 0.3.0 built its cells, and may have compared texts for them. They must be neither read nor kept.
-bool MayHaveMiscomparedTexts(const pb::Summary& summary, const catalog::DerivedPart& part,
-                             const catalog::TableDefinition& table);
-// The entry of the same data file, as the part saw it. Null if it was not made from that.
-const catalog::pb::DataFile* FindSource(const catalog::DerivedPart& part, catalog::FileId data_file);
+// Returns the columns whose distinct values its cells count.
+std::vector<catalog::ColumnId> CountedColumns(const pb::Summary& summary);
+
+const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& state);
+// Returns the state's files whose statistics allow a cell that meets the condition.
+std::vector<const catalog::pb::DataFile*> CellFilesOf(const catalog::DerivedPart& state,
+                                                      const catalog::Predicate& condition);
 
 }  // namespace varve::sql

@@ -6,13 +6,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/derived/state_name.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
-#include "sql/hidden_columns.h"
-#include "sql/region.pb.h"
-#include "sql/summary/expression_text.h"
+#include "sql/summary/integer_text.h"
+#include "sql/summary/tail.h"
 #include "sql/watched_table.h"
 
 namespace varve::sql {
@@ -27,7 +27,6 @@ using catalog::pb::DataFile;
 constexpr size_t kMostSoughtValues = 16;
 // Fewer are searched sooner than a probe is planned.
 constexpr int kFewestFiles = 4;
-constexpr uint64_t kMostValuesOfRegion = 64;
 
 // The condition's equalities, of which each row that passes meets one. Empty if there are none, or too many.
 std::vector<const Predicate*> EqualitiesOn(catalog::ColumnId column, const Predicate& condition) {
@@ -60,7 +59,7 @@ std::vector<Extent> ExtentsOf(const pb::Summary& summary, const catalog::TableDe
     Measure greatest = least;
     greatest.set_kind(Measure::MAX);
     const Column& column = catalog::ColumnWithId(table.columns, least.column_ids(0));
-    if (HasMeasure(summary, greatest) && IsIntegerOrDate(embedded::ParseType(least.type())))
+    if (HasMeasure(summary, greatest) && HasIntegers(embedded::ParseType(least.type())))
       extents.emplace_back(column, FieldOf(least), FieldOf(greatest));
   }
   return extents;
@@ -68,36 +67,30 @@ std::vector<Extent> ExtentsOf(const pb::Summary& summary, const catalog::TableDe
 
 class Locator {
  public:
-  Locator(Probes& probes, const catalog::Table& table, const catalog::DerivedSet& set)
-      : probes_(probes), table_(table), set_(set), extents_(ExtentsOf(SummaryOf(set), table.definition())) {}
+  Locator(Probes& probes, const catalog::Table& table, const catalog::DerivedSet& set, const DerivedPart& state)
+      : probes_(probes),
+        table_(table),
+        set_(set),
+        state_(state),
+        extents_(ExtentsOf(SummaryOf(set), table.definition())),
+        tail_(FilesOfTail(probes, table, state.stored.state())) {}
 
   // False if the probe gives nothing.
-  bool FindCells(const std::vector<const Predicate*>& sought, const pb::TableScan& scan) {
+  bool FindCells(const std::vector<const Predicate*>& sought) {
     const Column& key = catalog::ColumnWithId(table_.definition().columns, sought[0]->column);
-    std::map<catalog::FileId, const DerivedPart*> parts;
+    Predicate any{.kind = Predicate::Kind::kOr};
+    for (const Predicate* equality : sought) any.children.push_back(*equality);
     std::vector<DataFile> files;
-    for (const DataFile& listed : scan.files()) {
-      const DerivedPart* part = set_.PartOf(listed);
-      if (part == nullptr || part->stored.files().empty() || !cells_.try_emplace(part).second) continue;
-      for (const catalog::pb::NewFile& cells : part->stored.files()) {
-        const auto stats = std::ranges::find(cells.stats(), key.id(), &catalog::pb::ColumnStats::column_id);
-        const Bounds bounds = stats == cells.stats().end() ? Bounds() : Bounds::From(*stats, cells.file().row_count());
-        const auto lacks = [&](const Predicate* value) { return bounds.Judge(*value) == catalog::Match::kNone; };
-        if (!std::ranges::all_of(sought, lacks)) parts[files.emplace_back(cells.file()).id()] = part;
-      }
-    }
-    if (cells_.empty()) return false;
+    for (const DataFile* file : CellFilesOf(state_, any)) files.push_back(*file);
     for (const Extent& extent : extents_) bounds_.push_back(probes_.BoundsOf(table_, extent.column.id()));
     if (files.empty()) return true;
-    Probe probe = ProbeOf(key, sought, files);
-    const auto answer =
-        probes_.Ask(fmt::format("cells {} {}", parts | std::views::keys, probe.text), [&] { return probe; });
+    const auto answer = probes_.Ask(ProbeOf(key, sought, files));
     if (!answer) return false;
     for (const auto row : *answer | std::views::chunk(1 + 2 * std::ssize(extents_))) {
-      Cell& cell = cells_.at(parts.at(row[0].GetValue<int64_t>())).emplace_back();
+      Cell& cell = cells_.emplace_back();
       for (const auto ends : row | std::views::drop(1) | std::views::chunk(2)) {
-        cell.emplace_back(ends[0].IsNull() ? INT64_MIN : ends[0].GetValue<int64_t>(),
-                          ends[1].IsNull() ? INT64_MAX : ends[1].GetValue<int64_t>());
+        const auto greatest = ends[1].GetValue<int64_t>();
+        cell.emplace_back(ends[0].GetValue<int64_t>(), greatest == kNoInteger ? INT64_MAX : greatest);
       }
     }
     return true;
@@ -105,11 +98,9 @@ class Locator {
 
   // False if it has none of the values. Otherwise it may get a region.
   bool Narrow(DataFile& file) {
-    const auto cells = cells_.find(set_.PartOf(file));
-    const DataFile* seen = cells == cells_.end() ? nullptr : FindSource(*cells->first, catalog::DataId(file));
-    if (seen == nullptr || !probes_.HasOnlyLostRows(*seen, file)) return true;
+    if (tail_->contains(file.id())) return true;
     ++served_;
-    std::vector<Cell> possible = cells->second;
+    std::vector<Cell> possible = cells_;
     std::vector<size_t> usable;
     for (size_t i = 0; i < extents_.size() && !possible.empty(); ++i) {
       const Bounds& bounds = bounds_[i]->at(catalog::DataId(file));
@@ -136,7 +127,7 @@ class Locator {
     return {.kind = Predicate::Kind::kRange, .lower = bound(ends.first), .upper = bound(ends.second)};
   }
 
-  // Gives each cell's file, and then its extremes.
+  // Gives a 0 for each cell, and then its extremes.
   Probe ProbeOf(const Column& key, const std::vector<const Predicate*>& sought,
                 const std::vector<DataFile>& files) const {
     const duckdb::LogicalType type = embedded::ParseType(key.type());
@@ -148,8 +139,8 @@ class Locator {
                          absl::BytesToHexString(bytes));
     };
     const std::vector<Column> layout = LayoutOfCells(SummaryOf(set_), table_.definition()).columns;
-    std::vector<Column> columns = {catalog::ColumnWithId(layout, key.id()), HiddenColumn(kFileColumn)};
-    std::string numbers = "c1";
+    std::vector<Column> columns = {catalog::ColumnWithId(layout, key.id())};
+    std::string numbers = "0::BIGINT";
     for (const Extent& extent : extents_) {
       for (const catalog::ColumnId field : {extent.least, extent.greatest}) {
         const Column& column = columns.emplace_back(catalog::ColumnWithId(layout, field));
@@ -162,25 +153,22 @@ class Locator {
   }
 
   void SetRegion(size_t extent, const std::vector<Cell>& cells, DataFile& file) const {
-    std::set<int64_t> values;
-    for (const Cell& cell : cells) {
-      const auto [least, greatest] = cell[extent];
-      if (static_cast<uint64_t>(greatest) - static_cast<uint64_t>(least) >= kMostValuesOfRegion) return;
-      values.insert_range(std::views::iota(least, greatest));
-      values.insert(greatest);
-    }
+    IntegerSet values;
+    for (const Cell& cell : cells) Include(values, {cell[extent].first, cell[extent].second});
+    if (IsEverywhere(values) || values.Contains(INT64_MAX)) return;
     pb::Region region;
-    *region.mutable_column() = extents_[extent].column;
-    region.mutable_values()->Assign(values.begin(), values.end());
+    AddSet(region, extents_[extent].column, values);
     file.set_region(region.SerializeAsString());
   }
 
   Probes& probes_;
   const catalog::Table& table_;
   const catalog::DerivedSet& set_;
+  const DerivedPart& state_;
   const std::vector<Extent> extents_;
+  const std::shared_ptr<const Matches> tail_;
   std::vector<std::shared_ptr<const Probes::BoundsByDataFile>> bounds_;  // Of each extent.
-  absl::flat_hash_map<const DerivedPart*, std::vector<Cell>> cells_;
+  std::vector<Cell> cells_;
   size_t served_ = 0;
 };
 
@@ -193,8 +181,11 @@ bool LocateKeys(DerivedUse& derived, Probes& probes, TableScanData& data) {
     if (!IsLocator(SummaryOf(*set))) continue;
     const auto sought = EqualitiesOn(SummaryOf(*set).keys(0).column_id(), data.conditions.value());
     if (sought.empty()) continue;
-    Locator locator(probes, *table, *set);
-    if (!locator.FindCells(sought, data.scan)) continue;
+    derived.host().NoteWanted(set->id);
+    const DerivedPart* state = catalog::ServingState(*set, *table, nullptr);  // An index looks nothing up.
+    if (state == nullptr) continue;
+    Locator locator(probes, *table, *set, *state);
+    if (!locator.FindCells(sought)) continue;
     google::protobuf::RepeatedPtrField<DataFile> files;
     for (DataFile& file : *data.scan.mutable_files()) {
       if (locator.Narrow(file)) files.Add(std::move(file));

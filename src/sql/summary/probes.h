@@ -14,22 +14,11 @@
 #include "base/bounded_map.h"
 #include "base/cancel.h"
 #include "catalog/files/bounds.h"
-#include "sql/summary/digest.h"
-#include "sql/table_scan.pb.h"
+#include "sql/summary/looked_up.h"
 
 namespace varve::sql {
 
-// A query over given files. It reads its nth input as varve_changed_files(n), whose columns are c0, c1 and so on.
-struct Probe {
-  std::string text;
-  std::vector<pb::TableScan> inputs;
-};
-using ProbeAnswer = std::vector<duckdb::Value>;  // Its first column.
-
-pb::TableScan ProbeInput(const std::vector<catalog::pb::DataFile>& files,
-                         const std::vector<catalog::pb::Column>& columns);
-// All that decides which values a file gives for it.
-std::string NameOfProbed(const catalog::pb::Column& column);
+using ProbeAnswer = std::vector<duckdb::Value>;  // It has the values of the first column.
 
 // What a coordinator's probes have found. All of it is about immutable files, so nothing goes stale. Thread-safe.
 class ProbeAnswers {
@@ -49,16 +38,6 @@ class ProbeAnswers {
 // fails, or would begin once the patience has run out; the summary is then not used. For one thread.
 class Probes {
  public:
-  using File = catalog::pb::DataFile;
-  using Column = catalog::pb::Column;
-  using FindTable = std::function<std::shared_ptr<const catalog::Table>(const SummaryLookUp&)>;
-
-  // Some rows, by the values that they have in an integer or date column.
-  struct Touched {
-    std::vector<int64_t> values;
-    uint64_t rows = 0;  // That have one of the values.
-  };
-
   Probes(ProbeAnswers& answers, std::function<ProbeAnswer(const Probe&)> run, const Cancellation* cancel,
          Duration patience)
       : answers_(answers), run_(std::move(run)), cancel_(cancel), patience_(patience) {}
@@ -68,25 +47,11 @@ class Probes {
   // Whether the look-up finds at most one row for each value. False if `find` gives null, or a table lacks a column.
   // `with_columns`, rows may share a key if they differ in the columns that it reads.
   bool IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool with_columns = false);
-  // Null unless it IsUnique, also for the type of the column that looks it up.
-  std::shared_ptr<const std::string> Digest(const Column& from, const SummaryLookUp& look_up, const FindTable& find);
-  // As MembersQuery gives them.
-  std::shared_ptr<const ProbeAnswer> Members(const SummaryLookUp& look_up, const FindTable& find,
-                                             const std::vector<int64_t>& classes);
-  // These three also give nothing if one of the rows has no `key`, or they have too many.
-  std::optional<Touched> SharedRows(const File& file, const File& other, const Column& column, const Column& key);
-  // Also empty unless it HasOnlyLostRows.
-  std::optional<Touched> DeletedRows(const File& before, const File& now, const Column& key);
-  // Those of the part's sources that have one of the values in the column, whether they are masked or not.
-  std::optional<Touched> RowsWith(const catalog::DerivedPart& part, const Column& column,
-                                  const std::vector<int64_t>& values, const Column& key);
-
-  // Of two entries of one data file.
-  bool HasOnlyLostRows(const File& before, const File& now);
   using BoundsByDataFile = absl::flat_hash_map<catalog::FileId, catalog::Bounds>;
   std::shared_ptr<const BoundsByDataFile> BoundsOf(const catalog::Table& table, catalog::ColumnId column);
 
-  std::shared_ptr<const ProbeAnswer> Ask(const std::string& question, const std::function<Probe()>& probe);
+  // Runs the probe, unless its answer is kept or another statement is running it.
+  std::shared_ptr<const ProbeAnswer> Ask(const Probe& probe);
 
   // These keep what follows from answers. A subject's first word tells the type.
   template <typename Finding>
@@ -108,17 +73,8 @@ class Probes {
   }
 
  private:
-  struct LookedUp;
-
   // Empty if it has changes that are not committed.
   static std::optional<std::string> NameOfVersion(const catalog::Table& table);
-  // Spares listing the tables' files while their versions stay.
-  std::shared_ptr<const std::string> OfLookUp(std::string subject, const SummaryLookUp& look_up, const FindTable& find,
-                                              const std::function<std::optional<std::string>(LookedUp&)>& make);
-  std::shared_ptr<const ProbeAnswer> AskOfTables(const std::string& question, const LookedUp& found,
-                                                 const std::function<std::string(const TableText&)>& query);
-  // The probe gives the rows' keys. Its last input has the keys of all rows.
-  std::optional<Touched> AskForRows(const std::string& question, const Column& key, const std::function<Probe()>& keys);
 
   ProbeAnswers& answers_;
   const std::function<ProbeAnswer(const Probe&)> run_;

@@ -6,8 +6,10 @@
 #include <array>
 
 #include "catalog/find_column.h"
+#include "embedded/column_type.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/integer_text.h"
 #include "sql/summary/sign_grain.h"
 #include "sql/summary/time_grain.h"
 #include "sql/syntax/quoted_name.h"
@@ -62,11 +64,24 @@ struct Joins {
   size_t tables = 0;
 };
 
-Joins FromFacts(const catalog::TableDefinition& table) {
-  const auto ids =
-      table.columns | std::views::transform(&catalog::pb::Column::id) | std::views::transform(TextOfColumn);
-  return {TableByName, fmt::format("{}.{} AS facts({})", QuotedName(table.name.schema), QuotedName(table.name.name),
-                                   fmt::join(ids, ", "))};
+// Gives a cell for each class of the rows of `joins` that meet the condition. `measure_text` gives each measure.
+std::string GroupedByKeys(const pb::Summary& summary, const catalog::TableDefinition& table, Joins joins,
+                          const std::string& condition,
+                          const std::function<std::string(const Measure&)>& measure_text) {
+  Texts columns = {"true"};
+  Texts groups;
+  for (const SummaryKey& key : summary.keys()) {
+    groups.append_range(joins.ClassesOf(key));
+    // The member that stands for a class is one of the cell's own, so the table's statistics hold for it.
+    columns.push_back(key.is_whole() ? groups.back() : fmt::format("min(facts.{})", TextOfColumn(key.column_id())));
+  }
+  for (const Measure& measure : summary.measures()) columns.push_back(measure_text(measure) + "::" + measure.type());
+  for (const catalog::TableDefinition layout = LayoutOfCells(summary, table);
+       auto [text, column] : std::views::zip(columns, layout.columns))
+    text += " AS " + column.name();
+  const std::string ending =
+      groups.empty() ? "HAVING count(*) > 0" : fmt::format("GROUP BY {}", fmt::join(groups, ", "));
+  return fmt::format("SELECT {} FROM {} WHERE {} {}", fmt::join(columns, ", "), joins.from, condition, ending);
 }
 
 }  // namespace
@@ -104,33 +119,59 @@ catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog
 
 std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
                        const std::string& condition) {
-  Joins joins = FromFacts(table);
-  Texts columns = {"true"};
-  Texts groups;
-  for (const SummaryKey& key : summary.keys()) {
-    groups.append_range(joins.ClassesOf(key));
-    // The member that stands for a class is one of the cell's own, so the table's statistics hold for it.
-    columns.push_back(key.is_whole() ? groups.back() : fmt::format("min(facts.{})", TextOfColumn(key.column_id())));
-  }
-  for (const Measure& measure : summary.measures()) columns.push_back(CallOf(measure) + "::" + measure.type());
-  for (const catalog::TableDefinition layout = LayoutOfCells(summary, table);
-       auto [text, column] : std::views::zip(columns, layout.columns))
-    text += " AS " + column.name();
-  const std::string ending =
-      groups.empty() ? "HAVING count(*) > 0" : fmt::format("GROUP BY {}", fmt::join(groups, ", "));
-  return fmt::format("SELECT {} FROM {} WHERE {} {}", fmt::join(columns, ", "), joins.from, condition, ending);
+  return GroupedByKeys(summary, table, {TableByName, FactsText(table)}, condition, CallOf);
 }
 
-std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinition& table, catalog::ColumnId counted) {
-  const std::string count = fmt::format("SELECT count(DISTINCT facts.{}) AS n FROM ", TextOfColumn(counted));
-  Texts tests;
-  for (const SummaryKey& key : summary.keys()) {
-    Joins joins = FromFacts(table);
-    const Texts groups = joins.ClassesOf(key);
-    tests.push_back(fmt::format("(SELECT coalesce(sum(n), 0) FROM ({}{} GROUP BY {})) > n", count, joins.from,
-                                fmt::join(groups, ", ")));
+std::string MergedCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
+                             const std::string& pieces) {
+  const auto merged = [](const Measure& measure) {
+    const char* function = measure.kind() == Measure::MIN ? "min" : measure.kind() == Measure::MAX ? "max" : "sum";
+    return fmt::format("{}(facts.{})", function, TextOfColumn(FieldOf(measure)));
+  };
+  const std::string from = fmt::format("({}) AS facts({})", pieces, NamesOf(LayoutOfCells(summary, table).columns));
+  return GroupedByKeys(summary, table, {TableByName, from}, "true", merged);
+}
+
+std::string NamesOf(const std::vector<catalog::pb::Column>& columns) {
+  const auto ids = columns | std::views::transform(&catalog::pb::Column::id);
+  return fmt::to_string(fmt::join(ids | std::views::transform(TextOfColumn), ", "));
+}
+
+std::string FactsText(const catalog::TableDefinition& table) {
+  return fmt::format("{}.{} AS facts({})", QuotedName(table.name.schema), QuotedName(table.name.name),
+                     NamesOf(table.columns));
+}
+
+std::string SpreadText(const SummaryKey& key) {
+  if (!key.look_ups().empty()) return "facts." + TextOfColumn(key.column_id());
+  const Texts parts = Joins{TableByName}.ClassesOf(key);
+  return key.grain() == kSignGrain ? fmt::format("({}::INTEGER - {}::INTEGER)", parts[1], parts[0]) : parts.at(0);
+}
+
+std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnId counted, const Texts& texts,
+                         catalog::ColumnId enclosing, const std::string& condition) {
+  const duckdb::LogicalType type = enclosing == 0
+                                       ? duckdb::LogicalType::BIGINT
+                                       : embedded::ParseType(catalog::ColumnWithId(table.columns, enclosing).type());
+  const std::string place = enclosing == 0 ? "NULL" : "facts." + TextOfColumn(enclosing);
+  Texts bits = {"0::BIGINT"};
+  for (const auto& [bit, text] : std::views::enumerate(texts)) {
+    bits.push_back(
+        fmt::format("CASE WHEN min({0}) <> max({0}) OR count({0}) BETWEEN 1 AND count(*) - 1 THEN {1} ELSE 0 END", text,
+                    int64_t{1} << bit));
   }
-  return fmt::format("SELECT {} FROM ({}{})", fmt::join(tests, ", "), count, FromFacts(table).from);
+  // A NULL makes the least integer kNoInteger. Times are told apart by about a week, so that two odd values on days far
+  // apart do not spoil the days between them.
+  const std::string least = fmt::format("CASE WHEN count({0}) = count(*) THEN min({0}) END", place);
+  const char* stretch = IsTimestamp(type) ? "least >> 39" : type == duckdb::LogicalType::DATE ? "least >> 3" : "0";
+  return fmt::format(R"(
+      SELECT bits, count(*), min(least), max(greatest) FROM (
+        SELECT {} AS bits, CASE WHEN {} = '{}'::BIGINT THEN '{}'::BIGINT ELSE {} END AS least, {} AS greatest
+        FROM {} WHERE facts.{} IS NOT NULL AND {} GROUP BY facts.{})
+      GROUP BY bits, CASE WHEN bits <> 0 THEN {} END)",
+                     fmt::join(bits, " + "), IntegerText(fmt::format("max({})", place), type), kNoInteger, kNoInteger,
+                     IntegerText(least, type), IntegerText(fmt::format("max({})", place), type), FactsText(table),
+                     TextOfColumn(counted), condition, TextOfColumn(counted), stretch);
 }
 
 std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text) {

@@ -20,8 +20,23 @@ catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog
 // Gives those columns, for the rows that meet the condition. Each look-up must find at most one row.
 std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
                        const std::string& condition = "true");
-// Gives a row with a BOOLEAN for each key: whether some value of the column occurs in several of its classes.
-std::string SpreadsQuery(const pb::Summary& summary, const catalog::TableDefinition& table, catalog::ColumnId counted);
+// Gives those columns too, with one cell for each class that the cells of `pieces` have. That is a query of such
+// columns.
+std::string MergedCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
+                             const std::string& pieces);
+// Lists the TextOfColumn of each, with commas.
+std::string NamesOf(const std::vector<catalog::pb::Column>& columns);
+// Gives what may follow FROM to read the table as `facts`, with the names that TextOfColumn gives.
+std::string FactsText(const catalog::TableDefinition& table);
+// Gives a value in which two rows differ if their classes of the key may. It looks nothing up, so that what is known of
+// it holds for any version of the looked-up tables.
+std::string SpreadText(const SummaryKey& key);
+// Gives rows of four BIGINTs for the values of `counted` in the rows that meet the condition: a bit for each of the
+// `texts` in which a value's rows differ, how many such values there are, and their least and greatest IntegerText of
+// the `enclosing` column, which may be 0. The condition must take all rows of a value or none.
+std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnId counted,
+                         const std::vector<std::string>& texts, catalog::ColumnId enclosing,
+                         const std::string& condition);
 // Gives each `member` for which the look-up finds a row, with a text for its `class`.
 std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text);
 

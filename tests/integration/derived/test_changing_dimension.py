@@ -1,11 +1,8 @@
 """A summary whose dimension changes faster than upkeep builds."""
 
-import pytest
-
 QUERY = "SELECT region, sum(amount) FROM sales JOIN shops USING (shop) GROUP BY 1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2017")
 def test_a_summary_serves_while_its_dimension_keeps_changing(cluster):
     with cluster.connect(options="-c result_reuse=off") as db:
         db.execute("CREATE TABLE shops AS SELECT i AS shop, i % 50 AS region FROM range(300000) r(i)")

@@ -118,11 +118,11 @@ def test_a_join_by_several_columns_adds_counts_only_while_those_are_unique(db):
         "SELECT sum(price) FROM {union} JOIN shops ON shop_id = shop WHERE sold < {cut} OR shop_tag = 1",
     ],
 )
-def test_a_condition_above_a_union_divides_no_cell(db, query):
+def test_a_condition_above_a_union_reads_the_rows_of_a_cell_that_it_divides(db, query):
     at_midnight, at_noon = (query.format(union=UNION, cut=f"'2026-01-03 {hour}:00'") for hour in (0, 12))
     summarise(db, at_midnight)
     assert checked(db, at_midnight)
-    assert not checked(db, at_noon)
+    assert checked(db, at_noon)
 
 
 @pytest.mark.parametrize("constant", ["1::float8", "INTERVAL '1 day'", "ARRAY[1]"])

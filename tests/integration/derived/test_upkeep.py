@@ -82,7 +82,8 @@ def test_a_clone_shares_the_files_until_the_last_table_lets_them_go(cluster, tab
     cluster.sql(f"CREATE TABLE twin CLONE {table.name}")
     cluster.sql(f"DROP {table.kind} {table.derived}")
     wait_until(lambda: served_by(cluster, table.query) is None, "the drop")
-    assert served_by(cluster, table.query.replace(table.name, "twin")).startswith("twin_")
+    wait_until(lambda: served_by(cluster, table.query.replace(table.name, "twin")).startswith("twin_"), "the clone")
+    assert keys <= {f"db/{key}" for (key,) in cluster.sql("SELECT unnest(object_keys) FROM sys.derived")}
     cluster.sql("DROP TABLE twin")
     wait_until(lambda: keys.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
 

@@ -20,7 +20,7 @@ from tests.support.cluster import Cluster, default_binary
 
 ROOT = Path(__file__).parents[3]
 # The examples of these pages need tables that the pages do not make.
-NOT_RUN = {"derived-files", "sort-order", "summaries"}
+NOT_RUN = {"sort-order"}
 PAGES = [page for page in sorted(ROOT.glob("docs/*.md")) if "```sql" in page.read_text() and page.stem not in NOT_RUN]
 SQL_BLOCK = re.compile(
     r"(<!-- not run: .*? -->\n)?^ *```sql\n(.*?)^ *```\n(?:```text\n(.*?)^```)?", re.DOTALL | re.MULTILINE

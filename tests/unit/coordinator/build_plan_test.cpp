@@ -65,18 +65,6 @@ TEST_F(BuildPlanTest, ALargerTableHasLargerPartsAndNoMore) {
   EXPECT_EQ(Build(), 0);
 }
 
-TEST_F(BuildPlanTest, PartsEndWithPeriodsUnlessOneIsTooLarge) {
-  std::set<catalog::FileId> followers;
-  for (const int count : {4, 4, 4, 7, 7, 15, 2}) {
-    Load(kMillion, count);
-    followers.insert_range(std::views::iota(last_file + 2 - count, last_file + 1));
-  }
-  rules.followers = &followers;
-  std::vector<size_t> sizes;
-  for (const PlannedBuild& build : PlanBuilds(set(), files, rules)) sizes.push_back(build.sources.size());
-  EXPECT_EQ(sizes, std::vector<size_t>({12, 7, 7, 12, 5}));
-}
-
 TEST_F(BuildPlanTest, ATrickleIsBuiltAFewTimesIntoFewParts) {
   uint64_t built = 0;
   for (int load = 0; load < 1000; ++load) {

@@ -124,8 +124,10 @@ TEST_F(ReorderingTest, AMaskHidesTheSameRowsInEitherOrder) {
 
 TEST_F(ReorderingTest, ScansOfARegionReorderNothing) {
   sql::pb::Region region;
-  *region.mutable_column() = all()[kKey];
-  region.add_values(7000);
+  sql::pb::Region::Set& set = *region.add_sets();
+  *set.mutable_column() = all()[kKey];
+  set.add_ends(7000);
+  set.add_ends(7000);
   columns::Unit unit = Units().at(0);
   unit.file.set_region(region.SerializeAsString());
   const scan::ScanRequest request{

@@ -1,0 +1,184 @@
+#include "coordinator/upkeep/state_maker.h"
+
+#include "base/in_parallel.h"
+#include "base/metrics.h"
+#include "catalog/files/table_files.h"
+#include "catalog/find_column.h"
+#include "coordinator/write/bulk_load.h"
+#include "coordinator/write/insertion.h"
+#include "load/write/mask_writer.h"
+#include "sql/engine/summary_pieces.h"
+#include "sql/engine/summary_step.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::pb::DataFile;
+
+// Fewer cells cost a coordinator less than a further shuffle costs the workers.
+constexpr uint64_t kFewestCellsForWorkers = 500'000;
+constexpr uint64_t kGuessedRowsOfCell = 8;
+
+uint64_t CellsIn(const auto& files) {
+  uint64_t cells = 0;
+  for (const catalog::pb::NewFile& file : files) cells += file.file().row_count();
+  return cells;
+}
+
+// Writes the cells that the query gives, of which there are about so many.
+NewFiles WriteCells(const BuildTools& tools, const sql::pb::Summary& summary, const sql::Probe& query,
+                    uint64_t expected_cells, Pace pace) {
+  static metrics::Counter by_workers("summary_files_of_workers_total", "Files of summaries that workers wrote");
+  const catalog::TableDefinition layout = sql::LayoutOfCells(summary, tools.table->definition());
+  sql::StatementContext context = tools.Context();
+  std::shared_ptr<WritingExchange> writing;
+  if (expected_cells >= kFewestCellsForWorkers) {
+    std::vector<std::string> keys;
+    for (const catalog::ColumnId key : layout.options.cluster_by())
+      keys.push_back(catalog::ColumnWithId(layout.columns, key).name());
+    writing = WritingExchange::Into(context, std::move(keys),
+                                    ReadyWorkers(tools.services, catalog::kDefaultWarehouse).size());
+    writing->plan = PlanOf(layout, tools.ticket);
+    writing->plan->set_is_hurried(pace == Pace::kHurried);
+  }
+  const auto cells = sql::RunForCells(tools.services.engine, query, std::move(context));
+  NewFiles files = tools.services.loader.WriteRows(
+      *cells,
+      {.table = layout, .new_file_id = [&] { return tools.upload.NewFileId(); }, .is_hurried = pace == Pace::kHurried},
+      *tools.cancel);
+  if (writing) {
+    by_workers.Add(writing->files.size());
+    files.append_range(writing->files);
+  }
+  return files;
+}
+
+// Returns the positions of the touched cells of each of those files that has any, ascending.
+std::map<catalog::FileId, std::vector<uint32_t>> FindTouched(const sql::SummaryTarget& target,
+                                                             const sql::pb::Summary& summary,
+                                                             const sql::SummaryStep& step, const NewFiles& files) {
+  std::map<catalog::FileId, std::vector<uint32_t>> touched;
+  if (step.touched.empty() || files.empty()) return touched;
+  const std::vector<DataFile> entries(std::from_range, files | std::views::transform(&catalog::pb::NewFile::file));
+  const sql::Integers places = target.Fetch(sql::TouchedCells(target, summary, step, entries));
+  for (const auto place : places | std::views::chunk(2)) touched[place[0]].push_back(static_cast<uint32_t>(place[1]));
+  for (std::vector<uint32_t>& positions : touched | std::views::values) std::ranges::sort(positions);
+  return touched;
+}
+
+// Returns the files of the state that the step leads to.
+NewFiles TakeStep(const BuildTools& tools, const sql::SummaryTarget& target, const sql::pb::Summary& summary,
+                  const catalog::pb::DerivedPart& from, const sql::SummaryStep& step, Folding folding, Pace pace) {
+  const std::vector<int> to_fold = FilesToFold(from, folding, !step.touched.empty() || !step.tail.empty());
+  std::vector<DataFile> folded;
+  NewFiles files;
+  // The new rows are taken to have as many cells each as the old ones.
+  const uint64_t new_rows = target.table().row_count() - std::min(target.table().row_count(), from.state().rows());
+  auto expected_cells =
+      static_cast<uint64_t>(static_cast<double>(CellsIn(from.files())) * static_cast<double>(new_rows) /
+                            static_cast<double>(from.state().rows() + 1));
+  for (const auto& [position, file] : std::views::enumerate(from.files())) {
+    if (std::ranges::binary_search(to_fold, position)) {
+      expected_cells += folded.emplace_back(file.file()).row_count();
+    } else {
+      files.push_back(file);
+    }
+  }
+  auto touched = FindTouched(target, summary, step, files);
+  for (const std::vector<uint32_t>& positions : touched | std::views::values) expected_cells += positions.size();
+  std::erase_if(files, [&](const catalog::pb::NewFile& file) {
+    return touched.contains(file.file().id()) && touched.at(file.file().id()).size() == file.file().row_count();
+  });
+  // The masks are stored while the new cells are computed.
+  const auto masks = tools.services.loader.NewMaskWriter();
+  for (catalog::pb::NewFile& file : files) {
+    auto positions = touched.extract(file.file().id());
+    if (!positions) continue;
+    masks->Add(file.file(), std::move(positions.mapped()), tools.upload.NewFileId(),
+               [&file](const catalog::pb::NewFile& masked) { *file.mutable_file() = masked.file(); });
+  }
+  const sql::Probe query = sql::NewCells(target, summary, step, folded);
+  const NewFiles added = query.text.empty() ? NewFiles() : WriteCells(tools, summary, query, expected_cells, pace);
+  masks->Finish();
+  files.append_range(added);
+  return files;
+}
+
+catalog::pb::DerivedPart StateOf(const catalog::DerivedSet& set, catalog::pb::StateName name,
+                                 const sql::pb::SummaryFacts& facts, const NewFiles& files) {
+  catalog::pb::DerivedPart state;
+  state.set_definition(set.id);
+  *state.mutable_state() = std::move(name);
+  state.set_facts(facts.SerializeAsString());
+  state.mutable_files()->Assign(files.begin(), files.end());
+  return state;
+}
+
+}  // namespace
+
+StateMaker::StateMaker(const Visit& visit, Pace pace, sql::ClassMaps& class_maps, std::span<const Start> starts)
+    : visit_(visit), pace_(pace), class_maps_(class_maps) {
+  VARVE_CHECK(visit.upload != nullptr);
+  for (const Start& start : starts) round_.emplace_back(sql::SummaryOf(start.set), start.state);
+}
+
+void StateMaker::Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job) {
+  work_ += visit_
+               .WithTools(pace_,
+                          [&](const BuildTools& tools) {
+                            job(tools, sql::SummaryTarget(tools.services.engine, tools.Context(), *tools.table,
+                                                          answers_, class_maps_));
+                          })
+               .count();
+}
+
+StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const catalog::Table* held) {
+  static metrics::Counter steps("summary_steps_total", "States of summaries that were made from an earlier one");
+  const sql::pb::Summary& summary = sql::SummaryOf(start.set);
+  Made made = std::unexpected(Obstacle::kBlocked);
+  Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
+    auto name = target.NameFor(summary);
+    if (!name) return;
+    made = std::unexpected(Obstacle::kNeedsBuild);
+    const auto step = sql::FindStep(target, {summary, start.state}, round_, held);
+    if (!step) return;
+    made = StateOf(start.set, *std::move(name), step->facts,
+                   TakeStep(tools, target, summary, start.state.stored, *step, folding, pace_));
+    steps.Add();
+  });
+  const bool builds_in_passing = !made && made.error() == Obstacle::kNeedsBuild && sql::IsOnePiece(*visit_.table);
+  return builds_in_passing ? Build(start.set, 1) : made;
+}
+
+StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width) {
+  static metrics::Counter builds("summary_builds_total", "States of summaries that were made from all rows");
+  const sql::pb::Summary& summary = sql::SummaryOf(set);
+  std::vector<sql::SummaryAndState> others;
+  for (const sql::SummaryAndState& other : round_) {
+    if (&other.summary != &summary && catalog::HasRowsOf(other.state.stored.state(), *visit_.table))
+      others.push_back(other);
+  }
+  std::optional<catalog::pb::StateName> name;
+  sql::pb::SummaryFacts facts;
+  Run([&](const BuildTools&, const sql::SummaryTarget& target) {
+    name = target.NameFor(summary);
+    if (name) facts = sql::FindFacts(target, summary, others);
+  });
+  if (!name) return std::unexpected(Obstacle::kBlocked);
+
+  const std::vector<std::string> pieces = sql::PiecesOfBuild(*visit_.table, summary);
+  std::vector<NewFiles> files(pieces.size());
+  const auto build = [&](size_t piece, uint64_t expected_cells) {
+    Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
+      files[piece] = WriteCells(tools, summary, {sql::CellsQuery(summary, target.definition(), pieces[piece])},
+                                expected_cells, pace_);
+    });
+  };
+  // The first piece shows how many cells the others will have.
+  build(0, visit_.table->row_count() / pieces.size() / kGuessedRowsOfCell);
+  InParallel(pieces.size() - 1, width, [&](size_t piece, size_t) { build(piece + 1, CellsIn(files[0])); });
+  builds.Add();
+  return StateOf(set, *std::move(name), facts, {std::from_range, files | std::views::join});
+}
+
+}  // namespace varve::coordinator

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <expected>
+
+#include "coordinator/upkeep/summary_plan.h"
+#include "coordinator/upkeep/visit.h"
+#include "sql/engine/summary_spreads.h"
+
+namespace varve::coordinator {
+
+// Makes states of one table's summaries for the rows of one visit, which may have uncommitted changes. The workers
+// compute the cells as ordinary queries. It uploads files, but commits nothing. Thread-safe.
+class StateMaker {
+ public:
+  enum class Obstacle : uint8_t {
+    kBlocked,     // A look-up lacks its table or a column, or finds several rows.
+    kNeedsBuild,  // No step leads there, and the table is too large to be built in passing.
+  };
+  using Made = std::expected<catalog::pb::DerivedPart, Obstacle>;
+
+  // A summary, and the state to step from.
+  struct Start {
+    const catalog::DerivedSet& set;
+    const catalog::DerivedPart& state;
+  };
+
+  // The visit must have an upload. The references must outlive this. `starts` are all the summaries that may be
+  // stepped, which share their questions, or those from which a build may take facts.
+  StateMaker(const Visit& visit, Pace pace, sql::ClassMaps& class_maps, std::span<const Start> starts);
+
+  // `held` may be an earlier version of the table that has the state's rows, and that the caller keeps pinned.
+  Made Step(const Start& start, Folding folding, const catalog::Table* held = nullptr);
+  // Runs up to `width` queries at once.
+  Made Build(const catalog::DerivedSet& set, size_t width);
+
+  // Returns the CPU time that all this has taken so far.
+  Duration work() const { return Duration(work_.load()); }
+
+ private:
+  void Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job);
+
+  const Visit& visit_;
+  const Pace pace_;
+  sql::ClassMaps& class_maps_;
+  std::vector<sql::SummaryAndState> round_;
+  sql::SharedAnswers answers_;
+  std::atomic<Duration::rep> work_ = 0;
+};
+
+}  // namespace varve::coordinator

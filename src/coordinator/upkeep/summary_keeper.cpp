@@ -1,0 +1,299 @@
+#include "coordinator/upkeep/summary_keeper.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/fallback.h"
+#include "base/in_parallel.h"
+#include "catalog/state/state.h"
+#include "coordinator/upkeep/table_plan.h"
+
+namespace varve::coordinator {
+namespace {
+
+using catalog::DefinitionId;
+using catalog::DerivedSet;
+using catalog::TableId;
+
+constexpr auto kSummary = catalog::pb::DerivedDefinition::SUMMARY;
+// So often it looks for new commits, which is cheap. Without one it looks at the tables only for what time brings.
+constexpr Duration kTick = 50ms;
+constexpr Duration kLongestRest = 1s;
+// After a look at the tables it rests for this multiple of its CPU time, since they may be many.
+constexpr int kRestForEachLook = 20;
+constexpr size_t kMostLanes = 8;
+constexpr size_t kMostStepsAtOnce = 12;
+constexpr size_t kMostPiecesAtOnce = 6;
+// An OPTIMIZE folds a few million cells in each pass. It does not wait for writes that keep coming.
+constexpr int kMostPasses = 64;
+
+void InBackground(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (...) {
+    NoteFallback("upkeep", CurrentError(), Expected::kFaultsAndRefusals);
+    spdlog::debug("no upkeep of summaries for now: {}", CurrentError().what());
+  }
+}
+
+}  // namespace
+
+// One pinned version of a table, with the states that existed before it was pinned. So none of them is of a later one.
+struct SummaryKeeper::Round {
+  std::vector<const DerivedSet*> Sets() const { return registry->SetsFor(visit.table->definition(), kSummary); }
+
+  const catalog::DerivedPart* StartOf(const DerivedSet& set) const {
+    return StateToStepFrom(set, *visit.table, LookedUpIn(*visit.snapshot));
+  }
+
+  std::vector<StateMaker::Start> Starts() const {
+    std::vector<StateMaker::Start> starts;
+    for (const DerivedSet* set : Sets()) {
+      if (const catalog::DerivedPart* state = StartOf(*set)) starts.emplace_back(*set, *state);
+    }
+    return starts;
+  }
+
+  bool IsDeclared(const DerivedSet& set) const {
+    const auto claims = registry->ClaimsOf(visit.table->definition().id);
+    return !std::ranges::find(claims, set.id, &catalog::DerivedFiles::Claim::definition)->is_chosen;
+  }
+
+  std::shared_ptr<const catalog::DerivedFiles> registry;
+  std::unique_ptr<meta::Upload> upload;
+  Visit visit;
+};
+
+void SummaryKeeper::Start() {
+  lanes_.emplace(kMostLanes);
+  watcher_ = std::jthread(std::bind_front(&SummaryKeeper::Watch, this));
+}
+
+void SummaryKeeper::Stop() {
+  stopping_.Cancel(Error(sqlstate::kShutdown, "shutting down"));
+  watcher_ = {};
+  lanes_.reset();
+}
+
+void SummaryKeeper::SetTables(std::vector<TableId> tables) {
+  const std::lock_guard lock(mutex_);
+  tables_ = std::move(tables);
+}
+
+void SummaryKeeper::Watch(const std::stop_token& stop) {
+  std::tuple<catalog::Version, uint64_t, size_t> last_seen;
+  Instant next_look;
+  for (Duration rest = kTick; !stop.stop_requested();) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, std::exchange(rest, kTick), [] { return false; });
+    if (tables_.empty()) continue;
+    lock.unlock();
+    InBackground([&] {
+      const catalog::Catalog catalog = services_.meta.CopyCatalog();
+      lock.lock();
+      const std::vector<TableId> tables = tables_;
+      const std::tuple seen(catalog.version(), catalog.state().derived->revision(), taken_.size());
+      lock.unlock();
+      if (std::exchange(last_seen, seen) == seen && Now() < next_look) return;
+      next_look = Now() + kLongestRest;
+      const Duration cpu_before = ThreadCpuTime();
+      with_.planner.KeepOnly(*catalog.state().derived);
+      for (const TableId table : tables) Look(table, catalog);
+      rest = std::max(kTick, kRestForEachLook * (ThreadCpuTime() - cpu_before));
+    });
+  }
+}
+
+void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
+  const auto table = NewestOf(catalog, id);
+  if (!table) return;
+  const Transition transition = with_.pace.TransitionOf(id);
+  const auto gain_of = [&](DefinitionId set) { return transition.gains.contains(set) ? transition.gains.at(set) : 0; };
+  std::set<DefinitionId> to_step;
+  bool is_pressing = false;
+  std::optional<DefinitionId> to_build;
+  catalog::pb::DerivedChange drops;
+  for (const DerivedSet* set : catalog.state().derived->SetsFor(table->definition(), kSummary)) {
+    for (const catalog::PartId part : StatesToDrop(*set, id, catalog)) drops.add_drop_parts(part);
+    if (with_.failures.IsPaused({set->id, BuildFailures::kWholeSet})) continue;
+    const Need need = with_.planner.NeedOf(*set, *table, NewestLookedUp(catalog), catalog.version(), Now());
+    if (need == Need::kStepNow || need == Need::kStepSoon) to_step.insert(set->id);
+    is_pressing |= need == Need::kStepNow;
+    const bool may_build =
+        !transition.retiring.contains(set->id) && (!transition.minor.contains(set->id) || with_.pace.HasCredit(Now()));
+    if (need == Need::kBuild && may_build && (!to_build || gain_of(set->id) > gain_of(*to_build))) to_build = set->id;
+  }
+  if (!to_step.empty() || drops.drop_parts_size() > 0) {
+    Begin(id, Lane::kSteps, [=, this] {
+      // Queries read rows until a pressing step has ended, and could otherwise take all its cores.
+      if (!to_step.empty()) {
+        Step(BeginRound(id, catalog::kDefaultWarehouse, false, stopping_), to_step,
+             is_pressing ? Pace::kHurried : Pace::kAsQueries, is_pressing ? Folding::kTiny : Folding::kUsual);
+      }
+      CommitDerived(services_.meta, drops, stopping_);
+    });
+  }
+  if (!to_build) return;
+  Begin(id, Lane::kBuilds, [=, this] {
+    // An OPTIMIZE is building the same.
+    if (services_.optimized_tables.AnyContains(id, services_.cluster)) return;
+    const Round round = BeginRound(id, catalog::kDefaultWarehouse, false, stopping_);
+    for (const DerivedSet* set : round.Sets()) {
+      const Need need = with_.planner.NeedOf(*set, *round.visit.table, LookedUpIn(*round.visit.snapshot),
+                                             round.visit.snapshot->version(), Now());
+      if (set->id == to_build && need == Need::kBuild) Build(round, *set);
+    }
+  });
+}
+
+void SummaryKeeper::Begin(TableId table, Lane lane, std::function<void()> work) {
+  if (const std::lock_guard lock(mutex_); !taken_.emplace(table, lane).second) return;
+  lanes_->Submit([=, this, work = std::move(work)] {
+    const Instant began = Now();
+    InBackground(work);
+    // Work that ends at once, as while the store is away, must not be begun again at once.
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stopping_.token(), began + 4 * kTick - Now(), [] { return false; });
+    taken_.erase({table, lane});
+    changed_.notify_all();
+  });
+}
+
+SummaryKeeper::Round SummaryKeeper::BeginRound(TableId table, const std::string& warehouse, bool is_complete,
+                                               const Cancellation& cancel) {
+  auto registry = services_.meta.PinDerived();
+  Round round{std::move(registry), services_.meta.BeginUpload(), Visit::Of(services_, store_, table, cancel)};
+  round.visit.warehouse = warehouse;
+  round.visit.is_complete = is_complete;
+  round.visit.upload = round.upload.get();
+  return round;
+}
+
+void SummaryKeeper::Step(const Round& round, const std::set<DefinitionId>& summaries, Pace pace, Folding folding) {
+  std::vector<StateMaker::Start> starts;
+  for (const StateMaker::Start& start : round.Starts()) {
+    if (summaries.contains(start.set.id)) starts.push_back(start);
+  }
+  StateMaker maker(round.visit, pace, with_.class_maps, starts);
+  InParallel(starts.size(), kMostStepsAtOnce, [&](size_t index, size_t) {
+    const StateMaker::Start& start = starts[index];
+    Attempt(round, start.set, start.state.stored.id(), [&] { return maker.Step(start, folding); });
+  });
+}
+
+void SummaryKeeper::Build(const Round& round, const DerivedSet& set) {
+  const Visit& visit = round.visit;
+  const TableId table = visit.table->definition().id;
+  const Instant began = Now();
+  const bool is_minor = with_.pace.TransitionOf(table).minor.contains(set.id);
+  const size_t width =
+      with_.pace.AllowanceFor(table, visit.is_complete, !is_minor, visit.Threads(), began).summary_jobs;
+  // Queries that lack a chosen summary can take all cores, and would then keep it from being built.
+  const Pace pace = visit.is_complete || round.IsDeclared(set) ? Pace::kAsQueries : Pace::kHurried;
+  std::vector<StateMaker::Start> others;
+  for (const StateMaker::Start& other : round.Starts()) {
+    if (!visit.is_complete || !HasLocalSpreads(other.state)) others.push_back(other);
+  }
+  StateMaker maker(visit, pace, with_.class_maps, others);
+  const bool is_built = Attempt(round, set, 0, [&] { return maker.Build(set, std::min(width, kMostPiecesAtOnce)); });
+  if (is_minor) with_.pace.Charge(began, maker.work(), visit.Threads());
+  if (!is_built) return;
+
+  // A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
+  const Round next = BeginRound(table, visit.warehouse, visit.is_complete, visit.cancel);
+  for (const StateMaker::Start& start : next.Starts()) {
+    if (start.set.id != set.id || catalog::HasRowsOf(start.state.stored.state(), *next.visit.table)) continue;
+    StateMaker stepper(next.visit, pace, with_.class_maps, std::span(&start, 1));
+    Attempt(next, start.set, start.state.stored.id(),
+            [&] { return stepper.Step(start, Folding::kTiny, visit.table.get()); });
+  }
+}
+
+bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::PartId from,
+                            const std::function<StateMaker::Made()>& make) {
+  const Visit& visit = round.visit;
+  const TableId table = visit.table->definition().id;
+  try {
+    StateMaker::Made made = make();
+    if (made) {
+      catalog::pb::DerivedChange change;
+      *change.add_add_parts() = *std::move(made);
+      CommitDerived(services_.meta, std::move(change), visit.cancel);
+      with_.planner.NoteStepped(set.id, table);
+    } else if (made.error() == StateMaker::Obstacle::kBlocked) {
+      with_.planner.NoteBlocked(set.id, table, visit.snapshot->version(), Now());
+    } else {
+      with_.planner.NoteDeadEnd(set.id, table, from);
+    }
+    with_.failures.ForgetSet(set.id);
+    return made.has_value();
+  } catch (...) {
+    const Error error = CurrentError();
+    with_.damage.Note(error);
+    // A step reads earlier versions too, whose rows may not suit the summary though the present ones do.
+    if (from != 0 && IsRefusal(error) && error.code() != sqlstate::kWriteConflict)
+      with_.planner.NoteDeadEnd(set.id, table, from);
+    NoteFailure(with_.failures, visit, set, nullptr, round.IsDeclared(set), error);
+    return false;
+  }
+}
+
+void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const Cancellation& cancel) {
+  const std::array lanes = {std::pair(table, Lane::kSteps), std::pair(table, Lane::kBuilds)};
+  std::vector<std::pair<TableId, Lane>> held;
+  const absl::Cleanup release = [&] {
+    const std::lock_guard lock(mutex_);
+    for (const auto& lane : held) taken_.erase(lane);
+    changed_.notify_all();
+  };
+  // The steps go on while it waits for a build.
+  for (const auto& lane : lanes | std::views::reverse) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, cancel.token(), [&] { return !taken_.contains(lane); });
+    cancel.ThrowIfCanceled();
+    taken_.insert(held.emplace_back(lane));
+  }
+
+  const auto next_round = [&] { return BeginRound(table, warehouse, true, cancel); };
+  const auto step_if = [&](const Round& round, const auto& is_due) {
+    std::set<DefinitionId> due;
+    for (const StateMaker::Start& start : round.Starts()) {
+      if (is_due(start)) due.insert(start.set.id);
+    }
+    Step(round, due, Pace::kAsQueries, Folding::kAllMasks);
+    return !due.empty();
+  };
+
+  std::set<DefinitionId> reviewed;
+  {
+    const Round round = next_round();
+    for (const DerivedSet* set : round.Sets()) with_.planner.NoteWanted(set->id, Now());
+    step_if(round, [&](const StateMaker::Start& start) {
+      // Only a build finds out that values which spanned a key have been mended.
+      if (HasLocalSpreads(start.state)) reviewed.insert(start.set.id);
+      return !reviewed.contains(start.set.id) &&
+             !IsUpToDate(start.state, *round.visit.table, LookedUpIn(*round.visit.snapshot));
+    });
+  }
+  // Each build has a round of its own, so that it can take facts from those before it.
+  for (std::set<DefinitionId> seen;;) {
+    const Round round = next_round();
+    const std::vector<const DerivedSet*> sets = round.Sets();
+    const auto unbuilt = std::ranges::find_if(sets, [&](const DerivedSet* set) {
+      const catalog::DerivedPart* start = round.StartOf(*set);
+      return seen.insert(set->id).second &&
+             (!start || reviewed.contains(set->id) || with_.planner.IsDeadEnd(set->id, table, start->stored.id()));
+    });
+    if (unbuilt == sets.end()) break;
+    Build(round, **unbuilt);
+  }
+  // A summary whose state has stayed the same has failed, and is left alone.
+  std::set<catalog::PartId> tried;
+  const auto needs_folding = [&](const StateMaker::Start& start) {
+    return !FilesToFold(start.state.stored, Folding::kAllMasks, false).empty() &&
+           tried.insert(start.state.stored.id()).second;
+  };
+  for (int pass = 0; pass < kMostPasses && step_if(next_round(), needs_folding);) ++pass;
+}
+
+}  // namespace varve::coordinator

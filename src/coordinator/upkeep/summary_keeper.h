@@ -1,0 +1,70 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/thread_pool.h"
+#include "coordinator/upkeep/build_failures.h"
+#include "coordinator/upkeep/damage_reports.h"
+#include "coordinator/upkeep/state_maker.h"
+#include "coordinator/upkeep/upkeep_planner.h"
+
+namespace varve::coordinator {
+
+// Keeps the summaries of this coordinator's tables at the newest version, by carrying out what SummaryPlanner says they
+// need. Each table has two lanes, so that a long build does not hold up the other summaries' steps. A state is true
+// whoever commits it and when, so two coordinators that work on one table only waste work. Thread-safe.
+class SummaryKeeper {
+ public:
+  struct Colleagues {
+    SummaryPlanner& planner;
+    UpkeepPlanner& pace;
+    BuildFailures& failures;
+    DamageReports& damage;
+    sql::ClassMaps& class_maps;
+  };
+
+  SummaryKeeper(const Services& services, store::ObjectStore& store, Colleagues colleagues)
+      : services_(services), store_(store), with_(colleagues) {}
+  ~SummaryKeeper() { Stop(); }
+
+  void Start();
+  void Stop();
+  // These are the tables that it keeps from now on.
+  void SetTables(std::vector<catalog::TableId> tables);
+
+  // For OPTIMIZE: leads each summary that the table claims to its present rows, and folds all masks away.
+  void Complete(catalog::TableId table, const std::string& warehouse, const Cancellation& cancel);
+
+ private:
+  enum class Lane : uint8_t { kSteps, kBuilds };
+  using Need = SummaryPlanner::Need;
+  struct Round;
+
+  void Watch(const std::stop_token& stop);
+  void Look(catalog::TableId table, const catalog::Catalog& catalog);
+  // Runs `work` in the background, unless the lane is taken.
+  void Begin(catalog::TableId table, Lane lane, std::function<void()> work);
+  Round BeginRound(catalog::TableId table, const std::string& warehouse, bool is_complete, const Cancellation& cancel);
+  void Step(const Round& round, const std::set<catalog::DefinitionId>& summaries, Pace pace, Folding folding);
+  void Build(const Round& round, const catalog::DerivedSet& set);
+  // Calls `make`, and commits the state or notes why there is none. Returns whether it has committed one.
+  bool Attempt(const Round& round, const catalog::DerivedSet& set, catalog::PartId from,
+               const std::function<StateMaker::Made()>& make);
+
+  const Services& services_;
+  store::ObjectStore& store_;
+  const Colleagues with_;
+  Cancellation stopping_;
+
+  std::mutex mutex_;  // It guards the next two.
+  std::vector<catalog::TableId> tables_;
+  std::set<std::pair<catalog::TableId, Lane>> taken_;
+  std::condition_variable_any changed_;
+  std::optional<ThreadPool> lanes_;
+  std::jthread watcher_;
+};
+
+}  // namespace varve::coordinator

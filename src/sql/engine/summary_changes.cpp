@@ -1,0 +1,128 @@
+#include "sql/engine/summary_changes.h"
+
+#include <fmt/ranges.h>
+
+#include "catalog/derived/state_name.h"
+#include "catalog/files/masked_file.h"
+#include "catalog/files/table_files.h"
+#include "catalog/find_column.h"
+#include "embedded/column_type.h"
+#include "sql/engine/summary_pieces.h"
+#include "sql/hidden_columns.h"
+#include "sql/kernels/pipeline.h"
+#include "sql/summary/expression_text.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::pb::DataFile;
+using catalog::pb::StateName;
+using TablePtr = std::shared_ptr<const catalog::Table>;
+
+constexpr size_t kMostChanges = 1000;
+
+// The entries whose rows have gone and come. Most rows may be in both.
+struct Difference {
+  void Add(const catalog::Table& before, const catalog::Table& after) {
+    catalog::FileDiff files = catalog::DiffFiles(&before, &after);
+    std::map<catalog::FileId, DataFile> removed;
+    for (catalog::LiveFile& live : files.removed) removed[catalog::DataId(live.file)] = std::move(live.file);
+    for (catalog::LiveFile& live : files.added) {
+      const auto same_data = removed.extract(catalog::DataId(live.file));
+      if (!same_data) {
+        rows += come.emplace_back(std::move(live.file)).row_count();
+        continue;
+      }
+      // Only the mask differs. A restore may also have brought rows back.
+      const DataFile& old = same_data.mapped();
+      if (live.file.has_mask()) *gone.emplace_back(old).mutable_except() = live.file;
+      if (old.has_mask()) *come.emplace_back(live.file).mutable_except() = old;
+    }
+    for (DataFile& file : removed | std::views::values) rows += gone.emplace_back(std::move(file)).row_count();
+  }
+
+  std::vector<DataFile> gone;
+  std::vector<DataFile> come;
+  uint64_t rows = 0;  // The entries that are read whole have so many.
+};
+
+// Returns null if the table did not exist at that version, or it has left retention.
+TablePtr TableAt(catalog::Snapshot& snapshot, catalog::TableId table, catalog::Version at) try {
+  return snapshot.FindTableById(table, at);
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kVersionExpired) throw;
+  return nullptr;
+}
+
+// Goes back from change to change, and so passes over loads and compactions.
+std::optional<Difference> OfEachChange(const SummaryTarget& target, const StateName& state) {
+  if (target.definition().id != state.table_id()) return std::nullopt;
+  catalog::Snapshot& snapshot = target.snapshot();
+  Difference difference;
+  TablePtr table = TableAt(snapshot, state.table_id(), snapshot.version());
+  if (table && !target.table().files().committed) difference.Add(*table, target.table());
+  for (size_t changes = 0; table && table->files().rows_revised > state.as_of() && changes < kMostChanges; ++changes) {
+    const catalog::Version change = table->files().rows_revised;
+    const TablePtr after = TableAt(snapshot, state.table_id(), change);
+    table = after ? TableAt(snapshot, state.table_id(), change - 1) : nullptr;
+    if (table) difference.Add(*table, *after);
+  }
+  return table && catalog::HasRowsOf(state, *table) ? std::optional(std::move(difference)) : std::nullopt;
+}
+
+std::optional<Difference> OfTwoVersions(const SummaryTarget& target, const StateName& state,
+                                        const catalog::Table* held) {
+  catalog::Snapshot& snapshot = target.snapshot();
+  TablePtr found;
+  for (const catalog::Version at : {snapshot.version(), state.as_of()}) {
+    if (held != nullptr && catalog::HasRowsOf(state, *held)) break;
+    found = TableAt(snapshot, state.table_id(), at);
+    held = found.get();
+  }
+  if (held == nullptr || !catalog::HasRowsOf(state, *held)) return std::nullopt;
+  Difference difference;
+  difference.Add(*held, target.table());
+  return difference;
+}
+
+}  // namespace
+
+std::optional<Probe> ChangedRows(const SummaryTarget& target, const StateName& state,
+                                 const std::set<catalog::ColumnId>& columns, const catalog::Table* held) {
+  std::optional<Difference> difference = OfEachChange(target, state);
+  if (!difference) difference = OfTwoVersions(target, state, held);
+  if (!difference || (difference->rows > target.table().row_count() && !IsOnePiece(target.table())))
+    return std::nullopt;
+  if (difference->gone.empty() && difference->come.empty()) return Probe();
+
+  // A row that was deleted and inserted again is in the tail now, so the version that loaded it is compared too.
+  std::vector<catalog::pb::Column> read = {HiddenColumn(catalog::kLoadedVersionColumn)};
+  for (const catalog::ColumnId id : columns) read.push_back(catalog::ColumnWithId(target.definition().columns, id));
+  std::string compared = NamesOf(read);
+  for (const catalog::pb::Column& column : read) {
+    if (kernels::HasLookalikes(embedded::ParseType(column.type())))
+      compared += ", " + TextOfColumn(column.id()) + "::VARCHAR";
+  }
+  Probe query;
+  std::vector<std::string> sides;
+  for (const auto& [files, sign] : {std::pair(&difference->gone, -1), std::pair(&difference->come, 1)}) {
+    // One file can come and go several times, but a scan lists each only once.
+    std::map<catalog::FileId, size_t> listings;
+    std::vector<std::vector<DataFile>> scans;
+    for (const DataFile& file : *files) {
+      const size_t scan = listings[catalog::DataId(file)]++;
+      (scan == scans.size() ? scans.emplace_back() : scans[scan]).push_back(file);
+    }
+    for (const std::vector<DataFile>& scan : scans) {
+      sides.push_back(fmt::format("SELECT *, {} AS sign FROM (FROM varve_changed_files({})) AS input({})", sign,
+                                  query.inputs.size(), NamesOf(read)));
+      query.inputs.push_back(ProbeInput(scan, read));
+    }
+  }
+  query.text = fmt::format("SELECT {0} FROM ({1}) WHERE {2} <= {3} OR {2} = {4} GROUP BY {5} HAVING sum(sign) <> 0",
+                           NamesOf(read), fmt::join(sides, " UNION ALL "), TextOfColumn(catalog::kLoadedVersionColumn),
+                           state.through(), state.as_of(), compared);
+  return query;
+}
+
+}  // namespace varve::sql

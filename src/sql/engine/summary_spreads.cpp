@@ -1,0 +1,137 @@
+#include "sql/engine/summary_spreads.h"
+
+#include <fmt/ranges.h>
+
+#include "sql/engine/summary_pieces.h"
+#include "sql/summary/expression_text.h"
+#include "sql/summary/integer_text.h"
+
+namespace varve::sql {
+namespace {
+
+using Texts = std::vector<std::string>;
+
+constexpr size_t kMostTextsAtOnce = 60;
+// Once so many values differ in a key, and such a share of all, it is taken to be so everywhere and searched no more.
+constexpr int64_t kFewestForEverywhere = 1000;
+constexpr int64_t kValuesForEachThatSpans = 16;
+
+constexpr uint64_t kRowsOfSlice = 1 << 23;
+// Each slice of hashes reads the whole column, so those are fewer and larger.
+constexpr uint64_t kRowsOfHashedSlice = 1 << 25;
+constexpr uint64_t kMostHashedSlices = 16;
+
+}  // namespace
+
+std::vector<std::string> SpreadSearch::Slices() const {
+  const uint64_t rows = target_.table().row_count();
+  if (IsIntegerOrDate(target_.TypeOf(counted_)))
+    return RangesOfColumn(target_.table(), counted_, rows / kRowsOfSlice + 1);
+  const uint64_t count = std::min(rows / kRowsOfHashedSlice + 1, kMostHashedSlices);
+  Texts slices;
+  for (uint64_t slice = 0; slice < count; ++slice)
+    slices.push_back(count == 1 ? "true"
+                                : fmt::format("hash(facts.{}) % {} = {}", TextOfColumn(counted_), count, slice));
+  return slices;
+}
+
+void SpreadSearch::SearchAll(const std::set<std::string>& texts) {
+  for (const std::string& slice : texts.empty() ? Texts() : Slices()) Search(texts, {slice});
+}
+
+void SpreadSearch::SearchAmong(const std::set<std::string>& texts, const Probe& values) {
+  // Rising numbers lie in a few narrow ranges, by which statistics skip most of the table.
+  const duckdb::LogicalType type = target_.TypeOf(counted_);
+  const bool has_ranges = type.IsIntegral() && HasIntegers(type);
+  const auto ends = target_.Ask(
+      {fmt::format("SELECT min(n), max(n) FROM (SELECT {} AS n FROM ({}) AS listed(value) WHERE value IS NOT NULL) "
+                   "GROUP BY n >> 16",
+                   has_ranges ? "value::BIGINT" : "0::BIGINT", values.text),
+       values.inputs});
+  if (ends->empty()) return;
+  IntegerSet ranges;
+  for (const auto range : *ends | std::views::chunk(2)) Include(ranges, {range[0], range[1]});
+  const std::string column = "facts." + TextOfColumn(counted_);
+  Search(texts,
+         {fmt::format("{} AND {} IN ({})", has_ranges ? WithinText(column, type, ranges) : "true", column, values.text),
+          values.inputs});
+}
+
+void SpreadSearch::Search(const std::set<std::string>& texts, const Probe& condition) {
+  const auto is_open = [&](const std::string& text) { return !IsEverywhere(found_[text]); };
+  const Texts open(std::from_range, texts | std::views::filter(is_open));
+  const duckdb::LogicalType type = enclosing_ == 0 ? duckdb::LogicalType::BIGINT : target_.TypeOf(enclosing_);
+  for (const auto chunk : open | std::views::chunk(kMostTextsAtOnce)) {
+    const Texts some(std::from_range, chunk);
+    const auto rows =
+        target_.Ask({SpreadsQuery(target_.definition(), counted_, some, enclosing_, condition.text), condition.inputs});
+    for (const auto& [bit, text] : std::views::enumerate(some)) {
+      int64_t values = 0;
+      int64_t spanning = 0;
+      for (const auto row : *rows | std::views::chunk(4)) {
+        values += row[1];
+        if (((row[0] >> bit) & 1) == 0) continue;
+        spanning += row[1];
+        Include(found_[text], Enclosing(row[2], std::max(row[2], row[3]), type));
+      }
+      if (spanning >= kFewestForEverywhere && spanning * kValuesForEachThatSpans >= values)
+        Include(found_[text], {kNoInteger, INT64_MAX});
+    }
+  }
+}
+
+void SpreadSearch::AddTo(const pb::Summary& summary, pb::SummaryFacts& facts) {
+  for (const SummaryKey& key : summary.keys()) {
+    IntegerSet ranges = SpreadOf(facts, counted_, key.column_id());
+    for (const IntegerSet::Range& range : found_[SpreadText(key)].ranges) Include(ranges, range);
+    SetSpread(facts, counted_, key.column_id(), ranges);
+  }
+  auto& greatest = *facts.mutable_greatest();
+  greatest.erase(std::ranges::remove(greatest, counted_, &pb::SummaryFacts::Greatest::counted_id).begin(),
+                 greatest.end());
+  if (const catalog::pb::ColumnStats stats = target_.table().Summarize(counted_); stats.has_max()) {
+    pb::SummaryFacts::Greatest& added = *greatest.Add();
+    added.set_counted_id(counted_);
+    added.set_order_key(stats.max());
+  }
+}
+
+bool SpansColumn(const SummaryTarget& target, catalog::ColumnId counted, catalog::ColumnId column) {
+  // Each odd value makes queries read the rows of its days.
+  constexpr int64_t kMostOddValues = 2;
+  const Integers rows =
+      target.Fetch({SpreadsQuery(target.definition(), counted, {"facts." + TextOfColumn(column)}, 0, "true")});
+  return std::ranges::any_of(rows | std::views::chunk(4),
+                             [](const auto& row) { return row[0] != 0 && row[1] > kMostOddValues; });
+}
+
+pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summary,
+                           std::span<const SummaryAndState> others) {
+  pb::SummaryFacts facts;
+  facts.set_enclosing_id(EnclosingColumn(summary, target.definition()));
+  for (const catalog::ColumnId counted : CountedColumns(summary)) {
+    SpreadSearch search(target, counted, facts.enclosing_id());
+    std::set<std::string> unknown(std::from_range, summary.keys() | std::views::transform(SpreadText));
+    for (const auto& [other, state] : others) {
+      if (!std::ranges::contains(CountedColumns(other), counted)) continue;
+      std::set<std::string> taken;
+      for (const SummaryKey& key : other.keys()) {
+        const IntegerSet ranges = SpreadOf(FactsOf(state), counted, key.column_id());
+        const bool is_of_use =
+            FactsOf(state).enclosing_id() == facts.enclosing_id() || ranges.ranges.empty() || IsEverywhere(ranges);
+        if (!is_of_use || unknown.erase(SpreadText(key)) == 0) continue;
+        SetSpread(facts, counted, key.column_id(), ranges);
+        if (!IsEverywhere(ranges)) taken.insert(SpreadText(key));
+      }
+      // The other state knows nothing of its tail.
+      if (taken.empty()) continue;
+      search.SearchAmong(taken, {fmt::format("SELECT facts.{} FROM {} WHERE {}", TextOfColumn(counted),
+                                             FactsText(target.definition()), TailText(state.stored.state()))});
+    }
+    search.SearchAll(unknown);
+    search.AddTo(summary, facts);
+  }
+  return facts;
+}
+
+}  // namespace varve::sql

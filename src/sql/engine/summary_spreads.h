@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "sql/engine/summary_target.h"
+#include "sql/summary/regions.h"
+
+namespace varve::sql {
+
+// Finds out in which keys the rows of one counted value can differ. A basket has one store, but its lines differ in
+// their product. So the baskets of a summary by store and product add up across stores, but not across products.
+class SpreadSearch {
+ public:
+  // `enclosing` is as in SummaryFacts. The target must outlive this.
+  SpreadSearch(const SummaryTarget& target, catalog::ColumnId counted, catalog::ColumnId enclosing)
+      : target_(target), counted_(counted), enclosing_(enclosing) {}
+
+  // Each of the `texts` is a SpreadText, or any other value of the table's rows. This looks at all values.
+  void SearchAll(const std::set<std::string>& texts);
+  // This looks only at the values that the query gives in its one column, but at all their rows.
+  void SearchAmong(const std::set<std::string>& texts, const Probe& values);
+  // Returns the ranges of the enclosing column that have the values whose rows were found to differ in that text.
+  const IntegerSet& RangesOf(const std::string& text) { return found_[text]; }
+  // Adds what has been found of the summary's keys, and the counted column's greatest value.
+  void AddTo(const pb::Summary& summary, pb::SummaryFacts& facts);
+
+ private:
+  std::vector<std::string> Slices() const;
+  void Search(const std::set<std::string>& texts, const Probe& condition);
+
+  const SummaryTarget& target_;
+  const catalog::ColumnId counted_;
+  const catalog::ColumnId enclosing_;
+  std::map<std::string, IntegerSet> found_;
+};
+
+// For the choice of summaries: whether more than a few values of `counted` occur in rows that differ in `column`.
+bool SpansColumn(const SummaryTarget& target, catalog::ColumnId counted, catalog::ColumnId column);
+
+// One summary, with a state of it.
+struct SummaryAndState {
+  const pb::Summary& summary;
+  const catalog::DerivedPart& state;
+};
+
+// Returns the facts of a new summary for the target, which must be committed. It takes what it can from `others`, whose
+// states must have the table's rows, and so searches each column only once for all of a table's summaries.
+pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summary,
+                           std::span<const SummaryAndState> others);
+
+}  // namespace varve::sql

@@ -1,0 +1,176 @@
+#include "sql/engine/summary_target.h"
+
+#include <duckdb/common/types/data_chunk.hpp>
+
+#include "catalog/derived/state_name.h"
+#include "catalog/files/table_files.h"
+#include "catalog/find_column.h"
+#include "embedded/column_type.h"
+#include "sql/split/options.h"
+#include "sql/summary/integer_text.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::pb::StateName;
+
+const StateName::LookedUp* FindName(const StateName& state, const SummaryLookUp& look_up) {
+  const auto found = std::ranges::find_if(state.looked_up(), [&](const StateName::LookedUp& name) {
+    return name.schema() == look_up.schema() && name.name() == look_up.table();
+  });
+  return found == state.looked_up().end() ? nullptr : &*found;
+}
+
+// Appends the versions of the look-up's tables. Returns false if one is not a committed version.
+bool AppendVersions(const StateName& state, const SummaryLookUp& look_up, std::string& text) {
+  const StateName::LookedUp* name = FindName(state, look_up);
+  if (name == nullptr || name->version() == catalog::kStaged) return false;
+  text += fmt::format("{}@{} ", name->table_id(), name->version());
+  return std::ranges::all_of(look_up.further(), [&](const auto& next) { return AppendVersions(state, next, text); });
+}
+
+}  // namespace
+
+std::shared_ptr<const Integers> SharedAnswers::Get(const std::string& question, const std::function<Integers()>& find) {
+  std::unique_lock of_map(mutex_);
+  Entry& entry = entries_[question];
+  of_map.unlock();
+  const std::lock_guard of_entry(entry.mutex);
+  if (!entry.answer) entry.answer = std::make_shared<const Integers>(find());
+  return entry.answer;
+}
+
+std::unique_ptr<Cursor> RunForCells(Engine& engine, const Probe& query, StatementContext context) {
+  // Estimates multiply the keys' values in the whole table, and would have each counted value shuffled.
+  context.settings[kMostGroupsSetting] = std::to_string(kCellsOfFile);
+  return engine.Execute(query, std::move(context));
+}
+
+duckdb::LogicalType SummaryTarget::TypeOf(catalog::ColumnId column) const {
+  return embedded::ParseType(catalog::ColumnWithId(definition().columns, column).type());
+}
+
+Integers SummaryTarget::Fetch(const Probe& query) const {
+  const auto cursor = engine_.Execute(query, context_);
+  Integers values;
+  while (duckdb::DataChunk* chunk = cursor->NextChunk()) {
+    chunk->Flatten();
+    for (duckdb::Vector& column : chunk->data) {
+      if (column.GetType() != duckdb::LogicalType::BIGINT ||
+          !duckdb::FlatVector::Validity(column).CheckAllValid(chunk->size()))
+        throw Error(sqlstate::kInternal, "internal error: a query of upkeep gave other values than integers");
+    }
+    for (size_t row = 0; row < chunk->size(); ++row) {
+      for (duckdb::Vector& column : chunk->data) values.push_back(duckdb::FlatVector::GetData<int64_t>(column)[row]);
+    }
+  }
+  return values;
+}
+
+std::shared_ptr<const Integers> SummaryTarget::Ask(const Probe& query) const {
+  return answers_.Get(NameOf(query), [&] { return Fetch(query); });
+}
+
+std::shared_ptr<const catalog::Table> SummaryTarget::FindNow(const SummaryLookUp& look_up) const {
+  return snapshot().FindTable({look_up.schema(), look_up.table()}, snapshot().now());
+}
+
+void SummaryTarget::AddNames(const SummaryLookUp& look_up, StateName& state) const {
+  if (const auto table = FindName(state, look_up) ? nullptr : FindNow(look_up)) {
+    StateName::LookedUp& name = *state.add_looked_up();
+    name.set_schema(look_up.schema());
+    name.set_name(look_up.table());
+    name.set_table_id(table->definition().id);
+    name.set_version(catalog::ContentVersion(*table));
+  }
+  for (const SummaryLookUp& next : look_up.further()) AddNames(next, state);
+}
+
+std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary) const {
+  const catalog::TableFiles& files = table_.files();
+  StateName state;
+  state.set_table_id(definition().id);
+  state.set_as_of(files.committed ? files.rows_written : catalog::kStaged);
+  state.set_through(files.committed ? files.rows_written : snapshot().version());
+  state.set_rows(table_.row_count());
+  for (const SummaryKey& key : summary.keys()) {
+    for (const SummaryLookUp& look_up : key.look_ups()) {
+      const auto classes = ClassesNow(key, look_up);
+      if (!classes || !classes->IsUnique()) return std::nullopt;
+      AddNames(look_up, state);
+    }
+  }
+  return state;
+}
+
+// A version leaves retention from when it was replaced, also by a compaction. So the last that had that content may be
+// readable when the named one is not.
+std::shared_ptr<const catalog::Table> SummaryTarget::FindEarlier(const StateName::LookedUp& name) const {
+  constexpr int kMostVersions = 1000;
+  const auto unless_expired = [](const auto& find) -> std::shared_ptr<const catalog::Table> {
+    try {
+      return find();
+    } catch (const Error& error) {
+      if (error.code() != sqlstate::kVersionExpired) throw;
+      return nullptr;
+    }
+  };
+  if (auto named = unless_expired([&] { return snapshot().FindTableById(name.table_id(), name.version()); }))
+    return named;
+  catalog::Version at = snapshot().version();
+  for (int looks = 0; looks < kMostVersions && at >= name.version(); ++looks) {
+    auto table = unless_expired([&] { return snapshot().FindTable({name.schema(), name.name()}, at); });
+    if (!table || catalog::IsNamedBy(name, *table)) return table;
+    at = table->last_change().value() - 1;
+  }
+  return nullptr;
+}
+
+std::shared_ptr<const ClassMap> SummaryTarget::ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up) const {
+  StateName versions;
+  AddNames(look_up, versions);
+  return Classes(key, look_up, versions, std::bind_front(&SummaryTarget::FindNow, this));
+}
+
+std::shared_ptr<const ClassMap> SummaryTarget::ClassesOf(const SummaryKey& key, const SummaryLookUp& look_up,
+                                                         const StateName& earlier) const {
+  return Classes(key, look_up, earlier, [&](const SummaryLookUp& one) {
+    const StateName::LookedUp* name = FindName(earlier, one);
+    return name ? FindEarlier(*name) : nullptr;
+  });
+}
+
+std::shared_ptr<const ClassMap> SummaryTarget::Classes(const SummaryKey& key, const SummaryLookUp& look_up,
+                                                       const StateName& versions, const FindTable& find) const {
+  const duckdb::LogicalType type = TypeOf(key.column_id());
+  std::string subject = type.ToString() + ' ';
+  const bool is_lasting = AppendVersions(versions, look_up, subject);
+  subject += look_up.SerializeAsString();
+  if (auto known = is_lasting ? class_maps_.Find(subject) : nullptr) return known;
+  const LookedUpTables tables(look_up, find);
+  if (!tables.are_whole() || !tables.CanClassify(type)) return nullptr;
+  const auto pairs = Ask(tables.ProbeOf([&](const TableText& text) {
+    return fmt::format(
+        "SELECT {}, (hash(class) >> 1)::BIGINT FROM (SELECT TRY_CAST(member AS {}) AS value, class FROM ({})) "
+        "WHERE value IS NOT NULL",
+        CodeText("value", type), type.ToString(), ClassesQuery(look_up, text));
+  }));
+  const memory::WorkingFor shared(memory::kNobody);
+  auto classes = std::make_shared<ClassMap>();
+  classes->entries.reserve(pairs->size() / 2);
+  for (const auto pair : *pairs | std::views::chunk(2)) classes->entries.emplace_back(pair[0], pair[1]);
+  std::ranges::sort(classes->entries);
+  if (is_lasting) class_maps_.Insert(subject, classes, std::span(classes->entries).size_bytes() + subject.size());
+  return classes;
+}
+
+std::vector<double> SizesOfCells(const SummaryTarget& target, const pb::Summary& summary) {
+  pb::Summary counting = summary;
+  counting.add_measures()->set_type("BIGINT");
+  const Integers sizes = target.Fetch(
+      {fmt::format("SELECT count(*), sum(n)::BIGINT FROM (SELECT #{} AS n FROM ({})) GROUP BY floor(log2(n))",
+                   counting.keys_size() + 2, CellsQuery(counting, target.definition()))});
+  return {sizes.begin(), sizes.end()};
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/bounded_map.h"
+#include "sql/engine/engine.h"
+#include "sql/summary/class_map.h"
+#include "sql/summary/looked_up.h"
+
+namespace varve::sql {
+
+// These are the values of a query's rows, one row after the other.
+using Integers = std::vector<int64_t>;
+
+// A coordinator keeps these by the versions of the looked-up tables, so that a step seldom reads the earlier version.
+using ClassMaps = BoundedMap<std::string, ClassMap>;
+
+// The answers that the summaries of one table share while they are led to one version. Most of a step's questions are
+// the same for all of them, such as which rows have changed. Thread-safe.
+class SharedAnswers {
+ public:
+  // Only the first caller with that question runs `find`. The others wait for it.
+  std::shared_ptr<const Integers> Get(const std::string& question, const std::function<Integers()>& find);
+
+ private:
+  struct Entry {
+    std::mutex mutex;  // It guards `answer`.
+    std::shared_ptr<const Integers> answer;
+  };
+
+  std::mutex mutex_;  // It guards the map, but not its entries.
+  std::map<std::string, Entry> entries_;
+};
+
+// The rows that a summary's next state is to stand for: one table and those that it looks up, as a snapshot has them
+// now. They may have uncommitted changes. This runs upkeep's queries over them. For one thread.
+class SummaryTarget {
+ public:
+  // The context must have an exchange and all rights. The references must outlive this, and all who share `answers`
+  // must have the same snapshot.
+  SummaryTarget(Engine& engine, StatementContext context, const catalog::Table& table, SharedAnswers& answers,
+                ClassMaps& class_maps)
+      : engine_(engine), context_(std::move(context)), table_(table), answers_(answers), class_maps_(class_maps) {}
+
+  const catalog::Table& table() const { return table_; }
+  const catalog::TableDefinition& definition() const { return table_.definition(); }
+  catalog::Snapshot& snapshot() const { return *context_.snapshot; }
+  duckdb::LogicalType TypeOf(catalog::ColumnId column) const;
+
+  // The query's columns must all be BIGINTs without NULLs.
+  Integers Fetch(const Probe& query) const;
+  // The same, but it runs only once for all who share the answers.
+  std::shared_ptr<const Integers> Ask(const Probe& query) const;
+
+  // Returns the name of a state for these rows. It is empty if there can be none, because a look-up lacks its table or
+  // a column, or can find several rows.
+  std::optional<catalog::pb::StateName> NameFor(const pb::Summary& summary) const;
+  // Returns what the look-up finds for the key's values now, or null if it cannot be made.
+  std::shared_ptr<const ClassMap> ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up) const;
+  // The same for the versions that an earlier state names. It is also null once those have left retention.
+  std::shared_ptr<const ClassMap> ClassesOf(const SummaryKey& key, const SummaryLookUp& look_up,
+                                            const catalog::pb::StateName& earlier) const;
+
+ private:
+  std::shared_ptr<const catalog::Table> FindNow(const SummaryLookUp& look_up) const;
+  std::shared_ptr<const catalog::Table> FindEarlier(const catalog::pb::StateName::LookedUp& name) const;
+  void AddNames(const SummaryLookUp& look_up, catalog::pb::StateName& state) const;
+  std::shared_ptr<const ClassMap> Classes(const SummaryKey& key, const SummaryLookUp& look_up,
+                                          const catalog::pb::StateName& versions, const FindTable& find) const;
+
+  Engine& engine_;
+  const StatementContext context_;
+  const catalog::Table& table_;
+  SharedAnswers& answers_;
+  ClassMaps& class_maps_;
+};
+
+// Runs a query that may group into many cells.
+std::unique_ptr<Cursor> RunForCells(Engine& engine, const Probe& query, StatementContext context);
+
+// For the choice of summaries: returns, for cells of like size, their number and then their rows. The summary must have
+// no measures.
+std::vector<double> SizesOfCells(const SummaryTarget& target, const pb::Summary& summary);
+
+}  // namespace varve::sql
