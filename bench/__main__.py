@@ -13,6 +13,7 @@ WORKLOADS = {
     "loading": ("loading", "bulk loads, and many writers"),
     "repairs": ("loading.repairs", "changes to rows, under dashboards"),
     "surges": ("overload.surges", "traffic past capacity, and autoscaling"),
+    "crowds": ("overload.crowds", "cheap tiles past capacity, over thousands of connections"),
     "runaways": ("overload.runaways", "dashboards beside runaways, floods and a sick worker"),
     "hard-limit": ("overload.hard_limit", "the same, with any node killed above 1.25 times its memory flag"),
     "elasticity": ("elasticity", "resizes, hot files and cold caches"),

@@ -34,14 +34,16 @@ def allow_many_connections() -> None:
 
 class Sender:
     """Queries are numbered in the order of the schedule. Only those that `keeps_rows` accepts have their rows decoded.
-    `on_outcome` hears of each as it ends."""
+    `on_outcome` hears of each as it ends. With `extended`, they go by the extended protocol."""
 
     def __init__(
         self,
         connections: list[psycopg.Connection[Any]],
         keeps_rows: Callable[[int], bool] = lambda number: True,
         on_outcome: Callable[[int, Outcome], None] = lambda number, outcome: None,
+        extended: bool = False,
     ) -> None:
+        self._extended = extended
         self._keeps_rows = keeps_rows
         self._on_outcome = on_outcome
         self._connections = connections
@@ -64,7 +66,10 @@ class Sender:
                 self._cancel_if(gives_up)
             connection = self._free.popleft()
             self._busy[connection.socket] = connection, number, time.monotonic(), []
-            connection.send_query(sql.encode())
+            if self._extended:
+                connection.send_query_params(sql.encode(), None)
+            else:
+                connection.send_query(sql.encode())
             self._poller.register(connection.socket, select.EPOLLIN)
             self._receive(0)
         while self._busy:

@@ -133,7 +133,6 @@ struct Node::State : pgwire::Backend {
   }
 
   void PassOnCancel(const pgwire::Order& order) override { signals.Send(order); }
-  bool IsOverloaded() const override { return queries.IsRefusing(); }
   // The first is drawn before any roster has come. Without replicas, clients are soon let in, to hear of that.
   uint32_t pid_prefix() const override {
     const uint32_t prefix = current_pid_prefix;

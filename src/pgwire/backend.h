@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "pgtypes/values.h"
+#include "pgwire/claim.h"
 #include "sql/statement.h"
 
 namespace varve::pgwire {
@@ -67,8 +68,13 @@ class Session {
   // A query has been bound, and may be executed much later. It is to see no commit that follows. Returns false if the
   // transaction keeps no snapshot, so that the caller must plan the query now.
   virtual bool TakeSnapshot() { return true; }
-  // While the backend is overloaded, for a simple query that has not been parsed or given a thread. Must not block.
-  virtual std::optional<Error> RefuseAtOnce(std::string_view /*text*/) { return std::nullopt; }
+  // The next two are called before a request has a thread, so they must not block. `text` is empty unless the request
+  // is a LoneQuery, and the claim must then be of the kind kOther.
+  virtual Claim ClaimFor(std::string_view /*text*/) { return {.user = user_id()}; }
+  // The request was refused while it waited. Fail follows.
+  virtual void NoteRefusal(std::string_view /*text*/, const Error& /*reason*/) {}
+  // Before a request is served or refused. The wait counts towards the timeout of its first statement.
+  virtual void NoteWaitForThread(Duration /*wait*/) {}
   // How many columns the client is told to send.
   virtual size_t CountColumns(const sql::CopyIn& copy) { return copy.columns.size(); }
   // Commits the implicit transaction, if there is one.
@@ -130,8 +136,6 @@ class Backend {
   virtual std::unique_ptr<Session> OpenSession(Login login) = 0;
   // Connections wait while it is 0, and end if it changes.
   virtual uint32_t pid_prefix() const { return 1; }
-  // Whether it is likely to refuse statements.
-  virtual bool IsOverloaded() const { return false; }
   // A cancel request that names no connection of this server. May block for a moment.
   virtual void PassOnCancel(const Order& /*order*/) {}
 };

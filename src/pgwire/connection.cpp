@@ -11,8 +11,6 @@
 namespace varve::pgwire {
 namespace {
 
-// Enough for thousands a second that each wait for workers, and few enough that refusing a flood takes few threads.
-constexpr size_t kYoungStatementsPerCpu = 8;
 constexpr size_t kLoginThreads = 16;
 constexpr size_t kReadBytes = size_t{64} << 10;
 constexpr size_t kUncountedInputBytes = 4 * kReadBytes;
@@ -33,7 +31,7 @@ Commons::Commons(ServerOptions server_options, Backend& server_backend)
       session_slots(options.max_connections),
       copy_slots((options.max_running_statements + 3) / 4),
       login_threads(kLoginThreads),
-      statement_threads(options.max_running_statements, 10s, kYoungStatementsPerCpu * UsableCpus()) {}
+      statement_threads(options.max_running_statements) {}
 
 Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
     : commons_(commons),
@@ -43,18 +41,18 @@ Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
                                              EncryptionFor(socket_, commons.options.tls.get()))),
       deadline_(Now() + commons.options.login_timeout) {}
 
-bool Connection::OnReady(bool hung_up, bool is_overloaded) {
+void Connection::OnReady(bool hung_up) {
   std::unique_lock lock(mutex_);
   hung_up_ |= hung_up;
-  if (is_overloaded && activity_ == Activity::kParked && conversation_ && !hung_up_ && !abort_reason_) {
-    activity_ = Activity::kRunning;
-    waiting_ = false;
-    lock.unlock();
-    return RefuseOrQueue();
-  }
   // Before a session, what was sent must still be read: a cancel request may hang up at once.
-  hung_up_&& conversation_ ? AbortLocked(ClientGone()) : Wake();
-  return false;
+  if (hung_up_ && conversation_) return AbortLocked(ClientGone());
+  if (activity_ != Activity::kParked || !conversation_) return Wake();
+  activity_ = Activity::kRunning;
+  has_news_ = waiting_ = false;
+  lock.unlock();
+  const Claim::Kind kind = LookAtRequest();
+  lock.lock();
+  Queue(abort_reason_ ? Claim::Kind::kOther : kind);
 }
 
 void Connection::OnTick(Instant now) {
@@ -87,6 +85,7 @@ bool Connection::Obey(const Order& order) {
   conversation_->interrupt().Request(Error(sqlstate::kCanceled, "canceling statement due to user request"),
                                      activity_ == Activity::kQueued);
   if (activity_ == Activity::kRunning) Wake();
+  if (activity_ == Activity::kQueued) commons_.statement_threads.Hurry(place_);
   return true;
 }
 
@@ -104,22 +103,23 @@ void Connection::Abort(const Error& reason) {
 void Connection::AbortLocked(const Error& reason) {
   if (!abort_reason_) abort_reason_ = reason;
   if (conversation_) conversation_->interrupt().Request(*abort_reason_, true);
+  if (activity_ == Activity::kQueued) commons_.statement_threads.Hurry(place_);
   Wake();
 }
 
 void Connection::Wake() {
-  if (activity_ == Activity::kParked) Queue();
-  if (activity_ != Activity::kRunning) return;
+  if (activity_ == Activity::kParked) return Queue();
   has_news_ = true;
   woken_.notify_one();
 }
 
-void Connection::Queue() {
+void Connection::Queue(Claim::Kind kind) {
   activity_ = Activity::kQueued;
   waiting_ = false;
-  (conversation_ ? commons_.statement_threads : commons_.login_threads).Submit([self = shared_from_this()] {
-    self->Run();
-  });
+  if (!conversation_) return commons_.login_threads.Submit([self = shared_from_this()] { self->Serve(0s); });
+  claim_.user = user_id_;
+  claim_.kind = kind;
+  place_ = commons_.statement_threads.Queue(shared_from_this(), claim_);
 }
 
 void Connection::StartIdleClock(bool pinned, std::optional<Duration> own_limit) {
@@ -129,30 +129,42 @@ void Connection::StartIdleClock(bool pinned, std::optional<Duration> own_limit) 
   deadline_ = pinned ? Now() + idle_limit_ : Instant::max();
 }
 
-bool Connection::RefuseOrQueue() {
+Claim::Kind Connection::LookAtRequest() try {
+  const bool awaits_request = next_ == Conversation::Next::kReceive && out_.unsent().empty();
+  if (!awaits_request || in_.capacity() > kReadBytes) return Claim::Kind::kOther;
+  next_ = Conversation::Next::kAdvance;
+  Receive();
+  claim_ = conversation_->ClaimForNext();
+  return drained_ ? claim_.kind : Claim::Kind::kOther;
+} catch (...) {
+  Abort(CurrentError());
+  return Claim::Kind::kOther;
+}
+
+void Connection::Refuse(const Error& reason, Duration waited) {
+  {
+    const std::lock_guard lock(mutex_);
+    activity_ = Activity::kRunning;
+  }
   try {
-    if (next_ == Conversation::Next::kReceive && out_.unsent().empty() && in_.empty() && !conversation_->holds_pin()) {
-      next_ = Conversation::Next::kAdvance;
-      Receive();
-      if (drained_ && conversation_->RefuseNext() && in_.empty() && Flush()) {
-        next_ = Conversation::Next::kReceive;
-        if (Park(false)) return true;
-      }
-    }
+    conversation_->NoteWaitForThread(waited);
+    conversation_->RefuseNext(reason);
+    next_ = Conversation::Next::kReceive;
+    if (Flush() && Park(false)) return;
   } catch (...) {
     Abort(CurrentError());
   }
   const std::lock_guard lock(mutex_);
   Queue();
-  return false;
 }
 
-void Connection::Run() {
+void Connection::Serve(Duration waited) {
   {
     const std::lock_guard lock(mutex_);
     activity_ = Activity::kRunning;
     has_news_ = false;
   }
+  if (conversation_) conversation_->NoteWaitForThread(waited);
   try {
     if (handshake_ ? Greet() : Converse()) return;
     Close(std::nullopt);

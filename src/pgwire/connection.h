@@ -12,6 +12,7 @@
 #include "pgwire/handshake.h"
 #include "pgwire/server.h"
 #include "pgwire/socket.h"
+#include "pgwire/statement_threads.h"
 
 namespace varve::pgwire {
 
@@ -31,17 +32,21 @@ struct Commons {
   std::function<void(int32_t process_id)> forget;
   // Apart from the statements' threads, so that a cancel request gets through when those are all busy.
   ThreadPool login_threads;
-  ThreadPool statement_threads;
+  StatementThreads statement_threads;
 };
 
-// Moves bytes between one client's socket and the protocol. It borrows a thread whenever the socket has news, and on
-// that thread reads, runs the statement and writes. The public methods are thread-safe and do not block.
-class Connection : public std::enable_shared_from_this<Connection> {
+// Moves bytes between one client's socket and the protocol. The watcher's thread reads a short request, to see in which
+// lane it must wait. Then the connection borrows a thread, and on that reads the rest, runs the statement and writes.
+// Its own public methods are thread-safe and do not block.
+class Connection : public StatementThreads::Client, public std::enable_shared_from_this<Connection> {
  public:
   Connection(Commons& commons, Socket socket, int32_t process_id);
 
-  // The socket has become readable or writable. True if that was a query, and it has been refused.
-  bool OnReady(bool hung_up, bool is_overloaded);
+  void Serve(Duration waited) override;
+  void Refuse(const Error& reason, Duration waited) override;
+
+  // The socket has become readable or writable.
+  void OnReady(bool hung_up);
   void OnTick(Instant now);
   // False unless it has a session, and the order is for that.
   bool Obey(const Order& order);
@@ -57,15 +62,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // These need the lock.
   void Wake();
-  void Queue();
+  void Queue(Claim::Kind kind = Claim::Kind::kOther);
   void AbortLocked(const Error& reason);
   void StartIdleClock(bool pinned, std::optional<Duration> own_limit);
 
-  // On the watcher's thread, which it borrows for a moment.
-  bool RefuseOrQueue();
+  // This runs on the watcher's thread, which it borrows for a moment.
+  Claim::Kind LookAtRequest();
 
   // These run on the borrowed thread.
-  void Run();
   bool Greet();
   bool SeeOpening();
   void OpenSession(Login login);
@@ -89,6 +93,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Opening opening_ = Opening::kUnknown;
   std::unique_ptr<Handshake> handshake_;
   Conversation::Next next_ = Conversation::Next::kAdvance;
+  Claim claim_;              // Of the last request. Whoever queues the connection may read it.
   bool drained_ = false;     // The last read emptied the socket, so whatever comes later is news.
   bool progressed_ = false;  // Bytes have moved since the idle clock was last started.
 
@@ -99,8 +104,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string user_;
   uint64_t user_id_ = 0;
   Activity activity_ = Activity::kParked;
-  bool has_news_ = false;  // Something happened while it was running.
-  bool waiting_ = true;    // For the client, so the deadline counts.
+  WaitingRoom::Id place_ = 0;  // While it is queued.
+  bool has_news_ = false;      // Something happened while it was queued or running.
+  bool waiting_ = true;        // For the client, so the deadline counts.
   bool hung_up_ = false;
   bool draining_ = false;
   Instant deadline_;

@@ -114,22 +114,29 @@ bool Conversation::SettleAnswersBefore(const Message& message) try {
   return false;
 }
 
-bool Conversation::RefuseNext() {
-  const auto next = channel_.in.Peek(kMaxMessageBytes);
-  if (!next || next->type != kQuery || skipping_to_sync_ || holds_pin() || !owed_.empty()) return false;
-  std::string text;
-  try {
-    pgtypes::FieldReader reader(next->body);
-    text = ReadText(reader);
-  } catch (const Error&) {
-    return false;  // Advance will say what is wrong with it.
-  }
-  const std::optional<Error> refusal = session_->RefuseAtOnce(text);
-  if (!refusal) return false;
-  channel_.in.Take(kMaxMessageBytes);
-  BeginScript();
-  Fail(*refusal);
-  return true;
+Claim Conversation::ClaimForNext() {
+  const bool is_between_requests = !skipping_to_sync_ && !holds_pin() && owed_.empty();
+  auto query = is_between_requests ? FindLoneQuery(channel_.in, channel_.out.encoding()) : std::nullopt;
+  return session_->ClaimFor(query ? TextOf(*std::move(query)) : "");
+}
+
+std::string Conversation::TextOf(LoneQuery query) {
+  if (query.text) return *std::move(query.text);
+  const std::shared_ptr<Prepared> prepared = runner_.statements().Find(query.statement_name);
+  if (!prepared) return "";
+  return prepared->statement ? prepared->statement->text : prepared->text.value_or("");
+}
+
+// The error answers the first message, and the others are skipped up to their Sync, as after any error.
+void Conversation::RefuseNext(const Error& reason) {
+  LoneQuery query = FindLoneQuery(channel_.in, channel_.out.encoding()).value();
+  const bool is_simple = channel_.in.NextIs(kQuery);
+  if (is_simple) BeginScript();
+  if (query.text && query.statement_name.empty()) runner_.statements().Remove("");
+  session_->NoteRefusal(TextOf(std::move(query)), reason);
+  while (!channel_.in.empty()) channel_.in.Take(kMaxMessageBytes);
+  Fail(reason);
+  if (!is_simple) Sync();
 }
 
 void Conversation::Dispatch(const Message& message) {

@@ -12,6 +12,7 @@
 #include "pgwire/described_numerics.h"
 #include "pgwire/held_answer.h"
 #include "pgwire/interrupt.h"
+#include "pgwire/lone_query.h"
 #include "pgwire/owed_answers.h"
 #include "pgwire/statement_runner.h"
 
@@ -29,8 +30,11 @@ class Conversation {
   // Works until there is output to send, or no input left, and says what to do once the output is sent. May block in
   // the session. Whatever it throws ends the connection.
   Next Advance();
-  // After kReceive: answers the next message if it is a query that the session refuses at once. Never blocks.
-  bool RefuseNext();
+  // After kReceive, once more input has come: what that asks for. Never blocks.
+  Claim ClaimForNext();
+  // Answers that input with an error. Its claim must not have been of the kind kOther. Never blocks.
+  void RefuseNext(const Error& reason);
+  void NoteWaitForThread(Duration wait) { session_->NoteWaitForThread(wait); }
   // Before waiting for the client. Throws 53200 if there is no room for what it has left unfinished.
   void KeepWhileIdle();
 
@@ -57,6 +61,8 @@ class Conversation {
     size_t next = 0;
   };
 
+  // This is empty for a statement that does not exist.
+  std::string TextOf(LoneQuery query);
   bool SettleAnswersBefore(const Message& message);
   void Dispatch(const Message& message);
   void BeginScript();

@@ -20,7 +20,8 @@ namespace {
 // Sockets beyond max_connections, so that a full server can still refuse politely and hear cancel requests.
 constexpr size_t kSpareSockets = 1024;
 constexpr std::chrono::milliseconds kTick = 250ms;
-constexpr std::chrono::milliseconds kPrefixPoll = 5ms;
+// For what rings no bell: a prefix that becomes usable, a gate that opens, and a wait that becomes too long.
+constexpr std::chrono::milliseconds kPoll = 5ms;
 constexpr Duration kDrainPoll = 10ms;
 // Refusals cost far less when they come several at a time.
 constexpr Duration kPauseInOverload = 2ms;
@@ -36,8 +37,8 @@ void RaiseFileLimit() {
 
 }  // namespace
 
-// One thread watches every socket and passes on the news. It never waits for a session, and reads and writes only to
-// refuse: a flood then takes one core at most, and wakes no other thread.
+// One thread watches every socket and passes on the news. It never waits for a session. It reads short requests, and
+// writes only to refuse them: a flood then takes one core at most, and wakes no other thread.
 struct Server::State {
   State(ServerOptions options, Backend& backend) : listener(options.listen), commons(std::move(options), backend) {
     VARVE_CHECK(commons.options.max_connections + kSpareSockets <= size_t{1} << kPidLowBits);
@@ -66,18 +67,17 @@ struct Server::State {
     std::array<epoll_event, kEventsPerWait> events;
     Instant next_tick = Now() + kTick;
     while (!stopping || AbortAll()) {
-      const int count =
-          epoll_wait(poller.number(), events.data(), events.size(), (awaits_prefix ? kPrefixPoll : kTick).count());
+      const bool polls = awaits_prefix || commons.statement_threads.is_any_waiting();
+      const int count = epoll_wait(poller.number(), events.data(), events.size(), (polls ? kPoll : kTick).count());
       if (awaits_prefix) AcceptAll();
-      const bool is_overloaded = commons.backend.IsOverloaded();
-      bool has_refused = false;
       for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
         if (event.data.u32 == kNoConnection) {
           AcceptAll();
         } else if (const auto connection = Find(event.data.u32)) {
-          has_refused |= connection->OnReady((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0, is_overloaded);
+          connection->OnReady((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0);
         }
       }
+      const bool has_refused = commons.statement_threads.Shed();
       if (const Instant now = Now(); now >= next_tick) {
         for (const auto& connection : All()) connection->OnTick(now);
         AbortThoseOfALostPrefix();

@@ -43,7 +43,7 @@ constexpr auto kByTimeAndSize = [](auto entry) { return entry->second.since + en
 
 }  // namespace
 
-bool AdmissionQueue::HasRoomFor(User user, bool is_light, size_t besides, Instant now) {
+bool AdmissionQueue::HasRoomFor(User user, bool is_light, Instant now) {
   NoteIfEmpty(now);
   std::vector<User> backlog;
   backlog.reserve(entries_.size());
@@ -51,33 +51,26 @@ bool AdmissionQueue::HasRoomFor(User user, bool is_light, size_t besides, Instan
     if (entry.stage != Stage::kPlanning && entry.stage != Stage::kShortWaiting) continue;
     if (!is_light || entry.is_light) backlog.push_back(entry.user);  // Others may be waiting for runaways to end.
   }
-  if (backlog.size() + besides < Room(now)) return HasPlaceFor(user, /*is_write=*/false, besides);
+  if (backlog.size() < Room(now)) return HasPlaceFor(user, /*is_write=*/false);
   return entries_.size() < capacity_.statements + kSpareForFairness && AnotherHasMore(user, std::move(backlog));
 }
 
 // Statements that run cannot be shed, so the user with the most never gets the last spare places.
-bool AdmissionQueue::HasPlaceFor(User user, bool is_write, size_t besides) const {
-  if (entries_.size() + besides < capacity_.statements + (is_write ? kSpareForWrites : 0)) return true;
+bool AdmissionQueue::HasPlaceFor(User user, bool is_write) const {
+  if (entries_.size() < capacity_.statements + (is_write ? kSpareForWrites : 0)) return true;
   const auto users = entries_ | std::views::values | std::views::transform(&Entry::user);
   return entries_.size() < capacity_.statements + kSpareForFairness && AnotherHasMore(user, {std::from_range, users});
 }
 
-bool AdmissionQueue::Expect(User user, bool is_light, Instant now) {
-  if (!HasRoomFor(user, is_light, expected_, now)) return false;
-  ++expected_;
-  return true;
-}
-
 bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
-  expected_ -= expected_ > 0 ? 1 : 0;
-  if (!HasRoomFor(user, is_light, 0, now)) return false;
+  if (!HasRoomFor(user, is_light, now)) return false;
   entries_[id] = {.stage = Stage::kPlanning, .user = user, .is_light = is_light, .since = now};
   return true;
 }
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
   NoteIfEmpty(now);
-  if (entries_.erase(id) == 0 && !HasPlaceFor(user, size.is_write, 0)) return verdicts_.push_back({id, false});
+  if (entries_.erase(id) == 0 && !HasPlaceFor(user, size.is_write)) return verdicts_.push_back({id, false});
   const auto [entry, is_new] = entries_.emplace(
       id,
       Entry{.stage = Stage::kAwaitingWorkers, .user = user, .width = 1, .since = now, .size = size, .arrived = now});
@@ -107,7 +100,7 @@ void AdmissionQueue::Continue(Id id, ScanSize size, Instant now) {
 
 void AdmissionQueue::NoteCold(Id id, Instant now) {
   if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.cold_until = now + kColdFor;
-  if (capacity_.phase == Phase::kNew) last_empty_ = now;
+  if (capacity_.phase == Phase::kNew) last_empty_ = last_excused_ = now;
 }
 
 void AdmissionQueue::Leave(Id id, Instant now) {
@@ -117,11 +110,29 @@ void AdmissionQueue::Leave(Id id, Instant now) {
   Decide(now);
 }
 
-double AdmissionQueue::demand() const {
-  return std::ranges::fold_left(entries_ | std::views::values | std::views::transform(&Entry::width), 0.0, std::plus());
+double AdmissionQueue::demand(size_t outside) const {
+  double width = 0;
+  size_t count = 0;
+  for (const Entry& entry : entries_ | std::views::values) {
+    width += entry.width;
+    count += entry.stage == Stage::kShortWaiting ? 1 : 0;
+  }
+  if (count == 0) return width;
+  return width + Width(Stage::kShortWaiting) * static_cast<double>(outside) / static_cast<double>(count);
+}
+
+AdmissionQueue::Appetite AdmissionQueue::AppetiteAt(Instant now) const {
+  const auto waiting = static_cast<size_t>(std::ranges::count_if(entries_ | std::views::values, [](const Entry& entry) {
+    return entry.stage == Stage::kShortWaiting && !entry.size.is_write;
+  }));
+  if (waiting >= Room(now)) return Appetite::kRefuses;
+  // The last places are for those that are on their way already.
+  const bool has_enough = waiting >= kEnoughWaiting || entries_.size() >= capacity_.statements / 8 * 7;
+  return has_enough ? Appetite::kHasEnough : Appetite::kWantsMore;
 }
 
 void AdmissionQueue::Decide(Instant now) {
+  if (capacity_.phase == Phase::kResuming) last_excused_ = now;
   for (const auto entry : In(Stage::kAwaitingWorkers)) {
     if (capacity_.phase == Phase::kResuming && now - entry->second.since < kWaitForWorkers) continue;
     last_empty_ = now;
@@ -189,6 +200,7 @@ void AdmissionQueue::StartShort(Instant now) {
   std::map<Claimant, size_t> running;
   std::map<User, double> runaways;  // The width of those that have not moved aside.
   double width = 0;
+  size_t young_and_light = 0;
   double of_cold = 0;
   double of_runaways = 0;  // Overdue, and with no room to move aside.
   for (const auto& [id, entry] : entries_) {
@@ -202,6 +214,7 @@ void AdmissionQueue::StartShort(Instant now) {
       continue;
     }
     width += entry.width;
+    young_and_light += entry.is_light && now - entry.since < kLightYouth ? 1 : 0;
     if (is_overdue && !entry.is_light) of_runaways += entry.width;
   }
   // Runaways take no place from light shapes, and few from users who have none: one user's alone take none.
@@ -209,12 +222,13 @@ void AdmissionQueue::StartShort(Instant now) {
   const double excused =
       std::ranges::fold_left(runaways | std::views::values, std::min(of_runaways, limit), std::ranges::max);
   const auto must_wait = [&](Entries::iterator entry) {
-    if (entry->second.is_light) return width - of_runaways >= limit;
+    if (entry->second.is_light) return width - of_runaways >= limit || young_and_light >= MostYoungAndLight();
     return width - (runaways.contains(entry->second.user) ? 0 : excused) >= limit;
   };
   for (std::erase_if(waiting, must_wait); !waiting.empty(); std::erase_if(waiting, must_wait)) {
     const auto next = TakeNext(waiting, running, kByTimeAndSize);
     width += next->second.width;
+    young_and_light += next->second.is_light ? 1 : 0;
     Start(next, Stage::kShortRunning, now);
     recent_starts_.push_back(now);
   }
@@ -224,6 +238,8 @@ void AdmissionQueue::StartLong(Instant now) {
   auto waiting = In(Stage::kLongWaiting);
   if (waiting.empty()) return;
   const double usual = std::min(kLongWidth * DepthFor(capacity_), kWidestLong - kLongWidth);
+  // Before short queries are refused, long ones make way for them. One at a time goes on, so they do not starve.
+  const bool makes_way = now - last_empty_ >= kStandingWait && !In(Stage::kShortWaiting).empty();
   // A write's own place passes straight to the next write, so a query that waited for it would starve.
   double of_writes = 0;
   std::map<Claimant, size_t> running;
@@ -231,7 +247,8 @@ void AdmissionQueue::StartLong(Instant now) {
     of_writes += entry->second.size.is_write ? entry->second.width : 0;
     ++running[entry->second.claimant()];
   }
-  const double limit = usual * capacity_.share + std::min(of_writes, kWidthForWrites * capacity_.share);
+  const double limit =
+      (makes_way ? 1 : usual) * capacity_.share + std::min(of_writes, kWidthForWrites * capacity_.share);
   double width = Width(Stage::kLongRunning);
   const auto must_wait = [&](Entries::iterator entry) {
     const bool stuck = now - last_long_start_ >= kLongPatience;
@@ -306,7 +323,14 @@ std::vector<AdmissionQueue::Entries::iterator> AdmissionQueue::In(Stage stage) {
 
 size_t AdmissionQueue::Room(Instant now) const {
   if (now - last_empty_ < kLongestRush) return SIZE_MAX;
-  return std::max<size_t>(kAlwaysQueued, recent_starts_.size() * kStandingWait / kLongestRush);
+  return RoomInStandingQueue(recent_starts_.size());
+}
+
+size_t AdmissionQueue::MostYoungAndLight() const {
+  const auto by_threads =
+      static_cast<size_t>(static_cast<double>(kLightPerThread * capacity_.threads) * capacity_.share);
+  return std::max(
+      {kFewestLight, by_threads, static_cast<size_t>(recent_starts_.size() * kLightLatency / kLongestRush)});
 }
 
 double AdmissionQueue::Width(Stage stage) const {

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "schedule/queue_limits.h"
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
@@ -25,7 +26,7 @@ struct ScanSize {
 // Of a warehouse.
 enum class Phase {
   kResuming,  // Statements wait for its workers.
-  kNew,       // Its caches may be empty.
+  kNew,       // Its workers have lately changed, so their caches may be empty.
   kSettled,
 };
 
@@ -46,6 +47,13 @@ class AdmissionQueue {
     Phase phase = Phase::kSettled;
   };
 
+  // For further short queries.
+  enum class Appetite {
+    kWantsMore,
+    kHasEnough,  // They would only wait here, and each would hold a thread.
+    kRefuses,
+  };
+
   struct Verdict {
     Id id = 0;
     bool admitted = false;
@@ -56,8 +64,6 @@ class AdmissionQueue {
   // IDs rise with time. A statement that is about to be planned counts as waiting, since planning is work too and most
   // of what a later refusal would cost. False if there is no room for it.
   bool Approach(Id id, User user, Instant now, bool is_light = false);
-  // For one that is about to be parsed. If true, its place is kept until the next Approach or Tick.
-  bool Expect(User user, bool is_light, Instant now);
   // With or without Approach. Each arrival gets one verdict, unless it leaves first.
   void Arrive(Id id, ScanSize size, Instant now, User user = 0);
   // For a statement that was admitted before, and starts another scan or is back from waiting for its client.
@@ -65,17 +71,16 @@ class AdmissionQueue {
   // It is waiting for the store. The next decision takes that into account.
   void NoteCold(Id id, Instant now);
   void Leave(Id id, Instant now);
-  void Tick(Instant now) {
-    expected_ = 0;
-    Decide(now);
-  }
+  void Tick(Instant now) { Decide(now); }
   std::vector<Verdict> TakeVerdicts() { return std::exchange(verdicts_, {}); }
 
-  // The width of all that runs or waits.
-  double demand() const;
+  // The width of all that runs or waits, if `outside` more wait to join the queue, and are like those in it.
+  double demand(size_t outside = 0) const;
+  Appetite AppetiteAt(Instant now) const;
+  // When the warehouse was last starting or cold. A queue at such a time is no overload.
+  Instant last_excused() const { return last_excused_; }
   bool IsLong(ScanSize size) const { return size.rows > MostShortRows(); }
   uint64_t threads() const { return capacity_.threads; }
-  bool IsFull(Instant now) { return In(Stage::kShortWaiting).size() >= Room(now); }
   bool empty() const { return entries_.empty(); }
 
  private:
@@ -102,8 +107,8 @@ class AdmissionQueue {
   };
   using Entries = std::map<Id, Entry>;
 
-  bool HasRoomFor(User user, bool is_light, size_t besides, Instant now);
-  bool HasPlaceFor(User user, bool is_write, size_t besides) const;
+  bool HasRoomFor(User user, bool is_light, Instant now);
+  bool HasPlaceFor(User user, bool is_write) const;
   void Enqueue(Entries::iterator entry, Instant now);
   void Decide(Instant now);
   void NoteIfEmpty(Instant now);
@@ -119,14 +124,15 @@ class AdmissionQueue {
   std::vector<Entries::iterator> In(Stage stage);
   uint64_t MostShortRows() const { return std::max(capacity_.threads * kLongRowsPerThread, kAlwaysShortRows); }
   size_t Room(Instant now) const;
+  size_t MostYoungAndLight() const;
   double Width(Stage stage) const;
   double WidthOf(ScanSize size) const;
 
   Capacity capacity_;
   Entries entries_;
-  size_t expected_ = 0;
   std::vector<Verdict> verdicts_;
   Instant last_empty_;
+  Instant last_excused_;
   Instant last_long_start_;
   std::deque<Instant> recent_starts_;  // Within kLongestRush.
 };

@@ -263,16 +263,20 @@ inline constexpr double kOverdueWidth = 32;
 // Statements that wait for the store leave so many places to others, for as long as heartbeats say so.
 inline constexpr double kColdWidth = 64;
 inline constexpr Duration kColdFor = 4 * kHeartbeatPeriod;
-// For this long after a warehouse had no worker, a queue behind cold statements is no overload.
+// For this long after a warehouse's workers have changed, a queue behind cold statements is no overload.
 inline constexpr Duration kLongestColdStart = 30s;
 
 // Smaller statements overtake a waiting one by at most this much.
 inline constexpr Duration kLongestOvertaking = 1s;
-// A queue that has not emptied for this long is not a burst. It is cut to what starts within kStandingWait.
-inline constexpr Duration kLongestRush = 3s;
-inline constexpr Duration kStandingWait = 500ms;
-inline constexpr size_t kAlwaysQueued = 16;
-inline constexpr Duration kLongestWait = 60s;
+// The queue wants no more than this many. Further queries wait without a thread, in a pgwire::WaitingRoom.
+inline constexpr size_t kEnoughWaiting = 32;
+// Light statements that run together queue at the workers, where nobody's turn is kept. So only as many run as lately
+// started within this time, which is then about what each takes. But each thread may always have a few.
+inline constexpr Duration kLightLatency = 40ms;
+inline constexpr size_t kLightPerThread = 2;
+inline constexpr size_t kFewestLight = 16;
+// One that runs for longer than this is waiting for something else, or is a large one, and counts only by its width.
+inline constexpr Duration kLightYouth = 100ms;
 // Running or waiting. Each holds a thread of the coordinator.
 inline constexpr size_t kMostStatements = 512;
 

@@ -39,6 +39,8 @@ class FakeBackend : public pgwire::Backend {
   }
 
   std::atomic<uint32_t> prefix = 1;
+  const std::shared_ptr<pgwire::Gate> gate = std::make_shared<pgwire::Gate>("main");  // For the texts with "count(".
+  std::atomic<Duration> timeout{};
   std::atomic<int> sessions = 0;
   std::atomic<int> hanging = 0;
   std::atomic<int> describes = 0;
@@ -142,6 +144,11 @@ class FakeBackend : public pgwire::Backend {
       EndTransaction();
       if (conflict) throw Error(sqlstate::kWriteConflict, "conflict");
       if (wrote) changed_["varve.version"] = std::to_string(++backend_.commits);
+    }
+
+    pgwire::Claim ClaimFor(std::string_view text) override {
+      using enum pgwire::Claim::Kind;
+      return {.gate = backend_.gate, .kind = text.contains("count(") ? kQuery : kOther, .timeout = backend_.timeout};
     }
 
     void Fail(const Error&) override {

@@ -5,9 +5,10 @@
 namespace varve::coordinator {
 namespace {
 
-Error Refusal(const std::string& warehouse) {
-  return Error(sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
-               warehouse);
+pgwire::Gate::State StateFor(schedule::AdmissionQueue::Appetite appetite) {
+  using enum schedule::AdmissionQueue::Appetite;
+  using enum pgwire::Gate::State;
+  return appetite == kWantsMore ? kOpen : appetite == kHasEnough ? kBusy : kFull;
 }
 
 }  // namespace
@@ -20,7 +21,7 @@ void Admission::Ticket::Approach(bool is_light) {
       if (queue.Approach(++admission_.last_id_, user_, now, is_light)) planning_id_ = admission_.last_id_;
     });
   }
-  if (planning_id_ == 0) throw Refusal(warehouse_);
+  if (planning_id_ == 0) throw schedule::WarehouseOverloaded(warehouse_);
 }
 
 void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cancel) {
@@ -40,19 +41,20 @@ void Admission::Ticket::Enter(schedule::ScanSize size, const Cancellation& cance
   }
   id_ = planning_id_.exchange(0);
   if (id_ == 0) id_ = ++admission_.last_id_;
-  waited_.reset();
   admission_.waiting_[id_] = this;
   admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) {
-    queue.Arrive(id_, size_, arrived_ = now, user_);
+    arrived_ = now;
+    waiting_ = true;
+    queue.Arrive(id_, size_, now, user_);
   });
-  if (!decided_.wait(lock, cancel.token(), [this] { return waited_.has_value(); })) {
-    waited_ = Now() - arrived_;
+  if (!decided_.wait(lock, cancel.token(), [this] { return !waiting_; })) {
+    StopWaiting(Now());
     admission_.waiting_.erase(id_);
     admission_.Change(warehouse_, [&](schedule::AdmissionQueue& queue, Instant now) { queue.Leave(id_, now); });
   }
   cancel.ThrowIfCanceled();
   lock.unlock();
-  if (!admitted_) throw Refusal(warehouse_);
+  if (!admitted_) throw schedule::WarehouseOverloaded(warehouse_);
 }
 
 // The loop that reads scans' results calls this for every statement, and the next for every batch. Under overload, a
@@ -88,23 +90,16 @@ void Admission::Ticket::Judge(const schedule::AdmissionQueue& queue) {
   threads_ = std::clamp<uint64_t>(size_.units, 1, queue.threads());
 }
 
-bool Admission::Ticket::waiting() const {
-  const std::lock_guard lock(admission_.mutex_);
-  return id_ != 0 && !waited_;
+void Admission::Ticket::StopWaiting(Instant now) {
+  waited_ = now - arrived_.load();
+  waiting_ = false;
 }
 
-Duration Admission::Ticket::waited() const {
-  const std::lock_guard lock(admission_.mutex_);
-  return id_ == 0 ? 0s : waited_.value_or(Now() - arrived_);
-}
-
-std::optional<Error> Admission::RefusalFor(const std::string& warehouse, schedule::AdmissionQueue::User user,
-                                           bool is_light) {
-  std::unique_lock lock(mutex_);
-  const auto queue = queues_.find(warehouse);
-  if (queue == queues_.end() || queue->second.Expect(user, is_light, Now())) return std::nullopt;
-  lock.unlock();
-  return Refusal(warehouse);
+std::shared_ptr<pgwire::Gate> Admission::GateOf(const std::string& warehouse) {
+  const std::lock_guard lock(gates_mutex_);
+  std::shared_ptr<pgwire::Gate>& gate = gates_[warehouse];
+  if (!gate) gate = std::make_shared<pgwire::Gate>(warehouse);
+  return gate;
 }
 
 void Admission::SetSupply(std::map<std::string, Supply> supply) {
@@ -115,21 +110,24 @@ void Admission::SetSupply(std::map<std::string, Supply> supply) {
 std::map<std::string, Admission::Use> Admission::TakeUse() {
   const std::scoped_lock lock(mutex_, work_mutex_);
   std::map<std::string, Use> use;
-  for (const auto& [warehouse, queue] : queues_) use[warehouse].demand = queue.demand();
+  for (const auto& [warehouse, queue] : queues_) use[warehouse].demand = queue.rules.demand(queue.gate->waiting);
   for (const auto& [warehouse, work] : std::exchange(work_, {})) use[warehouse].work = work;
   return use;
 }
 
 void Admission::Tick() {
   const std::lock_guard lock(mutex_);
-  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.rules.empty(); });
   for (const auto& [warehouse, queue] : queues_) Change(warehouse, &schedule::AdmissionQueue::Tick);
-  has_full_queue_ = std::ranges::any_of(queues_, [](auto& entry) { return entry.second.IsFull(Now()); });
+  const std::lock_guard gates_lock(gates_mutex_);
+  std::erase_if(gates_, [](const auto& entry) { return entry.second.use_count() <= 1; });
 }
 
 void Admission::Change(const std::string& warehouse,
                        const std::function<void(schedule::AdmissionQueue&, Instant)>& change) {
-  schedule::AdmissionQueue& queue = queues_[warehouse];
+  auto found = queues_.find(warehouse);
+  if (found == queues_.end()) found = queues_.emplace(warehouse, Queue{.gate = GateOf(warehouse)}).first;
+  auto& [queue, gate] = found->second;
   const Supply supply = supply_.contains(warehouse) ? supply_.at(warehouse) : Supply();
   queue.SetCapacity({.threads = std::max<uint64_t>(supply.threads, 1),
                      .share = supply.share,
@@ -138,12 +136,14 @@ void Admission::Change(const std::string& warehouse,
                      .phase = supply.phase});
   const Instant now = Now();
   change(queue, now);
+  gate->state = StateFor(queue.AppetiteAt(now));
+  gate->last_excused = queue.last_excused();
   for (const auto [id, admitted, waited_for_workers] : queue.TakeVerdicts()) {
     Ticket& ticket = *waiting_.extract(id).mapped();
     ticket.Judge(queue);
     ticket.admitted_ = admitted;
     ticket.waited_for_workers_ = waited_for_workers;
-    ticket.waited_ = now - ticket.arrived_;
+    ticket.StopWaiting(now);
     ticket.decided_.notify_one();
   }
 }

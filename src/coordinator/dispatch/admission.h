@@ -4,11 +4,13 @@
 #include <condition_variable>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 
 #include "base/cancel.h"
+#include "pgwire/claim.h"
 #include "schedule/admission_queue.h"
 
 namespace varve::coordinator {
@@ -63,13 +65,14 @@ class Admission {
     // Whether it has asked that warehouse for a scan, through the queue or past it.
     bool IsAt(const std::string& warehouse) const { return is_at_warehouse_ && warehouse == warehouse_; }
     bool has_place() const { return admitted_ && !away_; }
-    bool waiting() const;
-    Duration waited() const;
+    bool waiting() const { return waiting_; }
+    Duration waited() const { return waiting_ ? Now() - arrived_.load() : waited_.load(); }
 
    private:
     friend class Admission;
 
     void Judge(const schedule::AdmissionQueue& queue);
+    void StopWaiting(Instant now);
 
     Admission& admission_;
     const std::string warehouse_;
@@ -83,31 +86,36 @@ class Admission {
     schedule::AdmissionQueue::Id id_ = 0;
     std::atomic<schedule::AdmissionQueue::Id> planning_id_ = 0;
     schedule::ScanSize size_;
-    Instant arrived_;
-    std::optional<Duration> waited_;
+    std::atomic<Instant> arrived_ = Instant();
+    std::atomic<Duration> waited_{};
+    std::atomic<bool> waiting_ = false;
     std::atomic<Duration> waited_for_workers_{};
     std::atomic<bool> admitted_ = false;
     std::atomic<bool> away_ = false;
     std::condition_variable_any decided_;
   };
 
-  // What Ticket::Approach would throw.
-  std::optional<Error> RefusalFor(const std::string& warehouse, schedule::AdmissionQueue::User user, bool is_light);
-  // As of the last Tick.
-  bool has_full_queue() const { return has_full_queue_; }
+  // The gate follows that warehouse's queue. This does not take the queues' lock.
+  std::shared_ptr<pgwire::Gate> GateOf(const std::string& warehouse);
   void SetSupply(std::map<std::string, Supply> supply);
   std::map<std::string, Use> TakeUse();
   // Call many times a second.
   void Tick();
 
  private:
+  struct Queue {
+    schedule::AdmissionQueue rules;
+    std::shared_ptr<pgwire::Gate> gate;
+  };
+
   // Runs change(queue, now) and wakes those whose turn has come. Needs the lock.
   void Change(const std::string& warehouse, const std::function<void(schedule::AdmissionQueue&, Instant)>& change);
 
-  std::atomic<bool> has_full_queue_ = false;
+  std::mutex gates_mutex_;  // Guards only `gates_`, and is taken last.
+  std::map<std::string, std::shared_ptr<pgwire::Gate>> gates_;
   mutable std::mutex mutex_;
   std::map<std::string, Supply> supply_;
-  std::map<std::string, schedule::AdmissionQueue> queues_;  // Of the warehouses in use.
+  std::map<std::string, Queue> queues_;  // Of the warehouses in use.
   std::mutex work_mutex_;
   std::map<std::string, Duration> work_;
   std::map<schedule::AdmissionQueue::Id, Ticket*> waiting_;

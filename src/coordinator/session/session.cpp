@@ -168,6 +168,9 @@ Outcome Session::ExecuteWithinLimits(Call call) {
   const sql::Statement& statement = call.statement;
   call.run = NewRun(statement.text);
   TimeBudget budget{settings().statement_timeout()};
+  const Duration waited = std::exchange(wait_for_thread_, 0s);
+  call.run->NoteWaitForThread(waited);
+  if (budget.left > 0s) budget.left = std::max<Duration>(budget.left - waited, 1us);
   Outcome outcome;
   WorkFor(call.run, current_run_, budget, [&] {
     const uint64_t most = AsCount(settings().Show(catalog::kMaxStatementsSetting)).value_or(0);
@@ -247,12 +250,18 @@ std::optional<Duration> Session::idle_limit() const {
   return limit > 0s ? std::optional(limit) : std::nullopt;
 }
 
-std::optional<Error> Session::RefuseAtOnce(std::string_view text) {
-  if (!transaction().is_implicit() || state_.work()) return std::nullopt;
-  auto refusal = services_.queries.RefusalFor(text, settings().warehouse(), state_.user().id,
-                                              settings().Show("result_reuse") != "off");
-  if (refusal) NewRun(text)->End(refusal->code());
-  return refusal;
+pgwire::Claim Session::ClaimFor(std::string_view text) {
+  if (!transaction().is_implicit() || state_.work()) text = {};
+  pgwire::Claim claim = services_.queries.ClaimFor(text, settings().warehouse(), state_.user().id,
+                                                   settings().Show("result_reuse") != "off");
+  claim.timeout = settings().statement_timeout();
+  return claim;
+}
+
+void Session::NoteRefusal(std::string_view text, const Error& reason) {
+  const auto run = NewRun(text);
+  run->NoteWaitForThread(std::exchange(wait_for_thread_, 0s));
+  run->End(reason.code());
 }
 
 size_t Session::CountColumns(const sql::CopyIn& copy) {

@@ -30,7 +30,9 @@ class Session : public pgwire::Session {
                           const pgwire::CopySource& copy, bool last) override;
   pgwire::Outcome Plan(const sql::Statement& query, std::span<const pgtypes::Parameter> parameters) override;
   bool TakeSnapshot() override;
-  std::optional<Error> RefuseAtOnce(std::string_view text) override;
+  pgwire::Claim ClaimFor(std::string_view text) override;
+  void NoteWaitForThread(Duration wait) override { wait_for_thread_ = wait; }
+  void NoteRefusal(std::string_view text, const Error& reason) override;
   size_t CountColumns(const sql::CopyIn& copy) override;
   void Sync(std::string* unsent_tag) override;
   void Fail(const Error& error) override;
@@ -83,6 +85,7 @@ class Session : public pgwire::Session {
   WriteRunner writes_{services_, state_, notices_};
   CurrentRun current_run_{[this](Error error) { return Explain(std::move(error)); }};
   uint64_t savepoints_made_ = 0;
+  Duration wait_for_thread_{};  // The next statement takes this as its own.
 };
 
 }  // namespace varve::coordinator

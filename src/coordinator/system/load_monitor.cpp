@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "placement/new_member.h"
+
 namespace varve::coordinator {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr size_t kMostStepsInHand = 16;
 struct Staff {
   uint32_t workers = 0;
   uint64_t threads = 0;
+  uint64_t mark = 0;  // This changes when a worker comes, goes or starts again.
 };
 
 std::map<std::string, Staff> ReadyStaff(const placement::Roster& roster) {
@@ -24,6 +27,7 @@ std::map<std::string, Staff> ReadyStaff(const placement::Roster& roster) {
     if (member.role() != Member::WORKER || member.state() != Member::READY) continue;
     ++staff[member.warehouse()].workers;
     staff[member.warehouse()].threads += member.threads();
+    staff[member.warehouse()].mark += placement::UniqueIncarnation(member);
   }
   return staff;
 }
@@ -33,11 +37,12 @@ pb::LoadReport::Load LoadOn(const std::string& warehouse, const pb::LoadReport& 
   return found == report.warehouses().end() ? pb::LoadReport::Load() : found->second;
 }
 
-schedule::Phase PhaseOf(const catalog::pb::Warehouse& warehouse, Staff staff, Duration staffed_for) {
+schedule::Phase PhaseOf(const catalog::pb::Warehouse& warehouse, Staff staff, Duration staffed_for,
+                        Duration unchanged_for) {
   const bool lacks_workers = warehouse.size() == 0 || staff.workers < warehouse.size();
   if (warehouse.suspend_after_us() > 0 && lacks_workers && staffed_for < schedule::kWaitForAllResumed)
     return schedule::Phase::kResuming;
-  return staffed_for < schedule::kLongestColdStart ? schedule::Phase::kNew : schedule::Phase::kSettled;
+  return unchanged_for < schedule::kLongestColdStart ? schedule::Phase::kNew : schedule::Phase::kSettled;
 }
 
 }  // namespace
@@ -82,8 +87,9 @@ void LoadMonitor::Tick(const std::set<std::string>& scanned) {
     }
     Watched& watched = all_watched[name] = std::move(watched_[name]);
     if (staff.workers == 0 || warehouse.size() == 0) watched.last_unstaffed = now;
+    if (std::exchange(watched.staff_mark, staff.mark) != staff.mark || staff.workers == 0) watched.last_restaffed = now;
     supply[name] = {staff.threads, schedule::FairShare(std::move(demands)), staff.workers,
-                    PhaseOf(warehouse, staff, now - watched.last_unstaffed)};
+                    PhaseOf(warehouse, staff, now - watched.last_unstaffed, now - watched.last_restaffed)};
     if (watched.resumption && watched.resumption->revision != warehouse.revision()) watched.resumption.reset();
     if (!warehouse.has_max_size() && warehouse.suspend_after_us() == 0) continue;
     sample.utilization = busy_threads / static_cast<double>(std::max<uint64_t>(staff.threads, 1));

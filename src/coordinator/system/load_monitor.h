@@ -44,6 +44,8 @@ class LoadMonitor {
     std::optional<Resumption> resumption;
     schedule::ScalingPolicy policy;
     Instant last_unstaffed;
+    uint64_t staff_mark = 0;
+    Instant last_restaffed;
   };
 
   pb::LoadReport OwnReport(const std::set<std::string>& scanned, Instant now);

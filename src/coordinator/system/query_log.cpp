@@ -1,8 +1,10 @@
 #include "coordinator/system/query_log.h"
-#include "base/memory/budget.h"
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
+#include "base/memory/budget.h"
 #include "base/paced_slices.h"
 #include "sql/savings.h"
 
@@ -13,6 +15,8 @@ constexpr uint64_t kSmallestScanBuffer = 8 << 20;
 constexpr uint64_t kLargestScanBuffer = 256 << 20;
 // A statement that computes more than this here is not just merging what its workers sent.
 constexpr int kMostMergingPerScanning = 4;
+// On a busy host, a free thread can take this long to wake. That is no queue.
+constexpr Duration kLongestWaking = 100ms;
 constexpr uint64_t kNoScan = 0;  // Scans are numbered from 1.
 
 std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
@@ -33,17 +37,18 @@ QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
   record_.set_started_at_us(WallNow().time_since_epoch().count());
 }
 
+void QueryRun::NoteWaitForThread(Duration wait) {
+  const std::lock_guard lock(mutex_);
+  wait_for_thread_ = wait;
+  record_.set_started_at_us(record_.started_at_us() - wait.count());
+}
+
 void QueryRun::Approach() {
   {
     const std::lock_guard lock(log_.costs_mutex_);
     log_.costs_.NoteQueued(shape_);
   }
-  try {
-    ticket_.Approach(IsLight());
-  } catch (const Error&) {
-    log_.last_refusal_ = Now();
-    throw;
-  }
+  ticket_.Approach(IsLight());
 }
 
 void QueryRun::Admit(schedule::ScanSize size) {
@@ -180,7 +185,7 @@ void QueryRun::EnforceDeadlines(Instant now) {
   const bool is_long = working_ && now - started_ >= QueryLog::kLongestInReserve;
   lock.unlock();
   if (const auto refusal = is_long ? CountForUser() : std::nullopt) cancel_->Cancel(*refusal);
-  if (timed_out) cancel_->Cancel(Error(sqlstate::kCanceled, "canceling statement due to statement timeout"));
+  if (timed_out) cancel_->Cancel(schedule::StatementTimedOut());
   if (overstayed && log_.working_ > log_.limits_.threads_before_reserve) {
     cancel_->Cancel(
         Error(sqlstate::kOverloaded, "this coordinator runs too many statements; try again, or use another"));
@@ -239,7 +244,8 @@ pb::QueryRecord QueryRun::Record() const {
   pb::QueryRecord record = record_;
   if (!ended_) record.set_elapsed_us((Now() - started_).count());
   if (!ended_ && ticket_.waiting()) record.set_state("queued");
-  record.set_queued_us(ticket_.waited().count());
+  record.set_elapsed_us(record.elapsed_us() + wait_for_thread_.count());
+  record.set_queued_us((ticket_.waited() + (wait_for_thread_ >= kLongestWaking ? wait_for_thread_ : 0s)).count());
   record.set_is_free_of_policies(
       std::ranges::none_of(policy_uses_, [](const auto& use) { return use->has_given_rule.load(); }));
   record.set_worker_cpu_us(workers_cpu_us_);
@@ -267,7 +273,7 @@ std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, 
 
 void QueryLog::CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look) {
   {
-    const std::scoped_lock lock(mutex_, run.mutex_);
+    const std::scoped_lock lock(begun_mutex_, run.mutex_);
     run.runs_of_user_ = &runs_by_user_[run.record_.user_id()];
     run.most_of_user_ = most;
   }
@@ -283,22 +289,27 @@ std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) 
 
 std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record) {
   auto run = std::make_shared<QueryRun>(*this, std::move(record));
-  const std::lock_guard lock(mutex_);
-  running_.push_back(run);
+  const std::lock_guard lock(begun_mutex_);
+  begun_.push_back(run);
   return run;
 }
 
-std::optional<Error> QueryLog::RefusalFor(std::string_view sql, const std::string& warehouse, uint64_t user_id,
-                                          bool may_be_kept) {
-  if (may_be_kept && seen_.Contains(sql)) return std::nullopt;
+void QueryLog::AdoptBegun() {
+  const std::lock_guard lock(begun_mutex_);
+  running_.append_range(begun_ | std::views::as_rvalue);
+  begun_.clear();
+}
+
+pgwire::Claim QueryLog::ClaimFor(std::string_view sql, const std::string& warehouse, uint64_t user_id,
+                                 bool may_be_kept) {
+  using enum pgwire::Claim::Kind;
+  pgwire::Claim claim{.gate = admission_.GateOf(warehouse), .user = user_id};
+  if (sql.empty()) return claim;
   const schedule::Shape shape = schedule::ShapeOf(CutAtCharacter(sql, kKeptSqlBytes));
-  std::unique_lock lock(costs_mutex_);
-  if (!costs_.Queues(shape)) return std::nullopt;
-  const bool is_light = costs_.IsLight(shape);
-  lock.unlock();
-  std::optional<Error> refusal = admission_.RefusalFor(warehouse, user_id, is_light);
-  if (refusal) last_refusal_ = Now();
-  return refusal;
+  const bool is_seen = may_be_kept && seen_.Contains(sql);
+  const std::lock_guard lock(costs_mutex_);
+  if (costs_.Queues(shape)) claim.kind = is_seen ? kSeenQuery : costs_.IsLight(shape) ? kLightQuery : kQuery;
+  return claim;
 }
 
 // Buffers shrink as the limit nears, so that it takes many stalled clients to reach it.
@@ -311,6 +322,7 @@ std::vector<int32_t> QueryLog::Sweep() {
   const Instant now = Now();
   std::vector<int32_t> stuck;
   const std::lock_guard lock(mutex_);
+  AdoptBegun();
   std::erase_if(running_, [&](const std::shared_ptr<QueryRun>& run) {
     run->EnforceDeadlines(now);
     run->NoteIfOverdue(now);
@@ -350,6 +362,7 @@ void QueryLog::BoundUnreadOutput() {
 
 void QueryLog::OnWarehouseDropped(const std::string& warehouse) {
   const std::lock_guard lock(mutex_);
+  AdoptBegun();
   for (const auto& run : running_) {
     if (!run->ticket().IsAt(warehouse)) continue;
     run->cancel()->Cancel(Error(sqlstate::kUndefinedObject, "warehouse \"{}\" was dropped", warehouse));
@@ -363,6 +376,8 @@ void QueryLog::Report(pb::Activity& activity) const {
     const std::lock_guard lock(mutex_);
     runs.append_range(ended_);
     runs.append_range(running_);
+    const std::lock_guard begun_lock(begun_mutex_);
+    runs.append_range(begun_);
   }
   for (const auto& run : runs) {
     if (memory::ShouldStop()) throw std::bad_alloc();

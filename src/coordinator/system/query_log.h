@@ -60,6 +60,8 @@ class QueryRun {
   const std::shared_ptr<Cancellation>& cancel() const { return cancel_; }
   Admission::Ticket& ticket() { return ticket_; }
 
+  // It waited so long for a thread before it began, which counts as a part of it.
+  void NoteWaitForThread(Duration wait);
   // Call before planning a query that may scan. Throws 53000 if the queue is full.
   void Approach();
   // Waits for its turn to scan so much, or throws 53000.
@@ -118,6 +120,7 @@ class QueryRun {
   pb::QueryRecord record_;
   std::map<uint64_t, sql::ScanCounters> scans_;
   std::set<std::shared_ptr<const catalog::PolicyUse>> policy_uses_;
+  Duration wait_for_thread_{};
   uint64_t rows_admitted_ = 0;
   std::optional<bool> is_light_;
   uint64_t output_bytes_read_ = 0;
@@ -138,9 +141,6 @@ class QueryLog {
  public:
   static constexpr size_t kKeptSqlBytes = 4096;
   static constexpr Duration kSweepPeriod = 25ms;
-
-  // After a refusal, so long are queries looked at before they get a thread.
-  static constexpr Duration kRefusingFor = 100ms;
 
   // The last threads are a reserve for work that ends this soon, so that an operator can always look and cancel.
   static constexpr Duration kLongestInReserve = 2s;
@@ -165,11 +165,8 @@ class QueryLog {
   void CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look = false);
   // For work that sys.queries does not show. Like any run, it must be ended.
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
-  bool IsRefusing() const { return admission_.has_full_queue() || Now() - last_refusal_.load() < kRefusingFor; }
-  // For a query that has not been parsed: its refusal, if its shape needs a place and there is none. With
-  // `may_be_kept`, only a new text is refused, since another may have a result already.
-  std::optional<Error> RefusalFor(std::string_view sql, const std::string& warehouse, uint64_t user_id,
-                                  bool may_be_kept);
+  // Tells what is known of a text that has not been parsed. It waits for no lock that is held for long.
+  pgwire::Claim ClaimFor(std::string_view sql, const std::string& warehouse, uint64_t user_id, bool may_be_kept);
   void NoteMayBeKept(std::string_view sql) { seen_.Add(sql); }
   // How much output a new scan may have waiting.
   uint64_t ScanBufferBytes() const;
@@ -184,6 +181,8 @@ class QueryLog {
   friend class QueryRun;
 
   std::shared_ptr<QueryRun> Add(pb::QueryRecord record);
+  // This needs `mutex_`.
+  void AdoptBegun();
   void BoundUnreadOutput();
 
   Admission& admission_;
@@ -197,10 +196,12 @@ class QueryLog {
   StatementMetrics metrics_;
   std::mutex costs_mutex_;
   schedule::ShapeCosts costs_;
-  std::atomic<Instant> last_refusal_;
   SeenTexts seen_;
-  mutable std::mutex mutex_;
+  // Guards the next two. A sweep holds `mutex_` for long, so a statement that begins takes only this.
+  mutable std::mutex begun_mutex_;
   std::map<uint64_t, std::atomic<uint64_t>> runs_by_user_;  // Runs point into it.
+  std::vector<std::shared_ptr<QueryRun>> begun_;            // Since the last sweep.
+  mutable std::mutex mutex_;
   std::vector<std::shared_ptr<QueryRun>> running_;
   std::deque<std::shared_ptr<QueryRun>> ended_;
 };

@@ -72,7 +72,43 @@ TEST_F(AdmissionQueueTest, RunsFewWideStatementsOrManyNarrowOnes) {
 TEST_F(AdmissionQueueTest, ALightStatementIsNoWiderThanItsFilesOwners) {
   queue.SetCapacity({.threads = kThreads, .workers = 8});
   Arrive({.rows = 1'000'000, .units = 32, .is_light = true, .files = 2}, 100);
+  for (int i = 0; i < 3; ++i) Pass(schedule::kLightYouth);
   EXPECT_EQ(running.size(), 16U * 8 / 2);
+}
+
+TEST_F(AdmissionQueueTest, OnlyAsManyLightStatementsRunAsEndSoon) {
+  const auto running_at = [&](int a_second) {
+    for (int i = 0; i < 4 * a_second; ++i) {
+      Pass(Duration(1s) / a_second);
+      if (!running.empty()) FinishOldest();
+      const auto waiting = static_cast<int>(last_id - decided.size());
+      Arrive({.rows = 1000, .units = 1, .is_light = true}, 10 - waiting);
+    }
+    return running.size();
+  };
+  EXPECT_EQ(running_at(500), schedule::kLightPerThread * kThreads);
+  EXPECT_NEAR(running_at(2000), 2000 * schedule::kLightLatency / 1s, 2);
+}
+
+TEST_F(AdmissionQueueTest, WantsOnlyAShortQueueAndSaysWhenItWouldRefuse) {
+  using enum schedule::AdmissionQueue::Appetite;
+  Arrive(kTile, 16 + schedule::kEnoughWaiting - 1);
+  EXPECT_EQ(queue.AppetiteAt(now), kWantsMore);
+  Arrive(kTile);
+  EXPECT_EQ(queue.AppetiteAt(now), kHasEnough);
+  EXPECT_EQ(queue.demand(/*outside=*/100), queue.demand() + 100);
+  Pass(schedule::kLongestRush);
+  EXPECT_EQ(queue.AppetiteAt(now), kRefuses);
+}
+
+TEST_F(AdmissionQueueTest, LongQueriesMakeWayForAQueueOfShortOnesButOneGoesOn) {
+  Arrive(kTile, 30);
+  Pass(schedule::kStandingWait);
+  Arrive(kHuge, 4);
+  EXPECT_EQ(running.size(), 16U + 1);
+  EXPECT_TRUE(refused.empty());
+  while (decided.size() < 31) FinishOldest();
+  EXPECT_EQ(decided.size(), 34U);
 }
 
 TEST_F(AdmissionQueueTest, SmallStatementsOvertakeForALimitedTime) {
@@ -455,23 +491,23 @@ TEST_F(QueryLogTest, ACheapShapeTakesOneThreadsPlaceHoweverManyRowGroupsItHas) {
   EXPECT_EQ(demand_of_one(), 1.0 / kThreads);
 }
 
-TEST_F(QueryLogTest, AFullQueueRefusesAKnownShapeUnparsedUnlessItsResultMayBeKept) {
-  const auto is_refused = [&](std::string_view sql, bool may_be_kept, uint64_t user = 0) {
-    return log.RefusalFor(sql, "main", user, may_be_kept).has_value();
-  };
+TEST_F(QueryLogTest, AKnownShapeIsClaimedAsAQueryAndItsGateFollowsTheQueue) {
+  using enum pgwire::Claim::Kind;
+  const auto claim = [&](std::string_view sql, bool may_be_kept) { return log.ClaimFor(sql, "main", 0, may_be_kept); };
+  const auto gate = claim("", true).gate;
   log.NoteMayBeKept("FROM t WHERE a = 1");
   std::vector<std::shared_ptr<QueryRun>> runs;
   while (testing::CodeOf([&] { runs.emplace_back(log.Begin("ada", 1, "main", "FROM t WHERE a = 2"))->Approach(); }) !=
          sqlstate::kOverloaded) {
     ASSERT_LE(runs.size(), schedule::kMostStatements);
   }
-  EXPECT_TRUE(is_refused("FROM t WHERE a = 3;", true));
-  EXPECT_TRUE(is_refused("FROM t WHERE a = 1", false));
-  EXPECT_FALSE(is_refused(" FROM t WHERE a = 1;", true));
-  EXPECT_FALSE(is_refused("FROM t WHERE a = 3", true, 7));
-  EXPECT_FALSE(is_refused("FROM sys.queries", true));
+  EXPECT_EQ(gate->state, pgwire::Gate::State::kBusy);
+  EXPECT_EQ(claim("FROM t WHERE a = 3;", true).kind, kQuery);
+  EXPECT_EQ(claim("FROM t WHERE a = 1", false).kind, kQuery);
+  EXPECT_EQ(claim(" FROM t WHERE a = 1;", true).kind, kSeenQuery);
+  EXPECT_EQ(claim("FROM sys.queries", true).kind, kOther);
   for (const auto& run : runs) run->End();
-  EXPECT_FALSE(is_refused("FROM t WHERE a = 3", true));
+  EXPECT_EQ(gate->state, pgwire::Gate::State::kOpen);
 }
 
 TEST_F(QueryLogTest, TheReserveOfThreadsIsForShortWork) {

@@ -57,6 +57,35 @@ TEST_F(ConversationTest, AnswersAQueryInOneWriteWithoutDescribingIt) {
   EXPECT_EQ(backend_.TakeLog(), "[SELECT count(2)!][SELECT count(1)!]");
 }
 
+TEST_F(ConversationTest, RefusesALoneQueryUnparsedInEitherProtocol) {
+  EXPECT_EQ(Say(Parse("SELECT count(3)", "kept") + kSync), "1 ZI");
+  const std::string text = "SELECT count(1)";
+  for (const std::string& request :
+       {Query(text), Extended(text) + kSync, Bind("p", "kept") + Describe('P', "p") + Execute("p") + kSync,
+        Parse(text, "new") + Describe('S', "new") + Bind("", "new") + Execute() + kSync}) {
+    in_.Receive(request);
+    ASSERT_EQ(conversation_.ClaimForNext().kind, Claim::Kind::kQuery);
+    conversation_.RefuseNext(Error(sqlstate::kOverloaded, "full"));
+    EXPECT_EQ(Transcribe(out_), "E(53000) ZI");
+    EXPECT_EQ(backend_.TakeLog(), "");
+    EXPECT_TRUE(Say(request).contains("D(1)"));
+    backend_.TakeLog();
+  }
+}
+
+TEST_F(ConversationTest, ClaimsNothingElseAsALoneQuery) {
+  const std::string text = "SELECT count(1)";
+  Say(Parse("TRUNCATE t", "write") + kSync);
+  for (const std::string& request :
+       {Query(text) + Query(text), Extended(text) + Extended("TRUNCATE t") + kSync, Parse(text) + kSync,
+        Parse(text) + Bind("", "write") + Execute() + kSync, Bind("", "missing") + Execute() + kSync,
+        Frame('Q', std::string_view("count(\xff")), Query("BEGIN"), Query(text), Query("COMMIT"), Extended(text)}) {
+    in_.Receive(request);
+    EXPECT_EQ(conversation_.ClaimForNext().kind, Claim::Kind::kOther) << request;
+    Say("");
+  }
+}
+
 TEST_F(ConversationTest, AnswersTheSameWhenBytesArriveOneByOne) {
   std::string heard;
   for (const char byte : Parse("SELECT count(1)") + Bind() + Describe('P') + Execute() + kSync)

@@ -132,6 +132,38 @@ TEST_F(ServerTest, CancelsWhileEveryThreadIsBusy) {
   EXPECT_EQ(Ask(client, "SELECT count(1)"), "1");
 }
 
+TEST_F(ServerTest, AQueryThatItsGateHoldsBackCanStartBeCanceledTimeOutOrBeRefused) {
+  Start();
+  Client client = Connect();
+  const auto send_held = [&] {
+    backend_.gate->state = Gate::State::kBusy;
+    // A query that finds its connection still on a thread goes on at once.
+    ASSERT_TRUE(Eventually([&] {
+      std::this_thread::sleep_for(20ms);
+      PQsendQuery(client.get(), "SELECT count(1)");
+      const auto is_answered = [&] { return PQconsumeInput(client.get()) == 1 && PQisBusy(client.get()) == 0; };
+      Eventually([&] { return backend_.gate->waiting == 1 || is_answered(); });
+      return backend_.gate->waiting == 1 || Next(client).empty();
+    }));
+  };
+  send_held();
+  backend_.gate->state = Gate::State::kOpen;
+  EXPECT_EQ(Next(client), "1");
+  send_held();
+  Cancel(client);
+  EXPECT_EQ(Next(client), "57014");
+  send_held();
+  backend_.gate->state = Gate::State::kFull;
+  EXPECT_EQ(Next(client), "53000");
+  backend_.timeout = 1s;
+  send_held();
+  EXPECT_EQ(Next(client), "57014");
+  backend_.timeout = 0s;
+  send_held();
+  client.reset();
+  EXPECT_TRUE(Eventually([&] { return backend_.sessions == 0; }));
+}
+
 TEST_F(ServerTest, CancelsTheStatementOfAClientThatLeaves) {
   Start();
   ConnectAndHang().reset();

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+
+namespace varve::pgwire {
+
+// Tells the queries that wait for a thread whether their warehouse wants more of them. The backend keeps it up to date,
+// and the server reads it without a lock.
+struct Gate {
+  enum class State {
+    kOpen,
+    kBusy,  // Enough statements wait at the warehouse already, so further ones wait without a thread.
+    kFull,  // The warehouse would refuse further ones.
+  };
+
+  const std::string warehouse;
+  std::atomic<State> state = State::kOpen;
+  // When the warehouse was last slow for a reason that passes, such as empty caches. Its queue is then no overload.
+  std::atomic<Instant> last_excused = Instant();
+  // The server sets this to the number of queries that wait for a thread.
+  std::atomic<size_t> waiting = 0;
+};
+
+// What is known of a client's next request before it is parsed.
+struct Claim {
+  enum class Kind {
+    kOther,       // It is not known to be a lone query of tables, so it is never held back or refused unparsed.
+    kQuery,       // The shape of this query has been at a warehouse before.
+    kLightQuery,  // There it cost little.
+    kSeenQuery,   // This very text has been answered, so its result may be kept.
+  };
+
+  std::shared_ptr<Gate> gate;  // Null if the backend has no warehouses.
+  uint64_t user = 0;
+  Kind kind = Kind::kOther;
+  Duration timeout{};  // Zero for no limit.
+};
+
+}  // namespace varve::pgwire

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/time.h"
+
+// A statement may queue twice: for a thread of its coordinator, and then for its warehouse. Both queues have these
+// limits and give these errors.
+namespace varve::schedule {
+
+// A queue that has not emptied for this long is not a burst: it stands.
+inline constexpr Duration kLongestRush = 3s;
+// It is then cut to what starts within this time.
+inline constexpr Duration kStandingWait = 500ms;
+// So many may wait however few start, and each for so long.
+inline constexpr size_t kAlwaysQueued = 16;
+inline constexpr Duration kLongestWait = 60s;
+
+// `recent_starts` is how many have left the queue to run within the last kLongestRush.
+inline size_t RoomInStandingQueue(size_t recent_starts) {
+  return std::max<size_t>(kAlwaysQueued, recent_starts * kStandingWait / kLongestRush);
+}
+
+inline Error WarehouseOverloaded(std::string_view warehouse) {
+  return {sqlstate::kOverloaded, "warehouse \"{}\" is overloaded and its queue is full; try again, or enlarge it",
+          warehouse};
+}
+
+inline Error StatementTimedOut() { return {sqlstate::kCanceled, "canceling statement due to statement timeout"}; }
+
+}  // namespace varve::schedule
