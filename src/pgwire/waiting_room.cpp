@@ -90,13 +90,16 @@ std::vector<WaitingRoom::Refusal> WaitingRoom::Shed(Instant now) {
     Refuse(id, request.has_own_timeout ? schedule::StatementTimedOut() : Overloaded(gate), refusals);
   }
   for (Line& line : lines_ | std::views::values) {
-    const size_t room = RoomIn(line, now);
-    while (line.waiting > 0) {
-      const auto [length, newest, lane] = *line.by_length.rbegin();
-      const bool is_shut_out = line.state() == Gate::State::kFull && lane->running >= line.HeldFrom();
-      if (line.waiting <= room && !is_shut_out) break;
-      Refuse(newest, Overloaded(line.gate.get()), refusals);
+    const auto refuse_newest = [&](const Lane& lane) {
+      Refuse(*lane.waiting.rbegin(), Overloaded(line.gate.get()), refusals);
+    };
+    if (line.waiting > 0 && line.state() == Gate::State::kFull) {
+      const size_t held_from = line.HeldFrom();
+      for (const Lane* lane : line.turns | std::views::values | std::ranges::to<std::vector>()) {
+        for (size_t left = lane->running >= held_from ? lane->waiting.size() : 0; left > 0; --left) refuse_newest(*lane);
+      }
     }
+    for (const size_t room = RoomIn(line, now); line.waiting > room;) refuse_newest(*std::get<Lane*>(*line.by_length.rbegin()));
   }
   std::erase_if(lines_, [](auto& line) { return line.second.lanes.empty() && line.second.recent_starts.empty(); });
   return refusals;
