@@ -96,10 +96,12 @@ std::vector<WaitingRoom::Refusal> WaitingRoom::Shed(Instant now) {
     if (line.waiting > 0 && line.state() == Gate::State::kFull) {
       const size_t held_from = line.HeldFrom();
       for (const Lane* lane : line.turns | std::views::values | std::ranges::to<std::vector>()) {
-        for (size_t left = lane->running >= held_from ? lane->waiting.size() : 0; left > 0; --left) refuse_newest(*lane);
+        for (size_t left = lane->running >= held_from ? lane->waiting.size() : 0; left > 0; --left)
+          refuse_newest(*lane);
       }
     }
-    for (const size_t room = RoomIn(line, now); line.waiting > room;) refuse_newest(*std::get<Lane*>(*line.by_length.rbegin()));
+    for (const size_t room = RoomIn(line, now); line.waiting > room;)
+      refuse_newest(*std::get<Lane*>(*line.by_length.rbegin()));
   }
   std::erase_if(lines_, [](auto& line) { return line.second.lanes.empty() && line.second.recent_starts.empty(); });
   return refusals;

@@ -162,6 +162,8 @@ void Compactor::Visit(Merges& merges, const std::shared_ptr<catalog::Snapshot>& 
   if (is_awaited)
     spdlog::info("the sort of {} hurries, since derived files wait for it", catalog::DisplayName(definition.name));
   const bool is_hurried = is_awaited || is_hurried_(definition.id);
+  if (!is_hurried && services_.queries.PausesUpkeep(catalog::kDefaultWarehouse, Now() - last_unhurried_)) return;
+  if (!is_hurried) last_unhurried_ = Now();
   for (MergeTask& task : tasks) {
     task.plan.set_is_hurried(is_hurried);
     if (merges.HasRoomFor(task)) merges.Add(snapshot, definition, task);

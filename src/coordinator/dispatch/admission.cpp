@@ -102,6 +102,12 @@ std::shared_ptr<pgwire::Gate> Admission::GateOf(const std::string& warehouse) {
   return gate;
 }
 
+bool Admission::PausesUpkeep(const std::string& warehouse, Duration since_last) {
+  const auto gate = GateOf(warehouse);
+  const bool is_crowded = gate->state != pgwire::Gate::State::kOpen || gate->waiting >= schedule::kEnoughWaiting;
+  return is_crowded && since_last < kLongestPauseOfUpkeep;
+}
+
 void Admission::SetSupply(std::map<std::string, Supply> supply) {
   const std::lock_guard lock(mutex_);
   supply_ = std::move(supply);

@@ -21,6 +21,8 @@ class Admission {
   // For all warehouses together. Those in use share it equally, so one cannot take another's threads.
   static constexpr size_t kMostAtAllWarehouses = 1024;
 
+  static constexpr Duration kLongestPauseOfUpkeep = 10s;
+
   // A warehouse, as far as this coordinator knows.
   struct Supply {
     uint64_t threads = 0;
@@ -97,6 +99,9 @@ class Admission {
 
   // The gate follows that warehouse's queue. This does not take the queues' lock.
   std::shared_ptr<pgwire::Gate> GateOf(const std::string& warehouse);
+  // Whether a job that nobody waits for should be put off, since queries crowd the warehouse. `since_last` is how long
+  // ago the caller last began one, so that it does not starve.
+  bool PausesUpkeep(const std::string& warehouse, Duration since_last);
   void SetSupply(std::map<std::string, Supply> supply);
   std::map<std::string, Use> TakeUse();
   // Call many times a second.

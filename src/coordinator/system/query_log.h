@@ -167,6 +167,9 @@ class QueryLog {
   std::shared_ptr<QueryRun> BeginUnlisted(const std::string& warehouse);
   // Tells what is known of a text that has not been parsed. It waits for no lock that is held for long.
   pgwire::Claim ClaimFor(std::string_view sql, const std::string& warehouse, uint64_t user_id, bool may_be_kept);
+  bool PausesUpkeep(const std::string& warehouse, Duration since_last) const {
+    return admission_.PausesUpkeep(warehouse, since_last);
+  }
   void NoteMayBeKept(std::string_view sql) { seen_.Add(sql); }
   // How much output a new scan may have waiting.
   uint64_t ScanBufferBytes() const;

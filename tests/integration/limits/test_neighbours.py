@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
+from psycopg.pq import DiagnosticField
 
 from tests.support.metrics import metrics
 from tools.local_cluster import wait_until
@@ -83,6 +84,45 @@ def test_a_flood_of_distinct_queries_is_refused_without_a_thread_a_snapshot_or_a
     answers = {number: int(result.get_value(0, 0)) for number, result in enumerate(results) if result.ntuples}
     assert answers == {number: sum(range(1000)) + 1000 * number for number in answers}
     assert len(answers) == places
+
+
+@pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
+def test_queries_behind_a_busy_warehouse_wait_without_threads_and_keep_their_timeouts(make_cluster, protocol):
+    cluster = make_cluster(workers=1, worker_threads=2)
+    cluster.sql("CREATE TABLE t WITH (file_rows = 250, auto_compact = false) AS FROM range(1000) r(id)")
+    coordinator = psutil.Process(cluster.node("coordinator-0").pid)
+    query, flood = b"SELECT sum(id) FROM t", 700
+
+    def send(db):
+        match protocol:
+            case "simple":
+                db.pgconn.send_query(query)
+            case "extended":
+                db.pgconn.send_query_params(query, None)
+            case "prepared":
+                db.pgconn.send_query_prepared(b"tile", None)
+
+    def outcome(db):
+        result, _ = db.pgconn.get_result(), db.pgconn.get_result()
+        return result.get_value(0, 0) if result.ntuples else result.error_field(DiagnosticField.SQLSTATE)
+
+    with contextlib.ExitStack() as stack:
+        dbs = [stack.enter_context(contextlib.closing(cluster.connect())) for _ in range(flood)]
+        for db in dbs:
+            db.pgconn.prepare(b"tile", query)
+            db.execute("SET result_reuse = off; SET statement_timeout = '1500ms'")
+        total = str(dbs[0].execute(query).fetchone()[0]).encode()
+        cluster.pause("worker-main-0")
+        for db in dbs:
+            send(db)
+        # More have come than a warehouse has places, but none has waited for long enough to be refused.
+        assert {outcome(db) for db in dbs} == {b"57014"}
+        assert coordinator.num_threads() < flood / 2
+        cluster.resume("worker-main-0")
+        for db in dbs[-20:]:
+            db.execute("RESET statement_timeout")
+            send(db)
+            assert outcome(db) == total == b"499500"
 
 
 def test_nodes_stay_near_their_flags_beside_runaways_writes_and_faults(pytestconfig):

@@ -510,6 +510,15 @@ TEST_F(QueryLogTest, AKnownShapeIsClaimedAsAQueryAndItsGateFollowsTheQueue) {
   EXPECT_EQ(gate->state, pgwire::Gate::State::kOpen);
 }
 
+TEST_F(QueryLogTest, UpkeepPausesWhileQueriesWaitButNotForEver) {
+  const auto gate = admission.GateOf("main");
+  EXPECT_FALSE(log.PausesUpkeep("main", 1s));
+  gate->waiting = schedule::kEnoughWaiting;
+  EXPECT_TRUE(log.PausesUpkeep("main", 1s));
+  EXPECT_FALSE(log.PausesUpkeep("main", Admission::kLongestPauseOfUpkeep));
+  EXPECT_FALSE(log.PausesUpkeep("other", 1s));
+}
+
 TEST_F(QueryLogTest, TheReserveOfThreadsIsForShortWork) {
   const auto ordinary = WithUnread(0);
   const auto in_reserve = WithUnread(0);
