@@ -138,6 +138,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Stealing only where it pays](stealing-that-pays.md)
 - [Errors of one host, and a paused holder of a broadcast](sick-workers.md)
 - [Admission and fairness](admission.md)
+- [Overload: a fair queue for threads, and a short one at the warehouse](overload.md)
 - [Dashboards beside a stream of runaways](pacing.md)
 - [Keeping one statement from the others](neighbours.md)
 - [Statements that stay within memory and time](bounded-statements.md)

@@ -101,11 +101,4 @@ thread made a tile of 49 million rows long on a warehouse of two threads, where 
 it would make the analysts' 200 million rows short on 16 threads, so it got a floor of 64 million instead. That was
 reasoned, and not compared in a run.
 
-## The rules in full
-
-Statements that differ only in constants and comments have one *shape*, which is *light* if its last run took at most
-0.5 s of CPU for each thread. A new one is, if nine in ten new ones lately were. Overdue statements take no place from
-light shapes. Other work is *heavy* once it is [long on a worker](../docs/inside/scheduling.md#sharing-a-worker), or has
-computed for 25 ms on a coordinator. It rests while light work waits for cores (`heavy_work_rests_total`), but keeps a
-32nd of them. After running out of memory, it waits up to 30 s for others to free theirs before each new try. A light
-shape has a width of at most its files divided by the workers, and one thread for each 25 ms of its last run.
+[The internals](../docs/inside/scheduling.md#admission) have the rules in full, and [a later entry](overload.md) adds the queue for threads.
