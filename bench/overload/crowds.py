@@ -34,7 +34,7 @@ RECOVERY_S = 2
 
 class Tile(NamedTuple):
     first: int
-    count: int
+    length: int
 
     @property
     def sql(self) -> str:

@@ -127,7 +127,7 @@ AdmissionQueue::Appetite AdmissionQueue::AppetiteAt(Instant now) const {
   }));
   if (waiting >= Room(now)) return Appetite::kRefuses;
   // The last places are for those that are on their way already.
-  const bool has_enough = waiting >= kEnoughWaiting || entries_.size() >= capacity_.statements / 8 * 7;
+  const bool has_enough = waiting >= kEnoughWaiting || 8 * entries_.size() > 7 * capacity_.statements;
   return has_enough ? Appetite::kHasEnough : Appetite::kWantsMore;
 }
 
