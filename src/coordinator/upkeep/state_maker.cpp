@@ -2,6 +2,7 @@
 
 #include "base/in_parallel.h"
 #include "base/metrics.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
 #include "coordinator/write/bulk_load.h"
@@ -53,7 +54,7 @@ NewFiles WriteCells(const BuildTools& tools, const sql::pb::Summary& summary, co
   return files;
 }
 
-// Returns the positions of the touched cells of each of those files that has any, ascending.
+// Returns the positions of the touched cells of each of those files that has any, ascending, by its DataId.
 std::map<catalog::FileId, std::vector<uint32_t>> FindTouched(const sql::SummaryTarget& target,
                                                              const sql::pb::Summary& summary,
                                                              const sql::SummaryStep& step, const NewFiles& files) {
@@ -87,12 +88,15 @@ NewFiles TakeStep(const BuildTools& tools, const sql::SummaryTarget& target, con
   auto touched = FindTouched(target, summary, step, files);
   for (const std::vector<uint32_t>& positions : touched | std::views::values) expected_cells += positions.size();
   std::erase_if(files, [&](const catalog::pb::NewFile& file) {
-    return touched.contains(file.file().id()) && touched.at(file.file().id()).size() == file.file().row_count();
+    const auto positions = touched.find(catalog::DataId(file.file()));
+    if (positions == touched.end() || positions->second.size() < file.file().row_count()) return false;
+    touched.erase(positions);
+    return true;
   });
   // The masks are stored while the new cells are computed.
   const auto masks = tools.services.loader.NewMaskWriter();
   for (catalog::pb::NewFile& file : files) {
-    auto positions = touched.extract(file.file().id());
+    auto positions = touched.extract(catalog::DataId(file.file()));
     if (!positions) continue;
     masks->Add(file.file(), std::move(positions.mapped()), tools.upload.NewFileId(),
                [&file](const catalog::pb::NewFile& masked) { *file.mutable_file() = masked.file(); });
@@ -100,6 +104,8 @@ NewFiles TakeStep(const BuildTools& tools, const sql::SummaryTarget& target, con
   const sql::Probe query = sql::NewCells(target, summary, step, folded);
   const NewFiles added = query.text.empty() ? NewFiles() : WriteCells(tools, summary, query, expected_cells, pace);
   masks->Finish();
+  // A touched cell that stayed would be counted twice.
+  if (!touched.empty()) throw Error(sqlstate::kInternal, "internal error: touched cells lie in no file of their state");
   files.append_range(added);
   return files;
 }

@@ -28,7 +28,7 @@ struct SummaryStep {
 std::optional<SummaryStep> FindStep(const SummaryTarget& target, const SummaryAndState& from,
                                     std::span<const SummaryAndState> round, const catalog::Table* held);
 
-// Gives the ID of the entry and the position of each touched cell of those files.
+// Gives the data file's ID and the position of each touched cell of those files.
 Probe TouchedCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
                    const std::vector<catalog::pb::DataFile>& files);
 // Gives the step's new cells, merged with the untouched cells of the `folded` files. Its text is empty if there are
