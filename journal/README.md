@@ -10,6 +10,7 @@ file for each bug, under the number that tests and the known issues use.
 
 ## Figures and workloads
 
+- [The benchmark of record, and release 0.4.0 on it](benchmark-of-record.md)
 - [The baseline](baseline.md)
 - [The headline figures against their targets](headline.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
@@ -19,7 +20,7 @@ file for each bug, under the number that tests and the known issues use.
 - [What the fixes of 0.2.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.3.0 cost](cost-of-the-fixes-after-0.3.0.md)
 - [Timing everything besides dashboards](features.md)
-- [The retail portal, the workload of record](retail-workload.md)
+- [The retail portal](retail-workload.md)
 - [The retail workload without source files](retail-without-files.md)
 - [The retail portal with derived files](retail-with-derived-files.md)
 - [A second portal, written apart from the engine](marketplace-workload.md)

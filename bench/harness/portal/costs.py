@@ -36,7 +36,8 @@ def recent_costs(cluster: Cluster, traffic: Traffic) -> list[Cost]:
     by_text = {reply.query.sql[:COMPARED_CHARACTERS]: reply.query for reply in traffic.measured}
     records = cluster.sql(
         """SELECT sql, elapsed_ms, queued_ms, worker_cpu_ms, coordinator_cpu_ms, bytes_from_store,
-             files_total - files_pruned, coalesce(served_by, '') <> '', coalesce(savings, '') LIKE '%%kept result%%'
+             files_total - files_pruned, coalesce(served_by NOT LIKE 'not %%', false),
+             coalesce(savings, '') LIKE '%%kept result%%'
            FROM sys.queries WHERE state NOT IN ('queued', 'running') AND started_at >= to_timestamp(%s)""",
         [time.time() - time.monotonic() + traffic.start],
     )
