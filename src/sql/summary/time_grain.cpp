@@ -1,6 +1,7 @@
 #include "sql/summary/time_grain.h"
 
 #include <duckdb/common/enums/date_part_specifier.hpp>
+#include <duckdb/planner/column_binding_map.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/operator/logical_cte.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
@@ -11,12 +12,15 @@
 #include <ranges>
 
 #include "embedded/key_set_filter.h"
+#include "embedded/order_key.h"
+#include "sql/kernels/zone_clock.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/open_conditions.h"
 #include "sql/logical/statement_state.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/sign_grain.h"
 #include "sql/summary/star.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -50,6 +54,41 @@ std::optional<duckdb::ColumnBinding> TimestampColumn(duckdb::ClientContext& conn
 std::optional<duckdb::Value> ValueOf(duckdb::ClientContext& connection, const Expression& expression) {
   std::optional<duckdb::Value> value = ConstantOf(connection, expression);
   return value && !value->IsNull() ? value : std::nullopt;
+}
+
+// The instant of `x AT TIME ZONE 'a constant'`, or of a cast to the session's local time. Otherwise null.
+const Expression* InstantUnder(duckdb::ClientContext& connection, const Expression& local) {
+  if (local.return_type != LogicalType::TIMESTAMP) return nullptr;
+  const Expression* instant = nullptr;
+  if (local.GetExpressionClass() == ExpressionClass::BOUND_CAST && !IsInUtc(connection)) {
+    instant = local.Cast<duckdb::BoundCastExpression>().child.get();
+  } else if (IsCallOf(local, std::array{"timezone"})) {
+    const Expressions& arguments = local.Cast<duckdb::BoundFunctionExpression>().children;
+    if (arguments.size() == 2 && ValueOf(connection, *arguments[0])) instant = arguments[1].get();
+  }
+  return instant != nullptr && instant->return_type == LogicalType::TIMESTAMP_TZ ? instant : nullptr;
+}
+
+// Adds the cuts that the starts of `length`, and the `bounds`, make in a local time, among the instants of `range`.
+// False if the clocks change within one of those hours, or nothing is known of it.
+bool AddLocalCuts(kernels::ZoneClock clock, int64_t length, std::span<const int64_t> bounds,
+                  embedded::IntegerSet::Range range, std::vector<int64_t>& cuts) {
+  constexpr int64_t kMicrosOfHour = duckdb::Interval::MICROS_PER_HOUR;
+  constexpr int64_t kMostHours = 20 * 365 * 24;
+  if (range.low < 0 || range.high / kMicrosOfHour - range.low / kMicrosOfHour > kMostHours) return false;
+  for (int64_t hour = range.low / kMicrosOfHour; hour <= range.high / kMicrosOfHour; ++hour) {
+    const int32_t seconds = clock.ShiftOf(hour);
+    if (seconds == kernels::ZoneClock::kUneven || seconds % int32_t{kMinute} != 0) return false;
+    const int64_t shift = seconds * duckdb::Interval::MICROS_PER_SEC;
+    const int64_t first = hour * kMicrosOfHour + shift;
+    const auto cut_at = [&](int64_t local) {
+      if (local > first && local < first + kMicrosOfHour) cuts.push_back(local - shift);
+    };
+    std::ranges::for_each(bounds, cut_at);
+    // Minutes begin where UTC's do.
+    if (length >= kMicrosOfHour) cut_at(first - (first % length + length) % length + length);
+  }
+  return true;
 }
 
 // Tools shift a local time to let weeks begin on Sunday, or days at four. Gives what is shifted, and refines `use`.
@@ -100,6 +139,16 @@ Comparison AsComparison(const Expression& expression) {
   return {test.right.get(), {{duckdb::FlipComparisonExpression(test.GetExpressionType()), test.left.get()}}};
 }
 
+embedded::IntegerSet::Range RangeOf(const TableScanData& data, catalog::ColumnId column) {
+  const catalog::pb::ColumnStats stats = Unwatched(data.table)->Summarize(column);
+  const auto number = [](bool is_known, std::string_view key) {
+    return (is_known ? embedded::FromOrderKey(key, LogicalType::BIGINT) : std::nullopt)
+        .transform(duckdb::BigIntValue::Get);
+  };
+  return {number(stats.has_min(), stats.min()).value_or(INT64_MIN),
+          number(stats.has_max(), stats.max()).value_or(INT64_MAX)};
+}
+
 struct CutFinder {
   void Visit(duckdb::LogicalOperator& op) {
     for (const OperatorPtr& child : op.children) {
@@ -110,12 +159,31 @@ struct CutFinder {
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](ExpressionPtr* expression) {
       if (op.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION &&
           std::ranges::contains(names, BindingOf(**expression))) {
-        names.emplace_back(op.Cast<duckdb::LogicalProjection>().table_index, position);
+        AddName({op.Cast<duckdb::LogicalProjection>().table_index, position}, ZoneOf(*BindingOf(**expression)));
+      } else if (op.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION && IsLocalTime(**expression)) {
+        AddName({op.Cast<duckdb::LogicalProjection>().table_index, position}, expression->get());
       } else {
         Note(**expression);
       }
       ++position;
     });
+  }
+
+  bool IsLocalTime(const Expression& expression) const {
+    const Expression* instant = InstantUnder(connection, expression);
+    return instant != nullptr && std::ranges::contains(names, BindingOf(*instant)) && !ZoneOf(*BindingOf(*instant));
+  }
+
+  void AddName(duckdb::ColumnBinding name, const Expression* to_local) {
+    // The branches of a union could differ in their zones.
+    is_known &= !std::ranges::contains(names, name) || (to_local == nullptr && ZoneOf(name) == nullptr);
+    names.push_back(name);
+    if (to_local != nullptr) local_names[name] = to_local;
+  }
+
+  const Expression* ZoneOf(duckdb::ColumnBinding name) const {
+    const auto found = local_names.find(name);
+    return found != local_names.end() ? found->second : nullptr;
   }
 
   // Some operators pass a child's columns on under new names, without an expression that reads them.
@@ -125,7 +193,8 @@ struct CutFinder {
     if (set_operation == nullptr && !is_stored) return;
     for (const auto [position, column] : std::views::enumerate(child.GetColumnBindings())) {
       if (!std::ranges::contains(names, column)) continue;
-      if (set_operation != nullptr) names.emplace_back(set_operation->table_index, position);
+      if (set_operation != nullptr)
+        AddName({set_operation->table_index, static_cast<size_t>(position)}, ZoneOf(column));
       is_known &= !is_stored;
     }
   }
@@ -137,6 +206,18 @@ struct CutFinder {
       is_known &= !std::ranges::contains(names, BindingOf(expression));
       return duckdb::ExpressionIterator::EnumerateChildren(expression, [&](const Expression& part) { Note(part); });
     }
+    const Expression* to_local = ZoneOf(use->column);
+    if (!use->to_local && to_local == nullptr) return NoteBounds(expression);
+    // A local time that is taken for an instant again has passed through two zones.
+    is_known &= !use->to_local || to_local == nullptr;
+    std::vector<int64_t> bounds = std::exchange(cuts, {});
+    NoteBounds(expression);
+    std::swap(bounds, cuts);
+    is_known = is_known && AddLocalCuts({connection, use->to_local ? *use->to_local : *to_local},
+                                        use->local_grain * duckdb::Interval::MICROS_PER_SEC, bounds, range, cuts);
+  }
+
+  void NoteBounds(const Expression& expression) {
     if (const embedded::IntegerSet* keys = embedded::KeySetOf(expression)) {
       for (const auto& [low, high] : keys->ranges) {
         CutAt(low);
@@ -159,7 +240,9 @@ struct CutFinder {
   }
 
   duckdb::ClientContext& connection;
-  Bindings names;  // Of the column.
+  Bindings names;                     // Of the column, and of its local times.
+  embedded::IntegerSet::Range range;  // It encloses the times of the rows that pass the scan's filters.
+  duckdb::column_binding_map_t<const Expression*> local_names;  // Each has its change of zone.
   std::vector<int64_t> cuts;
   bool is_known = true;
 };
@@ -188,11 +271,22 @@ std::optional<TimeUse> AsTimeUse(duckdb::ClientContext& connection, const Expres
       use = UseOfUnit(call.children.size() == 1 ? call.function.name : "", false);
     }
   }
+  if (operand == nullptr || use.grain == 0) return std::nullopt;
+  if (!std::ranges::all_of(bounds | std::views::values, &Expression::IsFoldable)) return std::nullopt;
   if (reads_zone) operand = Unshifted(connection, *operand, use);
-  const auto column = operand != nullptr && use.grain != 0 ? TimestampColumn(connection, *operand) : std::nullopt;
-  if (!column || !std::ranges::all_of(bounds | std::views::values, &Expression::IsFoldable)) return std::nullopt;
-  if (reads_zone && operand->return_type == LogicalType::TIMESTAMP_TZ && !IsInUtc(connection)) return std::nullopt;
+  use.local_grain = reads_zone ? use.grain : 0;
+  if (const Expression* instant = InstantUnder(connection, *operand)) {
+    use.to_local = std::exchange(operand, instant)->Copy();
+  } else if (reads_zone && operand->return_type == LogicalType::TIMESTAMP_TZ && !IsInUtc(connection)) {
+    use.to_local = duckdb::BoundCastExpression::AddCastToType(connection, operand->Copy(), LogicalType::TIMESTAMP);
+  }
+  const auto column = TimestampColumn(connection, *operand);
+  if (!column) return std::nullopt;
   use.column = *column;
+  if (use.to_local) {
+    use.grain = std::min(use.grain, kHour);
+    use.names_class = false;
+  }
   return use;
 }
 
@@ -203,9 +297,15 @@ std::optional<std::vector<int64_t>> FindCuts(duckdb::ClientContext& connection, 
   const duckdb::ColumnBinding name(scan.table_index, std::ranges::find(scan.GetColumnIds(), index.GetPrimaryIndex(),
                                                                        &duckdb::ColumnIndex::GetPrimaryIndex) -
                                                          scan.GetColumnIds().begin());
-  CutFinder finder{connection, {name}};
+  CutFinder finder{connection, {name}, RangeOf(*AsTableScan(scan), column)};
   if (const auto filter = scan.table_filters.filters.find(index.GetPrimaryIndex());
       filter != scan.table_filters.filters.end()) {
+    // An optional filter may let any row pass, but a filter above the scan then drops it.
+    if (const auto passing = embedded::IntegersPassing(*filter->second, scan.GetColumnType(index));
+        passing && !passing->ranges.empty()) {
+      finder.range = {std::max(finder.range.low, passing->ranges.front().low),
+                      std::min(finder.range.high, passing->ranges.back().high)};
+    }
     finder.Note(*filter->second->ToExpression(duckdb::BoundColumnRefExpression(scan.GetColumnType(index), name)));
   }
   finder.Visit(plan);

@@ -163,10 +163,6 @@ const Expression* TimeChangingZone(const Expression& expression) {
 
 bool IsInUtc(duckdb::ClientContext& context) { return IsUtc(Setting(context, "TimeZone")) && IsGregorian(context); }
 
-std::string NameOfClock(duckdb::ClientContext& context) {
-  return Setting(context, "TimeZone") + ' ' + Setting(context, "Calendar");
-}
-
 Granule GranuleOf(duckdb::ClientContext& context, const Expression& expression, sql::kernels::Slot slot) {
   bool meets_zone = false;
   const int64_t micros = MicrosOf(context, expression, slot, meets_zone);

@@ -33,7 +33,5 @@ const duckdb::Expression* TimeChangingZone(const duckdb::Expression& expression)
 
 // And in the Gregorian calendar.
 bool IsInUtc(duckdb::ClientContext& context);
-// The session's zone and calendar, as a part of a key.
-std::string NameOfClock(duckdb::ClientContext& context);
 
 }  // namespace varve::exec::kernels

@@ -6,12 +6,13 @@
 #include "exec/kernels/terms/column_memo.h"
 #include "exec/kernels/terms/granule.h"
 #include "exec/kernels/terms/terms.h"
-#include "exec/kernels/terms/zone_clock.h"
+#include "sql/kernels/zone_clock.h"
 
 namespace varve::exec::kernels {
 namespace {
 
 using duckdb::Expression;
+using sql::kernels::ZoneClock;
 
 constexpr Granule kHours{duckdb::Interval::MICROS_PER_HOUR};
 constexpr int64_t kSecond = duckdb::Interval::MICROS_PER_SEC;
@@ -25,7 +26,7 @@ class ZoneShift : public Term {
  public:
   // `zone` is null if all rows have the same.
   ZoneShift(Terms& terms, const Expression& expression, const Expression& time, const Expression* zone)
-      : Term(terms, expression), time_type_(time.return_type), time_(terms.Get(time)), zone_(zone) {
+      : Term(terms, expression), time_(terms.Get(time)), zone_(zone) {
     if (zone != nullptr) zone_memo_.emplace(terms, *zone, 1);
   }
 
@@ -65,16 +66,7 @@ class ZoneShift : public Term {
   }
 
   std::unique_ptr<ZoneClock> NewClock(const duckdb::Value* zone) const {
-    sql::ExpressionPtr change = expression_.Copy();
-    auto time = duckdb::make_uniq<duckdb::BoundReferenceExpression>(time_type_, 0);
-    if (auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(change.get())) {
-      if (zone != nullptr) call->children[0] = duckdb::make_uniq<duckdb::BoundConstantExpression>(*zone);
-      call->children[1] = std::move(time);
-    } else {
-      change->Cast<duckdb::BoundCastExpression>().child = std::move(time);
-    }
-    change->ClearAlias();
-    return std::make_unique<ZoneClock>(terms_.scan().context, std::move(change), time_type_);
+    return std::make_unique<ZoneClock>(terms_.scan().context, expression_, zone);
   }
 
   Integers MoveEach(const Integers& times, const int64_t* zones, size_t count) {
@@ -101,12 +93,12 @@ class ZoneShift : public Term {
     const auto have_one_zone = [](const auto& a, const auto& b) { return a.first == b.first; };
     for (const auto rows : uneven_ | std::views::chunk_by(have_one_zone)) {
       std::ranges::transform(rows, moments_.get(), [&](const auto& row) { return times[row.second]; });
-      const int64_t* moved = clocks_[rows.front().first]->Move(moments_.get(), rows.size());
+      clocks_[rows.front().first]->Move({moments_.get(), rows.size()});
+      const int64_t* moved = moments_.get();
       for (const auto& row : rows) out[row.second] = *moved++;
     }
   }
 
-  const duckdb::LogicalType time_type_;
   Term& time_;
   const Expression* const zone_;
   std::optional<ColumnMemo> zone_memo_;

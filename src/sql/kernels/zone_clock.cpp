@@ -1,11 +1,12 @@
-#include "exec/kernels/terms/zone_clock.h"
+#include "sql/kernels/zone_clock.h"
+
+#include <duckdb/planner/expression/list.hpp>
 
 #include <absl/strings/str_cat.h>
 
 #include "base/bounded_map.h"
-#include "exec/kernels/terms/granule.h"
 
-namespace varve::exec::kernels {
+namespace varve::sql::kernels {
 namespace {
 
 constexpr int64_t kHour = duckdb::Interval::MICROS_PER_HOUR;
@@ -16,14 +17,34 @@ constexpr size_t kKeptBytes = 4 << 20;
 // A row group mostly covers less than a season, and a longer time mostly has a change of the clocks.
 constexpr int64_t kMostCommonHours = 2048;
 
+ExpressionPtr& TimeOf(duckdb::Expression& change) {
+  auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(&change);
+  return call != nullptr ? call->children.at(1) : change.Cast<duckdb::BoundCastExpression>().child;
+}
+
+ExpressionPtr OfFirstColumn(const duckdb::Expression& change, const duckdb::Value* zone) {
+  ExpressionPtr copy = change.Copy();
+  copy->ClearAlias();
+  TimeOf(*copy) = duckdb::make_uniq<duckdb::BoundReferenceExpression>(TimeOf(*copy)->return_type, 0);
+  if (zone != nullptr)
+    copy->Cast<duckdb::BoundFunctionExpression>().children[0] =
+        duckdb::make_uniq<duckdb::BoundConstantExpression>(*zone);
+  return copy;
+}
+
+std::string NameOf(duckdb::ClientContext& context, const duckdb::Expression& change) {
+  std::string name = absl::StrCat(change.ToString(), " ", change.return_type.ToString());
+  for (const char* setting : {"TimeZone", "Calendar"}) {
+    if (duckdb::Value value; context.TryGetCurrentSetting(setting, value))
+      absl::StrAppend(&name, " ", value.ToString());
+  }
+  return name;
+}
+
 }  // namespace
 
-ZoneClock::ZoneClock(duckdb::ClientContext& context, sql::ExpressionPtr change, const duckdb::LogicalType& input)
-    : change_(std::move(change)),
-      name_(absl::StrCat(change_->ToString(), " of ", input.ToString(), " in ", NameOfClock(context))),
-      executor_(context, *change_) {
-  input_.Initialize(duckdb::Allocator::DefaultAllocator(), {input});
-}
+ZoneClock::ZoneClock(duckdb::ClientContext& context, const duckdb::Expression& change, const duckdb::Value* zone)
+    : context_(context), change_(OfFirstColumn(change, zone)), name_(NameOf(context, *change_)) {}
 
 int32_t ZoneClock::CommonShift(int64_t first_hour, int64_t last_hour) {
   if (last_hour - first_hour > kMostCommonHours || first_hour < 0 ||
@@ -38,13 +59,14 @@ int32_t ZoneClock::CommonShift(int64_t first_hour, int64_t last_hour) {
   return common;
 }
 
-const int64_t* ZoneClock::Move(const int64_t* times, size_t count) {
-  input_.Reset();
-  ToVector({times}, count, input_.data[0]);
-  input_.SetCardinality(count);
-  duckdb::Vector& result = result_.Fresh(change_->return_type);
-  executor_.ExecuteExpression(input_, result);
-  return ToIntegers(result, count, moved_).value().values;
+void ZoneClock::Move(std::span<int64_t> times) {
+  duckdb::DataChunk input;
+  input.data.emplace_back(TimeOf(*change_)->return_type, duckdb::data_ptr_cast(times.data()));
+  input.SetCardinality(times.size());
+  duckdb::Vector moved(change_->return_type);
+  duckdb::ExpressionExecutor(context_, *change_).ExecuteExpression(input, moved);
+  moved.Flatten(times.size());
+  std::memmove(times.data(), moved.GetData(), times.size_bytes());
 }
 
 const ZoneClock::Span& ZoneClock::Fetch(size_t number) {
@@ -64,14 +86,13 @@ const ZoneClock::Span& ZoneClock::Fetch(size_t number) {
 }
 
 ZoneClock::Span ZoneClock::Measure(size_t number) {
-  static_assert(2 * kHoursPerSpan <= kBatchRows);
-  Buffer room;
-  int64_t* moments = room.get();
+  std::array<int64_t, 2 * kHoursPerSpan> moments{};
   for (size_t i = 0; i < kHoursPerSpan; ++i) {
     moments[2 * i] = static_cast<int64_t>(number * kHoursPerSpan + i) * kHour;
     moments[2 * i + 1] = moments[2 * i] + kHour - 1;
   }
-  const int64_t* moved = Move(moments, 2 * kHoursPerSpan);
+  auto moved = moments;
+  Move(moved);
   Span span;
   for (size_t i = 0; i < kHoursPerSpan; ++i) {
     const int64_t shift = moved[2 * i] - moments[2 * i];
@@ -83,4 +104,4 @@ ZoneClock::Span ZoneClock::Measure(size_t number) {
   return span;
 }
 
-}  // namespace varve::exec::kernels
+}  // namespace varve::sql::kernels

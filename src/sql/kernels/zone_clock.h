@@ -4,13 +4,13 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
-#include "exec/kernels/batches/values.h"
 #include "sql/logical/plan_tree.h"
 
-namespace varve::exec::kernels {
+namespace varve::sql::kernels {
 
 // Tells by how much one zone moves the times of each hour from 1970 to about 2100, for one thread. DuckDB is asked for
 // the first and the last moment of an hour. No zone has changed its clocks and changed them back within one, so if
@@ -21,8 +21,9 @@ class ZoneClock {
   // In place of a shift, for an hour in which the clocks change, or which is not covered.
   static constexpr int32_t kUneven = INT32_MIN;
 
-  // `change` is a cast or a call of AT TIME ZONE with a constant zone, which reads the time as its column 0.
-  ZoneClock(duckdb::ClientContext& context, sql::ExpressionPtr change, const duckdb::LogicalType& input);
+  // `change` is a cast between the two kinds of timestamp, or a call of AT TIME ZONE. Its time is ignored, and so is
+  // its zone if `zone` is given. Otherwise that must be a constant.
+  ZoneClock(duckdb::ClientContext& context, const duckdb::Expression& change, const duckdb::Value* zone = nullptr);
 
   // In seconds.
   int32_t ShiftOf(int64_t hour) {
@@ -31,8 +32,8 @@ class ZoneClock {
   }
   // The shift of all those hours, or kUneven if they differ or are many.
   int32_t CommonShift(int64_t first_hour, int64_t last_hour);
-  // Has DuckDB move each time. The result lasts until the next call of any method.
-  const int64_t* Move(const int64_t* times, size_t count);
+  // Has DuckDB move each of up to a vector of times.
+  void Move(std::span<int64_t> times);
 
  private:
   static constexpr size_t kHoursPerSpan = 256;
@@ -51,14 +52,11 @@ class ZoneClock {
   const Span& Fetch(size_t number);
   Span Measure(size_t number);
 
-  const sql::ExpressionPtr change_;
-  std::string name_;  // All that decides the shifts.
-  duckdb::ExpressionExecutor executor_;
-  duckdb::DataChunk input_;
-  VectorRoom result_;
-  IntegerRoom moved_;
+  duckdb::ClientContext& context_;
+  const ExpressionPtr change_;  // It reads the time as its column 0.
+  const std::string name_;      // All that decides the shifts.
   size_t first_span_ = 0;
   std::vector<std::shared_ptr<const Span>> spans_;  // Null until a row has needed it.
 };
 
-}  // namespace varve::exec::kernels
+}  // namespace varve::sql::kernels
