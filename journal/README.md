@@ -26,6 +26,7 @@ file for each bug, under the number that tests and the known issues use.
 - [A second portal, written apart from the engine](marketplace-workload.md)
 - [Does the speed carry over to a second schema?](second-schema.md)
 - [Filters, expressions and look-ups of unseen queries](unseen-queries.md)
+- [The SQL that BI tools write](sql-of-tools.md)
 
 ## Many hosts
 

@@ -11,9 +11,10 @@ SALES = """CREATE TABLE sales AS SELECT i % 3 AS shop, i % 97 AS amount, i / 40 
 # {local} is a time without a zone.
 IN_A_ZONE = [
     "SELECT ({local})::date, sum(amount) FROM sales GROUP BY 1",
-    "SELECT date_trunc('week', {local}), shop, count(*) FROM sales WHERE sold_at >= '2026-03-08 00:00+00' GROUP BY 1, 2",
+    "SELECT date_trunc('week', {local}), shop, count(*) FROM sales WHERE sold_at >= '2026-03-08' GROUP BY 1, 2",
     "SELECT to_char(date_trunc('month', {local}), 'YYYY-MM'), sum(amount) FROM sales GROUP BY 1",
-    "SELECT extract(isodow FROM at), extract(week FROM at), count(*) FROM (SELECT {local} AS at FROM sales) s GROUP BY 1, 2",
+    """SELECT extract(isodow FROM at), extract(week FROM at), count(*)
+         FROM (SELECT {local} AS at FROM sales) s GROUP BY 1, 2""",
     "SELECT shop, sum(amount) FROM sales WHERE {local} >= '2026-03-29' AND {local} < '2026-04-06' GROUP BY 1",
     "SELECT shop, sum(amount) FROM sales WHERE ({local})::date = '2026-03-29' GROUP BY 1",
 ]
