@@ -111,7 +111,6 @@ class Fragment : public OpenFragment {
       JoinOnce();
       if (reads_partitions()) return RunPartition(units.Next(), overflow);
       if (general_) return general_->RunInPieces(units, overflow);
-      if (setup_.plan.unites_neighbours()) return GroupNeighbours(tallies_.value(), *NewCursor(), units);
       if (groups_by_unit()) return GroupUnitByUnit(tallies_.value(), setup_.scanner, setup_.reads, *NewCursor(), units);
       if (const std::unique_ptr<Tally> tally = NewTally()) {
         tally->Add(units);
@@ -166,7 +165,7 @@ class Fragment : public OpenFragment {
 
   duckdb::ClientContext& context() const { return *connection_->context; }
 
-  bool groups_by_unit() const { return setup_.plan.whole_scan().has_own_keys() || setup_.plan.unites_neighbours(); }
+  bool groups_by_unit() const { return setup_.plan.whole_scan().has_own_keys(); }
   bool reads_partitions() const { return setup_.plan.driven_by_partitions(); }
 
   // The kernels' groups cannot spill, so a partition with too many is left to the general path.

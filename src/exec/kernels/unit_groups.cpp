@@ -46,51 +46,33 @@ std::vector<KeyRange> OwnKeysOf(const sql::pb::OwnKeys& keys, const duckdb::Logi
   return own;
 }
 
-// Sends the groups of one aggregation after another to a run's output.
-class GroupSender {
- public:
-  explicit GroupSender(const TallySetup& setup) : output_(setup.NewOutput()) {
-    groups_.Initialize(duckdb::Allocator::DefaultAllocator(), setup.pipeline.types(), kBatchRows);
-  }
-
-  void Send(Aggregation& aggregation, bool is_whole) {
-    if (aggregation.groups() == 0) return;
-    aggregation.Close(is_whole);
-    for (; aggregation.Next(groups_); groups_.Reset()) output_.Append(groups_);
-  }
-
-  Output& output() { return output_; }
-
- private:
-  Output output_;
-  duckdb::DataChunk groups_;
-};
-
 class UnitGroups {
  public:
   UnitGroups(const TallySetup& setup, Cursor& cursor)
       : setup_(setup),
         cursor_(cursor),
         key_(cursor.terms().Get(*setup.pipeline.outputs.at(setup.plan.whole_scan().own_keys().group()))),
-        sender_(setup),
-        unfinished_(cursor.terms(), &setup.numberings, nullptr) {}
+        output_(setup.context, setup.pipeline, setup.plan, setup.shuffles),
+        unfinished_(cursor.terms(), &setup.numberings, nullptr) {
+    groups_.Initialize(duckdb::Allocator::DefaultAllocator(), setup.pipeline.types(), kBatchRows);
+  }
 
   // The cursor's current one.
   void AddUnit(KeyRange own) {
     Aggregation complete(cursor_.terms(), &setup_.numberings, nullptr);
     cursor_.selector().Finish([&](const Batch& batch) { Divide(batch, own, complete); });
-    sender_.Send(complete, true);
+    Send(complete, true);
   }
 
   bool IsFull() {
     const size_t memory = duckdb::BufferManager::GetBufferManager(setup_.context).GetMaxMemory();
     return unfinished_.all_bytes() > std::min(kFullBytes, memory / kFullShare) || unfinished_.is_nearly_full() ||
-           sender_.output().IsFull();
+           output_.IsFull();
   }
 
   std::string Finish() {
-    sender_.Send(unfinished_, false);
-    return sender_.output().Finish();
+    Send(unfinished_, false);
+    return output_.Finish();
   }
 
  private:
@@ -112,11 +94,18 @@ class UnitGroups {
     }
   }
 
+  void Send(Aggregation& aggregation, bool is_whole) {
+    if (aggregation.groups() == 0) return;
+    aggregation.Close(is_whole);
+    for (; aggregation.Next(groups_); groups_.Reset()) output_.Append(groups_);
+  }
+
   const TallySetup& setup_;
   Cursor& cursor_;
   Term& key_;
-  GroupSender sender_;
+  Output output_;
   Aggregation unfinished_;
+  duckdb::DataChunk groups_;
   Batch part_;
   Buffer flags_, positions_;
 };
@@ -142,17 +131,6 @@ std::string GroupUnitByUnit(const TallySetup& setup, scan::FileScanner& scanner,
     groups.AddUnit(own.at(unit->row_group));
   }
   return groups.Finish();
-}
-
-std::string GroupNeighbours(const TallySetup& setup, Cursor& cursor, columns::UnitSource& units) {
-  GroupSender sender(setup);
-  while (!sender.output().IsFull() && cursor.Start(units.Next())) {
-    Aggregation groups(cursor.terms(), &setup.numberings, nullptr);
-    groups.UniteOnlyNeighbours();
-    cursor.selector().Finish([&](const Batch& batch) { groups.Add(batch); });
-    sender.Send(groups, false);
-  }
-  return sender.output().Finish();
 }
 
 }  // namespace varve::exec::kernels

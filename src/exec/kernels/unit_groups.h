@@ -13,7 +13,4 @@ std::string GroupUnitByUnit(const TallySetup& setup, scan::FileScanner& scanner,
                             const std::shared_ptr<cache::ReadContext>& reads, Cursor& cursor,
                             columns::UnitSource& units);
 
-// One run of a plan that unites only neighbours. Each unit's groups are sent while they are in the processor's cache.
-std::string GroupNeighbours(const TallySetup& setup, Cursor& cursor, columns::UnitSource& units);
-
 }  // namespace varve::exec::kernels

@@ -26,7 +26,6 @@ class PartialAggregate : public duckdb::LogicalAggregate {
 
   std::optional<pb::WholeScan> whole_scan;
   std::vector<uint32_t> repeating_columns;
-  bool unites_neighbours = false;
 };
 
 // What the parts would group by beside the aggregate's own groups. Nothing if it needs all its rows in one place.

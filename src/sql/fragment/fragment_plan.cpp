@@ -124,7 +124,6 @@ OperatorPtr ReadShuffles(LogicalOperator& placeholder, const pb::OperatorNote& n
 void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::FragmentPlan& plan) {
   if (const auto* partial = dynamic_cast<const PartialAggregate*>(&aggregate)) {
     plan.mutable_repeating_columns()->Assign(partial->repeating_columns.begin(), partial->repeating_columns.end());
-    plan.set_unites_neighbours(partial->unites_neighbours);
     if (partial->whole_scan) *plan.mutable_whole_scan() = *partial->whole_scan;
   }
   for (size_t position = 0; position < aggregate.expressions.size(); ++position) {

@@ -214,10 +214,6 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
         (partial_rows >= kMostGroupsForSets && partial_rows * kFewestRowsPerGroup > RowsOf(*child));
     const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
                                               keys.size() == aggregate.groups.size() && LieScattered(child, keys));
-    if (sends_rows && extra_groups) {
-      AddPartialAggregate(binder_, aggregate, Distincts::kAsGroups).unites_neighbours = true;
-      return AfterGrouping(BringTogether(child, {}, GroupsOfEverySet(aggregate)), aggregate);
-    }
     const auto by_unit = sends_rows || !extra_groups->empty() ? std::nullopt : ExpectWholeGroups(aggregate);
     return MergeOnWorkers(aggregate, *input, sends_rows ? std::nullopt : std::optional(distincts),
                           sent_rows + collected_bytes / kCollectedBytesPerRow, by_unit ? by_unit : whole_scan);

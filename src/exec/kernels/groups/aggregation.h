@@ -18,7 +18,6 @@ class Aggregation {
 
   // As for a Grouping.
   void Expect(uint64_t groups, uint64_t most_direct);
-  void UniteOnlyNeighbours() { grouping_.UniteOnlyNeighbours(); }
   void Add(const Batch& batch);
   // Takes over the rows of another of the same pipeline and sides, which is of no use afterwards. If it cannot, it
   // gives false and changes neither.

@@ -16,10 +16,6 @@ class Grouping {
 
   // Before the first batch. With `most_direct`, as in KeyTable::AllowDirect, there may be groups without rows.
   void Expect(uint64_t groups, uint64_t most_direct);
-  // Before the first batch. Equal keys may then get several numbers, unless their rows are neighbours.
-  void UniteOnlyNeighbours() {
-    if (table_) table_->CompareOnlyNeighbours();
-  }
   bool may_have_empty_groups() const { return table_ && table_->is_direct(); }
   // Each row's group.
   const int64_t* Assign(const Batch& batch);

@@ -176,26 +176,6 @@ bool KeyTable::AssignAscending(std::span<const Integers> keys, size_t count) {
   return true;
 }
 
-void KeyTable::AssignByNeighbours(std::span<const Integers> keys, size_t count) {
-  int64_t* __restrict differs = scratch_.Fill(0, count);
-  differs[0] = 1;
-  for (const Integers& key : keys) {
-    for (const int64_t* items : {key.values, key.nulls}) {
-      for (size_t row = 1; items != nullptr && row < count; ++row) differs[row] |= items[row] ^ items[row - 1];
-    }
-  }
-  int64_t* ids = ids_.get();
-  int64_t* new_rows = new_rows_.get();
-  const auto known = static_cast<int64_t>(size_);
-  int64_t added = 0;
-  for (size_t row = 0; row < count; ++row) {
-    new_rows[added] = static_cast<int64_t>(row);
-    added += differs[row] != 0 ? 1 : 0;
-    ids[row] = known + added - 1;
-  }
-  new_count_ = added;
-}
-
 void KeyTable::AssignInArray(const int64_t* words, size_t count) {
   int64_t* ids = ids_.get();
   if (!simd::LookUp(array_.data(), words_, static_cast<int64_t>(first_word_), words, count, ids)) return;
@@ -277,12 +257,6 @@ void KeyTable::AssignByComparing(std::span<const Integers> keys, size_t count) {
 const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
   rows_seen_ += count;
   if (is_direct() || (layout_ == Layout::kNone && TryDirect(keys, count))) return AssignDirectly(keys, count);
-  if (layout_ == Layout::kNeighbours) {
-    Cover(keys);
-    AssignByNeighbours(keys, count);
-    AppendNewRows(keys);
-    return ids_.get();
-  }
   if (layout_ == Layout::kNone || layout_ == Layout::kAscending) {
     Cover(keys);
     // Long runs of one key are cheaper to look up in an array.

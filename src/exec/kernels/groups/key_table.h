@@ -21,9 +21,6 @@ class KeyTable {
   void AllowDirect(uint64_t most_words) { most_direct_words_ = most_words; }
   bool is_direct() const { return layout_ == Layout::kDirect; }
 
-  // Before the first batch. A tuple then gets a new number unless it repeats the one before it, and nothing is hashed.
-  void CompareOnlyNeighbours() { layout_ = Layout::kNeighbours; }
-
   // NULL is a value like any other.
   const int64_t* Assign(std::span<const Integers> keys, size_t count);
   // The rows of the last batch whose tuples were new.
@@ -38,7 +35,7 @@ class KeyTable {
   size_t bytes() const;
 
  private:
-  enum class Layout : uint8_t { kNone, kNeighbours, kDirect, kAscending, kArray, kPacked, kCompared };
+  enum class Layout : uint8_t { kNone, kDirect, kAscending, kArray, kPacked, kCompared };
 
   struct Column {
     std::vector<int64_t> values;  // By ID, and padded. A NULL is 0.
@@ -73,7 +70,6 @@ class KeyTable {
   Integers DirectKeyOf(size_t key, const int64_t* ids, size_t count, IntegerRoom& room) const;
   // False, having done nothing, unless they go on ascending.
   bool AssignAscending(std::span<const Integers> keys, size_t count);
-  void AssignByNeighbours(std::span<const Integers> keys, size_t count);
   void AssignInArray(const int64_t* words, size_t count);
   void AssignInSlots(const int64_t* tags, size_t count, const auto& prefetch, const auto& is_same);
   void AssignByComparing(std::span<const Integers> keys, size_t count);
