@@ -56,7 +56,7 @@ constexpr double kRiskFactor = 32;
 
 // A large set is cut into this many parts, or fewer if their counts would otherwise be over kMostPartCounts.
 constexpr double kUsualParts = 64;
-constexpr double kMostPartCounts = 20'000;
+constexpr double kMostPartCounts = 1000;
 // But a part of a hash set must fit one thread, even if all rows have different values.
 constexpr double kMostRowsPerHashedPart = 1'000'000;
 constexpr double kMostParts = 1024;
