@@ -99,7 +99,8 @@ Bound ResolveDifference(ClientContext& connection, Arguments& operands) {
     for (Bound& time : operands)
       time = SinceMidnight(connection, BindCast(connection, std::move(time), LogicalType::TIME));
   }
-  if (count(LogicalType::TIMESTAMP_TZ) == 0 || IsInUtc(connection)) return nullptr;
+  // In UTC, DuckDB's difference is right too, but it takes microseconds since it counts days by a calendar.
+  if (count(LogicalType::TIMESTAMP_TZ) < (IsInUtc(connection) ? 2 : 1)) return nullptr;
   Bound difference = BindCall(connection, "-", std::move(operands));
   auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(difference.get());
   if (call == nullptr || call->return_type != LogicalType::INTERVAL) return difference;
