@@ -28,6 +28,8 @@ constexpr uint64_t kRowsPerStage = 500'000;
 constexpr uint64_t kLeastWaitingThreads = 8;
 // Shuffling a row costs about as much as building this many.
 constexpr uint64_t kBuildsPerShuffledRow = 1;
+// A bit for each key is this many times cheaper to make than a hash table.
+constexpr uint64_t kKeysPerBuild = 8;
 // A side whose keys can filter the other goes first even if it is this many times as large.
 constexpr uint64_t kMaxFirstSideRatio = 4;
 
@@ -37,6 +39,15 @@ size_t ChooseFirstSide(LogicalOperator& join) {
   const bool only_left_filters = MayFilter(join, 1) && DropsRows(*join.children[0]) && !DropsRows(*join.children[1]);
   const uint64_t ratio = only_left_filters ? kMaxFirstSideRatio : 1;
   return join.children[0]->estimated_cardinality / ratio < join.children[1]->estimated_cardinality ? 0 : 1;
+}
+
+// Whether the join only asks if `side` has an integer, which the kernels answer from a bit for each key.
+bool OnlyTestsKeys(LogicalOperator& join, size_t side) {
+  if (join.type != LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
+  const auto& test = join.Cast<duckdb::LogicalComparisonJoin>();
+  return test.join_type == (side == 1 ? JoinType::SEMI : JoinType::RIGHT_SEMI) && !test.predicate &&
+         test.conditions.size() == 1 && test.conditions[0].comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
+         kernels::IsNarrowInteger(test.conditions[0].left->return_type);
 }
 
 // Rows that an outer join fills with NULLs are not where their keys would be.
@@ -138,7 +149,7 @@ Distribution Placer::PlaceJoinInSteps(LogicalOperator& join, size_t first, const
   };
   if (inputs[second] && DistributesOver(join, second) && FitsEveryWorker(*join.children[first])) {
     const bool aligned = partitioned_by(first) && partitioned_by(first) == partitioned_by(second);
-    const bool cheaper = !aligned && IsBroadcastCheaper(*join.children[first], *join.children[second]);
+    const bool cheaper = !aligned && IsBroadcastCheaper(join, first);
     if (!can_shuffle || cheaper || options_.always_broadcast) return Broadcast(join, first, *inputs[second]);
   }
   if (!can_shuffle) {
@@ -171,8 +182,10 @@ bool Placer::FitsEveryWorker(LogicalOperator& op) const {
   return rows && rows->bytes() < (dynamic_cast<LogicalShuffled*>(&op) ? options_.broadcast_bytes : options_.sent_bytes);
 }
 
-bool Placer::IsBroadcastCheaper(LogicalOperator& side, LogicalOperator& other) {
-  const uint64_t repeated_builds = side.estimated_cardinality * (std::max(CountWorkers(), kLeastWaitingThreads) - 1);
+bool Placer::IsBroadcastCheaper(LogicalOperator& join, size_t side) {
+  const LogicalOperator& other = *join.children[1 - side];
+  const uint64_t builds = join.children[side]->estimated_cardinality / (OnlyTestsKeys(join, side) ? kKeysPerBuild : 1);
+  const uint64_t repeated_builds = builds * (std::max(CountWorkers(), kLeastWaitingThreads) - 1);
   return options_.gathered_rows > 0 &&
          repeated_builds <= kRowsPerStage + other.estimated_cardinality * kBuildsPerShuffledRow;
 }

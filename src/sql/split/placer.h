@@ -97,7 +97,7 @@ class Placer {
   Distribution PlaceJoinInSteps(duckdb::LogicalOperator& join, size_t first, const Distribution& placed);
   std::optional<size_t> FindRepeatedSide(duckdb::LogicalOperator& join);
   bool FitsEveryWorker(duckdb::LogicalOperator& op) const;
-  bool IsBroadcastCheaper(duckdb::LogicalOperator& side, duckdb::LogicalOperator& other);
+  bool IsBroadcastCheaper(duckdb::LogicalOperator& join, size_t side);
   Distribution Broadcast(duckdb::LogicalOperator& join, size_t side, Partitioning other);
   void AddNullWitness(duckdb::LogicalComparisonJoin& join);
   uint64_t CountWorkers();
