@@ -1,7 +1,6 @@
 #include "exec/kernels/groups/key_table.h"
 
 #include <bit>
-#include <numeric>
 #include <ranges>
 
 #include "columns/integers.h"
@@ -21,8 +20,6 @@ constexpr size_t kFirstSlots = 4 * kBatchRows;
 // Below this a table grows fourfold, which halves the moving.
 constexpr size_t kSmallSlots = 1 << 18;
 constexpr size_t kPrefetchedRows = 32;
-// Where neighbours seldom repeat each other, looking for that must cost next to nothing.
-constexpr int kBatchesBetweenLooks = 31;
 
 // No two words give the same.
 uint32_t Scramble(uint32_t word) {
@@ -257,43 +254,6 @@ void KeyTable::AssignByComparing(std::span<const Integers> keys, size_t count) {
   });
 }
 
-void KeyTable::AssignByHashing(std::span<const Integers> keys, size_t count) {
-  if (layout_ == Layout::kCompared) return AssignByComparing(keys, count);
-  AssignInSlots(Tags(keys, count), count, [](Slot) {}, [](uint32_t, size_t) { return true; });
-}
-
-// The lines of one order lie together, and still do after a shuffle.
-bool KeyTable::AssignByRuns(std::span<const Integers> keys, size_t count) {
-  if (count < kBatchRows / 8 || batches_until_look_-- > 0) return false;
-  int64_t* __restrict differs = scratch_.Fill(0, count);
-  differs[0] = 1;
-  for (const Integers& key : keys) {
-    for (const int64_t* items : {key.values, key.nulls}) {
-      for (size_t row = 1; items != nullptr && row < count; ++row) differs[row] |= items[row] != items[row - 1] ? 1 : 0;
-    }
-  }
-  const size_t runs = std::reduce(differs, differs + count);
-  batches_until_look_ = 3 * runs <= 2 * count ? 0 : kBatchesBetweenLooks;
-  if (batches_until_look_ != 0) return false;
-
-  if (!runs_) runs_ = std::make_unique<Runs>();
-  runs_->keys.assign_range(keys);
-  runs_->rooms.resize(keys.size());
-  int64_t* starts = runs_->starts.get();
-  simd::ListFlags(differs, 1, count, starts);
-  std::inclusive_scan(differs, differs + count, runs_->of_rows.get(), std::plus(), int64_t{-1});
-  for (auto [key, room] : std::views::zip(runs_->keys, runs_->rooms)) {
-    simd::LookUp(std::exchange(key.values, room.values.get()), kBatchRows, starts, runs, room.values.get());
-    if (key.nulls != nullptr)
-      simd::LookUp(std::exchange(key.nulls, room.nulls.get()), kBatchRows, starts, runs, room.nulls.get());
-  }
-  AssignByHashing(runs_->keys, runs);
-  for (int64_t& row : std::span(new_rows_.get(), new_count_)) row = starts[row];
-  std::copy_n(ids_.get(), runs, starts);
-  simd::LookUp(starts, kBatchRows, runs_->of_rows.get(), count, ids_.get());
-  return true;
-}
-
 const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
   rows_seen_ += count;
   if (is_direct() || (layout_ == Layout::kNone && TryDirect(keys, count))) return AssignDirectly(keys, count);
@@ -317,8 +277,10 @@ const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
   new_count_ = 0;
   if (layout_ == Layout::kArray) {
     AssignInArray(Pack(keys, count), count);
-  } else if (!AssignByRuns(keys, count)) {
-    AssignByHashing(keys, count);
+  } else if (layout_ == Layout::kPacked) {
+    AssignInSlots(Tags(keys, count), count, [](Slot) {}, [](uint32_t, size_t) { return true; });
+  } else {
+    AssignByComparing(keys, count);
   }
   AppendNewRows(keys);
   return ids_.get();

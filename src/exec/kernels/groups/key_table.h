@@ -73,9 +73,6 @@ class KeyTable {
   void AssignInArray(const int64_t* words, size_t count);
   void AssignInSlots(const int64_t* tags, size_t count, const auto& prefetch, const auto& is_same);
   void AssignByComparing(std::span<const Integers> keys, size_t count);
-  void AssignByHashing(std::span<const Integers> keys, size_t count);
-  // It hashes only the rows that differ from the one before them. False, having done nothing, unless those are few.
-  bool AssignByRuns(std::span<const Integers> keys, size_t count);
   void AppendNewRows(std::span<const Integers> keys);
 
   std::vector<Column> columns_;
@@ -92,15 +89,6 @@ class KeyTable {
   uint64_t most_direct_words_ = 0;
   std::unique_ptr<KeyTable> outside_;
   std::vector<IntegerRoom> outside_rooms_;
-
-  // The first row of each run of equal tuples in a batch.
-  struct Runs {
-    Buffer starts, of_rows;
-    std::vector<Integers> keys;
-    std::vector<IntegerRoom> rooms;
-  };
-  std::unique_ptr<Runs> runs_;
-  int batches_until_look_ = 0;
 
   size_t new_count_ = 0;
   Buffer ids_, new_rows_, packed_, scratch_, misses_;
