@@ -1,5 +1,6 @@
 #include "sql/estimates/cardinality.h"
 
+#include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/operator/list.hpp>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <map>
 #include <ranges>
 
+#include "embedded/integer_set.h"
 #include "sql/estimates/earlier_result.h"
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_filter.h"
@@ -59,6 +61,27 @@ double InAllFiles(double values, const TableScanData& data) {
   const double share = values / largest;
   if (share < kLeastGrowingShare || share > 1) return values;
   return values * std::pow(static_cast<double>(RowsInFiles(data)) / largest, share);
+}
+
+// It heeds only comparisons with constants, since a set of keys can be long and may not be enforced.
+embedded::IntegerSet IntegersLeftBy(const duckdb::TableFilter& filter, const duckdb::LogicalType& type) {
+  if (filter.filter_type == duckdb::TableFilterType::CONSTANT_COMPARISON)
+    return embedded::IntegersPassing(filter, type).value_or(embedded::AllIntegers());
+  embedded::IntegerSet left = embedded::AllIntegers();
+  if (filter.filter_type != duckdb::TableFilterType::CONJUNCTION_AND) return left;
+  for (const auto& part : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters)
+    left = embedded::Intersection(left, IntegersLeftBy(*part, type));
+  return left;
+}
+
+// Gives the most values that the scan's own filters leave in a column.
+double CountValuesLeft(duckdb::LogicalGet& get, duckdb::idx_t column) {
+  const auto filter = get.table_filters.filters.find(column);
+  if (filter == get.table_filters.filters.end() || duckdb::IsVirtualColumn(column)) return kMaxRows;
+  double values = 0;
+  for (const auto [low, high] : IntegersLeftBy(*filter->second, get.returned_types[column]).ranges)
+    values += static_cast<double>(__int128{high} - low + 1);
+  return values;
 }
 
 class Estimator {
@@ -195,14 +218,17 @@ class Estimator {
   }
 
   Spread OfTable(duckdb::LogicalGet& get, const TableScanData& data, ColumnBinding column) const {
-    const auto statistics =
-        get.function.statistics(context_, &data, get.GetColumnIds()[column.column_index].GetPrimaryIndex());
+    const duckdb::idx_t index = get.GetColumnIds()[column.column_index].GetPrimaryIndex();
+    const auto statistics = get.function.statistics(context_, &data, index);
     double values = statistics ? static_cast<double>(statistics->GetDistinctCount()) : 0;
     if (values == 0) values = data.table ? static_cast<double>(data.table->row_count()) : RowsOf(get);
     const auto possible = static_cast<double>(CountPossibleValues(statistics.get()).value_or(UINT64_MAX));
     values = std::max(values, std::min(InAllFiles(values, data), possible));
     const bool is_unique = data.table && values >= kUniqueShare * static_cast<double>(data.table->row_count());
-    return {.values = values, .in_table = values, .is_unique = is_unique, .deciders = {{&get}}};
+    return {.values = std::min(values, CountValuesLeft(get, index)),
+            .in_table = values,
+            .is_unique = is_unique,
+            .deciders = {{&get}}};
   }
 
   duckdb::ClientContext& context_;

@@ -58,6 +58,20 @@ def test_a_year_of_a_long_calendar_is_known_to_be_half_of_the_facts(db, join, ke
     assert "; shuffled" in plan, plan
 
 
+def test_a_filtered_column_makes_no_more_groups_than_the_filter_has_values(db):
+    query = "SELECT day_id, cents, count(*) FROM sales {} GROUP BY 1, 2"
+    assert "; shuffled" in plan_of(db, query.format(""))
+    assert "; shuffled" not in plan_of(db, query.format("WHERE day_id BETWEEN 36600 AND 36606"))
+
+
+def test_the_keys_of_a_semi_join_are_broadcast_though_they_are_many(db):
+    query = """SELECT shop, count(*) FROM sales
+        WHERE buyer IN (SELECT buyer + 1 FROM sales WHERE cents BETWEEN 1 AND 50 AND {}) GROUP BY 1 ORDER BY 1"""
+    plan = plan_of(db, query.format("random() < 2"), "EXPLAIN ANALYZE")
+    assert plan.count("; shuffled") == 1, plan
+    assert db.execute(query.format("random() < 2")).fetchall() == db.execute(query.format("true")).fetchall()
+
+
 def test_columns_that_one_dimension_decides_make_no_more_groups_than_it_has_rows(db):
     plan = plan_of(
         db,
