@@ -127,6 +127,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Running shuffles](shuffle-runtime.md)
 - [Spares of shuffled rows](spares-of-shuffles.md)
 - [TPC-H on eight workers, sorted keys, and exports](analysts-on-many-workers.md)
+- [Sets for many groups, and plans that survive their estimates](sets-for-many-groups.md)
 - [What a tile costs its worker](cost-of-a-tile.md)
 - [Where a worker's time goes](cost-of-a-worker.md)
 - [An allocator without one lock, which still counts](allocator.md)
