@@ -85,8 +85,8 @@ I expected sets to halve the retail portal's own ad hoc queries. In a sample of 
 | Design | Gain | Why it is not kept |
 |---|---|---|
 | Sets, though each has one or two values | 559 to 543, one run | A set costs as much as the four rows that it replaces |
-| Uniting only neighbouring rows before the shuffle (commit RUNS1) | 803 to 448, and 331 to 340 with a stricter filter | Without runs, 647 became 1,340, and the planner cannot tell which it will be |
-| Hashing only the first row of a run (commit RUNS2) | 6% over six queries | It does not repay 45 lines in every grouping |
+| Uniting only neighbouring rows before the shuffle (commit 2e0ce1bf) | 803 to 448, and 331 to 340 with a stricter filter | Without runs, 647 became 1,340, and the planner cannot tell which it will be |
+| Hashing only the first row of a run (commit b6a9c385) | 6% over six queries | It does not repay 45 lines in every grouping |
 
 The second would win if a partial sum cost no more to shuffle than a plain value, since it could then always be used.
 
