@@ -49,6 +49,11 @@ std::string FetchName(const ChunkId& id) { return id.form.empty() ? EntryName(id
 
 bool IsJoined(const ChunkId& id, const ReadContext& context) { return context.is_joined && context.is_joined(id.file); }
 
+bool CountUse(DiskCache& cache, std::string_view name, const ChunkId& id, const ReadContext& context) {
+  const auto key = context.placement_key_of ? std::optional(context.placement_key_of(id.file)) : std::nullopt;
+  return cache.Touch(name, IsJoined(id, context), key);
+}
+
 struct ScanAhead {
   std::weak_ptr<ReadContext> context;
   Lookahead chunks;
@@ -285,7 +290,7 @@ ChunkReader::~ChunkReader() = default;
 Found ChunkReader::Read(const ChunkId& id, const std::shared_ptr<ReadContext>& context) {
   std::optional<Found> found = state_->Get(id);
   if (!found) found = state_->AwaitFetch(id, context);
-  found->reused = state_->cache.Touch(found->is_form ? id.form : EntryName(id), IsJoined(id, *context));
+  found->reused = CountUse(state_->cache, found->is_form ? id.form : EntryName(id), id, *context);
   if (found->reused) context->bytes_from_cache += id.range.length;
   return std::move(*found);
 }
@@ -365,7 +370,7 @@ Lookahead::Held ChunkReader::Pass(catalog::FileId file, store::ByteRange range,
 
 bool ChunkReader::Touch(const ChunkId& id, const ReadContext& context) {
   DiskCache& cache = state_->cache;
-  return cache.Touch(cache.Contains(id.form) ? id.form : EntryName(id), IsJoined(id, context));
+  return CountUse(cache, cache.Contains(id.form) ? id.form : EntryName(id), id, context);
 }
 
 DiskCache& ChunkReader::cache() { return state_->cache; }

@@ -34,6 +34,8 @@ struct ReadContext {
   std::function<std::optional<Found>(const ChunkId&)> ask_peer;
   // If set, says whether the scan reads a file for a joined table.
   std::function<bool(catalog::FileId)> is_joined;
+  // If set, gives the Heat::placement_key under which the scan reads a file.
+  std::function<uint64_t(catalog::FileId)> placement_key_of;
   // If set, says whether a file's chunks are kept in memory only, since other workers' disks have them.
   std::function<bool(catalog::FileId)> is_borrowed;
   bool is_for_statement = false;  // Only such reads show what is hot.

@@ -193,10 +193,10 @@ void DiskCache::FitPageCache(uint64_t room_bytes) {
   folder_.SetShareInPageCache(static_cast<double>(room_bytes) / static_cast<double>(wanted + 1));
 }
 
-bool DiskCache::Touch(std::string_view name, bool joined) {
+bool DiskCache::Touch(std::string_view name, bool joined, std::optional<uint64_t> placement_key) {
   const std::shared_lock lock(mutex_);
   const bool reused_in_memory = in_memory_.Touch(name);
-  return on_disk_.Touch(name, joined) || reused_in_memory;
+  return on_disk_.Touch(name, joined, placement_key) || reused_in_memory;
 }
 
 void DiskCache::Renew(std::string_view name) {

@@ -55,7 +55,7 @@ class DiskCache {
   // Starts the disk's work for a read that is to come, without waiting for it. Hold the result until that read.
   DirectReads::Ticket ReadAhead(std::string_view name, Portion portion);
   // Counts a use, and says whether it was a reuse: the first use after Put is not. Only reuse keeps an entry.
-  bool Touch(std::string_view name, bool joined = false);
+  bool Touch(std::string_view name, bool joined = false, std::optional<uint64_t> placement_key = {});
   // Keeps it on the disk as if it were in steady use, but counts no use.
   void Renew(std::string_view name);
   // Without a look at the disk, so Get may still miss.

@@ -8,7 +8,7 @@
 #include "catalog/ids.h"
 
 // Every cache entry belongs to one table file, and its name says which. So handover moves entries of any kind to their
-// file's owner without knowing what they hold.
+// next owner without knowing what they hold.
 namespace varve::cache {
 
 enum class EntryKind : char {

@@ -48,15 +48,16 @@ class EvictionMap {
 
   Heat HeatOf(std::string_view name) const {
     const auto found = index_.find(name);
-    return found == index_.end() ? Heat() : Heat{found->second->uses, found->second->joined};
+    return found == index_.end() ? Heat() : found->second->heat();
   }
 
   // Records a use, and says whether it was a reuse. The first use is the one that the entry was inserted for.
-  bool Touch(std::string_view name, bool joined = false) const {
+  bool Touch(std::string_view name, bool joined = false, std::optional<uint64_t> placement_key = {}) const {
     const auto found = index_.find(name);
     if (found == index_.end()) return false;
     Entry& entry = *found->second;
     if (entry.joined != joined) entry.joined = joined;
+    if (placement_key && entry.placement_key != *placement_key) entry.placement_key = *placement_key;
     const uint32_t earlier_uses = entry.uses < kMaxUses ? entry.uses.fetch_add(1) : kMaxUses;
     if (earlier_uses == 0) return false;
     if (const int credit = entry.credit; credit < kMaxCredit) entry.credit = credit + 1;  // A race may lose a use.
@@ -75,7 +76,7 @@ class EvictionMap {
 
   void ForEach(std::invocable<std::string_view, const Value&, Heat> auto visit) const {
     for (const Queue* queue : {&main_, &small_, &probation_, &demoted_}) {
-      for (const Entry& entry : queue->entries) visit(entry.name, entry.value, Heat{entry.uses, entry.joined});
+      for (const Entry& entry : queue->entries) visit(entry.name, entry.value, entry.heat());
     }
   }
 
@@ -84,7 +85,8 @@ class EvictionMap {
     const int credit = heat.hot() ? std::min<uint32_t>(heat.uses - Heat::kHotUses, kMaxCredit) : 0;
     const bool is_proven = heat.hot() || ghosts_.contains(HashBytes(name));
     Queue& queue = !is_proven ? probation_ : bytes <= small_bytes_ ? small_ : main_;
-    queue.entries.emplace_back(std::move(name), std::move(value), bytes, &queue, heat.joined, heat.uses, credit);
+    queue.entries.emplace_back(std::move(name), std::move(value), bytes, &queue, heat.placement_key, heat.joined,
+                               heat.uses, credit);
     queue.bytes += bytes;
     index_.emplace(queue.entries.back().name, std::prev(queue.entries.end()));
   }
@@ -126,10 +128,13 @@ class EvictionMap {
 
   struct Queue;
   struct Entry {
+    Heat heat() const { return {uses, joined, placement_key}; }
+
     std::string name;
     Value value;
     uint64_t bytes;
     Queue* queue;
+    std::atomic<uint64_t> placement_key;
     std::atomic<bool> joined;
     std::atomic<uint32_t> uses;
     std::atomic<int> credit = 0;  // The trips through the main queue that its reuses have earned.
@@ -159,7 +164,7 @@ class EvictionMap {
 
   Evicted Remove(Position entry) {
     index_.erase(entry->name);
-    Evicted evicted{std::move(entry->name), std::move(entry->value), {entry->uses, entry->joined}};
+    Evicted evicted{std::move(entry->name), std::move(entry->value), entry->heat()};
     entry->queue->bytes -= entry->bytes;
     entry->queue->entries.erase(entry);
     return evicted;

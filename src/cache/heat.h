@@ -12,6 +12,8 @@ struct Heat {
 
   uint32_t uses = 0;    // Older ones count for less.
   bool joined = false;  // Last read for a joined table, which every worker reads, and not only its owner.
+  // The placement::Key under which a scan last read it, unless that was its file's ID. Handover goes by this.
+  uint64_t placement_key = 0;
 };
 
 }  // namespace varve::cache

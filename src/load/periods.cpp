@@ -4,7 +4,6 @@
 #include <bit>
 #include <ranges>
 
-#include "base/hash.h"
 #include "embedded/column_type.h"
 #include "embedded/order_key.h"
 
@@ -21,9 +20,7 @@ constexpr uint64_t kSignBit = uint64_t{1} << 63;
 int64_t DivideDown(int64_t value, int64_t divisor) { return (value / divisor) - (value % divisor < 0 ? 1 : 0); }
 
 std::string Prefix(const catalog::pb::TableOptions& order, bool is_shared) {
-  uint64_t hash = MixBits(uint64_t{order.period().column_id()} << 32 | order.period().days());
-  for (const catalog::ColumnId key : order.cluster_by()) hash = MixBits(hash + key);
-  return fmt::format("{:08x}{}", hash >> 32, is_shared ? 's' : 'p');
+  return catalog::SpanPrefixOf(order) + (is_shared ? 's' : 'p');
 }
 
 std::string BytesOf(int64_t period) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "catalog/span_column.h"
 
 namespace duckdb {
 class Value;
@@ -61,8 +62,7 @@ struct PeriodFile {
 std::vector<PeriodFile> CutIntoFiles(const std::map<int64_t, uint64_t>& rows, const PeriodCuts& cuts,
                                      uint64_t file_rows);
 
-// A sorted file has its span, and a hash of the order, as the bounds of this column. No query's answer depends on it.
-inline constexpr catalog::ColumnId kSpanColumn = catalog::kLoadedVersionColumn + 16;
+using catalog::kSpanColumn;
 
 catalog::pb::ColumnStats StatsOf(const PeriodSpan& span, const catalog::pb::TableOptions& order);
 // Empty if the file was sorted by another order.

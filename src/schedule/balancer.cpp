@@ -7,9 +7,9 @@
 
 namespace varve::schedule {
 
-void Balancer::NoteWork(WorkerId worker, catalog::FileId file, Duration time) {
+void Balancer::NoteWork(WorkerId worker, placement::Key key, Duration time) {
   auto& heat = accounts_[worker].heat;
-  if (heat.size() < kMostFilesWatched || heat.contains(file)) heat[file] += time;
+  if (heat.size() < kMostFilesWatched || heat.contains(key)) heat[key] += time;
 }
 
 void Balancer::NoteCopies(WorkerId worker, const pb::Copies& copies, Instant now) {
@@ -18,7 +18,7 @@ void Balancer::NoteCopies(WorkerId worker, const pb::Copies& copies, Instant now
   if (account.copies.arriving() != 0) settling_until_[account.copies.arriving()] = now + kTimeToSettle;
   if (copies.declined() > account.copies.declined()) account.ask_after = now + kPauseAfterDeclining;
   account.copies = copies;
-  for (const catalog::FileId file : copies.files()) holders_[file].push_back(worker);
+  for (const placement::Key key : copies.keys()) holders_[key].push_back(worker);
 }
 
 void Balancer::Forget(WorkerId worker) {
@@ -27,14 +27,14 @@ void Balancer::Forget(WorkerId worker) {
 }
 
 void Balancer::Unlist(WorkerId worker) {
-  for (const catalog::FileId file : accounts_[worker].copies.files()) {
-    std::erase(holders_[file], worker);
-    if (holders_[file].empty()) holders_.erase(file);
+  for (const placement::Key key : accounts_[worker].copies.keys()) {
+    std::erase(holders_[key], worker);
+    if (holders_[key].empty()) holders_.erase(key);
   }
 }
 
-std::span<const WorkerId> Balancer::HoldersOf(catalog::FileId file) const {
-  const auto found = holders_.find(file);
+std::span<const WorkerId> Balancer::HoldersOf(placement::Key key) const {
+  const auto found = holders_.find(key);
   return found == holders_.end() ? std::span<const WorkerId>() : found->second;
 }
 
@@ -68,7 +68,7 @@ void Balancer::Cool(Instant now) {
   std::erase_if(settling_until_, [&](const auto& entry) { return entry.second <= now; });
   for (auto& [id, account] : accounts_) {
     if (account.copies.arriving() != 0) settling_until_[account.copies.arriving()] = now + kTimeToSettle;
-    for (auto& [file, heat] : account.heat) heat -= heat / kCoolingDivisor;
+    for (auto& [key, heat] : account.heat) heat -= heat / kCoolingDivisor;
     absl::erase_if(account.heat, [](const auto& entry) { return entry.second < kLeastHeat; });
   }
 }
@@ -80,30 +80,30 @@ void Balancer::PlanWarehouse(std::vector<Load> loads, Instant now, std::vector<O
 
   for (const Load& busy : loads) {
     if (busy.utilization < std::max(kLeastUtilizationToCopy, kUnevenness * mean)) return;
-    const catalog::FileId file = FileToCopy(accounts_[busy.id]);
-    if (file == 0) continue;
+    const placement::Key key = KeyToCopy(accounts_[busy.id]);
+    if (key == 0) continue;
     const auto may_take = [&](const Load& quiet) {
       const Account& account = accounts_[quiet.id];
       return quiet.utilization < mean && now >= account.ask_after && account.copies.arriving() == 0 &&
-             !account.heat.contains(file) && !std::ranges::contains(HoldersOf(file), quiet.id);
+             !account.heat.contains(key) && !std::ranges::contains(HoldersOf(key), quiet.id);
     };
     const auto takers = loads | std::views::filter(may_take) | std::ranges::to<std::vector>();
     if (takers.empty()) continue;
-    // Of the quieter half, the one that the file ranks highest.
+    // Of the quieter half, the one that the key ranks highest.
     const Load taker = std::ranges::max(takers | std::views::drop(takers.size() / 2), {},
-                                        [&](const Load& load) { return placement::Score(file, load.worker->seed); });
-    accounts_[taker.id].ask_after = settling_until_[file] = now + kTimeToSettle;
-    orders.push_back({file, busy.id, taker.id});
+                                        [&](const Load& load) { return placement::Score(key, load.worker->seed); });
+    accounts_[taker.id].ask_after = settling_until_[key] = now + kTimeToSettle;
+    orders.push_back({key, busy.id, taker.id});
   }
 }
 
-catalog::FileId Balancer::FileToCopy(const Account& account) const {
+placement::Key Balancer::KeyToCopy(const Account& account) const {
   Duration total{};
-  std::pair<Duration, catalog::FileId> hottest{};
-  for (const auto& [file, heat] : account.heat) {
-    if (settling_until_.contains(file)) return 0;
+  std::pair<Duration, placement::Key> hottest{};
+  for (const auto& [key, heat] : account.heat) {
+    if (settling_until_.contains(key)) return 0;
     total += heat;
-    hottest = std::max(hottest, {heat, file});
+    hottest = std::max(hottest, {heat, key});
   }
   return hottest.first * kLeastShareDivisor < total ? 0 : hottest.second;
 }

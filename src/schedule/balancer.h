@@ -14,26 +14,26 @@ namespace varve::schedule {
 // The file ID of a unit that stands for a long task which any worker can do as well as another.
 inline constexpr catalog::FileId kUnownedFile = UINT64_MAX;
 
-// Evens out the load that hashing leaves uneven: it has the hottest files of a worker that stays busier than the others
-// copied to quieter ones, a file at a time, and knows who has which copy. Coordinators do not agree on this. They see
-// the same loads and rank workers alike, so they mostly ask for the same copies, and each learns of the others' from
-// the workers. No I/O and no lock.
+// Evens out the load that hashing leaves uneven: it has the hottest files or groups of a worker that stays busier than
+// the others copied to quieter ones, one at a time, and knows who has which copy. Coordinators do not agree on this.
+// They see the same loads and rank workers alike, so they mostly ask for the same copies, and each learns of the
+// others' from the workers. No I/O and no lock.
 class Balancer {
  public:
   struct Order {
-    catalog::FileId file = 0;
+    placement::Key key = 0;
     WorkerId from = kNobody;
     WorkerId to = kNobody;
   };
 
-  void NoteWork(WorkerId worker, catalog::FileId file, Duration time);
+  void NoteWork(WorkerId worker, placement::Key key, Duration time);
   void NoteCopies(WorkerId worker, const pb::Copies& copies, Instant now);
   void Forget(WorkerId worker);
   // Empty but once a period.
   std::vector<Order> Plan(const Workers& workers, Instant now);
 
   // Besides its owner.
-  std::span<const WorkerId> HoldersOf(catalog::FileId file) const;
+  std::span<const WorkerId> HoldersOf(placement::Key key) const;
 
   // Gives a scan's unowned unit to the worker that has the fewest such for each thread, until it is placed again or
   // ends.
@@ -42,7 +42,7 @@ class Balancer {
 
  private:
   struct Account {
-    absl::flat_hash_map<catalog::FileId, Duration> heat;  // Older work counts for less.
+    absl::flat_hash_map<placement::Key, Duration> heat;  // Older work counts for less.
     pb::Copies copies;
     Instant ask_after;
   };
@@ -53,14 +53,14 @@ class Balancer {
   };
 
   void PlanWarehouse(std::vector<Load> loads, Instant now, std::vector<Order>& orders);
-  // Zero while an earlier copy has yet to show its effect, or if no file matters.
-  catalog::FileId FileToCopy(const Account& account) const;
+  // Zero while an earlier copy has yet to show its effect, or if no key matters.
+  placement::Key KeyToCopy(const Account& account) const;
   void Unlist(WorkerId worker);
   void Cool(Instant now);
 
   std::map<WorkerId, Account> accounts_;
-  absl::flat_hash_map<catalog::FileId, std::vector<WorkerId>> holders_;
-  std::map<catalog::FileId, Instant> settling_until_;
+  absl::flat_hash_map<placement::Key, std::vector<WorkerId>> holders_;
+  std::map<placement::Key, Instant> settling_until_;
   std::map<uint64_t, WorkerId> tasks_;
   Instant next_plan_;
 };

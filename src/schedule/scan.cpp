@@ -259,6 +259,7 @@ void Scan::Tick(Instant now) {
     }
   }
   last_had_workers_ = now;
+  if (is_gathered_) ScatterIfLarge(now);
   if (ledger_.has_unopened()) IssueNext(OwnersWithout(kNobody), now);
 }
 
@@ -310,41 +311,48 @@ void Scan::Issue(const std::vector<UnitId>& units, const Owners& owners, Instant
   };
   auto by_file = units | std::views::chunk_by(same_file) | std::ranges::to<std::vector>();
   const auto lacks_copies = [&](const auto& units_of_file) {
-    return !uses_copies() || balancer_.HoldersOf(catalog::DataId(ledger_.FileOf(units_of_file.front()))).empty();
+    return !uses_copies() || balancer_.HoldersOf(KeyOf(units_of_file.front())).empty();
   };
   // Files with a choice come last, to even out what the others have made uneven.
   std::ranges::stable_partition(by_file, lacks_copies);
+  // All the files of one key go to the same worker.
+  struct Share {
+    size_t units = 0;
+    WorkerId holder = kNobody;
+  };
+  absl::flat_hash_map<placement::Key, Share> shares;
+  for (const auto& units_of_file : by_file) shares[KeyOf(units_of_file.front())].units += units_of_file.size();
 
   Assignments assignments;
   for (const std::span<const UnitId> units_of_file : by_file) {
-    const size_t file = ledger_.FileIndex(units_of_file.front());
-    const catalog::FileId id = catalog::DataId(ledger_.files()[file]);
-    const WorkerId owner = partitions ? owners.InTurn(stage_->task.query() + units_of_file.front())
-                           : id == kUnownedFile && chosen == kNobody ? balancer_.PlaceTask(id_, workers_, owners)
-                                                                     : owners.Of(id);
-    WorkerId holder = chosen == kNobody ? owner : chosen;
-    if (chosen == kNobody && owner != kNobody && !lacks_copies(units_of_file))
-      holder = LeastLoaded(file, units_of_file.size(), owner, owners, assignments);
+    WorkerId holder = chosen;
+    if (holder == kNobody && partitions) holder = owners.InTurn(stage_->task.query() + units_of_file.front());
+    if (holder == kNobody && !partitions) {
+      auto& [key, share] = *shares.find(KeyOf(units_of_file.front()));
+      if (share.holder == kNobody) share.holder = HolderOf(key, share.units, owners, assignments);
+      holder = share.holder;
+    }
     ledger_.Issue(units_of_file, holder);
     if (holder == kNobody) continue;
     if (!is_long_) workers_.at(holder).waiting_units += units_of_file.size();
     pb::FileWork& work = *assignments[holder].mutable_assign()->add_work();
-    *work.mutable_file() = ledger_.files()[file];
-    work.set_first_unit(ledger_.files().first_unit(file));
-    work.set_group(ledger_.files().group(file));
-    for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
-    if (owner == holder || owner == kNobody) continue;
-    work.set_owner(workers_.at(owner).address);
-    work.set_cold(cold);
-    work.set_is_copy(std::ranges::contains(balancer_.HoldersOf(id), holder));
+    Assign(units_of_file, holder, owners, work);
+    work.set_cold(cold && !work.owner().empty());
   }
   if (!assignments.empty()) SendAssignments(assignments, now);
 }
 
-WorkerId Scan::LeastLoaded(size_t file, size_t units, WorkerId owner, const Owners& owners,
-                           const Assignments& planned) {
-  std::vector<WorkerId>& choices = choices_[file] = {owner};
-  for (const WorkerId holder : balancer_.HoldersOf(catalog::DataId(ledger_.files()[file]))) {
+placement::Key Scan::KeyOf(UnitId unit) const {
+  const placement::Key key = ledger_.files().placement_key(ledger_.FileIndex(unit));
+  return placement::IsGroup(key) && !is_gathered_ ? catalog::DataId(ledger_.FileOf(unit)) : key;
+}
+
+WorkerId Scan::HolderOf(placement::Key key, size_t units, const Owners& owners, const Assignments& planned) {
+  if (key == kUnownedFile) return balancer_.PlaceTask(id_, workers_, owners);
+  const WorkerId owner = owners.Of(key);
+  if (owner == kNobody || !uses_copies() || balancer_.HoldersOf(key).empty()) return owner;
+  std::vector<WorkerId>& choices = choices_[key] = {owner};
+  for (const WorkerId holder : balancer_.HoldersOf(key)) {
     if (holder != owner && owners.Admits(holder) && workers_.at(holder).warehouse == warehouse_)
       choices.push_back(holder);
   }
@@ -354,11 +362,29 @@ WorkerId Scan::LeastLoaded(size_t file, size_t units, WorkerId owner, const Owne
   });
 }
 
+void Scan::Assign(std::span<const UnitId> units_of_file, WorkerId holder, const Owners& owners,
+                  pb::FileWork& work) const {
+  const size_t file = ledger_.FileIndex(units_of_file.front());
+  *work.mutable_file() = ledger_.files()[file];
+  work.set_first_unit(ledger_.files().first_unit(file));
+  work.set_group(ledger_.files().group(file));
+  for (const UnitId unit : units_of_file) work.add_row_groups(unit - work.first_unit());
+  const catalog::FileId id = catalog::DataId(work.file());
+  if (id == kUnownedFile) return;
+
+  const WorkerId owner = by_partition() ? owners.InTurn(stage_->task.query() + units_of_file.front()) : owners.Of(id);
+  const placement::Key key = KeyOf(units_of_file.front());
+  if (key != id) work.set_placement_key(key);
+  if (owner != holder && owner != kNobody) work.set_owner(workers_.at(owner).address);
+  if (key == id && work.owner().empty()) return;
+  work.set_is_copy(std::ranges::contains(balancer_.HoldersOf(key), holder) || (key != id && owners.Of(key) == holder));
+}
+
 void Scan::NoteHeat(WorkerId worker, const FromWorker::Batch& batch) {
   const auto same_file = [&](UnitId a, UnitId b) { return ledger_.FileIndex(a) == ledger_.FileIndex(b); };
   for (const auto units : batch.units() | std::views::chunk_by(same_file)) {
     const Duration share = Duration(batch.elapsed_us()) * std::ssize(units) / batch.units_size();
-    balancer_.NoteWork(worker, catalog::DataId(ledger_.FileOf(units.front())), share);
+    balancer_.NoteWork(worker, KeyOf(units.front()), share);
   }
 }
 

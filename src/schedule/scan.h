@@ -30,7 +30,9 @@ struct StageInput {
 struct ScanRequest {
   // Moves the fragment's files into `files`. Callers owe this before the request goes to the scheduler's thread.
   void NumberUnits() {
-    files = std::make_shared<ScanFiles>(std::exchange(fragment.files, {}), std::exchange(fragment.file_groups, {}));
+    const bool may_gather = stealing && !fragment.is_background && fragment.batch_time == 0s;
+    files = std::make_shared<ScanFiles>(std::exchange(fragment.files, {}), std::exchange(fragment.file_groups, {}),
+                                        may_gather ? std::optional(fragment.place) : std::nullopt);
   }
 
   sql::Fragment fragment;
@@ -149,11 +151,13 @@ class Scan {
   // Opens as many units as the busiest worker has room for, times the number of workers. So no more are ever open than
   // all workers have room for, and one file.
   void IssueNext(const Owners& owners, Instant now);
-  // Gives units to their files' owners or the least loaded holders of copies, partitions to the workers in turn, or
-  // either to `chosen`.
+  // Gives units to the owners of their placement keys or the least loaded holders of copies, partitions to the workers
+  // in turn, or either to `chosen`.
   void Issue(const std::vector<UnitId>& units, const Owners& owners, Instant now, WorkerId chosen = kNobody,
              bool cold = false);
-  WorkerId LeastLoaded(size_t file, size_t units, WorkerId owner, const Owners& owners, const Assignments& planned);
+  placement::Key KeyOf(UnitId unit) const;
+  WorkerId HolderOf(placement::Key key, size_t units, const Owners& owners, const Assignments& planned);
+  void Assign(std::span<const UnitId> units_of_file, WorkerId holder, const Owners& owners, pb::FileWork& work) const;
   void SendAssignments(Assignments& assignments, Instant now);
   void NoteHeat(WorkerId worker, const pb::FromWorker::Batch& batch);
   void Reissue(const std::vector<UnitId>& units, WorkerId avoid, Instant now, WorkerId chosen = kNobody);
@@ -167,8 +171,10 @@ class Scan {
   bool MayYield(const Attempt& attempt) const;
   bool Stuck(WorkerId worker, const Attempt& attempt, Instant now) const;
   WorkerId StealCopied(WorkerId victim, const std::vector<UnitId>& units, std::span<const WorkerId> thieves);
+  void ScatterIfLarge(Instant now);
   bool Hedge(WorkerId victim, WorkerId thief, Instant now);
-  void Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units, size_t most, Duration unit_link_time = {});
+  void Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units, size_t most, Duration unit_link_time = {},
+             pb::ToWorker::Steal::Share share = pb::ToWorker::Steal::FAIR);
 
   // A long scan reads columns that copies lack.
   bool uses_copies() const { return stealing_ && !is_long_ && !by_partition(); }
@@ -203,7 +209,9 @@ class Scan {
   Duration longest_batch_{};
   Pace pace_{is_light_};
   Laggards laggards_;
-  std::map<size_t, std::vector<WorkerId>> choices_;  // For each file that several workers have, those.
+  // One worker reads its group's files, until the scan proves large. Then they go by their own IDs.
+  bool is_gathered_ = ledger_.files().has_placement_group();
+  std::map<placement::Key, std::vector<WorkerId>> choices_;  // For each key that several workers have, those.
   // These count since the last accepted batch.
   int hedges_ = 0;
   int failures_ = 0;

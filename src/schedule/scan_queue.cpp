@@ -154,7 +154,7 @@ void ScanQueue::Receive(LinkId link, pb::ToWorker message, Instant now) {
     ++links_.at(link).adoptions;
     effects_.Adopt(link, message.scan(), std::move(*message.mutable_adopt()));
   } else if (message.has_copy()) {
-    if (copies_.Begin(message.copy().file(), now)) effects_.Copy(std::move(*message.mutable_copy()), copies_.room());
+    if (copies_.Begin(message.copy().key(), now)) effects_.Copy(std::move(*message.mutable_copy()), copies_.room());
   } else if (found == scans_.end()) {
     return;  // It failed here, which the coordinator is about to learn.
   } else if (message.has_steal()) {
@@ -204,7 +204,8 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
   scan.prefetched_until = 0;
   for (pb::FileWork& work : *assign.mutable_work()) {
     scan.attachment->OnWork(work);
-    if (work.is_copy()) copies_.NoteUse(catalog::DataId(work.file()), now);
+    if (work.is_copy())
+      copies_.NoteUse(work.placement_key() != 0 ? work.placement_key() : catalog::DataId(work.file()), now);
     const auto file = std::make_shared<const catalog::pb::DataFile>(std::move(*work.mutable_file()));
     for (const uint32_t row_group : work.row_groups()) {
       scan.unstarted[work.first_unit() + row_group] = {{file, row_group}, work.group()};
@@ -217,8 +218,9 @@ void ScanQueue::YieldToThief(Scan& scan, const pb::ToWorker::Steal& steal, Insta
   pb::FromWorker reply = scan.NewMessage();
   pb::Units& yielded = *reply.mutable_yielded();
   // Fewer may be left than the coordinator knew.
-  const bool has_begun = scan.units_started > 0;
-  const size_t share = std::min<size_t>(steal.most(), has_begun ? (scan.unstarted.size() + 1) / 2 : SIZE_MAX);
+  size_t share = steal.most();
+  if (scan.units_started > 0 && steal.share() != pb::ToWorker::Steal::REST)
+    share = steal.share() == pb::ToWorker::Steal::WHOLE ? 0 : std::min(share, (scan.unstarted.size() + 1) / 2);
   for (const uint32_t unit : steal.units()) {
     if (std::cmp_less(yielded.units_size(), share) && scan.unstarted.erase(unit) > 0) yielded.add_units(unit);
   }

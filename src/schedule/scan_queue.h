@@ -156,7 +156,7 @@ class ScanQueue {
   void Adopted(LinkId link, uint64_t move, pb::Outputs copies);
   // As HeldCopies::End and AddWarmed. The next heartbeat tells of it.
   void Copied(uint64_t bytes, Instant now) { copies_.End(bytes, now); }
-  void Warmed(catalog::FileId file, uint64_t bytes, Instant now) { copies_.AddWarmed(file, bytes, now); }
+  void Warmed(placement::Key key, uint64_t bytes, Instant now) { copies_.AddWarmed(key, bytes, now); }
 
   bool has_scans() const { return !scans_.empty() || has_outputs(); }
   bool needs_heartbeat() const;

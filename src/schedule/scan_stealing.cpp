@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/files/masked_file.h"
 #include "schedule/scan.h"
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
 namespace {
+
+using Request = pb::ToWorker::Steal;
 
 // Weighing a theft takes this thread about 20 us, and it also reads the heartbeats: late ones look like stuck workers.
 constexpr Duration kHelpPausePerWorker = 200us;
@@ -30,6 +31,7 @@ std::vector<Scan::Backlog> Scan::Backlogs(Instant now) const {
 bool Scan::MayYield(const Attempt& attempt) const {
   const Progress& progress = attempt.progress;
   if (Duration(progress.wait_us()) < kWorthStealing) return false;
+  if (is_gathered_) return !choices_.empty() && !progress.has_begun();
   if ((by_partition() || !choices_.empty()) && UnitsWorthTaking(progress, pace_) > 0) return true;
   constexpr Route kFreeLink{.bytes_per_second = INT64_MAX, .thief_threads = 1024};
   return UnitsWorthReadingCold(progress, pace_) > 0 || UnitsWorthFetching(progress, pace_, kFreeLink) > 0;
@@ -64,13 +66,14 @@ std::vector<WorkerId> Scan::WhoCanTake(std::span<const WorkerId> thieves) const 
 
 WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant now) {
   Attempt& attempt = attempts_.at(victim);
-  const Progress& progress = attempt.progress;
+  // A gathered scan is not shared, so only a hedge can help it further.
+  const Progress& progress = is_gathered_ ? Progress::default_instance() : attempt.progress;
   std::vector<UnitId> units = ledger_.HeldBy(victim);
   if (const WorkerId holder = StealCopied(victim, units, thieves)) return holder;
   // The runner-up for the victim's last file is the likeliest to have it.
-  const catalog::FileId last_file = catalog::DataId(ledger_.FileOf(units.back()));
+  const placement::Key last_key = KeyOf(units.back());
   const WorkerId thief =
-      std::ranges::max(thieves, {}, [&](WorkerId id) { return placement::Score(last_file, workers_.at(id).seed); });
+      std::ranges::max(thieves, {}, [&](WorkerId id) { return placement::Score(last_key, workers_.at(id).seed); });
 
   const Route route = RouteOf(victim, thief, now);
   if (const size_t most = by_partition() ? UnitsWorthTaking(progress, pace_) : 0) {
@@ -91,18 +94,39 @@ WorkerId Scan::Help(WorkerId victim, std::span<const WorkerId> thieves, Instant 
 WorkerId Scan::StealCopied(WorkerId victim, const std::vector<UnitId>& units, std::span<const WorkerId> thieves) {
   const Progress& progress = attempts_.at(victim).progress;
   const size_t most = choices_.empty() ? 0 : UnitsWorthTaking(progress, pace_);
-  if (most == 0) return kNobody;
+  if (most == 0 || (is_gathered_ && progress.has_begun())) return kNobody;
   WorkerId thief = kNobody;
   std::vector<UnitId> copied;
   for (const UnitId unit : units | std::views::reverse | std::views::take(progress.unstarted_units())) {
-    const auto holders = choices_.find(ledger_.FileIndex(unit));
+    const auto holders = choices_.find(KeyOf(unit));
     if (holders == choices_.end()) continue;
     const auto idle = std::ranges::find_first_of(holders->second, thieves);
     if (thief == kNobody && idle != holders->second.end()) thief = *idle;
     if (std::ranges::contains(holders->second, thief)) copied.push_back(unit);
   }
-  if (thief != kNobody) Steal(victim, thief, copied, most);
+  if (thief != kNobody) Steal(victim, thief, copied, most, {}, is_gathered_ ? Request::WHOLE : Request::FAIR);
   return thief;
+}
+
+// The planner only guesses that a group's scan is small: one key may have half of a table's rows.
+void Scan::ScatterIfLarge(Instant now) {
+  const auto is_large = [&](const auto& entry) {
+    const Attempt& attempt = entry.second;
+    const Duration limit = attempt.progress.is_cold() ? kLongestGatheredCold : kLongestGathered;
+    // The first few units of a tile can make it seem long, if its thread had to wait for a core.
+    return attempt.progress.has_begun() && attempt.thief == kNobody && !Throttled(attempt) &&
+           std::min(now - attempt.opened, Duration(attempt.progress.wait_us())) >= limit;
+  };
+  const auto large = std::ranges::find_if(attempts_, is_large);
+  if (large == attempts_.end() || OwnersWithout(large->first).size() == 0) return;
+  is_gathered_ = false;
+  pb::ToWorker message = NewMessage();
+  Request& steal = *message.mutable_steal();
+  for (const UnitId unit : ledger_.HeldBy(large->first)) steal.add_units(unit);
+  steal.set_most(steal.units_size());
+  steal.set_share(Request::REST);
+  large->second.progress.clear_wait_us();
+  effects_.Send(large->first, message);
 }
 
 Route Scan::RouteOf(WorkerId victim, WorkerId thief, Instant now) const {
@@ -111,19 +135,19 @@ Route Scan::RouteOf(WorkerId victim, WorkerId thief, Instant now) const {
   return {to.fetch_bytes_per_second, std::max(from.link_free_at - now, 0us), from.threads, to.threads};
 }
 
-void Scan::Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units, size_t most, Duration unit_link_time) {
+void Scan::Steal(WorkerId victim, WorkerId thief, std::span<const UnitId> units, size_t most, Duration unit_link_time,
+                 Request::Share share) {
   // The files that rank the thief highest come first, so it steals the same ones each time and finds them cached.
   // Within a file it takes the last row groups, which the victim would reach last.
   const placement::WorkerSeed seed = workers_.at(thief).seed;
-  const auto with_score = [&](UnitId unit) {
-    return std::pair(placement::Score(catalog::DataId(ledger_.FileOf(unit)), seed), unit);
-  };
+  const auto with_score = [&](UnitId unit) { return std::pair(placement::Score(KeyOf(unit), seed), unit); };
   auto ranked = units | std::views::transform(with_score) | std::ranges::to<std::vector>();
   std::ranges::sort(ranked, std::greater());
   pb::ToWorker message = NewMessage();
   pb::ToWorker::Steal& steal = *message.mutable_steal();
   for (const auto& [score, unit] : ranked | std::views::take(kMostUnitsInOneSteal)) steal.add_units(unit);
   steal.set_most(most);
+  steal.set_share(share);
   steal.set_unit_link_us(unit_link_time.count());
   Attempt& attempt = attempts_.at(victim);
   attempt.thief = thief;

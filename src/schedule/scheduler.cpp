@@ -155,7 +155,7 @@ void Scheduler::Tick(Instant now) {
   MatchThieves(now);
   for (const Balancer::Order& order : balancer_.Plan(workers_, now)) {
     pb::ToWorker message;
-    message.mutable_copy()->set_file(order.file);
+    message.mutable_copy()->set_key(order.key);
     message.mutable_copy()->set_address(workers_.at(order.from).address);
     effects_.Send(order.to, message);
   }

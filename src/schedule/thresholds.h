@@ -123,6 +123,10 @@ inline constexpr size_t kFewestWindows = 8;
 
 // A thief must first open the plan and build its joins; less waiting than this is not worth sharing.
 inline constexpr Duration kWorthStealing = 20ms;
+// A scan that one worker has for its placement group goes to its files' owners once it has taken this long, and has as
+// long to go. A cold one gets longer, since the worker fetches those row groups only once.
+inline constexpr Duration kLongestGathered = 250ms;
+inline constexpr Duration kLongestGatheredCold = 2s;
 // What a thief reads from the store, the owner does not cache, so a dashboard's first scan is left alone.
 inline constexpr Duration kWorthStealingCold = 1s;
 // Sending a megabyte of Parquet's worth of columns costs each end about 1.5 ms of CPU. Scanning it must cost well more.
@@ -154,7 +158,7 @@ inline constexpr Duration kShunFor = 2s;
 // Matching passes over every worker, so with many of them it waits for more to fall idle, or for the next tick.
 inline constexpr Duration kMatchPausePerWorker = 10us;
 
-// Copies of hot files.
+// Copies of hot files and groups.
 
 // Long enough to average over dashboards' bursts, and short enough to show what a copy has changed.
 inline constexpr Duration kLoadMemory = 1500ms;

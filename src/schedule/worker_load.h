@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/time.h"
-#include "catalog/ids.h"
+#include "placement/scan_keys.h"
 #include "schedule/messages.pb.h"
 #include "schedule/thresholds.h"
 
@@ -33,18 +33,19 @@ class LoadMeter {
   double units_ = 0;
 };
 
-// The files that a worker has warm without owning them. One arrives at a time, and one that no scan uses is forgotten.
+// The files and groups that a worker has warm without owning them. One arrives at a time, and one that no scan uses is
+// forgotten.
 class HeldCopies {
  public:
   explicit HeldCopies(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
   // Whether the file should be fetched now.
-  bool Begin(catalog::FileId file, Instant now);
+  bool Begin(placement::Key key, Instant now);
   // Of the file that was arriving: 0 if it could not be had, or did not fit into room().
   void End(uint64_t bytes, Instant now);
   // A file that will be its own once it has finished warming, which takes no room, or one that was its own.
-  void AddWarmed(catalog::FileId file, uint64_t bytes, Instant now);
-  void NoteUse(catalog::FileId file, Instant now);
+  void AddWarmed(placement::Key key, uint64_t bytes, Instant now);
+  void NoteUse(placement::Key key, Instant now);
   void Expire(Instant now);
 
   uint64_t room() const;
@@ -59,8 +60,8 @@ class HeldCopies {
   };
 
   const uint64_t budget_bytes_;
-  std::map<catalog::FileId, Copy> copies_;
-  catalog::FileId arriving_ = 0;
+  std::map<placement::Key, Copy> copies_;
+  placement::Key arriving_ = 0;
   uint64_t declined_ = 0;
   uint64_t edition_ = 0;
 };

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "catalog/write.pb.h"
+#include "placement/scan_keys.h"
 
 namespace varve::sql {
 
@@ -37,6 +38,7 @@ struct Fragment {
   std::vector<uint32_t> file_groups;  // One for each file, or none. A batch covers files of one group only.
   Duration batch_time{};              // How long a batch is expected to take, if it is a long one.
   bool is_background = false;         // It gives way to queries.
+  placement::ScanPlace place;
 
   std::vector<ShuffleInput> inputs;  // They need not have finished.
   // Each run takes consecutive partitions, and the batches are read in the partitions' order.

@@ -31,6 +31,7 @@ struct TableScanData : duckdb::TableFunctionData {
   std::optional<catalog::Predicate> conditions;           // That pruned it, if it may be pruned further.
   std::optional<catalog::FileCount> unlisted;             // The files that meet `conditions`, until listed.
   std::optional<catalog::Predicate> visible;              // What policies ask of its rows, once they are applied.
+  uint64_t placement_group = 0;                           // See placement::ScanPlace.
 
   duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
   bool Equals(const duckdb::FunctionData& other) const override;

@@ -1,5 +1,7 @@
 #include "worker/scan_service.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <bit>
 
 #include "base/cancel_scope.h"
@@ -34,11 +36,13 @@ class Owners {
     std::string address;
     bool cold = false;
     bool is_copy = false;
+    uint64_t placement_key = 0;
   };
 
   void Set(const schedule::pb::FileWork& work) {
     const std::lock_guard lock(mutex_);
-    owners_[work.file().id()] = owners_[catalog::DataId(work.file())] = {work.owner(), work.cold(), work.is_copy()};
+    const Owner owner{work.owner(), work.cold(), work.is_copy(), work.placement_key()};
+    for (const catalog::FileId file : {work.file().id(), catalog::DataId(work.file())}) owners_[file] = owner;
   }
 
   std::optional<Owner> Find(catalog::FileId file) {
@@ -46,9 +50,21 @@ class Owners {
     return owners_.contains(file) ? std::optional(owners_.at(file)) : std::nullopt;
   }
 
+  // These two are asked for each chunk.
+  bool Has(catalog::FileId file) {
+    const std::lock_guard lock(mutex_);
+    return owners_.contains(file);
+  }
+
+  uint64_t PlacementKeyOf(catalog::FileId file) {
+    const std::lock_guard lock(mutex_);
+    const auto found = owners_.find(file);
+    return found == owners_.end() ? 0 : found->second.placement_key;
+  }
+
  private:
   std::mutex mutex_;
-  std::map<catalog::FileId, Owner> owners_;
+  absl::flat_hash_map<catalog::FileId, Owner> owners_;
 };
 
 }  // namespace
@@ -72,9 +88,11 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
     };
     reads_->is_borrowed = [owners = owners_, &peers = service.peers_](catalog::FileId file) {
       const Owners::Owner owner = owners->Find(file).value_or(Owners::Owner());
-      return !owner.address.empty() && !owner.is_copy && !peers.KeepsCopyOf(file);
+      return !owner.address.empty() && !owner.is_copy &&
+             !peers.KeepsCopyOf(owner.placement_key != 0 ? owner.placement_key : file);
     };
-    reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Find(file); };
+    reads_->is_joined = [owners = owners_](catalog::FileId file) { return !owners->Has(file); };
+    reads_->placement_key_of = std::bind_front(&Owners::PlacementKeyOf, owners_);
     reads_->is_for_statement = !first.is_background();
   }
 
@@ -302,7 +320,7 @@ void ScanService::ProbeStore(const net::LinkPtr& link) {
 
 void ScanService::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
   copier_.Submit([this, copy = std::move(copy), room_bytes] {
-    const uint64_t bytes = handover_.Copy(copy.file(), copy.address(), room_bytes, stopping_.get_token());
+    const uint64_t bytes = handover_.Copy(copy.key(), copy.address(), room_bytes, stopping_.get_token());
     const std::lock_guard lock(mutex_);
     queue_.Copied(bytes, Now());
     KeepHeartbeat();

@@ -16,7 +16,7 @@ file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp load/*.cpp)
 list(FILTER scenarios EXCLUDE REGEX "(_test|/main).cpp$")
 
-add_library(simulator OBJECT ${simulated} ${src}/columns/unit.cpp ${scenarios})
+add_library(simulator OBJECT ${simulated} ${src}/columns/unit.cpp ${src}/placement/scan_keys.cpp ${scenarios})
 target_include_directories(simulator PUBLIC ${copy} ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulator PUBLIC varve_base)
 use_precompiled_header(simulator base)

@@ -66,6 +66,7 @@ class ScanCoordinator : schedule::StageEffects {
       data.set_row_groups(1 + world_.random.Below(world_.random.OneOf({1, 3, kMostRowGroups})));
       for (uint32_t group = 0; group < data.row_groups(); ++group) client.missing.emplace(data.id(), group);
     }
+    if (id % 4 == 0) request.fragment.place.group = placement::GroupOf(id % 3, {}, 1);
     request.units_per_worker = units_per_worker;
     client.files = request.fragment.files.size();
     world_.Trace("{} starts scan {} of {} units", process.name(), id, client.missing.size());
@@ -131,7 +132,8 @@ class ScanCoordinator : schedule::StageEffects {
     // It may scan what it has a copy of, as when another coordinator already knows it to be ready.
     const bool has_copies =
         !message.assign().work().empty() && std::ranges::all_of(message.assign().work(), [&](const auto& work) {
-          return std::ranges::contains(links.at(id).copies.files(), work.file().id());
+          const placement::Key key = work.placement_key() != 0 ? work.placement_key() : work.file().id();
+          return std::ranges::contains(links.at(id).copies.keys(), key);
         });
     // One ready worker is not enough, since units that it has just failed go to any other.
     if (message.has_assign() && links.at(id).warming && !has_copies && CountSurelyReady() > 1)

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/memory/budget.h"
+#include "base/metrics.h"
 #include "coordinator/dispatch/result_spool.h"
 #include "schedule/batch_size.h"
 #include "schedule/failure.h"
@@ -398,6 +399,8 @@ void Dispatcher::KeepTicking() {
 }
 
 void Dispatcher::Send(schedule::WorkerId worker, const schedule::pb::ToWorker& message) {
+  static metrics::Counter asked("workers_asked_total", "How often a worker was given a part of a scan");
+  if (message.assign().has_plan()) asked.Add();
   if (!message.has_stop()) {
     SendHeldStops(worker);
     return links_.at(worker)->Send(message.SerializeAsString());

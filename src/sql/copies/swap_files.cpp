@@ -3,6 +3,7 @@
 #include "sql/copies/use_copies.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
+#include "sql/prune/placement_groups.h"
 #include "sql/summary/locate_keys.h"
 #include "sql/summary/use_summaries.h"
 #include "sql/watched_table.h"
@@ -19,9 +20,12 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
     if (data && data->table) derived->NoteListed(*Unwatched(data->table), RowsInFiles(*data));
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
-    if (!UseCopies(*derived, scan, [&](double share) { return UseSummaries(connection, probes, plan, scan, share); }) &&
-        (context.change || !LocateKeys(*derived, probes, *data)))
-      return;
+    const auto use_summaries = [&](double share) {
+      if (!UseSummaries(connection, probes, plan, scan, share)) return false;
+      data->placement_group = GroupOfSummaryScan(scan, derived->last_served());
+      return true;
+    };
+    if (!UseCopies(*derived, scan, use_summaries) && (context.change || !LocateKeys(*derived, probes, *data))) return;
     uses_any = true;
     // The table's statistics say nothing about these files.
     data->conditions.reset();

@@ -12,6 +12,7 @@
 #include "embedded/integer_set.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/order_key.h"
+#include "placement/scan_keys.h"
 #include "sql/copies/copy_columns.h"
 #include "sql/copies/copy_index.h"
 #include "sql/copies/key_classes.h"
@@ -37,6 +38,9 @@ constexpr double kGuessedShare = 0.1;
 constexpr size_t kMostWideSets = 4096;
 constexpr size_t kRangesWorthRemembering = 256;
 constexpr size_t kMostRangesOfFewClasses = 1024;
+// A part has far more row groups than a table's period, so a copy can have more placement groups than its table.
+constexpr uint64_t kGroupsPerGroupOfTable = 4;
+constexpr double kWidestGatheredShare = 0.25;
 
 bool Restricts(const Predicate& condition, catalog::ColumnId column) {
   const auto restricts = [&](const Predicate& child) { return Restricts(child, column); };
@@ -77,7 +81,20 @@ struct Offer {
   std::vector<int> files;  // Their places in the scan.
   std::vector<pb::CopyReading> readings;
   double cost = 0;
+  placement::KeyRange range;  // Where the readings lie among the part's rows.
 };
+
+// The rows without a class are left out, since a few new keys make every scan read them.
+placement::KeyRange RangeOf(std::span<const CopyRows> rows, const pb::CopyFacts& facts) {
+  if (rows.size() > 1 && rows.back().first >= facts.first_null_row()) rows = rows.first(rows.size() - 1);
+  if (rows.empty()) return {};
+  const double all = static_cast<double>(facts.first_null_row()) + 1;
+  const placement::KeyRange range{static_cast<double>(rows.front().first) / all,
+                                  static_cast<double>(rows.back().end) / all};
+  // One large key may be wider than a group. It belongs to the group in which it begins.
+  const bool is_one_stretch = rows.size() == 1 && range.last - range.first <= kWidestGatheredShare;
+  return is_one_stretch ? placement::KeyRange{range.first, range.first} : range;
+}
 
 class Chooser {
  public:
@@ -107,9 +124,11 @@ class Chooser {
     for (Offer& offer : offers | std::views::values) {
       const catalog::pb::DerivedPart& part = offer.part->stored;
       const pb::CopyFacts& facts = FactsOfCopy(*offer.part);
-      offer.readings = ReadingsOf(part, facts,
-                                  looks_up ? FindCopyRows(facts, kFirstClassColumn, on_classes(part.attachments(0)))
-                                           : FindCopyRows(facts, lead.column_id(), *data_.conditions));
+      const std::vector<CopyRows> rows = looks_up
+                                             ? FindCopyRows(facts, kFirstClassColumn, on_classes(part.attachments(0)))
+                                             : FindCopyRows(facts, lead.column_id(), *data_.conditions);
+      offer.readings = ReadingsOf(part, facts, rows);
+      offer.range = RangeOf(rows, facts);
       for (const pb::CopyReading& reading : offer.readings)
         offer.cost += static_cast<double>(RowsOf(reading)) + kCostOfRowGroup * reading.pieces_size();
       offers_.push_back(std::move(offer));
@@ -141,6 +160,7 @@ class Chooser {
     std::ranges::stable_sort(offers_, {}, [&](const Offer& offer) { return offer.cost / CostOf(offer.files); });
     std::vector<bool> is_replaced(data_.scan.files_size());
     google::protobuf::RepeatedPtrField<DataFile> files;
+    const Offer* largest = nullptr;
     for (Offer& offer : offers_) {
       std::erase_if(offer.files, [&](int place) { return is_replaced[place]; });
       if (offer.cost * kLeastGain >= CostOf(offer.files)) continue;
@@ -151,8 +171,13 @@ class Chooser {
         files.Add(EntryOf(reading));
       }
       derived_.NoteServed(table_, *offer.set, offer.files.size());
+      if (!largest || RowsOfPart(offer) > RowsOfPart(*largest)) largest = &offer;
     }
     if (!std::ranges::contains(is_replaced, true)) return false;
+    // A key lies at about the same place in every part, and the largest part tells that best.
+    data_.placement_group =
+        placement::GroupOf(largest->set->id, largest->range,
+                           kGroupsPerGroupOfTable * placement::CountGroups(Unwatched(data_.table)->row_count()));
     for (auto [file, replaced] : std::views::zip(*data_.scan.mutable_files(), is_replaced)) {
       if (!replaced) files.Add(std::move(file));
     }
@@ -161,6 +186,8 @@ class Chooser {
   }
 
  private:
+  static uint64_t RowsOfPart(const Offer& offer) { return FactsOfCopy(*offer.part).first_null_row(); }
+
   // Valid while the scan's filters are.
   std::shared_ptr<const embedded::IntegerSet> KeysOf(catalog::ColumnId column) const {
     for (const auto& [index, filter] : get_.table_filters.filters) {

@@ -26,6 +26,7 @@ void DerivedUse::NoteListed(const catalog::Table& table, uint64_t rows) {
 
 void DerivedUse::NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files) {
   NoteOf(table, set).files += files;
+  last_served_ = set.id;
   std::vector<std::string_view> names;
   for (const Note& note : notes_ | std::views::values) {
     if (note.files > 0) names.push_back(note.name);

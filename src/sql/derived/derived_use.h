@@ -62,6 +62,7 @@ class DerivedUse {
   double work() const { return work_; }
   // A scan of the table reads the set in place of so many of its files.
   void NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files);
+  catalog::DefinitionId last_served() const { return last_served_; }
   // The reason reads like "it lacks the column price".
   void NoteUnused(const catalog::TableDefinition& table, const catalog::DerivedSet& set, std::string_view reason);
   // For EXPLAIN.
@@ -87,6 +88,7 @@ class DerivedUse {
   std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
   std::map<catalog::TableId, uint64_t> rows_listed_;
   double work_ = 0;
+  catalog::DefinitionId last_served_ = 0;
   mutable bool was_offered_ = false;
   bool has_given_up_ = false;
 };

@@ -412,14 +412,6 @@ void List(TableScanData& data, std::vector<catalog::LiveFile> files) {
   for (catalog::LiveFile& live : files) *data.scan.add_files() = std::move(live.file);
 }
 
-// With the statistics that a table under a row rule withholds. Nothing notes what is asked of it.
-std::shared_ptr<const catalog::Table> WithoutRule(const std::shared_ptr<const catalog::Table>& table) {
-  const auto definition = std::make_shared<catalog::TableDefinition>(table->definition());
-  definition->columns = catalog::ScannedColumns(*definition);
-  definition->options.clear_row_rule();
-  return catalog::MakeTable(definition, Unwatched(table)->files());
-}
-
 struct Pruner {
   // The files that `conditions` leave, and those that may mix open and hidden rows.
   std::vector<catalog::LiveFile> WithMixedFiles(const TableScanData& data, Predicate conditions,
@@ -465,6 +457,13 @@ struct Pruner {
 };
 
 }  // namespace
+
+std::shared_ptr<const catalog::Table> WithoutRule(const std::shared_ptr<const catalog::Table>& table) {
+  const auto definition = std::make_shared<catalog::TableDefinition>(table->definition());
+  definition->columns = catalog::ScannedColumns(*definition);
+  definition->options.clear_row_rule();
+  return catalog::MakeTable(definition, Unwatched(table)->files());
+}
 
 void PruneScans(duckdb::ClientContext& connection, duckdb::LogicalOperator& plan, bool enabled,
                 std::optional<catalog::TableId> changed) {

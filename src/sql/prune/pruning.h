@@ -46,4 +46,7 @@ bool IsClusteredBy(duckdb::LogicalGet& scan, duckdb::ColumnBinding column);
 void PruneByKeys(duckdb::LogicalGet& scan, duckdb::ColumnBinding column, const duckdb::ColumnDataCollection& keys,
                  bool null_matches);
 
+// Gives the table with the statistics that its row rule withholds. Nothing notes what is asked of it.
+std::shared_ptr<const catalog::Table> WithoutRule(const std::shared_ptr<const catalog::Table>& table);
+
 }  // namespace varve::sql

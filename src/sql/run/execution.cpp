@@ -18,6 +18,7 @@
 #include "sql/keys/scattered_keys.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/prune/implied_ranges.h"
+#include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -157,6 +158,7 @@ void Execution::ChooseFiles() {
   ListFiles(*query_.plan, options_.listed_files);
   Probes probes = ProbesFor(workspace_, kPatienceForProbes);
   reads_derived_files_ = UseDerivedFiles(workspace_.connection(), probes, *query_.plan);
+  FindPlacementGroups(*query_.plan);
   WidenScatteredKeySets(*query_.plan);
   PushImpliedRanges(*query_.plan);
 }

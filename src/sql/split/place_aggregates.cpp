@@ -14,6 +14,7 @@
 #include "sql/estimates/skimmed_scan.h"
 #include "sql/fragment/own_keys.h"
 #include "sql/fragment/whole_scan.h"
+#include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/placer.h"
 
@@ -246,7 +247,7 @@ bool Placer::CanShuffleSets(LogicalAggregate& aggregate) {
 double Placer::CountSenders(LogicalOperator& rows) {
   const TableScanData* driving = DrivingScanOf(rows);
   const auto workers = static_cast<double>(CountWorkers());
-  return driving && !driving->unlisted ? std::min<double>(workers, driving->scan.files_size()) : workers;
+  return driving ? std::min(workers, static_cast<double>(CountPlacementKeys(*driving))) : workers;
 }
 
 bool Placer::SendsLittle(LogicalOperator& rows, double bytes) const {
@@ -266,7 +267,7 @@ std::optional<pb::WholeScan> Placer::ExpectWholeScan(LogicalAggregate& aggregate
   const bool gains = groups >= kTooFewToSpread || Collects(aggregate);
   const TableScanData* driving = DrivingScanOf(aggregate);
   if (!gains || groups > kMostGroupsInOneBatch || !driving || RowsInFiles(*driving) > options_.whole_scan_rows ||
-      CountWorkers() != 1) {
+      CountSenders(aggregate) > 1) {
     return std::nullopt;
   }
   return DescribeWholeScan(context_, path_);

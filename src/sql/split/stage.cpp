@@ -14,6 +14,7 @@
 #include "sql/fragment/fragment_plan.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/join_sides.h"
+#include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/leaves.h"
 
@@ -94,6 +95,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
     driving->scan.set_driving(true);
     fragment.files.assign(driving->scan.files().begin(), driving->scan.files().end());
     fragment.files_pruned = driving->files_pruned;
+    fragment.place = PlaceOf(*driving);
     driving->scan.clear_files();
     const uint64_t files = driving->unlisted ? driving->unlisted->files : fragment.files.size();
     branch.source =

@@ -14,17 +14,19 @@ using placement::WorkerSet;
 
 // About a thirtieth of a core at either end.
 constexpr uint64_t kStandbyBytesPerThreadSecond = 16 << 20;
+// One group leaves room for the copies of others.
+constexpr uint64_t kGroupRoomDivisor = 2;
 
 }  // namespace
 
-uint64_t Handover::Copy(catalog::FileId file, const std::string& peer, uint64_t room_bytes,
-                        const std::stop_token& stop) {
+uint64_t Handover::Copy(placement::Key key, const std::string& peer, uint64_t room_bytes, const std::stop_token& stop) {
   pb::HandoverRequest request;
-  request.mutable_list()->set_file(file);
+  request.mutable_list()->set_key(key);
   const pb::Entries listed = HandoverCall(caller_, peer, request).Await().value_or(pb::Entries());
   std::vector<Move> wanted;
   for (const pb::Entry& entry : listed.entries()) wanted.push_back({peer, entry});
   DropUnused(wanted);
+  if (placement::IsGroup(key)) return CopyHottest(std::move(wanted), room_bytes, stop);
   uint64_t bytes = 0;
   std::vector<Move> missing;
   for (const Move& move : wanted) {
@@ -37,6 +39,16 @@ uint64_t Handover::Copy(catalog::FileId file, const std::string& peer, uint64_t 
   // The peer may have converted or evicted a few meanwhile.
   const auto arrived = std::ranges::count_if(wanted, [&](const Move& move) { return shelf_.Has(move.entry); });
   return 10 * arrived >= 9 * std::ssize(wanted) ? bytes : 0;
+}
+
+// A busy group must get further holders however large it is. They fetch the rest from its files' owners when asked.
+uint64_t Handover::CopyHottest(std::vector<Move> wanted, uint64_t room_bytes, const std::stop_token& stop) {
+  wanted = ChooseMoves(std::move(wanted), {.for_hot = room_bytes / kGroupRoomDivisor});
+  uint64_t bytes = 1;
+  for (const Move& move : wanted) bytes += DiskBytesOf(move.entry);
+  shelf_.LoadPresent(wanted, stop);
+  Run({Direction::kPull, Now() + schedule::kLongestJoin, stop}, MoveQueue(shelf_.ChooseSpare(std::move(wanted))));
+  return bytes;
 }
 
 void Handover::Leave() {
@@ -63,7 +75,7 @@ Handover::Outcome Handover::Offer(std::vector<pb::Entry> entries, const WorkerSe
                                   Instant deadline, const std::stop_token& stop) {
   std::map<std::string, pb::HandoverRequest> offers;
   for (pb::Entry& entry : entries) {
-    pb::HandoverRequest& offer = offers[heirs.OwnerOf(FileOf(entry))->address()];
+    pb::HandoverRequest& offer = offers[heirs.OwnerOf(KeyOf(entry))->address()];
     offer.set_is_standby(is_standby);
     *offer.mutable_offer()->add_entries() = std::move(entry);
   }

@@ -40,13 +40,16 @@ class Handover {
   // Once listed as draining: gives its entries to their next owners.
   void Leave();
   // Pulls a file's hot entries from `peer`, and gives their bytes: 0 if they do not all come, or exceed `room_bytes`.
-  uint64_t Copy(catalog::FileId file, const std::string& peer, uint64_t room_bytes, const std::stop_token& stop);
-  // Gives each entry to its file's owner among `heirs`, if that wants it.
+  // For a placement group, the hottest entries that fit will do.
+  uint64_t Copy(placement::Key key, const std::string& peer, uint64_t room_bytes, const std::stop_token& stop);
+  // Gives each entry to its key's owner among `heirs`, if that wants it.
   Outcome Offer(std::vector<pb::Entry> entries, const placement::WorkerSet& heirs, bool is_standby, Instant deadline,
                 const std::stop_token& stop = {});
   Outcome Run(const Transfer& transfer, MoveQueue moves);
 
  private:
+  uint64_t CopyHottest(std::vector<Move> wanted, uint64_t room_bytes, const std::stop_token& stop);
+
   Shelf& shelf_;
   Neighbours& neighbours_;
   net::Caller& caller_;

@@ -25,7 +25,7 @@ std::vector<pb::HandoverRequest::File> FilesOf(std::span<const Move> moves) {
   std::vector<pb::HandoverRequest::File> files;
   std::map<catalog::FileId, size_t> places;
   for (const Move& move : moves) {
-    const auto [place, is_new] = places.try_emplace(FileOf(move.entry), files.size());
+    const auto [place, is_new] = places.try_emplace(KeyOf(move.entry), files.size());
     if (is_new) files.emplace_back().set_id(place->first);
     files[place->second].set_hot_bytes(files[place->second].hot_bytes() + move.entry.size());
   }
@@ -66,13 +66,13 @@ void Join::Pull(std::vector<Move> moves, bool counts) {
   Handover::Transfer transfer{Handover::Direction::kPull, began_ + schedule::kLongestJoin, stop_,
                               Handover::Urgency::kInLulls};
   if (counts) {
-    transfer.is_wanted = [this](const pb::Entry& entry) { return Claim(FileOf(entry), Source::kPeers); };
+    transfer.is_wanted = [this](const pb::Entry& entry) { return Claim(KeyOf(entry), Source::kPeers); };
     transfer.on_pulled = [this](const pb::Entries& pulled) {
       for (const pb::Entry& entry : pulled.entries()) {
         std::unique_lock lock(mutex_);
         if (!progress_.NotePulled(entry)) continue;
         lock.unlock();
-        NoteWarm(FileOf(entry));
+        NoteWarm(KeyOf(entry));
       }
     };
   }
@@ -83,7 +83,7 @@ void Join::Pull(std::vector<Move> moves, bool counts) {
 void Join::GetFiles(const std::vector<Move>& moves) {
   if (moves.empty()) return;
   std::vector<std::vector<Move>> shares(std::min({threads_, kMostPullingThreads, files_.size()}));
-  const auto same_file = [](const Move& a, const Move& b) { return FileOf(a.entry) == FileOf(b.entry); };
+  const auto same_file = [](const Move& a, const Move& b) { return KeyOf(a.entry) == KeyOf(b.entry); };
   for (size_t turn = 0; const auto& of_file : moves | std::views::chunk_by(same_file))
     shares[turn++ % shares.size()].append_range(of_file);
   std::vector<std::future<void>> pulls;

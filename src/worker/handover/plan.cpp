@@ -26,7 +26,9 @@ double BytesRead(const pb::Entry& entry) { return static_cast<double>(entry.size
 
 }  // namespace
 
-catalog::FileId FileOf(const pb::Entry& entry) { return cache::FileOfEntry(entry.name()).value_or(0); }
+placement::Key KeyOf(const pb::Entry& entry) {
+  return entry.placement_key() != 0 ? entry.placement_key() : cache::FileOfEntry(entry.name()).value_or(0);
+}
 
 uint64_t DiskBytesOf(const pb::Entry& entry) { return entry.has_disk_bytes() ? entry.disk_bytes() : entry.size(); }
 
@@ -73,7 +75,7 @@ std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room) {
 }
 
 void GroupByFile(std::vector<Move>& moves) {
-  const auto file_of = [](const Move& move) { return FileOf(move.entry); };
+  const auto file_of = [](const Move& move) { return KeyOf(move.entry); };
   absl::flat_hash_map<catalog::FileId, size_t> places;
   for (const Move& move : moves) places.try_emplace(file_of(move), places.size());
   std::ranges::stable_sort(moves, {},
@@ -83,7 +85,7 @@ void GroupByFile(std::vector<Move>& moves) {
 JoinProgress::JoinProgress(std::span<const Move> hot, std::span<const Move> lacking) {
   for (const Move& move : hot) all_reads_ += move.entry.joined() ? 0 : BytesRead(move.entry);
   for (const Move& move : lacking) {
-    File& file = lacking_[FileOf(move.entry)];
+    File& file = lacking_[KeyOf(move.entry)];
     ++file.entries;
     file.reads += BytesRead(move.entry);
     lacking_reads_ += BytesRead(move.entry);
@@ -98,8 +100,8 @@ bool JoinProgress::Claim(catalog::FileId file, Source source) {
 }
 
 bool JoinProgress::NotePulled(const pb::Entry& entry) {
-  if (--lacking_.at(FileOf(entry)).entries > 0) return false;
-  NoteFetched(FileOf(entry));
+  if (--lacking_.at(KeyOf(entry)).entries > 0) return false;
+  NoteFetched(KeyOf(entry));
   return true;
 }
 

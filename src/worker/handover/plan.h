@@ -16,6 +16,7 @@
 
 #include "base/time.h"
 #include "catalog/ids.h"
+#include "placement/scan_keys.h"
 #include "schedule/thresholds.h"
 #include "worker/protocol/handover.pb.h"
 
@@ -32,7 +33,8 @@ struct Move {
   pb::Entry entry;
 };
 
-catalog::FileId FileOf(const pb::Entry& entry);
+// Handover moves an entry by this. Where it speaks of a file, that may as well be a placement group.
+placement::Key KeyOf(const pb::Entry& entry);
 
 // What it takes of a cache's capacity.
 uint64_t DiskBytesOf(const pb::Entry& entry);

@@ -68,17 +68,18 @@ std::string Shelf::Answer(const std::string& request_bytes) {
   }
 }
 
-std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const {
+std::vector<pb::Entry> Shelf::List(const std::function<bool(placement::Key, cache::Heat)>& wanted) const {
   std::vector<pb::Entry> entries;
   cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
     const std::optional<catalog::FileId> file = cache::FileOfEntry(name);
-    if (!file || !wanted(*file, heat)) return;
+    if (!file || !wanted(heat.placement_key != 0 ? heat.placement_key : *file, heat)) return;
     pb::Entry& entry = entries.emplace_back();
     entry.set_name(name);
     entry.set_size(size.content_bytes);
     entry.set_disk_bytes(size.disk_bytes);
     entry.set_uses(heat.uses);
     entry.set_joined(heat.joined);
+    entry.set_placement_key(heat.placement_key);
   });
   std::ranges::stable_sort(entries, Hotter);
   entries.resize(std::min(entries.size(), kMostListed));
@@ -86,11 +87,11 @@ std::vector<pb::Entry> Shelf::List(const std::function<bool(catalog::FileId, cac
 }
 
 pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) const {
-  const auto wanted = [&](catalog::FileId file, cache::Heat heat) {
-    if (request.file() != 0) return file == request.file() && heat.hot();
+  const auto wanted = [&](placement::Key key, cache::Heat heat) {
+    if (request.key() != 0) return key == request.key() && heat.hot();
     // A worker keeps what it built from a joined table, so that looks cold however often it is joined.
     return (heat.joined && request.joined()) ||
-           (heat.hot() && placement::RanksWithin(1, file, request.heir(), request.workers()));
+           (heat.hot() && placement::RanksWithin(1, key, request.heir(), request.workers()));
   };
   pb::Entries reply;
   for (pb::Entry& entry : List(wanted)) *reply.add_entries() = std::move(entry);
@@ -192,7 +193,7 @@ void Shelf::Keep(const pb::Entry& entry) try {
   if (content.bytes.size() != entry.size()) return;
   if (Has(entry)) cache_.Erase(entry.name());
   // It has had its first use, so the next counts as a hit.
-  cache_.Adopt(entry.name(), content.bytes, {std::max(entry.uses(), 1U), entry.joined()});
+  cache_.Adopt(entry.name(), content.bytes, {std::max(entry.uses(), 1U), entry.joined(), entry.placement_key()});
   if (IsInUse(entry)) cache_.Get(entry.name());
 } catch (const Error& error) {
   spdlog::debug("cannot unpack an entry, as on a CPU without pdep: {}", error.what());
@@ -206,7 +207,7 @@ void Shelf::LoadPresent(std::span<const Move> moves, const std::stop_token& stop
 
 bool Shelf::Load(const pb::Entry& entry) {
   if (!IsInUse(entry) || !cache_.Get(entry.name())) return true;
-  cache_.Touch(entry.name(), entry.joined());  // A standby is in use from now on.
+  cache_.Touch(entry.name(), entry.joined(), entry.placement_key());  // A standby is in use from now on.
   return cache_.TierOf(entry.name()) == cache::DiskCache::Tier::kMemory;
 }
 

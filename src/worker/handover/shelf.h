@@ -34,7 +34,7 @@ class Shelf {
   void Close() { closed_ = true; }
 
   // Up to a bound, the hottest entries that are `wanted`, in that order.
-  std::vector<pb::Entry> List(const std::function<bool(catalog::FileId, cache::Heat)>& wanted) const;
+  std::vector<pb::Entry> List(const std::function<bool(placement::Key, cache::Heat)>& wanted) const;
   // Those worth making here, of the moves that `givers` workers offer.
   std::vector<Move> Choose(std::vector<Move> offered, size_t givers) const;
   // The same for moves that nothing depends on, as StandbyRoom decides.

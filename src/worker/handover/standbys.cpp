@@ -44,7 +44,7 @@ std::vector<pb::Entry> Standbys::DueEntries(const placement::WarehouseView& view
   // A file is offered again once it has more to offer, or its hottest entry has twice the uses.
   std::map<catalog::FileId, Content> due;
   for (const pb::Entry& entry : entries)
-    due.try_emplace(FileOf(entry), std::bit_width(entry.uses())).first->second.bytes += entry.size();
+    due.try_emplace(KeyOf(entry), std::bit_width(entry.uses())).first->second.bytes += entry.size();
 
   const Instant now = Now();
   std::erase_if(offered_, [&](const auto& entry) { return now - entry.second.at > kOfferAgainAfter; });
@@ -57,7 +57,7 @@ std::vector<pb::Entry> Standbys::DueEntries(const placement::WarehouseView& view
     offered = {heir.address(), heir.incarnation(), content, now};
     return false;
   });
-  std::erase_if(entries, [&](const pb::Entry& entry) { return !due.contains(FileOf(entry)); });
+  std::erase_if(entries, [&](const pb::Entry& entry) { return !due.contains(KeyOf(entry)); });
   return entries;
 }
 

@@ -210,7 +210,7 @@ void Worker::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
   uint64_t bytes = 0;
   for (uint32_t row_group = 0; row_group < site_.row_groups; ++row_group) {
     for (const Column column : kColumns) {
-      const Chunk chunk{copy.file(), row_group, column};
+      const Chunk chunk{copy.key(), row_group, column};
       if (!peer.memory_.Has(chunk.key())) continue;
       bytes += site_.ChunkBytes(column);
       if (!Has(chunk)) missing.push_back(chunk);

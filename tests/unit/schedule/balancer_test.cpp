@@ -36,7 +36,7 @@ TEST_F(BalancerTest, CopiesNothingWhileTheLoadIsEvenOrLight) {
 TEST_F(BalancerTest, CopiesTheHottestFileToAQuietWorkerAndWaitsForTheEffect) {
   const std::vector<Balancer::Order> orders = Plan({1, 0.7, 0.1});
   ASSERT_EQ(orders.size(), 1);
-  EXPECT_EQ(orders[0].file, kHot);
+  EXPECT_EQ(orders[0].key, kHot);
   EXPECT_EQ(orders[0].to, 3);
 
   HeldCopies held(100);
@@ -74,7 +74,7 @@ TEST(HeldCopies, ComeOneAtATimeWithinABudgetAndLapseUnused) {
   EXPECT_EQ(held.room(), 40);
   held.NoteUse(1, now + kCopyLifetime);
   held.Expire(now + 2 * kCopyLifetime);
-  EXPECT_EQ(held.Describe().files_size(), 1);
+  EXPECT_EQ(held.Describe().keys_size(), 1);
   held.Expire(now + 3 * kCopyLifetime);
   EXPECT_EQ(held.room(), 100);
 }
@@ -82,7 +82,7 @@ TEST(HeldCopies, ComeOneAtATimeWithinABudgetAndLapseUnused) {
 TEST(HeldCopies, AnOldOwnerKeepsWhatFitsTheSameBudget) {
   HeldCopies held(100);
   for (const catalog::FileId file : {1, 2, 3}) held.AddWarmed(file, 40, Instant(1h));
-  EXPECT_EQ(held.Describe().files_size(), 2);
+  EXPECT_EQ(held.Describe().keys_size(), 2);
 }
 
 }  // namespace

@@ -111,7 +111,7 @@ TEST(HandoverPlan, EachFileOfAJoinHasOneSourceAndCountsByItsUses) {
   JoinProgress progress(hot, hot);
   EXPECT_TRUE(progress.Claim(2, Source::kStore));
   EXPECT_FALSE(progress.Claim(9, Source::kStore));
-  const auto claim = [&](const pb::Entry& entry) { return progress.Claim(FileOf(entry), Source::kPeers); };
+  const auto claim = [&](const pb::Entry& entry) { return progress.Claim(KeyOf(entry), Source::kPeers); };
   EXPECT_EQ(MoveQueue(hot).Next(claim).value_or(MoveQueue::Batch()).entries.entries_size(), 3);
   EXPECT_FALSE(progress.Claim(1, Source::kStore));
   EXPECT_FALSE(progress.NotePulled(hot[0].entry));
@@ -171,6 +171,25 @@ TEST(Shelf, AnHeirPullsTheHotEntriesOfItsFilesWhateverTheirKind) {
     EXPECT_EQ(heat.uses, cache::FileOfEntry(name).value() % 4);
     EXPECT_EQ(heat.joined, cache::FileOfEntry(name).value() % 5 == 0);
   });
+}
+
+TEST(Shelf, AnEntryGoesWithTheGroupThatLastReadIt) {
+  const placement::Key group = placement::GroupOf(1, {}, 1);
+  Side holder;
+  for (const catalog::FileId file : {1, 2, 3}) holder.cache.Put(NameOf(file), cache::Chunk::Of("x"), {.uses = 5});
+  for (const catalog::FileId file : {1, 2}) holder.cache.Touch(NameOf(file), false, group);
+  holder.cache.Touch(NameOf(2));
+  pb::HandoverRequest request;
+  request.mutable_list()->set_key(1);
+  EXPECT_TRUE(holder.Ask(request).entries().empty());
+  request.mutable_list()->set_key(group);
+  const pb::Entries listed = holder.Ask(request);
+  EXPECT_EQ(listed.entries_size(), 2);
+
+  *request.mutable_pull() = listed;
+  Side heir;
+  heir.shelf.PutIn(holder.Ask(request));
+  EXPECT_EQ(heir.shelf.List([&](placement::Key key, cache::Heat) { return key == group; }).size(), 2);
 }
 
 TEST(Shelf, DeclinesWhatItHasOnDiskAndEverythingOnceItLeaves) {
