@@ -135,6 +135,7 @@ file for each bug, under the number that tests and the known issues use.
 ## Placement, scheduling and overload
 
 - [Placement: rendezvous hashing of whole files, evened out by stealing](placement.md)
+- [Placement groups: a tile asks one worker](placement-groups.md)
 - [Evening out load with copies of hot files](copies-by-load.md)
 - [The scan ledger, stealing and hedging](scan-ledger.md)
 - [Scans are issued as they go](scans-as-they-go.md)

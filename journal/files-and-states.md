@@ -18,7 +18,7 @@ Three measurements of release 0.4.0 have one root: a file's ID is all that place
 | Word | Meaning |
 |---|---|
 | Lineage | One table, sorted copy or summary, through all its rewrites |
-| Group | A range of a lineage's leading sort key. It decides which worker caches a file |
+| Group | A range of a lineage's leading sort key. It decides which worker reads a narrow scan |
 | Load | A commit that only appends new files to a table. This goes by the operation: a restore that only adds rows is no load |
 | Change | Any other commit that alters a table's rows: an update, a delete, a restore, a replacement. Compaction is neither |
 | State | The files of one summary or copy, with the name of the rows that they stand for |
@@ -27,25 +27,25 @@ Three measurements of release 0.4.0 have one root: a file's ID is all that place
 
 ## Groups
 
+These rules were first written for keys that files carry. What was built gives the key to the scan, and
+[its entry](placement-groups.md) says why, with the figures.
+
 **G1. Placement never affects an answer.** Files are skipped only by their statistics. A wrong, stale or missing group
 costs cache hits.
 
-**G2. A file carries its placement key for good,** in a field of `DataFile` and in its cache entries. Rendezvous hashing
-goes by that key. It is a hash of the lineage and the group's name, and a file without one uses its ID, as today.
+**G2. A scan has the placement key, and cache entries remember it.** The planner names the group to which a scan's
+conditions keep it, and rendezvous hashing goes by that name. Handover, standbys and copies move an entry by the key under
+which it was last read. A file keeps its owner, through which a group's worker fetches what it lacks.
 
-**G3. The bounds are soft state in the log,** so that coordinators agree and successors stay with a warm owner. They are
-quantiles of the leading key. A group splits when it has twice its share: the lower half keeps the name, and old files
-keep their key until compaction rewrites them. A clone starts with its source's lineage, since they share files.
+**G3. The bounds are computed, and never stored.** A table's groups are equal stretches between the least and the greatest
+value of its leading key, and a copy's are equal shares of its rows. When their number doubles, each lower half keeps its name.
 
-**G4. A lineage has as many groups as keep its files worth opening.** A file should have a full row group of 122,880
-rows, and a group 32 MB. That gives a table of 200 million lines 24 groups, one of 20 billion 2,048 at most, and most
-summaries one. A stretch with too few rows for that, such as the open period, is cut at every second, fourth or nth
-bound. Its files cover a *block* of groups.
+**G4. A table has a group for each 12 to 24 million rows,** but at least 8 and at most 2,048. That is 16 for 200 million
+lines. A copy has four times as many. A summary shares its table's groups, and is one group for scans that they do not narrow.
 
-**G5. Files follow a narrow scan.** If a scan's filter leaves one group, all its files go to one holder of that group:
-also the blocks, the late rows and the loads of the last seconds. The holder caches only the row groups that it reads,
-and gets them from their owner. Files without a group follow only up to 262,144 rows for a scan, so an unsorted table is
-never copied to every worker. A scan of several groups asks their holders, and its loose files follow the largest share.
+**G5. Files follow a narrow scan.** If a scan has a group, its files go to one holder of that group: also the late rows and
+the loads of the last seconds. The holder caches only the row groups that it reads. In other scans, up to 262,144 rows of
+loose files follow the largest file, so an unsorted table is never copied to every worker.
 
 The study of fan-out ran without writes, and so missed this rule. Without it, each tile that includes today asks a
 further worker for each small file. It also loses the short cuts for scans that one worker has whole, which is the
@@ -74,8 +74,7 @@ into one file. That costs one more rewrite of each row. It spares a year's tile 
 | Other ways | Why not |
 |---|---|
 | The group within the 63 bits of the ID | 25 bits are the lease, and 37 random ones keep an ID from naming two contents. The catalog also stores IDs as runs |
-| Placing row groups, and leaving files as they are | It saves no reads, since a group's week is one row group either way. Masks, kept partial results, stealing and handover all go by files |
-| Sending narrow scans by key, and wide ones by file | It needs no new layout, but caches each hot column twice |
+| A key in each file, with compaction that cuts each period at stored bounds | It caches a column once, where the built design caches it twice. But it multiplies the files, and on paper costs a wide scan 17% |
 | Hashing with a bound on each worker's groups | Every worker must then know all lineages' groups to tell what it owns. Busy keys need copies anyway |
 
 ## States
@@ -252,5 +251,5 @@ a whole summary without copies, and so do the second and third of states.
 | 4 | Copying and stealing by groups (G6) | One scan for all summaries, in ranges (T5). Subtraction (T2) |
 | 5 | Spans (G7) | Sorted copies as states (S7). Sets |
 
-Parts of 0.4.0 are dropped at the upgrade and built again as states. Declarations stay. Tables get groups as compaction
-rewrites them in the background, and serve by file IDs meanwhile.
+Parts of 0.4.0 are dropped at the upgrade and built again as states. Declarations stay. Tables have groups at once. The first
+and third steps of groups were [not built](placement-groups.md), and the table of tiles above still assumes them.

@@ -14,6 +14,7 @@
 #include "sql/estimates/skimmed_scan.h"
 #include "sql/fragment/own_keys.h"
 #include "sql/fragment/whole_scan.h"
+#include "sql/logical/statement_state.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/placer.h"
@@ -247,7 +248,12 @@ bool Placer::CanShuffleSets(LogicalAggregate& aggregate) {
 double Placer::CountSenders(LogicalOperator& rows) {
   const TableScanData* driving = DrivingScanOf(rows);
   const auto workers = static_cast<double>(CountWorkers());
-  return driving ? std::min(workers, static_cast<double>(CountPlacementKeys(*driving))) : workers;
+  if (!driving) return workers;
+  // Without stealing, the scheduler could not take a gathered scan back, so each file goes to its owner.
+  const SettingValues& settings = StatementState::Find(context_)->context.settings;
+  if (const auto stealing = settings.find("work_stealing"); stealing != settings.end() && stealing->second == "off")
+    return driving->unlisted ? workers : std::min<double>(workers, driving->scan.files_size());
+  return std::min(workers, static_cast<double>(CountPlacementKeys(*driving)));
 }
 
 bool Placer::SendsLittle(LogicalOperator& rows, double bytes) const {

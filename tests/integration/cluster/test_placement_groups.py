@@ -72,6 +72,12 @@ def test_a_stores_tiles_and_the_last_loads_ask_one_worker(shop):
         assert workers_asked(shop, query) == 1, query
 
 
+def test_a_stores_many_groups_are_ranked_by_its_one_worker(shop):
+    top = "EXPLAIN SELECT x, sum(item) FROM sales WHERE store = 7 GROUP BY x ORDER BY 2 DESC, 1 LIMIT 5"
+    assert "shuffled" not in str(run(shop, top)[0])
+    assert "shuffled" in str(run(shop, top, "SET work_stealing = off")[0])
+
+
 def test_wide_scans_and_unsorted_files_go_to_their_owners(shop):
     assert workers_asked(shop, "SELECT sum(x) FROM sales WHERE store BETWEEN 5 AND 30") > 2
     fill(shop, "coded", "code")
