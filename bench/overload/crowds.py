@@ -9,7 +9,7 @@ import random
 import sys
 import time
 from collections.abc import Iterator
-from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,9 +60,9 @@ def arrivals(rng: random.Random, rate: float, begin: float, end: float) -> Itera
         yield from [begin] * TILES_OF_PAGE
 
 
-def ask_calmly(dsn: str, rows: int, begin: float, end: float) -> list[float]:
-    """Returns how long each of another user's tiles took. One that fails takes for ever."""
-    times = []
+def ask_calmly(dsn: str, rows: int, begin: float, end: float) -> dict[float, float]:
+    """Returns how long each of another user's tiles took, by when it was sent. One that fails takes for ever."""
+    times = {}
     with psycopg.connect(dsn, autocommit=True, prepare_threshold=None) as db:
         time.sleep(max(begin - time.monotonic(), 0))
         for tile in tiles(rows, random.Random()):
@@ -70,9 +70,9 @@ def ask_calmly(dsn: str, rows: int, begin: float, end: float) -> list[float]:
                 break
             try:
                 assert db.execute(tile.sql.encode()).fetchall() == tile.answer, tile
-                times.append(time.monotonic() - sent)
+                times[sent] = time.monotonic() - sent
             except psycopg.errors.InsufficientResources:
-                times.append(float("inf"))
+                times[sent] = float("inf")
             time.sleep(0.05)
     return times
 
@@ -122,14 +122,16 @@ def surge(crowd: Crowd, factor: float, other_dsn: str, pool: ProcessPoolExecutor
     capacity, seconds, rng = crowd.measure_capacity(), crowd.options.seconds, crowd.rng
     begin = time.monotonic() + 2
     end, last = begin + seconds, begin + seconds + RECOVERY_S + 3
-    other: Future[list[float]] = pool.submit(ask_calmly, other_dsn, crowd.options.rows, begin, end)
+    other = pool.submit(ask_calmly, other_dsn, crowd.options.rows, begin, end)
     phases = [(CALM_LOAD, begin - 2, begin), (factor, begin, end), (CALM_LOAD, end, last)]
     replies = crowd.send(itertools.chain(*(arrivals(rng, load * capacity, *span) for load, *span in phases)))
+    others = other.result()
+    settled = [took for sent, took in others.items() if sent >= begin + SETTLED_AFTER_S]
     print(
         f"{factor:g} times {capacity:.0f} a second: {describe(replies, begin, end, capacity)}\n"
         f"    from {SETTLED_AFTER_S} s on: {describe(replies, begin + SETTLED_AFTER_S, end, capacity)}\n"
         f"    from {RECOVERY_S} s after it: {describe(replies, end + RECOVERY_S, last, capacity)}\n"
-        f"    the other user: {spread(other.result())}"
+        f"    the other user: {spread(list(others.values()))}; from {SETTLED_AFTER_S} s on, {spread(settled)}"
     )
 
 
