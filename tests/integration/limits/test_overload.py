@@ -2,6 +2,7 @@
 
 import contextlib
 import select
+import shutil
 import socket
 import socketserver
 import threading
@@ -130,6 +131,30 @@ def test_an_overloaded_warehouse_refuses_and_leaves_the_others_and_the_operator_
             quiet.execute(SUM)
         quiet.execute("SET warehouse = main")
         assert quiet.execute(SUM).fetchall() == TOTAL
+
+
+def test_queries_wait_for_the_empty_cache_of_a_new_worker_and_none_is_refused(make_cluster):
+    cluster = make_cluster(workers=1, worker_threads=2)
+    cluster.sql("CREATE TABLE cold WITH (file_rows = 250, auto_compact = false) AS FROM range(4000) r(n)")
+    query = b"SELECT sum(n) FROM cold"
+    with contextlib.ExitStack() as stack:
+        options = "-c result_reuse=off"
+        dbs = [stack.enter_context(contextlib.closing(cluster.connect(options=options))) for _ in range(700)]
+        dbs[0].execute(query)
+        store = cluster.nodes("store")[0].name
+        [old] = cluster.nodes("worker")
+        cluster.pause(old.name)
+        shutil.rmtree(old.dir)
+        cluster.kill(old.name)
+        wait_until(lambda: any(node.pid not in (None, old.pid) for node in cluster.nodes("worker")), "a new worker")
+        cluster.wait_for_workers(1)
+        cluster.pause(store)
+        for db in dbs:
+            db.pgconn.send_query(query)
+        time.sleep(5)  # A queue that stands is cut after 3 s.
+        cluster.resume(store)
+        results = [db.pgconn.get_result() for db in dbs]
+    assert {result.get_value(0, 0) if result.ntuples else result.error_message for result in results} == {b"7998000"}
 
 
 def test_a_light_shape_with_a_terrible_constant_leaves_threads_for_the_others(make_cluster):
