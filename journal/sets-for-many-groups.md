@@ -79,8 +79,9 @@ still take three times the CPU of one here, since each of them makes and sends e
 
 ## What failed
 
-I expected sets to halve the retail portal's own ad hoc queries. In a sample of 40 they changed nothing, since few have over
-10,000 groups. Over half of that sample's CPU is one shape, the baskets of each of a million customers, and three designs for it lost:
+I expected sets to halve the retail portal's own ad hoc queries. In a sample of 40 they changed nothing (5.4 s and 5.7 s, in
+one run whose count took in some unrelated processes), since few have over 10,000 groups. That was before the change to semi joins.
+Over half of that sample's CPU is one shape, the baskets of each of a million customers, and three designs for it lost:
 
 | Design | Gain | Why it is not kept |
 |---|---|---|
