@@ -157,7 +157,8 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
       try {
         StateMaker::Made made = maker.Step(starts[index], Folding::kTiny);
         const std::lock_guard lock(mutex);
-        if (made && (bytes += made->ByteSizeLong()) <= kMostBytes) states.push_back(*std::move(made));
+        bytes += made ? made->ByteSizeLong() : 0;
+        if (made && bytes <= kMostBytes) states.push_back(*std::move(made));
       } catch (...) {
         NoteMiss(cancel.canceled() ? Error(sqlstate::kCanceled, "it took too long") : CurrentError());
       }

@@ -215,7 +215,8 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
   const TableId table = visit.table->definition().id;
   try {
     StateMaker::Made made = make();
-    if (made) {
+    const bool is_made = made.has_value();
+    if (is_made) {
       catalog::pb::DerivedChange change;
       *change.add_add_parts() = *std::move(made);
       CommitDerived(services_.meta, std::move(change), visit.cancel);
@@ -226,7 +227,7 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
       with_.planner.NoteDeadEnd(set.id, table, from);
     }
     with_.failures.ForgetSet(set.id);
-    return made.has_value();
+    return is_made;
   } catch (...) {
     const Error error = CurrentError();
     with_.damage.Note(error);

@@ -48,7 +48,8 @@ std::set<int64_t> EndsOfRanges(const catalog::Table& table, catalog::ColumnId co
   // Ranges that end where files do read the fewest files twice.
   if (std::ranges::max(rows_ending_at | std::views::values) <= 4 * share) {
     for (uint64_t rows = 0; const auto& [end, more] : rows_ending_at) {
-      if ((rows += more) < share) continue;
+      rows += more;
+      if (rows < share) continue;
       ends.insert(end);
       rows = 0;
     }
