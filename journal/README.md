@@ -7,10 +7,10 @@ file for each bug, under the number that tests and the known issues use.
 ## Start here
 
 - [One design for the files: groups, states and steps](files-and-states.md)
+- [The benchmark of record, and release 0.4.0 on it](benchmark-of-record.md)
 
 ## Figures and workloads
 
-- [The benchmark of record, and release 0.4.0 on it](benchmark-of-record.md)
 - [The baseline](baseline.md)
 - [The headline figures against their targets](headline.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
@@ -20,13 +20,12 @@ file for each bug, under the number that tests and the known issues use.
 - [What the fixes of 0.2.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.3.0 cost](cost-of-the-fixes-after-0.3.0.md)
 - [Timing everything besides dashboards](features.md)
-- [The retail portal](retail-workload.md)
+- [The retail portal, the workload of record](retail-workload.md)
 - [The retail workload without source files](retail-without-files.md)
 - [The retail portal with derived files](retail-with-derived-files.md)
 - [A second portal, written apart from the engine](marketplace-workload.md)
 - [Does the speed carry over to a second schema?](second-schema.md)
 - [Filters, expressions and look-ups of unseen queries](unseen-queries.md)
-- [The SQL that BI tools write](sql-of-tools.md)
 
 ## Many hosts
 
@@ -42,8 +41,6 @@ file for each bug, under the number that tests and the known issues use.
 - [The metadata log](metadata-log.md)
 - [Reads without the store have a lease](read-lease.md)
 - [Retention and pins in the catalog](retention-and-pins.md)
-- [Erasing rows with `VACUUM`](erasing.md)
-- [Trying the new rights and `VACUUM`](trying-the-new-rights.md)
 - [The file index](file-index.md)
 - [Rewrites, restores and clones in the catalog](repairs.md)
 - [A repeat is never executed](repeats.md)
@@ -53,15 +50,21 @@ file for each bug, under the number that tests and the known issues use.
 - [The stand-in store](stand-in-store.md)
 - [Securing and reopening links](link-security.md)
 - [Who is in the cluster](membership.md)
+- [A time in doubt is refused](times-in-doubt.md)
+- [Only the store's own word means full](the-stores-own-word.md)
+- [A changed clone may not replace its changed source](published-clones.md)
 
 ## Rights
 
 - [Where grants are checked](grants.md)
 - [Grants against the past](grants-over-time.md)
-- [PostgreSQL's privileges give no more here](privileges-of-postgres.md)
-- [Grants on the store's folders](grants-on-folders.md)
 - [Row policies](row-policies.md)
 - [Defaults, roles, temporary tables and the history of queries](defaults-roles-and-temporary-tables.md)
+- [PostgreSQL's privileges give no more here](privileges-of-postgres.md)
+- [Grants on the store's folders](grants-on-folders.md)
+- [Families of names](families-of-names.md)
+- [Erasing rows with `VACUUM`](erasing.md)
+- [Trying the new rights and VACUUM](trying-the-new-rights.md)
 
 ## Loading and changing rows
 
@@ -80,11 +83,11 @@ file for each bug, under the number that tests and the known issues use.
 - [Changing rows in immutable files](row-changes.md)
 - [A change is pruned by its join's keys](keys-of-a-change.md)
 - [Masks](masks.md)
+- [`ONLY_NEW` refuses lapsed objects, and guesses nothing](lapsed-objects.md)
 
 ## Sort orders, sorted copies and summaries
 
 - [The table's own order](periods.md)
-- [Sorting in pieces, without rounds](sorting-in-pieces.md)
 - [Derived files](derived-files.md)
 - [Sorted copies](sorted-copies.md)
 - [Summaries](summaries.md)
@@ -94,6 +97,8 @@ file for each bug, under the number that tests and the known issues use.
 - [Choosing and building derived files](choosing-derived-files.md)
 - [The pace and quality of the choice](pace-of-the-choice.md)
 - [Sampling queries by their work](sampling-by-work.md)
+- [Sorting in pieces, without rounds](sorting-in-pieces.md)
+- [Summaries as states: what was built](summaries-as-states.md)
 
 ## Planning and reuse
 
@@ -111,6 +116,7 @@ file for each bug, under the number that tests and the known issues use.
 - [What a query costs the coordinator](cost-of-a-query.md)
 - [The coordinator's roofline](coordinator-roofline.md)
 - [The fixed cost of a query](fixed-cost.md)
+- [The SQL that BI tools write](sql-of-tools.md)
 
 ## Running a query on the workers
 
@@ -127,31 +133,31 @@ file for each bug, under the number that tests and the known issues use.
 - [Running shuffles](shuffle-runtime.md)
 - [Spares of shuffled rows](spares-of-shuffles.md)
 - [TPC-H on eight workers, sorted keys, and exports](analysts-on-many-workers.md)
-- [Sets for many groups, and plans that survive their estimates](sets-for-many-groups.md)
 - [What a tile costs its worker](cost-of-a-tile.md)
 - [Where a worker's time goes](cost-of-a-worker.md)
 - [An allocator without one lock, which still counts](allocator.md)
+- [Sets for many groups, and plans that survive their estimates](sets-for-many-groups.md)
+- [A write was charged for all the rows that it had handed over](rows-handed-over.md)
 
 ## Placement, scheduling and overload
 
 - [Placement: rendezvous hashing of whole files, evened out by stealing](placement.md)
-- [Placement groups: a tile asks one worker](placement-groups.md)
 - [Evening out load with copies of hot files](copies-by-load.md)
 - [The scan ledger, stealing and hedging](scan-ledger.md)
 - [Scans are issued as they go](scans-as-they-go.md)
 - [Stealing only where it pays](stealing-that-pays.md)
 - [Errors of one host, and a paused holder of a broadcast](sick-workers.md)
 - [Admission and fairness](admission.md)
-- [Overload: a fair queue for threads, and a short one at the warehouse](overload.md)
 - [Dashboards beside a stream of runaways](pacing.md)
 - [Keeping one statement from the others](neighbours.md)
 - [Statements that stay within memory and time](bounded-statements.md)
-- [A write was charged for all the rows that it had handed over](rows-handed-over.md)
 - [Autoscaling](autoscaling.md)
 - [Threads for client connections](connection-threads.md)
 - [Control messages never wait behind data](control-before-data.md)
 - [Idle cores beside waiting queries](idle-cores.md)
 - [The lock of a worker's queue](the-queue-lock.md)
+- [Placement groups: a tile asks one worker](placement-groups.md)
+- [Overload: a fair queue for threads, and a short one at the warehouse](overload.md)
 
 ## The workers' caches
 
@@ -179,6 +185,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Values for PostgreSQL clients](postgres-values.md)
 - [Places that differ from row to row](row-places.md)
 - [Statements that tools send in passing](statements-of-tools.md)
+- [Rare spellings get PostgreSQL's answer or a refusal](rare-spellings.md)
 
 ## DuckDB's faults
 
@@ -188,7 +195,6 @@ file for each bug, under the number that tests and the known issues use.
 - [Numbers that went through doubles, and rewrites of random()](wrong-numbers.md)
 - [Wrong plans](wrong-plans.md)
 - [Wrong times and spellings](wrong-times-and-spellings.md)
-- [Rare spellings get PostgreSQL's answer or a refusal](rare-spellings.md)
 - [Numbers that wrap, and values that compare differently in different places](wrong-values.md)
 - [Wrong answers of ASOF joins, windows, patterns and PIVOT](wrong-windows.md)
 
@@ -199,7 +205,6 @@ file for each bug, under the number that tests and the known issues use.
 - [The fault harness](fault-harness.md)
 - [An independent check of the promises](independent-check.md)
 - [A review of the fault tests](review-of-the-fault-tests.md)
-- [Trying the rules that fail closed](trying-the-rules-that-fail-closed.md)
 - [A fault test began its second fault too early](two-faults-in-a-row.md)
 - [Random queries against plain DuckDB](differential-testing.md)
 - [Oracles that do not share DuckDB's faults](oracles.md)
@@ -207,7 +212,8 @@ file for each bug, under the number that tests and the known issues use.
 - [Random tests and the retail run on defaults](random-tests-on-defaults.md)
 - [`UNDROP` in the model of random writes](undrop-in-the-model.md)
 - [Running the checks side by side](overlapping-checks.md)
-- [CI in stages and lanes](ci-in-lanes.md)
 - [The promises of 0.2.0 that the shorter manual had lost](promises-restored.md)
 - [An independent try of the fixes of bugs 2001 to 2033 and 2095 to 2117](try-of-plans-writes-and-engine.md)
 - [Leads that were left after 0.3.0](leads-after-0.3.0.md)
+- [CI in stages and lanes](ci-in-lanes.md)
+- [Trying the rules that fail closed](trying-the-rules-that-fail-closed.md)

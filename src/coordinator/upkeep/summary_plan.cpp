@@ -40,6 +40,21 @@ bool ServesRetainedVersion(const catalog::pb::StateName& state, const catalog::C
   return table && table->files().rows_revised <= state.as_of();
 }
 
+// Whether some retained version is too early for the later of two states of one table, but may suit the earlier.
+bool HasOwnPast(const catalog::pb::StateName& earlier, const catalog::pb::StateName& later,
+                const catalog::Catalog& catalog) {
+  const auto keeps_past = [&](catalog::TableId table, catalog::Version from, catalog::Version until) {
+    const catalog::TableHistory* history = catalog.state().tables.Find(table);
+    return history != nullptr && std::max(from, history->horizon()) < until;
+  };
+  const auto of_look_up = [&](const auto& names) {
+    const auto& [before, after] = names;
+    return keeps_past(after.table_id(), before.version(), after.version());
+  };
+  return keeps_past(later.table_id(), earlier.as_of(), later.as_of()) ||
+         std::ranges::any_of(std::views::zip(earlier.looked_up(), later.looked_up()), of_look_up);
+}
+
 }  // namespace
 
 std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, bool has_new_cells) {
@@ -93,7 +108,10 @@ const DerivedPart* StateToStepFrom(const DerivedSet& set, const catalog::Table& 
 std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableId table,
                                           const catalog::Catalog& catalog) {
   const std::vector<catalog::TableId> claimants = catalog.state().derived->ClaimantsOf(set.id);
-  const DerivedPart* latest = catalog::LatestState(set, table);
+  // A slow step may commit after a writer's, so the state that came last need not be the one that serves.
+  const auto newest = NewestOf(catalog, table);
+  const DerivedPart* latest = newest ? catalog::ServingState(set, *newest, NewestLookedUp(catalog)) : nullptr;
+  if (latest == nullptr) latest = catalog::LatestState(set, table);
   std::set<catalog::FileId> counted;
   const auto further_bytes = [&](const DerivedPart& state) {
     uint64_t bytes = 0;
@@ -104,6 +122,7 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
   const uint64_t room = latest ? further_bytes(*latest) / kBytesForEachPastByte : 0;
   std::vector<catalog::PartId> drops;
   uint64_t past_bytes = 0;
+  const DerivedPart* successor = latest;
   for (size_t newer = 0; const auto& [id, part] : set.parts | std::views::reverse) {
     const catalog::pb::StateName& name = part->stored.state();
     bool stays = part->stored.has_state() && ServesRetainedVersion(name, catalog);
@@ -112,9 +131,13 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
       stays = latest == nullptr ||
               (std::ranges::contains(claimants, name.table_id()) && NewestOf(catalog, name.table_id()));
     } else if (stays && part.get() != latest) {
-      past_bytes += further_bytes(*part);
-      ++newer;
-      stays = newer < kFewestStates || (newer < kMostStates && past_bytes <= room);
+      stays = HasOwnPast(name, successor->stored.state(), catalog);
+      if (stays) {
+        past_bytes += further_bytes(*part);
+        ++newer;
+        stays = newer < kFewestStates || (newer < kMostStates && past_bytes <= room);
+        successor = part.get();
+      }
     }
     if (!stays) drops.push_back(id);
   }

@@ -187,3 +187,20 @@ def test_the_spoiler_of_the_fault_runs_both_deletes_and_damages(cluster):
     left = bucket.contents("spoilt/")
     assert 0 < len(left) < 12
     assert b"whole" not in left.values()
+
+
+def test_earlier_states_go_once_their_versions_have_expired(cluster):
+    def listed():
+        return set(cluster.sql("SELECT 'db/' || unnest(object_keys) FROM sys.derived WHERE name = 'of_brief'"))
+
+    cluster.sql("CREATE TABLE wings WITH (retention = '1s') AS SELECT i::INT AS shop, i % 3 AS wing FROM range(7) t(i)")
+    cluster.sql(f"CREATE TABLE brief WITH (retention = '1s') AS {ROWS.format(100_000)}")
+    cluster.sql("CREATE SUMMARY of_brief AS SELECT sum(amount) FROM brief JOIN wings USING (shop) GROUP BY wing")
+    keys = set()
+    for change in ["SELECT 1", f"INSERT INTO brief {ROWS.format(10)}", "UPDATE wings SET wing = 0 WHERE shop = 1"]:
+        cluster.sql(change)
+        cluster.sql("OPTIMIZE brief")
+        keys |= listed()
+    earlier = {key for (key,) in keys - listed()}
+    assert len(earlier) >= 2
+    wait_until(lambda: earlier.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
