@@ -146,6 +146,8 @@ void PairSet::RemoveRepeats() {
 }
 
 void PairSet::Close(size_t groups, std::optional<int64_t> ignored) {
+  // Many groups may have come without any value, and a bitmap for each of them can be more than the pairs repay.
+  if (words_ != 0 && groups > groups_) Cover(static_cast<int64_t>(groups) - 1, static_cast<int64_t>(limit_) - 1, 0);
   bitmaps_.resize((groups_ = groups) * words_);
   for (size_t group = 0; ignored && std::cmp_less(*ignored, words_ * 64) && group < groups; ++group) {
     bitmaps_[group * words_ + *ignored / 64] &= ~(uint64_t{1} << *ignored % 64);
