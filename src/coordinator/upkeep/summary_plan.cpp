@@ -112,6 +112,10 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
   const auto newest = NewestOf(catalog, table);
   const DerivedPart* latest = newest ? catalog::ServingState(set, *newest, NewestLookedUp(catalog)) : nullptr;
   if (latest == nullptr) latest = catalog::LatestState(set, table);
+  // Unrelated tables share a set if their summaries are alike, so the clone that needs a start may be any of them.
+  const bool is_any_without_state = std::ranges::any_of(claimants, [&](catalog::TableId claimant) {
+    return catalog::LatestState(set, claimant) == nullptr && NewestOf(catalog, claimant) != nullptr;
+  });
   std::set<catalog::FileId> counted;
   const auto further_bytes = [&](const DerivedPart& state) {
     uint64_t bytes = 0;
@@ -128,7 +132,7 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
     bool stays = part->stored.has_state() && ServesRetainedVersion(name, catalog);
     if (stays && name.table_id() != table) {
       // Another table's state is that one's to drop, unless it has let go. Even then a clone may start from it.
-      stays = latest == nullptr ||
+      stays = is_any_without_state ||
               (std::ranges::contains(claimants, name.table_id()) && NewestOf(catalog, name.table_id()));
     } else if (stays && part.get() != latest) {
       stays = HasOwnPast(name, successor->stored.state(), catalog);

@@ -1,0 +1,52 @@
+"""An earlier state of a summary stays while it serves a retained version, and its files are collected afterwards."""
+
+import contextlib
+import time
+
+import pytest
+
+from tests.support.intercepted_lake import InterceptedLake
+from tests.support.summaries import checked
+from tools.local_cluster import wait_until
+
+QUERY = "SELECT region, sum(amount) FROM sales JOIN shops USING (shop) GROUP BY 1"
+SET_UP = """CREATE TABLE sales AS SELECT n % 20 AS shop, n AS amount FROM generate_series(1, 50000) g(n);
+    CREATE TABLE shops AS SELECT n AS shop, n % 4 AS region FROM generate_series(0, 19) g(n)"""
+LIVE = """SELECT object_key FROM sys.files UNION SELECT mask_key FROM sys.files WHERE mask_key IS NOT NULL
+    UNION SELECT unnest(object_keys) FROM sys.derived"""
+CHANGES = {
+    "load": "INSERT INTO sales VALUES (3, 5)",
+    "update": "UPDATE sales SET amount = 0 WHERE amount = 7",
+    "move": "UPDATE shops SET region = 0 WHERE shop = 3",
+    "swap": """BEGIN; ALTER TABLE shops RENAME TO old_shops;
+        CREATE TABLE shops AS SELECT shop, shop % 3 AS region FROM old_shops; COMMIT""",
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_an_earlier_state_goes_once_no_retained_version_needs_it(make_cluster, change):
+    with contextlib.closing(InterceptedLake(make_cluster(workers=1))) as lake:
+        options = {"store": "s3://lake/database", "workers": 1, "gc_interval": "1s", "lease_timeout": "5s"}
+        db = make_cluster(**lake.cluster_options() | options).connect()
+        db.execute(SET_UP)
+        db.execute(f"CREATE SUMMARY by_region AS {QUERY}")
+        db.execute("OPTIMIZE sales")
+        (before,) = db.execute("SHOW varve.version").fetchone()
+        db.execute(CHANGES[change])
+        db.execute("OPTIMIZE sales")
+
+        def stored():
+            return {key.removeprefix("database/") for key in lake.bucket.list("database/data/")}
+
+        def live():
+            return {key for (key,) in db.execute(LIVE)}
+
+        time.sleep(2)  # Upkeep would drop the earlier state by then, if it were going to.
+        db.execute(f"SET as_of = '{before}'")
+        assert checked(db, QUERY) == {"by_region"}
+        db.execute("RESET as_of")
+
+        for (table,) in db.execute("SELECT table_name FROM sys.tables").fetchall():
+            db.execute(f"ALTER TABLE {table} SET (retention = '1s')")
+        wait_until(lambda: stored() == live(), "the store to hold only live files", 30)
+        assert checked(db, QUERY) == {"by_region"}
