@@ -206,6 +206,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The fault harness](fault-harness.md)
 - [An independent check of the promises](independent-check.md)
 - [A review of the fault tests](review-of-the-fault-tests.md)
+- [The promises under faults, after summaries became states](promises-under-faults-in-0.5.0.md)
 - [A fault test began its second fault too early](two-faults-in-a-row.md)
 - [Random queries against plain DuckDB](differential-testing.md)
 - [Oracles that do not share DuckDB's faults](oracles.md)

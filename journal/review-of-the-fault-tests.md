@@ -154,3 +154,19 @@ cannot do is a stated limit.
 `test_passing_limits.py` now leaves its nodes `CAP_DAC_READ_SEARCH`. With those flags, `/proc/self/status` showed no other
 capability, and a fork under `--nproc=0` failed, so the limits still hold. A new test shows the latter. It does not skip itself, so a host
 on which `setpriv` cannot give that capability fails the suite where the other test would only be skipped.
+
+## That tester's own changes (95315810), checked by another, a model
+
+No seed, limit or workload changed. Each change is at least as strict, and none can fail on what
+[times in doubt](../docs/versions.md#times-in-doubt) allows. The Python tests were run and passed. The simulator's were only read.
+
+| Change | Verdict |
+|---|---|
+| `SPARING_THE_LOG` in `tests/faults` | Stricter, and right. Only the replicas decide that a commit was shown late, and those four faults strike no replica and not the store. `strand_coordinator` cuts a replica off, and still excuses. So does a commit that clients saw late, whatever the fault |
+| The same in `tests/promises` | Stricter, and right. It goes by the fault's node. A fault of all nodes names a worker's host there, and a stall names none, so both still excuse. No planted breach covers this line |
+| The two new cases in `test_checker.py` | They only add |
+| The simulator asks for "may have missed the commit" | Stricter, and right. Late commits and lost replicas both give that message, and clocks that were set back keep their own excuse |
+| `AStepThatIsShorter...` asks for each second | Stricter. The loop begins at the old time, and the assertion before it keeps it from being empty. All those times may have come twice |
+| `AnIsolatedCommit...`, `AStepBeforeACommit...` and the read in `AddedRoomIsNoticed...` | They only add. The first has none of the three causes of a doubt, and the second asks for a time that came twice |
+| The outage of `acknowledged/` | Stricter, since the time is earlier in an outage that is as long. The manual refuses all times from a late commit until it became visible, and so the first 1.5 s too |
+| The two tests of a full store, and the one of the limit on threads | They only add |
