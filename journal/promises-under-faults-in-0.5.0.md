@@ -21,6 +21,9 @@ Each ran once before the fix of that fault (bee44f82), and once after it (5bfa10
 The files were those of a state that a later one had overtaken, as [that entry](summaries-as-states.md#what-went-wrong) says.
 `test_earlier_states.py` fails without the fix after a load, a moved member and a swapped dimension.
 
+A later fix (02eb5903) keeps the state that a clone has yet to start from. With it, five of the runs were made again, and passed.
+The long one and `--plain` were not.
+
 ## Faults while a write prepares its states
 
 Both harnesses meet this only by chance, so a scratch script aimed at it, at bee44f82. It had two coordinators, three workers,
