@@ -34,7 +34,10 @@ bool LostARace(const Error& error) {
                                error.code());
 }
 
-uint64_t Stage(StatementWriter writer, const sql::Statement& statement, RequestGuard& guard) try {
+// Returns the number of rows. If `may_start_over`, it returns nothing for a COPY whose own version has expired, as
+// after a pause that outlasted the lease. A repeated ONLY_NEW load must not seem to have failed for that.
+std::optional<uint64_t> Stage(StatementWriter writer, const sql::Statement& statement, RequestGuard& guard,
+                              bool may_start_over) try {
   uint64_t rows = 0;
   std::visit(
       [&]<typename Body>(const Body& body) {
@@ -43,7 +46,11 @@ uint64_t Stage(StatementWriter writer, const sql::Statement& statement, RequestG
       statement.body);
   return rows;
 } catch (...) {
-  guard.NoteFailure(CurrentError());
+  const Error error = CurrentError();
+  if (may_start_over && std::holds_alternative<sql::CopyIn>(statement.body) &&
+      error.code() == sqlstate::kVersionExpired)
+    return std::nullopt;
+  guard.NoteFailure(error);
   throw;
 }
 
@@ -84,6 +91,10 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
   const WriteTools tools{services_, call.parameters, [&] { return state_.Context(call.run); },
                          state_.settings().warehouse(), notices_};
   const std::function<void()> rebase = [&] { work.Rebase(state_.Pin(*call.run, scope)); };
+  const auto start_over = [&] {
+    rebase();
+    verdict = state_.guard().AdmitAgain(state_.FindFirstCommit(work.committed()));
+  };
   RowChange change(tools, alone ? rebase : nullptr);
   const int most_restarts = std::holds_alternative<sql::Change>(call.statement.body) ? kMostCatchUps : kMostRestarts;
   Duration catching_up{};
@@ -91,10 +102,15 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
     const Instant began = Now();
     notices_.clear();
     if (verdict == Verdict::kRun) RefuseIfColumnsChanged(call.statement, work);
-    const uint64_t rows = verdict == Verdict::kRun
-                              ? Stage({work, tools, change, spool.get(), cancel}, call.statement, state_.guard())
-                              : 0;
-    std::string tag = WriteTag(call.statement, rows);
+    const std::optional<uint64_t> rows = verdict == Verdict::kRun
+                                             ? Stage({work, tools, change, spool.get(), cancel}, call.statement,
+                                                     state_.guard(), alone && restarts < most_restarts)
+                                             : 0;
+    if (!rows) {
+      start_over();
+      continue;
+    }
+    std::string tag = WriteTag(call.statement, *rows);
     if (verdict == Verdict::kRun && reported_tag && tag != *reported_tag) {
       throw Error(sqlstate::kWriteConflict,
                   "after another commit the statement gives {}, not the {} that was reported; nothing was committed",
@@ -115,8 +131,7 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
     if (restarts > 0) catching_up += last_try;
     const bool is_cheap = !change.starts_over() && catching_up < kCatchingUpBeforeHold;
     if (restarts + 1 >= (is_cheap ? kCatchUpsBeforeHold : kRestartsBeforeHold)) HoldTable(work, last_try, cancel);
-    rebase();
-    verdict = state_.guard().AdmitAgain(state_.FindFirstCommit(work.committed()));
+    start_over();
   }
 }
 
