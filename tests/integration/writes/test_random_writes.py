@@ -24,6 +24,7 @@ TYPES = {23: "INTEGER", 20: "BIGINT"}
 WRITERS, LEAST_WRITES_EACH, LEASE_S = 4, 150, 2
 # What a statement may be told when another has changed its table.
 REFUSALS = {"40001", "42P01", "42P07", "42701", "42703", "23502"}
+CHANGED_CLONE = "and its clone have both changed"  # Such a clone may not take its source's place.
 COLLECTED = {"72000", "58P01"}
 FAULT_ERRORS = {None, "40003", "57P01", "57P03"}  # None: the connection was lost.
 COUNT_MASKS = "SELECT count(mask_key) FROM sys.files"
@@ -127,10 +128,12 @@ class Client:
                     connection.execute(statement.sql())
             self.writes[request] = (statements, version(connection))
         except psycopg.Error as error:
-            if error.sqlstate in REFUSALS | COLLECTED:
+            moves_a_table = any(isinstance(statement, m.Clone | m.Rename | m.Undrop) for statement in statements)
+            is_refusal = error.sqlstate in REFUSALS or (moves_a_table and CHANGED_CLONE in str(error))
+            if is_refusal or error.sqlstate in COLLECTED:
                 self.writes[request] = (statements, error.sqlstate)
             names_the_past = any(isinstance(statement, m.Clone | m.Restore | m.Undrop) for statement in statements)
-            if error.sqlstate not in REFUSALS and not (error.sqlstate == "72000" and names_the_past):
+            if not is_refusal and not (error.sqlstate == "72000" and names_the_past):
                 raise
 
     def new_keys(self, count):
