@@ -206,7 +206,6 @@ file for each bug, under the number that tests and the known issues use.
 - [The fault harness](fault-harness.md)
 - [An independent check of the promises](independent-check.md)
 - [A review of the fault tests](review-of-the-fault-tests.md)
-- [The promises under faults, after summaries became states](promises-under-faults-in-0.5.0.md)
 - [A fault test began its second fault too early](two-faults-in-a-row.md)
 - [Random queries against plain DuckDB](differential-testing.md)
 - [Oracles that do not share DuckDB's faults](oracles.md)
@@ -219,3 +218,4 @@ file for each bug, under the number that tests and the known issues use.
 - [Leads that were left after 0.3.0](leads-after-0.3.0.md)
 - [CI in stages and lanes](ci-in-lanes.md)
 - [Trying the rules that fail closed](trying-the-rules-that-fail-closed.md)
+- [The promises under faults, after summaries became states](promises-under-faults-in-0.5.0.md)

@@ -170,3 +170,17 @@ No seed, limit or workload changed. Each change is at least as strict, and none 
 | `AnIsolatedCommit...`, `AStepBeforeACommit...` and the read in `AddedRoomIsNoticed...` | They only add. The first has none of the three causes of a doubt, and the second asks for a time that came twice |
 | The outage of `acknowledged/` | Stricter, since the time is earlier in an outage that is as long. The manual refuses all times from a late commit until it became visible, and so the first 1.5 s too |
 | The two tests of a full store, and the one of the limit on threads | They only add |
+
+## Placement groups, and the first whole run
+
+The changes for placement groups were read by someone who did not make them. In `tests/sim/scan_coordinator.h`, every fourth scan
+has a group, which takes no random draw. The check of warming workers is the same rule, by key instead of by file.
+`tests/sim/load/worker.cpp` follows a renamed field. Both are as strict as before.
+
+The first run of all Python tests, on an overloaded machine, failed three fault tests:
+
+| Test | Cause | What was done |
+|---|---|---|
+| `test_overlooked_replica.py` | A replica that was paused while it filled the reserve wrote one more small object into an emptied store | Each write of the reserve now checks the store first |
+| `test_faults.py`, `chosen-3` | A repeated `ONLY_NEW` load got `72000` after its coordinator had been silent for 12 s | A `COPY` whose own version has expired starts over. No test forces that moment |
+| `test_random_writes.py` | Its random renames met the new refusal of a changed clone | The test takes that message as a refusal, for a clone, rename or `UNDROP` only. The model still checks that nothing was committed. Nobody else has reviewed this change |
