@@ -76,11 +76,13 @@ SKIPPED_WHOLE = ("writes", "query first")
 # `dated` is sorted by periods. Request number j masks its rows of one store, those with n % ERASURES = j.
 DATED_ROWS, ERASURES = 400_000, 20_000
 DATED = (
-    "CREATE TABLE dated WITH (cluster_by = 'period(day, 7), store') AS"
+    "CREATE TABLE dated WITH (cluster_by = 'period(day, 7), store', auto_compact = false) AS"
     f" SELECT n, n // 20000 AS day, n % 100 AS store, n % 997 AS item FROM range({DATED_ROWS}) r(n)",
     "CREATE SORTED COPY by_item AS SELECT n FROM dated ORDER BY item",
     "CREATE SUMMARY daily AS SELECT day, store, count(*), sum(n) FROM dated GROUP BY 1, 2",
     "OPTIMIZE dated",
+    # Any sooner, the background could do the sort that OPTIMIZE is counted for.
+    "ALTER TABLE dated SET (auto_compact = true)",
 )
 SLICES = {
     "item BETWEEN {k} AND {k} + 30": lambda n, k: (n % 997 >= k) & (n % 997 <= k + 30),
