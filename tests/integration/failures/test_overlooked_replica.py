@@ -39,6 +39,19 @@ def start_overlooked(hosts, lake, index, **flags):
     wait_until(lambda: lake.bucket.list(f"db/meta/replicas/{index}-"), "its witness")
 
 
+def await_reserve(lake):
+    """A new store's reserve is filled beside the first commits. A pause could catch one of those uploads half sent."""
+    requests = [time.monotonic()]
+
+    def note(request):
+        if "/meta/reserve" in request.path:
+            requests.append(time.monotonic())
+
+    # Another replica may have written the last object first.
+    lake.intercept = note
+    wait_until(lambda: lake.bucket.list("db/meta/reserve-15") and time.monotonic() > requests[-1] + 2, "the reserve")
+
+
 def take_copy(hosts, lake):
     with paused(*hosts.processes.values()):
         lasting = [key for key in lake.bucket.list("db/") if not re.search(r"replicas/.*\.", key)]  # Not probes.
@@ -140,6 +153,7 @@ def test_it_deletes_nothing_once_the_new_history_has_passed_its_own(hosts, lake)
 def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step, is_closed):
     start_overlooked(hosts, lake, 0)
     start(hosts, [1, 2])
+    await_reserve(lake)
     overlooked, is_paused = hosts.processes["meta-0"], threading.Event()
 
     def pause_before_the_answer(request):
@@ -167,6 +181,7 @@ def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step, is_c
 def test_it_writes_nothing_when_it_wakes_within_the_last_check_of_a_slow_store(hosts, lake):
     start_overlooked(hosts, lake, 0)
     start(hosts, [1, 2])
+    await_reserve(lake)
     overlooked, is_paused = hosts.processes["meta-0"], threading.Event()
     asked, listings, answers = [], [], []
 
