@@ -60,15 +60,6 @@ class StoreCalls {
     return pending;
   }
 
-  // The same for a write, which is made only if the store is still this database's.
-  template <typename Call>
-  auto StartIfSameStore(Call call) {
-    return Start([checks = checks_(), call = std::move(call)](store::ObjectStore& store) {
-      for (const StoreCall& check : checks) check(store);
-      return call(store);
-    });
-  }
-
   Pending<std::optional<std::string>> Get(std::string key);
   Pending<store::DatedObject> GetDated(std::string key);
   Pending<std::vector<std::string>> List(std::string_view prefix, std::string start_after, size_t limit);

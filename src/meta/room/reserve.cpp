@@ -73,7 +73,7 @@ void Reserve::NoteLogged(Room room) {
 }
 
 StoreCalls::Pending<Reserve::Answer> Reserve::Fill(std::string key, size_t bytes) {
-  return calls_.StartIfSameStore([key = std::move(key), bytes](store::ObjectStore& store) {
+  return calls_.Start([key = std::move(key), bytes](store::ObjectStore& store) {
     try {
       const bool is_there = store.Create(key, RandomBytes(bytes)) == store::CreateOutcome::kCreated ||
                             std::ranges::contains(store.List(key, "", 1), key, &store::ObjectInfo::key);

@@ -178,6 +178,42 @@ def test_it_writes_nothing_when_it_wakes_within_a_commit(hosts, lake, step, is_c
     assert lake.bucket.list("db/") == []
 
 
+@pytest.mark.parametrize("is_closed", [False, True], ids=["answered", "closed"])
+def test_it_writes_nothing_when_it_wakes_within_a_write_of_the_reserve(hosts, lake, is_closed):
+    has_started, is_paused = threading.Event(), threading.Event()
+
+    def pause_before_the_answer(request):
+        if "reserve" not in request.path or is_paused.is_set():
+            return None
+        if request.method == "GET" and has_started.is_set():
+            lake.bucket.delete("db/meta/reserve-15")  # So it has one to write, even if others have filled the reserve.
+            return None
+        if request.method == "PUT":
+            overlooked.send_signal(signal.SIGSTOP)
+            wait_until(lambda: is_stopped(overlooked.pid), "a pause")
+            is_paused.set()
+            if is_closed:
+                raise ConnectionAbortedError
+        return failure(500, "InternalError")
+
+    def commit_and_look():
+        hosts.sql("CREATE OR REPLACE VIEW v AS SELECT 1")
+        return is_paused.is_set()
+
+    lake.intercept = pause_before_the_answer
+    start_overlooked(hosts, lake, 0)
+    overlooked = hosts.processes["meta-0"]
+    start(hosts, [1, 2])
+    has_started.set()
+    wait_until(commit_and_look, "its write of the reserve")
+    hosts.kill("meta-1", "meta-2", "coordinator", "w")
+    time.sleep(5)  # For which a check counts.
+    put_back(lake, {})
+    overlooked.send_signal(signal.SIGCONT)
+    assert overlooked.wait(timeout=60) != 0
+    assert lake.bucket.list("db/") == []
+
+
 def test_it_writes_nothing_when_it_wakes_within_the_last_check_of_a_slow_store(hosts, lake):
     start_overlooked(hosts, lake, 0)
     start(hosts, [1, 2])
