@@ -36,10 +36,17 @@ No clock was stepped outside the simulator, and no store was full in these runs.
 
 ## Bug 4553 behind a pooler
 
-It stays open, since no rule was found that does not harm commoner programs. These options were judged by reading.
+It stayed open at first, since no rule was found that does not harm commoner programs. These options were judged by reading.
 
 | Option | Why it was not taken |
 |---|---|
 | Refuse each whole `numeric` in text that reaches a division of integers | psycopg sends `Decimal(2)` so, and means it |
 | Remember descriptions for the whole coordinator | A pooler may use several. And one client's description would make another's statement fail |
 | Describe such a parameter as an integer, as PostgreSQL does | asyncpg would cut the fraction in `cents * $1 / 100`, which the manual promises to keep |
+
+**What ended it was a type of its own.** In a statement with a `/`, the parameter is now described as `open_number`, a domain over `numeric`.
+No program asks for that type, so declaring it can only repeat a description, and no connection has to remember anything. That deleted
+the memory of descriptions, the second binding and the refusal. JDBC now gets PostgreSQL's answer for each way of setting the value.
+
+The price is that drivers look the type up. asyncpg failed at first, because it knows a domain only if `typtype` comes as a `"char"`, which it now
+does. By reading, Rust's `postgres` crate refuses to send a decimal to a domain, so the type is kept to statements that may divide. That driver was not run.

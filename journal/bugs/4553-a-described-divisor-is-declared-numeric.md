@@ -20,7 +20,6 @@
 - **Why it failed:** a proxy recorded what the driver sent. `setNull` with the described type and with `Types.NUMERIC` send the same
   bytes, and so does `setObject(1, null)` without binary transfer, yet PostgreSQL's answers differ. So while the description says
   `numeric`, no rule in the server is right for all of them. The attempt gave wrong answers to programs that name their types.
-- **Not tried:** another description. By reading, an integer would have asyncpg cut the fraction in `cents * $1`, against docs/clients.md.
-  A domain over `numeric` with an OID of its own would tell the two apart, but every driver would have to cope with that type.
-- **Test:** `test_a_divisor_that_is_declared_as_it_was_described_divides_integers` in tests/differential/test_sent_by_drivers.py, expected to fail.
-- **Since 0.5.0 it is** [open only behind a pooler](../trying-the-rules-that-fail-closed.md#bug-4553-behind-a-pooler). Otherwise the connection remembers the description, and a doubtful division gets `42P18`. See [the rule for rare spellings](../rare-spellings.md).
+- **Fixed in 0.5.0** by [describing it as a domain](../trying-the-rules-that-fail-closed.md#bug-4553-behind-a-pooler). Before that, the connection
+  remembered the description and refused a doubtful division, which left the bug open behind a pooler.
+- **Tests:** `test_a_parameter_that_repeats_*` in tests/differential/test_sent_by_drivers.py, and `describedDivisor` in tests/clients/JdbcChecks.java.

@@ -33,6 +33,12 @@ duckdb::LogicalType NameType() {
   return name;
 }
 
+duckdb::LogicalType ByteType() {
+  duckdb::LogicalType byte = duckdb::LogicalType::VARCHAR;
+  byte.SetAlias("byte");
+  return byte;
+}
+
 duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type) {
   return type == duckdb::LogicalType::LIST(duckdb::LogicalType::BIGINT) ? duckdb::LogicalType::LIST(OidType()) : type;
 }

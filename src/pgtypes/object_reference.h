@@ -12,6 +12,8 @@ duckdb::LogicalType WithObjectNames(const duckdb::LogicalType& type);
 duckdb::LogicalType OidType();
 // Only the elements of a result's arrays have it.
 duckdb::LogicalType NameType();
+// PostgreSQL calls it "char". Only a result has it.
+duckdb::LogicalType ByteType();
 // The catalogs keep OIDs as BIGINT, but drivers that ask about arrays can only be answered with oid[].
 duckdb::LogicalType WithOidArrays(const duckdb::LogicalType& type);
 

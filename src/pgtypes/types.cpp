@@ -82,6 +82,7 @@ TypeOid OidOf(const LogicalType& type) {
     case Id::VARCHAR:
       if (type.GetAlias() == "int2vector") return oid::kInt2Vector;
       if (type == NameType()) return oid::kName;
+      if (type == ByteType()) return oid::kChar;
       if (type.GetAlias() == kNumericTextAlias) return oid::kNumeric;
       return type.IsJSONType() ? oid::kJson : embedded::IsJsonb(type) ? oid::kJsonb : oid::kText;
     case Id::LIST:

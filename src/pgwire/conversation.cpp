@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "pgtypes/changed_result.h"
-#include "pgtypes/echoed_numeric.h"
 #include "pgtypes/oids.h"
+#include "pgtypes/open_number.h"
 #include "pgwire/keeping.h"
 #include "pgwire/message_types.h"
 #include "sql/parse/later_statements.h"
@@ -188,7 +188,10 @@ void Conversation::OnParse(pgtypes::FieldReader& reader) {
   WithinMemory(reader, [&] { text = ReadText(reader); });
   auto prepared = std::make_shared<Prepared>(Prepared{.named = !name.empty(), .dialect = runner_.dialect()});
   prepared->declared_types.resize(reader.Int<uint16_t>());
-  for (pgtypes::TypeOid& type : prepared->declared_types) type = reader.Int<pgtypes::TypeOid>();
+  for (pgtypes::TypeOid& type : prepared->declared_types) {
+    type = reader.Int<pgtypes::TypeOid>();
+    if (type == pgtypes::kOpenNumber) type = pgtypes::oid::kOpen;
+  }
   reader.ExpectEnd();
 
   std::vector<sql::Statement> statements;
@@ -290,7 +293,6 @@ void Conversation::OnBind(pgtypes::FieldReader& reader) {
 // Binary bytes mean nothing without a type: an open one is the type that the client was told, or would be told.
 void Conversation::TypeOpenParameters(Portal& portal) {
   const Prepared& prepared = *portal.prepared;
-  described_numerics_.MarkEchoes(prepared, portal.parameters);
   std::optional<std::vector<pgtypes::TypeOid>> types;
   for (size_t i = 0; i < portal.parameters.size(); ++i) {
     pgtypes::Parameter& parameter = portal.parameters[i];
@@ -301,7 +303,9 @@ void Conversation::TypeOpenParameters(Portal& portal) {
     if (parameter.format == pgtypes::Format::kText || !parameter.bytes) continue;
     if (!types && prepared.promised) types = prepared.promised->parameters;
     if (!types) owed_.WhileDescribing([&] { types = runner_.Describe(prepared, prepared.declared_types).parameters; });
-    if (i < types->size()) parameter.type = parameter.described = (*types)[i];
+    if (i >= types->size()) continue;
+    parameter.described = (*types)[i];
+    parameter.type = pgtypes::BaseTypeOf(parameter.described);
   }
 }
 
@@ -318,7 +322,7 @@ void Conversation::DescribeStatement(Prepared& prepared) {
     prepared.declared_types.resize(description.parameters.size());
     for (auto [declared, first, now] :
          std::views::zip(prepared.declared_types, prepared.promised->parameters, description.parameters)) {
-      if (first != now) declared = first;
+      if (first != now) declared = pgtypes::BaseTypeOf(first);
     }
     description = runner_.Describe(prepared, prepared.declared_types);
   }
@@ -327,7 +331,6 @@ void Conversation::DescribeStatement(Prepared& prepared) {
   prepared.has_changed_columns |= prepared.named && Differ(prepared.portal_columns, description.columns);
   prepared.described_in_turn = turn_;
   prepared.promised = std::move(description);
-  described_numerics_.Note(prepared);
   prepared.portal_columns.reset();
   channel_.out.ParameterDescription(prepared.promised->parameters);
   SendColumns(prepared.promised->columns, {});

@@ -9,7 +9,6 @@
 #include "pgtypes/bytes.h"
 #include "pgwire/backend.h"
 #include "pgwire/copy_in.h"
-#include "pgwire/described_numerics.h"
 #include "pgwire/held_answer.h"
 #include "pgwire/interrupt.h"
 #include "pgwire/lone_query.h"
@@ -112,7 +111,6 @@ class Conversation {
   std::optional<std::string> held_tag_;
   std::vector<std::weak_ptr<Prepared>> parsed_again_;
   std::optional<KeptMemory::Share> idle_share_;
-  DescribedNumerics described_numerics_;
   uint64_t turn_ = 1;  // See Prepared.
   bool skipping_to_sync_ = false;
   bool flush_ = false;

@@ -66,6 +66,23 @@ public class JdbcChecks {
     }
   }
 
+  public static void describedDivisor(Connection db) throws Exception {
+    PreparedStatement half = db.prepareStatement("SELECT (qty / coalesce(?, 2))::float8 AS n FROM (SELECT 3 AS qty) t");
+    int described = half.getParameterMetaData().getParameterType(1);
+    for (int run = 0; run < 8; run++) {
+      half.setObject(1, null);
+      expect("1", rows(half.executeQuery(), "n").replace(".0", ""));
+      half.setNull(1, described);
+      expect("1", rows(half.executeQuery(), "n").replace(".0", ""));
+      half.setObject(1, "2", Types.OTHER);
+      expect("1", rows(half.executeQuery(), "n").replace(".0", ""));
+    }
+    half.setNull(1, Types.NUMERIC);
+    expect("1.5", rows(half.executeQuery(), "n"));
+    half.setBigDecimal(1, new BigDecimal(2));
+    expect("1.5", rows(half.executeQuery(), "n"));
+  }
+
   public static void fetchSize(Connection db) throws Exception {
     db.setAutoCommit(false);
     Statement statement = db.createStatement();

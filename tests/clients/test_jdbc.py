@@ -28,6 +28,10 @@ def test_a_date_less_a_prepared_date(service, java):
     service.check([*java, "dateLessADate"])
 
 
+def test_a_divisor_whose_type_was_asked_for(service, java):
+    service.check([*java, "describedDivisor"])
+
+
 def test_cancel_through_another_coordinator(service, java, balanced_port):
     service.check([*java, "cancel"], PORT=balanced_port)
 

@@ -118,6 +118,17 @@ def test_asyncpg(service, doomed, balanced_port):
     asyncio.run(cancel())
 
 
+def test_asyncpg_keeps_the_fraction_of_an_operand_in_a_division(service):
+    async def check():
+        db = await asyncpg.connect(service.uri())
+        query = "SELECT cents * $1 / 100 FROM (SELECT 250 AS cents) t"
+        answers = [await db.fetchval(query, factor) for factor in (1.5, Decimal("0.5"), 3, None)]
+        await db.close()
+        return answers
+
+    assert asyncio.run(check()) == [Decimal("3.75"), Decimal("1.25"), 7, None]
+
+
 def test_asyncpg_copies_floats_into_numerics(service):
     prices = [19.99, -0.07, 123456789.12, 0.5, 100.0]
 

@@ -149,12 +149,18 @@ def described_types(connection, statement):
     "statement",
     ["SELECT qty / coalesce($1, 2) FROM halved", "UPDATE halved SET qty = (qty + coalesce($1, 2)) / 2"],
 )
-def test_a_numeric_that_only_repeats_its_description_divides_no_integers(both, statement, value):
-    varve = both[0]
-    varve.execute("CREATE TEMP TABLE halved AS SELECT 3 AS qty")
-    assert refusal(varve, statement, [value], described_types(varve, statement)) == b"42P18"
-    assert answer(varve, "SELECT qty FROM halved", []) == [b"3"]
-    assert refusal(varve, statement, ["0.5"], described_types(varve, statement)) is None
+def test_a_parameter_that_repeats_its_description_divides_integers(both, statement, value):
+    answers = []
+    for db in both:
+        db.execute("CREATE TEMP TABLE halved AS SELECT 3 AS qty")
+        answers.append(answer(db, statement, [value], described_types(db, statement)))
+        answers[-1] += answer(db, "SELECT qty FROM halved", [])
+    assert answers[0] == answers[1]
+
+
+def test_a_parameter_that_repeats_its_description_may_still_have_a_fraction(both):
+    query = "SELECT (qty / $1)::float8 FROM (SELECT 3 AS qty) t"
+    assert answer(both[0], query, ["2.5"], described_types(both[0], query)) == [b"1.2"]
 
 
 @pytest.mark.parametrize("value", [None, "2"])
@@ -175,14 +181,13 @@ def test_a_parameter_that_is_declared_as_it_was_described_is_otherwise_taken(bot
     assert varve == postgres
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 4553")
 @pytest.mark.parametrize("value", [None, "2"])
-def test_a_numeric_that_repeats_another_connection_s_description_keeps_no_fraction(cluster, both, value):
+def test_a_parameter_that_repeats_another_connection_s_description_keeps_no_fraction(cluster, both, value):
     """A pooler may give a client's next statement to another connection than the one that described it."""
     query = "SELECT (qty / coalesce($1, 2))::float8 FROM (SELECT 3 AS qty) t"
     with cluster.connect() as describer:
         types = described_types(describer, query)
-    assert refusal(both[0], query, [value], types) == b"42P18" or answer(both[0], query, [value], types) == [b"1"]
+    assert answer(both[0], query, [value], types) == [b"1"]
 
 
 def test_a_numeric_that_was_never_described_keeps_the_fraction(both):

@@ -344,11 +344,7 @@ pgtypes::Description Engine::Describe(const Query& query, std::span<const pgtype
       std::ranges::transform(signature.types, signature.types.begin(), pgtypes::WithOidArrays);
       for (auto& parameter : signature.parameters) parameter.type = parameter.type.transform(pgtypes::WithOidArrays);
     }
-    pgtypes::Description description;
-    for (size_t i = 0; i < signature.parameters.size(); ++i) {
-      const bool declared = i < parameter_types.size() && pgtypes::TypeOfOid(parameter_types[i]);
-      description.parameters.push_back(declared ? parameter_types[i] : signature.parameters[i].oid());
-    }
+    pgtypes::Description description{.parameters = DescribeParameters(parsed, signature, parameter_types)};
     if (!parsed.is_select()) return description;
     NameColumns(parsed, signature.names);
     if (IsSentInPostgres(parsed)) dialect::FitResult(parsed.text, signature.names, signature.types);

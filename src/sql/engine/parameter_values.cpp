@@ -1,10 +1,5 @@
 #include "sql/engine/parameter_values.h"
 
-#include <duckdb/planner/expression_iterator.hpp>
-#include <duckdb/planner/logical_operator_visitor.hpp>
-
-#include <fmt/ranges.h>
-
 #include <ranges>
 
 #include "base/cause.h"
@@ -13,14 +8,13 @@
 #include "embedded/jsonb.h"
 #include "pgtypes/changed_result.h"
 #include "pgtypes/dimensions.h"
-#include "pgtypes/echoed_numeric.h"
 #include "pgtypes/nested_text.h"
+#include "pgtypes/open_number.h"
 #include "pgtypes/parameter.h"
 #include "pgtypes/types.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/numbers/place_finder.h"
-#include "sql/logical/plan_tree.h"
 #include "sql/parameters/kind_of_text.h"
 #include "sql/parse/trees.h"
 
@@ -35,7 +29,7 @@ bool HasTimeOfDay(const pgtypes::Parameter& parameter) { return parameter.bytes 
 
 // Whoever sends an untyped value in binary, even a NULL, goes by a description, perhaps one from another connection.
 bool MayKnowDescription(const pgtypes::Parameter& parameter) {
-  return (parameter.described != 0 && !pgtypes::IsEchoedNumeric(parameter)) ||
+  return parameter.described != 0 ||
          (parameter.format == pgtypes::Format::kBinary && pgtypes::oid::IsOpen(parameter.type));
 }
 
@@ -44,18 +38,6 @@ std::optional<embedded::TextLength> TextTypeOf(pgtypes::TypeOid declared) {
   const pgtypes::TypeOid type = pgtypes::ElementOid(declared).value_or(declared);
   if (type != pgtypes::oid::kBpchar && type != pgtypes::oid::kVarchar) return std::nullopt;
   return embedded::TextLength{embedded::TextLength::kAny, type == pgtypes::oid::kBpchar};
-}
-
-size_t CountIntegerDivisions(duckdb::LogicalOperator& plan) {
-  size_t count = 0;
-  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [&](auto* root) {
-      duckdb::ExpressionIterator::EnumerateExpression(*root, [&](duckdb::Expression& part) {
-        if (dialect::Calls(part, {"//", dialect::kCheckedIntegerDivide})) ++count;
-      });
-    });
-  });
-  return count;
 }
 
 class Reader {
@@ -94,7 +76,6 @@ class Reader {
                         (signature && signature->chosen_beside_char.contains(i));
       }
     }
-    RefuseDoubtfulDivisions(values);
     // Otherwise a varchar is like a literal.
     if (!types_matter || query_.dialect != Dialect::kPostgres) texts.clear();
     if (signature && query_.dialect == Dialect::kPostgres) TypeRepeatedTexts(*signature, values, texts);
@@ -116,38 +97,6 @@ class Reader {
       if (error.code() == kInconsistentParameter && std::ranges::equal(declared, declared_)) throw;
       return std::nullopt;
     }
-  }
-
-  // An echoed numeric may stand for an integer. That matters only if the statement would then divide integers.
-  void RefuseDoubtfulDivisions(const ParameterValues& values) const {
-    if (query_.dialect != Dialect::kPostgres || !query_.text.contains('/') ||
-        std::ranges::none_of(parameters_, pgtypes::IsEchoedNumeric)) {
-      return;
-    }
-    std::vector<pgtypes::TypeOid> open = declared_;
-    for (auto [type, parameter] : std::views::zip(open, parameters_)) {
-      if (pgtypes::IsEchoedNumeric(parameter)) type = pgtypes::oid::kOpen;
-    }
-    const std::optional<Signature> untyped = Infer(open);
-    ParameterValues as_wholes = values;
-    std::vector<std::string> numbers;
-    for (size_t i = 0; untyped && i < query_.parameter_count; ++i) {
-      const Signature::Parameter& wanted = untyped->parameters[i];
-      if (!pgtypes::IsEchoedNumeric(parameters_[i]) || !wanted.takes_fraction) continue;
-      const Value value = AsWritten(parameters_[i], wanted.type.value());
-      if (!value.type().IsIntegral()) continue;
-      numbers.push_back(std::to_string(i + 1));
-      as_wholes.at(numbers.back()) = duckdb::BoundParameterData(value);
-    }
-    const auto divisions = [&](const ParameterValues& given) {
-      return CountIntegerDivisions(*BindQuery(workspace_.connection(), *TreeOf(query_), given).plan);
-    };
-    if (numbers.empty() || divisions(as_wholes) == divisions(values)) return;
-    throw Error(
-        sqlstate::kIndeterminateType,
-        "${} is declared numeric as it was described, so it is unclear whether the division keeps its fraction; "
-        "cast the parameter to int or numeric",
-        fmt::join(numbers, " or $"));
   }
 
   // As a literal, a text with several uses would be a char beside a char, and text elsewhere.
@@ -186,7 +135,7 @@ class Reader {
   void RequireDescribedTypes(const Signature& signature) const {
     for (const auto& [sent, wanted] : std::views::zip(parameters_, signature.parameters)) {
       const bool is_encoded = sent.described != 0 && sent.bytes && sent.format == pgtypes::Format::kBinary;
-      if (is_encoded && sent.described != pgtypes::kTextOid && sent.described != wanted.oid())
+      if (is_encoded && sent.described != pgtypes::kTextOid && pgtypes::BaseTypeOf(sent.described) != wanted.oid())
         throw pgtypes::ChangedResult();
     }
   }
@@ -292,6 +241,21 @@ class Reader {
 ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
                           std::span<const pgtypes::Parameter> parameters) {
   return query.parameter_count == 0 ? ReadValues() : Reader(signatures, workspace, query, parameters).Read();
+}
+
+std::vector<pgtypes::TypeOid> DescribeParameters(const ParsedQuery& query, const Signature& signature,
+                                                 std::span<const pgtypes::TypeOid> declared) {
+  // Only a division tells a whole number from a numeric. Elsewhere, drivers are spared a type that they must look up.
+  const bool may_divide = query.dialect == Dialect::kPostgres && query.text.contains('/');
+  std::vector<pgtypes::TypeOid> types;
+  for (const Signature::Parameter& parameter : signature.parameters) {
+    if (types.size() < declared.size() && pgtypes::TypeOfOid(declared[types.size()])) {
+      types.push_back(declared[types.size()]);
+    } else {
+      types.push_back(may_divide && parameter.takes_fraction ? pgtypes::kOpenNumber : parameter.oid());
+    }
+  }
+  return types;
 }
 
 }  // namespace varve::sql

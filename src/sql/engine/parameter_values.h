@@ -20,4 +20,8 @@ struct ReadValues {
 ReadValues ReadParameters(SignatureCache& signatures, Workspace& workspace, const ParsedQuery& query,
                           std::span<const pgtypes::Parameter> parameters);
 
+// The types that a client is told. `declared` may be shorter than the query's parameters.
+std::vector<pgtypes::TypeOid> DescribeParameters(const ParsedQuery& query, const Signature& signature,
+                                                 std::span<const pgtypes::TypeOid> declared);
+
 }  // namespace varve::sql

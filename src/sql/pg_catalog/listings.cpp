@@ -14,6 +14,7 @@
 #include "embedded/instance.h"
 #include "pgtypes/dimensions.h"
 #include "pgtypes/oids.h"
+#include "pgtypes/open_number.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/dialect/text_lengths.h"
@@ -100,11 +101,27 @@ Rows Dependencies(ClientContext* connection) {
 
 Rows Types(ClientContext*) {
   for (const pgtypes::PgType& type : pgtypes::PgTypes()) {
-    co_yield Row{Number(type.oid), type.name,          Number(type.length),    std::string(1, type.category),
-                 Number(0),        Number(type.array), FunctionStem(type.name)};
-    co_yield Row{
-        Number(type.array), std::string("_") + type.name, Number(-1), "A", Number(type.oid), Number(0), "array_"};
+    co_yield Row{Number(type.oid),
+                 type.name,
+                 Number(type.length),
+                 std::string(1, type.category),
+                 Number(0),
+                 Number(type.array),
+                 FunctionStem(type.name),
+                 Number(0),
+                 "b"};
+    co_yield Row{Number(type.array),
+                 std::string("_") + type.name,
+                 Number(-1),
+                 "A",
+                 Number(type.oid),
+                 Number(0),
+                 "array_",
+                 Number(0),
+                 "b"};
   }
+  co_yield Row{Number(pgtypes::kOpenNumber), pgtypes::kNameOfOpenNumber,     Number(-1), "N", Number(0), Number(0),
+               FunctionStem("numeric"),      Number(pgtypes::oid::kNumeric), "d"};
 }
 
 Rows Functions(ClientContext*) {
@@ -275,7 +292,8 @@ const std::vector<Listing>& Listings() {
        "default_sql text)"},
       {"dependencies", Dependencies, "STRUCT(reader oid, source oid)"},
       {"types", Types,
-       "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid, stem text)"},
+       "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid, stem text, base oid, "
+       "typtype text)"},
       {"functions", Functions, "STRUCT(oid oid, name text)"},
       {"keys", Keys,
        "STRUCT(oid oid, name text, kind text, namespace oid, schema_name text, relation oid, table_name text, places "
@@ -342,6 +360,8 @@ void Scan(ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& 
 CatalogValue ValueInListing(const duckdb::FunctionData* scan, const std::string& column) {
   const auto* choice = dynamic_cast<const Choice*>(scan);
   if (choice == nullptr) return CatalogValue::kOther;
+  // asyncpg knows a domain only if this comes as a byte.
+  if (column == "typtype") return CatalogValue::kByte;
   // In PostgreSQL, only a setting's name is a text.
   if (column.ends_with("name") && choice->listing.name != "settings") return CatalogValue::kName;
   const std::vector<std::string_view> fields = absl::StrSplit(choice->listing.type, absl::ByAnyChar("(,)"));

@@ -12,6 +12,7 @@
 #include "catalog/names.h"
 #include "embedded/column_type.h"
 #include "pgtypes/oids.h"
+#include "pgtypes/open_number.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/table_entries.h"
@@ -293,6 +294,7 @@ std::optional<Oid> FindType(const std::string& name) {
 
 std::optional<std::string> FormatType(Oid type, int64_t modifier) {
   if (type == pgtypes::oid::kUnknown) return "unknown";
+  if (type == pgtypes::kOpenNumber) return pgtypes::kNameOfOpenNumber;
   for (const pgtypes::PgType& known : pgtypes::PgTypes()) {
     if (type != known.oid && type != known.array) continue;
     std::string text = known.oid == pgtypes::oid::kChar ? "\"char\"" : known.sql_name;

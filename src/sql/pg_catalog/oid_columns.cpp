@@ -59,6 +59,7 @@ void TypeOidColumns(const ParsedQuery& query, duckdb::LogicalOperator& plan, std
   plan.ResolveOperatorTypes();
   for (auto [type, value] : std::views::zip(types, OidFinder(plan).Visit(plan))) {
     if (value == kOid && type == duckdb::LogicalType::BIGINT) type = pgtypes::OidType();
+    if (value == kByte && type == duckdb::LogicalType::VARCHAR) type = pgtypes::ByteType();
     if (value == kNames && type == duckdb::LogicalType::LIST(duckdb::LogicalType::VARCHAR))
       type = duckdb::LogicalType::LIST(pgtypes::NameType());
   }

@@ -133,13 +133,13 @@ CREATE VIEW pg_class AS SELECT oid, name AS relname, namespace AS relnamespace, 
   NULL::text AS relpartbound
   FROM varve_catalog('relations');
 CREATE VIEW pg_type AS SELECT oid, name AS typname, 11::oid AS typnamespace, 10::oid AS typowner, length AS typlen,
-  length BETWEEN 1 AND 8 AS typbyval, 'b' AS typtype, category AS typcategory,
+  length BETWEEN 1 AND 8 AS typbyval, typtype, category AS typcategory,
   name IN ('bool', 'text', 'oid', 'float8', 'timestamptz', 'interval') AS typispreferred, true AS typisdefined,
   ',' AS typdelim, 0::oid AS typrelid, element AS typelem, array_type AS typarray, (stem || 'in')::regproc AS typinput,
   (stem || 'out')::regproc AS typoutput, (stem || 'recv')::regproc AS typreceive, (stem || 'send')::regproc AS typsend,
   0::regproc AS typmodin, 0::regproc AS typmodout, 0::regproc AS typanalyze,
   CASE length WHEN 1 THEN 'c' WHEN 2 THEN 's' WHEN 8 THEN 'd' ELSE 'i' END AS typalign,
-  if(length > 0, 'p', 'x') AS typstorage, false AS typnotnull, 0::oid AS typbasetype, -1 AS typtypmod, 0 AS typndims,
+  if(length > 0, 'p', 'x') AS typstorage, false AS typnotnull, base AS typbasetype, -1 AS typtypmod, 0 AS typndims,
   0::oid AS typcollation, NULL::text AS typdefaultbin, NULL::text AS typdefault, NULL::text[] AS typacl
   FROM varve_catalog('types');
 CREATE VIEW pg_proc AS SELECT oid, name AS proname, 11::oid AS pronamespace, 10::oid AS proowner, 12::oid AS prolang,
