@@ -4,9 +4,10 @@ Each statement is a class that can spell itself as SQL and do the same to the mo
 every table has the column k first.
 """
 
+import contextlib
 import copy
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 identities = itertools.count()
@@ -20,10 +21,12 @@ class Table:
     types: dict = field(default_factory=lambda: {"k": "INTEGER"})
     not_null: set = field(default_factory=set)
     rows: list = field(default_factory=list)
+    lineage: tuple = ()  # The identities of the tables that it is a clone of, the nearest first.
     identity: int = field(default_factory=lambda: next(identities))
 
     def fork(self):
-        return Table(self.fleeting, *copy.deepcopy((self.types, self.not_null, self.rows)))
+        content = copy.deepcopy((self.types, self.not_null, self.rows))
+        return Table(self.fleeting, *content, (self.identity, *self.lineage))
 
     def add(self, version, values):
         assert set(values) <= set(self.types), "a row was committed with a column that the table lacks"
@@ -42,7 +45,11 @@ class Model:
     def __init__(self):
         self.versions = [{}]
         self.dropped = []  # Each a table's names, the version that dropped it, and the table.
+        self.ever_dropped = []  # The same, with those that have come back.
         self.times = {}  # Of the versions.
+        self.names = defaultdict(set)  # These are all that each identity has had.
+        self.changed = set()  # Statements have changed the tables with these identities.
+        self.has_published = False  # A changed clone has taken a name that one of its sources has had.
 
     @property
     def tables(self):
@@ -64,6 +71,26 @@ class Model:
     def create(self, name, table):
         assert name not in self.tables, f"{name} was created twice"
         self.tables[name] = table
+        self.names[table.identity].add(name)
+        line = (table.identity, *table.lineage)
+        self.has_published |= any(
+            name in self.names[source] and self.changed.intersection(line[:place]) for place, source in enumerate(line)
+        )
+
+    def would_publish(self, version, statements):
+        """Whether they would put a changed clone in its source's place, if they ran on that version."""
+        trial = Model()
+        trial.versions, trial.times = self.versions[: version + 1], defaultdict(float)
+        trial.dropped = [entry for entry in self.ever_dropped if entry[1] <= version]
+        trial.names, trial.changed = copy.deepcopy((self.names, self.changed))
+        if isinstance(first := statements[0], Undrop):  # Which table comes back depends on the time.
+            for _ in [entry for entry in trial.dropped if first.table in entry[0]]:
+                trial.versions.append({})
+                Undrop(first.table).apply(trial)
+        else:
+            with contextlib.suppress(AssertionError, KeyError, IndexError, StopIteration):
+                trial.commit(statements)
+        return trial.has_published
 
 
 @dataclass
@@ -72,6 +99,7 @@ class Statement:
 
     def apply(self, model):
         self.change(model.tables[self.table], model)
+        model.changed.add(model.tables[self.table].identity)
 
 
 @dataclass
@@ -96,6 +124,7 @@ class Drop(Statement):
         for name, before in model.versions[-2].items():
             if before.identity == table.identity:
                 model.dropped.append(((name, self.table), model.version, before))
+                model.ever_dropped.append(model.dropped[-1])
 
 
 @dataclass

@@ -89,6 +89,7 @@ class Client:
         self.last_key = number
         self.writes = {}  # By request ID: the statements, and the version or error that they got.
         self.reads = []
+        self.refused_clones = []  # Each has the statements, the version before them, and the time of the refusal.
 
     def run(self, faults):
         while len(self.writes) < LEAST_WRITES_EACH or not faults.done():
@@ -120,6 +121,7 @@ class Client:
     def commit(self, connection, statements):
         request = f"{self.number}-{len(self.writes)}"
         self.writes[request] = (statements, None)
+        before = version(connection)
         try:
             connection.execute(f"SET masks = {'never' if len(self.writes) % 3 == 0 else 'always'}")
             connection.execute(f"SET request_id = '{request}'")
@@ -128,8 +130,9 @@ class Client:
                     connection.execute(statement.sql())
             self.writes[request] = (statements, version(connection))
         except psycopg.Error as error:
-            moves_a_table = any(isinstance(statement, m.Clone | m.Rename | m.Undrop) for statement in statements)
-            is_refusal = error.sqlstate in REFUSALS or (moves_a_table and CHANGED_CLONE in str(error))
+            if CHANGED_CLONE in str(error):
+                self.refused_clones.append((statements, before, time.time()))
+            is_refusal = error.sqlstate in REFUSALS or CHANGED_CLONE in str(error)
             if is_refusal or error.sqlstate in COLLECTED:
                 self.writes[request] = (statements, error.sqlstate)
             names_the_past = any(isinstance(statement, m.Clone | m.Restore | m.Undrop) for statement in statements)
@@ -287,6 +290,9 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
     masked += sum(count_masked_files(cluster, at) for at in range(0, model.version, 5))
     for table, at, found in reads:
         check(model, table, at, found)
+    for statements, before, moment in (refused for client in clients for refused in client.refused_clones):
+        met = [before, *(at for at, committed in model.times.items() if at > before and committed <= moment)]
+        assert any(model.would_publish(at, statements) for at in met), f"{statements} publishes no changed clone"
     times = cluster.sql("SELECT epoch(min(committed_at)) FROM sys.history GROUP BY version ORDER BY version")
     pins.check(model, [moment for (moment,) in times[: model.version]])
 
@@ -294,6 +300,7 @@ def test_every_version_matches_the_model(make_cluster, seed, faulty):
     seen["compaction"] = model.version - len(commits)
     seen["expired"] = sum(found == "72000" for _, _, found in reads)
     seen["masked"] = masked
+    seen["changed clone"] = sum(len(client.refused_clones) for client in clients)
     seen["caught up"] = cluster.node("coordinator-0").log().count("has caught up")
     seen["lost pin"] = len(pins.losses)
     seen["unknown outcome"] = sum(outcome is None for client in clients for _, outcome in client.writes.values())
