@@ -19,6 +19,7 @@
 #include "exec/kernels/kernels.h"
 #include "exec/write/fragment_writer.h"
 #include "scan/file_scanner.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/dialect/rewrite.h"
 #include "sql/fragment/fragment_plan.h"
 #include "sql/wire/range_route.h"
@@ -132,6 +133,7 @@ struct Executor::State {
     loader.RegisterFunction(sql::RangeRouteFunction());
     loader.RegisterFunction(embedded::KeySetFunction());
     loader.RegisterFunction(embedded::ZonedCallFunction());
+    sql::RegisterSetFunctions(loader);
     sql::dialect::InstallFunctions(*database.instance);
   }
 

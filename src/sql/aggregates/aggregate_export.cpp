@@ -1,5 +1,6 @@
 #include "sql/aggregates/aggregate_export.h"
 
+#include <duckdb/function/aggregate/distributive_function_utils.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 
 #include <array>
@@ -8,6 +9,7 @@
 #include "sql/aggregates/best_text.h"
 #include "sql/aggregates/distinct_count.h"
 #include "sql/aggregates/quantiles.h"
+#include "sql/aggregates/set_functions.h"
 
 namespace varve::sql {
 namespace {
@@ -164,10 +166,14 @@ ExpressionPtr MergeExports(const BoundAggregateExpression& partial, const pb::Ag
     how.has_value_list() ? SelectAmongValues(merge) : ChooseAmongRankedTexts(merge);
     exported = merge.function.arguments[0];
   } else if (how.has_count()) {
+    merge.function = duckdb::CountFunctionBase::GetFunction();
+    merge.function.statistics = nullptr;
     merge.function.name = "sum_of_counts";
     merge.function.arguments.assign(1, exported);
     merge.function.update = AggregateFunction::UnaryScatterUpdate<int64_t, int64_t, SumOfCounts>;
     merge.function.simple_update = AggregateFunction::UnaryUpdate<int64_t, int64_t, SumOfCounts>;
+  } else if (merge.function.name == kDistinctSet) {
+    UniteSets(merge);
   }
   merge.aggr_type = duckdb::AggregateType::NON_DISTINCT;
   merge.filter = nullptr;

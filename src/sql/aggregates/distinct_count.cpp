@@ -11,6 +11,7 @@
 
 #include "sql/aggregates/arena_aggregate.h"
 #include "sql/aggregates/integer_set.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/aggregates/value_set.h"
 #include "sql/estimates/estimates.h"
 #include "sql/kernels/pipeline.h"
@@ -112,8 +113,8 @@ struct Sets {
   }
 
   template <auto kUpdate>
-  static AggregateFunction Collecting(const LogicalType& type) {
-    return ArenaAggregate<State, kUpdate>("value_set", {type}, LogicalType::BLOB, Combine, Encode);
+  static AggregateFunction Collecting(const duckdb::vector<LogicalType>& arguments) {
+    return ArenaAggregate<State, kUpdate>("value_set", arguments, LogicalType::BLOB, Combine, Encode);
   }
   static AggregateFunction Uniting() {
     return ArenaAggregate<State, Unite>("count_union", {LogicalType::BLOB}, LogicalType::BIGINT, Combine, Count);
@@ -122,7 +123,7 @@ struct Sets {
 
 struct Bounded : Sets<IntegerSet> {
   template <typename T>
-  static void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
+  static void Update(Vector* columns, AggregateInputData& input, idx_t width, Vector& states, idx_t count) {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
@@ -136,6 +137,13 @@ struct Bounded : Sets<IntegerSet> {
       if (offset >= space.limit) ThrowOutsideDomain();
       sets[row]->set.Insert(static_cast<uint32_t>(offset), space);
     }
+    if (width == 1) return;
+    ForEachSet(columns[1], count, [&](size_t row, const StoredSet& stored) {
+      RequireWithin(input.bind_data->Cast<Domain>().values, stored);
+      stored.List([&](std::span<const int64_t> members) {
+        for (const int64_t member : members) sets[row]->set.Insert(static_cast<uint32_t>(member - least), space);
+      });
+    });
   }
 };
 
@@ -156,7 +164,7 @@ struct Hashed : Sets<ValueSet<Value>> {
 
   // It hashes some rows before it inserts them, so that their cache misses overlap.
   template <typename T>
-  static void Update(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
+  static void Update(Vector* columns, AggregateInputData& input, idx_t width, Vector& states, idx_t count) {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
@@ -171,6 +179,14 @@ struct Hashed : Sets<ValueSet<Value>> {
       };
       for_each([](Set& set, Value value, uint64_t& hash) { set.Prefetch(hash = Set::HashOf(value)); });
       for_each([&](Set& set, Value value, uint64_t hash) { set.Insert(value, hash, input.allocator); });
+    }
+    if constexpr (std::is_integral_v<Value>) {
+      if (width == 1) return;
+      ForEachSet(columns[1], count, [&](size_t row, const StoredSet& stored) {
+        stored.List([&](std::span<const int64_t> members) {
+          for (const Value member : members) sets[row]->set.Insert(member, Set::HashOf(member), input.allocator);
+        });
+      });
     }
   }
 };
@@ -258,6 +274,11 @@ bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb
 
 void ThrowOutsideDomain() { throw duckdb::InternalException("a value lies outside its table's statistics"); }
 
+void RequireWithin(const pb::IntegerDomain& domain, const StoredSet& set) {
+  if (set.least() < domain.min() || static_cast<uint64_t>(set.greatest()) - domain.min() >= domain.size())
+    ThrowDamagedSet();
+}
+
 void WriteHashedValues(Vector& values, size_t count, SetWriter& writer) {
   WithHashedType(values.GetType(), [&]<typename T, typename Kind>(T, Kind) {
     values.Flatten(count);
@@ -271,8 +292,10 @@ void WriteHashedValues(Vector& values, size_t count, SetWriter& writer) {
 
 void CollectDistinctValues(BoundAggregateExpression& count, const pb::IntegerDomain& domain) {
   const LogicalType& type = count.children[0]->return_type;
+  const duckdb::vector<LogicalType> arguments(std::from_range,
+                                              count.children | std::views::transform(&duckdb::Expression::return_type));
   const auto collect = [&]<typename T, typename Kind>(T, Kind) {
-    count.function = Kind::template Collecting<Kind::template Update<T>>(type);
+    count.function = Kind::template Collecting<Kind::template Update<T>>(arguments);
   };
   if (domain.size() == 0) {
     WithHashedType(type, collect);

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "sql/aggregates/stored_set.h"
 #include "sql/wire/fragment_plan.pb.h"
 #include "sql/wire/set_encoding.h"
 
@@ -18,11 +19,14 @@ std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, cons
 // Whether one thread is sure to hold the hash sets of an argument of that type.
 bool HashSetsFit(duckdb::ClientContext& context, const duckdb::LogicalType& type, duckdb::LogicalOperator& input);
 [[noreturn]] void ThrowOutsideDomain();
+// Throws unless the bounded domain has all of the set's members.
+void RequireWithin(const pb::IntegerDomain& domain, const StoredSet& set);
 
 // Adds the first `count` of `values`, none of which is NULL, to the hash set that `writer` is writing.
 void WriteHashedValues(duckdb::Vector& values, size_t count, SetWriter& writer);
 
-// Turns a count into the aggregate that returns the set of its argument's values as a BLOB.
+// Turns a count into the aggregate that returns the set of its argument's values as a BLOB. A second argument has
+// stored sets, whose members count as values too.
 void CollectDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);
 // Turns a count into the aggregate that unites such sets and returns the size.
 void CountDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);

@@ -13,6 +13,7 @@
 #include "pgtypes/object_reference.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/aggregates/round_trip.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/dialect/syntax.h"
 #include "sql/kernels/pipeline.h"
@@ -145,6 +146,7 @@ bool SurvivesSerialization(ClientContext& context, const Expression& expression)
 bool IgnoresOrder(const ExpressionPtr& expression) {
   const auto* half = dynamic_cast<const AggregateHalf*>(expression.get());
   const auto& aggregate = (half ? half->plain : expression)->Cast<BoundAggregateExpression>();
+  if (aggregate.function.name == kDistinctSet || aggregate.function.name == kCountMembers) return true;
   const PlainAggregate* plain = FindPlainAggregate(aggregate.function.name);
   return plain && plain->exact && std::ranges::none_of(aggregate.children, [](const ExpressionPtr& argument) {
            return argument->return_type.IsFloating();

@@ -13,6 +13,7 @@
 #include "sql/aggregates/quantiles.h"
 #include "sql/aggregates/repeating_columns.h"
 #include "sql/aggregates/round_trip.h"
+#include "sql/aggregates/set_functions.h"
 
 namespace varve::sql {
 namespace {
@@ -25,8 +26,9 @@ bool KeepsNulls(const std::string& name) { return name == "first" || name == "ar
 
 // Whether applying it to its own partial results gives its result.
 bool MergesItself(const BoundAggregateExpression& aggregate, bool grouped) {
-  if (aggregate.children.size() != 1 || aggregate.children[0]->return_type != aggregate.return_type) return false;
   const std::string& name = aggregate.function.name;
+  if (name == kDistinctSet) return true;
+  if (aggregate.children.size() != 1 || aggregate.children[0]->return_type != aggregate.return_type) return false;
   if (name == "min" || name == "max" || name == "any_value") return true;
   // These keep NULLs, so they must not see the NULL of a part that had no rows.
   return KeepsNulls(name) && grouped && !aggregate.filter;
@@ -37,8 +39,12 @@ std::optional<pb::AggregateExport> ChooseExport(duckdb::ClientContext& context, 
                                                 const BoundAggregateExpression& aggregate, Distincts distincts) {
   pb::AggregateExport how;
   if (aggregate.order_bys) return std::nullopt;
+  const bool counts_members = aggregate.function.name == kCountMembers;
+  // Sets that differ may still share members.
+  if (counts_members && distincts == Distincts::kDisjoint) return std::nullopt;
   if (aggregate.IsDistinct() && distincts != Distincts::kDisjoint) {
-    if (distincts == Distincts::kAsGroups || aggregate.function.name != "count") return std::nullopt;
+    if (distincts == Distincts::kAsGroups || (aggregate.function.name != "count" && !counts_members))
+      return std::nullopt;
     const duckdb::Expression& value = *aggregate.children[0];
     const auto domain = FindDomain(context, value, *op.children[0]);
     if (!domain || (domain->size() == 0 && distincts == Distincts::kAsSets &&

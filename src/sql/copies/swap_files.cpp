@@ -20,8 +20,10 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
     if (data && data->table) derived->NoteListed(*Unwatched(data->table), RowsInFiles(*data));
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
+    std::optional<uint64_t> members;
     const auto use_summaries = [&](double share) {
-      if (!UseSummaries(connection, probes, plan, scan, share)) return false;
+      members = UseSummaries(connection, probes, plan, scan, share);
+      if (!members) return false;
       data->placement_group = GroupOfSummaryScan(scan, derived->last_served());
       return true;
     };
@@ -29,7 +31,8 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
     uses_any = true;
     // The table's statistics say nothing about these files.
     data->conditions.reset();
-    data->scan.set_estimated_rows(RowsInFiles(*data));
+    // An aggregate must expect as many values from sets as from so many rows.
+    data->scan.set_estimated_rows(RowsInFiles(*data) + members.value_or(0));
     op.estimated_cardinality = std::min(op.estimated_cardinality, data->scan.estimated_rows());
   });
   return uses_any;

@@ -11,6 +11,7 @@
 #include "catalog/names.h"
 #include "embedded/key_set_filter.h"
 #include "embedded/zoned_call.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/bind/guard.h"
 #include "sql/bind/session_functions.h"
 #include "sql/bind/snapshot_catalog.h"
@@ -76,6 +77,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   loader.RegisterFunction(embedded::ZonedCallFunction());
   RegisterTableChanges(loader);
   RegisterOpenConditions(loader);
+  RegisterSetFunctions(loader);
   dialect::InstallFunctions(*database_.instance);
 
   duckdb::Connection setup(database_);

@@ -12,6 +12,7 @@
 
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/dialect/numbers/names.h"
 #include "sql/hidden_columns.h"
 #include "sql/kernels/pipeline.h"
@@ -68,6 +69,20 @@ catalog::pb::Column CellColumn(catalog::ColumnId id, const std::string& name, co
   return column;
 }
 
+// Rows have its values. So have cells if it is their key.
+catalog::pb::Column UncountedValues(catalog::pb::Column column) {
+  column.set_measure(kUncountedValues);
+  column.set_not_null(false);
+  return column;
+}
+
+Measure SetsOf(const catalog::pb::Column& column) {
+  Measure count;
+  count.set_argument(TextOfColumn(column.id()));
+  count.add_column_ids(column.id());
+  return AsSet(std::move(count));
+}
+
 }  // namespace
 
 CellAggregate::CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star,
@@ -96,9 +111,10 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
   const Expression& argument = call.children.empty() ? *any_row : *call.children[0];
   const LogicalType& type = argument.return_type;
   if (call.IsDistinct()) {
-    const bool adds_counts = name == "count" && distincts_ == Distincts::kAsCounts && !star_.has_other_rows();
+    const bool adds_counts = name == "count" && distincts_ != Distincts::kAsKeys && !star_.has_other_rows();
     return adds_counts ? ReplaceDistinctCount(call, *star_.Inlined(argument)) : Keep(call);
   }
+  if (name == kDistinctSet) return ReplaceSet(call, *star_.Inlined(argument));
   const auto count = [&] { return Over(call, "sum", Share(Measure::COUNT, argument, LogicalType::BIGINT)); };
   if (name == "count" || name == "count_star") {
     return {ListOf(count()),
@@ -130,9 +146,7 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
   return replacement;
 }
 
-// The values that come as rows are counted as ever. A cell has no value, but a count that is added.
-CellAggregate::Replacement CellAggregate::ReplaceDistinctCount(const BoundAggregateExpression& call,
-                                                               const Expression& argument) {
+const catalog::pb::Column* CellAggregate::CountedColumn(const Expression& argument) {
   std::set<const catalog::pb::Column*> counted;
   MapChoices(argument, argument.return_type, [&](const Expression& value) {
     const auto column = BindingOf(value);
@@ -140,14 +154,42 @@ CellAggregate::Replacement CellAggregate::ReplaceDistinctCount(const BoundAggreg
     return value.Copy();
   });
   const catalog::pb::Column* column = counted.size() == 1 ? *counted.begin() : nullptr;
-  if (column == nullptr || column->has_absent_value() || !kernels::EqualsByBytes(argument.return_type))
-    return Keep(call);
+  return column && !column->has_absent_value() && kernels::EqualsByBytes(argument.return_type) ? column : nullptr;
+}
 
-  catalog::pb::Column values = *column;
-  values.set_measure(kUncountedValues);
-  values.set_not_null(false);
-  Expressions calls = ListOf(
-      Over(call, "count", MapChoices(argument, argument.return_type, [&](const auto&) { return Read(values); })));
+// The choice becomes a filter, so that no set is copied by a CASE.
+ExpressionPtr CellAggregate::OverSets(const BoundAggregateExpression& call, const std::string& function,
+                                      const Expression& argument, const catalog::pb::Column& column) {
+  Expressions arguments = ListOf(Read(UncountedValues(column)));
+  arguments.push_back(Read(CellColumn(FieldOf(SetsOf(column)), "set", LogicalType::BLOB)));
+  ExpressionPtr over = Over(call, function, std::move(arguments));
+  if (BindingOf(argument)) return over;
+  ExpressionPtr is_taken =
+      MapChoices(argument, LogicalType::BOOLEAN, [](const auto&) { return Constant(Value::BOOLEAN(true)); });
+  ExpressionPtr& filter = over->Cast<BoundAggregateExpression>().filter;
+  filter = !filter ? std::move(is_taken)
+                   : make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND, std::move(filter),
+                                                                   std::move(is_taken));
+  return over;
+}
+
+CellAggregate::Replacement CellAggregate::ReplaceSet(const BoundAggregateExpression& call, const Expression& argument) {
+  const catalog::pb::Column* column = CountedColumn(argument);
+  if (column == nullptr || !CanHaveSets(argument.return_type) || star_.has_other_rows()) return Keep(call);
+  measures_.push_back(SetsOf(*column));
+  return {ListOf(OverSets(call, kDistinctSet, argument, *column))};
+}
+
+// The values that come as rows are counted as ever. A cell has no value, but a set that joins them or a count that is
+// added.
+CellAggregate::Replacement CellAggregate::ReplaceDistinctCount(const BoundAggregateExpression& call,
+                                                               const Expression& argument) {
+  const catalog::pb::Column* column = CountedColumn(argument);
+  if (column == nullptr) return Keep(call);
+  const auto values = [&](const auto&) { return Read(UncountedValues(*column)); };
+  Expressions calls = ListOf(distincts_ == Distincts::kAsSets && CanHaveSets(argument.return_type)
+                                 ? OverSets(call, kCountMembers, argument, *column)
+                                 : Over(call, "count", MapChoices(argument, argument.return_type, values)));
   calls[0]->Cast<BoundAggregateExpression>().aggr_type = duckdb::AggregateType::DISTINCT;
   calls.push_back(Over(call, "sum", Share(Measure::DISTINCT_COUNT, argument, LogicalType::BIGINT)));
   return {std::move(calls), [this](Expressions counts) {
@@ -169,12 +211,18 @@ CellAggregate::Replacement CellAggregate::Keep(const BoundAggregateExpression& c
 
 ExpressionPtr CellAggregate::Over(const BoundAggregateExpression& call, const std::string& function,
                                   ExpressionPtr argument) {
+  return Over(call, function, ListOf(std::move(argument)));
+}
+
+ExpressionPtr CellAggregate::Over(const BoundAggregateExpression& call, const std::string& function,
+                                  Expressions arguments) {
   auto& overloads = duckdb::Catalog::GetSystemCatalog(binder_.context)
                         .GetEntry<duckdb::AggregateFunctionCatalogEntry>(binder_.context, DEFAULT_SCHEMA, function)
                         .functions;
-  const duckdb::AggregateFunction chosen = overloads.GetFunctionByArguments(binder_.context, {argument->return_type});
+  const duckdb::AggregateFunction chosen = overloads.GetFunctionByArguments(
+      binder_.context, {std::from_range, arguments | std::views::transform(&Expression::return_type)});
   if (call.filter) keys_.NoteRead(*call.filter);
-  return duckdb::FunctionBinder(binder_).BindAggregateFunction(chosen, ListOf(std::move(argument)),
+  return duckdb::FunctionBinder(binder_).BindAggregateFunction(chosen, std::move(arguments),
                                                                call.filter ? call.filter->Copy() : nullptr);
 }
 

@@ -13,7 +13,8 @@ namespace varve::sql {
 // the cells of summaries, or as both. The plan is unchanged until Apply.
 class CellAggregate {
  public:
-  enum class Distincts { kAsKeys, kAsCounts };
+  // Says how cells may give distinct counts. Each way also reads the summaries of those before it.
+  enum class Distincts { kAsKeys, kAsCounts, kAsSets };
 
   CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star, Distincts distincts);
 
@@ -31,8 +32,16 @@ class CellAggregate {
 
   Replacement Replace(const duckdb::BoundAggregateExpression& call);
   Replacement ReplaceDistinctCount(const duckdb::BoundAggregateExpression& call, const duckdb::Expression& argument);
+  Replacement ReplaceSet(const duckdb::BoundAggregateExpression& call, const duckdb::Expression& argument);
+  // Returns the column that each outcome of the argument is, unless that is NULL. It is null if there is no such
+  // column.
+  const catalog::pb::Column* CountedColumn(const duckdb::Expression& argument);
+  // Applies the function to that column's values in rows and to its sets in cells, wherever the argument takes them.
+  ExpressionPtr OverSets(const duckdb::BoundAggregateExpression& call, const std::string& function,
+                         const duckdb::Expression& argument, const catalog::pb::Column& column);
   Replacement Keep(const duckdb::BoundAggregateExpression& call);
   ExpressionPtr Over(const duckdb::BoundAggregateExpression& call, const std::string& function, ExpressionPtr argument);
+  ExpressionPtr Over(const duckdb::BoundAggregateExpression& call, const std::string& function, Expressions arguments);
   // What one row or cell contributes.
   ExpressionPtr Share(Measure::Kind kind, const duckdb::Expression& argument, const duckdb::LogicalType& type);
   ExpressionPtr ShareOfValue(Measure::Kind kind, const duckdb::Expression& value, const duckdb::LogicalType& type);

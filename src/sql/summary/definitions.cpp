@@ -75,7 +75,7 @@ bool FollowsFromKeys(const pb::Summary& summary, const Measure& measure) {
 }
 
 bool Gives(const pb::Summary& summary, const Measure& measure) {
-  return HasMeasure(summary, measure) || FollowsFromKeys(summary, measure);
+  return HasMeasure(summary, measure) || FollowsFromKeys(summary, measure) || CountsBySets(summary, measure);
 }
 
 std::string Readable(const std::string& text, const catalog::TableDefinition& table) {
@@ -157,8 +157,12 @@ void Normalize(pb::Summary& summary) {
     }
   }
   Normalize(*summary.mutable_keys());
+  // A plan adds a cell's count to the size of the sets, so no summary may have both.
+  const pb::Summary all = summary;
   auto& measures = *summary.mutable_measures();
-  const auto follows = [&](const Measure& measure) { return FollowsFromKeys(summary, measure); };
+  const auto follows = [&](const Measure& measure) {
+    return FollowsFromKeys(all, measure) || CountsBySets(all, measure);
+  };
   measures.erase(std::ranges::remove_if(measures, follows).begin(), measures.end());
   SortWithoutRepeats(measures, NameOf);
 }
@@ -178,6 +182,18 @@ bool Refines(const SummaryKeys& keys, const SummaryKey& coarse) {
 
 bool HasMeasure(const pb::Summary& summary, const Measure& measure) {
   return std::ranges::contains(summary.measures(), NameOf(measure), NameOf);
+}
+
+Measure AsSet(Measure count) {
+  count.set_kind(Measure::DISTINCT_SET);
+  count.set_type("BLOB");
+  return count;
+}
+
+bool CountsBySets(const pb::Summary& summary, const Measure& measure) {
+  return measure.kind() == Measure::DISTINCT_COUNT && std::ranges::any_of(summary.measures(), [&](const Measure& held) {
+           return held.kind() == Measure::DISTINCT_SET && held.argument() == measure.argument();
+         });
 }
 
 bool Covers(const pb::Summary& held, const pb::Summary& needed) {

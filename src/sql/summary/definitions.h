@@ -25,6 +25,10 @@ const SummaryKey* FindKey(const SummaryKeys& keys, catalog::ColumnId column);
 // Whether they tell apart all values that `coarse` does.
 bool Refines(const SummaryKeys& keys, const SummaryKey& coarse);
 bool HasMeasure(const pb::Summary& summary, const Measure& measure);
+// Returns the measure that holds the values which a DISTINCT_COUNT counts. Its column must pass CanHaveSets.
+Measure AsSet(Measure count);
+// Whether the measure is a DISTINCT_COUNT that the summary serves from sets.
+bool CountsBySets(const pb::Summary& summary, const Measure& measure);
 bool Covers(const pb::Summary& held, const pb::Summary& needed);
 // Whether it only tells where each value of one column is: that is its key, and its measures are extremes.
 bool IsLocator(const pb::Summary& summary);
@@ -39,7 +43,7 @@ catalog::ColumnId FieldOf(const Measure& measure);
 catalog::pb::DerivedDefinition DefineSummary(pb::Summary summary, const catalog::TableDefinition& table);
 pb::Summary SummaryOf(const catalog::pb::DerivedDefinition& definition);
 const pb::Summary& SummaryOf(const catalog::DerivedSet& set);
-// Returns the columns whose distinct values its cells count.
+// Returns the columns whose distinct values its cells count. Those of sets are not among them.
 std::vector<catalog::ColumnId> CountedColumns(const pb::Summary& summary);
 
 const pb::SummaryFacts& FactsOf(const catalog::DerivedPart& state);

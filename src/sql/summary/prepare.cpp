@@ -93,6 +93,15 @@ struct Decision {
       return std::ranges::count_if(sets,
                                    [&](const auto* set) { return needs && Covers(SummaryOf(*set), needs->summary()); });
     };
+    const auto needs_sets = [&](const catalog::DerivedSet* set) {
+      const pb::Summary& held = SummaryOf(*set);
+      // The needs omit a count that follows from one of their own sets.
+      const auto takes_set = [&](const Measure& measure) {
+        return measure.kind() == Measure::DISTINCT_SET || CountsBySets(held, measure);
+      };
+      return std::ranges::any_of(by_counts->summary().measures(), takes_set) && Covers(held, by_counts->summary());
+    };
+    if (by_counts && std::ranges::any_of(sets, needs_sets)) return Distincts::kAsSets;
     const ptrdiff_t with_keys = covering(by_keys);
     if (with_keys < covering(by_counts)) return Distincts::kAsCounts;
     return with_keys > 0 ? std::optional(Distincts::kAsKeys) : std::nullopt;
@@ -164,7 +173,11 @@ SeenSummaries PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
     Decision& decision =
         seen.decisions->all.emplace_back(AsTableScan(star.facts())->slot, by_counts.needs(), by_keys.needs());
     decision.way = decision.WayFor(sets);
-    if (decision.way) std::move(decision.way == Distincts::kAsKeys ? by_keys : by_counts).Apply(top, plan);
+    if (decision.way == Distincts::kAsSets) {
+      CellAggregate(binder, *top, star, Distincts::kAsSets).Apply(top, plan);
+    } else if (decision.way) {
+      std::move(decision.way == Distincts::kAsKeys ? by_keys : by_counts).Apply(top, plan);
+    }
   });
   seen.Confirm(binder.context);
   return seen;

@@ -7,6 +7,7 @@
 
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/integer_text.h"
@@ -91,7 +92,7 @@ std::string TableByName(const SummaryLookUp& look_up) {
 }
 
 std::string CallOf(const Measure& measure) {
-  constexpr std::array kOpenings{"count(", "sum(", "min(", "max(", "count(DISTINCT "};
+  constexpr std::array kOpenings{"count(", "sum(", "min(", "max(", "count(DISTINCT ", "distinct_set("};
   return kOpenings.at(measure.kind()) + (measure.argument().empty() ? "*" : measure.argument()) + ")";
 }
 
@@ -125,8 +126,8 @@ std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinitio
 std::string MergedCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
                              const std::string& pieces) {
   const auto merged = [](const Measure& measure) {
-    const char* function = measure.kind() == Measure::MIN ? "min" : measure.kind() == Measure::MAX ? "max" : "sum";
-    return fmt::format("{}(facts.{})", function, TextOfColumn(FieldOf(measure)));
+    constexpr std::array kMerges{"sum", "sum", "min", "max", "sum", kDistinctSet};
+    return fmt::format("{}(facts.{})", kMerges.at(measure.kind()), TextOfColumn(FieldOf(measure)));
   };
   const std::string from = fmt::format("({}) AS facts({})", pieces, NamesOf(LayoutOfCells(summary, table).columns));
   return GroupedByKeys(summary, table, {TableByName, from}, "true", merged);

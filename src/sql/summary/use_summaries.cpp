@@ -28,6 +28,8 @@ constexpr double kMostCellsPerRow = 0.5;
 constexpr double kCellsPerCopiedRow = 3;
 // Testing whether a row lies in a region costs this share of reading it.
 constexpr double kCostOfTest = 0.125;
+// A byte of a file of sets holds about a member, which costs this share of a row.
+constexpr double kCostOfMember = 0.25;
 // A query waits for probes about as long as a core would take to read these rows in their place.
 constexpr uint64_t kRowsForEachMicrosecond = 200;
 // A probe searches one column, and other queries share it. So it may search this multiple of the query's rows.
@@ -35,10 +37,13 @@ constexpr uint64_t kSearchedRowsForEachRow = 4;
 
 // What a scan would read with one state.
 struct Offer {
+  double cost() const { return static_cast<double>(cells) + kCostOfMember * static_cast<double>(members); }
+
   const DerivedSet* set = nullptr;
   const DerivedPart* state = nullptr;
   std::vector<const DataFile*> cell_files;
   uint64_t cells = 0;
+  uint64_t members = 0;  // The sets that it reads have at most about so many.
 };
 
 // The error says why a summary does not serve, in words for EXPLAIN.
@@ -65,8 +70,8 @@ class Chooser {
     }
   }
 
-  // Takes the summary with the fewest cells, of those that cost less than this share of the rows.
-  bool Swap(double share) {
+  // Takes the summary that costs least, of those that cost less than this share of the rows.
+  std::optional<uint64_t> Swap(double share) {
     probes_.RaisePatience(std::chrono::microseconds(rows_ / kRowsForEachMicrosecond));
     for (const Offer& offer : Offers()) {
       auto files = FilesFor(offer, share * static_cast<double>(rows_));
@@ -76,9 +81,9 @@ class Chooser {
       }
       derived_.NoteServed(table_->definition(), *offer.set, data_.scan.files_size());
       *data_.scan.mutable_files() = *std::move(files);
-      return true;
+      return offer.members;
     }
-    return false;
+    return std::nullopt;
   }
 
  private:
@@ -87,7 +92,7 @@ class Chooser {
   std::vector<Offer> Offers() {
     std::vector<Offer> offers;
     for (const DerivedSet* set : derived_.SetsFor(table_->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
-      if (!Covers(SummaryOf(*set), needs_.summary())) continue;
+      if (!Covers(SummaryOf(*set), needs_.summary()) || !CanRead(SummaryOf(*set))) continue;
       derived_.host().NoteWanted(set->id);
       const DerivedPart* state = catalog::ServingState(*set, *table_, std::bind_front(&Chooser::FindLookedUp, this));
       if (state == nullptr) {
@@ -95,10 +100,31 @@ class Chooser {
         continue;
       }
       Offer& offer = offers.emplace_back(set, state, CellFilesOf(*state, data_.conditions.value()));
-      for (const DataFile* file : offer.cell_files) offer.cells += file->row_count();
+      const bool reads_sets = ReadsSetsOf(SummaryOf(*set));
+      for (const DataFile* file : offer.cell_files) {
+        offer.cells += file->row_count();
+        if (reads_sets) offer.members += file->bytes();
+      }
     }
-    std::ranges::stable_sort(offers, {}, &Offer::cells);
+    std::ranges::stable_sort(offers, {}, &Offer::cost);
     return offers;
+  }
+
+  bool Reads(const Measure& measure) const {
+    return std::ranges::contains(data_.scan.columns(), FieldOf(measure), &catalog::pb::Column::id);
+  }
+
+  // A plan that was made before there were sets does not read them.
+  bool CanRead(const pb::Summary& held) const {
+    return std::ranges::all_of(needs_.summary().measures(), [&](const Measure& measure) {
+      return !CountsBySets(held, measure) || Reads(AsSet(measure));
+    });
+  }
+
+  bool ReadsSetsOf(const pb::Summary& held) const {
+    return std::ranges::any_of(held.measures(), [&](const Measure& measure) {
+      return measure.kind() == Measure::DISTINCT_SET && Reads(measure);
+    });
   }
 
   const char* WhyNoStateServes(const DerivedSet& set) const {
@@ -111,14 +137,14 @@ class Chooser {
 
   OrReason<Files> FilesFor(const Offer& offer, double most_cost) {
     constexpr const char* kTooDear = "reading rows costs less";
-    if (static_cast<double>(offer.cells) >= most_cost) return std::unexpected(kTooDear);
+    if (offer.cost() >= most_cost) return std::unexpected(kTooDear);
     if (!ListsAllFilesThatMayPass()) return std::unexpected("statistics answer for some of the files");
     if (!JoinsRepeatNothing()) return std::unexpected("a join may repeat rows");
     OrReason<pb::Region> doubtful = DoubtfulRegion(offer);
     if (!doubtful) return std::unexpected(std::move(doubtful).error());
 
     Files files;
-    double cost = static_cast<double>(offer.cells);
+    double cost = offer.cost();
     const bool has_region = AddRows(offer.state->stored.state(), *doubtful, files, cost);
     if (cost >= most_cost) return std::unexpected(kTooDear);
     static metrics::Counter regions("summary_regions_total",
@@ -189,7 +215,8 @@ class Chooser {
     };
     for (const catalog::ColumnId counted : CountedColumns(needs_.summary())) {
       const SummaryKeys& keys = SummaryOf(*offer.set).keys();
-      if (FindKey(keys, counted) != nullptr) continue;  // Its values are read from the cells' keys.
+      // Otherwise its values are read from the cells' keys or sets.
+      if (!std::ranges::contains(CountedColumns(SummaryOf(*offer.set)), counted)) continue;
       for (const SummaryKey& key : keys) {
         if (!Refines(needs_.pinned(), key) && !include(SpreadOf(FactsOf(*offer.state), counted, key.column_id())))
           return std::unexpected("its distinct counts do not add up across a key that the query leaves open");
@@ -258,10 +285,10 @@ class Chooser {
 
 }  // namespace
 
-bool UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalOperator& plan,
-                  duckdb::LogicalGet& scan, double share_of_copy) {
+std::optional<uint64_t> UseSummaries(duckdb::ClientContext& connection, Probes& probes, duckdb::LogicalOperator& plan,
+                                     duckdb::LogicalGet& scan, double share_of_copy) {
   TableScanData& data = *AsTableScan(scan);
-  if (data.scan.summary_needs().empty()) return false;
+  if (data.scan.summary_needs().empty()) return std::nullopt;
   Chooser chooser(connection, probes, data);
   data.scan.clear_summary_needs();  // Workers have no use for it.
   chooser.NoteCuts(connection, plan, scan);

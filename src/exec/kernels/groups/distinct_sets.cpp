@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "sql/aggregates/distinct_count.h"
+#include "sql/aggregates/set_functions.h"
 
 namespace varve::exec::kernels {
 
@@ -12,11 +13,18 @@ DistinctSets::DistinctSets(Terms& terms, const duckdb::BoundAggregateExpression&
                            const sql::pb::IntegerDomain& domain, const Numberings* numberings)
     : call_(call),
       domain_(domain),
-      key_(terms, *call.children[0], numberings,
+      // Members come as plain values, which a vocabulary would only slow down.
+      key_(terms, *call.children[0], call.children.size() == 1 ? numberings : nullptr,
            domain.size() != 0 ? GroupKey::Wanted::kValues : GroupKey::Wanted::kSmallNumbers),
+      sets_(call.children.size() == 1 ? nullptr : &terms.Get(*call.children[1])),
       taken_(terms, call) {}
 
 void DistinctSets::Add(const Batch& batch, const simd::Groups& groups) {
+  AddValues(batch, groups);
+  if (sets_ != nullptr) AddSets(batch, groups);
+}
+
+void DistinctSets::AddValues(const Batch& batch, const simd::Groups& groups) {
   const Integers keys = key_.Get(batch);
   const size_t count = taken_.Choose(batch, keys.nulls);
   if (count == 0) return;
@@ -25,6 +33,52 @@ void DistinctSets::Add(const Batch& batch, const simd::Groups& groups) {
   if (!key_.is_value()) return pairs_.Add(of_rows, values, keys.max, count);
   if (simd::Offsets(values, domain_.min(), domain_.size(), 0, count, offsets_.get())) sql::ThrowOutsideDomain();
   pairs_.Add(of_rows, offsets_.get(), domain_.size() - 1, count);
+}
+
+void DistinctSets::AddSets(const Batch& batch, const simd::Groups& groups) {
+  const size_t count = taken_.Choose(batch, sets_->Nulls(batch));
+  if (count == 0) return;
+  const int64_t* rows = taken_.Of(Counting(), rows_);
+  duckdb::Vector& column = sets_->AsVector(batch);
+  column.Flatten(batch.size);
+  stored_.clear();
+  uint64_t members = 0;
+  for (const int64_t row : std::span(rows, count)) {
+    const duckdb::string_t& bytes = duckdb::FlatVector::GetData<duckdb::string_t>(column)[row];
+    members += stored_.emplace_back(std::string_view(bytes.GetData(), bytes.GetSize())).size();
+    if (key_.is_value()) sql::RequireWithin(domain_, stored_.back());
+  }
+  const bool has_bitmaps = key_.is_value() && pairs_.ExpectInBitmaps(groups.bounds.max, domain_.size() - 1, members);
+  for (size_t i = 0; i < count; ++i) {
+    const int64_t group = groups.ids[rows[i]];
+    if (has_bitmaps) {
+      stored_[i].AddToBitmap(domain_.min(), pairs_.WordsOf(group));
+    } else {
+      stored_[i].List([&](std::span<const int64_t> some) { AddMembers(group, some); });
+    }
+  }
+  FlushMembers();
+}
+
+void DistinctSets::AddMembers(int64_t group, std::span<const int64_t> members) {
+  static_assert(sql::StoredSet::kMostListed <= kBatchRows);
+  if (waiting_ + members.size() > kBatchRows) FlushMembers();
+  std::fill_n(groups_.get() + waiting_, members.size(), group);
+  std::ranges::copy(members, values_.get() + waiting_);
+  waiting_ += members.size();
+}
+
+void DistinctSets::FlushMembers() {
+  const size_t count = std::exchange(waiting_, 0);
+  if (count == 0) return;
+  const simd::Groups groups{groups_.get(), simd::FindBounds(groups_.get(), count)};
+  if (key_.is_value()) {
+    simd::Offsets(values_.get(), domain_.min(), domain_.size(), 0, count, offsets_.get());
+    return pairs_.Add(groups, offsets_.get(), domain_.size() - 1, count);
+  }
+  const simd::Bounds bounds = simd::FindBounds(values_.get(), count);
+  const Integers numbers = key_.NumbersOf({values_.get(), nullptr, bounds.min, bounds.max}, count);
+  pairs_.Add(groups, numbers.values, numbers.max, count);
 }
 
 bool DistinctSets::CanAbsorb(const Accumulator& other) const {

@@ -3,11 +3,12 @@
 #include "exec/kernels/groups/accumulator.h"
 #include "exec/kernels/groups/group_key.h"
 #include "exec/kernels/groups/pair_set.h"
+#include "sql/aggregates/stored_set.h"
 #include "sql/wire/set_encoding.h"
 
 namespace varve::exec::kernels {
 
-// The first half of count(DISTINCT x).
+// The first half of count(DISTINCT x), which may also take the stored sets of x.
 class DistinctSets : public Accumulator {
  public:
   DistinctSets(Terms& terms, const duckdb::BoundAggregateExpression& call, const sql::pb::IntegerDomain& domain,
@@ -22,6 +23,10 @@ class DistinctSets : public Accumulator {
   size_t bytes() const override { return key_.bytes() + pairs_.bytes(); }
 
  private:
+  void AddValues(const Batch& batch, const simd::Groups& groups);
+  void AddSets(const Batch& batch, const simd::Groups& groups);
+  void AddMembers(int64_t group, std::span<const int64_t> members);
+  void FlushMembers();
   // What these two give is valid until the next call. The second encodes the values that the numbers stand for.
   std::string_view Encode(size_t group);
   std::string_view EncodeNumbered(std::span<const uint32_t> numbers);
@@ -29,6 +34,9 @@ class DistinctSets : public Accumulator {
   const duckdb::BoundAggregateExpression& call_;
   const sql::pb::IntegerDomain& domain_;
   GroupKey key_;
+  Term* const sets_;  // Of the cells of a summary, or null.
+  std::vector<sql::StoredSet> stored_;
+  size_t waiting_ = 0;  // So many members are in `values_`, and their groups in `groups_`.
   TakenRows taken_;
   PairSet pairs_;
   bool is_whole_ = false;
@@ -36,7 +44,7 @@ class DistinctSets : public Accumulator {
   VectorRoom decoded_;
   IntegerRoom integers_;
   std::vector<uint32_t> listed_;
-  Buffer groups_, values_, offsets_;
+  Buffer groups_, values_, offsets_, rows_;
 };
 
 }  // namespace varve::exec::kernels

@@ -137,6 +137,12 @@ Integers GroupKey::Numbers(const int64_t* items) const {
   return {items, nullptr, 0, static_cast<int64_t>(std::bit_ceil(numbers()) - 1)};
 }
 
+Integers GroupKey::NumbersOf(const Integers& values, size_t count) {
+  VARVE_CHECK(is_numbered());
+  Number({.integers = &values}, count, room_.values.get());
+  return Numbers(room_.values.get());
+}
+
 std::vector<int64_t> GroupKey::Absorb(GroupKey& other) {
   std::vector<int64_t> own;
   VectorRoom vector;

@@ -48,6 +48,8 @@ class GroupKey {
   size_t numbers() const { return integers_.size() + texts_.size(); }
   // Then these are their bounds.
   Integers Numbers(const int64_t* items) const;
+  // And this gives the numbers of integers that come from elsewhere than a batch.
+  Integers NumbersOf(const Integers& values, size_t count);
   // Unless NULLs are flagged, or there was none.
   std::optional<int64_t> number_of_null() const { return number_of_null_; }
   size_t bytes() const;

@@ -111,6 +111,11 @@ void PairSet::Add(const simd::Groups& groups, const int64_t* values, int64_t max
   if (std::visit(std::ranges::size, pairs_) >= std::max(kFewestSortedEarly, 4 * sorted_)) RemoveRepeats();
 }
 
+bool PairSet::ExpectInBitmaps(int64_t max_group, int64_t max_value, size_t count) {
+  Cover(max_group, max_value, count);
+  return words_ != 0;
+}
+
 void PairSet::Absorb(PairSet& other, std::span<const int64_t> groups, std::span<const int64_t> numbers) {
   if (other.added_ == 0) return;
   Cover(std::ranges::max(groups), numbers.empty() ? static_cast<int64_t>(other.limit_) - 1 : std::ranges::max(numbers),

@@ -15,6 +15,9 @@ class PairSet {
  public:
   // The values are at most `max_value`, and there is one at least.
   void Add(const simd::Groups& groups, const int64_t* values, int64_t max_value, size_t count);
+  // Returns whether so many more pairs within those bounds repay bitmaps. If so, the caller sets their bits in WordsOf.
+  bool ExpectInBitmaps(int64_t max_group, int64_t max_value, size_t count);
+  uint64_t* WordsOf(size_t group) { return &bitmaps_[group * words_]; }
   // `numbers` gives the value here of each of the other's, unless it is empty.
   void Absorb(PairSet& other, std::span<const int64_t> groups, std::span<const int64_t> numbers);
 
