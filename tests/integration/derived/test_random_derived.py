@@ -22,7 +22,6 @@ JOINS = {"items USING (item)": "maker kind land", "makers USING (maker)": "land"
 SUMS = ["count(*)", "sum(amount)", "min(amount)", "max(qty)", "count(qty)", "sum(qty * amount)", "sum(qty)"]
 MEASURES = [*SUMS, "count(DISTINCT basket)", "count(DISTINCT shop)", "sum(CASE WHEN shop > 2 THEN amount END)"]
 MEASURES += ["sum(shop)", "count(day)", "round(avg(qty), 6)", "sum(amount) FILTER (day >= '2025-01-20')"]
-MEASURES += ["count(DISTINCT client)", "count(DISTINCT CASE WHEN day < '2025-02-01' THEN client END)"]
 SIGNED = ["sum(amount * CASE WHEN amount < 0 THEN -1 ELSE 1 END)", "count(*) FILTER (client IS NULL)", "count(kind)"]
 SUBQUERIES = [
     "day > (SELECT max(d.day) FROM days d WHERE d.week = {})",
@@ -36,8 +35,6 @@ DECLARED = {
     "SUMMARY daily": f"SELECT day, shop, {', '.join(SUMS)}, count(DISTINCT basket) FROM facts GROUP BY ALL",
     "SUMMARY clients": "SELECT min(shop), max(shop), min(basket), max(basket) FROM facts GROUP BY client",
     "SUMMARY signed": f"SELECT day, shop, kind, {', '.join(SIGNED)} FROM facts JOIN items USING (item) GROUP BY ALL",
-    "SUMMARY sets": f"""SELECT day, kind, {", ".join(SUMS)}, distinct_set(basket), distinct_set(shop),
-        distinct_set(client) FROM facts JOIN items USING (item) GROUP BY ALL""",
     "SUMMARY weekly": f"""SELECT week, kind, shop, {", ".join(SUMS)}
         FROM facts JOIN days USING (day) JOIN items USING (item) GROUP BY ALL""",
 }

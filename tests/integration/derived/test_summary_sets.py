@@ -3,14 +3,16 @@
 import psycopg
 import pytest
 
+from tests.integration.derived import test_random_derived as histories
 from tests.support.metrics import count
 from tests.support.summaries import checked
 
 CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 # Shops are few, buyers scattered, orders rising, and cards have no bounds that a bitmap could hold.
-ROWS = """SELECT DATE '2026-01-01' + (n // 20000)::int AS day, nullif(hash(n) % 300, 7)::int AS item, n % 7 = 0 AS promo,
-    nullif(hash(n + 1) % 90, 3)::smallint - 20 AS shop, nullif(hash(n // 8) % 3000000, 5)::int AS buyer,
-    n // 6 - 1000 AS basket, (hash(n // 40) >> 1)::bigint * (n // 40 % 2 * 2 - 1) AS card,
+ROWS = """SELECT DATE '2026-01-01' + (n // 20000)::int AS day, nullif(hash(n) % 300, 7)::int AS item,
+    n % 7 = 0 AS promo, nullif(hash(n + 1) % 90, 3)::smallint - 20 AS shop,
+    nullif(hash(n // 8) % 3000000, 5)::int AS buyer, n // 6 - 1000 AS basket,
+    (hash(n // 40) >> 1)::bigint * (n // 40 % 2 * 2 - 1) AS card,
     DATE '2026-03-01' + (n % 50)::int AS due, (n % 100)::int AS amount FROM range({}, {}) r(n)"""
 SETS = "sum(amount), distinct_set(buyer), distinct_set(basket), distinct_set(card), distinct_set(due)"
 QUERIES = [
@@ -18,12 +20,12 @@ QUERIES = [
     "SELECT promo, count(DISTINCT buyer), sum(amount) FROM sales WHERE day >= '2026-01-04' GROUP BY 1",
     "SELECT day, promo, count(DISTINCT basket), count(DISTINCT card) FROM sales GROUP BY ROLLUP (1, 2)",
     "SELECT day, count(DISTINCT card), count(DISTINCT day) FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
-    "SELECT count(DISTINCT buyer) FROM sales WHERE day = '2026-01-02' AND promo",
-    "SELECT count(DISTINCT buyer) FROM sales WHERE day > '2026-01-02' AND day < '2026-01-09' AND dayofweek(day) > 7",
+    "SELECT count(DISTINCT buyer) FROM sales WHERE dayofyear(day) = 2 AND promo",
+    "SELECT count(DISTINCT buyer) FILTER (dayofweek(day) > 7), sum(amount) FROM sales",
     """SELECT count(DISTINCT CASE WHEN promo THEN buyer WHEN day < '2026-01-03' THEN buyer END)
            FILTER (day <> '2026-01-05'), count(DISTINCT buyer) FILTER (NOT promo) FROM sales""",
-    "SELECT item, count(DISTINCT shop), count(DISTINCT CASE WHEN promo THEN shop END), sum(amount) FROM sales GROUP BY 1",
-    "SELECT kind, count(DISTINCT shop) FROM sales LEFT JOIN items USING (item) GROUP BY 1 HAVING count(DISTINCT shop) > 9",
+    "SELECT item, count(DISTINCT shop), count(DISTINCT CASE WHEN promo THEN shop END) FROM sales GROUP BY 1",
+    "SELECT kind, count(DISTINCT shop) AS n FROM sales LEFT JOIN items USING (item) GROUP BY 1 HAVING n > 9",
     "SELECT md5(distinct_set(buyer)), count(DISTINCT buyer) FROM sales WHERE promo",
 ]
 
@@ -61,6 +63,19 @@ def test_sets_need_no_proof_under_writes(cluster, db):
         db.execute(write)
         assert unserved(db) == [], write
     assert count(cluster, "summary_searches") == searches
+
+
+@pytest.mark.parametrize("has_policies", [False, True])
+def test_sets_change_no_answer_in_a_random_history(cluster, monkeypatch, has_policies):
+    sets = f"""SELECT day, kind, {", ".join(histories.SUMS)}, distinct_set(basket), distinct_set(shop),
+        distinct_set(client) FROM facts JOIN items USING (item) GROUP BY ALL"""
+    counts = [f"count(DISTINCT {value})" for value in ("basket", "shop", "client", "if(month(day) = 1, client, NULL)")]
+    monkeypatch.setattr(histories, "DECLARED", {"SUMMARY sets": sets})
+    monkeypatch.setattr(histories, "MEASURES", [*counts, "sum(amount)"])
+    run = (
+        histories.test_derived_files_cross_no_policy if has_policies else histories.test_derived_files_change_no_answer
+    )
+    run(cluster, seed=2 * histories.SEEDS[0])
 
 
 def test_bytes_that_are_no_set_are_refused(db):
