@@ -100,14 +100,18 @@ class Chooser {
         continue;
       }
       Offer& offer = offers.emplace_back(set, state, CellFilesOf(*state, data_.conditions.value()));
-      const bool reads_sets = ReadsSetsOf(SummaryOf(*set));
-      for (const DataFile* file : offer.cell_files) {
-        offer.cells += file->row_count();
-        if (reads_sets) offer.members += file->bytes();
-      }
+      for (const DataFile* file : offer.cell_files) offer.cells += file->row_count();
+      if (ReadsSetsOf(SummaryOf(*set))) offer.members = EstimateMembers(*state);
     }
     std::ranges::stable_sort(offers, {}, &Offer::cost);
     return offers;
+  }
+
+  // Only the sets of cells that pass are united, and those are taken to have the scan's share of the table.
+  uint64_t EstimateMembers(const DerivedPart& state) const {
+    double bytes = 0;
+    for (const catalog::pb::NewFile& file : state.stored.files()) bytes += static_cast<double>(file.file().bytes());
+    return static_cast<uint64_t>(bytes * static_cast<double>(rows_) / static_cast<double>(table_->row_count() + 1));
   }
 
   bool Reads(const Measure& measure) const {
