@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
-#include <unordered_map>
 #include <valarray>
 
 #include "base/error.h"
@@ -13,40 +12,42 @@ namespace {
 
 using Definition = catalog::pb::DerivedDefinition;
 using sql::pb::Attribute;
-using Costs = std::valarray<double>;  // In rows read, for each sample and the queries that it stands for.
+// For each sample and the queries that it stands for. The unit is a row that is read and fails a filter.
+using Costs = std::valarray<double>;
 
 // Sizes are shares of the table's.
 constexpr double kBudget = 0.5;
 constexpr double kRoomForSummaries = 0.05;
-// Each copy costs a scan of all new rows, and a test in each plan, however small it is.
-constexpr double kSizeOfUpkeep = 0.02;
 constexpr size_t kMostCopies = 6;
-// Of the rows that a query spans: the cost of opening their files, which nothing spares.
-constexpr double kLeastShare = 0.002;
-// Cells are read by the row group too, so a summary gains nothing on a scan of fewer rows.
+constexpr size_t kMostFailedCopies = 2;
+// Of the rows that a query spans: the cost of opening their files. A summary has fewer.
+constexpr double kShareOfFiles = 0.004;
+constexpr double kShareOfFilesOfCells = 0.002;
+// A row or cell that passes is joined and aggregated. Counting its distinct values costs more again.
+constexpr double kCostOfPassing = 5;
+constexpr double kCostOfDistinctCount = 3;
+constexpr double kCostOfMember = 1;
+// Cells are read by the row group too, and the latest rows beside them.
 constexpr double kRowsOfSummary = 60'000;
 constexpr double kShareLeftByIndex = 0.05;
-// Of the cost that is left, for a tiny one. The gap between the two keeps the choice from flapping.
-constexpr double kGainToAdd = 0.006;
-constexpr double kGainToKeep = 0.002;
-// Any change costs builds, and voids some of the kept plans.
-constexpr double kCostToChange = 0.96;
+// Prices are shares of what the samples cost at the least, and of this share of what they cost on the table alone. So
+// they grow with the table, as building does, but a few queries that nothing serves do not raise them much.
+constexpr double kShareOfPlainInPrices = 0.006;
+// As Burden::upkeep.
+constexpr double kUpkeepOfCopy = 2;
+// Another copy in the place of a built one must leave at most this share of the cost.
 constexpr double kCostToStartAnew = 0.85;
 constexpr size_t kFewestSamplesServed = 5;
 // A copy leaves out the columns that less of its gain needs.
 constexpr double kGainOfColumn = 0.005;
 constexpr double kBytesOfPosition = 1.5;
-// The first parts of a summary are small, and so less compact than it will be.
-constexpr double kBuiltToMeasure = 0.25;
-constexpr size_t kMostDemands = 1000;
+constexpr size_t kMostDemands = 800;
 
 struct Option {
   Definition definition;
   double size = 0;
   Costs costs;
 };
-
-double Price(const Option& option) { return 1 + option.size / kSizeOfUpkeep; }
 
 Costs Least(Costs costs, const Costs& others) {
   for (size_t i = 0; i < costs.size(); ++i) costs[i] = std::min(costs[i], others[i]);
@@ -75,26 +76,48 @@ double ShareRead(const sql::ScanNeed& scan, const Attribute& key) {
   return share;
 }
 
+// Of the rows that the scan spans, the share that passes its filters. Pruning has applied those on the time.
+double SharePassing(const sql::ScanNeed& scan, catalog::ColumnId time) {
+  std::map<std::string, double> shares;
+  for (const auto& filter : scan.filters) {
+    if (filter.attribute.column_id() == time) continue;
+    double& share = shares.try_emplace(filter.attribute.SerializeAsString(), 1).first->second;
+    share = std::min(share, filter.share);
+  }
+  return std::ranges::fold_left(shares | std::views::values, 1.0, std::multiplies());
+}
+
 class Chooser {
  public:
   Chooser(const Situation& situation, SummaryRules& rules)
       : situation_(situation), rules_(rules), samples_(situation.samples), plain_(samples_.size()) {
     Attribute own_order;
     if (!situation.table.options.cluster_by().empty()) own_order.set_column_id(situation.table.options.cluster_by(0));
+    std::map<std::string, size_t> numbers;
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
-      plain_[index] = Cost(index, ShareRead(sample.scan, own_order));
-      if (!sample.summary) continue;
-      const auto [need, is_new] = needs_.try_emplace(catalog::IdOf(*sample.summary));
-      if (is_new) need->second.wish = rules.WishOf(*sample.summary);
-      need->second.samples.push_back(index);
+      const double rows = sample.weight * static_cast<double>(sample.scan.rows);
+      const double passing = rows * SharePassing(sample.scan, situation.table.options.period().column_id());
+      const double share = ShareRead(sample.scan, own_order);
+      const bool counts = sample.summary && rules.CountsDistinct(*sample.summary);
+      costs_of_passing_.push_back(passing * (kCostOfPassing + (counts ? kCostOfDistinctCount : 0)));
+      plain_[index] = Cost(index, share);
+      Demand& demand = demands_.emplace_back(sample.summary ? rules.WaysFor(sample) : std::vector<Wish>(), 1);
+      demand.least_cost = (sample.weight * (kFixedRows + kRowsOfSummary)) + (rows * kShareOfFilesOfCells);
+      demand.cost_of_cells = (rows * share) + (passing * kCostOfPassing);
+      demand.cost_of_members = passing * kCostOfMember;
+      const auto bytes = std::as_bytes(std::span(demand.ways));
+      kinds_.push_back(numbers.try_emplace({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, numbers.size())
+                           .first->second);
+      market_.unit_of_price += demand.least_cost + (kShareOfPlainInPrices * plain_[index]);
     }
     for (const Definitions* some : {&situation.fixed, &situation.chosen}) {
       for (const Definition& held : *some) {
         const auto [density, share] = BuiltOf(held);
+        if (share == 0) continue;
         if (held.kind() == Definition::SORTED_COPY) {
-          bytes_of_column_ = std::max(bytes_of_column_, (density.bytes - kBytesOfPosition) / held.columns_size());
-        } else if (share > kBuiltToMeasure) {
-          measured_[rules.TraitsOf(held)] = density;
+          bytes_for_each_guessed_ = (density.bytes - kBytesOfPosition) / GuessedBytesOf(held.columns());
+        } else {
+          market_.measured_cells[rules.TraitsOf(held) & rules.Keys()] = density.rows;
         }
       }
     }
@@ -109,16 +132,14 @@ class Chooser {
     std::erase_if(kept,
                   [&](const Option& copy) { return !IndexOf(copy.definition) && BuiltOf(copy.definition).share == 0; });
     Thin(kept, with_fixed_);
-    Plan best = Around(kept, before.summaries, ThinSummaries);
-    const auto consider = [&](Plan other, double most_cost) {
-      if (Total(other) < (situation_.built.empty() ? 1 : most_cost) * Total(best)) best = std::move(other);
-    };
-    consider(WithMoreCopies(kept, before.summaries), kCostToChange);
-    if (!kept.empty()) consider(WithMoreCopies({}, before.summaries), kCostToStartAnew);
-    if (!before.summaries.empty()) consider(Around(best.copies, {}), kCostToStartAnew);
+    Plan best = WithMoreCopies(kept, before.summaries);
+    if (std::ranges::any_of(kept, [&](const Option& copy) { return !IndexOf(copy.definition); })) {
+      Plan anew = WithMoreCopies({}, before.summaries);
+      if (Total(anew) < kCostToStartAnew * Total(best)) best = std::move(anew);
+    }
 
-    Choice choice{.gain = 1 - Total(best) /
-                                  Least(CostsOf(before, /*as_built=*/true), CostsOf(fixed_, /*as_built=*/true)).sum()};
+    const double present = Least(CostsOf(before, /*as_built=*/true), CostsOf(fixed_, /*as_built=*/true)).sum();
+    Choice choice{.gain = 1 - (Least(CostsOf(best), with_fixed_).sum() / present)};
     for (const Option& copy : best.copies) choice.definitions.push_back(copy.definition);
     std::vector<Option> summaries;
     summaries.reserve(best.summaries.size());
@@ -135,37 +156,49 @@ class Chooser {
   }
 
  private:
-  struct Need {
-    std::optional<Wish> wish;
-    std::vector<size_t> samples;
-  };
   struct Plan {
     std::vector<Option> copies;  // And indexes, which also spare rows whatever the query does with them.
     std::vector<SummaryPick> summaries;
   };
 
+  // If it reads this share of the rows that it spans.
   double Cost(size_t sample, double share) const {
     const Sample& one = samples_[sample];
-    return one.weight * (kFixedRows + static_cast<double>(one.scan.rows) * (share + kLeastShare));
+    return (one.weight * (kFixedRows + static_cast<double>(one.scan.rows) * (share + kShareOfFiles))) +
+           costs_of_passing_[sample];
   }
-  double LeastCostOfSummary(size_t sample) const { return Cost(sample, 0) + samples_[sample].weight * kRowsOfSummary; }
-  double SizeOf(const Density& density) const { return density.bytes / situation_.bytes_for_each_row; }
-  double Total(const Plan& plan) const { return Least(CostsOf(plan), with_fixed_).sum(); }
+  double SizeOf(double bytes) const { return bytes / situation_.bytes_for_each_row; }
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
+
+  double PriceOf(const Option& copy) const {
+    return market_.PriceOf({.burden = {1, copy.size * situation_.bytes_for_each_row, kUpkeepOfCopy},
+                            .is_built = BuiltOf(copy.definition).share > 0});
+  }
+
+  // The samples' costs and the prices.
+  double Total(const Plan& plan) const {
+    double total = Least(CostsOf(plan), with_fixed_).sum();
+    for (const Option& copy : plan.copies) total += PriceOf(copy);
+    for (const SummaryPick& pick : plan.summaries) total += market_.PriceOf(pick);
+    return total;
+  }
 
   Situation::Built BuiltOf(const Definition& definition) const {
     const auto known = situation_.built.find(catalog::IdOf(definition));
     return known != situation_.built.end() ? known->second : Situation::Built{.share = 0};
   }
 
-  Density Estimate(const Traits& traits, bool may_query) const {
-    const auto known = measured_.find(traits);
-    return known != measured_.end() ? known->second : rules_.Estimate(traits, may_query);
+  double GuessedBytesOf(const auto& columns) const {
+    double bytes = 0;
+    for (const catalog::pb::Column& column : columns)
+      bytes += situation_.guessed_bytes.contains(column.id()) ? situation_.guessed_bytes.at(column.id()) : 1;
+    return bytes;
   }
 
   double SizeOfCopy(const Definition& copy) const {
     const auto [density, share] = BuiltOf(copy);
-    return SizeOf(share > 0 ? density : Density{1, kBytesOfPosition + bytes_of_column_ * copy.columns_size()});
+    return SizeOf(share > 0 ? density.bytes
+                            : kBytesOfPosition + (bytes_for_each_guessed_ * GuessedBytesOf(copy.columns())));
   }
 
   Option OptionOf(const Definition& copy) const {
@@ -187,7 +220,7 @@ class Chooser {
 
   Option OptionOf(const Situation::Index& index) const {
     const auto [density, share] = BuiltOf(index.definition);
-    Option option{index.definition, SizeOf(share > kBuiltToMeasure ? density : index.density), plain_};
+    Option option{index.definition, SizeOf((share > 0 ? density : index.density).bytes), plain_};
     const auto seeks = [&](const auto& filter) {
       return SuitsIndex(filter) && filter.attribute.column_id() == index.column;
     };
@@ -206,8 +239,11 @@ class Chooser {
         plan.copies.push_back(index ? OptionOf(*index) : OptionOf(definition));
         continue;
       }
+      const auto [density, share] = BuiltOf(definition);
       const Traits traits = rules_.TraitsOf(definition);
-      plan.summaries.emplace_back(traits, Estimate(traits, true), BuiltOf(definition).share, definition);
+      Burden burden = market_.BurdenOf(traits, SummaryRules::Care::kEstimate);
+      if (share > 0) std::tie(burden.cells, burden.bytes) = std::pair(density.rows, density.bytes);
+      plan.summaries.emplace_back(traits, burden, share > 0, definition);
     }
     return plan;
   }
@@ -217,52 +253,43 @@ class Chooser {
     for (size_t sample = 0; as_built && sample < base.size(); ++sample)
       base[sample] = std::lerp(Cost(sample, 1), plain_[sample], situation_.share_sorted);
     Costs costs = base;
-    const auto offer = [&](size_t sample, double cost, double built) {
-      costs[sample] = std::min(costs[sample], as_built ? std::lerp(base[sample], cost, built) : cost);
-    };
     for (const Option& copy : plan.copies) {
-      const double built = BuiltOf(copy.definition).share;
-      for (size_t sample = 0; sample < costs.size(); ++sample) offer(sample, copy.costs[sample], built);
+      const double built = as_built ? BuiltOf(copy.definition).share : 1;
+      costs = Least(costs, base + (built * (copy.costs - base)));
     }
-    for (const auto& [pick, need] : std::views::cartesian_product(plan.summaries, needs_ | std::views::values)) {
-      if (!need.wish || !need.wish->IsMetBy(pick.traits)) continue;
-      for (const size_t sample : need.samples)
-        offer(sample, LeastCostOfSummary(sample) + plain_[sample] * pick.density.rows, pick.built);
+    for (const SummaryPick& pick : plan.summaries) {
+      for (size_t sample = 0; sample < costs.size() && (pick.is_built || !as_built); ++sample)
+        costs[sample] = std::min(costs[sample], market_.CostWith(demands_[sample], pick));
     }
     return costs;
   }
 
-  // The dearest come first.
+  // Unites the samples that have the same ways, and about the same cost beside that of cells. The dearest come first.
   std::vector<Demand> DemandsAt(const Costs& costs) const {
-    std::vector<Demand> demands;
-    for (const Need& need : needs_ | std::views::values) {
-      if (!need.wish) continue;
-      std::map<int, Demand> by_cost;
-      for (const size_t sample : need.samples) {
-        if (costs[sample] <= LeastCostOfSummary(sample)) continue;
-        Demand& demand =
-            by_cost.try_emplace(std::ilogb(costs[sample] / samples_[sample].weight), *need.wish).first->second;
-        ++demand.samples;
-        demand.cost += costs[sample];
-        demand.least_cost += LeastCostOfSummary(sample);
-        demand.rows += plain_[sample];
-      }
-      demands.append_range(by_cost | std::views::values);
+    std::map<std::pair<size_t, int>, Demand> alike;
+    for (const auto& [sample, own] : std::views::enumerate(demands_)) {
+      if (own.ways.empty() || costs[sample] <= own.least_cost) continue;
+      const int cells_to_lose = std::ilogb((costs[sample] - own.least_cost) / own.cost_of_cells);
+      Demand& all = alike.try_emplace({kinds_[sample], cells_to_lose}, own.ways).first->second;
+      all.samples += 1;
+      all.cost += costs[sample];
+      all.least_cost += own.least_cost;
+      all.cost_of_cells += own.cost_of_cells;
+      all.cost_of_members += own.cost_of_members;
     }
+    std::vector<Demand> demands(std::from_range, alike | std::views::values | std::views::as_rvalue);
     std::ranges::stable_sort(demands, std::greater(), [](const Demand& one) { return one.cost - one.least_cost; });
     demands.resize(std::min(demands.size(), kMostDemands));
     return demands;
   }
 
   // The summaries that suit these copies, and those of the copies that they leave a use.
-  Plan Around(std::vector<Option> copies, std::vector<SummaryPick> summaries,
-              decltype(&ImproveSummaries) search = ImproveSummaries) const {
-    const Costs costs = CostsWith(copies);
-    const std::vector<Demand> demands = DemandsAt(costs);
-    SummaryMarket market{demands, costs.sum(), situation_.bytes_for_each_row, RoomBeside(copies),
-                         std::bind_front(&Chooser::Estimate, this)};
-    for (const Demand& demand : demands) market.other_cost -= demand.cost;
-    Plan plan{.summaries = search(market, std::move(summaries))};
+  Plan Around(std::vector<Option> copies, std::vector<SummaryPick> summaries) const {
+    const std::vector<Demand> demands = DemandsAt(CostsWith(copies));
+    SummaryMarket market = market_;
+    market.demands = demands;
+    market.room = RoomBeside(copies);
+    Plan plan{.summaries = ImproveSummaries(market, std::move(summaries))};
     Thin(copies, Least(CostsOf(plan), with_fixed_));
     plan.copies = std::move(copies);
     return plan;
@@ -275,36 +302,49 @@ class Chooser {
     for (const auto* some : {&fixed_.copies, &copies}) {
       for (const Option& copy : *some) room -= copy.size;
     }
-    for (const SummaryPick& pick : fixed_.summaries) room -= SizeOf(pick.density);
+    for (const SummaryPick& pick : fixed_.summaries) room -= SizeOf(pick.burden.bytes);
     return room;
   }
 
+  // Returns the copies and indexes that might repay their price in this plan, the most promising first.
+  std::vector<Option> OffersBeside(const Plan& plan) const {
+    const Costs without_summaries = CostsWith(plan.copies);
+    const Costs with_summaries = Least(CostsOf(plan), with_fixed_);
+    const double room = RoomBeside(plan.copies);
+    std::vector<Option> offers = Copies(without_summaries, room - kRoomForSummaries);
+    for (const Situation::Index& index : situation_.indexes) offers.push_back(OptionOf(index));
+    double price_of_summaries = 0;
+    for (const SummaryPick& pick : plan.summaries) price_of_summaries += market_.PriceOf(pick);
+    const double gain_of_summaries = without_summaries.sum() - with_summaries.sum() + 1;
+    // It may also make some summaries idle.
+    const auto worth = [&](const Option& offer) {
+      const double gain = Gain(offer, with_summaries);
+      return gain - PriceOf(offer) + (price_of_summaries * (Gain(offer, without_summaries) - gain) / gain_of_summaries);
+    };
+    std::erase_if(offers, [&](const Option& offer) {
+      const size_t served = Costs(without_summaries[1.5 * offer.costs < without_summaries]).size();
+      return offer.size > room || served < kFewestSamplesServed || worth(offer) <= 0;
+    });
+    std::ranges::stable_sort(offers, std::greater(), worth);
+    return offers;
+  }
+
   // Each must earn its room against the summaries that could have it.
-  Plan WithMoreCopies(std::vector<Option> copies, const std::vector<SummaryPick>& summaries) const {
+  Plan WithMoreCopies(const std::vector<Option>& copies, const std::vector<SummaryPick>& summaries) const {
     Plan best = Around(copies, summaries);
-    while (copies.size() < kMostCopies) {
-      const Costs now = CostsWith(copies);
-      const double room = RoomBeside(copies);
-      std::vector<Option> offers = Copies(now, room - kRoomForSummaries);
-      std::erase_if(offers, [&](const Option& offer) {
-        return offer.size > room || Costs(now[2.0 * offer.costs < now]).size() < kFewestSamplesServed;
-      });
-      if (offers.empty()) break;
-      const auto worth = [&](const Option& offer) { return Gain(offer, now) / Price(offer); };
-      copies.push_back(*std::ranges::max_element(offers, {}, worth));
-      Plan more = Around(copies, summaries);
-      if (Total(more) >= (1 - kGainToAdd * Price(copies.back())) * Total(best)) break;
-      best = std::move(more);
-    }
-    for (const Situation::Index& index : situation_.indexes) {
-      const Option offer = OptionOf(index);
-      const double least_gain = kGainToAdd * Price(offer) * Total(best);
-      if (best.copies.size() >= kMostCopies || offer.size > RoomBeside(best.copies) ||
-          Gain(offer, CostsWith(best.copies)) < least_gain)
-        continue;
-      copies = best.copies;
-      copies.push_back(offer);
-      if (Plan more = Around(copies, best.summaries); Total(more) < Total(best) - least_gain) best = std::move(more);
+    std::set<catalog::DefinitionId> tried;
+    for (size_t failures = 0; failures < kMostFailedCopies && best.copies.size() < kMostCopies;) {
+      const std::vector<Option> offers = OffersBeside(best);
+      const auto offer = std::ranges::find_if(
+          offers, [&](const Option& each) { return tried.insert(catalog::IdOf(each.definition)).second; });
+      if (offer == offers.end()) break;
+      std::vector<Option> more = best.copies;
+      more.push_back(*offer);
+      if (Plan plan = Around(std::move(more), summaries); Total(plan) < Total(best)) {
+        best = std::move(plan);
+      } else {
+        ++failures;
+      }
     }
     return best;
   }
@@ -318,9 +358,9 @@ class Chooser {
     };
     while (!copies.empty()) {
       const double cost = cost_without(nullptr);
-      const auto worth = [&](const Option& copy) { return (cost_without(&copy) - cost) / Price(copy); };
+      const auto worth = [&](const Option& copy) { return (cost_without(&copy) - cost) / PriceOf(copy); };
       const auto least = std::ranges::min_element(copies, {}, worth);
-      if (worth(*least) > kGainToKeep * cost && RoomBeside(copies) >= 0) return;
+      if (worth(*least) > 1 && RoomBeside(copies) >= 0) return;
       copies.erase(least);
     }
   }
@@ -349,7 +389,7 @@ class Chooser {
     std::map<catalog::ColumnId, double> gains;
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double cost = Cost(index, ShareRead(sample.scan, key));
-      if (2 * cost >= now[index]) continue;
+      if (1.5 * cost >= now[index]) continue;
       for (const catalog::ColumnId column : sample.scan.columns) gains[column] += now[index] - cost;
     }
     auto wanted = gains | std::views::keys | std::ranges::to<std::vector>();
@@ -370,10 +410,13 @@ class Chooser {
   const Situation& situation_;
   SummaryRules& rules_;
   const std::span<const Sample> samples_;
-  double bytes_of_column_ = situation_.bytes_for_each_row / static_cast<double>(situation_.table.columns.size());
+  double bytes_for_each_guessed_ = situation_.bytes_for_each_row / GuessedBytesOf(situation_.table.columns);
+  // These four are for each sample.
   Costs plain_;  // With the table alone.
-  std::map<catalog::DefinitionId, Need> needs_;
-  std::unordered_map<Traits, Density> measured_;
+  std::vector<double> costs_of_passing_;
+  std::vector<Demand> demands_;  // Without their `cost`.
+  std::vector<size_t> kinds_;    // Those with the same ways have the same.
+  SummaryMarket market_{.rules = rules_, .bytes_for_each_row = situation_.bytes_for_each_row};
   Plan fixed_;
   Costs with_fixed_;
 };

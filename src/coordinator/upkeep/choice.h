@@ -5,25 +5,12 @@
 #include <set>
 #include <span>
 
+#include "coordinator/upkeep/build_plan.h"
 #include "coordinator/upkeep/claims.h"
 #include "coordinator/upkeep/sample.h"
 #include "coordinator/upkeep/summary_search.h"
 
 namespace varve::coordinator {
-
-// What the choice must know of summaries.
-class SummaryRules {
- public:
-  using Definition = catalog::pb::DerivedDefinition;
-
-  virtual ~SummaryRules() = default;
-  virtual Traits TraitsOf(const Definition& summary) = 0;
-  // None if it is not worth a summary.
-  virtual std::optional<Wish> WishOf(const Definition& need) = 0;
-  // As SummaryMarket::estimate.
-  virtual Density Estimate(const Traits& traits, bool may_query) = 0;
-  virtual Definition Define(const Traits& traits) = 0;
-};
 
 struct Situation {
   struct Built {
@@ -44,8 +31,9 @@ struct Situation {
   Definitions chosen;               // So far.
   std::map<catalog::DefinitionId, Built> built;
   std::function<bool(const sql::pb::Attribute&)> can_sort_by;
-  std::vector<Index> indexes;  // The summaries that may serve as such.
-  double share_sorted = 1;     // By the table's own order.
+  std::vector<Index> indexes;                         // The summaries that may serve as such.
+  std::map<catalog::ColumnId, double> guessed_bytes;  // Of a value. Only their proportions count.
+  double share_sorted = 1;                            // By the table's own order.
 };
 
 struct Choice {
@@ -54,8 +42,8 @@ struct Choice {
   std::map<catalog::DefinitionId, double> gains;  // In rows, of each summary after those that gain more.
 };
 
-// The sorted copies and summaries, besides the fixed ones, that spare the samples the most rows for each byte. What was
-// chosen before stays while it is of use, unless another choice is far better.
+// The sorted copies and summaries, besides the fixed ones, that leave the least CPU for the samples' queries, for
+// building and for upkeep. What is built has paid for that, so it stays unless another choice is clearly better.
 Choice ChooseDerived(const Situation& situation, SummaryRules& rules);
 
 }  // namespace varve::coordinator

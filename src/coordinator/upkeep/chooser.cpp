@@ -47,8 +47,9 @@ void Chooser::Choose(Visit visit, std::vector<Sample> samples) {
   visit.WithTools(Pace::kHurried, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
     const Instant began = Now();
-    Choice choice = SelectDerived(tools, *registry, RequiredFor(tools.table->definition()),
-                                  planner_.TransitionOf(id).retiring, samples, ShareSorted(*tools.table), soundings_);
+    Choice choice =
+        SelectDerived(tools, *registry, RequiredFor(tools.table->definition()), planner_.TransitionOf(id).retiring,
+                      samples, ShareSorted(*tools.table), soundings_.Of(id));
     spdlog::info("weighed {} samples of {} in {}: what is not built yet would spare {:.0f}%", samples.size(),
                  catalog::DisplayName(tools.table->definition().name),
                  std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);

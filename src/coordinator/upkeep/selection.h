@@ -11,7 +11,7 @@ std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& tabl
 // What ChooseDerived picks, given what the table's derived files have measured. The `retiring` ones count as dropped.
 Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
                      const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples, double share_sorted,
-                     Soundings& soundings);
+                     Sounding& sounding);
 
 // A thousand of the samples' scans, each as often as its weight says.
 std::vector<sql::ScanNeed> TypicalScans(std::span<const Sample> samples);

@@ -1,106 +1,38 @@
 #include "coordinator/upkeep/summary_rules.h"
 
+#include <ranges>
 #include <unordered_map>
 
-#include "base/fallback.h"
-#include "coordinator/upkeep/spread.h"
-#include "sql/derived/copy_order.h"
-#include "sql/engine/summary_spreads.h"
-#include "sql/summary/definitions.h"
+#include "catalog/find_column.h"
 #include "sql/summary/sign_grain.h"
 
 namespace varve::coordinator {
 namespace {
 
 using Definition = catalog::pb::DerivedDefinition;
+using sql::Measure;
 using sql::pb::Summary;
 
-constexpr uint64_t kSoundedRows = 1 << 23;
-constexpr size_t kSamplesForEachUse = 300;
-constexpr uint64_t kMostValuesOfKey = 1 << 19;
-constexpr size_t kMostMeasures = 24;
-constexpr double kGrowthToWhole = 1.5;
-constexpr double kGrowthByTwin = 1.05;
-constexpr double kGrowthToSortKey = 32;
-constexpr double kFewCellsForEachRow = 0.05;
-constexpr double kBytesOfKey = 0.3;
-constexpr double kBytesOfMeasure = 1.8;
-
-sql::SummaryKey WholeKey(catalog::ColumnId column) {
-  sql::SummaryKey key;
-  key.set_column_id(column);
-  key.set_is_whole(true);
-  return key;
-}
-
-// From the middle of the table, where compaction has had its time.
-std::vector<catalog::pb::DataFile> FilesToSound(const catalog::Table& table, uint64_t most_rows = kSoundedRows) {
-  std::vector<catalog::pb::DataFile> files;
-  uint64_t passed = 0;
-  uint64_t rows = 0;
-  for (catalog::pb::DataFile& file : FilesByTime(table)) {
-    passed += file.row_count();
-    if (passed < table.row_count() / 2) continue;
-    rows += file.row_count();
-    if (rows > most_rows && !files.empty()) break;
-    files.push_back(std::move(file));
-  }
-  return files;
-}
-
-struct Sounder {
-  // Empty if it cannot be counted.
-  const std::vector<double>& Ask(const std::string& question, const Summary& summary, uint64_t rows,
-                                 const std::function<std::vector<double>(const sql::SummaryTarget&)>& count) const {
-    // A table that has doubled is asked again.
-    const std::string key =
-        fmt::format("{} {} {} {}", tools.table->definition().id, std::bit_width(tools.table->row_count()), question,
-                    summary.SerializeAsString());
-    if (const auto known = soundings.find(key); known != soundings.end()) return known->second;
-    std::vector<double> answer;
-    try {
-      sql::SharedAnswers answers;
-      sql::ClassMaps unused(0);
-      answer = count(
-          {tools.services.engine, tools.ContextOver(FilesToSound(*tools.table, rows)), *tools.table, answers, unused});
-    } catch (const Error& error) {
-      // What fails for its SQL or its data could not be built either.
-      if (IsFault(error)) throw;
-      NoteFallback("sounding a summary", error, Expected::kFaultsAndRefusals);
-    }
-    return soundings[key] = std::move(answer);
-  }
-
-  // Counting its classes would take seconds, only to find that no summary can have it.
-  bool IsHopeless(const sql::SummaryKey& key) const {
-    if (key.is_whole()) return tools.table->Summarize(key.column_id()).distinct_count() > kMostValuesOfKey;
-    return std::ranges::any_of(key.look_ups(), [&](const sql::SummaryLookUp& look_up) {
-      const auto table = tools.snapshot->FindTable({look_up.schema(), look_up.table()}, tools.snapshot->version());
-      return !table || table->row_count() > sql::kMostLookedUpRows;
-    });
-  }
-
-  Spread ClassesOf(const Summary& keys) const {
-    if (IsHopeless(keys.keys(0))) return {};
-    return SpreadOfSizes(Ask("classes", keys, kSoundedRows, std::bind_back(sql::SizesOfCells, std::cref(keys))));
-  }
-
-  // Whether rows that agree in `counted` may differ in `column`.
-  bool Spreads(catalog::ColumnId counted, catalog::ColumnId column) const {
-    Summary only;
-    *only.add_keys() = WholeKey(column);
-    sql::Measure& measure = *only.add_measures();
-    measure.set_kind(sql::Measure::DISTINCT_COUNT);
-    measure.add_column_ids(counted);
-    const auto count = [&](const sql::SummaryTarget& target) {
-      return std::vector<double>(1, sql::SpansColumn(target, counted, column) ? 1 : 0);
-    };
-    return counted != column && Ask("spreads", only, kSoundedRows / 4, count) != std::vector{0.0};
-  }
-
-  const BuildTools& tools;
-  Soundings& soundings;
-};
+constexpr size_t kSamplesForEachUse = 1500;
+constexpr size_t kMostKeys = 96;
+constexpr size_t kMostMeasures = 32;
+constexpr size_t kMostWays = 9;
+// Bytes of a cell, and of one value in a set.
+constexpr double kBytesOfKey = 0.4;
+constexpr double kBytesOfMeasure = 1.6;
+constexpr double kBytesOfMember = 1.6;
+constexpr double kBytesOfBitmap = 3;
+// As Wish::cost_of_member.
+constexpr double kCostOfValueAsKey = 3;
+// What each of these adds to Burden::upkeep.
+constexpr double kUpkeepOfMeasure = 0.03;
+constexpr double kUpkeepOfDistinctCount = 0.6;
+constexpr double kUpkeepOfSet = 0.4;
+constexpr double kUpkeepOfLookUp = 0.2;
+// A member that moves, as a store does to another area, has the rows of both its classes aggregated again.
+constexpr double kClassesOfMove = 2;
+constexpr double kUpkeepOfMovingAll = 6;
+constexpr double kMostUpkeepOfMoves = 1.2;
 
 // Each way to one column that it reads, or to a table in which it needs only a match.
 std::vector<sql::SummaryLookUp> WaysOf(const sql::SummaryLookUp& look_up) {
@@ -130,94 +62,189 @@ std::vector<Summary> Split(const Summary& summary) {
   return traits;
 }
 
+Summary TraitOf(const sql::SummaryKey& key) {
+  Summary trait;
+  *trait.add_keys() = key;
+  return trait;
+}
+
+Summary TraitOf(const Measure& measure) {
+  Summary trait;
+  *trait.add_measures() = measure;
+  return trait;
+}
+
+// The trait itself, and the finer ones that could stand in for it.
+std::vector<Summary> WithStandIns(const Summary& trait, const catalog::TableDefinition& table) {
+  std::vector<Summary> all = {trait};
+  for (const sql::SummaryKey& key : trait.keys()) {
+    if (!key.is_whole()) all.push_back(TraitOf(WholeKey(key.column_id())));
+  }
+  for (const Measure& measure : trait.measures()) {
+    if (measure.kind() != Measure::DISTINCT_COUNT && measure.kind() != Measure::DISTINCT_SET) continue;
+    const catalog::ColumnId counted = measure.column_ids(0);
+    all.push_back(TraitOf(WholeKey(counted)));
+    const catalog::pb::Column& column = catalog::ColumnWithId(table.columns, counted);
+    if (measure.kind() == Measure::DISTINCT_COUNT && sql::CanCountBySets(column))
+      all.push_back(TraitOf(sql::AsSet(measure)));
+  }
+  return all;
+}
+
+// Returns the keys and then the measures that a summary may have. Of what was asked only now and then, such as a sum
+// with a constant of its own, little will be asked again.
+std::vector<Summary> UsualTraits(const Situation& situation) {
+  const size_t fewest = 2 + (situation.samples.size() / kSamplesForEachUse);
+  std::map<std::string, std::pair<const Definition*, size_t>> definitions;
+  const auto note = [&](const Definition& definition, size_t times) {
+    definitions.try_emplace(definition.spec(), &definition, 0).first->second.second += times;
+  };
+  for (const Sample& sample : situation.samples) {
+    if (sample.summary) note(*sample.summary, 1);
+  }
+  for (const Definitions* some : {&situation.fixed, &situation.chosen}) {
+    for (const Definition& held : *some) {
+      if (held.kind() == Definition::SUMMARY) note(held, situation.samples.size() + fewest);
+    }
+  }
+  std::map<std::string, size_t> uses;
+  for (const auto& [definition, times] : definitions | std::views::values) {
+    for (const Summary& asked : Split(sql::SummaryOf(*definition))) {
+      for (const Summary& trait : WithStandIns(asked, situation.table)) uses[trait.SerializeAsString()] += times;
+    }
+  }
+  std::vector<std::pair<std::string, size_t>> ranked(std::from_range, uses);
+  std::ranges::stable_sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
+  std::vector<Summary> keys;
+  std::vector<Summary> measures;
+  for (Summary trait; const auto& [bytes, times] : ranked) {
+    if (times < fewest || keys.size() + measures.size() == Traits().size()) break;
+    VARVE_CHECK(trait.ParseFromString(bytes));
+    if (trait.keys().empty() || keys.size() < kMostKeys) (trait.keys().empty() ? measures : keys).push_back(trait);
+  }
+  keys.append_range(measures);
+  return keys;
+}
+
 class SoundedRules : public SummaryRules {
  public:
-  SoundedRules(const Situation& situation, const Sounder& sounder) : sounder_(sounder), table_(situation.table) {
-    // Of what was asked only now and then, such as a sum with a constant of its own, little will be asked again.
-    const size_t fewest = std::max<size_t>(2, situation.samples.size() / kSamplesForEachUse);
-    std::map<std::string, size_t> uses;
-    const auto note = [&](const Definition& definition, size_t times) {
-      for (Summary& trait : Split(sql::SummaryOf(definition))) {
-        uses[trait.SerializeAsString()] += times;
-        if (trait.keys().empty() || trait.keys(0).is_whole()) continue;
-        *trait.mutable_keys(0) = WholeKey(trait.keys(0).column_id());
-        uses[trait.SerializeAsString()] += times;
+  SoundedRules(const Situation& situation, const BuildTools& tools, Sounding& sounding)
+      : table_(situation.table), traits_(UsualTraits(situation)), sample_(sounding.sample()) {
+    std::vector<sql::SummaryKey> keys;
+    for (const auto& [number, trait] : std::views::enumerate(traits_)) {
+      numbers_[trait.SerializeAsString()] = number;
+      implied_.push_back(CoveredBy(trait));
+      for (const sql::SummaryKey& key : trait.keys()) {
+        keys.push_back(key);
+        keys_.set(number);
+        looking_up_[number] = !key.look_ups().empty();
+        const std::string& type = catalog::ColumnWithId(table_.columns, key.column_id()).type();
+        times_[number] = (type == "DATE" && key.is_whole()) || (key.grain() != 0 && key.grain() < sql::kSignGrain);
+        of_column_[key.column_id()].set(number);
       }
-    };
-    for (const Sample& sample : situation.samples) {
-      if (sample.summary) note(*sample.summary, 1);
-    }
-    for (const Definitions* some : {&situation.fixed, &situation.chosen}) {
-      for (const Definition& held : *some) {
-        if (held.kind() == Definition::SUMMARY) note(held, fewest);
+      for (const Measure& measure : trait.measures()) {
+        counts_[number] = measure.kind() == Measure::DISTINCT_COUNT;
+        if (measure.kind() == Measure::DISTINCT_SET) sets_.emplace_back(number, measure.column_ids(0));
       }
     }
-    std::vector<std::pair<std::string, size_t>> ranked(std::from_range, uses);
-    std::ranges::stable_sort(ranked, std::greater(), [](const auto& entry) { return entry.second; });
-    for (const auto& [bytes, times] : ranked | std::views::take(Traits().size())) {
-      if (times < fewest) break;
-      numbers_[bytes] = traits_.size();
-      VARVE_CHECK(traits_.emplace_back().ParseFromString(bytes));
-      for (const auto& key : traits_.back().keys()) of_column_[key.column_id()].set(traits_.size() - 1);
-    }
-    for (const Summary& trait : traits_) implied_.push_back(CoveredBy(trait));
+    in_sample_ = sounding.Prepare(keys, tools);
+    first_twins_.resize(keys.size());
+    determined_.resize(keys.size() * keys.size());
   }
 
+  Traits Keys() override { return keys_; }
   Traits TraitsOf(const Definition& summary) override { return CoveredBy(sql::SummaryOf(summary)); }
 
-  std::optional<Wish> WishOf(const Definition& need) override {
-    const Summary needed = sql::SummaryOf(need);
-    Wish wish;
+  bool CountsDistinct(const Definition& need) override { return !sql::CountedColumns(sql::SummaryOf(need)).empty(); }
+
+  std::vector<Wish> WaysFor(const Sample& sample) override {
+    const Summary needed = sql::SummaryOf(sample.summary.value());
+    Wish plain;
+    std::vector<Measure> counts;
     for (const Summary& trait : Split(needed)) {
-      const auto number = numbers_.find(trait.SerializeAsString());
-      if (number == numbers_.end()) return std::nullopt;
-      wish.needed.set(number->second);
-      wish.preferred |= implied_[number->second];
-    }
-    if (Estimate(wish.preferred, false).rows > kMostCellsForEachRow) return std::nullopt;
-    // A query is taken to pin the keys that it needs.
-    for (const catalog::ColumnId counted : sql::CountedColumns(needed)) {
-      for (const auto& [column, traits] : of_column_) {
-        const bool is_hopeless = traits.count() == 1 && sounder_.IsHopeless(WholeKey(column));
-        if (is_hopeless || sounder_.Spreads(counted, column)) wish.spoilers |= traits & ~wish.preferred;
+      if (!trait.measures().empty() && trait.measures(0).kind() == Measure::DISTINCT_COUNT) {
+        counts.push_back(trait.measures(0));
+      } else if (const auto implied = ImpliedBy(trait)) {
+        plain.needed |= *implied;
+      } else {
+        return {};
       }
     }
-    // The column itself serves more queries, and no changed dimension outdates it. The table's sort key also encloses
-    // corrections, and its cells are skipped like rows.
-    for (const sql::SummaryKey& key : needed.keys()) {
-      const Traits& whole = of_column_.at(key.column_id());
-      const auto& order = table_.options.cluster_by();
-      const bool is_sort_key = !order.empty() && order[0] == key.column_id();
-      const double growth = Estimate(whole, false).rows / Estimate(wish.needed & whole, false).rows;
-      const bool is_cheap = growth < (is_sort_key ? kGrowthToSortKey : kGrowthToWhole) ||
-                            (is_sort_key && Estimate(wish.preferred | whole, false).rows < kFewCellsForEachRow);
-      if (is_cheap && (whole & wish.spoilers).none()) wish.preferred |= whole;
+    std::vector<Wish> ways = {plain};
+    for (const Measure& count : counts) {
+      const std::vector<Wish> own = WaysToCount(count, sample, needed, plain.needed);
+      std::vector<Wish> both;
+      for (const auto& [one, other] : std::views::cartesian_product(ways, own) | std::views::take(kMostWays))
+        both.emplace_back(one.needed | other.needed, one.spoilers | other.spoilers, one.members | other.members,
+                          one.cost_of_member + other.cost_of_member);
+      ways = std::move(both);
     }
-    wish.preferred |= TwinsOf(wish.preferred) & ~wish.spoilers;
-    return wish;
+    std::erase_if(ways, [&](const Wish& way) {
+      return !way.IsMetBy(way.needed) ||
+             CellsOf(way.needed & keys_, Care::kGuess).burden.cells > 2 * kMostCellsForEachRow;
+    });
+    return ways;
   }
 
-  // As if the columns were independent, but for twins, which errs towards too many cells.
-  Density Estimate(const Traits& traits, bool may_query) override {
-    Traits keys;
-    double columns = 1;
-    for (const Traits& own : of_column_ | std::views::values) {
-      keys |= traits & own;
-      columns += (traits & own).any() ? 1 : 0;
+  Burden BurdenOf(const Traits& traits, Care care) override {
+    const Traits keys = traits & keys_;
+    const Cells& cells = CellsOf(keys, care);
+    Traits measures = traits & ~cells.implied;
+    Burden burden = cells.burden;
+    for (const auto& [number, counted] : sets_) {
+      if (!measures[number]) continue;
+      measures &= ~implied_[number];
+      const Traits members = KeysOf(counted);
+      const double values = CellsOf(members, Care::kEstimate).burden.cells * sample_.rows_of_lot();
+      burden.bytes += std::min(kBytesOfMember * CellsOf(keys | members, care).burden.cells,
+                               burden.cells * (kBytesOfBitmap + (values / 8)));
+      burden.upkeep += kUpkeepOfSet;
     }
-    auto& known = cells_[may_query ? 1 : 0];
-    if (!known.contains(keys)) known.emplace(keys, CellsForEachRow(keys, may_query));
-    const double cells = known.at(keys);
-    const size_t measures = (traits & ~keys).count();
-    return {measures > kMostMeasures ? 1 : cells,
-            cells * (kBytesOfKey * columns + kBytesOfMeasure * static_cast<double>(measures))};
+    const auto count = static_cast<double>(measures.count());
+    burden.bytes += burden.cells * kBytesOfMeasure * count;
+    burden.upkeep +=
+        (kUpkeepOfMeasure * count) + (kUpkeepOfDistinctCount * static_cast<double>((measures & counts_).count()));
+    if (count > kMostMeasures) burden.upkeep = HUGE_VAL;
+    return burden;
   }
 
-  Definition Define(const Traits& traits) override { return sql::DefineSummary(Joined(traits), table_); }
+  std::vector<Traits> WholeColumnsOf(const Traits& keys) override {
+    std::vector<Traits> wholes;
+    for (const auto& [column, own] : of_column_) {
+      if ((keys & own).any() && (keys & own) != own) wholes.push_back(KeysOf(column));
+    }
+    return wholes;
+  }
+
+  std::vector<Traits> TwinsOf(const Traits& keys) override {
+    std::vector<Traits> twins;
+    for (const size_t other : EachKey(~keys)) {
+      const sql::SummaryKey& key = traits_[other].keys(0);
+      const auto is_twin = [&](size_t number) { return FirstTwinOf(number) == FirstTwinOf(other); };
+      if (key.look_ups().empty() && key.grain() < sql::kSignGrain && std::ranges::any_of(EachKey(keys), is_twin))
+        twins.push_back(implied_[other]);
+    }
+    return twins;
+  }
+
+  Definition Define(const Traits& traits) override {
+    Summary all;
+    for (size_t number = 0; number < traits_.size(); ++number) {
+      if (traits[number]) all.MergeFrom(traits_[number]);
+    }
+    return sql::DefineSummary(std::move(all), table_);
+  }
 
  private:
-  auto Each(const Traits& traits) const {
-    return std::views::iota(size_t{0}, traits_.size()) | std::views::filter([traits](size_t i) { return traits[i]; });
+  // What some keys take without any measure.
+  struct Cells {
+    Burden burden{.cells = 1};  // That of keys which the sample lacks is too high for any summary.
+    Traits implied;
+  };
+
+  std::vector<size_t> EachKey(const Traits& traits) const {
+    return std::views::iota(size_t{0}, in_sample_.size()) | std::views::filter([&](size_t i) { return traits[i]; }) |
+           std::ranges::to<std::vector>();
   }
 
   Traits CoveredBy(const Summary& held) const {
@@ -226,101 +253,126 @@ class SoundedRules : public SummaryRules {
     return covered;
   }
 
-  // Without those that follow from others.
-  Traits Finest(Traits traits) const {
-    for (const size_t number : Each(traits)) {
-      if (traits[number]) (traits &= ~implied_[number]).set(number);
-    }
-    return traits;
+  std::optional<size_t> NumberOf(const Summary& trait) const {
+    const auto number = numbers_.find(trait.SerializeAsString());
+    return number != numbers_.end() ? std::optional(number->second) : std::nullopt;
+  }
+  std::optional<Traits> ImpliedBy(const Summary& trait) const {
+    return NumberOf(trait).transform([&](size_t number) { return implied_[number]; });
+  }
+  // Returns the keys that the whole column has. Each key and each counted column brings that trait with it.
+  Traits KeysOf(catalog::ColumnId column) const {
+    const auto own = of_column_.find(column);
+    return own != of_column_.end() ? own->second : Traits();
   }
 
-  Summary Joined(const Traits& traits) const {
-    Summary all;
-    for (const size_t number : Each(Finest(traits))) all.MergeFrom(traits_[number]);
-    sql::Normalize(all);
-    return all;
+  bool Determines(size_t key, size_t other) {
+    std::optional<bool>& known = determined_[(key * in_sample_.size()) + other];
+    if (!known)
+      known = in_sample_[key] && in_sample_[other] && sample_.Determines(*in_sample_[key], *in_sample_[other]);
+    return *known;
   }
 
-  const Spread& ClassesOf(const Traits& keys) {
-    if (!classes_.contains(keys)) classes_.emplace(keys, sounder_.ClassesOf(Joined(keys)));
-    return classes_.at(keys);
+  // Whether a value of the counted column may lie in several classes of the key, as far as a state's facts can tell.
+  bool Spans(size_t counted, const sql::SummaryKey& key) {
+    const auto number = NumberOf(TraitOf(key.look_ups().empty() ? key : WholeKey(key.column_id())));
+    return !number || !Determines(counted, *number);
   }
 
-  // Keys of other columns that make the same classes, as a date, its integer key and a timestamp's day do. With all
-  // that follows from those.
-  Traits TwinsOf(const Traits& traits) {
-    const auto is_plain_key = [&](size_t number) {
-      const auto& keys = traits_[number].keys();
-      return !keys.empty() && keys[0].look_ups().empty() && keys[0].grain() < sql::kSignGrain;
+  // As a key, as a set, or by adding the cells' counts.
+  std::vector<Wish> WaysToCount(const Measure& count, const Sample& sample, const Summary& needed, const Traits& keys) {
+    const auto counted = NumberOf(TraitOf(WholeKey(count.column_ids(0))));
+    if (!counted) return {};
+    std::vector<Wish> ways = {{implied_[*counted], {}, KeysOf(count.column_ids(0)), kCostOfValueAsKey}};
+    // Any key of the counted column would be made a whole one.
+    const Traits members = KeysOf(count.column_ids(0));
+    if (const auto set = ImpliedBy(TraitOf(sql::AsSet(count)))) ways.emplace_back(*set, members, members, 1);
+    const auto counts = ImpliedBy(TraitOf(count));
+    // A query is taken to pin the keys that it needs, but for those that it filters by a list or a range.
+    const auto leaves_open = [&](const sql::ScanNeed::Filter& filter) {
+      const sql::SummaryKey* key = sql::FindKey(needed.keys(), filter.attribute.column_id());
+      return key != nullptr && filter.values != 1 && key->grain() != sql::kSignGrain && Spans(*counted, *key);
     };
-    const auto classes = [&](size_t one, size_t other) {
-      return ClassesMet(ClassesOf(Traits().set(one).set(other)), rows_);
-    };
-    Traits all;
-    for (const size_t number : Each(traits) | std::views::filter(is_plain_key)) {
-      const auto [twins, is_new] = twins_.try_emplace(number);
-      const Traits others = is_new ? ~of_column_.at(traits_[number].keys(0).column_id()) : Traits();
-      for (const size_t other : Each(others) | std::views::filter(is_plain_key)) {
-        const auto [fewer, more] = std::minmax({classes(number, number), classes(other, other)});
-        if (more < kGrowthByTwin * fewer && classes(number, other) < kGrowthByTwin * fewer)
-          twins->second |= implied_[other];
-      }
-      all |= twins->second;
-    }
-    return all;
+    if (!counts || std::ranges::any_of(sample.scan.filters, leaves_open)) return ways;
+    Wish& adding = ways.emplace_back(*counts, members);
+    for (const size_t number : EachKey(~keys & ~members))
+      adding.spoilers[number] = Spans(*counted, traits_[number].keys(0));
+    return ways;
   }
 
-  double CellsForEachRow(Traits keys, bool may_query) {
-    Spread cells = {{1, 1}};
-    for (const Traits& of_column : of_column_ | std::views::values) {
-      if ((keys & of_column).any()) keys &= ~TwinsOf(keys & of_column);
+  const Cells& CellsOf(const Traits& keys, Care care) {
+    const auto [known, is_new] = cells_[std::to_underlying(care)].try_emplace(keys);
+    Cells& cells = known->second;
+    if (!is_new) return cells;
+    Traits finest = keys;
+    for (const size_t number : EachKey(keys)) {
+      cells.implied |= implied_[number];
+      if (finest[number]) (finest &= ~implied_[number]).set(number);
     }
-    for (const Traits& of_column : of_column_ | std::views::values) {
-      if ((keys & of_column).none()) continue;
-      Traits own = Finest(keys & of_column);
-      if (!may_query && !classes_.contains(own)) {
-        const auto classes = [&](size_t number) { return ClassesMet(ClassesOf(Traits().set(number)), rows_); };
-        own = Traits().set(std::ranges::max(Each(own), {}, classes));
-      }
-      cells = Crossed(cells, ClassesOf(own));
+    if (!std::ranges::all_of(EachKey(finest), [&](size_t number) { return in_sample_[number].has_value(); }))
+      return cells;
+    cells.burden.cells = Count(finest, care) / sample_.rows_of_lot();
+    for (const auto& [column, own] : of_column_) {
+      const Traits held = finest & own;
+      if (held.none()) continue;
+      cells.burden.bytes += kBytesOfKey * cells.burden.cells;
+      if ((held & looking_up_).none()) continue;
+      const double share_of_move = IsTime(column) ? 0 : kClassesOfMove / Count(held, Care::kEstimate);
+      cells.burden.upkeep += kUpkeepOfLookUp + std::min(kUpkeepOfMovingAll * share_of_move, kMostUpkeepOfMoves);
     }
-    return cells.empty() ? 1 : ClassesMet(cells, rows_) / rows_;
+    return cells;
   }
 
-  const Sounder sounder_;
+  // Keys that follow from others are left out, so that they cannot change the estimate by chance.
+  double Count(const Traits& keys, Care care) {
+    Traits twins;
+    for (const size_t number : EachKey(keys)) twins.set(FirstTwinOf(number));
+    const std::vector<size_t> numbers = EachKey(twins);
+    std::vector<RowSample::Key> in_sample;
+    for (const size_t number : numbers) {
+      const auto tells = [&](size_t other) { return other != number && twins[other] && Determines(other, number); };
+      twins[number] = std::ranges::none_of(numbers, tells);
+      if (twins[number]) in_sample.push_back(in_sample_[number].value());
+    }
+    std::ranges::sort(in_sample);
+    return care == Care::kGuess ? sample_.GuessCells(in_sample) : sample_.Cells(in_sample);
+  }
+
+  size_t FirstTwinOf(size_t key) {
+    size_t& first = first_twins_[key];
+    while (first < key && !(Determines(key, first) && Determines(first, key))) ++first;
+    return first;
+  }
+
+  // A calendar does not change.
+  bool IsTime(catalog::ColumnId column) {
+    return std::ranges::any_of(
+        std::views::cartesian_product(EachKey(KeysOf(column)), EachKey(times_)),
+        [&](const auto& pair) { return FirstTwinOf(get<0>(pair)) == FirstTwinOf(get<1>(pair)); });
+  }
+
   const catalog::TableDefinition& table_;
-  const double rows_ = std::ranges::fold_left(
-      FilesToSound(*sounder_.tools.table) | std::views::transform(&catalog::pb::DataFile::row_count), 1.0, std::plus());
-  std::vector<Summary> traits_;
-  std::vector<Traits> implied_;  // By each, which includes itself.
+  const std::vector<Summary> traits_;
+  RowSample& sample_;
+  std::vector<std::optional<RowSample::Key>> in_sample_;  // For each of the keys, which come first.
+  std::vector<Traits> implied_;                           // By each trait, which includes itself.
   std::map<std::string, size_t> numbers_;
+  Traits keys_;
+  Traits looking_up_;
+  Traits times_;
+  Traits counts_;
+  std::vector<std::pair<size_t, catalog::ColumnId>> sets_;
   std::map<catalog::ColumnId, Traits> of_column_;
-  std::unordered_map<Traits, Spread> classes_;
-  std::map<size_t, Traits> twins_;
-  std::array<std::unordered_map<Traits, double>, 2> cells_;
+  std::vector<std::optional<bool>> determined_;             // For each pair of keys.
+  std::vector<size_t> first_twins_;                         // For each key, as far as that has been sought.
+  std::array<std::unordered_map<Traits, Cells>, 2> cells_;  // By Care.
 };
 
 }  // namespace
 
 std::unique_ptr<SummaryRules> RulesOfSummaries(const Situation& situation, const BuildTools& tools,
-                                               Soundings& soundings) {
-  return std::make_unique<SoundedRules>(situation, Sounder{tools, soundings});
-}
-
-void SettleDistinctCounts(Sample& sample, const BuildTools& tools, Soundings& soundings) {
-  if (!sample.summary) return;
-  const Summary needed = sql::SummaryOf(*sample.summary);
-  Summary settled = needed;
-  for (const catalog::ColumnId counted : sql::CountedColumns(needed)) {
-    for (const auto& filter : sample.scan.filters) {
-      const sql::SummaryKey* key = sql::FindKey(needed.keys(), filter.attribute.column_id());
-      const bool may_pin = filter.values == 1 || (key != nullptr && key->grain() == sql::kSignGrain);
-      if (!may_pin && Sounder{tools, soundings}.Spreads(counted, filter.attribute.column_id()))
-        *settled.add_keys() = WholeKey(counted);
-    }
-  }
-  if (settled.keys_size() > needed.keys_size())
-    sample.summary = sql::DefineSummary(std::move(settled), tools.table->definition());
+                                               Sounding& sounding) {
+  return std::make_unique<SoundedRules>(situation, tools, sounding);
 }
 
 }  // namespace varve::coordinator

@@ -1,56 +1,94 @@
 #pragma once
 
 #include <bitset>
-#include <functional>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
-#include "coordinator/upkeep/build_plan.h"
+#include "coordinator/upkeep/sample.h"
 
 namespace varve::coordinator {
 
-inline constexpr double kMostCellsForEachRow = 0.25;
+inline constexpr double kMostCellsForEachRow = 0.33;
 
 // What a summary has: each bit is a measure, or one thing that a key tells apart.
 using Traits = std::bitset<256>;
 
+// One way in which a summary can serve a query.
 struct Wish {
   bool IsMetBy(const Traits& held) const { return (needed & ~held).none() && (spoilers & held).none(); }
+  bool operator==(const Wish&) const = default;
 
-  Traits needed;
-  Traits preferred;  // What to give a summary for its sake, with all that follows from that.
-  Traits spoilers;   // With any of these, its distinct counts would not add up.
+  Traits needed;              // With all that follows from that.
+  Traits spoilers;            // With any of these, its distinct counts would not add up.
+  Traits members;             // The keys whose distinct values it unites, from sets or from the cells' keys.
+  double cost_of_member = 0;  // In multiples of what one in a set costs.
 };
 
-// Samples with one wish. The costs are in rows, for them all.
+// What a summary takes, for each row of its table.
+struct Burden {
+  double cells = 0;
+  double bytes = 0;
+  double upkeep = 1;  // In multiples of what building and keeping a tiny summary of plain columns and sums costs.
+};
+
+// What the search must know of summaries.
+class SummaryRules {
+ public:
+  using Definition = catalog::pb::DerivedDefinition;
+  enum class Care { kGuess, kEstimate };
+
+  virtual ~SummaryRules() = default;
+  // The traits that are no measures.
+  virtual Traits Keys() = 0;
+  virtual Traits TraitsOf(const Definition& summary) = 0;
+  virtual bool CountsDistinct(const Definition& need) = 0;
+  // A summary serves the sample by the first of these that it meets.
+  virtual std::vector<Wish> WaysFor(const Sample& sample) = 0;
+  // A guess is quick, and of use only beside other guesses.
+  virtual Burden BurdenOf(const Traits& traits, Care care) = 0;
+  // The whole columns of which these keys have coarser classes.
+  virtual std::vector<Traits> WholeColumnsOf(const Traits& /*keys*/) { return {}; }
+  // Further keys that make the same classes, as a date, its integer key and a timestamp's day do.
+  virtual std::vector<Traits> TwinsOf(const Traits& /*keys*/) { return {}; }
+  virtual Definition Define(const Traits& traits) = 0;
+};
+
+// Samples that are alike. The costs are for them all.
 struct Demand {
-  Wish wish;
+  std::vector<Wish> ways;
   size_t samples = 0;
-  double cost = 0;        // Without a chosen summary.
-  double least_cost = 0;  // With one that has no cells.
-  double rows = 0;        // Whose cells they would read.
+  double cost = 0;             // Without a chosen summary.
+  double least_cost = 0;       // With one that has no cells.
+  double cost_of_cells = 0;    // What a cell for each row would add to that.
+  double cost_of_members = 0;  // And a member of a set for each row.
 };
 
 struct SummaryPick {
   Traits traits;
-  Density density;
-  double built = 0;                                          // The share of the table that it covers.
+  Burden burden;
+  bool is_built = false;
   std::optional<catalog::pb::DerivedDefinition> definition;  // If it was chosen before.
 };
 
 struct SummaryMarket {
+  // As the rules say, unless a summary with these keys has been measured.
+  Burden BurdenOf(const Traits& traits, SummaryRules::Care care) const;
+  // What the summary costs, in the units of the demands.
+  double PriceOf(const SummaryPick& pick) const;
+  // What the demand costs with it, which is infinite if it does not serve.
+  double CostWith(const Demand& demand, const SummaryPick& pick) const;
+
+  SummaryRules& rules;
   std::span<const Demand> demands;
-  double other_cost = 0;  // Of the samples that no summary can serve.
+  double unit_of_price = 0;  // Prices are shares of this cost.
   double bytes_for_each_row = 0;
-  double room = 0;  // As a share of the table's size.
-  // Unless it `may_query`, it may be too low.
-  std::function<Density(const Traits&, bool may_query)> estimate;
+  double room = 0;                                    // As a share of the table's size.
+  std::unordered_map<Traits, double> measured_cells;  // By the keys.
 };
 
-// Drops the idle ones, and the least worthy while they are over the budget.
-std::vector<SummaryPick> ThinSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks);
-// Adds, widens and drops summaries, by the rows that each step spares for its price.
+// Adds, replaces, merges and drops summaries, so that the demands' costs and the summaries' prices have the least sum.
 std::vector<SummaryPick> ImproveSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks);
 
 }  // namespace varve::coordinator

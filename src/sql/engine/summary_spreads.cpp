@@ -96,15 +96,6 @@ void SpreadSearch::AddTo(const pb::Summary& summary, pb::SummaryFacts& facts) {
   }
 }
 
-bool SpansColumn(const SummaryTarget& target, catalog::ColumnId counted, catalog::ColumnId column) {
-  // Each odd value makes queries read the rows of its days.
-  constexpr int64_t kMostOddValues = 2;
-  const Integers rows =
-      target.Fetch({SpreadsQuery(target.definition(), counted, {"facts." + TextOfColumn(column)}, 0, "true")});
-  return std::ranges::any_of(rows | std::views::chunk(4),
-                             [](const auto& row) { return row[0] != 0 && row[1] > kMostOddValues; });
-}
-
 pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summary,
                            std::span<const SummaryAndState> others) {
   pb::SummaryFacts facts;

@@ -36,9 +36,6 @@ class SpreadSearch {
   std::map<std::string, IntegerSet> found_;
 };
 
-// For the choice of summaries: whether more than a few values of `counted` occur in rows that differ in `column`.
-bool SpansColumn(const SummaryTarget& target, catalog::ColumnId counted, catalog::ColumnId column);
-
 // One summary, with a state of it.
 struct SummaryAndState {
   const pb::Summary& summary;

@@ -1,5 +1,7 @@
 #include "sql/engine/summary_target.h"
 
+#include <fmt/ranges.h>
+
 #include <duckdb/common/types/data_chunk.hpp>
 
 #include "catalog/derived/state_name.h"
@@ -164,13 +166,14 @@ std::shared_ptr<const ClassMap> SummaryTarget::Classes(const SummaryKey& key, co
   return classes;
 }
 
-std::vector<double> SizesOfCells(const SummaryTarget& target, const pb::Summary& summary) {
-  pb::Summary counting = summary;
-  counting.add_measures()->set_type("BIGINT");
-  const Integers sizes = target.Fetch(
-      {fmt::format("SELECT count(*), sum(n)::BIGINT FROM (SELECT #{} AS n FROM ({})) GROUP BY floor(log2(n))",
-                   counting.keys_size() + 2, CellsQuery(counting, target.definition()))});
-  return {sizes.begin(), sizes.end()};
+Integers DrawClasses(const SummaryTarget& target, std::span<const SummaryKey> keys, const std::string& condition,
+                     double chance) {
+  std::vector<std::string> codes;
+  for (const SummaryKey& key : keys)
+    codes.push_back(
+        CodeText(SpreadText(key), key.is_whole() ? target.TypeOf(key.column_id()) : duckdb::LogicalType::ANY));
+  return target.Fetch({fmt::format("SELECT {} FROM {} WHERE {} AND random() < {}", fmt::join(codes, ", "),
+                                   FactsText(target.definition()), condition, chance)});
 }
 
 }  // namespace varve::sql

@@ -79,8 +79,9 @@ class SummaryTarget {
 // Runs a query that may group into many cells.
 std::unique_ptr<Cursor> RunForCells(Engine& engine, const Probe& query, StatementContext context);
 
-// For the choice of summaries: returns, for cells of like size, their number and then their rows. The summary must have
-// no measures.
-std::vector<double> SizesOfCells(const SummaryTarget& target, const pb::Summary& summary);
+// For the choice of summaries: draws each row that meets the condition by that chance, and gives a code for its class
+// of each key. The keys must have no look-ups. The code of a whole column is a ClassMap's member.
+Integers DrawClasses(const SummaryTarget& target, std::span<const SummaryKey> keys, const std::string& condition,
+                     double chance);
 
 }  // namespace varve::sql

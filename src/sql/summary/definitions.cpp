@@ -12,6 +12,8 @@
 #include "catalog/files/stats_block.h"
 #include "catalog/find_column.h"
 #include "catalog/sorted_ranges.h"
+#include "embedded/column_type.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/queries.h"
@@ -183,6 +185,8 @@ bool Refines(const SummaryKeys& keys, const SummaryKey& coarse) {
 bool HasMeasure(const pb::Summary& summary, const Measure& measure) {
   return std::ranges::contains(summary.measures(), NameOf(measure), NameOf);
 }
+
+bool CanCountBySets(const catalog::pb::Column& column) { return CanHaveSets(embedded::ParseType(column.type())); }
 
 Measure AsSet(Measure count) {
   count.set_kind(Measure::DISTINCT_SET);

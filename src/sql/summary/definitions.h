@@ -25,7 +25,8 @@ const SummaryKey* FindKey(const SummaryKeys& keys, catalog::ColumnId column);
 // Whether they tell apart all values that `coarse` does.
 bool Refines(const SummaryKeys& keys, const SummaryKey& coarse);
 bool HasMeasure(const pb::Summary& summary, const Measure& measure);
-// Returns the measure that holds the values which a DISTINCT_COUNT counts. Its column must pass CanHaveSets.
+bool CanCountBySets(const catalog::pb::Column& column);
+// Returns the measure that holds the values which a DISTINCT_COUNT counts. Its column must pass CanCountBySets.
 Measure AsSet(Measure count);
 // Whether the measure is a DISTINCT_COUNT that the summary serves from sets.
 bool CountsBySets(const pb::Summary& summary, const Measure& measure);

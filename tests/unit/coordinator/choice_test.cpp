@@ -4,9 +4,10 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <random>
 #include <ranges>
 
-#include "coordinator/upkeep/spread.h"
+#include "coordinator/upkeep/row_sample.h"
 
 namespace varve::coordinator {
 namespace {
@@ -23,11 +24,13 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
     for (const char key : summary.spec()) traits.set(key);
     return traits;
   }
-  std::optional<Wish> WishOf(const Definition& need) override {
-    const Traits traits = TraitsOf(need);
-    return Wish{traits, traits, Traits().set('s', traits['d'] && !traits['s'])};
+  Traits Keys() override { return ~Traits(); }
+  bool CountsDistinct(const Definition&) override { return false; }
+  std::vector<Wish> WaysFor(const Sample& sample) override {
+    const Traits traits = TraitsOf(*sample.summary);
+    return {{traits, Traits().set('s', traits['d'] && !traits['s'])}};
   }
-  Density Estimate(const Traits& traits, bool) override {
+  Burden BurdenOf(const Traits& traits, Care) override {
     const double cells = std::min(1.0, std::pow(10, traits.count()) / 1e6);
     return {cells, 10 * cells};
   }
@@ -64,9 +67,10 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
     gain = choice.gain;
     Names names;
     for (const Definition& each : situation.chosen) {
+      const Burden burden = BurdenOf(each.kind() == Definition::SUMMARY ? TraitsOf(each) : Traits(), Care::kEstimate);
+      const Density of_summary{burden.cells, burden.bytes};
       const Density of_copy{1, 1.5 + 5 * each.columns_size()};
-      situation.built.try_emplace(catalog::IdOf(each),
-                                  each.kind() == Definition::SUMMARY ? Estimate(TraitsOf(each), true) : of_copy);
+      situation.built.try_emplace(catalog::IdOf(each), each.kind() == Definition::SUMMARY ? of_summary : of_copy);
       sql::pb::CopySpec spec;
       names.insert(each.kind() == Definition::SUMMARY || !spec.ParseFromString(each.spec())
                        ? each.spec()
@@ -181,10 +185,40 @@ TEST_F(ChoiceTest, LookUpsOfWideRowsHaveAnIndexWhileTheyMatter) {
   EXPECT_EQ(Choose(), Names{});
 }
 
-TEST(SpreadTest, RareClassesAddFewCells) {
-  const Spread even = SpreadOfSizes(std::array{1000.0, 1e5});
-  EXPECT_NEAR(ClassesMet(Crossed(even, SpreadOfSizes(std::array{2.0, 1e5})), 1e5), 2000, 1);
-  EXPECT_NEAR(ClassesMet(Crossed(even, SpreadOfSizes(std::array{1.0, 99'900.0, 1.0, 100.0})), 1e5), 1095, 1);
+// A lot of four million rows with 20 days, 50,000 skewed items of 500 sellers, and a flag that few rows have.
+TEST(RowSampleTest, ItTellsTheCellsOfKeysThatDependOnEachOther) {
+  constexpr int kRows = 4'000'000;
+  constexpr int kRowsForEachDrawn = 20;
+  std::mt19937_64 random(1);
+  std::vector<int64_t> days;
+  std::vector<int64_t> items;
+  std::vector<int64_t> flags;
+  std::array<std::set<int64_t>, 3> cells;
+  for (int row = 0; row < kRows; ++row) {
+    const auto day = static_cast<int64_t>(random() % 20);
+    const auto item = static_cast<int64_t>(50'000 * std::pow(std::uniform_real_distribution()(random), 2));
+    const int64_t flag = random() % 300 == 0 ? 1 : 0;
+    cells[0].insert(item);
+    cells[1].insert((20 * (item % 500)) + day);
+    if (flag == 1) cells[2].insert(item % 500);
+    if (row % kRowsForEachDrawn != 0) continue;
+    days.push_back(day);
+    items.push_back(item);
+    flags.push_back(flag);
+  }
+  RowSample sample(days.size(), 1.0 / kRowsForEachDrawn);
+  const RowSample::Key day = sample.Add(days);
+  const RowSample::Key item = sample.Add(items);
+  const RowSample::Key flag = sample.Add(flags);
+  const auto sellers = sample.CodesOf(item) | std::views::transform([](int64_t code) { return code % 500; });
+  const RowSample::Key seller = sample.AddCoarser(item, std::ranges::to<std::vector>(sellers));
+  EXPECT_NEAR(sample.Cells({item, seller}) / cells[0].size(), 1, 0.25);
+  EXPECT_NEAR(sample.GuessCells({item, seller}) / cells[0].size(), 1, 0.25);
+  EXPECT_NEAR(sample.Cells({day, seller}) / cells[1].size(), 1, 0.05);
+  EXPECT_NEAR(sample.Cells({flag, seller}) / (500 + cells[2].size()), 1, 0.25);
+  EXPECT_TRUE(sample.Determines(item, seller));
+  EXPECT_FALSE(sample.Determines(seller, item));
+  EXPECT_FALSE(sample.Determines(item, flag));
 }
 
 }  // namespace
