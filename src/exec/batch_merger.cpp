@@ -83,7 +83,9 @@ class MergingFragment : public OpenFragment {
 
 std::shared_ptr<OpenFragment> WithMerging(std::shared_ptr<OpenFragment> rows, duckdb::DatabaseInstance& database,
                                           sql::pb::FragmentPlan plan) {
-  if (plan.exports().empty() || plan.routed() || plan.driven_by_partitions() || plan.has_write()) return rows;
+  if (plan.exports().empty() || plan.routed() || plan.driven_by_partitions() || plan.has_write() ||
+      plan.has_leader_lists())
+    return rows;
   return std::make_shared<MergingFragment>(std::move(rows), database, std::move(plan));
 }
 

@@ -79,6 +79,7 @@ class GroupTally : public Tally {
       groups.Initialize(duckdb::Allocator::DefaultAllocator(), setup_.pipeline.types(), kBatchRows);
       for (const std::unique_ptr<Run>& run : runs_) {
         run->groups.Close(covers_scan && setup_.plan.has_whole_scan() && runs_.size() == 1);
+        if (setup_.plan.has_leader_lists()) run->groups.KeepLeaders(setup_.plan.leader_lists());
         for (; run->groups.Next(groups); groups.Reset()) output.Append(groups);
       }
       return output.Finish();

@@ -25,6 +25,7 @@ class PartialAggregate : public duckdb::LogicalAggregate {
   using LogicalAggregate::LogicalAggregate;
 
   std::optional<pb::WholeScan> whole_scan;
+  std::optional<pb::LeaderLists> leader_lists;
   std::vector<uint32_t> repeating_columns;
 };
 

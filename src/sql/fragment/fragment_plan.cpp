@@ -125,6 +125,7 @@ void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::Fragment
   if (const auto* partial = dynamic_cast<const PartialAggregate*>(&aggregate)) {
     plan.mutable_repeating_columns()->Assign(partial->repeating_columns.begin(), partial->repeating_columns.end());
     if (partial->whole_scan) *plan.mutable_whole_scan() = *partial->whole_scan;
+    if (partial->leader_lists) *plan.mutable_leader_lists() = *partial->leader_lists;
   }
   for (size_t position = 0; position < aggregate.expressions.size(); ++position) {
     const auto* half = dynamic_cast<const AggregateHalf*>(aggregate.expressions[position].get());

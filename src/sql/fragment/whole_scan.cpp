@@ -33,10 +33,7 @@ std::optional<pb::WholeScan> DescribeWholeScan(duckdb::ClientContext& context,
       !HasOneScan(aggregate) || !IsFused(aggregate)) {
     return std::nullopt;
   }
-  size_t first = path.size() - 1;
-  while (first > 0 && path[first - 1]->children.size() == 1 && path[first - 1]->children[0].get() == path[first])
-    --first;
-  const kernels::Shortlist shortlist = kernels::FindShortlist(path.subspan(first));
+  const kernels::Shortlist shortlist = kernels::FindShortlist(path);
   const auto can_travel = [&](const ExpressionPtr& expression) {
     return !expression || MobilityOf(context, *expression) == Mobility::kRepeatable;
   };

@@ -47,7 +47,9 @@ Shortlist FindShortlist(std::span<duckdb::LogicalOperator* const> path) {
     columns[{aggregate.aggregate_index, static_cast<duckdb::idx_t>(position)}] =
         duckdb::make_uniq<duckdb::BoundReferenceExpression>(call->return_type, position);
   }
+  const duckdb::LogicalOperator* below = path.back();
   for (duckdb::LogicalOperator* op : path | std::views::reverse | std::views::drop(1) | std::views::take(kMaxSteps)) {
+    if (op->children.size() != 1 || op->children[0].get() != std::exchange(below, op)) break;
     if (op->type == LogicalOperatorType::LOGICAL_FILTER) {
       for (const ExpressionPtr& filter : op->expressions) {
         ExpressionPtr condition = Inline(*filter, columns);

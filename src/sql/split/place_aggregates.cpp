@@ -163,16 +163,17 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const Distribution input = PlaceChild(aggregate, 0);
   if (!input || MobilityOf(context_, aggregate) == Mobility::kCoordinatorOnly) return Gather(child, input);
 
-  const double groups = std::min(EstimateGroups(context_, aggregate), static_cast<double>(options_.most_groups));
+  double groups = std::min(EstimateGroups(context_, aggregate), static_cast<double>(options_.most_groups));
   aggregate.SetEstimatedCardinality(static_cast<uint64_t>(groups));
   if (input->FindIn(GroupsOfEverySet(aggregate))) return AfterGrouping(*input, aggregate);
 
   if (IsFew(groups) && GroupBeforeRanges(aggregate, groups)) return Gather(child, input);
 
   const auto are_few = [&](double count) { return aggregate.groups.empty() ? IsFew(count) : AreFewGroups(count); };
-  const bool few_groups = are_few(groups) && groups <= kMostGroupsForSets;
   const double group_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions));
   const bool keeps = PaysToKeep(*child, groups * group_bytes + CollectedBytes(aggregate, groups));
+  if (!keeps && ListLeaders(op, groups)) return std::nullopt;
+  const bool few_groups = are_few(groups) && groups <= kMostGroupsForSets;
   const std::optional<pb::WholeScan> whole_scan = keeps ? std::nullopt : ExpectWholeScan(aggregate, groups);
   // If it comes in one batch, only a little of it is sent.
   const auto is_worth_the_risk = [&](double rows, double bytes) {

@@ -13,6 +13,8 @@
 
 namespace varve::sql {
 
+struct Ranking;
+
 // The walk that decides where each operator runs. Going up from the scans, it starts a stage wherever rows must move,
 // and plans on with the size that the stage turned out to have. The driving leaf of a subplan in parts is its leftmost.
 class Placer {
@@ -75,6 +77,11 @@ class Placer {
   bool GroupBeforeRanges(duckdb::LogicalAggregate& aggregate, double groups);
   Distribution SpreadGroupingSets(OperatorPtr& op);
   bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
+
+  // place_leaders.cpp
+  bool ListsPay(duckdb::LogicalAggregate& aggregate, const Ranking& ranking, double groups, bool lists_all);
+  // True if `op` has become a merge on the coordinator. Otherwise it may have been left with fewer `groups`.
+  bool ListLeaders(OperatorPtr& op, double& groups);
 
   // place_groups.cpp
   Distribution PlaceDistinct(duckdb::LogicalDistinct& distinct);

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/aggregates/mobility.h"
+#include "sql/aggregates/partial_aggregate.h"
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_filter.h"
 #include "sql/estimates/skimmed_scan.h"
@@ -144,7 +145,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   encoded.set_groups_partitions(!driving && GroupsWithKernels());
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
   // Its batch may hold only the groups that this query's files chose.
-  if (encoded.has_whole_scan()) encoded.set_reusable(false);
+  if (encoded.has_whole_scan() || encoded.has_leader_lists()) encoded.set_reusable(false);
   if (SkimsFiles(*plan_, fragment.files.size())) encoded.set_reusable(false);
   fragment.plan = encoded.SerializeAsString();
   if (routed) {
@@ -228,6 +229,8 @@ void Stage::Close() {
 void Stage::Describe(std::vector<std::string>& lines) const {
   const auto sources = std::views::transform(branches_, &Branch::source);
   const char* output = output_ == Output::kShuffled ? "; shuffled" : output_ == Output::kOrdered ? "; in order" : "";
+  if (const auto* partial = dynamic_cast<const PartialAggregate*>(plan_.get()); partial && partial->leader_lists)
+    output = "; leading groups";
   lines.push_back(fmt::format("Fragment {}, on workers: {}{}", number_, fmt::join(sources, ", "), output));
   if (elapsed_) {
     const double milliseconds = std::chrono::duration<double, std::milli>(*elapsed_).count();

@@ -42,6 +42,8 @@ class Stage {
   std::optional<std::string> NextBatch();
   // Waits for the whole output, or for more than `bytes`, and returns how much came. NextBatch still gives all.
   size_t ReadAhead(size_t bytes);
+  // Once NextBatch has ended, it gives this one more.
+  void PutBack(std::string batch) { read_ahead_.push_back(std::move(batch)); }
   // Waits until each branch that reads a shuffle lets its output go. Throws only kRestartStatement.
   void AwaitHeldOutput();
   // Once more than `bytes` have been gathered, reading throws kRestartStatement and `proved_large` is true.

@@ -74,8 +74,8 @@ def test_a_stores_tiles_and_the_last_loads_ask_one_worker(shop):
 
 def test_many_groups_of_a_few_stores_are_ranked_by_their_one_worker(shop):
     top = "EXPLAIN SELECT x, sum(item) FROM sales WHERE store BETWEEN 7 AND 14 GROUP BY x ORDER BY 2 DESC, 1 LIMIT 5"
-    assert "shuffled" not in str(run(shop, top)[0])
-    assert "shuffled" in str(run(shop, top, "SET work_stealing = off")[0])
+    assert not any(exchange in str(run(shop, top)[0]) for exchange in ("shuffled", "leading groups"))
+    assert "leading groups" in str(run(shop, top, "SET work_stealing = off")[0])
 
 
 def test_wide_scans_and_unsorted_files_go_to_their_owners(shop):

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 #include <expected>
+#include <set>
 
 #include "sql/kernels/choice.h"
 #include "support/local_warehouse.h"
@@ -127,6 +128,38 @@ TEST_F(FusedTest, ARefusedBatchLeavesNoTrace) {
       EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text << " with seed " << schedule_seed_;
     }
   }
+}
+
+TEST_F(FusedTest, ListsOfLeadersProveTheWinnersOrAreIgnored) {
+  // Each quarter of the rows has other hot keys beside the common ones, and the last key has only refunds at its end.
+  warehouse_.Plain(R"(
+    CREATE TABLE names AS SELECT range AS k, 'name ' || range AS name, range // 2 AS pair FROM range(9000) WHERE k % 7 > 0;
+    CREATE TABLE lines AS SELECT i, (9000 * pow(pick(i, 1, 100000) / 100000, 4))::INT AS k, (k + i // 10000 * 3) AS moving,
+      pick(i, 2, 9000) AS even, (1 + pick(i, 3, 500) * 0.01)::DECIMAL(9, 2) AS amount,
+      CASE WHEN k = 1 AND i >= 30000 THEN -90 ELSE 1 + i % 3 END AS signed, CASE WHEN k % 2000 <> 77 THEN 1 END AS rare_null,
+      CASE WHEN k < 40 THEN 1 END AS mostly_null, (i % 5)::HUGEINT << 70 AS huge FROM range(40000) t(i))");
+  warehouse_.Load("names", 9000);
+  warehouse_.Load("lines", 2500);
+  engine_ = warehouse_.NewEngine({.always_lists_leaders = true});
+  units_return_ = true;
+  std::set<size_t> scans;
+  for (const char* keys : {"k", "moving", "even", "name", "pair, i % 2", "nullif(k, 2)"}) {
+    for (const char* rank : {"sum(amount) DESC", "count(*) DESC", "sum(signed)::BIGINT DESC", "sum(huge) DESC",
+                             "sum(rare_null) DESC NULLS FIRST", "sum(mostly_null) DESC NULLS FIRST",
+                             "sum(-mostly_null) DESC NULLS LAST", "coalesce(sum(-mostly_null), 0) DESC NULLS FIRST"}) {
+      for (const char* other : {"avg(signed)", "count(DISTINCT even)"}) {
+        const std::string text = fmt::format(
+            "SELECT {0}, {1}, 100 // sum(signed) FROM lines {3} JOIN names USING (k) GROUP BY {0} ORDER BY {2}, {0} "
+            "LIMIT 6 OFFSET 2",
+            keys, other, rank, ++schedule_seed_ % 3 == 0 ? "" : "LEFT");
+        ASSERT_TRUE(Agree(Run(text, true), Plain(text))) << text << " with seed " << schedule_seed_;
+        const auto explain = std::get<sql::Explain>(sql::Parse("EXPLAIN ANALYZE " + text).at(0).body);
+        const std::vector<std::string> lines = engine_->Explain(explain, {}, NewContext(true));
+        scans.insert(std::ranges::count_if(lines, [](const std::string& line) { return line.contains("of lines"); }));
+      }
+    }
+  }
+  EXPECT_EQ(scans, (std::set<size_t>{1, 2}));
 }
 
 TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {

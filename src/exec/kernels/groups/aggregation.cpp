@@ -82,6 +82,19 @@ void Aggregation::Close(bool is_whole) {
   if (is_whole) ApplyShortlist(scan_.context, scan_.pipeline, accumulators_, chosen_);
 }
 
+void Aggregation::KeepLeaders(const sql::pb::LeaderLists& lists) {
+  left_out_ = CutToLeaders(*accumulators_.back(), lists.length(), lists.nulls_first(), chosen_);
+}
+
+void Aggregation::MarkAsCut(size_t count, duckdb::DataChunk& out) {
+  using sql::pb::LeaderLists;
+  const std::array<int64_t, 3> marks = {LeaderLists::REST_OF_CUT, left_out_->max, left_out_->min};
+  const auto columns = std::span(out.data).subspan(scan_.pipeline.outputs.size() - marks.size());
+  for (const auto [column, mark] : std::views::zip(columns, marks))
+    std::fill_n(duckdb::FlatVector::GetData<int64_t>(column), count, mark);
+  if (given_ == count) *duckdb::FlatVector::GetData<int64_t>(columns[0]) = LeaderLists::FIRST_OF_CUT;
+}
+
 bool Aggregation::Next(duckdb::DataChunk& out) {
   const size_t count = std::min(kBatchRows, chosen_.size() - given_);
   if (count == 0) return false;
@@ -89,6 +102,7 @@ bool Aggregation::Next(duckdb::DataChunk& out) {
   std::copy_n(&chosen_[given_], count, groups);
   given_ += count;
   grouping_.Decode(groups, count, out);
+  if (left_out_) MarkAsCut(count, out);
   const size_t keys = scan_.pipeline.outputs.size();
   for (size_t i = 0; i < accumulators_.size(); ++i) accumulators_[i]->Finalize(groups, count, out.data[keys + i]);
   out.SetCardinality(count);

@@ -7,6 +7,7 @@
 #include "exec/kernels/groups/grouping.h"
 #include "exec/kernels/groups/sums.h"
 #include "exec/kernels/terms/uniformity.h"
+#include "sql/wire/fragment_plan.pb.h"
 
 namespace varve::exec::kernels {
 
@@ -26,6 +27,8 @@ class Aggregation {
   // After the last batch. With `is_whole`, its groups have no other rows, so it leaves out most of those that the
   // pipeline's shortlist rules out.
   void Close(bool is_whole);
+  // After Close, it may leave out all but the leading groups, as sql::pb::LeaderLists describes.
+  void KeepLeaders(const sql::pb::LeaderLists& lists);
   // Fills `out`, which is fresh, with the next groups. False if there are none.
   bool Next(duckdb::DataChunk& out);
 
@@ -39,6 +42,7 @@ class Aggregation {
  private:
   simd::Groups Assign(const Batch& batch);
   std::vector<int64_t> GroupsWithRows() const;
+  void MarkAsCut(size_t count, duckdb::DataChunk& out);
 
   const Scan& scan_;
   std::vector<std::unique_ptr<duckdb::ArenaAllocator>> arenas_;  // Its own, and those that it has absorbed.
@@ -51,6 +55,7 @@ class Aggregation {
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
 
   std::vector<int64_t> chosen_;
+  std::optional<simd::Bounds> left_out_;  // Of the ranks, if KeepLeaders has left groups out.
   size_t given_ = 0;
   Buffer groups_;
 };

@@ -13,6 +13,8 @@ namespace varve::exec::kernels {
 namespace {
 
 constexpr int64_t kLeastSqueezed = int64_t{1} << 62;
+// A whole list can spare a second scan, which is worth sending this many times as much.
+constexpr size_t kWholeListFactor = 4;
 
 // Keeps the groups whose rank is among the highest so far, with all that tie.
 class Leaders {
@@ -161,6 +163,36 @@ void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline
   }
   unranked.append_range(leaders.Finish());
   groups = std::move(unranked);
+}
+
+std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, size_t length, bool nulls_first,
+                                         std::vector<int64_t>& groups) {
+  if (groups.size() <= kWholeListFactor * length) return std::nullopt;
+  std::vector<std::pair<int64_t, int64_t>> ranked;
+  std::optional<int64_t> bar;  // The greatest that has been left out.
+  int64_t least = 0;
+  const auto cut = [&] {
+    std::ranges::nth_element(ranked, ranked.begin() + static_cast<ptrdiff_t>(length), std::greater());
+    bar = ranked[length].first;
+    ranked.resize(length);
+  };
+  Buffer room;
+  for (const auto some : groups | std::views::chunk(kBatchRows)) {
+    const std::optional<Integers> values = totals.Totals(some.data(), some.size());
+    if (!values) return std::nullopt;
+    int64_t* ranks = room.get();
+    simd::Choose(values->nulls != nullptr ? values->nulls : Repeated<0>(),
+                 nulls_first ? Repeated<INT64_MAX>() : Repeated<0>(), values->values, some.size(), ranks);
+    const simd::Bounds bounds = simd::FindBounds(ranks, some.size());
+    least = std::min(least, bounds.min);
+    for (size_t i = 0; (!bar || bounds.max > *bar) && i < some.size(); ++i) {
+      if (!bar || ranks[i] > *bar) ranked.emplace_back(ranks[i], some[i]);
+    }
+    if (ranked.size() > 2 * length) cut();
+  }
+  if (ranked.size() > length) cut();
+  groups.assign_range(ranked | std::views::values);
+  return simd::Bounds{least, std::max<int64_t>(bar.value(), 0)};
 }
 
 }  // namespace varve::exec::kernels

@@ -22,4 +22,9 @@ using Accumulators = std::span<const std::unique_ptr<Accumulator>>;
 void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline& pipeline, Accumulators states,
                     std::vector<int64_t>& groups);
 
+// Keeps the `length` groups whose totals are highest, and gives bounds of the others' totals and 0. A NULL counts as 0,
+// or as the greatest integer. It gives nothing and keeps all if they are hardly more, or have no such totals.
+std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, size_t length, bool nulls_first,
+                                         std::vector<int64_t>& groups);
+
 }  // namespace varve::exec::kernels
