@@ -119,7 +119,7 @@ Runner::Runner(bool may_hold_partitions, const RunnerSetup& setup)
       may_hold_partitions && setup.plan.fused() && setup.plan.driven_by_partitions() && flat::UseOperators(plan);
   statement_->physical_plan = duckdb::PhysicalPlanGenerator(context).Plan(std::move(plan));
   duckdb::PhysicalPlan& physical = *statement_->physical_plan;
-  output_ = routed_ ? &physical.Make<ShuffleSink>(physical.Root(), *setup.shuffles)
+  output_ = routed_ ? &physical.Make<ShuffleSink>(physical.Root(), *setup.shuffles, setup.plan)
                     : &physical.Make<sql::BatchSink>(physical.Root());
   root_ = &physical.Make<sql::AfterSinks>(std::vector<PhysicalOperator*>{output_});
   if (!setup.plan.driven_by_partitions()) {

@@ -21,7 +21,7 @@ Output::Output(duckdb::ClientContext& context, const sql::kernels::Pipeline& pip
     finished_.Initialize(context, types);
   }
   if (plan.routed()) {
-    shuffled_.emplace(shuffle->store(), shuffle->task(), types);
+    shuffled_.emplace(shuffle->store(), shuffle->task(), types, plan.has_folding() ? &plan.folding() : nullptr);
   } else {
     batch_.emplace(duckdb::BufferAllocator::Get(context), types, overflow);
   }

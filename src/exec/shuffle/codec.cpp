@@ -328,15 +328,18 @@ class ReplyBuffer : public duckdb::VectorBuffer {
 
 }  // namespace
 
-ShuffleWriter::ShuffleWriter(ShuffleStore& store, const pb::ShuffleTask& task, const duckdb::vector<LogicalType>& types)
+ShuffleWriter::ShuffleWriter(ShuffleStore& store, const pb::ShuffleTask& task, const duckdb::vector<LogicalType>& types,
+                             const sql::pb::Folding* folding)
     : store_(store), query_(task.query()), buckets_(task.buckets()), bucket_bytes_(buckets_) {
   VARVE_CHECK(std::has_single_bit(buckets_) && buckets_ <= 1 << 16 && types.size() > 1);
+  if (folding != nullptr) folder_.emplace(*folding, types);
   const duckdb::vector<LogicalType> kept(types.begin(), types.end() - 1);
   for (const LogicalType& type : kept) row_bytes_ += FixedBytes(type);
   pending_.Initialize(duckdb::Allocator::DefaultAllocator(), kept, kSegmentBytes / row_bytes_ + STANDARD_VECTOR_SIZE);
 }
 
-void ShuffleWriter::Append(duckdb::DataChunk& chunk) {
+void ShuffleWriter::Append(duckdb::DataChunk& rows) {
+  duckdb::DataChunk& chunk = folder_ ? folder_->Fold(rows) : rows;
   const size_t first = pending_buckets_.size();
   const size_t end = first + chunk.size();
   duckdb::UnifiedVectorFormat routes;

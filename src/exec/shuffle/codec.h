@@ -4,10 +4,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "exec/shuffle/run_folder.h"
 #include "exec/shuffle/store.h"
 
 // Turns rows into a shuffle's segments, and slices of those back into rows.
@@ -17,9 +19,10 @@ namespace varve::exec {
 class ShuffleWriter {
  public:
   // The last of `types` is the route's.
-  ShuffleWriter(ShuffleStore& store, const pb::ShuffleTask& task, const duckdb::vector<duckdb::LogicalType>& types);
+  ShuffleWriter(ShuffleStore& store, const pb::ShuffleTask& task, const duckdb::vector<duckdb::LogicalType>& types,
+                const sql::pb::Folding* folding = nullptr);
 
-  void Append(duckdb::DataChunk& chunk);
+  void Append(duckdb::DataChunk& rows);
   // Publishes the rows so far, and starts the next output.
   pb::KeptOutput Finish();
   // Frees the segments of a run that has failed. Nothing may follow.
@@ -32,6 +35,7 @@ class ShuffleWriter {
   const uint64_t query_;
   const uint32_t buckets_;
   size_t row_bytes_ = 0;
+  std::optional<RunFolder> folder_;
 
   duckdb::DataChunk pending_;
   std::vector<uint16_t> pending_buckets_;

@@ -102,9 +102,10 @@ const sql::pb::ShuffleRead* AsShuffleLeaf(const duckdb::LogicalOperator& op) {
   return leaf ? &leaf->read() : nullptr;
 }
 
-ShuffleSink::ShuffleSink(duckdb::PhysicalPlan& plan, PhysicalOperator& child, const ShuffleSession& session)
+ShuffleSink::ShuffleSink(duckdb::PhysicalPlan& plan, PhysicalOperator& child, const ShuffleSession& session,
+                         const sql::pb::FragmentPlan& fragment)
     : PhysicalOperator(plan, PhysicalOperatorType::EXTENSION, child.types, child.estimated_cardinality),
-      writer_(session.store(), session.task(), child.types) {
+      writer_(session.store(), session.task(), child.types, fragment.has_folding() ? &fragment.folding() : nullptr) {
   children.push_back(child);
 }
 

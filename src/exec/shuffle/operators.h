@@ -28,7 +28,8 @@ const sql::pb::ShuffleRead* AsShuffleLeaf(const duckdb::LogicalOperator& op);
 // Keeps the rows of its child in the worker's store.
 class ShuffleSink : public duckdb::PhysicalOperator {
  public:
-  ShuffleSink(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, const ShuffleSession& session);
+  ShuffleSink(duckdb::PhysicalPlan& plan, duckdb::PhysicalOperator& child, const ShuffleSession& session,
+              const sql::pb::FragmentPlan& fragment);
 
   pb::KeptOutput Finish() { return writer_.Finish(); }
   void Discard() { writer_.Discard(); }

@@ -33,7 +33,8 @@ constexpr double kUniqueShare = 0.8;
 double RowsOf(const LogicalOperator& op) { return std::max(static_cast<double>(op.estimated_cardinality), 1.0); }
 
 bool IsCount(const Expression& call) {
-  return call.Cast<duckdb::BoundAggregateExpression>().function.name.starts_with("count");
+  const std::string& name = call.Cast<duckdb::BoundAggregateExpression>().function.name;
+  return name.starts_with("count") || name == "sum_of_counts";
 }
 
 // A table whose row decides a value. The values that one table decides have no more combinations than it has rows.

@@ -17,6 +17,7 @@
 #include "sql/logical/statement_state.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
+#include "sql/split/folding.h"
 #include "sql/split/placer.h"
 
 namespace varve::sql {
@@ -304,22 +305,23 @@ Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partition
                             FindExtraGroups(context_, aggregate, *distincts) == Keys();
   const bool postpones = has_routes || (!late.empty() && (rows <= kMostRowsForOneThread || merges_twice));
   if (postpones) late.Postpone();
+  std::optional<pb::Folding> folding;
   if (distincts) {
     AllowWholeScan(AddPartialAggregate(binder_, aggregate, *distincts), aggregate,
                    postpones ? std::nullopt : whole_scan);
   } else {
-    DropUnreadColumns(binder_, aggregate);
+    folding = ProjectForShuffle(binder_, aggregate);
   }
   if (!postpones) {
     const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
-    return AfterGrouping(BringTogether(child, distincts ? Partitioning() : input, keys), aggregate);
+    return AfterGrouping(BringTogether(child, distincts ? Partitioning() : input, keys, folding), aggregate);
   }
   if (merges_twice) {
     Partition(child, {}, KeysOf(aggregate.groups));
     AddEarlierMerge(binder_, aggregate);
   }
   const duckdb::BoundConstantExpression one_place(duckdb::Value::BOOLEAN(true));
-  const Partitioning spread = BringTogether(child, {}, has_routes ? late.RoutingKeys() : Keys{&one_place});
+  const Partitioning spread = BringTogether(child, {}, has_routes ? late.RoutingKeys() : Keys{&one_place}, folding);
   late.Restore();
   return AfterGrouping(spread, aggregate);
 }

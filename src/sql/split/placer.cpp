@@ -191,14 +191,16 @@ Distribution Placer::GatherGroups(OperatorPtr& op, const Distribution& distribut
   return std::nullopt;
 }
 
-Partitioning Placer::Partition(OperatorPtr& op, const Partitioning& now, const Keys& keys) {
+Partitioning Placer::Partition(OperatorPtr& op, const Partitioning& now, const Keys& keys,
+                               const std::optional<pb::Folding>& folding) {
   if (now.IsBy(keys)) return now;
-  steps_.ShuffleByHash(op, keys);
+  steps_.ShuffleByHash(op, keys, folding);
   return Partitioning(keys);
 }
 
-Partitioning Placer::BringTogether(OperatorPtr& op, const Partitioning& now, const Keys& candidates) {
-  return now.FindIn(candidates) ? now : Partition(op, now, Pick(candidates, ChooseKeys(*op, candidates)));
+Partitioning Placer::BringTogether(OperatorPtr& op, const Partitioning& now, const Keys& candidates,
+                                   const std::optional<pb::Folding>& folding) {
+  return now.FindIn(candidates) ? now : Partition(op, now, Pick(candidates, ChooseKeys(*op, candidates)), folding);
 }
 
 std::vector<size_t> Placer::ChooseKeys(LogicalOperator& op, const Keys& candidates) {

@@ -39,9 +39,11 @@ class Placer {
   // Gathers partial groups that are expected to take `bytes`. If they prove far larger, the statement starts again.
   Distribution GatherGroups(OperatorPtr& op, const Distribution& distribution, double bytes);
   // Shuffles `op` unless it is partitioned by exactly `keys`.
-  Partitioning Partition(OperatorPtr& op, const Partitioning& now, const Keys& keys);
+  Partitioning Partition(OperatorPtr& op, const Partitioning& now, const Keys& keys,
+                         const std::optional<pb::Folding>& folding = {});
   // Makes rows that agree in all `candidates` meet.
-  Partitioning BringTogether(OperatorPtr& op, const Partitioning& now, const Keys& candidates);
+  Partitioning BringTogether(OperatorPtr& op, const Partitioning& now, const Keys& candidates,
+                             const std::optional<pb::Folding>& folding = {});
   std::vector<size_t> ChooseKeys(duckdb::LogicalOperator& op, const Keys& candidates);
   // Computes a placed subplan once and for all. If it is to be shuffled, then by `candidates`, if there are any.
   Distribution Materialize(OperatorPtr& op, const Distribution& distribution, const Keys& candidates);

@@ -65,8 +65,13 @@ std::string DescribeCounters(const ScanCounters& scan) {
 
 }  // namespace
 
-Stage::Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange)
-    : number_(number), plan_(std::move(plan)), output_(output), may_fuse_(kernels::IsAllowed(context)) {
+Stage::Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange,
+             std::optional<pb::Folding> folding)
+    : number_(number),
+      plan_(std::move(plan)),
+      output_(output),
+      folding_(std::move(folding)),
+      may_fuse_(kernels::IsAllowed(context)) {
   plan_->ResolveOperatorTypes();
   StartBranches(plan_, context, exchange);
 }
@@ -140,6 +145,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   branch.is_held = !routed && !fragment.inputs.empty();
   fragment.ordered = output_ == Output::kOrdered || output_ == Output::kRanges;
   encoded.set_routed(routed);
+  if (folding_) *encoded.mutable_folding() = *folding_;
   encoded.set_keeps_file_order(driving && driving->table && driving->table->definition().options.has_period());
   encoded.set_driven_by_partitions(!driving);
   encoded.set_groups_partitions(!driving && GroupsWithKernels());

@@ -9,6 +9,7 @@
 
 #include "sql/exchange.h"
 #include "sql/logical/plan_tree.h"
+#include "sql/wire/fragment_plan.pb.h"
 
 namespace varve::sql {
 
@@ -32,7 +33,8 @@ class Stage {
   };
 
   // Starts it, unless `exchange` is null because the query is only explained.
-  Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange);
+  Stage(size_t number, duckdb::ClientContext& context, OperatorPtr plan, Output output, Exchange* exchange,
+        std::optional<pb::Folding> folding = std::nullopt);
 
   size_t number() const { return number_; }
   // The workers' operators, with the types that they send.
@@ -82,6 +84,7 @@ class Stage {
   size_t number_;
   OperatorPtr plan_;
   Output output_;
+  std::optional<pb::Folding> folding_;
   bool may_fuse_;
   bool has_other_files_ = false;  // Than those that pruning left, in a scan that runs.
   std::vector<Branch> branches_;

@@ -26,8 +26,9 @@ Steps::~Steps() {
   }
 }
 
-std::shared_ptr<Stage> Steps::StartStage(OperatorPtr plan, Stage::Output output) {
-  auto stage = std::make_shared<Stage>(steps_.size() + 1, binder_.context, std::move(plan), output, exchange_);
+std::shared_ptr<Stage> Steps::StartStage(OperatorPtr plan, Stage::Output output,
+                                         const std::optional<pb::Folding>& folding) {
+  auto stage = std::make_shared<Stage>(steps_.size() + 1, binder_.context, std::move(plan), output, exchange_, folding);
   steps_.emplace_back(stage);
   return stage;
 }
@@ -63,17 +64,20 @@ void Steps::Gather(OperatorPtr& op, Stage::Output output, bool rescanned) {
   op = MakeGatherOperator(StartStage(std::move(op), output), rescanned);
 }
 
-void Steps::ShuffleByRoute(OperatorPtr& op, ExpressionPtr route, size_t width) {
+void Steps::ShuffleByRoute(OperatorPtr& op, ExpressionPtr route, size_t width,
+                           const std::optional<pb::Folding>& folding) {
   Bindings bindings = op->GetColumnBindings();
   Expressions columns = ColumnsOf(*op);
   bindings.resize(width);
   columns.resize(width);
   columns.push_back(std::move(route));
   PutProjectionAbove(op, binder_.GenerateTableIndex(), std::move(columns));
-  op = duckdb::make_uniq<LogicalShuffled>(StartStage(std::move(op), Stage::Output::kShuffled), std::move(bindings));
+  op = duckdb::make_uniq<LogicalShuffled>(StartStage(std::move(op), Stage::Output::kShuffled, folding),
+                                          std::move(bindings));
 }
 
-void Steps::ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expression*>& keys) {
+void Steps::ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expression*>& keys,
+                          const std::optional<pb::Folding>& folding) {
   const Expressions columns = ColumnsOf(*op);
   Expressions arguments;
   std::vector<uint32_t> positions;
@@ -85,7 +89,7 @@ void Steps::ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expre
   // The inner hash is the one by which DuckDB's joins and groupings find equal keys. Their tables use its top bits,
   // which would be alike within a partition but for the outer one.
   ExpressionPtr route = Call(binder_, "hash", ListOf(Call(binder_, "hash", std::move(arguments))));
-  ShuffleByRoute(op, std::move(route), columns.size());
+  ShuffleByRoute(op, std::move(route), columns.size(), folding);
   if (positions.size() == keys.size()) op->Cast<LogicalShuffled>().stage().key_positions = std::move(positions);
 }
 

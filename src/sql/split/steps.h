@@ -32,8 +32,10 @@ class Steps {
 
   void Gather(OperatorPtr& op, Stage::Output output = Stage::Output::kGathered, bool rescanned = false);
   // These wait for the rows. The leaf has the first `width` columns of `op`, or all.
-  void ShuffleByRoute(OperatorPtr& op, ExpressionPtr route, size_t width);
-  void ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expression*>& keys);
+  void ShuffleByRoute(OperatorPtr& op, ExpressionPtr route, size_t width,
+                      const std::optional<pb::Folding>& folding = {});
+  void ShuffleByHash(OperatorPtr& op, const std::vector<const duckdb::Expression*>& keys,
+                     const std::optional<pb::Folding>& folding = {});
   void Compute(OperatorPtr& op);
 
   // Call it before the first row leaves: from then on the statement cannot start again, so all that a lost worker
@@ -52,7 +54,8 @@ class Steps {
     std::vector<std::string> lines;
   };
 
-  std::shared_ptr<Stage> StartStage(OperatorPtr plan, Stage::Output output);
+  std::shared_ptr<Stage> StartStage(OperatorPtr plan, Stage::Output output,
+                                    const std::optional<pb::Folding>& folding = {});
 
   duckdb::Binder& binder_;
   Exchange* exchange_;

@@ -162,6 +162,29 @@ TEST_F(FusedTest, ListsOfLeadersProveTheWinnersOrAreIgnored) {
   EXPECT_EQ(scans, (std::set<size_t>{1, 2}));
 }
 
+TEST_F(FusedTest, RunsOfRowsAreFoldedBeforeTheirShuffle) {
+  warehouse_.Plain(R"(
+    CREATE TABLE baskets AS SELECT i, i // 4 AS basket, maybe(basket, 1, pick(basket, 2, 900000)) AS buyer,
+      md5((buyer % 9000)::TEXT)::UUID AS card, 'receipt number ' || basket AS receipt, maybe(i, 3, i % 50 - 9) AS units,
+      (i % 7 * 1500)::SMALLINT AS narrow, (i % 90 * 0.1)::DECIMAL(2, 1) AS tight, (i % 3) << 61 AS vast
+    FROM range(60000) t(i))");
+  warehouse_.Load("baskets", 5000);
+  engine_ = warehouse_.NewEngine({.gathered_rows = 0, .whole_scan_rows = 0});
+  for (const char* key : {"buyer", "buyer, card"}) {
+    for (const char* calls : {"count(DISTINCT basket), sum(units)", "count(*), max(receipt), sum(units * 2), min(card)",
+                              "sum(narrow)", "sum(tight), sum(buyer)", "sum(vast)", "sum(DISTINCT units), sum(units)",
+                              "count(DISTINCT card), count(units), sum(units)"}) {
+      const std::string text = fmt::format("SELECT {0}, {1} FROM baskets GROUP BY {0}", key, calls);
+      ++schedule_seed_;
+      EXPECT_TRUE(Agree(Run(text, schedule_seed_ % 3 != 0), Plain(text))) << text;
+    }
+  }
+  const auto explain = std::get<sql::Explain>(
+      sql::Parse("EXPLAIN ANALYZE SELECT buyer, count(*), sum(DISTINCT basket) FROM baskets GROUP BY 1").at(0).body);
+  const std::string plan = fmt::to_string(fmt::join(engine_->Explain(explain, {}, NewContext(true)), "\n"));
+  EXPECT_TRUE(plan.contains("  Rows: 15000") && plan.contains("sum_of_counts")) << plan;
+}
+
 TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
   const uint64_t first = FromEnvironment("VARVE_FUSED_SEED", 0);
   const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);

@@ -82,6 +82,7 @@ void ValueIds::Reserve(size_t more) {
 }
 
 void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids) {
+  if (keys.integers == nullptr && WideIds::Suit(*keys.vector)) return wide_.Assign(*keys.vector, count, ids);
   Reserve(count);
   if (keys.integers != nullptr) {
     AssignIntegers(*keys.integers, count, ids);
@@ -161,6 +162,7 @@ void ValueIds::AssignBytes(duckdb::Vector& keys, size_t count, int64_t* ids) {
 
 void ValueIds::Find(const Keys& keys, size_t count, int64_t* ids) const {
   if (keys.integers == nullptr) {
+    if (WideIds::Suit(*keys.vector)) return wide_.Find(*keys.vector, count, ids);
     return ProbeBytes(*keys.vector, count, ids,
                       [&](size_t i, std::optional<std::string_view> value, int64_t, size_t slot) {
                         ids[i] = value ? slots_[slot].id : -1;
@@ -182,6 +184,7 @@ Integers ValueIds::IntegersOf(const int64_t* ids, size_t count, Buffer& values, 
 }
 
 void ValueIds::Decode(const int64_t* ids, size_t count, duckdb::Vector& out) const {
+  if (wide_.size() != 0) return wide_.Decode(ids, count, out);
   if (bytes_.empty()) {
     IntegerRoom room;
     return ToVector(IntegersOf(ids, count, room.values, room.nulls), count, out);
@@ -200,7 +203,7 @@ void ValueIds::Decode(const int64_t* ids, size_t count, duckdb::Vector& out) con
 
 size_t ValueIds::bytes() const {
   return slots_.size() * sizeof(Slot) + integers_.size() * sizeof(int64_t) + arena_.SizeInBytes() +
-         bytes_.capacity() * sizeof(std::string_view);
+         bytes_.capacity() * sizeof(std::string_view) + wide_.bytes();
 }
 
 }  // namespace varve::exec::kernels

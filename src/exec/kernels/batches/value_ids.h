@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "exec/kernels/batches/batch.h"
+#include "exec/kernels/batches/wide_ids.h"
 
 namespace varve::exec::kernels {
 
@@ -23,7 +24,7 @@ class ValueIds {
   Integers IntegersOf(const int64_t* ids, size_t count, Buffer& values, Buffer& nulls) const;
   void Decode(const int64_t* ids, size_t count, duckdb::Vector& out) const;
 
-  size_t size() const { return size_; }
+  size_t size() const { return size_ + wide_.size(); }
   size_t bytes() const;
 
  private:
@@ -58,6 +59,8 @@ class ValueIds {
 
   std::vector<std::string_view> bytes_;  // By ID.
   duckdb::ArenaAllocator arena_{duckdb::Allocator::DefaultAllocator()};
+
+  WideIds wide_;  // It has all the values, if they suit it.
 };
 
 }  // namespace varve::exec::kernels

@@ -50,6 +50,10 @@ void AddToCounts(const data_ptr_t* states, const int64_t* counts, const int64_t*
   for (size_t i = 0; i < size; ++i) *reinterpret_cast<int64_t*>(states[i]) += counts[i];
 }
 
+void AddSumsToCounts(const data_ptr_t* states, const int64_t*, const int64_t* sums, size_t size) {
+  AddToCounts(states, sums, nullptr, size);
+}
+
 template <typename T>
 void AddToSums(const data_ptr_t* states, const int64_t* counts, const int64_t* sums, size_t size) {
   for (size_t i = 0; i < size; ++i) {
@@ -101,13 +105,14 @@ class AggregateStates::Distinct : public Term {
     for (GroupKey& key : keys_) tuples_.push_back(key.Get(batch));
     const int64_t* passing = filter_ != nullptr ? filter_->Truth(batch) : Repeated<1>();
     if (filter_ != nullptr) tuples_.push_back({passing, nullptr, 0, 1});
+    if (tuples_.size() == 2) return PrepareOneKey(batch.size);
     table_->Assign(tuples_, batch.size);
     int64_t* firsts = firsts_.Fill(0, batch.size);
     for (const int64_t row : table_->new_rows()) firsts[row] = passing[row];
   }
 
   size_t bytes() const {
-    size_t total = table_->bytes();
+    size_t total = table_->bytes() + first_values_.capacity() * sizeof(int64_t) + has_value_.capacity();
     for (const GroupKey& key : keys_) total += key.bytes();
     return total;
   }
@@ -115,17 +120,52 @@ class AggregateStates::Distinct : public Term {
  private:
   std::optional<Integers> ComputeIntegers(const Batch&) override { return Integers{firsts_.get(), nullptr, 0, 1}; }
 
+  // Where groups are many, most have only one value. So a group's first one stays out of the table.
+  void PrepareOneKey(size_t count) {
+    const auto [groups, key] = std::pair(tuples_[0], tuples_[1]);
+    first_values_.resize(groups.max + 1);
+    has_value_.resize(groups.max + 1);
+    int64_t* __restrict known = first_values_.data();
+    uint8_t* __restrict has_value = has_value_.data();
+    int64_t* firsts = firsts_.get();
+    int64_t* others = others_.get();
+    const int64_t* nulls = key.nulls != nullptr ? key.nulls : Repeated<0>();
+    size_t left = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const int64_t group = groups.values[i];
+      const int64_t is_first = (has_value[group] | nulls[i]) ^ 1;
+      known[group] ^= (known[group] ^ key.values[i]) & -is_first;
+      has_value[group] |= is_first;
+      firsts[i] = is_first;
+      others[left] = static_cast<int64_t>(i);
+      left += nulls[i] | (known[group] != key.values[i] ? 1 : 0);
+    }
+    if (left == 0) return;
+    for (size_t i = 0; i < tuples_.size(); ++i) {
+      Integers& part = tuples_[i];
+      simd::Take(std::exchange(part.values, rooms_[i].values.get()), others, left, rooms_[i].values.get());
+      if (part.nulls != nullptr)
+        simd::Take(std::exchange(part.nulls, rooms_[i].nulls.get()), others, left, rooms_[i].nulls.get());
+    }
+    table_->Assign(tuples_, left);
+    for (const int64_t row : table_->new_rows()) firsts[others[row]] = 1;
+  }
+
   Term* const filter_;
   std::deque<GroupKey> keys_;
   std::optional<KeyTable> table_;
   std::vector<Integers> tuples_;
-  Buffer firsts_;
+  std::vector<int64_t> first_values_;  // By group.
+  std::vector<uint8_t> has_value_;
+  std::array<IntegerRoom, 2> rooms_;
+  Buffer firsts_, others_;
 };
 
 std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggregateExpression& call) {
   const std::string& name = call.function.name;
   if (ReadsNestedColumn(call)) return std::nullopt;
   if (name == "count" || name == "count_star") return Kernel{AddToCounts};
+  if (name == "sum_of_counts") return Kernel{AddSumsToCounts};
   if (call.children.size() != 1) return std::nullopt;
   const duckdb::LogicalType& type = call.children[0]->return_type;
   if ((name == "min" || name == "max") && FitsIntegers(type) && (ComparesAsInteger(type) || type.IsFloating())) {
