@@ -139,7 +139,7 @@ struct Bounded : Sets<IntegerSet> {
     }
     if (width == 1) return;
     ForEachSet(columns[1], count, [&](size_t row, const StoredSet& stored) {
-      RequireWithin(input.bind_data->Cast<Domain>().values, stored);
+      RequireWithin(input.bind_data->Cast<Domain>().values, stored.least(), stored.greatest());
       stored.List([&](std::span<const int64_t> members) {
         for (const int64_t member : members) sets[row]->set.Insert(static_cast<uint32_t>(member - least), space);
       });
@@ -274,9 +274,8 @@ bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb
 
 void ThrowOutsideDomain() { throw duckdb::InternalException("a value lies outside its table's statistics"); }
 
-void RequireWithin(const pb::IntegerDomain& domain, const StoredSet& set) {
-  if (set.least() < domain.min() || static_cast<uint64_t>(set.greatest()) - domain.min() >= domain.size())
-    ThrowDamagedSet();
+void RequireWithin(const pb::IntegerDomain& domain, int64_t least, int64_t greatest) {
+  if (least < domain.min() || static_cast<uint64_t>(greatest) - domain.min() >= domain.size()) ThrowDamagedSet();
 }
 
 void WriteHashedValues(Vector& values, size_t count, SetWriter& writer) {

@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "sql/aggregates/stored_set.h"
 #include "sql/wire/fragment_plan.pb.h"
 #include "sql/wire/set_encoding.h"
 
@@ -19,8 +18,8 @@ std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, cons
 // Whether one thread is sure to hold the hash sets of an argument of that type.
 bool HashSetsFit(duckdb::ClientContext& context, const duckdb::LogicalType& type, duckdb::LogicalOperator& input);
 [[noreturn]] void ThrowOutsideDomain();
-// Throws unless the bounded domain has all of the set's members.
-void RequireWithin(const pb::IntegerDomain& domain, const StoredSet& set);
+// Throws unless the bounded domain has both, which are members of stored sets.
+void RequireWithin(const pb::IntegerDomain& domain, int64_t least, int64_t greatest);
 
 // Adds the first `count` of `values`, none of which is NULL, to the hash set that `writer` is writing.
 void WriteHashedValues(duckdb::Vector& values, size_t count, SetWriter& writer);

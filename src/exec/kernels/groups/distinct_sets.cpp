@@ -17,7 +17,8 @@ DistinctSets::DistinctSets(Terms& terms, const duckdb::BoundAggregateExpression&
       key_(terms, *call.children[0], call.children.size() == 1 ? numberings : nullptr,
            domain.size() != 0 ? GroupKey::Wanted::kValues : GroupKey::Wanted::kSmallNumbers),
       sets_(call.children.size() == 1 ? nullptr : &terms.Get(*call.children[1])),
-      taken_(terms, call) {}
+      taken_(terms, call),
+      pairs_(key_.is_value() ? domain.size() : 0) {}
 
 void DistinctSets::Add(const Batch& batch, const simd::Groups& groups) {
   AddValues(batch, groups);
@@ -30,9 +31,13 @@ void DistinctSets::AddValues(const Batch& batch, const simd::Groups& groups) {
   if (count == 0) return;
   const simd::Groups of_rows{taken_.Of(groups.ids, groups_), groups.bounds};
   const int64_t* values = taken_.Of(keys.values, values_);
-  if (!key_.is_value()) return pairs_.Add(of_rows, values, keys.max, count);
+  if (!key_.is_value()) return pairs_.Add(of_rows, values, {0, keys.max}, count);
+  AddOffsets(of_rows, values, count);
+}
+
+void DistinctSets::AddOffsets(const simd::Groups& groups, const int64_t* values, size_t count) {
   if (simd::Offsets(values, domain_.min(), domain_.size(), 0, count, offsets_.get())) sql::ThrowOutsideDomain();
-  pairs_.Add(of_rows, offsets_.get(), domain_.size() - 1, count);
+  pairs_.Add(groups, offsets_.get(), simd::FindBounds(offsets_.get(), count), count);
 }
 
 void DistinctSets::AddSets(const Batch& batch, const simd::Groups& groups) {
@@ -43,16 +48,21 @@ void DistinctSets::AddSets(const Batch& batch, const simd::Groups& groups) {
   column.Flatten(batch.size);
   stored_.clear();
   uint64_t members = 0;
+  simd::Bounds bounds{INT64_MAX, INT64_MIN};
   for (const int64_t row : std::span(rows, count)) {
     const duckdb::string_t& bytes = duckdb::FlatVector::GetData<duckdb::string_t>(column)[row];
-    members += stored_.emplace_back(std::string_view(bytes.GetData(), bytes.GetSize())).size();
-    if (key_.is_value()) sql::RequireWithin(domain_, stored_.back());
+    const sql::StoredSet& set = stored_.emplace_back(std::string_view(bytes.GetData(), bytes.GetSize()));
+    members += set.size();
+    bounds = {std::min(bounds.min, set.least()), std::max(bounds.max, set.greatest())};
   }
-  const bool has_bitmaps = key_.is_value() && pairs_.ExpectInBitmaps(groups.bounds.max, domain_.size() - 1, members);
+  if (key_.is_value()) sql::RequireWithin(domain_, bounds.min, bounds.max);
+  const bool has_bitmaps =
+      key_.is_value() &&
+      pairs_.ExpectInBitmaps(groups.bounds.max, {bounds.min - domain_.min(), bounds.max - domain_.min()}, members);
   for (size_t i = 0; i < count; ++i) {
     const int64_t group = groups.ids[rows[i]];
     if (has_bitmaps) {
-      stored_[i].AddToBitmap(domain_.min(), pairs_.WordsOf(group));
+      stored_[i].AddToBitmap(domain_.min() + pairs_.first_in_words(), pairs_.WordsOf(group));
     } else {
       stored_[i].List([&](std::span<const int64_t> some) { AddMembers(group, some); });
     }
@@ -72,13 +82,10 @@ void DistinctSets::FlushMembers() {
   const size_t count = std::exchange(waiting_, 0);
   if (count == 0) return;
   const simd::Groups groups{groups_.get(), simd::FindBounds(groups_.get(), count)};
-  if (key_.is_value()) {
-    simd::Offsets(values_.get(), domain_.min(), domain_.size(), 0, count, offsets_.get());
-    return pairs_.Add(groups, offsets_.get(), domain_.size() - 1, count);
-  }
+  if (key_.is_value()) return AddOffsets(groups, values_.get(), count);
   const simd::Bounds bounds = simd::FindBounds(values_.get(), count);
   const Integers numbers = key_.NumbersOf({values_.get(), nullptr, bounds.min, bounds.max}, count);
-  pairs_.Add(groups, numbers.values, numbers.max, count);
+  pairs_.Add(groups, numbers.values, {0, numbers.max}, count);
 }
 
 bool DistinctSets::CanAbsorb(const Accumulator& other) const {

@@ -24,6 +24,7 @@ class DistinctSets : public Accumulator {
 
  private:
   void AddValues(const Batch& batch, const simd::Groups& groups);
+  void AddOffsets(const simd::Groups& groups, const int64_t* values, size_t count);
   void AddSets(const Batch& batch, const simd::Groups& groups);
   void AddMembers(int64_t group, std::span<const int64_t> members);
   void FlushMembers();

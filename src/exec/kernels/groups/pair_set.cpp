@@ -49,13 +49,26 @@ void PairSet::ForEachBatch(const auto& visit) {
   }
 }
 
-void PairSet::Cover(int64_t max_group, int64_t max_value, size_t more) {
+std::pair<size_t, size_t> PairSet::FitWindow() const {
+  const size_t low = seen_.min / 64;
+  const size_t high = seen_.max / 64 + 1;
+  const bool has_low = words_ != 0 && low >= first_word_;
+  const bool has_high = words_ != 0 && high <= first_word_ + words_;
+  // Values that keep spreading get some slack.
+  const size_t slack = words_ != 0 ? words_ / 2 : (high - low) / 8;
+  const size_t end =
+      has_high ? first_word_ + words_ : std::min(high + slack, is_limit_final_ ? (limit_ + 63) / 64 : SIZE_MAX);
+  // A bitmap that begins at 0 can be sent as it is.
+  const size_t first = has_low ? first_word_ : 2 * low < end + slack ? 0 : low - std::min(low, slack);
+  return {first, end - first};
+}
+
+void PairSet::Cover(int64_t max_group, simd::Bounds bounds, size_t more) {
   added_ += more;
   const size_t groups = std::max<size_t>(groups_, max_group + 1);
-  limit_ = std::max<uint64_t>(limit_, max_value + 1);
-  size_t words = words_;
-  // Values that keep growing get some slack.
-  if (limit_ > words * 64) words = (limit_ + 63) / 64 + words / 2;
+  seen_ = {std::min(seen_.min, bounds.min), std::max(seen_.max, bounds.max)};
+  limit_ = std::max<uint64_t>(limit_, seen_.max + 1);
+  auto [first_word, words] = FitWindow();
   const uint64_t affordable = std::max(std::clamp(added_ * kCachedWordsPerPair, kAlwaysWords, kMostCachedWords),
                                        std::min(added_ / kPairsPerWord, kMostWords));
   if (groups * words > affordable * (words_ != 0 ? kHysteresis : 1)) words = 0;
@@ -69,13 +82,15 @@ void PairSet::Cover(int64_t max_group, int64_t max_value, size_t more) {
   PairSet old;
   old.groups_ = std::exchange(groups_, groups);
   old.words_ = std::exchange(words_, words);
+  old.first_word_ = std::exchange(first_word_, first_word);
   old.value_bits_ = std::exchange(value_bits_, value_bits);
   old.pairs_ = std::exchange(pairs_, {});
   if (is_wide) pairs_.emplace<1>();
   old.bitmaps_ = std::exchange(bitmaps_, std::vector<uint64_t>(groups * words));
   sorted_ = 0;
   if (words == 0 || old.words_ == 0) return old.ForEachBatch(std::bind_front(&PairSet::Insert, this));
-  for (size_t group = 0; group < old.groups_; ++group) std::ranges::copy(old.BitmapOf(group), &bitmaps_[group * words]);
+  for (size_t group = 0; group < old.groups_; ++group)
+    std::ranges::copy(old.WindowOf(group), WordsOf(group) + old.first_word_ - first_word);
 }
 
 void PairSet::Insert(const int64_t* groups, const int64_t* values, size_t count) {
@@ -87,7 +102,9 @@ void PairSet::Insert(const int64_t* groups, const int64_t* values, size_t count)
   };
   if (words_ == 0) return std::visit(list, pairs_);
   uint64_t* __restrict bitmaps = bitmaps_.data();
-  const auto word_of = [=, words = words_](size_t i) { return bitmaps + groups[i] * words + (values[i] >> 6); };
+  const auto word_of = [=, words = words_, first = first_word_](size_t i) {
+    return &bitmaps[groups[i] * words + (values[i] >> 6) - first];
+  };
   const size_t ahead = bitmaps_.size() > kUnprefetchedWords ? std::min(count, kPrefetchedRows) : count;
   for (size_t i = 0; ahead < count && i < ahead; ++i) __builtin_prefetch(word_of(i), 1);
   for (size_t i = 0; i < count; ++i) {
@@ -96,7 +113,7 @@ void PairSet::Insert(const int64_t* groups, const int64_t* values, size_t count)
   }
 }
 
-void PairSet::Add(const simd::Groups& groups, const int64_t* values, int64_t max_value, size_t count) {
+void PairSet::Add(const simd::Groups& groups, const int64_t* values, simd::Bounds bounds, size_t count) {
   const int64_t* ids = groups.ids;
   // The lines of one order lie together. Where nothing does, it seldom looks.
   if (batches_until_look_-- == 0) {
@@ -106,25 +123,27 @@ void PairSet::Add(const simd::Groups& groups, const int64_t* values, int64_t max
     ids = groups_left_.get();
     values = values_left_.get();
   }
-  Cover(groups.bounds.max, max_value, count);
+  Cover(groups.bounds.max, bounds, count);
   Insert(ids, values, count);
   if (std::visit(std::ranges::size, pairs_) >= std::max(kFewestSortedEarly, 4 * sorted_)) RemoveRepeats();
 }
 
-bool PairSet::ExpectInBitmaps(int64_t max_group, int64_t max_value, size_t count) {
-  Cover(max_group, max_value, count);
+bool PairSet::ExpectInBitmaps(int64_t max_group, simd::Bounds bounds, size_t count) {
+  Cover(max_group, bounds, count);
   return words_ != 0;
 }
 
 void PairSet::Absorb(PairSet& other, std::span<const int64_t> groups, std::span<const int64_t> numbers) {
   if (other.added_ == 0) return;
-  Cover(std::ranges::max(groups), numbers.empty() ? static_cast<int64_t>(other.limit_) - 1 : std::ranges::max(numbers),
+  Cover(std::ranges::max(groups), numbers.empty() ? other.seen_ : simd::Bounds{0, std::ranges::max(numbers)},
         other.added_);
   if (words_ != 0 && other.words_ != 0 && numbers.empty()) {
+    const size_t first = other.seen_.min / 64;
+    const size_t count = other.seen_.max / 64 + 1 - first;
     for (size_t group = 0; group < other.groups_; ++group) {
-      uint64_t* __restrict to = &bitmaps_[groups[group] * words_];
-      const uint64_t* __restrict from = other.BitmapOf(group).data();
-      for (size_t word = 0, end = std::min(words_, other.words_); word < end; ++word) to[word] |= from[word];
+      uint64_t* __restrict to = WordsOf(groups[group]) + first - first_word_;
+      const uint64_t* __restrict from = other.WordsOf(group) + first - other.first_word_;
+      for (size_t word = 0; word < count; ++word) to[word] |= from[word];
     }
     return;
   }
@@ -152,10 +171,11 @@ void PairSet::RemoveRepeats() {
 
 void PairSet::Close(size_t groups, std::optional<int64_t> ignored) {
   // Many groups may have come without any value, and a bitmap for each of them can be more than the pairs repay.
-  if (words_ != 0 && groups > groups_) Cover(static_cast<int64_t>(groups) - 1, static_cast<int64_t>(limit_) - 1, 0);
+  if (words_ != 0 && groups > groups_) Cover(static_cast<int64_t>(groups) - 1, seen_, 0);
   bitmaps_.resize((groups_ = groups) * words_);
-  for (size_t group = 0; ignored && std::cmp_less(*ignored, words_ * 64) && group < groups; ++group) {
-    bitmaps_[group * words_ + *ignored / 64] &= ~(uint64_t{1} << *ignored % 64);
+  const bool may_have_it = ignored && words_ != 0 && seen_.min <= *ignored && *ignored <= seen_.max;
+  for (size_t group = 0; may_have_it && group < groups; ++group) {
+    WordsOf(group)[*ignored / 64 - first_word_] &= ~(uint64_t{1} << *ignored % 64);
   }
   if (words_ != 0) return;
   RemoveRepeats();
@@ -180,7 +200,7 @@ void PairSet::Close(size_t groups, std::optional<int64_t> ignored) {
 }
 
 uint64_t PairSet::CountOf(size_t group) const {
-  return words_ != 0 ? sql::CountBits(BitmapOf(group)) : starts_[group + 1] - starts_[group];
+  return words_ != 0 ? sql::CountBits(WindowOf(group)) : starts_[group + 1] - starts_[group];
 }
 
 std::span<const uint32_t> PairSet::ValuesOf(size_t group) {
@@ -190,7 +210,7 @@ std::span<const uint32_t> PairSet::ValuesOf(size_t group) {
     std::ranges::transform(std::span(pairs).subspan(starts_[group], count), listed_.data(),
                            [bits](uint64_t pair) { return LowBits(pair, bits); });
   };
-  words_ != 0 ? void(sql::ListBits(BitmapOf(group), 0, listed_.data())) : std::visit(list, pairs_);
+  words_ != 0 ? void(sql::ListBits(WindowOf(group), first_in_words(), listed_.data())) : std::visit(list, pairs_);
   return {listed_.data(), count};
 }
 
