@@ -1,5 +1,6 @@
 #include "sql/aggregates/distinct_count.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
@@ -10,6 +11,7 @@
 #include <ranges>
 
 #include "sql/aggregates/arena_aggregate.h"
+#include "sql/aggregates/hashed_union.h"
 #include "sql/aggregates/integer_set.h"
 #include "sql/aggregates/set_functions.h"
 #include "sql/aggregates/value_set.h"
@@ -31,9 +33,9 @@ using duckdb::Vector;
 
 // One thread unites the hash sets, and they cannot spill. For more rows, a shuffle is the better way.
 constexpr uint64_t kMaxHashedRows = 32 << 20;
-// With the room that growing leaves behind, and as much again for the rest of the query.
-constexpr uint64_t kMemoryPerHashedInteger = 96;
-constexpr uint64_t kMemoryPerHashedString = 320;
+// That is a value as it has come and its slots, and as much again for the rest of the query.
+constexpr uint64_t kMemoryPerHashedNumber = 80;
+constexpr uint64_t kMemoryPerHashedString = 200;
 
 struct Domain : duckdb::FunctionData {
   // The sets that unite pieces are only as large as those.
@@ -47,77 +49,122 @@ struct Domain : duckdb::FunctionData {
   uint32_t limit;
 };
 
-// What the aggregates over either kind of set share.
+IntegerSet::Space SpaceOf(AggregateInputData& input) {
+  return {input.bind_data->Cast<Domain>().limit, input.allocator};
+}
+
+// What the aggregates that collect either kind of set share.
 template <typename Set>
 struct Sets {
-  struct State {
-    Set set;
-    uint64_t counted = 0;  // Further values, which are not in it.
-  };
-
-  // What the set's methods need besides.
-  static decltype(auto) SpaceOf(AggregateInputData& input) {
-    if constexpr (std::is_same_v<Set, IntegerSet>) {
-      return IntegerSet::Space{input.bind_data->Cast<Domain>().limit, input.allocator};
-    } else {
-      return (input.allocator);
-    }
-  }
-
-  static void Unite(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
-    columns[0].Flatten(count);
-    const string_t* next = FlatVector::GetData<string_t>(columns[0]);
-    for (State* state : StatesIn<State>(states, count)) {
-      const std::string_view piece(next->GetData(), next->GetSize());
-      ++next;
-      if (piece.starts_with(std::to_underlying(PieceTag::kCount))) {
-        state->counted += CountIn(piece);
-      } else if (!piece.empty()) {
-        state->set.InsertPiece(piece, SpaceOf(input));
-      }
-    }
-  }
+  static constexpr bool kIsBounded = std::is_same_v<Set, IntegerSet>;
 
   static void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
-    for (const auto [from, to] : std::views::zip(StatesIn<State>(sources, count), StatesIn<State>(targets, count))) {
-      to->set.InsertAll(from->set, SpaceOf(input));
-      to->counted += from->counted;
+    for (const auto [from, to] : std::views::zip(StatesIn<Set>(sources, count), StatesIn<Set>(targets, count))) {
+      if constexpr (kIsBounded) {
+        to->InsertAll(*from, SpaceOf(input));
+      } else {
+        to->InsertAll(*from, input.allocator);
+      }
     }
   }
 
   static void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
     SetWriter writer(input.bind_data->Cast<Domain>().values);
-    for (State* state : StatesIn<State>(states, count)) {
+    for (Set* state : StatesIn<Set>(states, count)) {
       std::string_view set;
-      if (state->counted != 0) {
-        set = writer.OfCount(state->counted);
-      } else if constexpr (std::is_same_v<Set, IntegerSet>) {
-        set = state->set.Encode(SpaceOf(input), writer);
+      if constexpr (kIsBounded) {
+        set = state->Encode(SpaceOf(input), writer);
       } else {
-        set = state->set.Encode(writer);
+        set = state->Encode(writer);
       }
       FlatVector::GetData<string_t>(result)[offset++] =
           duckdb::StringVector::AddStringOrBlob(result, set.data(), set.size());
     }
   }
 
-  static void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
-    uint64_t* counts = reinterpret_cast<uint64_t*>(result.GetData()) + offset;
+  template <auto kUpdate>
+  static AggregateFunction Collecting(const duckdb::vector<LogicalType>& arguments) {
+    return ArenaAggregate<Set, kUpdate>("value_set", arguments, LogicalType::BLOB, Combine, Encode);
+  }
+};
+
+// Keeps pieces for as long as an arena. A join on ranges gives one piece to several groups, which share its copy.
+class PieceCopier {
+ public:
+  explicit PieceCopier(duckdb::ArenaAllocator& arena) : arena_(arena) {}
+
+  // The pieces must stay where they are meanwhile.
+  std::string_view Copy(std::string_view piece) {
+    constexpr size_t kLeastWorthSharing = 256;
+    std::string_view unshared;
+    std::string_view& copy = piece.size() < kLeastWorthSharing ? unshared : copies_[piece.data()];
+    if (copy.size() != piece.size())
+      copy = {static_cast<char*>(std::memcpy(arena_.Allocate(piece.size()), piece.data(), piece.size())), piece.size()};
+    return copy;
+  }
+
+ private:
+  duckdb::ArenaAllocator& arena_;
+  absl::flat_hash_map<const char*, std::string_view> copies_;
+};
+
+// The aggregate that unites pieces in an IntegerSet or a HashedUnion, and gives their size.
+template <typename Set>
+struct Unions {
+  static constexpr bool kIsBounded = std::is_same_v<Set, IntegerSet>;
+
+  struct State {
+    Set set;
+    uint64_t counted = 0;  // Further values, which are not in it.
+  };
+
+  static void Unite(Vector* columns, AggregateInputData& input, idx_t, Vector& states, idx_t count) {
+    columns[0].Flatten(count);
+    PieceCopier copier(input.allocator);
+    const string_t* next = FlatVector::GetData<string_t>(columns[0]);
     for (State* state : StatesIn<State>(states, count)) {
-      if constexpr (std::is_same_v<Set, IntegerSet>) {
-        *counts++ = state->counted + state->set.Count(SpaceOf(input));
+      const std::string_view piece(next->GetData(), next->GetSize());
+      ++next;
+      if (piece.empty()) continue;
+      if (piece.starts_with(std::to_underlying(PieceTag::kCount))) {
+        state->counted += CountIn(piece);
+      } else if constexpr (kIsBounded) {
+        state->set.InsertPiece(piece, SpaceOf(input));
       } else {
-        *counts++ = state->counted + state->set.Count();
+        state->set.Add(copier.Copy(piece), input.allocator);
       }
     }
   }
 
-  template <auto kUpdate>
-  static AggregateFunction Collecting(const duckdb::vector<LogicalType>& arguments) {
-    return ArenaAggregate<State, kUpdate>("value_set", arguments, LogicalType::BLOB, Combine, Encode);
+  static void Combine(Vector& sources, Vector& targets, AggregateInputData& input, idx_t count) {
+    PieceCopier copier(input.allocator);
+    for (const auto [from, to] : std::views::zip(StatesIn<State>(sources, count), StatesIn<State>(targets, count))) {
+      if constexpr (kIsBounded) {
+        to->set.InsertAll(from->set, SpaceOf(input));
+      } else {
+        from->set.ForEachPiece([&](std::string_view piece) { to->set.Add(copier.Copy(piece), input.allocator); });
+      }
+      to->counted += from->counted;
+    }
   }
-  static AggregateFunction Uniting() {
-    return ArenaAggregate<State, Unite>("count_union", {LogicalType::BLOB}, LogicalType::BIGINT, Combine, Count);
+
+  template <auto kCount>
+  static void Count(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
+    uint64_t* counts = reinterpret_cast<uint64_t*>(result.GetData()) + offset;
+    HashedUnion::Table table;
+    for (State* state : StatesIn<State>(states, count)) {
+      if constexpr (kIsBounded) {
+        *counts++ = state->counted + (state->set.*kCount)(SpaceOf(input));
+      } else {
+        *counts++ = state->counted + (state->set.*kCount)(table);
+      }
+    }
+  }
+
+  template <auto kCount>
+  static AggregateFunction Counting() {
+    return ArenaAggregate<State, Unite>("count_union", {LogicalType::BLOB}, LogicalType::BIGINT, Combine,
+                                        Count<kCount>);
   }
 };
 
@@ -127,7 +174,7 @@ struct Bounded : Sets<IntegerSet> {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
-    const std::span<State*> sets = StatesIn<State>(states, count);
+    const std::span<IntegerSet*> sets = StatesIn<IntegerSet>(states, count);
     const auto least = static_cast<uint64_t>(input.bind_data->Cast<Domain>().values.min());
     const IntegerSet::Space space = SpaceOf(input);
     for (idx_t row = 0; row < count; ++row) {
@@ -135,13 +182,13 @@ struct Bounded : Sets<IntegerSet> {
       if (!column.validity.RowIsValid(index)) continue;
       const uint64_t offset = static_cast<uint64_t>(values[index]) - least;
       if (offset >= space.limit) ThrowOutsideDomain();
-      sets[row]->set.Insert(static_cast<uint32_t>(offset), space);
+      sets[row]->Insert(static_cast<uint32_t>(offset), space);
     }
     if (width == 1) return;
     ForEachSet(columns[1], count, [&](size_t row, const StoredSet& stored) {
       RequireWithin(input.bind_data->Cast<Domain>().values, stored.least(), stored.greatest());
       stored.List([&](std::span<const int64_t> members) {
-        for (const int64_t member : members) sets[row]->set.Insert(static_cast<uint32_t>(member - least), space);
+        for (const int64_t member : members) sets[row]->Insert(static_cast<uint32_t>(member - least), space);
       });
     });
   }
@@ -150,6 +197,11 @@ struct Bounded : Sets<IntegerSet> {
 template <typename Value>
 struct Hashed : Sets<ValueSet<Value>> {
   using Set = ValueSet<Value>;
+
+  static AggregateFunction Uniting() {
+    constexpr auto kCount = std::is_integral_v<Value> ? &HashedUnion::CountIntegers : &HashedUnion::CountStrings;
+    return Unions<HashedUnion>::Counting<kCount>();
+  }
 
   template <typename T>
   static Value ValueOf(const T& value) {
@@ -168,13 +220,13 @@ struct Hashed : Sets<ValueSet<Value>> {
     UnifiedVectorFormat column;
     columns[0].ToUnifiedFormat(count, column);
     const T* values = UnifiedVectorFormat::GetData<T>(column);
-    const auto sets = StatesIn<typename Hashed::State>(states, count);
+    const auto sets = StatesIn<Set>(states, count);
     std::array<uint64_t, 64> hashes{};
     for (idx_t first = 0; first < count; first += hashes.size()) {
       const auto for_each = [&](const auto& use) {
         for (idx_t row = first; row < std::min<idx_t>(count, first + hashes.size()); ++row) {
           const idx_t index = column.sel->get_index(row);
-          if (column.validity.RowIsValid(index)) use(sets[row]->set, ValueOf(values[index]), hashes[row - first]);
+          if (column.validity.RowIsValid(index)) use(*sets[row], ValueOf(values[index]), hashes[row - first]);
         }
       };
       for_each([](Set& set, Value value, uint64_t& hash) { set.Prefetch(hash = Set::HashOf(value)); });
@@ -184,7 +236,7 @@ struct Hashed : Sets<ValueSet<Value>> {
       if (width == 1) return;
       ForEachSet(columns[1], count, [&](size_t row, const StoredSet& stored) {
         stored.List([&](std::span<const int64_t> members) {
-          for (const Value member : members) sets[row]->set.Insert(member, Set::HashOf(member), input.allocator);
+          for (const Value member : members) sets[row]->Insert(member, Set::HashOf(member), input.allocator);
         });
       });
     }
@@ -261,7 +313,7 @@ std::optional<pb::IntegerDomain> FindDomain(duckdb::ClientContext& context, cons
 bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb::LogicalOperator& input) {
   uint64_t row_bytes = 1;
   WithHashedType(type, [&]<typename T>(T, auto) {
-    row_bytes = std::is_integral_v<T> ? kMemoryPerHashedInteger : kMemoryPerHashedString;
+    row_bytes = std::is_same_v<T, string_t> ? kMemoryPerHashedString : kMemoryPerHashedNumber;
   });
   uint64_t rows = input.estimated_cardinality;
   ForEachOperator(input, [&](duckdb::LogicalOperator& op) {
@@ -308,7 +360,7 @@ void CountDistinctValues(BoundAggregateExpression& count, const pb::IntegerDomai
   if (domain.size() == 0) {
     WithHashedType(count.children[0]->return_type, [&](auto, auto kind) { count.function = kind.Uniting(); });
   } else {
-    count.function = Bounded::Uniting();
+    count.function = Unions<IntegerSet>::Counting<&IntegerSet::Count>();
   }
   count.bind_info = duckdb::make_uniq<Domain>(domain, true);
 }

@@ -3,7 +3,6 @@
 #include <duckdb/common/exception.hpp>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstring>
 #include <span>
@@ -12,7 +11,6 @@ namespace varve::sql {
 namespace {
 
 constexpr int kMaxBits = 32;
-constexpr size_t kValuesAhead = 32;
 
 template <typename T>
 T Load(const char* from) {
@@ -27,11 +25,6 @@ char* Store(T value, char* to) {
 }
 
 std::string_view BytesAt(const char* sized) { return {sized + sizeof(uint32_t), Load<uint32_t>(sized)}; }
-
-const char* Take(std::string_view& rest, size_t bytes) {
-  if (rest.size() < bytes) ThrowDamagedSet();
-  return std::exchange(rest, rest.substr(bytes)).data();
-}
 
 }  // namespace
 
@@ -121,29 +114,6 @@ std::string_view ValueSet<Value>::Encode(SetWriter& writer) const {
     }
   }
   return writer.TakeHashed();
-}
-
-template <typename Value>
-void ValueSet<Value>::InsertPiece(std::string_view piece, duckdb::ArenaAllocator& arena) {
-  if (static_cast<PieceTag>(piece[0]) != PieceTag::kHashed) ThrowDamagedSet();
-  std::string_view bytes = piece.substr(1);
-  const auto count = Load<uint32_t>(Take(bytes, sizeof(uint32_t)));
-  Reserve(std::min<size_t>(count, bytes.size() / sizeof(uint32_t)), arena);
-  // It hashes some values before it adds them, so that their cache misses overlap.
-  std::array<std::pair<std::string_view, uint64_t>, kValuesAhead> room;
-  for (size_t done = 0; done < count; done += room.size()) {
-    const auto batch = std::span(room).first(std::min(room.size(), count - done));
-    for (auto& [value, hash] : batch) {
-      if constexpr (kHoldsBytes) {
-        const auto size = Load<uint32_t>(Take(bytes, sizeof(uint32_t)));
-        hash = HashOf(value = {Take(bytes, size), size});
-      } else {
-        hash = Load<uint64_t>(Take(bytes, sizeof(uint64_t)));
-      }
-      Prefetch(hash);
-    }
-    for (const auto& [value, hash] : batch) Add(value, hash, arena);
-  }
 }
 
 template class ValueSet<uint64_t>;

@@ -36,9 +36,7 @@ class ValueSet {
   void Prefetch(uint64_t hash) const { __builtin_prefetch(slots_ + (hash >> 32 >> (32 - bits_))); }
   void Insert(Value value, uint64_t hash, duckdb::ArenaAllocator& arena);
   void InsertAll(const ValueSet& other, duckdb::ArenaAllocator& arena);
-  void InsertPiece(std::string_view piece, duckdb::ArenaAllocator& arena);
 
-  uint64_t Count() const { return size_; }
   std::string_view Encode(SetWriter& writer) const;
 
  private:

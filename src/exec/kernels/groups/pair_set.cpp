@@ -130,6 +130,7 @@ void PairSet::Add(const simd::Groups& groups, const int64_t* values, simd::Bound
 
 bool PairSet::ExpectInBitmaps(int64_t max_group, simd::Bounds bounds, size_t count) {
   Cover(max_group, bounds, count);
+  if (words_ == 0) added_ -= count;  // They are yet to come to Add.
   return words_ != 0;
 }
 
