@@ -76,18 +76,24 @@ catalog::pb::Column UncountedValues(catalog::pb::Column column) {
   return column;
 }
 
-Measure SetsOf(const catalog::pb::Column& column) {
+Measure CountOf(const catalog::pb::Column& column) {
   Measure count;
+  count.set_kind(Measure::DISTINCT_COUNT);
+  count.set_type("BIGINT");
   count.set_argument(TextOfColumn(column.id()));
   count.add_column_ids(column.id());
-  return AsSet(std::move(count));
+  return count;
 }
 
 }  // namespace
 
 CellAggregate::CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star,
-                             Distincts distincts)
-    : binder_(binder), star_(star), distincts_(distincts), keys_(binder.context, star) {
+                             Distincts distincts, ColumnsWithSets with_sets)
+    : binder_(binder),
+      star_(star),
+      distincts_(distincts),
+      with_sets_(std::move(with_sets)),
+      keys_(binder.context, star) {
   if (top.type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
     for (const ExpressionPtr& column : ColumnsOf(*top.children.back())) keys_.NoteRead(*column);
   } else {
@@ -111,7 +117,7 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
   const Expression& argument = call.children.empty() ? *any_row : *call.children[0];
   const LogicalType& type = argument.return_type;
   if (call.IsDistinct()) {
-    const bool adds_counts = name == "count" && distincts_ != Distincts::kAsKeys && !star_.has_other_rows();
+    const bool adds_counts = name == "count" && distincts_ == Distincts::kAsCounts && !star_.has_other_rows();
     return adds_counts ? ReplaceDistinctCount(call, *star_.Inlined(argument)) : Keep(call);
   }
   if (name == kDistinctSet) return ReplaceSet(call, *star_.Inlined(argument));
@@ -161,7 +167,7 @@ const catalog::pb::Column* CellAggregate::CountedColumn(const Expression& argume
 ExpressionPtr CellAggregate::OverSets(const BoundAggregateExpression& call, const std::string& function,
                                       const Expression& argument, const catalog::pb::Column& column) {
   Expressions arguments = ListOf(Read(UncountedValues(column)));
-  arguments.push_back(Read(CellColumn(FieldOf(SetsOf(column)), "set", LogicalType::BLOB)));
+  arguments.push_back(Read(CellColumn(FieldOf(AsSet(CountOf(column))), "set", LogicalType::BLOB)));
   ExpressionPtr over = Over(call, function, std::move(arguments));
   if (BindingOf(argument)) return over;
   ExpressionPtr is_taken =
@@ -176,7 +182,7 @@ ExpressionPtr CellAggregate::OverSets(const BoundAggregateExpression& call, cons
 CellAggregate::Replacement CellAggregate::ReplaceSet(const BoundAggregateExpression& call, const Expression& argument) {
   const catalog::pb::Column* column = CountedColumn(argument);
   if (column == nullptr || !CanHaveSets(argument.return_type) || star_.has_other_rows()) return Keep(call);
-  measures_.push_back(SetsOf(*column));
+  measures_.push_back(AsSet(CountOf(*column)));
   return {ListOf(OverSets(call, kDistinctSet, argument, *column))};
 }
 
@@ -187,10 +193,15 @@ CellAggregate::Replacement CellAggregate::ReplaceDistinctCount(const BoundAggreg
   const catalog::pb::Column* column = CountedColumn(argument);
   if (column == nullptr) return Keep(call);
   const auto values = [&](const auto&) { return Read(UncountedValues(*column)); };
-  Expressions calls = ListOf(distincts_ == Distincts::kAsSets && CanHaveSets(argument.return_type)
-                                 ? OverSets(call, kCountMembers, argument, *column)
-                                 : Over(call, "count", MapChoices(argument, argument.return_type, values)));
+  const auto sets = with_sets_.find(column->id());
+  Expressions calls =
+      ListOf(sets != with_sets_.end() ? OverSets(call, kCountMembers, argument, *column)
+                                      : Over(call, "count", MapChoices(argument, argument.return_type, values)));
   calls[0]->Cast<BoundAggregateExpression>().aggr_type = duckdb::AggregateType::DISTINCT;
+  if (sets != with_sets_.end() && !sets->second) {
+    measures_.push_back(CountOf(*column));
+    return {std::move(calls)};
+  }
   calls.push_back(Over(call, "sum", Share(Measure::DISTINCT_COUNT, argument, LogicalType::BIGINT)));
   return {std::move(calls), [this](Expressions counts) {
             counts[1] = OrZero(Cast(std::move(counts[1]), LogicalType::BIGINT));

@@ -4,6 +4,7 @@
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 
 #include <functional>
+#include <map>
 
 #include "sql/summary/key_needs.h"
 
@@ -13,10 +14,13 @@ namespace varve::sql {
 // the cells of summaries, or as both. The plan is unchanged until Apply.
 class CellAggregate {
  public:
-  // Says how cells may give distinct counts. Each way also reads the summaries of those before it.
-  enum class Distincts { kAsKeys, kAsCounts, kAsSets };
+  // Says how cells may give distinct counts. The second way also reads the summaries that suit the first.
+  enum class Distincts { kAsKeys, kAsCounts };
+  // With kAsCounts, it reads the sets of these counted columns, and says for each whether it also reads counts.
+  using ColumnsWithSets = std::map<catalog::ColumnId, bool>;
 
-  CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star, Distincts distincts);
+  CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star, Distincts distincts,
+                ColumnsWithSets with_sets = {});
 
   // Empty if no summary can serve it.
   const std::optional<pb::SummaryNeeds>& needs() const { return needs_; }
@@ -54,6 +58,7 @@ class CellAggregate {
   duckdb::Binder& binder_;
   const Star& star_;
   const Distincts distincts_;
+  const ColumnsWithSets with_sets_;
   KeyNeeds keys_;
   std::vector<Measure> measures_;
   std::vector<catalog::pb::Column> added_columns_;  // For the scan of the facts.

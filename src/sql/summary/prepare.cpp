@@ -86,31 +86,43 @@ const catalog::Table* TableIn(duckdb::ClientContext& connection, uint32_t slot) 
 }
 
 // How one aggregate is put.
+struct Way {
+  bool operator==(const Way&) const = default;
+
+  Distincts distincts = Distincts::kAsKeys;
+  CellAggregate::ColumnsWithSets with_sets;
+};
+
 struct Decision {
   // Empty if none of them covers it.
-  std::optional<Distincts> WayFor(const Sets& sets) const {
+  std::optional<Way> WayFor(const Sets& sets) const {
     const auto covering = [&](const std::optional<pb::SummaryNeeds>& needs) {
-      return std::ranges::count_if(sets,
-                                   [&](const auto* set) { return needs && Covers(SummaryOf(*set), needs->summary()); });
+      const auto covers = [&](const auto* set) { return needs && Covers(SummaryOf(*set), needs->summary()); };
+      return Sets(std::from_range, sets | std::views::filter(covers));
     };
-    const auto needs_sets = [&](const catalog::DerivedSet* set) {
-      const pb::Summary& held = SummaryOf(*set);
-      // The needs omit a count that follows from one of their own sets.
-      const auto takes_set = [&](const Measure& measure) {
-        return measure.kind() == Measure::DISTINCT_SET || CountsBySets(held, measure);
+    const Sets with_counts = covering(by_counts);
+    const Sets with_keys = covering(by_keys);
+    if (with_keys.size() < with_counts.size()) return Way{Distincts::kAsCounts, ColumnsWithSets(with_counts)};
+    return with_keys.empty() ? std::nullopt : std::optional(Way());
+  }
+
+  CellAggregate::ColumnsWithSets ColumnsWithSets(const Sets& covering) const {
+    CellAggregate::ColumnsWithSets columns;
+    for (const Measure& measure : by_counts->summary().measures()) {
+      const auto any = [&](const auto& has) {
+        return std::ranges::any_of(covering, [&](const auto* set) { return has(SummaryOf(*set), measure); });
       };
-      return std::ranges::any_of(by_counts->summary().measures(), takes_set) && Covers(held, by_counts->summary());
-    };
-    if (by_counts && std::ranges::any_of(sets, needs_sets)) return Distincts::kAsSets;
-    const ptrdiff_t with_keys = covering(by_keys);
-    if (with_keys < covering(by_counts)) return Distincts::kAsCounts;
-    return with_keys > 0 ? std::optional(Distincts::kAsKeys) : std::nullopt;
+      // The needs omit a count that follows from one of their own sets.
+      if (measure.kind() == Measure::DISTINCT_SET) columns[measure.column_ids(0)] = false;
+      if (any(CountsBySets)) columns[measure.column_ids(0)] = any(HasMeasure);
+    }
+    return columns;
   }
 
   uint32_t slot = 0;  // Of its facts, in BoundTables.
   std::optional<pb::SummaryNeeds> by_counts;
   std::optional<pb::SummaryNeeds> by_keys;
-  std::optional<Distincts> way;
+  std::optional<Way> way;
 };
 
 // That the decisions suit the summaries of one name.
@@ -173,10 +185,11 @@ SeenSummaries PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan) {
     Decision& decision =
         seen.decisions->all.emplace_back(AsTableScan(star.facts())->slot, by_counts.needs(), by_keys.needs());
     decision.way = decision.WayFor(sets);
-    if (decision.way == Distincts::kAsSets) {
-      CellAggregate(binder, *top, star, Distincts::kAsSets).Apply(top, plan);
-    } else if (decision.way) {
-      std::move(decision.way == Distincts::kAsKeys ? by_keys : by_counts).Apply(top, plan);
+    if (!decision.way) return;
+    if (decision.way->with_sets.empty()) {
+      std::move(decision.way->distincts == Distincts::kAsKeys ? by_keys : by_counts).Apply(top, plan);
+    } else {
+      CellAggregate(binder, *top, star, Distincts::kAsCounts, decision.way->with_sets).Apply(top, plan);
     }
   });
   seen.Confirm(binder.context);

@@ -118,10 +118,11 @@ class Chooser {
     return std::ranges::contains(data_.scan.columns(), FieldOf(measure), &catalog::pb::Column::id);
   }
 
-  // A plan that was made before there were sets does not read them.
+  // A plan reads sets and counts only if summaries had them when it was made.
   bool CanRead(const pb::Summary& held) const {
     return std::ranges::all_of(needs_.summary().measures(), [&](const Measure& measure) {
-      return !CountsBySets(held, measure) || Reads(AsSet(measure));
+      if (measure.kind() != Measure::DISTINCT_COUNT) return true;
+      return CountsBySets(held, measure) ? Reads(AsSet(measure)) : !HasMeasure(held, measure) || Reads(measure);
     });
   }
 
@@ -225,11 +226,17 @@ class Chooser {
         if (!Refines(needs_.pinned(), key) && !include(SpreadOf(FactsOf(*offer.state), counted, key.column_id())))
           return std::unexpected("its distinct counts do not add up across a key that the query leaves open");
       }
+      if (!ReadsTail(offer)) continue;
       const auto continued =
           FindContinuedValues(probes_, *table_, *offer.state, counted, kSearchedRowsForEachRow * rows_);
       if (!continued || !include(*continued)) return std::unexpected("later loads may have values that it counts");
     }
     return ranges;
+  }
+
+  bool ReadsTail(const Offer& offer) {
+    const std::shared_ptr<const Matches> of_tail = FilesOfTail(probes_, *table_, offer.state->stored.state());
+    return std::ranges::any_of(data_.scan.files(), [&](const DataFile& file) { return of_tail->contains(file.id()); });
   }
 
   // A shortcut drops files whose rows may pass, and has answered for them already. Scans under a policy take none.
