@@ -1,7 +1,9 @@
 #include "net/channel.h"
 
 #include <netinet/tcp.h>
+#include <sys/socket.h>
 
+#include <array>
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/error.h"
@@ -70,12 +72,22 @@ asio::awaitable<void> Channel::Write(std::string_view bytes) {
   }
 }
 
+size_t Channel::WriteAtOnce(std::string_view first, std::string_view second) {
+  if (tls_) return 0;
+  std::array parts{iovec{const_cast<char*>(first.data()), first.size()},
+                   iovec{const_cast<char*>(second.data()), second.size()}};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const std::lock_guard lock(closing_);
+  return std::max<ssize_t>(sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL), 0);
+}
+
 void Channel::Cork(bool on) {
   const int value = on ? 1 : 0;
   setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof value);
 }
 
 void Channel::Close() {
+  const std::lock_guard lock(closing_);
   boost::system::error_code ignored;
   std::ignore = socket_.close(ignored);
 }

@@ -2,6 +2,7 @@
 
 #include <boost/asio/ssl/stream.hpp>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,6 +25,9 @@ class Channel {
   asio::awaitable<size_t> ReadSome(std::span<char> buffer);
   asio::awaitable<void> Read(std::span<char> buffer);
   asio::awaitable<void> Write(std::string_view bytes);
+  // For any thread, while no Write is under way. It gives how much of the two the system took without a wait, which is
+  // nothing if the channel is encrypted or has failed.
+  size_t WriteAtOnce(std::string_view first, std::string_view second);
   // While it is on, only full packets leave. Otherwise each TLS record of 16 KB is a packet of its own.
   void Cork(bool on);
   // Fails whatever waits.
@@ -34,6 +38,7 @@ class Channel {
   Socket::executor_type executor() { return socket_.get_executor(); }
 
  private:
+  std::mutex closing_;  // Without it, WriteAtOnce might use a descriptor that has become another's.
   Socket socket_;
   std::unique_ptr<asio::ssl::stream<Socket&>> tls_;
 };

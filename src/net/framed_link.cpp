@@ -9,6 +9,7 @@
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "base/error.h"
@@ -23,6 +24,7 @@ using Length = boost::endian::little_uint32_buf_t;
 // Messages up to this size are copied together, to share system calls. Larger ones are never copied.
 constexpr size_t kSmallMessageBytes = 16 << 10;
 constexpr size_t kMaxBatchBytes = 256 << 10;
+constexpr size_t kLargestSentAtOnce = 64 << 10;
 
 // A length with this bit is that of a piece of a message, which ends in a PieceTag.
 constexpr uint32_t kIsPiece = 1U << 31;
@@ -56,12 +58,23 @@ Traffic& TrafficOf(const std::string& service) {
 class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
  public:
   Outbox(const ChannelPtr& channel, metrics::Counter& sent_bytes)
-      : channel_(channel), executor_(channel->executor()), sent_bytes_(sent_bytes) {}
+      : channel_(channel), attached_(*channel), executor_(channel->executor()), sent_bytes_(sent_bytes) {}
 
   void Send(std::string message) override {
     const std::lock_guard lock(mutex_);
     if (!Admit(message.size())) return;
-    Enqueue(std::move(message));
+    const Length length(message.size());
+    std::string_view header(reinterpret_cast<const char*>(length.data()), sizeof length);
+    // Waking the loop would cost more than the write. The loop's own messages wait, so that they share one.
+    if (!flushing_ && message.size() <= kLargestSentAtOnce && std::this_thread::get_id() != loop_thread_) {
+      const size_t written = attached_.WriteAtOnce(header, message);
+      queued_bytes_ -= written;
+      sent_bytes_.Add(written);
+      if (written == header.size() + message.size()) return;
+      message.erase(0, written - std::min(written, header.size()));
+      header.remove_prefix(std::min(written, header.size()));
+    }
+    Enqueue(header, std::move(message));
     StartFlush();
   }
 
@@ -135,10 +148,9 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
     return piece;
   }
 
-  void Enqueue(std::string message) {
-    const Length length(message.size());
+  void Enqueue(std::string_view header, std::string message) {
     if (!last_chunk_is_batch_ || chunks_.back().size() >= kMaxBatchBytes) chunks_.emplace_back();
-    chunks_.back().append(reinterpret_cast<const char*>(length.data()), sizeof length);
+    chunks_.back() += header;
     last_chunk_is_batch_ = message.size() <= kSmallMessageBytes;
     if (last_chunk_is_batch_) {
       chunks_.back() += message;
@@ -179,6 +191,8 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
   }
 
   const std::weak_ptr<Channel> channel_;
+  Channel& attached_;  // It lives for as long as the link is not closed.
+  const std::thread::id loop_thread_ = std::this_thread::get_id();
   const Socket::executor_type executor_;
   metrics::Counter& sent_bytes_;
   std::mutex mutex_;
