@@ -21,6 +21,8 @@ using catalog::pb::Outcome;
 
 // Reads that arrive while this many rounds are under way share the next one.
 constexpr uint64_t kMaxRoundsInFlight = 2;
+// So do those that arrive while a younger one is. A round costs the nodes a tenth of what a short query does.
+constexpr Duration kYoungRound = 3ms;
 // A time this little ahead of the log's clock is waited for: the client's "now" may come from a faster clock.
 constexpr Duration kMaxClockLead = 1s;
 // By then the replicas' heartbeats have told each other of a step of their clocks.
@@ -356,8 +358,9 @@ void Follower::FinishReads() {
 }
 
 void Follower::SendWhatIsDue() {
+  const uint64_t most_in_flight = clocks_.now - round_began_ < kYoungRound ? 1 : kMaxRoundsInFlight;
   const bool round_due = poll_due_ || (!reads_.empty() && reads_.back().round > rounds_.last_begun() &&
-                                       rounds_.last_begun() < complete_round_ + kMaxRoundsInFlight);
+                                       rounds_.last_begun() < complete_round_ + most_in_flight);
   // A read may be waiting for a slot that only a minority has. Replicas that hear of it here fetch it from here.
   const bool write_back_due = !reads_.empty() && tail_.head() > std::max(confirmed(), announced_);
   if (!round_due && !write_back_due && !submissions_.AnyDue(clocks_.now)) return;
@@ -366,6 +369,7 @@ void Follower::SendWhatIsDue() {
   if (submissions_.AnyDue(clocks_.now)) submissions_.CopyDue(clocks_.now, lease_, message);
   if (round_due) {
     message.set_round(rounds_.Begin());
+    round_began_ = clocks_.now;
     silence_.Asked();
     poll_due_ = false;
     next_idle_poll_ = clocks_.now + kIdlePollPeriod;

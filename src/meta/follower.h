@@ -110,6 +110,7 @@ class Follower final : public Node {
   ReadRounds rounds_;
   Silence silence_;
   uint64_t complete_round_ = 0;
+  Instant round_began_;  // The last one.
   std::deque<WaitingRead> reads_;
   bool poll_due_ = false;
   Instant next_idle_poll_;
