@@ -104,6 +104,16 @@ constinit thread_local int64_t objects_before_keeping = 10'000;
   tally.Credit(bytes);
 }
 
+// With the size at hand, a block that is kept needs none of mimalloc's tables, which are seldom in the cache.
+[[gnu::always_inline]] inline void Free(void* block, size_t size) {
+  if (!block) return;
+  if (ShortLived::Holds(block)) return ShortLived::Free(block);
+  if (size > RecentBlocks::kLargest || BufferPool::Holds(block)) return Free(block);
+  size_t bytes = RecentBlocks::Rounded(size);
+  if (!recent.Keep(block, bytes)) mi_ufree(block, &bytes);
+  tally.Credit(bytes);
+}
+
 void* OrErrno(void* block) {
   if (!block) errno = ENOMEM;
   return block;
@@ -124,7 +134,7 @@ void* operator new(size_t size, std::align_val_t alignment) {
   return OrThrow(Allocate({.size = size, .alignment = static_cast<size_t>(alignment), .bears = OfNew(size)}));
 }
 void operator delete(void* block) noexcept { Free(block); }
-void operator delete(void* block, size_t /*size*/) noexcept { Free(block); }
+void operator delete(void* block, size_t size) noexcept { Free(block, size); }
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
 extern "C" {

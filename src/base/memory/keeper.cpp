@@ -14,6 +14,7 @@
 #include "base/cpu_pacer.h"
 #include "base/memory/buffer_pool.h"
 #include "base/memory/nursery.h"
+#include "base/memory/program_pages.h"
 #include "base/memory/registry.h"
 #include "base/memory/tally.h"
 
@@ -137,6 +138,7 @@ Keeper::~Keeper() {
 
 void Keeper::SetLimit(uint64_t bytes, const char* flag) {
   bytes = std::clamp<uint64_t>(bytes, kLeastLimit, kNoLimit);
+  PutProgramInHugePages();
   if (bytes < kLeastForHugePages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   BufferPool::Get().SetShelfBytes(std::min<uint64_t>(bytes / 512, 16 << 20));
   totals.limit_flag = flag;

@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/memory/nursery.h"
 #include "base/waiting.h"
 #include "embedded/instance.h"
 #include "exec/fragment/table_reader.h"
@@ -86,10 +87,7 @@ class Fragment : public OpenFragment {
   bool Prepare() {
     context().registered_state->Insert(ScanEnvironment::kKey,
                                        duckdb::make_shared_ptr<ScanEnvironment>(setup_.scanner, setup_.reads));
-    plan_ = sql::DecodePlan(context(), setup_.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)),
-                            sql::JoinFilters::kNone);
-    sql::kernels::Choice choice =
-        reads_partitions() ? sql::kernels::ChooseGrouping(*plan_) : sql::kernels::ChoosePath(*plan_);
+    sql::kernels::Choice choice = Decode();
     if (!choice.pipeline) return false;
     pipeline_ = std::move(*choice.pipeline);
     depth_ = choice.depth;
@@ -155,6 +153,13 @@ class Fragment : public OpenFragment {
   }
 
  private:
+  sql::kernels::Choice Decode() {
+    const memory::ShortLived parts_of_plan;
+    plan_ = sql::DecodePlan(context(), setup_.plan, std::bind_front(MakeShuffleLeaf, std::cref(shuffle_reading_)),
+                            sql::JoinFilters::kNone);
+    return reads_partitions() ? sql::kernels::ChooseGrouping(*plan_) : sql::kernels::ChoosePath(*plan_);
+  }
+
   // What later units will be asked for, as far as that is known without waiting. Null if nothing.
   const scan::ScanRequest* RequestAhead() {
     if (reads_partitions()) return nullptr;
