@@ -35,6 +35,8 @@ class Health {
   void Review(Instant now);
 
   bool set_aside() const { return failing_.is_aside || slow_.is_aside; }
+  // It has been set aside, and has not done well since.
+  bool is_on_trial() const { return failing_.times > 0 || slow_.times > 0; }
   bool is_slow() const { return slow_.times > 0; }
 
  private:

@@ -10,6 +10,7 @@ namespace {
 
 // A costly file makes its next owner compute as long, so then the data is to blame. A busy host says nothing of others.
 void SetAsideUnlessManyAre(Worker& slow, bool computes_more, Workers& workers, Instant now) {
+  workers.NoteChange();
   auto colleagues = workers | std::views::values |
                     std::views::filter([&](const Worker& other) { return other.warehouse == slow.warehouse; });
   const auto is_slow = [](const Worker& worker) { return worker.health.is_slow(); };

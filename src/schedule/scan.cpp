@@ -179,6 +179,7 @@ bool Scan::GivesUp(const Error& error, Instant now) const {
 void Scan::NoteSuccess(WorkerId worker, Instant now) {
   for (const WorkerId failed : std::exchange(failed_, {})) {
     if (workers_.contains(failed)) workers_.at(failed).health.NoteFailure(now);
+    workers_.NoteChange();
   }
   workers_.at(worker).health.NoteSuccess();
   hedges_ = failures_ = 0;
@@ -192,6 +193,7 @@ void Scan::NoteSuccess(WorkerId worker, Instant now) {
 Owners Scan::OwnersWithout(WorkerId except) const {
   std::set<WorkerId> avoided = failed_;
   if (stage_) avoided.insert_range(stage_->avoided);
+  if (except == kNobody && avoided.empty()) return workers_.OwnersIn(warehouse_);
   return {workers_, warehouse_, except, avoided};
 }
 
@@ -390,7 +392,7 @@ void Scan::NoteHeat(WorkerId worker, const FromWorker::Batch& batch) {
 
 void Scan::SendAssignments(Assignments& assignments, Instant now) {
   std::vector<std::string> silent;
-  for (const auto& [id, worker] : workers_) {
+  for (const auto& [id, worker] : workers_ | std::views::take(workers_.is_calm() ? 0 : workers_.size())) {
     if (worker.silent) silent.push_back(worker.address);
   }
   for (auto& [holder, message] : assignments) {

@@ -1,6 +1,7 @@
 #include "schedule/scheduler.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "schedule/thresholds.h"
 
@@ -10,10 +11,16 @@ void Scheduler::AddWorker(WorkerId id, Worker worker, Instant now) {
   worker.last_heard = now;
   workers_.lost.erase(worker.name);
   workers_.emplace(id, std::move(worker));
+  workers_.NoteChange();
+}
+
+void Scheduler::SetWarming(WorkerId id, bool warming) {
+  if (std::exchange(workers_.at(id).warming, warming) != warming) workers_.NoteChange();
 }
 
 void Scheduler::RemoveWorker(WorkerId id, Instant now) {
   const auto lost = workers_.extract(id);
+  workers_.NoteChange();
   std::erase_if(workers_.lost, [&](const auto& loss) { return now - loss.second.time >= kWaitForWorkers; });
   if (!lost.mapped().draining) {
     workers_.lost[lost.mapped().name] = {lost.mapped().warehouse, now};
@@ -31,7 +38,7 @@ void Scheduler::Receive(WorkerId from, pb::FromWorker message, Instant now) {
   Worker& worker = workers_.at(from);
   if (message.has_status()) worker.stalled = message.status().stalled();
   if (!worker.stalled) worker.last_heard = now;
-  worker.silent = worker.stalled;
+  if (std::exchange(worker.silent, worker.stalled) != worker.stalled) workers_.NoteChange();
   // Before the message can lead to an assignment, which makes the worker busy.
   if (message.has_status()) worker.idle = message.status().idle();
   if (message.has_adopted()) {
@@ -65,7 +72,7 @@ void Scheduler::OnStoreProbed(Worker& worker, bool reached, Instant now) {
 void Scheduler::OnStatus(WorkerId from, const pb::FromWorker::Status& status, Instant now) {
   Worker& worker = workers_.at(from);
   worker.has_long_work = status.has_long_work();
-  worker.draining = status.draining();
+  if (std::exchange(worker.draining, status.draining()) != status.draining()) workers_.NoteChange();
   worker.partition_bytes = status.partition_bytes();
   worker.fetch_bytes_per_second = std::max<uint64_t>(status.fetch_bytes_per_second(), 1);
   worker.link_free_at = now + Duration(status.link_booked_us());
@@ -94,7 +101,7 @@ void Scheduler::ReleaseUnclaimed(WorkerId from, const pb::FromWorker& message) {
 }
 
 void Scheduler::Start(ScanId id, ScanRequest request, Instant now) {
-  ReviewHealth(now);
+  workers_.Review(now);
   ProbeCuts(now);
   if (request.query == 0) {
     const auto entry =
@@ -146,7 +153,7 @@ void Scheduler::Tick(Instant now) {
   // After a gap it is we who were not listening, and the workers' messages may be waiting unread.
   if (now - std::exchange(last_tick_, now) > kSilenceLimit / 2) awake_since_ = now;
   FindSilentWorkers(now);
-  ReviewHealth(now);
+  workers_.Review(now);
   ProbeCuts(now);
   for (auto& [id, scan] : scans_) scan.Tick(now);
   ForgetEndedScans();
@@ -174,10 +181,6 @@ void Scheduler::FindSilentWorkers(Instant now) {
   }
 }
 
-void Scheduler::ReviewHealth(Instant now) {
-  for (auto& [id, worker] : workers_) worker.health.Review(now);
-}
-
 void Scheduler::ProbeCuts(Instant now) {
   for (const Cuts::Probe& probe : workers_.cuts.TakeDueProbes(now)) {
     pb::ToWorker message;
@@ -191,6 +194,7 @@ void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
   Worker& worker = workers_.at(id);
   if (worker.silent || now - std::max({worker.last_heard, awaited_since, awake_since_}) <= kSilenceLimit) return;
   worker.silent = true;
+  workers_.NoteChange();
   pb::ToWorker ping;
   ping.mutable_ping();
   effects_.Send(id, ping);
@@ -198,18 +202,19 @@ void Scheduler::NoteIfSilent(WorkerId id, Instant awaited_since, Instant now) {
 
 void Scheduler::MatchThieves(Instant now) {
   next_match_ = now + kMatchPausePerWorker * std::ssize(workers_) * std::max<ptrdiff_t>(std::ssize(scans_), 1);
-  std::vector<WorkerId> idle;
-  for (const auto& [id, worker] : workers_) {
-    if (worker.idle && worker.ready() && !worker.health.set_aside()) idle.push_back(id);
-  }
+  const auto is_idle = [](const Workers::value_type& entry) {
+    return entry.second.idle && entry.second.ready() && !entry.second.health.set_aside();
+  };
   may_have_backlogs_ = true;
-  if (idle.empty()) return;
+  if (std::ranges::none_of(workers_, is_idle)) return;
 
   std::vector<std::pair<Scan::Backlog, Scan*>> backlogs;
   for (auto& [id, scan] : scans_) {
     for (const Scan::Backlog& backlog : scan.Backlogs(now)) backlogs.emplace_back(backlog, &scan);
   }
   may_have_backlogs_ = !backlogs.empty();
+  if (backlogs.empty()) return;
+  auto idle = workers_ | std::views::filter(is_idle) | std::views::keys | std::ranges::to<std::vector>();
   std::ranges::stable_sort(backlogs, std::greater(), [](const auto& entry) { return entry.first.wait; });
 
   std::map<Scan*, std::vector<WorkerId>> able;

@@ -14,7 +14,7 @@ class Scheduler : ScanRunner {
 
   void AddWorker(WorkerId id, Worker worker, Instant now);
   bool IsStalled(WorkerId id) const { return workers_.at(id).stalled; }
-  void SetWarming(WorkerId id, bool warming) { workers_.at(id).warming = warming; }
+  void SetWarming(WorkerId id, bool warming);
   void RemoveWorker(WorkerId id, Instant now);
   void Receive(WorkerId from, pb::FromWorker message, Instant now);
 
@@ -45,7 +45,6 @@ class Scheduler : ScanRunner {
   void AdvanceGraphs(Instant now);
   void NoteIfSilent(WorkerId id, Instant awaited_since, Instant now);
   void FindSilentWorkers(Instant now);
-  void ReviewHealth(Instant now);
   void ProbeCuts(Instant now);
   void MatchThieves(Instant now);
   void ForgetEndedScans();

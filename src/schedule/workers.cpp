@@ -56,6 +56,18 @@ bool Workers::AllMissStore(const std::string& warehouse, Instant since, Instant 
   return !AwaitsOne(warehouse, missing, now);
 }
 
+void Workers::Review(Instant now) {
+  if (is_calm()) return;
+  for (auto& [id, worker] : *this) worker.health.Review(now);
+  const auto is_amiss = [](const Worker& worker) { return worker.silent || worker.health.is_on_trial(); };
+  if (std::ranges::none_of(*this | std::views::values, is_amiss)) calm_owners.emplace();
+}
+
+Owners Workers::OwnersIn(const std::string& warehouse) {
+  if (!calm_owners) return {*this, warehouse};
+  return calm_owners->try_emplace(warehouse, *this, warehouse).first->second;
+}
+
 Owners::Owners(const Workers& workers, const std::string& warehouse, WorkerId except,
                const std::set<WorkerId>& avoided) {
   const auto gather = [&](auto counts) {

@@ -55,25 +55,7 @@ struct Worker {
   Duration TimeToFinish(size_t more_units) const;
 };
 
-// The workers that a coordinator has a link to.
-struct Workers : std::map<WorkerId, Worker> {
-  using map::map;
-
-  // Whether the warehouse has a worker, other than `avoided`, that is warming, or lately silent or lost.
-  bool AwaitsOne(const std::string& warehouse, const std::set<WorkerId>& avoided, Instant now) const;
-  // Those to ask now whether they reach the store: none if one just has.
-  std::vector<WorkerId> TakeStoreProbes(const std::string& warehouse, Instant now);
-  // Whether each has only missed the store since then, and no other is awaited.
-  bool AllMissStore(const std::string& warehouse, Instant since, Instant now) const;
-
-  struct Loss {
-    std::string warehouse;
-    Instant time;
-  };
-  std::map<std::string, Loss> lost;  // By name, until it is back.
-  std::optional<Instant> last_loss;  // Of a worker, or of what one held for a query.
-  Cuts cuts;
-};
+struct Workers;
 
 // Places files on the usable workers of one warehouse, so a missing worker's files go to their runners-up. Those that
 // are set aside, `avoided` or warming count only when there is no other, and in that order.
@@ -93,13 +75,42 @@ class Owners {
   WorkerId Of(catalog::FileId file) const { return ids_.empty() ? kNobody : ids_[placement::Owner(file, seeds_)]; }
 
  private:
-  void Add(const Workers::value_type& worker);
+  void Add(const std::pair<const WorkerId, Worker>& worker);
 
   std::vector<WorkerId> ids_;
   std::vector<placement::WorkerSeed> seeds_;
   std::vector<WorkerId> warming_;
   size_t threads_ = 0;
   bool exhausted_ = true;
+};
+
+// The workers that a coordinator has a link to.
+struct Workers : std::map<WorkerId, Worker> {
+  using map::map;
+
+  // Whether the warehouse has a worker, other than `avoided`, that is warming, or lately silent or lost.
+  bool AwaitsOne(const std::string& warehouse, const std::set<WorkerId>& avoided, Instant now) const;
+  // Those to ask now whether they reach the store: none if one just has.
+  std::vector<WorkerId> TakeStoreProbes(const std::string& warehouse, Instant now);
+  // Whether each has only missed the store since then, and no other is awaited.
+  bool AllMissStore(const std::string& warehouse, Instant since, Instant now) const;
+
+  // Gives those whose time aside is up another try. If then none is silent or on trial, it is calm.
+  void Review(Instant now);
+  // Whoever adds or removes a worker after a Review, or changes whether it is ready or set aside, must call this.
+  void NoteChange() { calm_owners.reset(); }
+  // While it is calm, a scan looks at no worker but those that it asks.
+  bool is_calm() const { return calm_owners.has_value(); }
+  Owners OwnersIn(const std::string& warehouse);
+
+  struct Loss {
+    std::string warehouse;
+    Instant time;
+  };
+  std::map<std::string, Loss> lost;  // By name, until it is back.
+  std::optional<Instant> last_loss;  // Of a worker, or of what one held for a query.
+  Cuts cuts;
+  std::optional<std::map<std::string, Owners>> calm_owners;  // By warehouse, as far as they were asked for.
 };
 
 }  // namespace varve::schedule
