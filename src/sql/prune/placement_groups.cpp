@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "catalog/span_column.h"
 #include "embedded/order_key.h"
@@ -23,6 +24,8 @@ constexpr uint64_t kMostUnsortedRows = 1'000'000;
 constexpr uint64_t kMostRowsOfWholeSummary = 8'000'000;
 // Further characters say nothing more about a group.
 constexpr size_t kTellingCharacters = 8;
+// Keys that really are spread so thinly get narrower groups at the ends, which share more row groups.
+constexpr double kLeastSparseness = 6;
 
 // Tells where a value lies between a column's least and greatest, as if the values were evenly spread.
 class Scale {
@@ -31,6 +34,25 @@ class Scale {
     if (is_text) FindAlphabet(all.min(), all.max());
     low_ = NumberOf(all.min());
     width_ = NumberOf(all.max()) - low_;
+    if (!is_text) dense_width_ = RoundedUp(all.distinct_count());
+  }
+
+  // One far key, such as a web shop's 99999, would put all others into one group. So where the range is far wider than
+  // the keys are many, the stretch at either end that could hold them all is a scale of its own.
+  KeyRange RangeOf(std::string_view lower, std::string_view upper) const {
+    const KeyRange range{PlaceOf(lower), PlaceOf(upper)};
+    if (dense_width_ == 0 || width_ < kLeastSparseness * dense_width_) return range;
+    const double part = dense_width_ / width_;
+    if (range.last <= part) return {range.first / part, range.last / part};
+    if (range.first >= 1 - part) return {1 - (1 - range.first) / part, 1 - (1 - range.last) / part};
+    return range;
+  }
+
+ private:
+  // The count is an estimate, and each change of it moves groups.
+  static double RoundedUp(uint64_t keys) {
+    const uint64_t step = std::max<uint64_t>(std::bit_floor(keys) / 8, 1);
+    return keys == 0 ? 0 : static_cast<double>((keys / step + 2) * step);
   }
 
   double PlaceOf(std::string_view key) const {
@@ -38,7 +60,6 @@ class Scale {
     return width_ > 0 ? std::clamp((NumberOf(key) - low_) / width_, 0.0, 1.0) : 0;
   }
 
- private:
   // Codes like "S0042" use only ten of a byte's values, and would otherwise all fall into one or two groups.
   void FindAlphabet(std::string_view min, std::string_view max) {
     prefix_ = min.substr(0, std::ranges::mismatch(min, max).in1 - min.begin());
@@ -73,6 +94,7 @@ class Scale {
   int last_letter_ = 0;
   double low_ = 0;
   double width_ = 0;
+  double dense_width_ = 0;  // It is 0 if that is not known.
 };
 
 // The order keys between which a condition keeps a column. A null one is no bound.
@@ -119,8 +141,7 @@ placement::Key GroupOfConditions(duckdb::LogicalGet& scan) {
   if (!is_text && !duckdb::TypeIsIntegral(type)) return 0;
   const catalog::pb::ColumnStats all = WithStatistics(data)->Summarize(key);
   if (!all.has_min() || !all.has_max()) return 0;
-  const Scale scale(all, is_text);
-  return placement::GroupOf(table.id, KeyRange{scale.PlaceOf(*hull.lower), scale.PlaceOf(*hull.upper)},
+  return placement::GroupOf(table.id, Scale(all, is_text).RangeOf(*hull.lower, *hull.upper),
                             placement::CountGroups(rows));
 }
 

@@ -4,7 +4,7 @@ import uuid
 
 import pytest
 
-from tests.support.metrics import count
+from tests.support.metrics import count, metrics
 
 WORKERS = 5
 WEEKS = 24
@@ -119,3 +119,24 @@ def test_a_tile_is_answered_while_any_one_worker_is_paused(shop):
         shop.pause(f"worker-main-{number}")
         assert run(shop, tile)[0] == answer
         shop.resume(f"worker-main-{number}")
+
+
+@pytest.mark.parametrize("far_store", [99_999, -99_999])
+def test_one_far_key_leaves_the_others_spread(make_cluster, far_store):
+    cluster = make_cluster(workers=WORKERS, dialect="duckdb")
+    fill(cluster, "sales", "store")
+    cluster.sql(f"INSERT INTO sales (day, store) VALUES (DATE '2024-01-01', {far_store})")
+    cluster.sql("OPTIMIZE sales")
+
+    def units():
+        return [metrics(worker)["varve_short_units_total"] for worker in cluster.nodes("worker")]
+
+    def reader_of(store):
+        tile = f"SELECT sum(x) FROM sales WHERE store = {store}"
+        assert workers_asked(cluster, tile) == 1
+        before = units()
+        run(cluster, tile)
+        begun = [now - then for now, then in zip(units(), before, strict=True)]
+        return begun.index(max(begun))
+
+    assert len({reader_of(store) for store in range(0, STORES, 5)}) > 1
