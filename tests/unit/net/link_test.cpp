@@ -85,6 +85,19 @@ TEST(Link, CarriesMessagesOfEverySizeWholeAndInOrder) {
   EXPECT_TRUE(client.Await(sent.size()) == sent);
 }
 
+TEST(Link, FinishesAMessageThatFilledTheSocket) {
+  EchoNode node;
+  Client client(node.server.address());
+  ASSERT_TRUE(client.Opens(1));
+  std::promise<void> all_sent;
+  const std::shared_future<void> resume = all_sent.get_future();
+  node.loop.Post([resume] { resume.wait(); });
+  std::vector<std::string> sent;
+  for (int i = 0; i < 600; ++i) client.peer.Send(sent.emplace_back(RandomBytes(50'001)));
+  all_sent.set_value();
+  EXPECT_TRUE(client.Await(sent.size()) == sent);
+}
+
 TEST(Link, KeepsEachSendersOrder) {
   constexpr int kSenders = 4;
   constexpr int kEach = 5000;

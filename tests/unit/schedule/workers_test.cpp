@@ -110,6 +110,27 @@ TEST(Laggards, ASecondSlowWorkerExcusesTheFirstIfItComputesMore) {
   }
 }
 
+TEST(Workers, OwnersAreRememberedOnlyWhileItIsCalm) {
+  Workers workers{{1, {.name = "a"}}, {2, {.name = "b"}}};
+  workers.Review({});
+  EXPECT_TRUE(workers.is_calm());
+  EXPECT_EQ(workers.OwnersIn("").size(), 2);
+  EXPECT_EQ(workers.OwnersIn("other").size(), 0);
+
+  workers.at(1).health.SetAsideAsSlow({});
+  workers.NoteChange();
+  workers.Review({});
+  EXPECT_EQ(workers.OwnersIn("").size(), 1);
+  workers.Review(Instant(1h));
+  EXPECT_EQ(workers.OwnersIn("").size(), 2);
+  workers.at(1).health.NoteTry(Instant(1h));
+  EXPECT_EQ(workers.OwnersIn("").size(), 1);
+
+  workers.at(1).health.NoteKeptUp();
+  workers.Review(Instant(1h));
+  EXPECT_TRUE(workers.is_calm());
+}
+
 TEST(Owners, AWorkerThatIsSetAsideIsUsedOnlyWhenNoOtherIsLeft) {
   Workers workers = {{1, {.name = "sick"}}, {2, {.name = "well"}}};
   for (int i = 0; i < 2; ++i) workers.at(1).health.NoteFailure({});
