@@ -34,7 +34,7 @@ class Scale {
     if (is_text) FindAlphabet(all.min(), all.max());
     low_ = NumberOf(all.min());
     width_ = NumberOf(all.max()) - low_;
-    if (!is_text) dense_width_ = RoundedUp(all.distinct_count());
+    if (!is_text) dense_width_ = static_cast<double>(RoundedUp(all.distinct_count()));
   }
 
   // One far key, such as a web shop's 99999, would put all others into one group. So where the range is far wider than
@@ -50,9 +50,9 @@ class Scale {
 
  private:
   // The count is an estimate, and each change of it moves groups.
-  static double RoundedUp(uint64_t keys) {
+  static uint64_t RoundedUp(uint64_t keys) {
     const uint64_t step = std::max<uint64_t>(std::bit_floor(keys) / 8, 1);
-    return keys == 0 ? 0 : static_cast<double>((keys / step + 2) * step);
+    return keys == 0 ? 0 : (keys / step + 2) * step;
   }
 
   double PlaceOf(std::string_view key) const {
