@@ -44,6 +44,7 @@ set_source_files_properties(sql/dialect/regex/backward_scan.cpp sql/dialect/rege
   sql/dialect/regex/regex_syntax.cpp PROPERTIES COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/re2)
 target_link_libraries(varve_cache PRIVATE hwy::hwy)
 target_link_libraries(varve_columns PRIVATE hwy::hwy)
+set_source_files_properties(scan/direct_form.cpp PROPERTIES COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/lz4)
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 set_source_files_properties(load/iceberg/compression.cpp PROPERTIES
   COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/snappy)

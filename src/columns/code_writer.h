@@ -58,13 +58,21 @@ std::pair<T, T> MinAndMax(std::span<const T> values) {
   }
 }
 
-// 0 if they are too short to be worth keeping.
+// Gives the last row of each run, or none if they are too short to be worth keeping.
 template <typename T>
-uint32_t CountRuns(std::span<const T> values) {
-  const size_t most = values.size() / kLeastMeanRun;
-  uint32_t runs = 1;
-  for (size_t i = 1; i < values.size() && runs <= most; ++i) runs += values[i] != values[i - 1];
-  return runs <= most ? runs : 0;
+std::vector<uint32_t> FindRuns(std::span<const T> values) {
+  std::vector<uint64_t> bits((values.size() + 63) / 64);
+  if constexpr (sizeof(T) > sizeof(uint64_t)) {
+    for (size_t i = 0; i < values.size(); ++i)
+      bits[i / 64] |= uint64_t{i + 1 == values.size() || values[i] != values[i + 1]} << i % 64;
+  } else {
+    MarkRunEnds(values.data(), sizeof(T), values.size(), bits.data());
+  }
+  const uint32_t runs = CountSetBits(bits.data(), bits.size());
+  if (runs > values.size() / kLeastMeanRun) return {};
+  std::vector<uint32_t> last_rows(runs + kListSlack);
+  last_rows.resize(ListSetBits(bits.data(), bits.size(), last_rows.data()));
+  return last_rows;
 }
 
 void PutStrings(Entry& entry, std::ranges::input_range auto&& strings) {
@@ -82,7 +90,8 @@ Entry WriteCodes(Header header, T* values, const Validity& validity, std::invoca
   const uint32_t rows = header.rows;
   header.width = WordBytesFor(header.max_code);
   if (header.width == 0) return NewEntry(header, validity);
-  header.runs = CountRuns<T>({values, rows});
+  const std::vector<uint32_t> last_rows = FindRuns<T>({values, rows});
+  header.runs = last_rows.size();
   Entry entry = NewEntry(header, validity);
 
   Zone* zones = entry.At<Zone>(entry.layout.zones);
@@ -103,11 +112,10 @@ Entry WriteCodes(Header header, T* values, const Validity& validity, std::invoca
   uint32_t stored = rows;
   if (header.runs != 0) {
     auto* run_ends = entry.At<uint32_t>(entry.layout.run_ends);
-    uint32_t run = 0;
-    for (uint32_t row = 0; row < rows; ++row) {
-      if (values[row] != values[run]) values[++run] = values[row];
-      if (row % kZoneRows == 0) zones[row / kZoneRows].first_run = run;
-      run_ends[run] = row + 1;
+    for (uint32_t run = 0, zone = 0; run < header.runs; ++run) {
+      values[run] = values[last_rows[run]];
+      run_ends[run] = last_rows[run] + 1;
+      for (; zone * kZoneRows < run_ends[run]; ++zone) zones[zone].first_run = run;
     }
     stored = header.runs;
   }

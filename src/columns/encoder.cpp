@@ -57,6 +57,15 @@ uint64_t CommonStep(std::span<const T> values, int64_t base, uint64_t range) {
   return step;
 }
 
+// Moves the first `present` values to the rows that are not NULL, and fills the others as FillNulls does.
+template <typename T>
+void SpreadOverRows(std::span<T> values, size_t present, const Validity& validity) {
+  if (present == 0) values[0] = T{};
+  size_t row = values.size();
+  for (; present < row && present > 1; present -= IsSet(validity, row)) values[--row] = values[present - 1];
+  if (present < row) std::fill_n(values.begin(), row, T{values[0]});
+}
+
 uint32_t TotalBytes(std::ranges::input_range auto&& strings) {
   uint64_t total = 0;
   for (const std::string_view text : strings) total += text.size();
@@ -123,6 +132,29 @@ void Encoder::AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorF
   }
 }
 
+void Encoder::TakeAll(std::span<const uint64_t> validity, std::span<const std::string_view> dictionary) {
+  const uint32_t rows = appended_ = header_.rows;
+  const uint64_t past_the_rows = rows % 64 == 0 ? 0 : ~uint64_t{0} << rows % 64;
+  std::ranges::copy(validity.first(validity_.size()), validity_.begin());
+  const uint32_t present = CountSetBits(validity_.data(), validity_.size());
+  validity_.back() |= past_the_rows;
+  header_.nulls = rows - present;
+  nulls_are_filled_ = true;
+  WithUnsigned(value_bytes_, [&]<typename Word>(Word) {
+    SpreadOverRows<Word>({reinterpret_cast<Word*>(values_.get()), rows}, present, validity_);
+  });
+  if (!IsString(type_) || present == 0) return;
+  numbers_by_source_code_.assign(dictionary.size(), kUnknown);
+  auto* const codes = reinterpret_cast<uint32_t*>(values_.get());
+  uint32_t* const numbers = numbers_by_source_code_.data();
+  for (uint32_t row = 0; row < rows; ++row) {
+    const uint32_t code = codes[row];
+    if (numbers[code] == kUnknown) [[unlikely]]
+      numbers[code] = NumberOf({dictionary[code].data(), static_cast<uint32_t>(dictionary[code].size())}, row);
+    codes[row] = numbers[code];
+  }
+}
+
 uint32_t Encoder::NumberOf(const duckdb::string_t& text, uint32_t row) {
   const std::string_view bytes(text.GetData(), text.GetSize());
   if (distinct_) {
@@ -146,7 +178,7 @@ cache::Chunk Encoder::Finish() {
 template <typename T>
 cache::Chunk Encoder::FinishIntegers() {
   const std::span<T> values(reinterpret_cast<T*>(values_.get()), header_.rows);
-  if (header_.nulls != 0) FillNulls(values, validity_);
+  if (header_.nulls != 0 && !nulls_are_filled_) FillNulls(values, validity_);
   const auto [min, max] = MinAndMax<T>(values);
   if (Clamped(min) < INT64_MIN || Clamped(max) > INT64_MAX) return FinishPlainValues();
   header_.base = static_cast<int64_t>(min);  // NOLINT(bugprone-signed-char-misuse): it is a number.
@@ -181,7 +213,7 @@ cache::Chunk Encoder::FinishDictionary() {
   for (uint32_t code = 0; code < order.size(); ++code) code_of[order[code]] = code;
   const std::span<uint32_t> codes(reinterpret_cast<uint32_t*>(values_.get()), header_.rows);
   for (uint32_t& code : codes) code = code_of[code];
-  if (header_.nulls != 0) FillNulls(codes, validity_);
+  if (header_.nulls != 0 && !nulls_are_filled_) FillNulls(codes, validity_);
 
   header_.encoding = Encoding::kDictionary;
   header_.strings = strings_.size();

@@ -6,6 +6,7 @@
 #include <duckdb/common/types/vector.hpp>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,6 +27,10 @@ class Encoder {
   void ExpectNoNulls() { may_have_nulls_ = false; }
   // Up to the capacity of `values`, which it may flatten.
   void Append(duckdb::Vector& values, uint32_t count);
+  // These two stand in for every Append. The caller first writes the values that are not NULL here, without gaps.
+  // For a string type they are uint32_t, and number the entries of `dictionary`.
+  char* room_for_all() { return values_.get(); }
+  void TakeAll(std::span<const uint64_t> validity, std::span<const std::string_view> dictionary);
   // Once all rows are in. View() reads the result. Throws 54000 for more than 4 GB of text.
   cache::Chunk Finish();
 
@@ -43,6 +48,7 @@ class Encoder {
   Header header_;
   uint32_t appended_ = 0;
   bool may_have_nulls_ = true;
+  bool nulls_are_filled_ = false;  // As FillNulls would have.
   std::vector<uint64_t> validity_;
   std::unique_ptr<char[]> values_;
 

@@ -126,6 +126,26 @@ void NarrowHere(const void* values, size_t width, uint32_t count, uint64_t base,
 }
 
 template <typename T>
+void MarkRunEndsOf(const T* values, uint32_t count, uint64_t* bits) {
+  const Tag<T> tag;
+  uint32_t first = 0;
+  for (; first + 64 < count; first += 64) {
+    uint64_t word = 0;
+    for (uint32_t i = 0; i < 64; i += hn::Lanes(tag)) {
+      const T* at = values + first + i;
+      word |= hn::BitsFromMask(tag, hn::Ne(hn::LoadU(tag, at), hn::LoadU(tag, at + 1))) << i;
+    }
+    bits[first / 64] = word;
+  }
+  for (uint32_t i = first; i < count; ++i)
+    bits[i / 64] |= uint64_t{i + 1 == count || values[i] != values[i + 1]} << i % 64;
+}
+
+void MarkRunEndsHere(const void* values, size_t width, uint32_t count, uint64_t* bits) {
+  WithUnsigned(width, [&]<typename T>(T) { MarkRunEndsOf(static_cast<const T*>(values), count, bits); });
+}
+
+template <typename T>
 std::pair<uint64_t, uint64_t> ExtremesOf(const void* data, size_t count) {
   const Tag<T> tag;
   const auto* values = static_cast<const T*>(data);
@@ -159,7 +179,12 @@ HWY_EXPORT(CountSetBitsHere);
 HWY_EXPORT(ListSetBitsHere);
 HWY_EXPORT(ExpandHere);
 HWY_EXPORT(NarrowHere);
+HWY_EXPORT(MarkRunEndsHere);
 HWY_EXPORT(FindExtremesHere);
+
+void MarkRunEnds(const void* values, size_t width, uint32_t count, uint64_t* bits) {
+  HWY_DYNAMIC_DISPATCH(MarkRunEndsHere)(values, width, count, bits);
+}
 
 void Narrow(const void* values, size_t width, uint32_t count, uint64_t base, void* out, size_t out_width) {
   HWY_DYNAMIC_DISPATCH(NarrowHere)(values, width, count, base, out, out_width);

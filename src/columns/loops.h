@@ -20,9 +20,11 @@ uint32_t ListSetBits(const uint64_t* bits, size_t words, uint32_t* positions);
 // out[i] = base + codes[i] * step, in `out_width` bytes, which is no less than `width`.
 void Expand(const void* codes, size_t width, uint32_t count, uint64_t base, uint64_t step, void* out, size_t out_width);
 
-// These two read no further than `count`.
+// These three read no further than `count`.
 // out[i] = values[i] - base, in `out_width` bytes, which is no more than `width`.
 void Narrow(const void* values, size_t width, uint32_t count, uint64_t base, void* out, size_t out_width);
+// Sets a bit for each value that differs from the next one, and for the last. `bits` are clear before.
+void MarkRunEnds(const void* values, size_t width, uint32_t count, uint64_t* bits);
 // The least and the greatest, converted to uint64_t. `count` is not 0.
 std::pair<uint64_t, uint64_t> FindExtremes(const void* values, size_t width, bool is_signed, size_t count);
 

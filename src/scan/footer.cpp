@@ -2,15 +2,12 @@
 
 #include <parquet_statistics.hpp>
 
-#include <cstring>
-
 #include "base/error.h"
 #include "scan/file_bytes.h"
+#include "scan/thrift_source.h"
 
 namespace varve::scan {
 namespace {
-
-namespace thrift = duckdb_apache::thrift;
 
 constexpr int64_t kSmallDictionaryBytes = 32 << 10;
 
@@ -32,26 +29,12 @@ ChunkInfo Summarize(duckdb_parquet::ColumnMetaData& chunk) {
 }  // namespace
 
 duckdb_parquet::FileMetaData DecodeFooter(const catalog::pb::DataFile& file, std::string_view bytes) {
-  struct Source : thrift::transport::TVirtualTransport<Source> {
-    // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): how Thrift dispatches.
-    uint32_t read(uint8_t* out, uint32_t size) {
-      if (size > rest.size()) throw std::out_of_range("its footer is cut short");
-      std::memcpy(out, rest.data(), size);
-      rest.remove_prefix(size);
-      return size;
-    }
-    std::string_view rest;
-  };
-  const auto source = std::make_shared<Source>();
-  source->rest = catalog::SplitFooter(file, bytes).parquet;
-  thrift::protocol::TCompactProtocolT<Source> protocol(source);
-  duckdb_parquet::FileMetaData metadata;
+  std::string_view parquet = catalog::SplitFooter(file, bytes).parquet;
   try {
-    metadata.read(&protocol);
+    return TakeThrift<duckdb_parquet::FileMetaData>(parquet);
   } catch (const std::exception& error) {
     throw catalog::Damaged(file, error.what());
   }
-  return metadata;
 }
 
 store::ByteRange RangeOf(const duckdb_parquet::ColumnMetaData& chunk) {

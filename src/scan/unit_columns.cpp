@@ -7,6 +7,7 @@
 #include "catalog/files/scan_entry.h"
 #include "columns/encoder.h"
 #include "scan/candidates.h"
+#include "scan/direct_form.h"
 #include "scan/needles.h"
 #include "scan/region_rows.h"
 #include "sql/hidden_columns.h"
@@ -277,10 +278,16 @@ std::optional<cache::Chunk> UnitColumns::ReadInFileOrder(size_t position, const 
 }
 
 cache::Chunk UnitColumns::Encode(size_t position) {
+  const FileColumn& source = *plan_.columns[position].source;
+  const ChunkInfo& chunk = footer_->row_groups[row_group_].chunks[source.first_leaf];
+  std::optional<cache::Chunk>& pages = slots_[position].pages;
+  if (auto form = MakeFormDirectly(pages->bytes, chunk, *source.schema, request_[position].type, plan_.group_rows)) {
+    pages.reset();
+    return *std::move(form);
+  }
   const std::unique_ptr<ColumnDecoder> decoder = NewDecoder(position);
   columns::Encoder encoder(request_[position].type, plan_.group_rows);
-  const size_t leaf = plan_.columns[position].source->first_leaf;
-  if (footer_->row_groups[row_group_].chunks[leaf].null_count == 0) encoder.ExpectNoNulls();
+  if (chunk.null_count == 0) encoder.ExpectNoNulls();
   duckdb::DataChunk values;
   values.Initialize(context_, {request_[position].type});
   for (uint32_t first = 0; first < plan_.group_rows; first += STANDARD_VECTOR_SIZE) {
