@@ -261,8 +261,9 @@ struct ChunkReader::State {
     } else {
       cache.NoteMiss(id.form);
       cache.NoteMiss(EntryName(id));
-      cache.Offer(name, found, /*awaits_form=*/!found.is_form && !id.form.empty());
+      cache.Offer(name, found, /*awaits_form=*/!found.is_form && !id.form.empty(), found.blocks.get());
     }
+    found.blocks.reset();
     return found;
   } catch (...) {
     return std::unexpected(CurrentError());

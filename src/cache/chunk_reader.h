@@ -22,6 +22,8 @@ namespace varve::cache {
 struct Found : Chunk {
   bool is_form = false;
   bool reused = false;
+  // If a peer has sent it packed, these spare packing it again for the disk.
+  std::shared_ptr<const EntryBlocks> blocks;
 };
 
 // The reads of one scan, by the size of the chunks even where forms stood in. A prefetched chunk counts under its

@@ -225,10 +225,11 @@ void DiskCache::Put(std::string_view name, const Chunk& chunk, Heat heat) {
   KeepInMemory(name, chunk, heat);
 }
 
-void DiskCache::Offer(std::string_view name, const Chunk& chunk, bool awaits_form) {
+void DiskCache::Offer(std::string_view name, const Chunk& chunk, bool awaits_form, const EntryBlocks* blocks) {
   const memory::WorkingFor shared(memory::kNobody);
   const bool is_taken = !IsThrashing(Now()) || OneIn(kMissesPerWrite);
-  if (const StoredEntryPtr entry = is_taken ? ListOnDisk(name, chunk.bytes, {}) : nullptr) {
+  const auto stored = [&] { return blocks != nullptr ? *blocks : folder_.Encode(name, chunk.bytes); };
+  if (const StoredEntryPtr entry = is_taken ? ListOnDisk(name, stored(), {}) : nullptr) {
     awaits_form ? folder_.PutOff(name, entry) : folder_.Write(name, entry);
   }
   KeepInMemory(name, chunk);
@@ -288,7 +289,47 @@ void DiskCache::Erase(std::string_view name) {
 
 void DiskCache::Adopt(std::string_view name, std::string_view content, Heat heat) {
   const memory::WorkingFor shared(memory::kNobody);
-  if (const StoredEntryPtr entry = ListOnDisk(name, content, heat)) folder_.Write(name, entry);
+  if (const StoredEntryPtr entry = ListOnDisk(name, folder_.Encode(name, content), heat)) folder_.Write(name, entry);
+}
+
+void DiskCache::Inherit(std::string_view name, Heat heat) {
+  std::shared_lock lock(mutex_);
+  on_disk_.Inherit(name, heat);
+  in_memory_.Inherit(name, heat);
+  lock.unlock();
+  const Place place = Locate(name);
+  if (!heat.in_use() || !place.fits_in_memory) return;
+  if (const std::optional<Chunk> chunk = ReadWhole(name, place.on_disk)) KeepInMemory(name, *chunk, heat);
+}
+
+std::optional<EntryBlocks> DiskCache::Export(std::string_view name) {
+  std::shared_lock lock(mutex_);
+  const StoredEntryPtr entry = on_disk_.Find(name) != nullptr ? *on_disk_.Find(name) : nullptr;
+  lock.unlock();
+  try {
+    if (std::optional<EntryBlocks> blocks = entry ? folder_.ReadBlocks(name, *entry) : std::nullopt) return blocks;
+  } catch (const Error& fault) {
+    Forget(name, entry, fault);
+  }
+  return Locate(name).in_memory.transform([&](const Chunk& chunk) { return folder_.Encode(name, chunk.bytes); });
+}
+
+void DiskCache::Import(std::string_view name, EntryBlocks blocks, Heat heat) {
+  const memory::WorkingFor shared(memory::kNobody);
+  if (name.size() > kMaxNameBytes || !AreSound(folder_.SeedOf(name, blocks.content_bytes), blocks)) return;
+  const StoredEntryPtr entry = ListOnDisk(name, std::move(blocks), heat);
+  if (!entry) return;
+  Inherit(name, heat);  // Until they are written, the blocks are read from memory.
+  folder_.Write(name, entry);
+}
+
+std::optional<Chunk> DiskCache::Unpack(std::string_view name, const EntryBlocks& blocks) const try {
+  BlockReader reader({blocks.bytes}, folder_.SeedOf(name, blocks.content_bytes), blocks.content_bytes);
+  ReadAll(reader);
+  return reader.content();
+} catch (const Error& fault) {
+  spdlog::debug("cannot unpack a peer's entry: {}", fault.what());
+  return std::nullopt;
 }
 
 void DiskCache::ForEach(const std::function<void(std::string_view, Size, Heat)>& visit) const {
@@ -406,11 +447,11 @@ std::vector<Chunk> DiskCache::ShrinkMemory(uint64_t limit) {
   return freed;
 }
 
-StoredEntryPtr DiskCache::ListOnDisk(std::string_view name, std::string_view content, Heat heat) try {
+StoredEntryPtr DiskCache::ListOnDisk(std::string_view name, EntryBlocks blocks, Heat heat) try {
   VARVE_CHECK(name.size() <= kMaxNameBytes);
   const uint64_t reachable = SubtractOrZero(disk_bytes() + folder_.FreeBytes(), options_.spare_disk_bytes);
   const uint64_t room = std::min(options_.capacity_bytes, reachable);
-  StoredEntryPtr entry = folder_.Encode(name, content);
+  StoredEntryPtr entry = folder_.Take(std::move(blocks));
   const uint64_t bytes = entry->DiskBytes();
   // Another thread may take the room first.
   for (; on_disk_.Admits(bytes) && bytes <= room; ShrinkDisk(room - bytes)) {

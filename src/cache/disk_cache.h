@@ -68,7 +68,8 @@ class DiskCache {
   void Put(std::string_view name, const Chunk& chunk, Heat heat = {});
   // The same for a miss, but while the disk thrashes it takes only a few of them.
   // One that `awaits_form` counts as being on the disk, but is written only if it is not replaced within seconds.
-  void Offer(std::string_view name, const Chunk& chunk, bool awaits_form = false);
+  // If the miss came as `blocks`, those are written.
+  void Offer(std::string_view name, const Chunk& chunk, bool awaits_form = false, const EntryBlocks* blocks = nullptr);
   // Not on the disk.
   void KeepInMemory(std::string_view name, const Chunk& chunk, Heat heat = {});
   // Keeps `chunk` with the heat of `old_name`, and then drops that entry from each tier that took the new one. The disk
@@ -81,6 +82,15 @@ class DiskCache {
   void EraseIf(absl::FunctionRef<bool(std::string_view name)> condemned);
   // For an entry that was used elsewhere. It goes to the disk only, until it is read.
   void Adopt(std::string_view name, std::string_view content, Heat heat);
+  // Gives an entry the heat that it had elsewhere or earlier. One that is in use comes into memory, if there is room.
+  void Inherit(std::string_view name, Heat heat);
+
+  // These three move entries between the caches of one database without packing them again. Blocks that are damaged,
+  // or are those of another name or database, are neither kept nor unpacked.
+  std::optional<EntryBlocks> Export(std::string_view name);
+  // As Adopt and Inherit together.
+  void Import(std::string_view name, EntryBlocks blocks, Heat heat);
+  std::optional<Chunk> Unpack(std::string_view name, const EntryBlocks& blocks) const;
 
   struct Size {
     uint64_t content_bytes = 0;
@@ -144,7 +154,7 @@ class DiskCache {
   // Call it with the lock held, and free the result without.
   std::vector<Chunk> ShrinkMemory(uint64_t limit);
   // Null unless the entry was taken. It has yet to be written.
-  StoredEntryPtr ListOnDisk(std::string_view name, std::string_view content, Heat heat);
+  StoredEntryPtr ListOnDisk(std::string_view name, EntryBlocks blocks, Heat heat);
   void ShrinkDisk(uint64_t limit);
   void Forget(std::string_view name, const StoredEntryPtr& entry, const std::exception& fault);
   void NoteDiskFault(const std::exception& fault);

@@ -50,6 +50,21 @@ std::string EncodeBlocks(uint64_t seed, std::string_view content, bool packs) {
   return file;
 }
 
+bool AreSound(uint64_t seed, const EntryBlocks& blocks) {
+  const std::string_view stored = blocks.bytes;
+  uint64_t start = BlockTableBytes(blocks.content_bytes);
+  if (start > stored.size()) return false;
+  for (size_t block = 0; block < BlockCount(blocks.content_bytes); ++block) {
+    uint64_t words[kWordsPerBlock];
+    std::memcpy(words, stored.data() + block * sizeof words, sizeof words);
+    const auto [end, checksum] = words;
+    if (end < start || end > stored.size() || Checksum(seed, block, stored.substr(start, end - start)) != checksum)
+      return false;
+    start = end;
+  }
+  return start == stored.size();
+}
+
 StoredSpan SpanOf(Portion portion, std::string_view head, uint64_t content_bytes, uint64_t stored_bytes) {
   const uint64_t table_bytes = BlockTableBytes(content_bytes);
   const uint64_t start = head.size() - table_bytes;

@@ -54,8 +54,16 @@ struct StoredBytes : Chunk {
   uint64_t offset = 0;
 };
 
+// All of an entry's stored bytes. They are the same on every worker of a database, so they travel as they are.
+struct EntryBlocks {
+  std::string bytes;
+  uint64_t content_bytes = 0;
+};
+
 // `seed` goes into every checksum.
 std::string EncodeBlocks(uint64_t seed, std::string_view content, bool packs);
+// Whether every block has its checksum. It unpacks none.
+bool AreSound(uint64_t seed, const EntryBlocks& blocks);
 uint64_t BlockTableBytes(uint64_t content_bytes);
 // Where the blocks of that portion lie. `head` is BlockReader's.
 StoredSpan SpanOf(Portion portion, std::string_view head, uint64_t content_bytes, uint64_t stored_bytes);

@@ -27,10 +27,13 @@ std::vector<std::pair<std::string, StoredEntryPtr>> EntryFolder::List() const {
   return entries;
 }
 
-StoredEntryPtr EntryFolder::Encode(std::string_view name, std::string_view content) {
-  const auto site =
-      std::make_shared<const Site>(EncodeBlocks(SeedOf(name, content.size()), content, IsColumnEntry(name)));
-  auto entry = std::make_shared<StoredEntry>(RandomId(), content.size(), site->unwritten.size(), site);
+EntryBlocks EntryFolder::Encode(std::string_view name, std::string_view content) const {
+  return {EncodeBlocks(SeedOf(name, content.size()), content, IsColumnEntry(name)), content.size()};
+}
+
+StoredEntryPtr EntryFolder::Take(EntryBlocks blocks) {
+  const auto site = std::make_shared<const Site>(std::move(blocks.bytes));
+  auto entry = std::make_shared<StoredEntry>(RandomId(), blocks.content_bytes, site->unwritten.size(), site);
   unwritten_bytes_ += static_cast<int64_t>(entry->DiskBytes());
   return entry;
 }
@@ -78,14 +81,24 @@ void EntryFolder::Remove(StoredEntry& entry) {
   if (!site->extent) unwritten_bytes_ -= static_cast<int64_t>(entry.DiskBytes());
 }
 
+Chunk EntryFolder::ReadStored(const std::shared_ptr<const Site>& site, StoredSpan part) const {
+  if (!site->extent) return {std::string_view(site->unwritten).substr(part.begin, part.size()), site};
+  return site->extent->Read(site->InExtent(part), IsDirect(*site->extent));
+}
+
+std::optional<EntryBlocks> EntryFolder::ReadBlocks(std::string_view name, const StoredEntry& entry) const {
+  const std::shared_ptr<const Site> site = entry.site;
+  if (!site) return std::nullopt;
+  EntryBlocks blocks{std::string(ReadStored(site, {0, entry.stored_bytes}).bytes), entry.content_bytes};
+  if (!AreSound(SeedOf(name, entry.content_bytes), blocks)) throw Error(sqlstate::kCorrupt, "an entry is damaged");
+  return blocks;
+}
+
 std::optional<BlockReader> EntryFolder::Open(std::string_view name, const StoredEntry& entry,
                                              BlockReader::AtHand at_hand) const {
   std::shared_ptr<const Site> site = entry.site;
   if (!site) return std::nullopt;
-  auto fetch = [this, site = std::move(site)](StoredSpan part) -> Chunk {
-    if (!site->extent) return {std::string_view(site->unwritten).substr(part.begin, part.size()), site};
-    return site->extent->Read(site->InExtent(part), IsDirect(*site->extent));
-  };
+  auto fetch = [this, site = std::move(site)](StoredSpan part) { return ReadStored(site, part); };
   return std::make_optional<BlockReader>(std::move(fetch), std::move(at_hand), SeedOf(name, entry.content_bytes),
                                          entry.content_bytes, entry.stored_bytes);
 }

@@ -57,14 +57,18 @@ class EntryFolder {
 
   // What an earlier process left, the newest first. Throws if the folder fails.
   std::vector<std::pair<std::string, StoredEntryPtr>> List() const;
+  // It goes into the checksums of an entry's blocks.
+  uint64_t SeedOf(std::string_view name, uint64_t content_bytes) const;
+  EntryBlocks Encode(std::string_view name, std::string_view content) const;
   // The caller owes a Write, PutOff or Remove.
-  StoredEntryPtr Encode(std::string_view name, std::string_view content);
+  StoredEntryPtr Take(EntryBlocks blocks);
   void Write(std::string_view name, const StoredEntryPtr& entry);
   // For an entry that may soon be removed. It waits for WritePutOff, or until too many bytes do.
   void PutOff(std::string_view name, const StoredEntryPtr& entry);
   void WritePutOff(Instant before);
   void Remove(StoredEntry& entry);
-  // Reading throws if the entry is damaged. Empty if it is removed.
+  // With these two, reading throws if the entry is damaged. They are empty if it is removed.
+  std::optional<EntryBlocks> ReadBlocks(std::string_view name, const StoredEntry& entry) const;
   std::optional<BlockReader> Open(std::string_view name, const StoredEntry& entry, BlockReader::AtHand at_hand) const;
 
   // The other extents are read past the page cache.
@@ -80,7 +84,7 @@ class EntryFolder {
     Instant since;
   };
 
-  uint64_t SeedOf(std::string_view name, uint64_t content_bytes) const;
+  Chunk ReadStored(const std::shared_ptr<const Site>& site, StoredSpan part) const;
   std::shared_ptr<const Site> Reserve(uint64_t bytes);
 
   const std::filesystem::path dir_;

@@ -69,6 +69,17 @@ class EvictionMap {
     if (const auto found = index_.find(name); found != index_.end()) found->second->credit = kMaxCredit;
   }
 
+  // Takes on the heat that it had elsewhere, but loses none of its own uses.
+  void Inherit(std::string_view name, Heat heat) const {
+    const auto found = index_.find(name);
+    if (found == index_.end()) return;
+    Entry& entry = *found->second;
+    entry.joined = heat.joined;
+    entry.placement_key = heat.placement_key;
+    if (entry.uses < heat.uses) entry.uses = std::min(heat.uses, kMaxUses);
+    if (heat.hot() && entry.credit == 0) entry.credit = 1;
+  }
+
   // Halves every entry's uses, but never to none.
   void Cool() const {
     for (const auto& [name, entry] : index_) entry->uses -= entry->uses / 2;

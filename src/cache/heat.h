@@ -9,6 +9,8 @@ struct Heat {
   static constexpr uint32_t kHotUses = 2;
 
   bool hot() const { return uses >= kHotUses; }
+  // An entry that was merely found on the disk after a restart counts as hot, but not as this.
+  bool in_use() const { return uses > kHotUses; }
 
   uint32_t uses = 0;    // Older ones count for less.
   bool joined = false;  // Last read for a joined table, which every worker reads, and not only its owner.

@@ -12,8 +12,20 @@ namespace {
 // A column that is hot in fewer than one in so many of a kind's hot files is some analyst's, and not the dashboards'.
 constexpr size_t kLeastShareDivisor = 16;
 
-bool IsHot(const pb::HotColumn& column, const pb::HotFile& file) {
-  return column.reads() > static_cast<float>(file.file().row_groups());
+uint32_t CountRowGroups(const pb::HotFile& part) {
+  return part.row_groups().empty() ? part.file().row_groups() : part.row_groups_size();
+}
+
+bool IsHot(const pb::HotColumn& column, const pb::HotFile& part) {
+  return column.reads() > static_cast<float>(CountRowGroups(part));
+}
+
+void AddRowGroup(pb::HotFile& part, uint32_t row_group) {
+  auto& listed = *part.mutable_row_groups();
+  const auto place = std::ranges::lower_bound(listed, row_group) - listed.begin();
+  if (place < listed.size() && listed[static_cast<int>(place)] == row_group) return;
+  listed.Add(row_group);
+  std::rotate(listed.begin() + place, listed.end() - 1, listed.end());
 }
 
 double ReadsOf(const pb::HotFile& file) {
@@ -30,32 +42,47 @@ pb::HotColumn& ColumnOf(pb::HotFile& file, catalog::ColumnId id) {
 
 }  // namespace
 
-double ReadsPerByte(const pb::HotFile& file) {
-  uint64_t bytes = 1;
-  for (const pb::HotColumn& column : file.columns()) bytes += column.bytes();
-  return ReadsOf(file) / static_cast<double>(bytes);
+uint64_t KeyOf(const pb::HotFile& part) { return part.placement_key() != 0 ? part.placement_key() : part.file().id(); }
+
+std::vector<uint32_t> RowGroupsOf(const pb::HotFile& part) {
+  if (part.row_groups().empty()) return {std::from_range, std::views::iota(0U, part.file().row_groups())};
+  return {std::from_range, part.row_groups()};
 }
 
+uint64_t BytesOf(const pb::HotFile& part) {
+  uint64_t bytes = 0;
+  for (const pb::HotColumn& column : part.columns()) bytes += column.bytes();
+  return bytes * CountRowGroups(part) / std::max(part.file().row_groups(), 1U);
+}
+
+double ReadsPerByte(const pb::HotFile& file) { return ReadsOf(file) / static_cast<double>(BytesOf(file) + 1); }
+
 void MergeHeat(const pb::HotFile& from, pb::HotFile& into) {
+  into.set_joined(into.joined() || from.joined());
+  for (const uint32_t row_group : RowGroupsOf(from)) AddRowGroup(into, row_group);
   for (const pb::HotColumn& column : from.columns()) {
     if (pb::HotColumn& known = ColumnOf(into, column.id()); column.reads() > known.reads()) known = column;
   }
 }
 
 void HeatMap::NoteRead(const catalog::pb::DataFile& file, uint64_t kind, catalog::ColumnId column,
-                       const std::string& type, float weight, absl::FunctionRef<uint64_t()> bytes) {
+                       const std::string& type, Read read, absl::FunctionRef<uint64_t()> bytes) {
   const memory::WorkingFor shared(memory::kNobody);
   const std::lock_guard lock(mutex_);
-  pb::HotColumn& known = ColumnOf(EntryOf(file, kind), column);
+  pb::HotFile& part = PartOf(file, kind, read.placement_key);
+  part.set_joined(read.joined);
+  AddRowGroup(part, read.row_group);
+  pb::HotColumn& known = ColumnOf(part, column);
   if (known.type() != type) known.set_type(type);
   if (known.bytes() == 0) known.set_bytes(bytes());
-  known.set_reads(known.reads() + weight);
+  // A worker keeps what it has built from a joined table, so it reads that once however often it is joined.
+  known.set_reads(known.reads() + (read.joined ? 2.F : 1.F));
   ++edition_;
 }
 
 void HeatMap::Inherit(const pb::HotFile& file) {
   const std::lock_guard lock(mutex_);
-  pb::HotFile& known = EntryOf(file.file(), file.kind());
+  pb::HotFile& known = PartOf(file.file(), file.kind(), file.placement_key());
   reads_when_cooled_ -= ReadsOf(known);
   MergeHeat(file, known);
   reads_when_cooled_ += ReadsOf(known);
@@ -71,20 +98,23 @@ void HeatMap::Cool() {
   if (static_cast<double>(edition_ - edition_when_cooled_) < reads_when_cooled_) return;
   edition_when_cooled_ = edition_;
   reads_when_cooled_ = 0;
-  for (auto& [id, file] : files_) {
-    for (pb::HotColumn& column : *file.mutable_columns()) column.set_reads(column.reads() / 2);
-    reads_when_cooled_ += ReadsOf(file);
+  for (auto& [id, parts] : files_) {
+    for (pb::HotFile& part : parts) {
+      for (pb::HotColumn& column : *part.mutable_columns()) column.set_reads(column.reads() / 2);
+      reads_when_cooled_ += ReadsOf(part);
+    }
+    std::erase_if(parts, [](const pb::HotFile& part) { return ReadsOf(part) < 1; });
   }
-  absl::erase_if(files_, [](const auto& entry) { return ReadsOf(entry.second) < 1; });
+  absl::erase_if(files_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::vector<pb::HotFile> HeatMap::HotFiles() const {
   std::vector<pb::HotFile> hot;
   const std::lock_guard lock(mutex_);
-  for (const auto& [id, file] : files_) {
-    const auto is_cold = [&](const pb::HotColumn& column) { return !IsHot(column, file); };
-    if (std::ranges::all_of(file.columns(), is_cold)) continue;
-    auto& columns = *hot.emplace_back(file).mutable_columns();
+  for (const pb::HotFile& part : files_ | std::views::values | std::views::join) {
+    const auto is_cold = [&](const pb::HotColumn& column) { return !IsHot(column, part); };
+    if (std::ranges::all_of(part.columns(), is_cold)) continue;
+    auto& columns = *hot.emplace_back(part).mutable_columns();
     columns.erase(std::ranges::remove_if(columns, is_cold).begin(), columns.end());
   }
   return hot;
@@ -94,10 +124,10 @@ std::vector<catalog::pb::Column> HeatMap::HotColumnsOf(uint64_t kind) const {
   std::map<catalog::ColumnId, std::pair<const pb::HotColumn*, size_t>> counts;
   size_t most = 0;
   const std::lock_guard lock(mutex_);
-  for (const auto& [id, file] : files_) {
-    if (file.kind() != kind) continue;
-    for (const pb::HotColumn& column : file.columns()) {
-      if (!IsHot(column, file)) continue;
+  for (const pb::HotFile& part : files_ | std::views::values | std::views::join) {
+    if (part.kind() != kind) continue;
+    for (const pb::HotColumn& column : part.columns()) {
+      if (!IsHot(column, part)) continue;
       auto& [hottest, count] = counts[column.id()];
       if (hottest == nullptr || column.reads() > hottest->reads()) hottest = &column;
       most = std::max(most, ++count);
@@ -115,22 +145,26 @@ uint64_t HeatMap::edition() const {
   return edition_;
 }
 
-pb::HotFile& HeatMap::EntryOf(const catalog::pb::DataFile& file, uint64_t kind) {
+pb::HotFile& HeatMap::PartOf(const catalog::pb::DataFile& file, uint64_t kind, uint64_t placement_key) {
   if (files_.size() >= kMostFiles) DropColderHalf();
-  const auto [entry, is_new] = files_.try_emplace(file.id());
-  if (!is_new) return entry->second;
-  entry->second.set_kind(kind);
-  catalog::pb::DataFile& stored = *entry->second.mutable_file() = file;
+  Parts& parts = files_[file.id()];
+  if (const auto known = std::ranges::find(parts, placement_key, &pb::HotFile::placement_key); known != parts.end())
+    return *known;
+  pb::HotFile& part = parts.emplace_back();
+  part.set_kind(kind);
+  part.set_placement_key(placement_key);
+  catalog::pb::DataFile& stored = *part.mutable_file() = file;
   stored.clear_copy_reading();
   stored.clear_region();
   stored.clear_change();
-  return entry->second;
+  return part;
 }
 
 void HeatMap::DropColderHalf() {
   std::vector<std::pair<double, catalog::FileId>> ranks;
   ranks.reserve(files_.size());
-  for (const auto& [id, file] : files_) ranks.emplace_back(ReadsPerByte(file), id);
+  for (const auto& [id, parts] : files_)
+    ranks.emplace_back(std::ranges::max(parts | std::views::transform(ReadsPerByte)), id);
   std::ranges::nth_element(ranks, ranks.begin() + std::ssize(ranks) / 2);
   for (const auto& [rank, id] : ranks | std::views::take(ranks.size() / 2)) files_.erase(id);
 }

@@ -13,18 +13,29 @@
 
 namespace varve::scan {
 
+// What decides the part's owner: its placement key, or else its file's ID.
+uint64_t KeyOf(const pb::HotFile& part);
+std::vector<uint32_t> RowGroupsOf(const pb::HotFile& part);
+// Roughly what its columns take in those row groups, as stored.
+uint64_t BytesOf(const pb::HotFile& part);
 // A fetch spares a wait for each read, and costs its bytes.
 double ReadsPerByte(const pb::HotFile& file);
 
-// How often statements have read each column of each file here. A column is hot once that is more than one scan of the
-// file would. No I/O. Thread-safe.
+// How often statements have read each column of each file here, apart for each placement key. A column is hot once
+// that is more than one scan of the same row groups would. No I/O. Thread-safe.
 class HeatMap {
  public:
   static constexpr size_t kMostFiles = 32'768;
 
+  struct Read {
+    uint32_t row_group = 0;
+    uint64_t placement_key = 0;
+    bool joined = false;
+  };
+
   // Of one chunk. `bytes` gives the size of the whole column.
   void NoteRead(const catalog::pb::DataFile& file, uint64_t kind, catalog::ColumnId column, const std::string& type,
-                float weight, absl::FunctionRef<uint64_t()> bytes);
+                Read read, absl::FunctionRef<uint64_t()> bytes);
   // From an earlier process or another worker.
   void Inherit(const pb::HotFile& file);
   void Forget(catalog::FileId file);
@@ -39,17 +50,20 @@ class HeatMap {
   uint64_t edition() const;
 
  private:
-  pb::HotFile& EntryOf(const catalog::pb::DataFile& file, uint64_t kind);
+  // A file has a few at one worker.
+  using Parts = std::vector<pb::HotFile>;
+
+  pb::HotFile& PartOf(const catalog::pb::DataFile& file, uint64_t kind, uint64_t placement_key);
   void DropColderHalf();
 
   mutable std::mutex mutex_;
-  absl::flat_hash_map<catalog::FileId, pb::HotFile> files_;
+  absl::flat_hash_map<catalog::FileId, Parts> files_;
   double reads_when_cooled_ = 0;
   uint64_t edition_ = 0;
   uint64_t edition_when_cooled_ = 0;
 };
 
-// Gives each column of `into` the larger of the two counts.
+// Gives `into` the row groups of both, and each of its columns the larger of the two counts.
 void MergeHeat(const pb::HotFile& from, pb::HotFile& into);
 catalog::pb::Column AsColumn(const pb::HotColumn& hot);
 

@@ -14,7 +14,8 @@ uint64_t Residence::Open(const catalog::pb::DataFile& file, const Reads& reads) 
   });
 }
 
-Residence::Columns Residence::Fetch(const columns::Unit& unit, const Columns& columns, const Reads& reads) {
+Residence::Columns Residence::Fetch(const columns::Unit& unit, const Columns& columns, const Reads& reads,
+                                    std::optional<cache::Heat> heat) {
   if (IsOneChunk(unit.file)) return {};
   return embedded::IntoDuckDb([&] {
     FileBytes bytes(chunks_, unit.file, reads);
@@ -23,10 +24,13 @@ Residence::Columns Residence::Fetch(const columns::Unit& unit, const Columns& co
     Columns unconverted;
     if (!plan) return unconverted;
     bytes.FetchHere(plan->chunks);
+    cache::DiskCache& cache = chunks_.cache();
+    for (const cache::ChunkId& id : heat ? std::span(plan->chunks) : std::span<const cache::ChunkId>())
+      cache.Inherit(cache.Contains(id.form) ? id.form : cache::EntryName(id), *heat);
     for (const auto [column, step] : std::views::zip(columns, plan->columns)) {
       if (!step.first_chunk) continue;
       const std::string& form = plan->chunks[*step.first_chunk].form;
-      if (!form.empty() && !chunks_.cache().Contains(form)) unconverted.push_back(column);
+      if (!form.empty() && !cache.Contains(form)) unconverted.push_back(column);
     }
     return unconverted;
   });

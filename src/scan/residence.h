@@ -29,8 +29,10 @@ class Residence {
   HeatMap& heat();
   // Reads the footer, which of a small file is all. Gives its kind, as in pb::HotFile.
   uint64_t Open(const catalog::pb::DataFile& file, const Reads& reads);
-  // Waits for the store, in as few requests as pay. Gives the columns that still lack a scan-ready form.
-  Columns Fetch(const columns::Unit& unit, const Columns& columns, const Reads& reads);
+  // Waits for the store, in as few requests as pay. Gives the columns that still lack a scan-ready form. With `heat`,
+  // what it has fetched or found on the disk inherits that.
+  Columns Fetch(const columns::Unit& unit, const Columns& columns, const Reads& reads,
+                std::optional<cache::Heat> heat = {});
   // Computes.
   void Convert(const columns::Unit& unit, const Columns& columns, const Reads& reads);
 

@@ -55,10 +55,10 @@ void UnitColumns::NoteHeat(size_t position) {
   const catalog::pb::DataFile& file = bytes_->file();
   if (is_last_read_) return footers_.heat().Forget(file.id());
   if (!reads_->is_for_statement) return;
-  // A worker keeps what it has built from a joined table, so it reads that once however often it is joined.
-  const float weight = reads_->is_joined && reads_->is_joined(file.id()) ? 2 : 1;
+  const HeatMap::Read read{row_group_, reads_->placement_key_of ? reads_->placement_key_of(file.id()) : 0,
+                           reads_->is_joined && reads_->is_joined(file.id())};
   const ScanColumn& asked = request_[position];
-  footers_.heat().NoteRead(file, footer_->schema->kind(), asked.id, asked.type_text, weight, [&] {
+  footers_.heat().NoteRead(file, footer_->schema->kind(), asked.id, asked.type_text, read, [&] {
     uint64_t bytes = 0;
     for (const RowGroupInfo& group : footer_->row_groups) {
       for (const ChunkInfo& chunk : group.ChunksOf(*plan_.columns[position].source)) bytes += chunk.range.length;

@@ -133,6 +133,7 @@ AdmissionQueue::Appetite AdmissionQueue::AppetiteAt(Instant now) const {
 
 void AdmissionQueue::Decide(Instant now) {
   if (capacity_.phase == Phase::kResuming) last_excused_ = now;
+  if (capacity_.phase == Phase::kFilling) last_empty_ = last_excused_ = now;
   for (const auto entry : In(Stage::kAwaitingWorkers)) {
     if (capacity_.phase == Phase::kResuming && now - entry->second.since < kWaitForWorkers) continue;
     last_empty_ = now;

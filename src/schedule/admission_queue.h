@@ -26,6 +26,7 @@ struct ScanSize {
 // Of a warehouse.
 enum class Phase {
   kResuming,  // Statements wait for its workers.
+  kFilling,   // One of them is fetching what was hot, which ends by itself.
   kNew,       // Its workers have lately changed, so their caches may be empty.
   kSettled,
 };

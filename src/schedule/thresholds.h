@@ -192,8 +192,6 @@ inline constexpr Duration kTransferDelay = 40ms;
 inline constexpr uint64_t kTransferBatchBytes = 512 << 10;
 // Enough for 10 Gbit/s over a round trip of 10 ms.
 inline constexpr uint64_t kLargestTransferWindow = 16 << 20;
-// A batch that can wait for a lull between queries does so for this long. The window grows to cover that.
-inline constexpr Duration kLongestYield = 50ms;
 // A joining worker goes on warming while entries keep coming, but a warehouse must reach its size some time.
 inline constexpr Duration kLongestJoin = 10min;
 inline constexpr Duration kWaitToBeListed = 30s;

@@ -65,14 +65,14 @@ std::vector<HotFile> HotNotes::Read() const {
   newest = std::min(newest, WallNow().time_since_epoch().count());
 
   std::vector<std::string> outdated;
-  std::map<catalog::FileId, HotFile> merged;
+  std::map<std::pair<catalog::FileId, uint64_t>, HotFile> merged;
   for (const auto [object, note] : std::views::zip(listed, notes)) {
     if (note.files().empty() || Duration(newest - note.written_at_us()) > kOutdatedAfter) {
       outdated.push_back(object.key);
       continue;
     }
-    for (const HotFile& file : note.files())
-      scan::MergeHeat(file, merged.try_emplace(file.file().id(), file).first->second);
+    for (const HotFile& part : note.files())
+      scan::MergeHeat(part, merged.try_emplace({part.file().id(), part.placement_key()}, part).first->second);
   }
   if (!outdated.empty()) store_.Delete(outdated);
   auto files = std::ranges::to<std::vector>(merged | std::views::values | std::views::as_rvalue);

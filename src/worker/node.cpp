@@ -6,20 +6,17 @@
 #include "base/metrics.h"
 #include "base/take_reply.h"
 #include "base/text.h"
-#include "base/thread_priority.h"
 #include "placement/directory_client.h"
 #include "placement/new_member.h"
 #include "store/database_id.h"
 #include "worker/cache_audit.h"
 #include "worker/cache_keeper.h"
 #include "worker/disk_watch.h"
-#include "worker/handover/join.h"
 #include "worker/handover/owner_warmer.h"
-#include "worker/handover/standbys.h"
 #include "worker/memory.h"
 #include "worker/protocol/services.h"
 #include "worker/scan_service.h"
-#include "worker/warmth.h"
+#include "worker/warmer.h"
 
 namespace varve::worker {
 namespace {
@@ -29,16 +26,14 @@ constexpr Duration kDrainPatience = 3s;
 constexpr Duration kShuffleDrainPatience = 30s;
 constexpr Duration kRetryPause = 250ms;
 constexpr Duration kRosterPoll = 10ms;
-// In and out together. Copying costs about a core for each GB/s, so this takes up to an eighth of a worker.
-constexpr uint64_t kHandoverBytesPerThreadSecond = 128 << 20;
 constexpr Duration kFileNameTimeout = 20s;
 
 exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::ObjectStore> store, net::Caller& caller,
-                          OwnerWarmer& warmer, cache::DiskCache& cache) {
+                          OwnerWarmer& owners, cache::DiskCache& cache) {
   return {.loader = {.scratch_dir = options.dir / "scratch" / "write",
                      .memory_bytes = MemoryShares(options.memory_bytes, options.threads).writes,
                      .threads = options.threads,
-                     .on_file = std::bind_front(&OwnerWarmer::Warm, &warmer)},
+                     .on_file = std::bind_front(&OwnerWarmer::Warm, &owners)},
           .store = std::move(store),
           .new_file_id =
               [&caller](const exec::pb::FileNamer& namer) {
@@ -53,10 +48,13 @@ exec::WorkerWrites Writes(const NodeOptions& options, std::shared_ptr<store::Obj
 // All that needs to know which database the cache belongs to.
 struct Work {
   Work(const NodeOptions& options, std::string database, const std::shared_ptr<store::ObjectStore>& store,
-       net::EventLoop& loop, net::Server& server, Neighbours& neighbours, OwnerWarmer& warmer)
+       net::EventLoop& loop, net::Server& server, Neighbours& neighbours, OwnerWarmer& owners)
       : memory(options.memory_bytes, options.threads),
         caller(options.secret),
-        peers(caller, neighbours),
+        peers(caller, neighbours,
+              [this](std::string_view name, const cache::EntryBlocks& blocks) {
+                return reader.cache().Unpack(name, blocks);
+              }),
         reader({.dir = options.dir / "cache",
                 .capacity_bytes = options.cache_bytes,
                 .memory_bytes = memory.chunks,
@@ -65,18 +63,18 @@ struct Work {
                store),
         audit(reader.cache(), *store),
         keeper(reader.cache(), audit, options.memory_bytes),
-        shelf(reader.cache(), neighbours, options.threads * kHandoverBytesPerThreadSecond,
-              {.on_new_file = std::bind_front(&Warmth::Prepare, &warmth),
-               .on_handed_over = [this](catalog::FileId file, uint64_t bytes) { scans.NoteWarmed(file, bytes); },
-               .queries_wait = [this] { return scans.ShortScansWait(); }}),
-        handover(shelf, neighbours, caller, options.threads),
+        shelf(reader.cache(),
+              {.on_new_file = std::bind_front(&Preparer::PrepareNew, &preparer),
+               .on_handed_over = [this](placement::Key key, uint64_t bytes) { scans.NoteWarmed(key, bytes); },
+               .on_offer = std::bind_front(&Warmer::TakeOffer, &warmer)}),
         executor({EmptiedDir(options.dir / "scratch") / "spill", memory.operators,
-                  Writes(options, store, caller, warmer, reader.cache())},
+                  Writes(options, store, caller, owners, reader.cache())},
                  reader),
-        warmth(executor.residence(), {*store, std::move(database), options.warehouse}, neighbours, peers,
-               options.threads, options.cache_bytes),
+        preparer(executor.residence(), peers, options.threads, options.cache_bytes),
+        warmer(shelf, neighbours, caller, preparer, executor.residence().heat(),
+               {*store, std::move(database), options.warehouse}, options.threads),
         shuffles(server, options.secret, {options.dir / "scratch" / "shuffle", memory.shuffles}, memory.partition),
-        scans(loop, server, executor, peers, shuffles, handover, *store, options.threads,
+        scans(loop, server, executor, peers, shuffles, warmer, *store, options.threads,
               memory.chunks / schedule::kCopyMemoryDivisor),
         disk(options.dir) {
     ServeChunks(server, reader, peers);
@@ -96,9 +94,9 @@ struct Work {
   CacheAudit audit;
   CacheKeeper keeper;
   Shelf shelf;
-  Handover handover;
   exec::Executor executor;
-  Warmth warmth;
+  Preparer preparer;
+  Warmer warmer;
   ShuffleService shuffles;
   ScanService scans;
   DiskWatch disk;
@@ -127,11 +125,11 @@ struct Node::State {
   State(const NodeOptions& options, std::shared_ptr<store::ObjectStore> store)
       : server(std::in_place, loop, options.listen, options.secret),
         neighbours(options.name, options.warehouse),
-        warmer(options.secret),
+        owners(options.secret),
         directory(loop, options.replicas, options.secret,
                   [this](const auto& roster) {
                     neighbours.OnRoster(*roster);
-                    warmer.OnRoster(roster);
+                    owners.OnRoster(roster);
                     has_roster = true;
                   },
                   {std::move(store), options.on_foreign_store,
@@ -146,6 +144,7 @@ struct Node::State {
   // The server's calls use the work.
   ~State() {
     starter = {};
+    if (work) work->warmer.Stop();
     loop.Stop();
     server.reset();
   }
@@ -160,7 +159,7 @@ struct Node::State {
   net::EventLoop loop;
   std::optional<net::Server> server;
   Neighbours neighbours;
-  OwnerWarmer warmer;
+  OwnerWarmer owners;
   placement::DirectoryClient directory;
   placement::pb::Member self;
   std::optional<Work> work;
@@ -182,7 +181,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
       std::string database;
       if (!Persist<Error>("the store", stop, [&] { database = state.database.Adopt(*store); })) return;
       const auto set_up = [&] {
-        state.work.emplace(options, database, store, state.loop, *state.server, state.neighbours, state.warmer);
+        state.work.emplace(options, database, store, state.loop, *state.server, state.neighbours, state.owners);
       };
       // It makes its folders before it serves anything, so it can begin again.
       if (!Persist<std::filesystem::filesystem_error>("the disk", stop, set_up)) return;
@@ -191,18 +190,11 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
       });
       state.working = true;
       state.Announce(placement::pb::Member::WARMING);
-      Work& work = *state.work;
-      Join::Hooks hooks{.on_warm = [&](catalog::FileId file) { work.scans.NoteWarmed(file, 0); },
-                        .on_ready = [&] { state.Announce(placement::pb::Member::READY); },
-                        .fetch =
-                            [&](const auto& wanted, const std::stop_token& ended, const Join::OfFile& on_done) {
-                              work.warmth.FetchNoted(wanted, ended, on_done, /*asks_peers=*/false);
-                            }};
-      Join(work.shelf, state.neighbours, work.handover, work.caller, options.threads, std::move(hooks), stop).Run();
-      if (stop.stop_requested()) return;
-      work.warmth.Start();
-      RunBehindQueries();
-      Standbys(state.work->shelf, state.neighbours, state.work->handover).KeepUntil(stop);
+      const auto on_ready = [&state](bool fills_cache) {
+        state.self.set_fills_cache(fills_cache);
+        state.Announce(placement::pb::Member::READY);
+      };
+      state.work->warmer.Start({[&state](placement::Key key) { state.work->scans.NoteWarmed(key, 0); }, on_ready});
     } catch (const std::exception& error) {
       spdlog::critical("this worker cannot start: {}", error.what());
       std::_Exit(EXIT_FAILURE);
@@ -215,11 +207,11 @@ Node::~Node() = default;
 void Node::Drain() {
   if (!state_->working) return;
   state_->starter = {};
-  state_->work->warmth.Stop();
+  state_->work->warmer.Stop();
   // A draining worker serves its files until it has handed them over, which one that is still cold must not begin.
   if (state_->announced == placement::pb::Member::READY) {
     state_->Announce(placement::pb::Member::DRAINING);
-    state_->work->handover.Leave();
+    state_->work->warmer.Leave();
   }
   state_->work->scans.Drain(kDrainPatience, kShuffleDrainPatience, [&neighbours = state_->neighbours] {
     return !neighbours.view()->staying.Without(neighbours.self()).members().empty();

@@ -25,7 +25,7 @@ void ServeChunks(net::Server& server, cache::ChunkReader& reader, PeerReads& pee
     const cache::ChunkId chunk{
         request.file(), {request.offset(), request.length()}, request.form(), {}, request.old_file_bytes()};
     const auto reads = std::make_shared<cache::ReadContext>();
-    reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers);
+    reads->ask_peer = std::bind_front(&PeerReads::ReadOwn, &peers, 0);
     const cache::Found found = reader.Read(chunk, reads);
     std::string reply;
     reply.reserve(found.bytes.size() + 1);
@@ -48,18 +48,28 @@ std::optional<cache::Found> PeerReads::ReadThrough(const std::string& owner, con
   return cache::Found{cache::Chunk::Of(std::move(*reply)), is_form};
 }
 
-std::optional<cache::Found> PeerReads::ReadOwn(const cache::ChunkId& chunk) {
+std::optional<cache::Found> PeerReads::ReadOwn(placement::Key key, const cache::ChunkId& chunk) {
   pb::HandoverRequest request;
   if (!chunk.form.empty()) request.mutable_read()->add_entries()->set_name(chunk.form);
   request.mutable_read()->add_entries()->set_name(cache::EntryName(chunk));
-  for (const std::string& holder : neighbours_.OtherHolders(chunk.file)) {
+  std::vector<std::string> holders = neighbours_.OtherHolders(key != 0 ? key : chunk.file);
+  // A writer gives a new file to its owner, so that is asked first.
+  const Neighbours::View view = neighbours_.view();
+  const placement::pb::Member* owner = key != 0 ? view->serving.OwnerOf(chunk.file) : nullptr;
+  if (owner != nullptr && owner->name() != neighbours_.self()) {
+    std::erase(holders, owner->address());
+    holders.insert(holders.begin(), owner->address());
+  }
+  for (const std::string& holder : holders) {
     if (!AwaitRoom(holder, chunk.range.length)) continue;
     const absl::Cleanup give_back = [&] { FreeRoom(holder, chunk.range.length); };
     const auto reply = Ask(holder, kHandoverService, request.SerializeAsString(), chunk.range.length);
     pb::Entries found;
     if (!reply || !found.ParseFromString(*reply) || found.entries().empty()) continue;
     pb::Entry& entry = *found.mutable_entries(0);
-    return cache::Found{cache::Chunk::Of(std::move(*entry.mutable_content())), entry.name() == chunk.form};
+    auto blocks = std::make_shared<const cache::EntryBlocks>(std::move(*entry.mutable_blocks()), entry.size());
+    if (std::optional<cache::Chunk> content = unpack_(entry.name(), *blocks))
+      return cache::Found{*std::move(content), entry.name() == chunk.form, false, std::move(blocks)};
   }
   return std::nullopt;
 }
@@ -88,7 +98,7 @@ void PeerReads::FreeRoom(const std::string& holder, uint64_t bytes) {
 std::optional<cache::Found> PeerReads::ReadJoined(const cache::ChunkId& chunk) {
   const Neighbours::View view = neighbours_.view();
   const placement::pb::Member* owner = view->serving.OwnerOf(chunk.file);
-  if (owner == nullptr || owner->name() == neighbours_.self()) return ReadOwn(chunk);
+  if (owner == nullptr || owner->name() == neighbours_.self()) return ReadOwn(0, chunk);
   return ReadThrough(owner->address(), chunk);
 }
 

@@ -19,12 +19,17 @@ namespace varve::worker {
 // the last two, that peer is left alone for a while. Thread-safe.
 class PeerReads {
  public:
-  PeerReads(net::Caller& caller, const Neighbours& neighbours) : caller_(caller), neighbours_(neighbours) {}
+  // As cache::DiskCache::Unpack.
+  using Unpack = std::function<std::optional<cache::Chunk>(std::string_view name, const cache::EntryBlocks&)>;
+
+  PeerReads(net::Caller& caller, const Neighbours& neighbours, Unpack unpack)
+      : caller_(caller), neighbours_(neighbours), unpack_(std::move(unpack)) {}
 
   // Of another worker's file. The owner fetches it if need be, so a warehouse reads each chunk from the store once.
   std::optional<cache::Found> ReadThrough(const std::string& owner, const cache::ChunkId& chunk);
-  // Of this worker's file, from the caches of its owners before or after a resize.
-  std::optional<cache::Found> ReadOwn(const cache::ChunkId& chunk);
+  // For a key that this worker serves, which is 0 if it is the file's ID. It looks into the caches of the key's owners
+  // before or after a resize, and into that of the file's owner. None of them fetches it, or it would be cached twice.
+  std::optional<cache::Found> ReadOwn(placement::Key key, const cache::ChunkId& chunk);
   // Of a joined table's file, for which the coordinator names no owner.
   std::optional<cache::Found> ReadJoined(const cache::ChunkId& chunk);
   // Whether this worker is the file's owner or runner-up. If every thief kept what it stole on its disk, a busy
@@ -54,6 +59,7 @@ class PeerReads {
 
   net::Caller& caller_;
   const Neighbours& neighbours_;
+  const Unpack unpack_;
   std::mutex mutex_;
   std::map<std::string, Peer> peers_;   // Those that were asked lately.
   std::map<std::string, Asked> asked_;  // By the ReadOwn calls that are under way.

@@ -16,6 +16,7 @@
 #include "schedule/thresholds.h"
 #include "store/database_id.h"
 #include "worker/protocol/services.h"
+#include "worker/warmer.h"
 
 namespace varve::worker {
 namespace {
@@ -83,7 +84,8 @@ class ScanService::OpenScan : public schedule::ScanQueue::Attachment, public std
     reads_->ask_peer = [owners = owners_, &peers = service.peers_](const cache::ChunkId& chunk) {
       const std::optional<Owners::Owner> owner = owners->Find(chunk.file);
       if (!owner) return peers.ReadJoined(chunk);
-      if (owner->address.empty()) return peers.ReadOwn(chunk);
+      if (owner->address.empty() || (owner->is_copy && owner->placement_key != 0))
+        return peers.ReadOwn(owner->placement_key, chunk);
       return owner->cold ? std::nullopt : peers.ReadThrough(owner->address, chunk);
     };
     reads_->is_borrowed = [owners = owners_, &peers = service.peers_](catalog::FileId file) {
@@ -225,13 +227,13 @@ class ScanService::TurnUnits : public columns::UnitSource {
 };
 
 ScanService::ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
-                         ShuffleService& shuffles, Handover& handover, store::ObjectStore& store, size_t threads,
+                         ShuffleService& shuffles, Warmer& warmer, store::ObjectStore& store, size_t threads,
                          uint64_t copy_bytes)
     : loop_(loop),
       executor_(executor),
       peers_(peers),
       shuffles_(shuffles),
-      handover_(handover),
+      warmer_(warmer),
       store_(store),
       queue_(*this, shuffles.partition_bytes(), threads, copy_bytes),
       turn_width_(1 / static_cast<double>(threads)),
@@ -320,7 +322,7 @@ void ScanService::ProbeStore(const net::LinkPtr& link) {
 
 void ScanService::Copy(schedule::pb::ToWorker::Copy copy, uint64_t room_bytes) {
   copier_.Submit([this, copy = std::move(copy), room_bytes] {
-    const uint64_t bytes = handover_.Copy(copy.key(), copy.address(), room_bytes, stopping_.get_token());
+    const uint64_t bytes = warmer_.Copy(copy.key(), copy.address(), room_bytes, stopping_.get_token());
     const std::lock_guard lock(mutex_);
     queue_.Copied(bytes, Now());
     KeepHeartbeat();
@@ -344,11 +346,6 @@ bool ScanService::HasSlowUnit() {
   constexpr Duration kSlowUnit = 2s;
   const std::lock_guard lock(mutex_);
   return threads_.AnyInOneUnitSince(Now() - kSlowUnit);
-}
-
-bool ScanService::ShortScansWait() {
-  const std::lock_guard lock(mutex_);
-  return queue_.has_runnable(schedule::Lane::kShort);
 }
 
 void ScanService::FreeUnlocked(schedule::Lane lane, std::shared_ptr<void> garbage) {

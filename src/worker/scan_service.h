@@ -12,7 +12,6 @@
 #include "net/server.h"
 #include "schedule/scan_queue.h"
 #include "store/object_store.h"
-#include "worker/handover/handover.h"
 #include "worker/parking.h"
 #include "worker/peer_reads.h"
 #include "worker/scan_threads.h"
@@ -21,12 +20,13 @@
 
 namespace varve::worker {
 
+class Warmer;
+
 // Runs a ScanQueue on real links, threads and files. Destroy it after `loop` has stopped.
 class ScanService : schedule::ScanQueue::Effects {
  public:
   ScanService(net::EventLoop& loop, net::Server& server, exec::Executor& executor, PeerReads& peers,
-              ShuffleService& shuffles, Handover& handover, store::ObjectStore& store, size_t threads,
-              uint64_t copy_bytes);
+              ShuffleService& shuffles, Warmer& warmer, store::ObjectStore& store, size_t threads, uint64_t copy_bytes);
   ~ScanService() override;
 
   // Returns when the batches in hand are sent and coordinators have ended their scans, or after `patience`. While it
@@ -35,7 +35,6 @@ class ScanService : schedule::ScanQueue::Effects {
   void Drain(Duration patience, Duration patience_with_outputs, const std::function<bool()>& has_heirs);
   // Queries may use this file here, though another worker owns it. `bytes` count against the room for copies.
   void NoteWarmed(catalog::FileId file, uint64_t bytes);
-  bool ShortScansWait();
   void SetStalled(bool stalled);
   // Whether a thread has been in one unit for seconds.
   bool HasSlowUnit();
@@ -71,7 +70,7 @@ class ScanService : schedule::ScanQueue::Effects {
   exec::Executor& executor_;
   PeerReads& peers_;
   ShuffleService& shuffles_;
-  Handover& handover_;
+  Warmer& warmer_;
   store::ObjectStore& store_;
 
   QueueLock mutex_;

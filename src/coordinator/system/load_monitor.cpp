@@ -19,6 +19,7 @@ struct Staff {
   uint32_t workers = 0;
   uint64_t threads = 0;
   uint64_t mark = 0;  // This changes when a worker comes, goes or starts again.
+  bool fills_caches = false;
 };
 
 std::map<std::string, Staff> ReadyStaff(const placement::Roster& roster) {
@@ -28,6 +29,7 @@ std::map<std::string, Staff> ReadyStaff(const placement::Roster& roster) {
     ++staff[member.warehouse()].workers;
     staff[member.warehouse()].threads += member.threads();
     staff[member.warehouse()].mark += placement::UniqueIncarnation(member);
+    staff[member.warehouse()].fills_caches |= member.fills_cache();
   }
   return staff;
 }
@@ -42,6 +44,7 @@ schedule::Phase PhaseOf(const catalog::pb::Warehouse& warehouse, Staff staff, Du
   const bool lacks_workers = warehouse.size() == 0 || staff.workers < warehouse.size();
   if (warehouse.suspend_after_us() > 0 && lacks_workers && staffed_for < schedule::kWaitForAllResumed)
     return schedule::Phase::kResuming;
+  if (staff.fills_caches) return schedule::Phase::kFilling;
   return unchanged_for < schedule::kLongestColdStart ? schedule::Phase::kNew : schedule::Phase::kSettled;
 }
 

@@ -38,10 +38,10 @@ void Neighbours::SetPredecessors(const placement::WorkerSet& predecessors) {
   joined_ = Now();
 }
 
-std::vector<std::string> Neighbours::OtherHolders(catalog::FileId file) const {
+std::vector<std::string> Neighbours::OtherHolders(placement::Key key) const {
   static const placement::WorkerSet nobody;
   const std::lock_guard lock(mutex_);
-  return placement::OtherHolders(file, self_, *view_, Now() - joined_ < kAskPredecessorsFor ? predecessors_ : nobody);
+  return placement::OtherHolders(key, self_, *view_, Now() - joined_ < kAskPredecessorsFor ? predecessors_ : nobody);
 }
 
 }  // namespace varve::worker

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "placement/scan_keys.h"
 #include "placement/warehouse_view.h"
 
 namespace varve::worker {
@@ -29,7 +30,7 @@ class Neighbours {
 
   // For a while, misses ask the earlier owners among these.
   void SetPredecessors(const placement::WorkerSet& predecessors);
-  std::vector<std::string> OtherHolders(catalog::FileId file) const;
+  std::vector<std::string> OtherHolders(placement::Key key) const;
 
  private:
   const std::string self_;

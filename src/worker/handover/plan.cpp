@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "cache/entry_name.h"
-#include "cache/heat.h"
 
 namespace varve::worker {
 namespace {
@@ -20,9 +19,7 @@ constexpr uint64_t kSmallEntryBytes = 16 << 10;
 // A standby is worth as much as an entry of the worker's own with one part in so many of its uses.
 constexpr uint32_t kStandbyWorthDivisor = 4;
 
-bool IsHot(const pb::Entry& entry) { return cache::Heat{entry.uses()}.hot(); }
-
-double BytesRead(const pb::Entry& entry) { return static_cast<double>(entry.size()) * entry.uses(); }
+bool IsHot(const pb::Entry& entry) { return HeatOf(entry).hot(); }
 
 }  // namespace
 
@@ -36,12 +33,12 @@ bool Hotter(const pb::Entry& a, const pb::Entry& b) {
   return std::pair(a.joined() && IsHot(a), a.uses()) > std::pair(b.joined() && IsHot(b), b.uses());
 }
 
-bool IsInUse(const pb::Entry& entry) { return entry.uses() > cache::Heat::kHotUses; }
+cache::Heat HeatOf(const pb::Entry& entry) { return {entry.uses(), entry.joined(), entry.placement_key()}; }
 
 void DropUnused(std::vector<Move>& moves) {
   if (std::ranges::all_of(moves, [](const Move& move) { return move.entry.uses() < kUsesThatShowTraffic; })) return;
   std::erase_if(moves, [&](const Move& move) {
-    return !move.entry.joined() && !IsInUse(move.entry) && move.entry.size() > kSmallEntryBytes;
+    return !move.entry.joined() && !HeatOf(move.entry).in_use() && move.entry.size() > kSmallEntryBytes;
   });
 }
 
@@ -82,53 +79,33 @@ void GroupByFile(std::vector<Move>& moves) {
                            [&](const Move& move) { return move.entry.joined() ? 0 : 1 + places.at(file_of(move)); });
 }
 
-JoinProgress::JoinProgress(std::span<const Move> hot, std::span<const Move> lacking) {
-  for (const Move& move : hot) all_reads_ += move.entry.joined() ? 0 : BytesRead(move.entry);
-  for (const Move& move : lacking) {
-    File& file = lacking_[KeyOf(move.entry)];
-    ++file.entries;
-    file.reads += BytesRead(move.entry);
-    lacking_reads_ += BytesRead(move.entry);
+KeyProgress::KeyProgress(std::span<const Move> moves) {
+  for (const Move& move : moves) ++moves_left_[KeyOf(move.entry)];
+}
+
+std::vector<placement::Key> KeyProgress::NoteMade(const pb::Entries& entries) {
+  std::vector<placement::Key> warm;
+  for (const pb::Entry& entry : entries.entries()) {
+    if (--moves_left_.at(KeyOf(entry)) == 0) warm.push_back(KeyOf(entry));
   }
-}
-
-bool JoinProgress::Claim(catalog::FileId file, Source source) {
-  const auto found = lacking_.find(file);
-  if (found == lacking_.end()) return false;
-  if (!found->second.source) found->second.source = source;
-  return found->second.source == source;
-}
-
-bool JoinProgress::NotePulled(const pb::Entry& entry) {
-  if (--lacking_.at(KeyOf(entry)).entries > 0) return false;
-  NoteFetched(KeyOf(entry));
-  return true;
-}
-
-void JoinProgress::NoteFetched(catalog::FileId file) {
-  if (const auto done = lacking_.extract(file)) lacking_reads_ -= done.mapped().reads;
+  return warm;
 }
 
 MoveQueue::MoveQueue(std::vector<Move> moves) {
   for (size_t place = 0; Move& move : moves) by_peer_[move.peer].emplace_back(place++, std::move(move.entry));
 }
 
-std::optional<MoveQueue::Batch> MoveQueue::Next(const Filter& is_wanted) {
-  while (!by_peer_.empty()) {
-    const auto first =
-        std::ranges::min_element(by_peer_, {}, [](const auto& peer) { return peer.second.front().first; });
-    Batch batch{first->first};
-    auto& waiting = first->second;
-    for (; batch.bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
-      pb::Entry& entry = waiting.front().second;
-      if (is_wanted && !is_wanted(entry)) continue;
-      batch.bytes += entry.size();
-      *batch.entries.add_entries() = std::move(entry);
-    }
-    if (waiting.empty()) by_peer_.erase(first);
-    if (!batch.entries.entries().empty()) return batch;
+std::optional<MoveQueue::Batch> MoveQueue::Next() {
+  if (by_peer_.empty()) return std::nullopt;
+  const auto first = std::ranges::min_element(by_peer_, {}, [](const auto& peer) { return peer.second.front().first; });
+  Batch batch{first->first};
+  auto& waiting = first->second;
+  for (; batch.bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
+    batch.bytes += DiskBytesOf(waiting.front().second);
+    *batch.entries.add_entries() = std::move(waiting.front().second);
   }
-  return std::nullopt;
+  if (waiting.empty()) by_peer_.erase(first);
+  return batch;
 }
 
 }  // namespace varve::worker

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "cache/heat.h"
 #include "catalog/ids.h"
 #include "placement/scan_keys.h"
 #include "schedule/thresholds.h"
@@ -27,8 +28,10 @@ inline constexpr uint64_t kBatchBytes = schedule::kTransferBatchBytes;
 // A standby's owner shows that it is still hot by offering it again.
 inline constexpr Duration kOfferAgainAfter = 2min;
 
-// An entry, and the address of the worker that it comes from or goes to.
+// An entry, and the address of the worker that it comes from.
 struct Move {
+  static constexpr std::string_view kOwnDisk = "";
+
   std::string peer;
   pb::Entry entry;
 };
@@ -42,8 +45,7 @@ uint64_t DiskBytesOf(const pb::Entry& entry);
 // Joined tables before all else, since every query on them waits for them.
 bool Hotter(const pb::Entry& a, const pb::Entry& b);
 
-// Entries that were merely restored after a restart, or that are standbys, count as hot but are not in use.
-bool IsInUse(const pb::Entry& entry);
+cache::Heat HeatOf(const pb::Entry& entry);
 
 // Drops large entries that are not in use, if others are used a lot. Their holder still serves a miss.
 void DropUnused(std::vector<Move>& moves);
@@ -97,38 +99,19 @@ std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room);
 // must be hottest first, and so will the files be.
 void GroupByFile(std::vector<Move>& moves);
 
-// The files that a joining worker lacks, and where each is coming from.
-class JoinProgress {
+// Says when the last move of each key has been made.
+class KeyProgress {
  public:
-  enum class Source { kPeers, kStore };
+  explicit KeyProgress(std::span<const Move> moves);
 
-  // Of the `hot` entries of its files, it is to get `lacking`.
-  JoinProgress(std::span<const Move> hot, std::span<const Move> lacking);
-
-  // The first to ask gets the whole file.
-  bool Claim(catalog::FileId file, Source source);
-  // Says whether that was its file's last.
-  bool NotePulled(const pb::Entry& entry);
-  void NoteFetched(catalog::FileId file);
-
-  // Whether queries would find nearly all the bytes that they read.
-  bool is_nearly_warm() const { return lacking_reads_ < kNegligibleShare * all_reads_; }
+  // Gives the keys that are warm now that these have come.
+  std::vector<placement::Key> NoteMade(const pb::Entries& entries);
 
  private:
-  static constexpr double kNegligibleShare = 0.02;
-
-  struct File {
-    size_t entries = 0;
-    double reads = 0;  // In bytes.
-    std::optional<Source> source;
-  };
-
-  std::map<catalog::FileId, File> lacking_;
-  double all_reads_ = 0;
-  double lacking_reads_ = 0;
+  std::map<placement::Key, size_t> moves_left_;
 };
 
-// Deals moves out in batches of about kBatchBytes, each for the peer with the earliest move left.
+// Deals moves out in batches of about kBatchBytes on the disk, each for the peer with the earliest move left.
 class MoveQueue {
  public:
   struct Batch {
@@ -139,18 +122,16 @@ class MoveQueue {
 
   explicit MoveQueue(std::vector<Move> moves);
 
-  // Drops the moves that are not wanted when their turn comes. An empty filter wants all.
-  using Filter = std::function<bool(const pb::Entry&)>;
-  std::optional<Batch> Next(const Filter& is_wanted = {});
+  std::optional<Batch> Next();
   void GiveUp(const std::string& peer) { by_peer_.erase(peer); }
-  auto peers() const { return by_peer_ | std::views::keys; }
 
  private:
   std::map<std::string, std::deque<std::pair<size_t, pb::Entry>>> by_peer_;  // With their places in the order.
 };
 
 // How many bytes a transfer may have on their way. It takes what the link has to spare: more while batches come back
-// quickly, and less once they queue behind each other or behind anything else.
+// quickly, and less once they queue behind each other or behind anything else. But one batch is always under way,
+// so however busy the link is, a transfer gets a share of it.
 class TransferWindow {
  public:
   bool HasRoom() const { return under_way_ < limit_; }
@@ -164,23 +145,6 @@ class TransferWindow {
  private:
   uint64_t under_way_ = 0;
   uint64_t limit_ = 1;
-};
-
-// Spaces transfers out to a rate. Idle time earns no burst.
-class Pacer {
- public:
-  explicit Pacer(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
-
-  // When these bytes may move.
-  Instant Book(uint64_t bytes, Instant now) {
-    const Instant start = std::max(now, free_at_);
-    free_at_ = start + Duration(1s) * bytes / bytes_per_second_;
-    return start;
-  }
-
- private:
-  const uint64_t bytes_per_second_;
-  Instant free_at_;
 };
 
 }  // namespace varve::worker

@@ -16,7 +16,8 @@ class HeatMapTest : public ::testing::Test {
     catalog::pb::DataFile file;
     file.set_id(id);
     file.set_row_groups(kRowGroups);
-    for (int i = 0; i < times * kRowGroups; ++i) heat.NoteRead(file, kKind, column, "BIGINT", 1, [] { return 1000; });
+    for (int i = 0; i < times * kRowGroups; ++i)
+      heat.NoteRead(file, kKind, column, "BIGINT", {static_cast<uint32_t>(i % kRowGroups)}, [] { return 1000; });
   }
 
   std::set<catalog::FileId> Hot() const {
@@ -43,6 +44,19 @@ TEST_F(HeatMapTest, FilesCoolOnlyWhileOthersAreRead) {
     heat.Cool();
   }
   EXPECT_EQ(Hot(), std::set<catalog::FileId>({2}));
+}
+
+TEST_F(HeatMapTest, EachKeyHasTheRowGroupsThatWereReadUnderIt) {
+  catalog::pb::DataFile file;
+  file.set_id(1);
+  file.set_row_groups(100);
+  for (const HeatMap::Read read : {HeatMap::Read{9, 77}, {8, 77}, {9, 77}, {50, 78}, {51, 78}})
+    heat.NoteRead(file, kKind, 1, "BIGINT", read, [] { return 1000; });
+  const std::vector<pb::HotFile> hot = heat.HotFiles();
+  ASSERT_EQ(hot.size(), 1);
+  EXPECT_EQ(KeyOf(hot[0]), 77);
+  EXPECT_EQ(RowGroupsOf(hot[0]), (std::vector{8U, 9U}));
+  EXPECT_EQ(BytesOf(hot[0]), 20);
 }
 
 TEST_F(HeatMapTest, AKindsHotColumnsAreThoseOfManyOfItsFiles) {

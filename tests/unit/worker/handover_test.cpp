@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "cache/entry_name.h"
-#include "worker/handover/shelf.h"
+#include "worker/handover/offers.h"
 
 namespace varve::worker {
 namespace {
@@ -100,34 +100,35 @@ TEST(HandoverPlan, AFullCacheTakesTheHottestStandbys) {
   EXPECT_FALSE(thrashing.Take(1000, 1));
 }
 
-TEST(HandoverPlan, EachFileOfAJoinHasOneSourceAndCountsByItsUses) {
-  using Source = JoinProgress::Source;
-  const auto move = [](catalog::FileId file, const char* part, uint32_t uses) {
-    return MoveOf("a", cache::EntryName(cache::EntryKind::kColumn, file, part), 10, uses);
+TEST(HandoverPlan, AKeyIsWarmWithItsLastMove) {
+  const auto move = [](catalog::FileId file, placement::Key key) {
+    Move one = MoveOf("a", cache::EntryName(cache::EntryKind::kColumn, file, ""), 10, 5);
+    one.entry.set_placement_key(key);
+    return one;
   };
-  const std::vector hot = {move(1, "a", 500), move(1, "b", 500), move(2, "a", 500), move(3, "a", 3)};
-  EXPECT_TRUE(JoinProgress(hot, std::span(hot).last(1)).is_nearly_warm());
-
-  JoinProgress progress(hot, hot);
-  EXPECT_TRUE(progress.Claim(2, Source::kStore));
-  EXPECT_FALSE(progress.Claim(9, Source::kStore));
-  const auto claim = [&](const pb::Entry& entry) { return progress.Claim(KeyOf(entry), Source::kPeers); };
-  EXPECT_EQ(MoveQueue(hot).Next(claim).value_or(MoveQueue::Batch()).entries.entries_size(), 3);
-  EXPECT_FALSE(progress.Claim(1, Source::kStore));
-  EXPECT_FALSE(progress.NotePulled(hot[0].entry));
-  EXPECT_TRUE(progress.NotePulled(hot[1].entry));
-  EXPECT_FALSE(progress.is_nearly_warm());
-  progress.NoteFetched(2);
-  EXPECT_TRUE(progress.is_nearly_warm());
+  const std::vector moves = {move(1, 9), move(2, 9), move(2, 0)};
+  KeyProgress progress(moves);
+  const auto make = [&](size_t index) {
+    pb::Entries entries;
+    *entries.add_entries() = moves[index].entry;
+    return progress.NoteMade(entries);
+  };
+  EXPECT_TRUE(make(1).empty());
+  EXPECT_EQ(make(2), std::vector<placement::Key>{2});
+  EXPECT_EQ(make(0), std::vector<placement::Key>{9});
 }
 
-TEST(HandoverPlan, PacesToTheRateWithoutSavingUp) {
-  Pacer pacer(1000);
-  const Instant start(1h);
-  EXPECT_EQ(pacer.Book(500, start), start);
-  EXPECT_EQ(pacer.Book(100, start), start + 500ms);
-  EXPECT_EQ(pacer.Book(1000, start + 1min), start + 1min);
-  EXPECT_EQ(pacer.Book(1, start + 1min), start + 61s);
+TEST(OfferInbox, AHolderIsAwaitedUntilItsOffersHaveBeenWorkedThrough) {
+  OfferInbox inbox;
+  pb::Entries offer;
+  offer.add_entries();
+  EXPECT_TRUE(inbox.Add("a", offer));
+  EXPECT_FALSE(inbox.Add("b", {}));
+  EXPECT_EQ(inbox.Take({}).size(), 1);
+  EXPECT_TRUE(inbox.Add("a", {}));
+  inbox.Add("b", offer);
+  EXPECT_EQ(inbox.Take({}).at(0).peer, "b");
+  EXPECT_FALSE(inbox.Add("a", {}));
 }
 
 struct Side {
@@ -139,8 +140,7 @@ struct Side {
 
   ScratchDir dir;
   cache::DiskCache cache{{.dir = dir.path(), .capacity_bytes = 1 << 20, .spare_disk_bytes = 0}};
-  Neighbours neighbours{"self", "main"};
-  Shelf shelf{cache, neighbours, 1 << 30};
+  Shelf shelf{cache};
 };
 
 // Of a kind that handover has never heard of.
@@ -197,27 +197,28 @@ TEST(Shelf, DeclinesWhatItHasOnDiskAndEverythingOnceItLeaves) {
   side.cache.Put(NameOf(1), cache::Chunk::Of("x"));
   side.cache.KeepInMemory(NameOf(2), cache::Chunk::Of("x"));
   pb::HandoverRequest request;
-  for (const catalog::FileId file : {1, 2})
-    *request.mutable_offer()->add_entries() = MoveOf("", NameOf(file), 1, 5).entry;
-  const pb::Entries wanted = side.Ask(request);
-  ASSERT_EQ(wanted.entries_size(), 1);
-  EXPECT_EQ(wanted.entries(0).name(), NameOf(2));
+  request.mutable_offer();
+  side.Ask(request);
+  EXPECT_EQ(NamesOf(side.shelf.Choose({MoveOf("a", NameOf(1), 1, 5), MoveOf("a", NameOf(2), 1, 5)}, 1)),
+            Names{"a:" + NameOf(2)});
   side.shelf.Close();
   EXPECT_THROW(side.Ask(request), Error);
 }
 
-// As a worker that leaves does. Gives the bytes of content that were sent.
+// As after an offer of everything. Gives the bytes that were sent for blocks, without their tables.
 uint64_t GiveAll(Side& giver, Side& heir, bool is_standby = false) {
-  pb::HandoverRequest request;
-  request.set_is_standby(is_standby);
+  std::vector<Move> offered;
   for (const pb::Entry& entry : giver.shelf.List([](catalog::FileId, cache::Heat) { return true; }))
-    *request.mutable_offer()->add_entries() = entry;
-  pb::Entries wanted = heir.Ask(request);
-  giver.shelf.TakeOut(wanted);
-  *request.mutable_give() = wanted;
-  heir.Ask(request);
+    offered.push_back({"giver", entry});
+  pb::HandoverRequest request;
+  request.mutable_pull();
+  for (const Move& move : is_standby ? heir.shelf.ChooseSpare(offered) : heir.shelf.Choose(offered, 1))
+    *request.mutable_pull()->add_entries() = move.entry;
+  pb::Entries come = giver.Ask(request);
   uint64_t bytes = 0;
-  for (const pb::Entry& entry : wanted.entries()) bytes += entry.content().size();
+  for (const pb::Entry& entry : come.entries()) bytes += entry.blocks().size() - cache::BlockTableBytes(entry.size());
+  for (const Move& move : heir.shelf.Present(offered)) *come.add_entries() = move.entry;
+  heir.shelf.PutIn(come, is_standby);
   return bytes;
 }
 
@@ -267,34 +268,46 @@ TEST(Shelf, ANewNoteOfAFilesOrderReplacesAnOldOne) {
   EXPECT_EQ(runner_up.cache.Get(name).value_or(cache::Chunk()).bytes, "new");
 }
 
-TEST(Shelf, APullThatYieldsWaitsForALullButNotForEver) {
-  Side side;
-  int looks = 0;
-  int busy_for = 2;
-  Shelf shelf(side.cache, side.neighbours, 1 << 30, {.queries_wait = [&] { return ++looks <= busy_for; }});
+TEST(Shelf, BlocksThatAreDamagedOrOfAnotherNameOrDatabaseAreNotKept) {
+  Side holder;
+  holder.cache.Adopt(NameOf(1), std::string(40'000, 'x'), {9});
   pb::HandoverRequest request;
-  request.mutable_pull();
-  shelf.Answer(request.SerializeAsString());
-  EXPECT_EQ(looks, 0);
-  request.set_yields(true);
-  for (const int times : {0, INT_MAX}) {
-    busy_for = times;
-    shelf.Answer(request.SerializeAsString());
+  request.mutable_pull()->add_entries()->set_name(NameOf(1));
+  const pb::Entries sound = holder.Ask(request);
+  const std::vector<std::function<void(pb::Entry&)>> harms = {
+      [](pb::Entry& entry) { entry.mutable_blocks()->at(20'000) ^= 1; },
+      [](pb::Entry& entry) { entry.mutable_blocks()->at(1) ^= 1; },
+      [](pb::Entry& entry) { entry.mutable_blocks()->pop_back(); },
+      [](pb::Entry& entry) { entry.set_size(entry.size() - 1); },
+      [](pb::Entry& entry) { entry.set_size(uint64_t{1} << 60); },
+      [](pb::Entry& entry) { entry.set_name(NameOf(2)); }};
+  Side heir;
+  for (const auto& harm : harms) {
+    pb::Entries harmed = sound;
+    pb::Entry& entry = *harmed.mutable_entries(0);
+    harm(entry);
+    heir.shelf.PutIn(harmed);
+    EXPECT_EQ(heir.cache.disk_bytes(), 0);
+    EXPECT_FALSE(heir.cache.Unpack(entry.name(), {entry.blocks(), entry.size()}));
   }
-  EXPECT_GT(looks, 1);
+  const ScratchDir dir;
+  cache::DiskCache foreign({.dir = dir.path(), .capacity_bytes = 1 << 20, .spare_disk_bytes = 0, .scope = "other"});
+  Shelf(foreign).PutIn(sound);
+  EXPECT_EQ(foreign.disk_bytes(), 0);
+  heir.shelf.PutIn(sound);
+  EXPECT_EQ(heir.cache.disk_bytes(), holder.cache.disk_bytes());
 }
 
-TEST(Shelf, ASaturatedSourceDoesNotPassForASlowLink) {
-  Side side;
-  Shelf shelf(side.cache, side.neighbours, 1 << 30, {.queries_wait = [] { return true; }});
-  for (const bool pulls : {true, false}) {
-    pb::HandoverRequest request;
-    pulls ? request.mutable_pull() : request.mutable_give();
-    request.set_yields(true);
-    pb::Entries reply;
-    ASSERT_TRUE(reply.ParseFromString(shelf.Answer(request.SerializeAsString())));
-    EXPECT_GE(Duration(reply.busy_us()), schedule::kLongestYield);
-  }
+TEST(Shelf, AReplacementIsToldOfStandbysWithTheirOwnersUses) {
+  Side owner;
+  Side runner_up;
+  owner.cache.Adopt(NameOf(1), "x", {100});
+  GiveAll(owner, runner_up, /*is_standby=*/true);
+  pb::HandoverRequest request;
+  request.mutable_list()->set_key(1);
+  const pb::Entries listed = runner_up.Ask(request);
+  ASSERT_EQ(listed.entries_size(), 1);
+  EXPECT_EQ(listed.entries(0).uses(), 100);
 }
 
 TEST(Shelf, AStandbyEntersAFullCacheAndOutlastsItsTraffic) {
@@ -313,7 +326,7 @@ TEST(Shelf, AStandbyEntersAFullCacheAndOutlastsItsTraffic) {
     read_others(30);
   }
   EXPECT_EQ(runner_up.cache.TierOf(NameOf(1)), cache::DiskCache::Tier::kDisk);
-  EXPECT_EQ(runner_up.cache.HeatOnDisk(NameOf(1)).uses, cache::Heat::kHotUses);
+  EXPECT_FALSE(runner_up.cache.HeatOnDisk(NameOf(1)).hot());
 }
 
 TEST(Shelf, CoolingLetsNewFavouritesOvertakeOldOnes) {
