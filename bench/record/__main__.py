@@ -2,7 +2,8 @@
 
 It loads each portal and lets the database settle under traffic. Each run then starts from a copy of that database, and
 measures a closed loop, the same without reuse, and open loops at falling rates until one holds. A run with a wrong
-answer has no figures. docs/performance.md describes the method.
+answer has no figures. With events, a run is one open loop through resizes, losses or a restart instead.
+docs/performance.md describes the method.
 """
 
 import fcntl
@@ -14,7 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from bench.harness.sender import allow_many_connections
-from bench.record import figures, phases
+from bench.record import figures, motion, phases
 from bench.record.options import parse_arguments
 from bench.record.portals import PORTALS, Portal
 from bench.record.saved import Saved
@@ -42,7 +43,8 @@ def run_portal(portal: Portal, options: Namespace) -> list[dict[str, str]]:
                 phases.settle(portal, folder, options)
         columns = []
         for seed in range(options.seed, options.seed + options.runs):
-            column, details = phases.measure(portal, Saved.read(folder), seed, options)
+            measure = motion.measure if options.in_motion else phases.measure
+            column, details = measure(portal, Saved.read(folder), seed, options)
             print(details, flush=True)
             columns.append(column)
         return columns

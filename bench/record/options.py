@@ -7,6 +7,7 @@ import random
 from pathlib import Path
 
 from bench.record.portals import PORTALS
+from bench.retail import events
 
 SIZES: dict[str, dict[str, object]] = {
     "full": {},
@@ -44,6 +45,11 @@ def parse_arguments(description: str) -> argparse.Namespace:
     add("--hold", type=float, default=300, help="for how long a rate must hold; 0 leaves the open loop out")
     add("--search", type=float, default=math.inf, help="no further rate is tried once the open loops took so long")
 
+    add = parser.add_argument_group("One open loop at --rate through events, in place of a run's phases").add_argument
+    add("--events", type=events.event, nargs="+", default=[], help="such as 30:size=12 60:kill 90:wipe 120:pause=20")
+    add("--churn", action="store_true", help="a resize by half every 2 minutes, and a lost disk or a pause every 5")
+    add("--restart", choices=["cold", "disks"], help="begin just after all has restarted, without or with the caches")
+
     add = parser.add_argument_group("The setting").add_argument
     add("--lines", type=lambda text: int(float(text)), default=200_000_000)
     add("--weekly-files", action=argparse.BooleanOptionalAction, default=False, help="cut any chosen order by weeks")
@@ -62,6 +68,11 @@ def parse_arguments(description: str) -> argparse.Namespace:
 
     parser.set_defaults(**SIZES[parser.parse_args().size])
     options = parser.parse_args()
+    options.in_motion = bool(options.events or options.churn or options.restart)
+    if options.in_motion and not (options.rate and options.hold):
+        parser.error("events need a --rate, and last for --hold seconds")
+    if not all(0 <= event.second < options.hold for event in options.events):
+        parser.error("each event must fall within --hold")
     allowed = os.sched_getaffinity(0)
     options.cores = options.cores or sorted(allowed)[:16]
     if not allowed.issuperset(options.cores):

@@ -51,7 +51,7 @@ def beside_writes(cluster: Cluster, portal: Portal, saved: Saved, seed: int, opt
     users = portal.users(seed, saved.first_version, saved.writes)
     loop = Loop(Varve(tuple(cluster.dsns)), users, str(seed), options.clients, options.seconds)
     rows = saved.folder / "rows"
-    rows.mkdir()
+    rows.mkdir(exist_ok=True)
     with pinned(options.client_cores), writing(cluster, portal.make_write, periods_s, seed, rows, saved.writes):
         yield replace(loop, senders=options.senders, kept_share=options.kept_share)
 

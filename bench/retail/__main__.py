@@ -4,11 +4,8 @@ import argparse
 import math
 import os
 import tempfile
-import time
 from collections import Counter
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -17,7 +14,7 @@ from bench.harness.portal import checks, costs
 from bench.harness.portal.traffic import Loop, Reply, Traffic, drive
 from bench.harness.portal.writes import Write, writing
 from bench.harness.sender import allow_many_connections
-from bench.harness.varve_cluster import Usage, Varve, new_cluster, watch_usage
+from bench.harness.varve_cluster import Varve, new_cluster, watch_usage
 from bench.hosts.meters import add_metrics_arguments, meters_of
 from bench.hosts.rig import RemoteCluster
 from bench.retail import events, local, oracle, peer, remote
@@ -90,16 +87,8 @@ def run(cluster: Cluster, portal: Portal, options: argparse.Namespace) -> Traffi
         most_ad_hoc=options.most_ad_hoc,
     )
 
-    @contextmanager
-    def with_events() -> Iterator[Usage]:
-        watch = remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster)
-        with ThreadPoolExecutor(max(len(options.events), 1)) as chores, watch as usage:
-            happening = [chores.submit(events.bring_about, one, cluster, time.monotonic()) for one in options.events]
-            yield usage
-        for event in happening:
-            print(event.result())
-
-    return drive(loop, with_events())
+    watch = remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster)
+    return drive(loop, events.during(options.events, cluster, watch))
 
 
 def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
