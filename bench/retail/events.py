@@ -53,7 +53,7 @@ class Kill:
         lost = cluster.dir / f"lost-cache-{self.second}"
         if self.loses_disk:
             cluster.pause(node.name)  # The replacement starts too soon for the cache to go afterwards.
-            (node.dir / "cache").rename(lost)
+            (node.dir / "data" / "cache").rename(lost)
         cluster.kill(node.name)
         shutil.rmtree(lost, ignore_errors=True)
         wait_until(lambda: cluster.node(node.name).pid not in (None, node.pid), "a replacement")

@@ -98,7 +98,8 @@ Entry WriteCodes(Header header, T* values, const Validity& validity, std::invoca
   for (uint32_t first = 0; first < rows; first += kZoneRows) {
     const uint32_t end = std::min(first + kZoneRows, rows);
     Zone& zone = zones[first / kZoneRows];
-    for (uint32_t row = first; row < end; row += 64) zone.nulls += std::popcount(~validity[row / 64]);
+    for (uint32_t row = first; row < end && header.nulls != 0; row += 64)
+      zone.nulls += std::popcount(~validity[row / 64]);
     zone.min_code = UINT64_MAX;
     if (zone.nulls == end - first) continue;
     // The NULLs before the zone's first value repeat one from outside it.

@@ -58,7 +58,7 @@ bool HasCodes(Encoding::type encoding) {
   return encoding == Encoding::RLE_DICTIONARY || encoding == Encoding::PLAIN_DICTIONARY;
 }
 
-// These two read the values of a page. Each function is false if it cannot.
+// These three read the values of a page. Each function is false if it cannot.
 template <typename T>
 class Integers {
  public:
@@ -83,6 +83,18 @@ class Integers {
 
  private:
   std::vector<Word> dictionary_;
+};
+
+class Booleans {
+ public:
+  using Word = uint8_t;
+  static constexpr bool kNeedsDictionary = false;
+
+  static bool ReadDictionary(std::string_view /*page*/, size_t /*count*/) { return false; }
+  static bool Read(Encoding::type encoding, std::string_view page, std::span<Word> out) {
+    return encoding == Encoding::PLAIN && DecodeBooleans(page, out);
+  }
+  static std::span<const std::string_view> texts() { return {}; }
 };
 
 class Texts {
@@ -192,6 +204,8 @@ std::optional<cache::Chunk> MakeFormDirectly(std::string_view pages, const Chunk
     return Convert<Integers<uint32_t>>({pages, chunk}, LogicalType::INTEGER, rows);
   if (stored.parquet_type == Physical::INT64 && KeepsItsNumbers(stored, type))
     return Convert<Integers<uint64_t>>({pages, chunk}, LogicalType::BIGINT, rows);
+  if (stored.parquet_type == Physical::BOOLEAN && type.id() == LogicalTypeId::BOOLEAN)
+    return Convert<Booleans>({pages, chunk}, type, rows);
   if (stored.parquet_type == Physical::BYTE_ARRAY && stored.type == type && type.id() == LogicalTypeId::VARCHAR) {
     return Convert<Texts>({pages, chunk}, type, rows);
   }

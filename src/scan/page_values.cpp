@@ -189,6 +189,19 @@ bool DecodeFlags(std::string_view page, size_t first, size_t count, std::span<ui
   return ForEachStretch(page, 1, count, on_run, on_packed);
 }
 
+bool DecodeBooleans(std::string_view page, std::span<uint8_t> out) {
+  if (page.size() < PackedBytes(out.size(), 1)) return false;
+  const size_t whole = out.size() / kGroup;
+  for (size_t group = 0; group < whole; ++group) {
+    // Each byte of the word gets its own bit, which the addition then carries to that byte's highest.
+    const uint64_t spread = (static_cast<uint8_t>(page[group]) * 0x0101010101010101U) & 0x8040201008040201U;
+    const uint64_t bytes = ((spread + 0x7f7f7f7f7f7f7f7fU) >> 7) & 0x0101010101010101U;
+    std::memcpy(&out[group * kGroup], &bytes, sizeof bytes);
+  }
+  for (size_t i = whole * kGroup; i < out.size(); ++i) out[i] = (page[whole] >> i % kGroup) & 1;
+  return true;
+}
+
 bool DecodeDeltas(std::string_view page, std::span<uint32_t> out) { return out.empty() || DecodeDeltasOf(page, out); }
 bool DecodeDeltas(std::string_view page, std::span<uint64_t> out) { return out.empty() || DecodeDeltasOf(page, out); }
 

@@ -18,6 +18,8 @@ bool DecodeEntries(std::string_view page, uint32_t bits, std::span<const uint32_
 bool DecodeEntries(std::string_view page, uint32_t bits, std::span<const uint64_t> dictionary, std::span<uint64_t> out);
 // Reads `count` codes of one bit, and sets those from `first` on that are 1. `bitmap` has a spare word at its end.
 bool DecodeFlags(std::string_view page, size_t first, size_t count, std::span<uint64_t> bitmap);
+// Reads a bit for each, without runs.
+bool DecodeBooleans(std::string_view page, std::span<uint8_t> out);
 // Reads DELTA_BINARY_PACKED.
 bool DecodeDeltas(std::string_view page, std::span<uint32_t> out);
 bool DecodeDeltas(std::string_view page, std::span<uint64_t> out);

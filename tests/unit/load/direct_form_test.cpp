@@ -57,9 +57,10 @@ std::vector<std::string> WithEveryPatternOfNulls(const std::vector<std::string>&
 
 TEST_F(DirectFormTest, GivesTheBytesThatVectorsGive) {
   const std::vector<std::string> expressions = WithEveryPatternOfNulls(
-      {"i // 40 * 5", "(hash(i) % 7)::TINYINT - 3", "(hash(i) % 900)::INT * -1001", "(hash(i) % 1000000)::INT",
-       "(hash(i) % 90000 / 100)::DECIMAL(9, 2)", "DATE '1969-12-01' + (i // 9)::INT", "make_timestamp(i * i * 1000)",
-       "make_timestamp(i % 11)::TIMESTAMPTZ", "repeat('é', i % 3 * 7) || i // 50 % 13"});
+      {"i // 40 * 5", "hash(i) % 3 = 0", "(hash(i) % 7)::TINYINT - 3", "(hash(i) % 900)::INT * -1001",
+       "(hash(i) % 1000000)::INT", "(hash(i) % 90000 / 100)::DECIMAL(9, 2)", "DATE '1969-12-01' + (i // 9)::INT",
+       "make_timestamp(i * i * 1000)", "make_timestamp(i % 11)::TIMESTAMPTZ",
+       "repeat('é', i % 3 * 7) || i // 50 % 13"});
   for (const uint32_t rows : {129U, 2049U, 40'000U}) {
     Write(expressions, rows);
     for (size_t position = 0; position < expressions.size(); ++position) {
