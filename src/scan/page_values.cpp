@@ -80,7 +80,7 @@ bool ForEachStretch(std::string_view page, uint32_t bits, size_t count, const au
     if (bytes > page.size()) return false;
     uint32_t code = 0;
     if (!is_packed) std::memcpy(&code, page.data(), bytes);
-    if (!(is_packed ? on_packed(page.data(), size) : on_run(code, size))) return false;
+    if (!(is_packed ? on_packed(page.begin(), size) : on_run(code, size))) return false;
     page.remove_prefix(bytes);
     count -= size;
   }
@@ -141,7 +141,7 @@ bool DecodeDeltasOf(std::string_view page, std::span<Word> out) {
       const auto bits = static_cast<uint8_t>(widths[part]);
       const size_t bytes = part_values / kGroup * bits;
       if (bits > 8 * sizeof(Word) || bytes > page.size()) return false;
-      Unpack<Word>(page.data(), bits, std::min<size_t>(part_values, end - last), add_up);
+      Unpack<Word>(page.begin(), bits, std::min<size_t>(part_values, end - last), add_up);
       page.remove_prefix(bytes);
     }
   }

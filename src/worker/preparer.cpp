@@ -94,11 +94,11 @@ void Preparer::PrepareNoted(std::span<const scan::pb::HotFile> noted,
     if (bytes >= most_bytes_ || !await_fewer_than(row_groups_at_once_)) break;
     if (!wanted(part)) continue;
     bytes += scan::BytesOf(part);
-    const scan::Residence::Columns columns(std::from_range, part.columns() | std::views::transform(scan::AsColumn));
+    scan::Residence::Columns columns(std::from_range, part.columns() | std::views::transform(scan::AsColumn));
     // The file may have been replaced since, so it is in use, but gets a standby only once queries read it.
     const cache::Heat heat{cache::Heat::kHotUses + 1, part.joined(), part.placement_key()};
     auto job = std::make_shared<Job>(
-        part.file(), scan::RowGroupsOf(part), ReadsOf(part), [columns](uint64_t) { return columns; }, on_end, window,
+        part.file(), scan::RowGroupsOf(part), ReadsOf(part), [columns = std::move(columns)](uint64_t) { return columns; }, on_end, window,
         heat);
     window->row_groups += job->row_groups.size();
     Begin(std::move(job));
