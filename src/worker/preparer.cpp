@@ -98,8 +98,8 @@ void Preparer::PrepareNoted(std::span<const scan::pb::HotFile> noted,
     // The file may have been replaced since, so it is in use, but gets a standby only once queries read it.
     const cache::Heat heat{cache::Heat::kHotUses + 1, part.joined(), part.placement_key()};
     auto job = std::make_shared<Job>(
-        part.file(), scan::RowGroupsOf(part), ReadsOf(part), [columns = std::move(columns)](uint64_t) { return columns; }, on_end, window,
-        heat);
+        part.file(), scan::RowGroupsOf(part), ReadsOf(part),
+        [columns = std::move(columns)](uint64_t) { return columns; }, on_end, window, heat);
     window->row_groups += job->row_groups.size();
     Begin(std::move(job));
   }

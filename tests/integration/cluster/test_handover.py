@@ -2,6 +2,7 @@
 
 import shutil
 import uuid
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -109,6 +110,26 @@ def test_a_killed_worker_keeps_its_cache_and_a_stopped_one_passes_it_on(loaded):
     scan(cluster)
     shutil.rmtree(cluster.dir / "worker-main-2")
     cluster.start_node("worker-main-2")
+    cluster.wait_for_workers(3)
+    assert scan(cluster) == (0, 0)
+    assert store_bytes(cluster) == before
+
+
+def test_a_lost_disk_is_filled_from_the_standbys(loaded):
+    cluster = loaded(workers=3)
+
+    def has_each_form_twice():
+        scan(cluster)
+        held = Counter(name for worker in cluster.nodes("worker") for name in cached_names(worker, FORM))
+        return len(held) >= 3 * FILES and min(held.values()) >= 2
+
+    wait_until(has_each_form_twice, "the standbys")
+    before = store_bytes(cluster)
+    lost = cluster.node("worker-main-1")
+    cluster.pause(lost.name)
+    shutil.rmtree(lost.dir / "data" / "cache")
+    cluster.kill(lost.name)
+    wait_until(lambda: cluster.node(lost.name).pid not in (None, lost.pid), "a replacement")
     cluster.wait_for_workers(3)
     assert scan(cluster) == (0, 0)
     assert store_bytes(cluster) == before

@@ -4,6 +4,7 @@ import uuid
 
 import pytest
 
+from tests.support.cluster import wait_until
 from tests.support.metrics import count, metrics
 
 WORKERS = 5
@@ -110,6 +111,21 @@ def test_a_groups_entries_follow_it_through_resizes(shop):
         for tile, answer in zip(tiles, answers, strict=True):
             rows, (_, from_store) = run(shop, tile)
             assert (rows, from_store) == (answer, 0)
+
+
+def test_a_cold_start_warms_a_groups_worker_and_no_other(shop):
+    tile = "SELECT sum(x) FROM sales WHERE store = 7 AND day < DATE '2024-06-01'"
+    shop.empty_caches()
+    for _ in range(3):
+        answer, _ = run(shop, tile)
+    shop.empty_caches(forget=False)
+
+    def warmed():
+        return sorted(metrics(worker)["varve_warmed_files_total"] for worker in shop.nodes("worker"))
+
+    wait_until(lambda: warmed()[-1] >= 22, "a file for each of the tile's weeks")
+    assert run(shop, tile) == (answer, (0, 0))
+    assert sum(warmed()[:-1]) == 0
 
 
 def test_a_tile_is_answered_while_any_one_worker_is_paused(shop):

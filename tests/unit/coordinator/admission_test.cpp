@@ -428,6 +428,16 @@ TEST_F(AdmissionQueueTest, AQueueBehindColdStatementsIsCutOnlyOnceTheWarehouseIs
   EXPECT_GT(refusals_in(schedule::Phase::kSettled), 100U);
 }
 
+TEST_F(AdmissionQueueTest, AQueueIsNotCutWhileAWorkerFillsItsCache) {
+  queue.SetCapacity({.threads = kThreads, .phase = schedule::Phase::kFilling});
+  Arrive(kTile, 300);
+  for (int second = 0; second < 40; ++second) Pass(1s);
+  EXPECT_EQ(refused.size(), 0U);
+  queue.SetCapacity({.threads = kThreads});
+  Pass(schedule::kLongestRush);
+  EXPECT_GT(refused.size(), 100U);
+}
+
 class QueryLogTest : public ::testing::Test {
  protected:
   std::shared_ptr<QueryRun> WithUnread(uint64_t bytes) {
