@@ -255,23 +255,33 @@ void DiskCache::Replace(std::string_view old_name, std::string_view name, const 
 }
 
 void DiskCache::Supersede(std::string_view old_name, std::string_view name, const Chunk& chunk) {
-  if (!Contains(old_name) || !KeepLike(old_name, name, chunk)) return;
-  const std::lock_guard lock(mutex_);
-  in_memory_.Erase(old_name);
-  ++memory_losses_;
-  on_disk_.Demote(old_name);
+  if (Contains(old_name) && KeepLike(old_name, name, chunk)) Demote(old_name);
+}
+
+std::vector<std::string> DiskCache::NamesOf(absl::FunctionRef<bool(std::string_view)> is_wanted) const {
+  std::vector<std::string> names;
+  const auto visit = [&](std::string_view name, const auto&, Heat) {
+    if (is_wanted(name)) names.emplace_back(name);
+  };
+  const std::shared_lock lock(mutex_);
+  in_memory_.ForEach(visit);
+  on_disk_.ForEach(visit);
+  return names;
 }
 
 void DiskCache::EraseIf(absl::FunctionRef<bool(std::string_view)> condemned) {
-  std::vector<std::string> names;
-  const auto visit = [&](std::string_view name, const auto&, Heat) {
-    if (condemned(name)) names.emplace_back(name);
-  };
-  std::shared_lock lock(mutex_);
-  in_memory_.ForEach(visit);
-  on_disk_.ForEach(visit);
-  lock.unlock();
-  for (const std::string& name : names) Erase(name);
+  for (const std::string& name : NamesOf(condemned)) Erase(name);
+}
+
+void DiskCache::DemoteIf(absl::FunctionRef<bool(std::string_view)> is_outdated) {
+  for (const std::string& name : NamesOf(is_outdated)) Demote(name);
+}
+
+void DiskCache::Demote(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  in_memory_.Erase(name);
+  ++memory_losses_;
+  on_disk_.Demote(name);
 }
 
 void DiskCache::Erase(std::string_view name) {

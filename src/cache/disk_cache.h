@@ -80,6 +80,8 @@ class DiskCache {
   void Erase(std::string_view name);
   // `condemned` must be quick, and must not call the cache.
   void EraseIf(absl::FunctionRef<bool(std::string_view name)> condemned);
+  // The same, but the entries only leave memory. On the disk they lose their heat, and are the next to be evicted.
+  void DemoteIf(absl::FunctionRef<bool(std::string_view name)> is_outdated);
   // For an entry that was used elsewhere. It goes to the disk only, until it is read.
   void Adopt(std::string_view name, std::string_view content, Heat heat);
   // Gives an entry the heat that it had elsewhere or earlier. One that is in use comes into memory, if there is room.
@@ -142,10 +144,13 @@ class DiskCache {
   // Whether the next read of an entry that is on the disk should bring it into memory.
   bool HasEarnedMemory(const Place& place) const;
   std::optional<Chunk> Promote(std::string_view name, const StoredEntryPtr& entry);
+  // In either tier, and so perhaps twice.
+  std::vector<std::string> NamesOf(absl::FunctionRef<bool(std::string_view name)> is_wanted) const;
   // Of an entry that was lately read in part.
   std::optional<Chunk> FindHead(const StoredEntry& entry) const;
   // Gives whether the new entry is in each tier that the old one was in.
   bool KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk);
+  void Demote(std::string_view name);
   uint64_t MostMemory() const;
   uint64_t OwnMemory() const { return std::min(options_.memory_bytes, MostMemory()); }
   uint64_t LeastMemory() const;

@@ -7,6 +7,7 @@
 #include "coordinator/database_namer.h"
 #include "coordinator/dispatch/deletion_news.h"
 #include "coordinator/scratch_watch.h"
+#include "coordinator/services/retired_files.h"
 #include "coordinator/session/session.h"
 #include "coordinator/system/load_monitor.h"
 #include "coordinator/upkeep/upkeep.h"
@@ -188,6 +189,7 @@ struct Node::State : pgwire::Backend {
   Signals signals{cluster};
   LoadMonitor monitor{admission, cluster, meta};
   FileNames file_names;
+  RetiredFiles retired_files{meta};
   RewriteQueues rewrite_queues;
   OptimizedTables optimized_tables;
   TableHolds table_holds{cluster};
@@ -218,6 +220,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
   state.signals.Serve(*state.server);
   state.table_holds.Serve(*state.server);
   state.optimized_tables.Serve(*state.server);
+  state.retired_files.Serve(*state.server);
   state.monitor.Serve(*state.server);
   state.upkeep.Serve(*state.server);
   state.directory.emplace(state.loop, options.replicas, options.secret,

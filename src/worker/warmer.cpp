@@ -4,6 +4,7 @@
 
 #include "base/cancel_scope.h"
 #include "base/thread_priority.h"
+#include "cache/entry_name.h"
 
 namespace varve::worker {
 namespace {
@@ -21,6 +22,9 @@ constexpr Duration kFirstNoteAfter = 30s;
 constexpr Duration kNotePeriod = 2min;
 constexpr Duration kCoolingPeriod = 30min;
 constexpr Duration kPatienceForLastNote = 2s;
+constexpr Duration kRetiringPeriod = 10s;
+constexpr Duration kPatienceWithCoordinators = 1s;
+constexpr Duration kRetryPause = 50ms;
 
 void Attempt(std::string_view what, const auto& step) try { step(); } catch (const std::exception& error) {
   spdlog::info("cannot {}: {}", what, error.what());
@@ -72,6 +76,12 @@ void Warmer::FollowNotes(const PartFilter& wanted, const std::stop_token& stop) 
     const CancelScope scope(cancel);
     noted = notes_.Read();
   });
+  FileSet files;
+  for (const HotFile& part : noted) {
+    if (wanted(part) || Owns(scan::KeyOf(part))) files.insert(part.file().id());
+  }
+  const FileSet retired = RetiredAmong(files);
+  std::erase_if(noted, [&](const HotFile& part) { return retired.contains(part.file().id()); });
   for (const HotFile& part : noted) {
     if (Owns(scan::KeyOf(part))) heat_.Inherit(part);
   }
@@ -93,6 +103,7 @@ void Warmer::Start(Hooks hooks) {
     RunBehindQueries();
     Attempt("offer standbys", [&] { offers_.KeepStandbysUntil(stop); });
   });
+  helpers_.emplace_back([this](const std::stop_token& stop) { Attempt("retire files", [&] { RetireUntil(stop); }); });
   keeper_ = std::jthread([this](const std::stop_token& give_up) {
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_giving_up(give_up, [&] {
@@ -128,6 +139,7 @@ void Warmer::Join(const std::stop_token& stop) {
   const auto may_ask = [&](const WarehouseView& view) { return view.serving.members().empty() || is_complete(view); };
   std::vector<Move> listed = AskPeers(*neighbours_.Await(may_ask, Now() + schedule::kWaitForOthers, stop));
   DropUnused(listed);
+  DropRetired(listed);
   const auto become_ready = [&](uint64_t pulled_bytes) {
     TellOldOwners(listed);
     hooks_.on_ready(/*fills_cache=*/false);
@@ -176,6 +188,7 @@ void Warmer::InheritUntil(const std::stop_token& stop) {
     Attempt("take over a cache", [&] {
       const auto holders = std::ranges::to<std::set>(offered | std::views::transform(&Move::peer));
       const size_t turns = neighbours_.view()->draining() / holders.size();
+      DropRetired(offered);
       std::vector<Move> chosen = shelf_.Choose(offered, turns);
       Reach({std::move(offered), std::move(chosen), {.stop = stop}});
     });
@@ -217,6 +230,44 @@ uint64_t Warmer::Copy(placement::Key key, const std::string& peer, uint64_t room
   // The peer may have converted or evicted a few meanwhile.
   const auto arrived = std::ranges::count_if(listed, [&](const Move& move) { return shelf_.Has(move.entry); });
   return 10 * arrived >= 9 * std::ssize(listed) ? bytes : 0;
+}
+
+// After a restart of everything, the coordinators are starting too.
+FileSet Warmer::RetiredAmong(const FileSet& files) {
+  pb::FileIds list;
+  list.mutable_ids()->Assign(files.begin(), files.end());
+  const Instant deadline = Now() + kPatienceWithCoordinators;
+  for (; !files.empty() && Now() < deadline && !stopping_.stop_requested(); std::this_thread::sleep_for(kRetryPause)) {
+    const std::optional<std::string> coordinator = neighbours_.AnyCoordinator();
+    if (!coordinator) continue;
+    try {
+      const std::string reply = TakeReply(caller_.Call(net::Address::Parse(*coordinator), kRetiredFilesService,
+                                                       list.SerializeAsString(), kPatienceWithCoordinators));
+      return list.ParseFromString(reply) ? FileSet(list.ids().begin(), list.ids().end()) : FileSet();
+    } catch (const Error& error) {
+      spdlog::debug("cannot ask which files are retired: {}", error.what());
+    }
+  }
+  return {};
+}
+
+void Warmer::DropRetired(std::vector<Move>& moves) {
+  const auto file_of = [](const Move& move) { return cache::FileOfEntry(move.entry.name()).value_or(0); };
+  FileSet files;
+  for (const Move& move : moves) files.insert(file_of(move));
+  const FileSet retired = RetiredAmong(files);
+  std::erase_if(moves, [&](const Move& move) { return retired.contains(file_of(move)); });
+}
+
+void Warmer::RetireUntil(const std::stop_token& stop) {
+  while (true) {
+    neighbours_.Await([](const auto&) { return false; }, Now() + kRetiringPeriod, stop);
+    if (stop.stop_requested()) return;
+    const FileSet retired = RetiredAmong(shelf_.TakeIdleFiles());
+    shelf_.Retire(retired);
+    for (const catalog::FileId file : retired) heat_.Forget(file);
+    retired_files_.Add(retired.size());
+  }
 }
 
 std::vector<Move> Warmer::AskPeers(const WarehouseView& view) {

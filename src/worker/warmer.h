@@ -65,6 +65,12 @@ class Warmer {
   void InheritUntil(const std::stop_token& stop);
   void TakeStandbysUntil(const std::stop_token& stop);
 
+  // A file that a rewrite has replaced stays hot by its uses for long, so coordinators are asked which have been. These
+  // give none and drop none if no coordinator answers.
+  FileSet RetiredAmong(const FileSet& files);
+  void DropRetired(std::vector<Move>& moves);
+  void RetireUntil(const std::stop_token& stop);
+
   std::vector<Move> AskPeers(const placement::WarehouseView& view);
   void TellOldOwners(std::span<const Move> moves);
   bool Owns(placement::Key key) const;
@@ -85,6 +91,7 @@ class Warmer {
   uint64_t noted_edition_ = 0;
   metrics::Counter standby_bytes_{"standby_bytes_total",
                                   "Hot data of other workers that was copied to this one's disk."};
+  metrics::Counter retired_files_{"retired_files_total", "Replaced files that gave up their place in the cache."};
   std::stop_source stopping_;
   std::promise<void> kept_;
   // The threads come last, since they use the rest.

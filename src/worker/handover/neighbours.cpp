@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/crypto.h"
+
 namespace varve::worker {
 namespace {
 
@@ -14,7 +16,16 @@ void Neighbours::OnRoster(const placement::Roster& roster) {
   auto view = std::make_shared<const placement::WarehouseView>(placement::WarehouseView::Of(roster, warehouse_));
   const std::lock_guard lock(mutex_);
   view_.swap(view);
+  coordinators_.clear();
+  for (const placement::pb::Member& member : roster.members) {
+    if (member.role() == placement::pb::Member::COORDINATOR) coordinators_.push_back(member.address());
+  }
   changed_.notify_all();
+}
+
+std::optional<std::string> Neighbours::AnyCoordinator() const {
+  const std::lock_guard lock(mutex_);
+  return coordinators_.empty() ? std::nullopt : std::optional(coordinators_[RandomId() % coordinators_.size()]);
 }
 
 Neighbours::View Neighbours::view() const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ class Neighbours {
   View Await(const std::function<bool(const placement::WarehouseView&)>& enough, Instant deadline,
              const std::stop_token& stop = {}) const;
 
+  // The address of one of them, if the roster has any.
+  std::optional<std::string> AnyCoordinator() const;
+
   // For a while, misses ask the earlier owners among these.
   void SetPredecessors(const placement::WorkerSet& predecessors);
   std::vector<std::string> OtherHolders(placement::Key key) const;
@@ -38,6 +42,7 @@ class Neighbours {
   mutable std::mutex mutex_;
   mutable std::condition_variable_any changed_;
   View view_ = std::make_shared<placement::WarehouseView>();
+  std::vector<std::string> coordinators_;
   placement::WorkerSet predecessors_;
   Instant joined_;
 };

@@ -131,6 +131,28 @@ void Shelf::RenewStandbys() {
   }
 }
 
+FileSet Shelf::TakeIdleFiles() {
+  const auto earlier = std::exchange(uses_by_file_, {});
+  std::unique_lock lock(standby_mutex_);
+  cache_.ForEach([&](std::string_view name, cache::DiskCache::Size, cache::Heat heat) {
+    if (heat.hot() || standbys_.contains(name)) uses_by_file_[cache::FileOfEntry(name).value_or(0)] += heat.uses;
+  });
+  lock.unlock();
+  FileSet idle;
+  for (const auto& [file, uses] : uses_by_file_) {
+    if (const auto before = earlier.find(file); before != earlier.end() && uses <= before->second) idle.insert(file);
+  }
+  return idle;
+}
+
+void Shelf::Retire(const FileSet& files) {
+  if (files.empty()) return;
+  const auto is_retired = [&](std::string_view name) { return files.contains(cache::FileOfEntry(name).value_or(0)); };
+  cache_.DemoteIf(is_retired);
+  const std::lock_guard lock(standby_mutex_);
+  absl::erase_if(standbys_, [&](const auto& standby) { return is_retired(standby.first); });
+}
+
 std::vector<Move> Shelf::Present(std::span<const Move> offered) const {
   std::vector<Move> present;
   for (const Move& move : offered) {

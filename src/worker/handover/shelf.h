@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <functional>
 #include <mutex>
@@ -10,6 +11,8 @@
 #include "worker/handover/plan.h"
 
 namespace varve::worker {
+
+using FileSet = absl::flat_hash_set<catalog::FileId>;
 
 // A worker's cache as other workers and its own warming see it: entries to list, to choose among, to take out and to
 // put in. They stay in the blocks that they have on the disk. Thread-safe.
@@ -43,6 +46,10 @@ class Shelf {
   std::vector<Move> Present(std::span<const Move> offered) const;
   // No query reads a standby, so a cache would soon evict it. Call this every few seconds.
   void RenewStandbys();
+  // These two make room for what queries will read. The first gives the files that have hot entries or standbys, but
+  // have not been used since its last call.
+  FileSet TakeIdleFiles();
+  void Retire(const FileSet& files);
   bool Has(const pb::Entry& entry) const { return cache_.ContainsOnDisk(entry.name()); }
   bool Wants(const pb::Entry& entry) const;
   // Keeps those that come with blocks or content. All get their heat, and those in use go into memory. A standby gets
@@ -59,6 +66,8 @@ class Shelf {
   cache::DiskCache& cache_;
   const Hooks hooks_;
   std::atomic<bool> closed_ = false;
+
+  absl::flat_hash_map<catalog::FileId, uint64_t> uses_by_file_;  // Only TakeIdleFiles has these.
 
   struct Standby {
     uint32_t uses = 0;  // At its owner.

@@ -13,5 +13,7 @@ inline constexpr const char* kUsageService = "usage";
 inline constexpr const char* kDeletedFilesService = "deleted-files";
 // The other way round: a worker sends a write's ticket to its coordinator and gets a new file's ID, both in decimal.
 inline constexpr const char* kFileNameService = "file-name";
+// So is this: a worker sends FileIds to any coordinator, and gets those that are retired.
+inline constexpr const char* kRetiredFilesService = "retired-files";
 
 }  // namespace varve::worker

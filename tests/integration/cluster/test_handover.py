@@ -121,7 +121,7 @@ def test_a_lost_disk_is_filled_from_the_standbys(loaded):
     def has_each_form_twice():
         scan(cluster)
         held = Counter(name for worker in cluster.nodes("worker") for name in cached_names(worker, FORM))
-        return len(held) >= 3 * FILES and min(held.values()) >= 2
+        return len(held) >= 2 * FILES and min(held.values()) >= 2
 
     wait_until(has_each_form_twice, "the standbys")
     before = store_bytes(cluster)

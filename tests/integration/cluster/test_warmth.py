@@ -109,6 +109,19 @@ def test_damaged_notes_are_deleted(heated):
     assert bytes_fetched(heated) >= HOT_BYTES
 
 
+def test_files_that_only_the_past_has_are_not_warmed(heated):
+    version = heated.sql("SHOW varve.version")[0][0]
+    heated.sql(f"DELETE FROM t WHERE x >= {ROWS // 2}")
+    heated.empty_caches(forget=False)
+    owners = heated.sql("SELECT DISTINCT owner FROM sys.files")
+    wait_until(
+        lambda: all("of hot data" in heated.node(owner).log().rpartition("starts")[2] for (owner,) in owners), "them"
+    )
+    assert heated.sql(HOT) == [(ROWS // 2,)]
+    assert heated.status()["store"]["data_bytes_read"] < 0.7 * HOT_BYTES
+    assert heated.sql(HOT.replace("FROM t", f"FROM t AT (VERSION => {version})")) == [(ROWS,)]
+
+
 def test_notes_of_collected_files_do_no_harm(heated):
     heated.sql("ALTER TABLE t SET (retention = '0s')")
     suspend(heated)

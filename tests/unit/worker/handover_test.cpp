@@ -329,6 +329,20 @@ TEST(Shelf, AStandbyEntersAFullCacheAndOutlastsItsTraffic) {
   EXPECT_FALSE(runner_up.cache.HeatOnDisk(NameOf(1)).hot());
 }
 
+TEST(Shelf, AnIdleFileThatIsRetiredLeavesMemoryAndThenTheDiskFirst) {
+  const std::string content(16 << 10, 'x');
+  Side side;
+  for (const catalog::FileId file : {1, 2, 3}) side.cache.Put(NameOf(file), cache::Chunk::Of(content), {.uses = 9});
+  EXPECT_TRUE(side.shelf.TakeIdleFiles().empty());
+  side.cache.Touch(NameOf(2));
+  EXPECT_EQ(side.shelf.TakeIdleFiles(), (FileSet{1, 3}));
+  side.shelf.Retire({3});
+  EXPECT_EQ(side.cache.TierOf(NameOf(3)), cache::DiskCache::Tier::kDisk);
+  EXPECT_EQ(side.shelf.TakeIdleFiles(), (FileSet{1, 2}));
+  for (catalog::FileId file = 4; side.cache.Contains(NameOf(3)); ++file) side.cache.Adopt(NameOf(file), content, {1});
+  EXPECT_TRUE(side.cache.ContainsOnDisk(NameOf(1)) && side.cache.ContainsOnDisk(NameOf(4)));
+}
+
 TEST(Shelf, CoolingLetsNewFavouritesOvertakeOldOnes) {
   Side side;
   const auto use = [&](catalog::FileId file, int times) {
