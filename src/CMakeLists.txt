@@ -48,12 +48,15 @@ set_source_files_properties(scan/direct_form.cpp PROPERTIES COMPILE_OPTIONS -iqu
 target_link_libraries(varve_load PRIVATE ZLIB::ZLIB)
 set_source_files_properties(load/iceberg/compression.cpp PROPERTIES
   COMPILE_OPTIONS -iquote${DUCKDB_SOURCE}/third_party/snappy)
+set_source_files_properties(load/write/scalar_encoder.cpp PROPERTIES
+  COMPILE_OPTIONS "-O3;-iquote${DUCKDB_SOURCE}/third_party/lz4" SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_pgwire PRIVATE ICU::uc ICU::data)
 set_source_files_properties(pgtypes/nested_text.cpp PROPERTIES COMPILE_OPTIONS
   -isystem${DUCKDB_SOURCE}/third_party/yyjson/include)
 target_link_libraries(varve_exec PRIVATE hwy::hwy hwy::hwy_contrib)
 # Their plain loops are for the compiler to vectorise.
 set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp sql/wire/set_encoding.cpp
+  load/write/page_encodings.cpp
   sql/wire/rice_code.cpp exec/kernels/groups/pair_set.cpp exec/kernels/groups/key_table.cpp
   PROPERTIES COMPILE_OPTIONS -O3 SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})

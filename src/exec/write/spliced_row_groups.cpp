@@ -4,6 +4,7 @@
 
 #include "embedded/column_type.h"
 #include "load/support/vector_leaves.h"
+#include "load/write/parquet_format.h"
 #include "scan/footer.h"
 
 namespace varve::exec {

@@ -9,6 +9,8 @@
 
 namespace varve::load {
 
+using Chunks = std::vector<duckdb::unique_ptr<duckdb::DataChunk>>;
+
 // A copy no larger than it need be: a small row group that kept whole chunks would hold far more than it counts.
 inline duckdb::unique_ptr<duckdb::DataChunk> CopyRows(const duckdb::DataChunk& chunk, duckdb::idx_t begin,
                                                       duckdb::idx_t end) {

@@ -39,6 +39,12 @@ ColumnSummary::ColumnSummary(uint64_t rows, uint64_t nulls,
   if (bounds && nulls < rows) Widen(bounds->first, bounds->second);
 }
 
+ColumnSummary::ColumnSummary(uint64_t rows, uint64_t nulls, duckdb::Vector& distinct, duckdb::idx_t count) {
+  Add(distinct, count);
+  null_count_ = nulls;
+  value_count_ = rows - nulls;
+}
+
 void ColumnSummary::Add(duckdb::Vector& values, duckdb::idx_t count) {
   const duckdb::idx_t present = duckdb::FlatVector::Validity(values).CountValid(count);
   null_count_ += count - present;

@@ -18,6 +18,8 @@ class ColumnSummary {
   ColumnSummary() = default;
   // Of values that are not read. They add nothing to the distinct count.
   ColumnSummary(uint64_t rows, uint64_t nulls, const std::optional<std::pair<duckdb::Value, duckdb::Value>>& bounds);
+  // `distinct` is flat and has no NULL. Each of the rows' values is among its first `count`.
+  ColumnSummary(uint64_t rows, uint64_t nulls, duckdb::Vector& distinct, duckdb::idx_t count);
 
   // `values` is flat.
   void Add(duckdb::Vector& values, duckdb::idx_t count);

@@ -18,27 +18,8 @@ constexpr uint64_t kMaxUploadBytesPerLoad = 4 * kFileBytes;
 // A larger write is a backfill, and most of it will not be read soon.
 constexpr uint64_t kMostShownBytes = 256 << 20;
 constexpr Duration kLongestWarming = 2s;
-
-void Measure(const std::filesystem::path& path, uint64_t chunks_end, catalog::pb::DataFile& entry) {
-  const File file(path, O_RDONLY);
-  entry.set_bytes(file.Size());
-  std::string footer(entry.bytes() - chunks_end, '\0');
-  file.ReadAt(chunks_end, footer);
-  entry.set_footer_bytes(footer.size());
-  entry.set_footer_checksum(catalog::ChecksumOf(footer));
-}
-
-// DuckDB's writer does not show the chunks' bytes, so they are read back.
-void AppendChecksums(duckdb::ParquetWriter& writer, const duckdb_parquet::RowGroup& group, std::string& list) {
-  writer.GetWriter().Flush();
-  const File file(writer.GetFileName(), O_RDONLY);
-  for (const duckdb_parquet::ColumnChunk& column : group.columns) {
-    const store::ByteRange range = scan::RangeOf(column.meta_data);
-    const auto chunk = std::make_unique_for_overwrite<char[]>(range.length);
-    file.ReadAt(range.offset, {chunk.get(), range.length});
-    catalog::AppendChunkChecksum({chunk.get(), range.length}, list);
-  }
-}
+// Smaller chunks are written together.
+constexpr size_t kBufferBytes = 256 << 10;
 
 }  // namespace
 
@@ -59,41 +40,78 @@ FileWriter::FileWriter(duckdb::ClientContext& context, WriteResources& resources
       cancel_(cancel),
       uploads_(resources.uploaders, kMaxUploadsPerLoad, kMaxUploadBytesPerLoad) {}
 
-void FileWriter::Append(EncodedRowGroup& group) {
-  if (!open_) {
-    const std::filesystem::path path = scratch_dir_ / fmt::format("output-{}", files_.size());
-    VARVE_CHECK(catalog::AreAllStored(target_.table.columns));
-    open_.emplace(path, NewParquetWriter(context_, target_.table.columns, path),
-                  std::vector<ColumnSummary>(group.summaries.size()));
+void FileWriter::BeginFile() {
+  const std::vector<catalog::pb::Column>& columns = target_.table.columns;
+  VARVE_CHECK(catalog::AreAllStored(columns));
+  // DuckDB's writer knows how Parquet spells each type.
+  if (!empty_file_) empty_file_ = MetadataOf(TakeFile(*NewParquetWriter(context_, columns, scratch_dir_ / "schema")));
+  const std::filesystem::path path = scratch_dir_ / fmt::format("output-{}", files_.size());
+  open_.emplace(path, File::Scratch(path), *empty_file_, std::vector<ColumnSummary>(columns.size()));
+  Write(catalog::kParquetMagic);
+}
+
+void FileWriter::Write(std::string_view bytes) {
+  open_->bytes += bytes.size();
+  if (open_->unwritten.size() + bytes.size() <= kBufferBytes) {
+    open_->unwritten += bytes;
+    return;
   }
-  open_->writer->FlushRowGroup(group.pages);
-  AppendChecksums(*open_->writer, group.pages.row_group, open_->checksums);
-  open_->rows += group.rows;
-  for (size_t i = 0; i < group.summaries.size(); ++i) open_->summaries[i].Merge(group.summaries[i]);
-  if (open_->writer->FileSize() >= kFileBytes) EndFile();
+  open_->file.Write(open_->unwritten);
+  open_->unwritten.clear();
+  open_->file.Write(bytes);
+}
+
+void FileWriter::Append(const EncodedRowGroup& group) {
+  if (!open_) BeginFile();
+  VARVE_CHECK(group.columns.size() == target_.table.columns.size());
+  duckdb_parquet::RowGroup& described = open_->metadata.row_groups.emplace_back();
+  described.num_rows = static_cast<int64_t>(group.rows);
+  described.__set_file_offset(static_cast<int64_t>(open_->bytes));
+  open_->metadata.num_rows += described.num_rows;
+  for (size_t i = 0; i < group.columns.size(); ++i) {
+    for (const EncodedColumn::Leaf& leaf : group.columns[i].leaves) AppendLeaf(leaf, target_.table.columns[i].name());
+    open_->summaries[i].Merge(group.columns[i].summary);
+  }
+  described.__set_total_compressed_size(static_cast<int64_t>(open_->bytes) - described.file_offset);
+}
+
+void FileWriter::AppendLeaf(const EncodedColumn::Leaf& leaf, const std::string& column_name) {
+  duckdb_parquet::RowGroup& group = open_->metadata.row_groups.back();
+  duckdb_parquet::ColumnMetaData& pages = group.columns.emplace_back(leaf.metadata).meta_data;
+  VARVE_CHECK(std::cmp_equal(leaf.bytes.size(), pages.total_compressed_size));
+  const auto shift = static_cast<int64_t>(open_->bytes - scan::RangeOf(pages).offset);
+  pages.data_page_offset += shift;
+  if (pages.__isset.dictionary_page_offset) pages.dictionary_page_offset += shift;
+  pages.path_in_schema.at(0) = column_name;
+  group.total_byte_size += pages.total_uncompressed_size;
+  catalog::AppendChunkChecksum(leaf.bytes, open_->checksums);
+  Write(leaf.bytes);
 }
 
 void FileWriter::EndFile() {
   if (!open_) return;
-  const uint64_t chunks_end = open_->writer->GetWriter().GetTotalWritten();
-  open_->writer->WriteData(duckdb::const_data_ptr_cast(open_->checksums.data()), open_->checksums.size());
-  open_->writer->Finalize();
-  Publish(open_->path, chunks_end, open_->rows, open_->writer->NumberOfRowGroups(), open_->summaries);
-  open_.reset();
-}
+  std::string footer = std::move(open_->checksums);
+  const uint32_t length = AppendThrift(open_->metadata, footer);
+  footer.append(reinterpret_cast<const char*>(&length), sizeof length).append(catalog::kParquetMagic);
+  Write(footer);
+  open_->file.Write(open_->unwritten);
 
-void FileWriter::Publish(const std::filesystem::path& path, uint64_t chunks_end, uint64_t rows, size_t row_groups,
-                         const std::vector<ColumnSummary>& summaries) {
   catalog::pb::NewFile& file = files_.emplace_back();
   catalog::pb::DataFile& entry = *file.mutable_file();
   entry.set_id(target_.new_file_id());
-  entry.set_row_count(rows);
-  entry.set_row_groups(row_groups);
-  Measure(path, chunks_end, entry);
-  for (size_t i = 0; i < summaries.size(); ++i) {
-    *file.add_stats() = summaries[i].ToStats(target_.table.columns[i].id());
-  }
+  entry.set_row_count(open_->metadata.num_rows);
+  entry.set_row_groups(open_->metadata.row_groups.size());
+  entry.set_bytes(open_->bytes);
+  entry.set_footer_bytes(footer.size());
+  entry.set_footer_checksum(catalog::ChecksumOf(footer));
+  for (size_t i = 0; i < open_->summaries.size(); ++i)
+    *file.add_stats() = open_->summaries[i].ToStats(target_.table.columns[i].id());
+  const std::filesystem::path path = std::move(open_->path);
+  open_.reset();
+  Upload(path, entry);
+}
 
+void FileWriter::Upload(const std::filesystem::path& path, const catalog::pb::DataFile& entry) {
   while (uploads_.full() || uploads_.oldest_is_done()) uploads_.TakeOldest();
   cancel_.ThrowIfCanceled();
   Show(path, entry);

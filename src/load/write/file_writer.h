@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "base/cancel.h"
+#include "base/files.h"
 #include "load/support/ordered_tasks.h"
-#include "load/write/row_group_encoder.h"
+#include "load/write/encoded_column.h"
 #include "load/write/write_target.h"
 #include "load/write/written_file.h"
 #include "store/object_store.h"
@@ -35,24 +36,29 @@ class FileWriter {
   FileWriter(duckdb::ClientContext& context, WriteResources& resources, const WriteTarget& target,
              std::filesystem::path scratch_dir, const Cancellation& cancel);
 
-  void Append(EncodedRowGroup& group);
+  void Append(const EncodedRowGroup& group);
+  // Whether the file that has been begun has reached its size.
+  bool is_full() const { return open_ && open_->bytes >= kFileBytes; }
   // Does nothing if no file has been begun.
   void EndFile();
-  // Takes over a complete file that was put together elsewhere. Its footer starts at `chunks_end`.
-  void Publish(const std::filesystem::path& path, uint64_t chunks_end, uint64_t rows, size_t row_groups,
-               const std::vector<ColumnSummary>& summaries);
   // Returns once all the files are in the store.
   std::vector<catalog::pb::NewFile> Finish();
 
  private:
   struct OpenFile {
     std::filesystem::path path;
-    std::unique_ptr<duckdb::ParquetWriter> writer;
+    File file;
+    duckdb_parquet::FileMetaData metadata;
     std::vector<ColumnSummary> summaries;
-    uint64_t rows = 0;
     std::string checksums;
+    uint64_t bytes = 0;  // These include the unwritten ones.
+    std::string unwritten;
   };
 
+  void BeginFile();
+  void Write(std::string_view bytes);
+  void AppendLeaf(const EncodedColumn::Leaf& leaf, const std::string& column_name);
+  void Upload(const std::filesystem::path& path, const catalog::pb::DataFile& entry);
   void Show(const std::filesystem::path& path, const catalog::pb::DataFile& entry);
 
   duckdb::ClientContext& context_;
@@ -61,6 +67,7 @@ class FileWriter {
   const WriteTarget& target_;
   const std::filesystem::path scratch_dir_;
   const Cancellation& cancel_;
+  std::optional<duckdb_parquet::FileMetaData> empty_file_;
   std::optional<OpenFile> open_;
   std::vector<catalog::pb::NewFile> files_;
   uint64_t shown_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include "embedded/instance.h"
 #include "load/values/exported_places.h"
+#include "load/write/library_encoder.h"
 #include "load/write/row_group_line.h"
 
 namespace varve::load {
@@ -33,9 +34,9 @@ class Exporter {
         files_(files),
         readers_(readers),
         encoder_(*connection_.context, columns, files.dir, readers),
-        groups_(encoder_, SharedTools::Get().threads,
+        groups_(SharedTools::Get().threads,
                 {kEncoderThreads, std::min(files.encoding_bytes, kMostEncodingBytes)},
-                [this](EncodedRowGroup& group, bool) { Write(group); }) {
+                [this](Chunks chunks) { return [this, group = encoder_.Encode(std::move(chunks))](bool) { Write(*group); }; }) {
     for (size_t i = 0; i < columns.size(); ++i) {
       if (columns[i].keeps_places()) places_.try_emplace(i);
     }
@@ -57,7 +58,7 @@ class Exporter {
   }
 
  private:
-  void Write(EncodedRowGroup& group) {
+  void Write(LibraryRowGroup& group) {
     if (!writer_) BeginFile();
     writer_->FlushRowGroup(group.pages);
     file_.rows += group.rows;
@@ -81,7 +82,7 @@ class Exporter {
   const ExportFiles& files_;
   const Readers readers_;
   duckdb::Connection connection_{SharedTools::Get().database};
-  const RowGroupEncoder encoder_;
+  const LibraryEncoder encoder_;
   size_t files_begun_ = 0;
   ExportedFile file_;
   std::vector<ColumnSummary> summaries_;

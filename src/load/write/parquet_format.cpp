@@ -2,8 +2,10 @@
 
 #include <duckdb/common/type_visitor.hpp>
 
+#include "base/files.h"
 #include "embedded/checked_files.h"
 #include "embedded/column_type.h"
+#include "scan/footer.h"
 
 namespace varve::load {
 namespace {
@@ -11,8 +13,6 @@ namespace {
 using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 using Codec = duckdb_parquet::CompressionCodec;
-
-constexpr duckdb::idx_t kMaxDictionaryBytes = 1 << 20;
 
 LogicalType ForIceberg(const LogicalType& stored) {
   switch (stored.id()) {
@@ -106,9 +106,34 @@ std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& c
       context, embedded::ScratchFileSystem(), path, std::move(types), std::move(names),
       readers == Readers::kIceberg ? Codec::SNAPPY : Codec::LZ4_RAW, FieldIdsOf(columns, readers),
       duckdb::vector<std::pair<std::string, std::string>>(), /*encryption_config=*/nullptr, max_dictionary_entries,
-      kMaxDictionaryBytes, /*enable_bloom_filters=*/false, /*bloom_filter_false_positive_ratio=*/0,
+      kMostDictionaryBytes, /*enable_bloom_filters=*/false, /*bloom_filter_false_positive_ratio=*/0,
       /*compression_level=*/0, /*debug_use_openssl=*/false,
       is_ours ? duckdb::ParquetVersion::V2 : duckdb::ParquetVersion::V1, duckdb::GeoParquetVersion::NONE);
+}
+
+std::string TakeFile(duckdb::ParquetWriter& writer) {
+  writer.Finalize();
+  std::string content = ReadFile(writer.GetFileName());
+  std::filesystem::remove(writer.GetFileName());
+  return content;
+}
+
+duckdb_parquet::FileMetaData MetadataOf(std::string_view file) {
+  const auto length =
+      duckdb::Load<uint32_t>(duckdb::const_data_ptr_cast(file.data() + file.size() - catalog::kTailBytes));
+  return scan::DecodeFooter({}, file.substr(file.size() - catalog::kTailBytes - length));
+}
+
+uint32_t AppendThrift(const duckdb_apache::thrift::TBase& object, std::string& out) {
+  namespace thrift = duckdb_apache::thrift;
+  struct Sink : thrift::transport::TVirtualTransport<Sink> {
+    explicit Sink(std::string& out) : bytes(out) {}
+    // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): how Thrift dispatches.
+    void write(const uint8_t* data, uint32_t size) { bytes.append(reinterpret_cast<const char*>(data), size); }
+    std::string& bytes;
+  };
+  thrift::protocol::TCompactProtocolT<Sink> protocol(std::make_shared<Sink>(out));
+  return object.write(&protocol);
 }
 
 }  // namespace varve::load

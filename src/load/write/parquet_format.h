@@ -17,6 +17,7 @@ namespace varve::load {
 inline constexpr uint64_t kRowGroupRows = 122880;
 // Decoded. It bounds the memory of writers and readers when rows are wide.
 inline constexpr uint64_t kRowGroupBytes = 32 << 20;
+inline constexpr uint64_t kMostDictionaryBytes = 1 << 20;
 
 // The type in which Parquet holds every value of `type` exactly; casting back gives the value again.
 duckdb::LogicalType StoredType(const duckdb::LogicalType& type, Readers readers = Readers::kVarve);
@@ -34,5 +35,12 @@ std::unique_ptr<duckdb::ParquetWriter> NewParquetWriter(duckdb::ClientContext& c
                                                         const std::filesystem::path& path,
                                                         Dictionaries dictionaries = Dictionaries::kWhereTheyPay,
                                                         Readers readers = Readers::kVarve);
+
+// Finishes the writer's file, and gives it in place of keeping it on the disk.
+std::string TakeFile(duckdb::ParquetWriter& writer);
+// `file` is a whole Parquet file without checksums.
+duckdb_parquet::FileMetaData MetadataOf(std::string_view file);
+// Appends a header or a footer as Parquet stores it, and returns its length.
+uint32_t AppendThrift(const duckdb_apache::thrift::TBase& object, std::string& out);
 
 }  // namespace varve::load

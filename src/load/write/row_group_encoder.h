@@ -1,52 +1,38 @@
 #pragma once
 
 #include <duckdb.hpp>
-#include <parquet_writer.hpp>
 
+#include <atomic>
 #include <filesystem>
-#include <map>
-#include <memory>
-#include <mutex>
+#include <span>
 #include <vector>
 
 #include "catalog/write.pb.h"
-#include "load/write/column_summary.h"
-#include "load/write/parquet_format.h"
+#include "load/support/sized_chunk.h"
+#include "load/write/encoded_column.h"
 
 namespace varve::load {
 
-using Chunks = std::vector<duckdb::unique_ptr<duckdb::DataChunk>>;
-
-// Ready to be appended to any file of its table.
-struct EncodedRowGroup {
-  uint64_t rows = 0;
-  std::vector<ColumnSummary> summaries;
-  std::unique_ptr<duckdb::ColumnDataCollection> values;  // The pages' dictionaries point into these.
-  duckdb::PreparedRowGroup pages;
-};
-
-// Does the costly part of writing, which needs no order and does not know its file yet. Thread-safe.
+// Does the costly part of writing table files, which needs no order and does not know its file yet. Thread-safe.
 class RowGroupEncoder {
  public:
   RowGroupEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                  std::filesystem::path scratch_dir, Readers readers = Readers::kVarve);
+                  std::filesystem::path scratch_dir);
 
-  // `chunks` have the table's columns. Throws 23502 for a NULL in a NOT NULL column.
-  std::unique_ptr<EncodedRowGroup> Encode(Chunks chunks) const;
+  // `chunks` have the table's columns, and at least one row. Throws 23502 for a NULL in a NOT NULL column.
+  EncodedRowGroup Encode(Chunks chunks) const;
+  // The same for chunks that have only the table's columns at these positions.
+  std::vector<EncodedColumn> EncodeColumns(std::span<const size_t> positions, Chunks chunks) const;
 
  private:
-  Dictionaries DictionariesFor(const EncodedRowGroup& group) const;
-  duckdb::ParquetWriter& WriterWith(Dictionaries dictionaries) const;
-  // Makes the chunk's vectors those of the stored types.
-  void CastForStorage(duckdb::DataChunk& chunk) const;
+  EncodedColumn EncodeScalar(size_t position, std::span<const ColumnPiece> pieces) const;
+  std::vector<EncodedColumn> EncodeByLibrary(const std::vector<catalog::pb::Column>& columns, Chunks chunks) const;
 
   duckdb::ClientContext& context_;
   const std::vector<catalog::pb::Column>& columns_;
   duckdb::vector<duckdb::LogicalType> stored_types_;
   const std::filesystem::path scratch_dir_;
-  const Readers readers_;
-  mutable std::mutex mutex_;
-  mutable std::map<Dictionaries, std::unique_ptr<duckdb::ParquetWriter>> writers_;  // Their files stay empty.
+  mutable std::atomic<uint64_t> library_calls_ = 0;
 };
 
 }  // namespace varve::load

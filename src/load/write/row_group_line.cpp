@@ -13,11 +13,10 @@ constexpr uint64_t kLeastChunksPerGroup = 4;
 
 }  // namespace
 
-RowGroupLine::RowGroupLine(const RowGroupEncoder& encoder, ThreadPool& pool, const EncodingLimits& limits, Take take)
-    : encoder_(encoder),
-      limits_(limits),
+RowGroupLine::RowGroupLine(ThreadPool& pool, const EncodingLimits& limits, Encode encode)
+    : limits_(limits),
       group_bytes_(std::min(kRowGroupBytes, limits.bytes / 2)),
-      take_(std::move(take)),
+      encode_(std::move(encode)),
       encodings_(pool, 2 * limits.threads, limits.bytes) {}
 
 uint64_t RowGroupLine::Room() const { return std::min(kRowGroupRows - gathered_rows_, FileLimit() - file_rows_); }
@@ -63,21 +62,21 @@ void RowGroupLine::EndRowGroup() {
   encodings_.Submit(std::exchange(gathered_bytes_, 0),
                     [this, ends_file, chunks = std::exchange(gathered_, {})] mutable {
                       if (limits_.gives_way) RunBehindQueries();
-                      return Encoded{encoder_.Encode(std::move(chunks)), ends_file};
+                      return Encoded{encode_(std::move(chunks)), ends_file};
                     });
 }
 
 void RowGroupLine::TakeOldest() {
-  const Encoded encoded = encodings_.TakeOldest();
-  take_(*encoded.group, encoded.ends_file);
+  Encoded encoded = encodings_.TakeOldest();
+  encoded.deliver(encoded.ends_file);
 }
 
 void RowGroupLine::Finish() {
   MakeRoomForGathered();
   // On this thread, so that a small load never queues behind a large one.
-  const auto last = gathered_.empty() ? nullptr : encoder_.Encode(std::move(gathered_));
+  Deliver last = gathered_.empty() ? nullptr : encode_(std::move(gathered_));
   while (!encodings_.empty()) TakeOldest();
-  if (last) take_(*last, false);
+  if (last) last(false);
 }
 
 }  // namespace varve::load

@@ -6,7 +6,6 @@
 
 #include "load/support/ordered_tasks.h"
 #include "load/support/sized_chunk.h"
-#include "load/write/row_group_encoder.h"
 
 namespace varve::load {
 
@@ -21,9 +20,12 @@ struct EncodingLimits {
 // Cuts a stream of rows into row groups, has them encoded in parallel, and gives them out in order. For one thread.
 class RowGroupLine {
  public:
-  using Take = std::function<void(EncodedRowGroup& group, bool has_last_row_of_file)>;
+  // This gives an encoded row group out, on the line's own thread.
+  using Deliver = std::move_only_function<void(bool has_last_row_of_file)>;
+  // This does the costly part of writing a row group, on any thread.
+  using Encode = std::function<Deliver(Chunks)>;
 
-  RowGroupLine(const RowGroupEncoder& encoder, ThreadPool& pool, const EncodingLimits& limits, Take take);
+  RowGroupLine(ThreadPool& pool, const EncodingLimits& limits, Encode encode);
 
   // Before any row is appended: the length of one more file, in place of the limit.
   void PlanFile(uint64_t rows) { planned_.push_back(rows); }
@@ -33,7 +35,7 @@ class RowGroupLine {
 
  private:
   struct Encoded {
-    std::unique_ptr<EncodedRowGroup> group;
+    Deliver deliver;
     bool ends_file = false;
   };
 
@@ -45,10 +47,9 @@ class RowGroupLine {
   void MakeRoomForGathered();
   void TakeOldest();
 
-  const RowGroupEncoder& encoder_;
   const EncodingLimits limits_;
   const uint64_t group_bytes_;
-  const Take take_;
+  const Encode encode_;
   std::deque<uint64_t> planned_;
   Chunks gathered_;
   uint64_t gathered_rows_ = 0;

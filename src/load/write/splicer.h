@@ -6,9 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/files.h"
 #include "load/support/session.h"
 #include "load/write/file_writer.h"
+#include "load/write/row_group_encoder.h"
 
 namespace varve::load {
 
@@ -39,28 +39,11 @@ class Splicer {
   std::vector<catalog::pb::NewFile> Finish();
 
  private:
-  // A row group whose fresh columns have been written as a Parquet file of their own.
-  struct Patched {
-    SplicedRowGroup group;
-    std::string patch;
-    std::vector<ColumnSummary> summaries;
-  };
+  EncodedRowGroup Encode(SplicedRowGroup group) const;
 
-  Patched Encode(SplicedRowGroup group, const std::filesystem::path& dir) const;
-  void Write(Patched patched);
-  void WriteChunk(duckdb_parquet::ColumnChunk chunk, std::string_view bytes);
-
-  duckdb::ClientContext& context_;
-  const std::vector<catalog::pb::Column>& columns_;
-  const std::filesystem::path scratch_dir_;
-  duckdb_parquet::FileMetaData metadata_;
-  std::vector<ColumnSummary> summaries_;
-  File output_;
-  std::string checksums_;
-  int64_t written_ = 0;
-  size_t appended_ = 0;
+  const RowGroupEncoder encoder_;
   FileWriter files_;
-  OrderedTasks<Patched> encodings_;
+  OrderedTasks<EncodedRowGroup> encodings_;
 };
 
 }  // namespace varve::load

@@ -4,6 +4,7 @@
 
 #include "load/support/session.h"
 #include "load/write/file_writer.h"
+#include "load/write/row_group_encoder.h"
 #include "load/write/row_group_line.h"
 
 namespace varve::load {

@@ -53,6 +53,41 @@ TEST_F(LoadRowsTest, DeltaEncodingKeepsValuesOfEveryWidth) {
   }
 }
 
+TEST_F(LoadRowsTest, DictionariesKeepRunsOfEveryLength) {
+  for (const int rows : {5, 31, 32, 33, 640, 4097, 130000}) {
+    CreateAs(fmt::format(
+        "SELECT run % 2 = 0 b, if(run % 3 = 0, NULL, i % 7 = 0) n, run::SMALLINT s, if(run % 2 = 0, 7, h % 300) m, "
+        "(h % 4000) << 50 w, repeat('ab', run % 12) || run % 5 t, if(run % 5 = 0, NULL, 'code ' || h % 20000) c, "
+        "['0', '-0', 'nan', '1.5'][run % 4 + 1]::DOUBLE d, md5((run % 9)::VARCHAR)::UUID u, NULL::VARCHAR e "
+        "FROM (SELECT i, hash(i) h, floor(sqrt(i))::INT run FROM range({}) r(i))",
+        rows));
+    EXPECT_TRUE(ScanAll() == Expected("FROM t")) << rows;
+  }
+}
+
+// Scans skip row groups by these.
+TEST_F(LoadRowsTest, ChunksHaveTheBoundsThatDuckDbsWriterGives) {
+  const std::string ours = dir_.path() / "ours.parquet";
+  const std::string theirs = dir_.path() / "theirs.parquet";
+  const auto bounds_in = [&](const std::string& path) {
+    return Expected(fmt::format(
+        "SELECT path_in_schema, type, num_values, stats_null_count, stats_min_value, stats_max_value, min_is_exact, "
+        "max_is_exact FROM parquet_metadata('{}')",
+        path));
+  };
+  for (const int copies : {1, 100}) {
+    CreateAs(fmt::format(
+        "SELECT bool, tinyint, smallint, int, bigint, utinyint, usmallint, uint, ubigint, date, time, timestamp, "
+        "timestamp_ns, timestamp_tz, float, double, dec_4_1, dec_9_4, dec_18_6, dec38_10, uuid, varchar, blob, "
+        "repeat(varchar, 99) long, if(bool, 'nan'::DOUBLE, 1) nan, NULL::INT none, int_array "
+        "FROM test_all_types(), range({})",
+        copies));
+    ReplaceFile(ours, *store_->Get(catalog::DataKey(files_[0].file().id())));
+    Query(fmt::format("COPY t TO '{}' (PARQUET_VERSION V2)", theirs));
+    EXPECT_EQ(bounds_in(ours), bounds_in(theirs));
+  }
+}
+
 TEST_F(LoadRowsTest, ZeroRowsMakeNoFile) {
   CreateAs("SELECT 1 a WHERE false");
   target_.table.options.add_cluster_by(1);
