@@ -167,6 +167,24 @@ struct Loader::State {
     return SorterFor(target.table, SortLimitsFor(target), resources.EncodersFor(target), dir, cancel);
   }
 
+  TableSort::Tools SortTools(LoadSession& session, const WriteTarget& target, const std::filesystem::path& dir) {
+    // The rest is for the sorts that read their rows meanwhile, and for encoding.
+    return {session, resources, SortLimitsFor(target), memory_bytes / 8 * 5, dir};
+  }
+
+  std::vector<catalog::pb::NewFile> WriteCounted(const RowSource& rows, const WriteTarget& target,
+                                                 const Cancellation& cancel) {
+    return Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
+      TableSort sort(target, {ColumnTypes(target.table), KeyPositions(target.table), target.most_rows.value()},
+                     SortTools(session, target, dir));
+      while (duckdb::DataChunk* chunk = rows()) sort.Add(0, *chunk);
+      sort.EndShare(0);
+      std::optional<Turns::Turn> turn;
+      if (!sort.PrepareToWrite()) turn.emplace(large_loads, cancel);
+      return sort.Write();
+    });
+  }
+
   std::vector<catalog::pb::NewFile> WritePieces(LoadSession& session, const std::vector<Piece>& pieces,
                                                 const WriteTarget& target, const std::filesystem::path& dir) {
     TableWriter writer(session, resources, target, dir);
@@ -204,6 +222,8 @@ Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
     : state_(embedded::IntoDuckDb([&] { return std::make_unique<State>(WithinMemory(options), std::move(store)); })) {}
 
 Loader::~Loader() = default;
+
+store::ObjectStore& Loader::store() const { return *state_->resources.store; }
 
 bool Loader::IsLarge(uint64_t bytes) const { return bytes > state_->small_load_bytes; }
 
@@ -294,6 +314,7 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
 
 std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const WriteTarget& target,
                                                     const Cancellation& cancel) {
+  if (LoadsAreSorted(target.table.options) && target.most_rows) return state_->WriteCounted(rows, target, cancel);
   if (LoadsAreSorted(target.table.options))
     return WriteSorted([&](const RowSink& sink) { sink.add(rows); }, target, cancel);
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
@@ -329,15 +350,14 @@ std::vector<catalog::pb::NewFile> Loader::WritePeriods(std::span<const RowSource
                                                        const Cancellation& cancel) {
   return state_->Run(cancel, [&](LoadSession& session, const std::filesystem::path& dir) {
     const SortLimits limits = state_->SortLimitsFor(target);
-    PeriodSort sort(target.table, limits, state_->resources.EncodersFor(target), dir, cancel);
+    PeriodSort sort(target, shares.size(), state_->SortTools(session, target, dir));
     const size_t threads = std::min(shares.size(), limits.threads);
     std::optional<Turns::Turn> turn;
     if (shares.size() > 1)
       turn.emplace(state_->sort_readers, cancel, static_cast<double>(threads) / static_cast<double>(limits.threads));
-    InParallel(shares.size(), threads, [&](size_t share, size_t) { sort.Add(shares[share]); });
-    state_->AwaitTurnToDrain(sort.sorter(), turn, cancel);
-    TableWriter writer(session, state_->resources, target, dir);
-    return sort.Write(cuts, writer, origins);
+    InParallel(shares.size(), threads, [&](size_t share, size_t) { sort.Add(share, shares[share]); });
+    if (!sort.PrepareToWrite()) turn.emplace(state_->large_loads, cancel);
+    return sort.Write(cuts, origins);
   });
 }
 

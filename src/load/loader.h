@@ -47,6 +47,7 @@ class Loader {
   Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store);
   ~Loader();
 
+  store::ObjectStore& store() const;
   // Whether so much input takes turns with other loads.
   bool IsLarge(uint64_t bytes) const;
   // How many bytes of decoded rows one write may be encoding.

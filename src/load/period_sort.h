@@ -5,28 +5,25 @@
 
 #include "load/periods.h"
 #include "load/row_origins.h"
-#include "load/sort/sorter.h"
-#include "load/write/table_writer.h"
+#include "load/table_sort.h"
 
 namespace varve::load {
 
 // Sorts a table's rows by their period and then by cluster_by, and cuts the files where periods end.
 class PeriodSort {
  public:
-  // `table` has a period, and must outlive this.
-  PeriodSort(const catalog::TableDefinition& table, const SortLimits& limits, ThreadPool& pool,
-             const std::filesystem::path& scratch_dir, const Cancellation& cancel);
+  // The target has `most_rows`, and its table a period. It must outlive this.
+  PeriodSort(const WriteTarget& target, size_t shares, TableSort::Tools tools);
 
-  // Thread-safe. After the table's columns, each row has a BIGINT: its number for RowOrigins.
-  void Add(const RowSource& rows);
-  Sorter& sorter() { return sorter_; }
-  std::vector<catalog::pb::NewFile> Write(const PeriodCuts& cuts, TableWriter& writer, RowOrigins& origins);
+  // Different shares may be added at once. After the table's columns, each row has a BIGINT: its number for RowOrigins.
+  void Add(size_t share, const RowSource& rows);
+  bool PrepareToWrite() { return sort_.PrepareToWrite(); }
+  std::vector<catalog::pb::NewFile> Write(const PeriodCuts& cuts, RowOrigins& origins);
 
  private:
   const catalog::TableDefinition& table_;
-  const Cancellation& cancel_;
   const duckdb::vector<duckdb::LogicalType> types_;  // The table's, and then those of the period and the row's number.
-  Sorter sorter_;
+  TableSort sort_;
   std::mutex mutex_;
   std::map<int64_t, uint64_t> rows_;  // Of each period.
 };

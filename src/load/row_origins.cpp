@@ -26,32 +26,44 @@ void RowOrigins::Add(std::span<const int64_t> origins) {
 }
 
 void RowOrigins::EndRun() {
-  if (bytes_.size() > most_bytes_) return;
   std::array<uint8_t, 20> run{};
   const uint64_t distance = WireFormatLite::ZigZagEncode64(begin_ - std::exchange(last_end_, end_));
   uint8_t* end = CodedOutputStream::WriteVarint64ToArray(distance, run.data());
   end = CodedOutputStream::WriteVarint64ToArray(end_ - begin_, end);
-  bytes_.append(reinterpret_cast<const char*>(run.data()), end - run.data());
+  recorded_.end.append(reinterpret_cast<const char*>(run.data()), end - run.data());
+  if (recorded_.end.size() >= part_bytes_) EndPart();
 }
 
-std::string RowOrigins::Finish() && {
+void RowOrigins::EndPart() {
+  recorded_.parts.push_back(store_(recorded_.end));
+  recorded_.end.clear();
+}
+
+Origins RowOrigins::Finish() && {
   EndRun();
-  return bytes_.size() > most_bytes_ ? "" : std::move(bytes_);
+  if (recorded_.end.size() > part_bytes_ / 16) EndPart();
+  return std::move(recorded_);
 }
 
-std::vector<uint64_t> FollowRows(std::span<const std::string> origins, std::span<const uint64_t> rows) {
+std::vector<uint64_t> FollowRows(std::span<const Origins> origins, std::span<const uint64_t> rows,
+                                 const ReadPart& read_part) {
+  if (rows.empty()) return {};
   std::vector<uint64_t> moved;
-  for (uint64_t place = 0; const std::string& runs : origins) {
+  uint64_t place = 0;
+  const auto follow = [&](std::string_view runs, uint64_t& end) {
     CodedInputStream in(reinterpret_cast<const uint8_t*>(runs.data()), static_cast<int>(runs.size()));
-    uint64_t distance = 0;
-    uint64_t length = 0;
-    for (uint64_t end = 0; in.ReadVarint64(&distance) && in.ReadVarint64(&length); place += length) {
+    for (uint64_t distance = 0, length = 0; in.ReadVarint64(&distance) && in.ReadVarint64(&length); place += length) {
       const uint64_t begin = end + WireFormatLite::ZigZagDecode64(distance);
       end = begin + length;
       for (auto row = std::ranges::lower_bound(rows, begin); row != rows.end() && *row < end; ++row) {
         moved.push_back(place + *row - begin);
       }
     }
+  };
+  for (const Origins& of_sort : origins) {
+    uint64_t end = 0;
+    for (const catalog::pb::DataFile& part : of_sort.parts) follow(read_part(part), end);
+    follow(of_sort.end, end);
   }
   if (moved.size() != rows.size())
     throw Error(sqlstate::kInternal, "internal error: a sort has lost track of its rows");

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "catalog/files/masked_file.h"
-#include "load/row_origins.h"
 
 namespace varve::coordinator {
 namespace {
@@ -17,8 +16,9 @@ constexpr uint64_t kRowsPerDeadRow = 16;
 }  // namespace
 
 std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
-                                std::span<const catalog::pb::NewFile> outputs, std::span<const std::string> origins,
-                                const catalog::FileDiff& since, const ReadMask& read_mask) {
+                                std::span<const catalog::pb::NewFile> outputs, std::span<const load::Origins> origins,
+                                const catalog::FileDiff& since, const ReadMask& read_mask,
+                                const load::ReadPart& read_part) {
   std::set<catalog::FileId> removed;
   for (const catalog::LiveFile& live : since.removed) removed.insert(live.file.id());
   std::map<catalog::FileId, catalog::LiveFile> successors;
@@ -52,8 +52,8 @@ std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
     }
   }
 
-  if (!dead.empty() && std::ranges::any_of(origins, &std::string::empty)) return std::nullopt;
-  const std::vector<uint64_t> moved = load::FollowRows(origins, dead);
+  if (!dead.empty() && !std::ranges::all_of(origins, &load::Origins::are_known)) return std::nullopt;
+  const std::vector<uint64_t> moved = load::FollowRows(origins, dead, read_part);
   auto row = moved.begin();
   for (uint64_t end = 0; const catalog::pb::NewFile& output : outputs) {
     const uint64_t first = std::exchange(end, end + output.file().row_count());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/snapshot.h"
+#include "load/row_origins.h"
 
 namespace varve::coordinator {
 
@@ -20,10 +21,11 @@ struct CaughtUp {
 using ReadMask = std::function<std::vector<uint32_t>(const catalog::pb::DataFile& entry)>;
 
 // The outputs then have exactly the live rows of the inputs. An input whose successor is anything but a larger mask is
-// left out, and all its rows are masked. Empty if that would mask too many to be worth it. For `origins`, see
-// load::RowOrigins; there is one for each slice of the keys.
+// left out, and all its rows are masked. Empty if that would mask too many to be worth it. `origins` has one for
+// each slice of the keys.
 std::optional<CaughtUp> CatchUp(std::span<const catalog::LiveFile> inputs,
-                                std::span<const catalog::pb::NewFile> outputs, std::span<const std::string> origins,
-                                const catalog::FileDiff& since, const ReadMask& read_mask);
+                                std::span<const catalog::pb::NewFile> outputs, std::span<const load::Origins> origins,
+                                const catalog::FileDiff& since, const ReadMask& read_mask,
+                                const load::ReadPart& read_part);
 
 }  // namespace varve::coordinator

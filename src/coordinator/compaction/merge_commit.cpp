@@ -7,6 +7,7 @@
 #include "coordinator/compaction/catch_up.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
+#include "load/write/attachments.h"
 #include "load/write/mask_writer.h"
 
 namespace varve::coordinator {
@@ -77,7 +78,7 @@ std::optional<catalog::Version> MergeCommitter::Commit(Transaction& transaction,
   // A piece always catches up, since the other pieces of its file change that file's mask.
   if (!merged.piece) {
     if (const auto version = Replace(*this, transaction, table, merged.inputs, merged.outputs)) return version;
-    if (std::ranges::any_of(merged.origins, &std::string::empty)) return std::nullopt;
+    if (!std::ranges::all_of(merged.origins, &load::Origins::are_known)) return std::nullopt;
   }
   const std::shared_ptr<const catalog::Table> before = transaction.base()->FindTable(table.name, transaction.version());
   // A sort takes longer than the time between two repairs of a busy table, so starting again might never end.
@@ -87,7 +88,8 @@ std::optional<catalog::Version> MergeCommitter::Commit(Transaction& transaction,
     if (!now || now->definition().id != table.id || now->definition().columns_changed != table.columns_changed) break;
     const std::unique_ptr<load::MaskWriter> masks = services.loader.NewMaskWriter();
     auto caught_up = CatchUp(merged.inputs, merged.outputs, merged.origins, catalog::DiffFiles(before.get(), now.get()),
-                             std::bind_front(DeadWithin, std::cref(*masks), merged.piece));
+                             std::bind_front(DeadWithin, std::cref(*masks), merged.piece),
+                             std::bind_front(load::GetAttachment, std::ref(services.loader.store())));
     const auto entries = caught_up ? Replacements(merged, *caught_up, *masks, transaction.upload()) : std::nullopt;
     if (!entries) break;
     const auto version = Replace(*this, transaction, table, caught_up->inputs, *entries);

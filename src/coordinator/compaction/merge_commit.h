@@ -6,6 +6,7 @@
 
 #include "coordinator/compaction/compaction_plan.h"
 #include "coordinator/services/services.h"
+#include "load/row_origins.h"
 
 namespace varve::coordinator {
 
@@ -23,7 +24,7 @@ struct MergedFiles {
   // If it is set, the outputs have only these rows of the one input. The input then stays, with those rows masked.
   std::optional<Piece> piece;
   std::vector<catalog::pb::NewFile> outputs;
-  std::vector<std::string> origins;  // One for each slice of the keys. See load::RowOrigins.
+  std::vector<load::Origins> origins;  // There is one for each slice of the keys.
 };
 
 // Commits merges as versions that change no row. If users have deleted rows from the inputs since the transaction's

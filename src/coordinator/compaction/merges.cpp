@@ -16,9 +16,6 @@ namespace varve::coordinator {
 namespace {
 
 constexpr size_t kMostWaiters = 1 << 16;
-// Rows in no order at all take four or five bytes each.
-constexpr size_t kMostOriginBytes = 96 << 20;
-constexpr size_t kOriginBytesAtOnce = 384 << 20;
 
 // The pieces get equal shares of the live rows, so a sort that a fault has interrupted goes on with what is left.
 std::vector<std::optional<Piece>> CutIntoPieces(const MergeTask& task, load::Loader& loader) {
@@ -42,7 +39,7 @@ std::vector<std::optional<Piece>> CutIntoPieces(const MergeTask& task, load::Loa
 
 // A job becomes one version. Its upload is its own, so that the files of a lost race are swept at once.
 struct Merges::Job {
-  sql::Fragment FragmentOfSlice(size_t slice, size_t origin_bytes) const {
+  sql::Fragment FragmentOfSlice(size_t slice) const {
     exec::pb::WritePlan plan = task.plan;
     *plan.mutable_namer() = ticket->namer();
     for (const catalog::LiveFile& live : task.files) {
@@ -51,7 +48,6 @@ struct Merges::Job {
       input.set_begin_row(piece ? piece->begin : 0);
       input.set_end_row(piece ? piece->end : catalog::StoredRows(live.file));
     }
-    plan.set_most_origin_bytes(origin_bytes);
     if (slice > 0) plan.mutable_slice()->set_from(task.cuts[slice - 1]);
     if (slice < task.cuts.size()) plan.mutable_slice()->set_below(task.cuts[slice]);
     sql::Fragment fragment = FragmentOf(plan, task.cuts.size() + 1);
@@ -137,9 +133,7 @@ void Merges::Start(Slice slice) {
       job.transaction.emplace(committer_.services.meta, std::move(job.snapshot));
       job.ticket.emplace(committer_.services.file_names, job.transaction->upload());
     }
-    const size_t at_once = job.task.sorts_anew ? most_sorting_ : most_running_;
-    const size_t origin_bytes = std::min(kMostOriginBytes, kOriginBytesAtOnce / (at_once + job.task.cuts.size()));
-    waiters_.Submit([this, slice, batches = exchange_.Start(job.FragmentOfSlice(slice.place, origin_bytes)),
+    waiters_.Submit([this, slice, batches = exchange_.Start(job.FragmentOfSlice(slice.place)),
                      owner = memory::CurrentOwner(), cancel = CancelScope::Current()]() mutable {
       Reply reply{slice};
       try {
@@ -192,7 +186,7 @@ Merges::Ended Merges::End(Job& job) {
   MergedFiles merged{.inputs = std::move(job.task.files), .piece = job.piece};
   for (exec::pb::Written& slice : job.written) {
     merged.outputs.append_range(slice.files());
-    merged.origins.push_back(std::move(*slice.mutable_origins()));
+    merged.origins.push_back({{std::from_range, slice.origin_parts()}, std::move(*slice.mutable_end_of_origins())});
   }
   for (const catalog::pb::NewFile& file : merged.outputs) ended.outputs.push_back(file.file().id());
   static metrics::Counter wide("wide_merges_total", "Merges of a period that several workers shared by its keys");

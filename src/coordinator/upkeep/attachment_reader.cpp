@@ -4,9 +4,8 @@
 #include <ranges>
 
 #include "base/cancel_scope.h"
-#include "base/cause.h"
 #include "base/error.h"
-#include "catalog/files/file_checksums.h"
+#include "load/write/attachments.h"
 
 namespace varve::coordinator {
 namespace {
@@ -53,15 +52,7 @@ AttachmentReader::Fetch AttachmentReader::Begin(const catalog::pb::DataFile& att
       fetches_ | std::views::values, [&](const Fetch& other) { return now >= other.due && !HasEnded(other.bytes); });
   std::packaged_task<std::string()> task([this, attachment] {
     const CancelScope scope(stopping_);
-    std::string bytes;
-    try {
-      if (attachment.bytes() != 0) bytes = store_.GetRange(catalog::DataKey(attachment.id()), {0, attachment.bytes()});
-    } catch (const Error& error) {
-      throw OfDataFile(error, attachment.id());
-    }
-    if (!catalog::Matches(bytes, attachment.footer_checksum()))
-      throw catalog::Damaged(attachment, "its checksum differs");
-    return bytes;
+    return load::GetAttachment(store_, attachment);
   });
   const Fetch fetch{task.get_future(), is_store_late ? now : now + kPatience};
   threads_.Submit(std::move(task));

@@ -1,8 +1,8 @@
 #include "catalog/access/users.h"
-#include "catalog/files/file_checksums.h"
 #include "coordinator/settings/settings.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/write/rewrites.h"
+#include "load/write/attachments.h"
 
 namespace varve::coordinator {
 
@@ -39,12 +39,7 @@ sql::StatementContext BuildTools::ContextOver(const std::vector<catalog::pb::Dat
 }
 
 catalog::pb::DataFile BuildTools::Attach(std::string_view bytes) const {
-  catalog::pb::DataFile attachment;
-  attachment.set_id(upload.NewFileId());
-  attachment.set_bytes(bytes.size());
-  attachment.set_footer_checksum(catalog::ChecksumOf(bytes));
-  store.Put(catalog::DataKey(attachment.id()), bytes);
-  return attachment;
+  return load::PutAttachment(store, upload.NewFileId(), bytes);
 }
 
 }  // namespace varve::coordinator

@@ -31,6 +31,13 @@ std::string HandBack(std::string rows) {
   return written.SerializeAsString();
 }
 
+std::optional<uint64_t> MostRowsOf(const pb::WritePlan& plan) {
+  if (plan.inputs().empty()) return std::nullopt;
+  uint64_t rows = 0;
+  for (const pb::RewriteInput& input : plan.inputs()) rows += input.end_row() - input.begin_row();
+  return rows;
+}
+
 // Remembers that its source has ended.
 class RemainingUnits : public columns::UnitSource {
  public:
@@ -213,7 +220,8 @@ load::WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
   return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
           .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); },
           .warms_first = !plan.inputs().empty() && !plan.has_shape(),
-          .is_hurried = plan.is_hurried() && !RunsBehindQueries()};
+          .is_hurried = plan.is_hurried() && !RunsBehindQueries(),
+          .most_rows = MostRowsOf(plan)};
 }
 
 }  // namespace varve::exec

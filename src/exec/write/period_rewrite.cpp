@@ -6,11 +6,13 @@
 #include "exec/write/rewritten_rows.h"
 #include "load/periods.h"
 #include "load/row_origins.h"
+#include "load/write/attachments.h"
 
 namespace varve::exec {
 namespace {
 
 constexpr uint64_t kFewestRowsOfShare = 500'000;
+constexpr size_t kBytesOfOriginPart = 4 << 20;
 
 struct Share {
   // The reader's next rows, each with its origin.
@@ -59,13 +61,17 @@ pb::Written RewritePeriods(duckdb::DatabaseInstance& database, scan::FileScanner
     });
   }
   const pb::PeriodCuts& cuts = plan.period_cuts();
-  load::RowOrigins origins(std::min(plan.most_origin_bytes(), loader.encoding_bytes() / 2));
+  load::RowOrigins origins(kBytesOfOriginPart, [&](std::string_view bytes) {
+    return load::PutAttachment(loader.store(), target.new_file_id(), bytes);
+  });
   const auto files =
       loader.WritePeriods(sources, {cuts.fewest_rows(), {std::from_range, cuts.settled()}, cuts.fewest_joining()},
                           origins, target, reads->cancel);
   pb::Written written;
   written.mutable_files()->Assign(files.begin(), files.end());
-  written.set_origins(std::move(origins).Finish());
+  load::Origins recorded = std::move(origins).Finish();
+  written.mutable_origin_parts()->Assign(recorded.parts.begin(), recorded.parts.end());
+  written.set_end_of_origins(std::move(recorded.end));
   return written;
 }
 

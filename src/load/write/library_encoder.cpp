@@ -27,7 +27,7 @@ bool HasNegativeZero(duckdb::DataChunk& chunk) {
 }  // namespace
 
 LibraryEncoder::LibraryEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                                 std::filesystem::path scratch_dir, Readers readers)
+                               std::filesystem::path scratch_dir, Readers readers)
     : context_(context), columns_(columns), scratch_dir_(std::move(scratch_dir)), readers_(readers) {
   for (const auto& column : columns) stored_types_.push_back(StoredType(embedded::ParseType(column.type()), readers));
 }

@@ -29,7 +29,7 @@ struct LibraryRowGroup {
 class LibraryEncoder {
  public:
   LibraryEncoder(duckdb::ClientContext& context, const std::vector<catalog::pb::Column>& columns,
-                  std::filesystem::path scratch_dir, Readers readers = Readers::kVarve);
+                 std::filesystem::path scratch_dir, Readers readers = Readers::kVarve);
 
   // `chunks` have the table's columns. Throws 23502 for a NULL in a NOT NULL column.
   std::unique_ptr<LibraryRowGroup> Encode(Chunks chunks) const;

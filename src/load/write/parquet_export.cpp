@@ -34,9 +34,10 @@ class Exporter {
         files_(files),
         readers_(readers),
         encoder_(*connection_.context, columns, files.dir, readers),
-        groups_(SharedTools::Get().threads,
-                {kEncoderThreads, std::min(files.encoding_bytes, kMostEncodingBytes)},
-                [this](Chunks chunks) { return [this, group = encoder_.Encode(std::move(chunks))](bool) { Write(*group); }; }) {
+        groups_(SharedTools::Get().threads, {kEncoderThreads, std::min(files.encoding_bytes, kMostEncodingBytes)},
+                [this](Chunks chunks) {
+                  return [this, group = encoder_.Encode(std::move(chunks))](bool) { Write(*group); };
+                }) {
     for (size_t i = 0; i < columns.size(); ++i) {
       if (columns[i].keeps_places()) places_.try_emplace(i);
     }

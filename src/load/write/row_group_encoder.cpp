@@ -54,6 +54,21 @@ std::vector<EncodedColumn> RowGroupEncoder::EncodeColumns(std::span<const size_t
   return encoded;
 }
 
+EncodedColumn RowGroupEncoder::EncodeColumn(size_t position, duckdb::Vector& values, size_t rows) const {
+  if (values.GetType() == stored_types_[position] && HasScalarEncoder(stored_types_[position]))
+    return EncodeScalar(position, std::array{ColumnPiece{values, rows}});
+  // DuckDB's casts and its writer take no more than a chunk at once.
+  Chunks chunks;
+  for (size_t first = 0; first < rows; first += STANDARD_VECTOR_SIZE) {
+    const size_t end = std::min<size_t>(rows, first + STANDARD_VECTOR_SIZE);
+    duckdb::DataChunk& chunk = *chunks.emplace_back(duckdb::make_uniq<duckdb::DataChunk>());
+    chunk.data.emplace_back(values, first, end);
+    chunk.SetCapacity(end - first);
+    chunk.SetCardinality(end - first);
+  }
+  return std::move(EncodeColumns({&position, 1}, std::move(chunks)).front());
+}
+
 EncodedColumn RowGroupEncoder::EncodeScalar(size_t position, std::span<const ColumnPiece> pieces) const {
   const duckdb::LogicalType& stored = stored_types_[position];
   EncodedColumn encoded;

@@ -23,6 +23,8 @@ class RowGroupEncoder {
   EncodedRowGroup Encode(Chunks chunks) const;
   // The same for chunks that have only the table's columns at these positions.
   std::vector<EncodedColumn> EncodeColumns(std::span<const size_t> positions, Chunks chunks) const;
+  // The same for one column that is not nested. `values` is flat, and may have more rows than a chunk.
+  EncodedColumn EncodeColumn(size_t position, duckdb::Vector& values, size_t rows) const;
 
  private:
   EncodedColumn EncodeScalar(size_t position, std::span<const ColumnPiece> pieces) const;

@@ -31,9 +31,9 @@ void AppendBytesOf(std::span<const T> values, std::string& out) {
 
 // What DuckDB holds as a `Held` is encoded as this type, of which Parquet has the same width.
 template <typename Held>
-using Word = std::conditional_t<!std::is_arithmetic_v<Held>, Held,
-                                std::conditional_t<std::is_same_v<Held, bool>, uint8_t,
-                                                   std::conditional_t<sizeof(Held) == 8, uint64_t, uint32_t>>>;
+using Word = std::conditional_t<
+    !std::is_arithmetic_v<Held>, Held,
+    std::conditional_t<std::is_same_v<Held, bool>, uint8_t, std::conditional_t<sizeof(Held) == 8, uint64_t, uint32_t>>>;
 
 template <typename Held>
 Word<Held> ToWord(Held value) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "catalog/snapshot.h"
 
@@ -21,6 +22,8 @@ struct WriteTarget {
   bool warms_first = false;
   // Its threads do not run behind queries. Nor must the caller's, since they inherit its priority.
   bool is_hurried = false;
+  // If the rows are known to be at most so many, they can be sorted far faster.
+  std::optional<uint64_t> most_rows;
 };
 
 // Gives rows that are valid until its next call, and null at the end.

@@ -234,6 +234,17 @@ def test_a_sort_catches_up_with_the_changes_that_overtook_it(overtaken):
     assert content(db) == expected
 
 
+def test_a_sort_of_rows_in_no_order_catches_up_through_the_store(overtaken):
+    """Each of these rows moves by itself, so where they came from takes more than a worker's reply may have."""
+    cluster, db, held_sort = overtaken
+    db.execute("INSERT INTO t SELECT -9 - n, '2027-01-04', hash(n) % 99999, '' FROM range(900000) r(n)")
+    with held_sort():
+        db.execute("DELETE FROM t WHERE n % 1111 = -5")
+        expected = content(db)
+    assert "has caught up" in cluster.node("coordinator-0").log()
+    assert content(db) == expected
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_every_version_holds_while_sorts_race_with_random_changes(make_cluster, seed):
     """DuckDB makes the same changes. The orders take turns, so that there is always something to sort."""

@@ -54,12 +54,19 @@ class CatchUpTest : public testing::Test {
     }
     std::multimap<uint32_t, int64_t> by_key;
     for (const int64_t row : rows | std::views::keys) by_key.emplace(random_() % values, row);
-    std::vector<std::string> origins;
+    std::vector<load::Origins> origins;
+    std::vector<std::string> parts;
+    const auto store_part = [&](std::string_view bytes) {
+      catalog::pb::DataFile part;
+      part.set_id(parts.size());
+      parts.emplace_back(bytes);
+      return part;
+    };
     std::vector<catalog::pb::NewFile> outputs;
     sorted_.clear();
     for (const auto order = std::ranges::to<std::vector>(by_key | std::views::values);
          const auto slice : order | std::views::chunk(600)) {
-      load::RowOrigins of_slice(SIZE_MAX);
+      load::RowOrigins of_slice(size_t{1} << (random_() % 16), store_part);
       for (const auto file : slice | std::views::chunk(300)) {
         of_slice.Add(file);
         *outputs.emplace_back().mutable_file() = Plain(file.size()).file;
@@ -67,9 +74,10 @@ class CatchUpTest : public testing::Test {
       }
       origins.push_back(std::move(of_slice).Finish());
     }
-    return CatchUp(inputs, outputs, origins, since, [&](const catalog::pb::DataFile& entry) {
-      return std::ranges::to<std::vector>(masks_.at(entry.id()));
-    });
+    return CatchUp(
+        inputs, outputs, origins, since,
+        [&](const catalog::pb::DataFile& entry) { return std::ranges::to<std::vector>(masks_.at(entry.id())); },
+        [&](const catalog::pb::DataFile& part) { return parts.at(part.id()); });
   }
 
   std::mt19937 random_{1};
