@@ -1,5 +1,7 @@
 #include "coordinator/upkeep/state_maker.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/in_parallel.h"
 #include "base/metrics.h"
 #include "catalog/files/masked_file.h"
@@ -8,6 +10,7 @@
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
 #include "load/write/mask_writer.h"
+#include "sql/derived/derived_use.h"
 #include "sql/engine/summary_pieces.h"
 #include "sql/engine/summary_step.h"
 
@@ -128,14 +131,12 @@ StateMaker::StateMaker(const Visit& visit, Pace pace, sql::ClassMaps& class_maps
   for (const Start& start : starts) round_.emplace_back(sql::SummaryOf(start.set), start.state);
 }
 
-void StateMaker::Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job) {
-  work_ += visit_
-               .WithTools(pace_,
-                          [&](const BuildTools& tools) {
-                            job(tools, sql::SummaryTarget(tools.services.engine, tools.Context(), *tools.table,
-                                                          answers_, class_maps_));
-                          })
-               .count();
+Duration StateMaker::Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job) {
+  const Duration work = visit_.WithTools(pace_, [&](const BuildTools& tools) {
+    job(tools, sql::SummaryTarget(tools.services.engine, tools.Context(), *tools.table, answers_, class_maps_));
+  });
+  work_ += work.count();
+  return work;
 }
 
 StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const catalog::Table* held) {
@@ -156,7 +157,8 @@ StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const cat
   return builds_in_passing ? Build(start.set, 1) : made;
 }
 
-StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width) {
+StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
+                                   std::span<const sql::pb::Summary* const> unbuilt) {
   static metrics::Counter builds("summary_builds_total", "States of summaries that were made from all rows");
   const sql::pb::Summary& summary = sql::SummaryOf(set);
   std::vector<sql::SummaryAndState> others;
@@ -166,24 +168,41 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width)
   }
   std::optional<catalog::pb::StateName> name;
   sql::pb::SummaryFacts facts;
-  Run([&](const BuildTools&, const sql::SummaryTarget& target) {
-    name = target.NameFor(summary);
-    if (name) facts = sql::FindFacts(target, summary, others);
-  });
+  const Instant began = Now();
+  std::atomic<int64_t> facts_ms = 0;
+  const auto run_jobs = [&](size_t count, const auto& job) {
+    InParallel(count, width, [&](size_t number, size_t) {
+      facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
+    });
+  };
+  facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) {
+                name = target.NameFor(summary);
+                if (name) facts = sql::FindFacts(target, summary, others, unbuilt, run_jobs);
+              }) /
+              1ms;
   if (!name) return std::unexpected(Obstacle::kBlocked);
 
   const std::vector<std::string> pieces = sql::PiecesOfBuild(*visit_.table, summary);
   std::vector<NewFiles> files(pieces.size());
+  std::atomic<int64_t> cells_ms = 0;
   const auto build = [&](size_t piece, uint64_t expected_cells) {
-    Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
-      files[piece] = WriteCells(tools, summary, {sql::CellsQuery(summary, target.definition(), pieces[piece])},
-                                expected_cells, pace_);
-    });
+    cells_ms += Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
+                  files[piece] =
+                      WriteCells(tools, summary, {sql::CellsQuery(summary, target.definition(), pieces[piece])},
+                                 expected_cells, pace_);
+                }) /
+                1ms;
   };
   // The first piece shows how many cells the others will have.
   build(0, visit_.table->row_count() / pieces.size() / kGuessedRowsOfCell);
   InParallel(pieces.size() - 1, width, [&](size_t piece, size_t) { build(piece + 1, CellsIn(files[0])); });
   builds.Add();
+  if (pieces.size() > 1) {
+    spdlog::info("built {} with {} cells in {} ms: its cells took {} ms of CPU, and its facts {}",
+                 sql::NameOfDerived(visit_.table->definition(), set.definition->stored),
+                 CellsIn(files | std::views::join | std::ranges::to<std::vector>()), (Now() - began) / 1ms,
+                 cells_ms.load(), facts_ms.load());
+  }
   return StateOf(set, *std::move(name), facts, {std::from_range, files | std::views::join});
 }
 

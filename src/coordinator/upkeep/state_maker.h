@@ -30,14 +30,15 @@ class StateMaker {
 
   // `held` may be an earlier version of the table that has the state's rows, and that the caller keeps pinned.
   Made Step(const Start& start, Folding folding, const catalog::Table* held = nullptr);
-  // Runs up to `width` queries at once.
-  Made Build(const catalog::DerivedSet& set, size_t width);
+  // Runs up to `width` queries at once. It also finds the facts of the `unbuilt` summaries, which may come next.
+  Made Build(const catalog::DerivedSet& set, size_t width, std::span<const sql::pb::Summary* const> unbuilt = {});
 
   // Returns the CPU time that all this has taken so far.
   Duration work() const { return Duration(work_.load()); }
 
  private:
-  void Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job);
+  // Returns the CPU time that the job took.
+  Duration Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job);
 
   const Visit& visit_;
   const Pace pace_;

@@ -23,7 +23,10 @@ constexpr Duration kLongestRest = 1s;
 constexpr int kRestForEachLook = 20;
 constexpr size_t kMostLanes = 8;
 constexpr size_t kMostStepsAtOnce = 12;
-constexpr size_t kMostPiecesAtOnce = 6;
+// Each build has stretches in which it waits for one query, or for the store.
+constexpr size_t kMostBuildsAtOnce = 3;
+// Later builds get a newer version, whose files are likelier to be cached, and may follow a newer choice.
+constexpr Duration kLongestRoundOfBuilds = 15s;
 // An OPTIMIZE folds a few million cells in each pass. It does not wait for writes that keep coming.
 constexpr int kMostPasses = 64;
 
@@ -111,7 +114,7 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   const auto gain_of = [&](DefinitionId set) { return transition.gains.contains(set) ? transition.gains.at(set) : 0; };
   std::set<DefinitionId> to_step;
   bool is_pressing = false;
-  std::optional<DefinitionId> to_build;
+  std::vector<DefinitionId> to_build;
   catalog::pb::DerivedChange drops;
   for (const DerivedSet* set : catalog.state().derived->SetsFor(table->definition(), kSummary)) {
     for (const catalog::PartId part : StatesToDrop(*set, id, catalog)) drops.add_drop_parts(part);
@@ -121,28 +124,38 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
     is_pressing |= need == Need::kStepNow;
     const bool may_build =
         !transition.retiring.contains(set->id) && (!transition.minor.contains(set->id) || with_.pace.HasCredit(Now()));
-    if (need == Need::kBuild && may_build && (!to_build || gain_of(set->id) > gain_of(*to_build))) to_build = set->id;
+    if (need == Need::kBuild && may_build) to_build.push_back(set->id);
   }
   if (!to_step.empty() || drops.drop_parts_size() > 0) {
     Begin(id, Lane::kSteps, [=, this] {
       // Queries read rows until a pressing step has ended, and could otherwise take all its cores.
-      if (!to_step.empty()) {
+      if (!to_step.empty() && (is_pressing || tail_steps_.MayBegin(services_, id))) {
         Step(BeginRound(id, catalog::kDefaultWarehouse, false, stopping_), to_step,
              is_pressing ? Pace::kHurried : Pace::kAsQueries, is_pressing ? Folding::kTiny : Folding::kUsual);
       }
       CommitDerived(services_.meta, drops, stopping_);
     });
   }
-  if (!to_build) return;
+  if (to_build.empty()) return;
+  const auto is_minor = [&](DefinitionId set) { return transition.minor.contains(set); };
+  std::ranges::stable_sort(to_build, {}, [&](DefinitionId set) { return std::pair(is_minor(set), -gain_of(set)); });
+  // Each minor one is charged before the next may begin.
+  to_build.erase(std::ranges::find_if(to_build.begin() + 1, to_build.end(), is_minor), to_build.end());
+  const bool are_minor = is_minor(to_build.front());
   Begin(id, Lane::kBuilds, [=, this] {
     // An OPTIMIZE is building the same.
     if (services_.optimized_tables.AnyContains(id, services_.cluster)) return;
+    if (are_minor && !minor_builds_.MayBegin(services_, id)) return;
     const Round round = BeginRound(id, catalog::kDefaultWarehouse, false, stopping_);
-    for (const DerivedSet* set : round.Sets()) {
-      const Need need = with_.planner.NeedOf(*set, *round.visit.table, LookedUpIn(*round.visit.snapshot),
-                                             round.visit.snapshot->version(), Now());
-      if (set->id == to_build && need == Need::kBuild) Build(round, *set);
+    const std::vector<const DerivedSet*> claimed = round.Sets();
+    std::vector<const DerivedSet*> sets;
+    for (const DefinitionId wanted : to_build) {
+      const auto set = std::ranges::find(claimed, wanted, &DerivedSet::id);
+      if (set != claimed.end() && with_.planner.NeedOf(**set, *round.visit.table, LookedUpIn(*round.visit.snapshot),
+                                                       round.visit.snapshot->version(), Now()) == Need::kBuild)
+        sets.push_back(*set);
     }
+    if (!sets.empty()) Build(round, sets);
   });
 }
 
@@ -181,26 +194,39 @@ void SummaryKeeper::Step(const Round& round, const std::set<DefinitionId>& summa
   });
 }
 
-void SummaryKeeper::Build(const Round& round, const DerivedSet& set) {
+void SummaryKeeper::Build(const Round& round, const std::vector<const DerivedSet*>& sets) {
   const Visit& visit = round.visit;
   const TableId table = visit.table->definition().id;
   const Instant began = Now();
-  const bool is_minor = with_.pace.TransitionOf(table).minor.contains(set.id);
-  const size_t width =
+  const bool is_minor = with_.pace.TransitionOf(table).minor.contains(sets.front()->id);
+  const size_t queries =
       with_.pace.AllowanceFor(table, visit.is_complete, !is_minor, visit.Threads(), began).summary_jobs;
+  const size_t at_once = std::clamp<size_t>(queries / 2, 1, std::min(sets.size(), kMostBuildsAtOnce));
   // Queries that lack a chosen summary can take all cores, and would then keep it from being built.
-  const Pace pace = visit.is_complete || round.IsDeclared(set) ? Pace::kAsQueries : Pace::kHurried;
+  const Pace pace = visit.is_complete || round.IsDeclared(*sets.front()) ? Pace::kAsQueries : Pace::kHurried;
   std::vector<StateMaker::Start> others;
   for (const StateMaker::Start& other : round.Starts()) {
     if (!visit.is_complete || !HasLocalSpreads(other.state)) others.push_back(other);
   }
+  std::vector<const sql::pb::Summary*> unbuilt;
+  for (const DerivedSet* set : sets) unbuilt.push_back(&sql::SummaryOf(*set));
   StateMaker maker(visit, pace, with_.class_maps, others);
-  const bool is_built = Attempt(round, set, 0, [&] { return maker.Build(set, std::min(width, kMostPiecesAtOnce)); });
+  InParallel(sets.size(), at_once, [&](size_t number, size_t) {
+    const DerivedSet& set = *sets[number];
+    const auto is_overtaken = [&] {
+      return Now() > began + kLongestRoundOfBuilds || !services_.meta.PinDerived()->sets().contains(set.id);
+    };
+    if (!visit.is_complete && number >= at_once && is_overtaken()) return;
+    if (Attempt(round, set, 0, [&] { return maker.Build(set, std::max<size_t>(queries / at_once, 1), unbuilt); }))
+      CatchUp(round, set, pace);
+  });
   if (is_minor) with_.pace.Charge(began, maker.work(), visit.Threads());
-  if (!is_built) return;
+}
 
-  // A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
-  const Round next = BeginRound(table, visit.warehouse, visit.is_complete, visit.cancel);
+// A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
+void SummaryKeeper::CatchUp(const Round& round, const DerivedSet& set, Pace pace) {
+  const Visit& visit = round.visit;
+  const Round next = BeginRound(visit.table->definition().id, visit.warehouse, visit.is_complete, visit.cancel);
   for (const StateMaker::Start& start : next.Starts()) {
     if (start.set.id != set.id || catalog::HasRowsOf(start.state.stored.state(), *next.visit.table)) continue;
     StateMaker stepper(next.visit, pace, with_.class_maps, std::span(&start, 1));
@@ -276,17 +302,14 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
              !IsUpToDate(start.state, *round.visit.table, LookedUpIn(*round.visit.snapshot));
     });
   }
-  // Each build has a round of its own, so that it can take facts from those before it.
-  for (std::set<DefinitionId> seen;;) {
+  {
     const Round round = next_round();
-    const std::vector<const DerivedSet*> sets = round.Sets();
-    const auto unbuilt = std::ranges::find_if(sets, [&](const DerivedSet* set) {
+    std::vector<const DerivedSet*> unbuilt = round.Sets();
+    std::erase_if(unbuilt, [&](const DerivedSet* set) {
       const catalog::DerivedPart* start = round.StartOf(*set);
-      return seen.insert(set->id).second &&
-             (!start || reviewed.contains(set->id) || with_.planner.IsDeadEnd(set->id, table, start->stored.id()));
+      return start && !reviewed.contains(set->id) && !with_.planner.IsDeadEnd(set->id, table, start->stored.id());
     });
-    if (unbuilt == sets.end()) break;
-    Build(round, **unbuilt);
+    if (!unbuilt.empty()) Build(round, unbuilt);
   }
   // A summary whose state has stayed the same has failed, and is left alone.
   std::set<catalog::PartId> tried;

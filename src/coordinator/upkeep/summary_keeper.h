@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/thread_pool.h"
+#include "coordinator/services/overload_pause.h"
 #include "coordinator/upkeep/build_failures.h"
 #include "coordinator/upkeep/damage_reports.h"
 #include "coordinator/upkeep/state_maker.h"
@@ -49,7 +50,10 @@ class SummaryKeeper {
   void Begin(catalog::TableId table, Lane lane, std::function<void()> work);
   Round BeginRound(catalog::TableId table, const std::string& warehouse, bool is_complete, const Cancellation& cancel);
   void Step(const Round& round, const std::set<catalog::DefinitionId>& summaries, Pace pace, Folding folding);
-  void Build(const Round& round, const catalog::DerivedSet& set);
+  // Builds the summaries in this order, a few at once. Without `is_complete`, it begins none once the round has aged.
+  void Build(const Round& round, const std::vector<const catalog::DerivedSet*>& sets);
+  // Leads a new state past the changes that have come since its round began.
+  void CatchUp(const Round& round, const catalog::DerivedSet& set, Pace pace);
   // Calls `make`, and commits the state or notes why there is none. Returns whether it has committed one.
   bool Attempt(const Round& round, const catalog::DerivedSet& set, catalog::PartId from,
                const std::function<StateMaker::Made()>& make);
@@ -58,6 +62,8 @@ class SummaryKeeper {
   store::ObjectStore& store_;
   const Colleagues with_;
   Cancellation stopping_;
+  OverloadPause tail_steps_;
+  OverloadPause minor_builds_;
 
   std::mutex mutex_;  // It guards the next two.
   std::vector<catalog::TableId> tables_;

@@ -20,6 +20,13 @@ constexpr uint64_t kRowsOfSlice = 1 << 23;
 // Each slice of hashes reads the whole column, so those are fewer and larger.
 constexpr uint64_t kRowsOfHashedSlice = 1 << 25;
 constexpr uint64_t kMostHashedSlices = 16;
+constexpr uint64_t kRowsOfSample = 1 << 20;
+
+double LengthOf(const IntegerSet& set) {
+  double length = 0;
+  for (const auto& [low, high] : set.ranges) length += static_cast<double>(high) - static_cast<double>(low) + 1;
+  return length;
+}
 
 }  // namespace
 
@@ -35,8 +42,50 @@ std::vector<std::string> SpreadSearch::Slices() const {
   return slices;
 }
 
-void SpreadSearch::SearchAll(const std::set<std::string>& texts) {
-  for (const std::string& slice : texts.empty() ? Texts() : Slices()) Search(texts, {slice});
+// Finding where values differ makes a group of each, which costs ten times as much as counting them. So a sample
+// first shows the texts that differ everywhere, and for the others a count shows the slices that need no search.
+void SpreadSearch::SearchAll(const std::set<std::string>& texts, const RunJobs& run_jobs) {
+  if (texts.empty()) return;
+  const Texts slices = Slices();
+  if (slices.size() == 1) return Search(texts, {slices.front()});
+  SearchSample(texts);
+  const bool counts_first = IsIntegerOrDate(target_.TypeOf(counted_));
+  for (const Texts& some : OpenAmong(texts)) {
+    std::vector<std::shared_ptr<const Integers>> answers(slices.size());
+    run_jobs(slices.size(), [&](const SummaryTarget& target, size_t number) {
+      if (counts_first && target.Ask(ExcessQuery(some, slices[number]))->at(0) == 0) return;
+      answers[number] = target.Ask(QueryOf(some, {slices[number]}));
+    });
+    for (const auto& rows : answers) {
+      if (rows) Note(some, *rows);
+    }
+  }
+}
+
+void SpreadSearch::SearchSample(const std::set<std::string>& texts) {
+  const uint64_t values_for_each = (target_.table().row_count() / kRowsOfSample) + 1;
+  const Probe sample{fmt::format("hash(facts.{}) % {} = 0", TextOfColumn(counted_), values_for_each)};
+  for (const Texts& some : OpenAmong(texts)) {
+    const std::shared_ptr<const Integers> rows = target_.Ask(QueryOf(some, sample));
+    Note(some, *rows);
+    // Few values may differ, as when one line in a hundred is voided. But if they do so in most weeks, then queries
+    // have nothing to gain from knowing which.
+    IntegerSet all;
+    for (const auto row : *rows | std::views::chunk(4)) {
+      if (row[2] != kNoInteger && row[2] <= row[3]) Include(all, {row[2], row[3]});
+    }
+    for (const std::string& text : some) {
+      if (2 * LengthOf(found_[text]) > LengthOf(all)) Include(found_[text], {kNoInteger, INT64_MAX});
+    }
+  }
+}
+
+// A value whose rows differ in any of the texts is counted in several groups.
+Probe SpreadSearch::ExcessQuery(const Texts& texts, const std::string& condition) const {
+  const std::string count = fmt::format("SELECT count(DISTINCT facts.{}) AS n FROM {} WHERE {}", TextOfColumn(counted_),
+                                        FactsText(target_.definition()), condition);
+  return {fmt::format("SELECT (SELECT coalesce(sum(n), 0) FROM ({0} GROUP BY {1}))::BIGINT - ({0})", count,
+                      fmt::join(texts, ", "))};
 }
 
 void SpreadSearch::SearchAmong(const std::set<std::string>& texts, const Probe& values) {
@@ -57,26 +106,33 @@ void SpreadSearch::SearchAmong(const std::set<std::string>& texts, const Probe& 
           values.inputs});
 }
 
-void SpreadSearch::Search(const std::set<std::string>& texts, const Probe& condition) {
+std::vector<Texts> SpreadSearch::OpenAmong(const std::set<std::string>& texts) {
   const auto is_open = [&](const std::string& text) { return !IsEverywhere(found_[text]); };
   const Texts open(std::from_range, texts | std::views::filter(is_open));
+  return open | std::views::chunk(kMostTextsAtOnce) | std::ranges::to<std::vector<Texts>>();
+}
+
+Probe SpreadSearch::QueryOf(const Texts& texts, const Probe& condition) const {
+  return {SpreadsQuery(target_.definition(), counted_, texts, enclosing_, condition.text), condition.inputs};
+}
+
+void SpreadSearch::Search(const std::set<std::string>& texts, const Probe& condition) {
+  for (const Texts& some : OpenAmong(texts)) Note(some, *target_.Ask(QueryOf(some, condition)));
+}
+
+void SpreadSearch::Note(const Texts& texts, const Integers& rows) {
   const duckdb::LogicalType type = enclosing_ == 0 ? duckdb::LogicalType::BIGINT : target_.TypeOf(enclosing_);
-  for (const auto chunk : open | std::views::chunk(kMostTextsAtOnce)) {
-    const Texts some(std::from_range, chunk);
-    const auto rows =
-        target_.Ask({SpreadsQuery(target_.definition(), counted_, some, enclosing_, condition.text), condition.inputs});
-    for (const auto& [bit, text] : std::views::enumerate(some)) {
-      int64_t values = 0;
-      int64_t spanning = 0;
-      for (const auto row : *rows | std::views::chunk(4)) {
-        values += row[1];
-        if (((row[0] >> bit) & 1) == 0) continue;
-        spanning += row[1];
-        Include(found_[text], Enclosing(row[2], std::max(row[2], row[3]), type));
-      }
-      if (spanning >= kFewestForEverywhere && spanning * kValuesForEachThatSpans >= values)
-        Include(found_[text], {kNoInteger, INT64_MAX});
+  for (const auto& [bit, text] : std::views::enumerate(texts)) {
+    int64_t values = 0;
+    int64_t spanning = 0;
+    for (const auto row : rows | std::views::chunk(4)) {
+      values += row[1];
+      if (((row[0] >> bit) & 1) == 0) continue;
+      spanning += row[1];
+      Include(found_[text], Enclosing(row[2], std::max(row[2], row[3]), type));
     }
+    if (spanning >= kFewestForEverywhere && spanning * kValuesForEachThatSpans >= values)
+      Include(found_[text], {kNoInteger, INT64_MAX});
   }
 }
 
@@ -97,12 +153,19 @@ void SpreadSearch::AddTo(const pb::Summary& summary, pb::SummaryFacts& facts) {
 }
 
 pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summary,
-                           std::span<const SummaryAndState> others) {
+                           std::span<const SummaryAndState> others, std::span<const pb::Summary* const> unbuilt,
+                           const RunJobs& run_jobs) {
   pb::SummaryFacts facts;
   facts.set_enclosing_id(EnclosingColumn(summary, target.definition()));
   for (const catalog::ColumnId counted : CountedColumns(summary)) {
     SpreadSearch search(target, counted, facts.enclosing_id());
     std::set<std::string> unknown(std::from_range, summary.keys() | std::views::transform(SpreadText));
+    std::set<std::string> wanted = unknown;
+    for (const pb::Summary* next : unbuilt) {
+      if (std::ranges::contains(CountedColumns(*next), counted) &&
+          EnclosingColumn(*next, target.definition()) == facts.enclosing_id())
+        wanted.insert_range(next->keys() | std::views::transform(SpreadText));
+    }
     for (const auto& [other, state] : others) {
       if (!std::ranges::contains(CountedColumns(other), counted)) continue;
       std::set<std::string> taken;
@@ -110,6 +173,7 @@ pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summa
         const IntegerSet ranges = SpreadOf(FactsOf(state), counted, key.column_id());
         const bool is_of_use =
             FactsOf(state).enclosing_id() == facts.enclosing_id() || ranges.ranges.empty() || IsEverywhere(ranges);
+        if (is_of_use) wanted.erase(SpreadText(key));
         if (!is_of_use || unknown.erase(SpreadText(key)) == 0) continue;
         SetSpread(facts, counted, key.column_id(), ranges);
         if (!IsEverywhere(ranges)) taken.insert(SpreadText(key));
@@ -119,7 +183,7 @@ pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summa
       search.SearchAmong(taken, {fmt::format("SELECT facts.{} FROM {} WHERE {}", TextOfColumn(counted),
                                              FactsText(target.definition()), TailText(state.stored.state()))});
     }
-    search.SearchAll(unknown);
+    if (!unknown.empty()) search.SearchAll(wanted, run_jobs);
     search.AddTo(summary, facts);
   }
   return facts;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -8,6 +9,9 @@
 #include "sql/summary/regions.h"
 
 namespace varve::sql {
+
+// Calls `job` for each number below `count`, several at once, each with a target of its own for the same rows.
+using RunJobs = std::function<void(size_t count, const std::function<void(const SummaryTarget&, size_t)>& job)>;
 
 // Finds out in which keys the rows of one counted value can differ. A basket has one store, but its lines differ in
 // their product. So the baskets of a summary by store and product add up across stores, but not across products.
@@ -18,7 +22,7 @@ class SpreadSearch {
       : target_(target), counted_(counted), enclosing_(enclosing) {}
 
   // Each of the `texts` is a SpreadText, or any other value of the table's rows. This looks at all values.
-  void SearchAll(const std::set<std::string>& texts);
+  void SearchAll(const std::set<std::string>& texts, const RunJobs& run_jobs);
   // This looks only at the values that the query gives in its one column, but at all their rows.
   void SearchAmong(const std::set<std::string>& texts, const Probe& values);
   // Returns the ranges of the enclosing column that have the values whose rows were found to differ in that text.
@@ -28,6 +32,12 @@ class SpreadSearch {
 
  private:
   std::vector<std::string> Slices() const;
+  // Returns the texts that are not known to differ everywhere, in lists of as many as one query takes.
+  std::vector<std::vector<std::string>> OpenAmong(const std::set<std::string>& texts);
+  Probe QueryOf(const std::vector<std::string>& texts, const Probe& condition) const;
+  Probe ExcessQuery(const std::vector<std::string>& texts, const std::string& condition) const;
+  void SearchSample(const std::set<std::string>& texts);
+  void Note(const std::vector<std::string>& texts, const Integers& rows);
   void Search(const std::set<std::string>& texts, const Probe& condition);
 
   const SummaryTarget& target_;
@@ -43,8 +53,10 @@ struct SummaryAndState {
 };
 
 // Returns the facts of a new summary for the target, which must be committed. It takes what it can from `others`, whose
-// states must have the table's rows, and so searches each column only once for all of a table's summaries.
+// states must have the table's rows. Its search also covers the keys of the `unbuilt` summaries, which then share its
+// answers. So each counted column is searched about once for all of a table's summaries.
 pb::SummaryFacts FindFacts(const SummaryTarget& target, const pb::Summary& summary,
-                           std::span<const SummaryAndState> others);
+                           std::span<const SummaryAndState> others, std::span<const pb::Summary* const> unbuilt,
+                           const RunJobs& run_jobs);
 
 }  // namespace varve::sql

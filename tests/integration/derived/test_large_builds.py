@@ -1,0 +1,30 @@
+"""Builds of summaries on a table that is too large for one query."""
+
+from tests.support.metrics import count
+from tests.support.summaries import checked
+
+ROWS = 9_000_000
+DAY = "DATE '2026-01-01' + {}::int"
+KEYS = {"by_shop": "day, shop", "by_till": "day, shop, till", "by_flag": "day, is_voided", "by_aisle": "day, aisle"}
+
+
+def test_a_single_value_that_spans_a_key_is_found_among_millions(make_cluster):
+    """A basket has one day, shop and till, and many aisles. A line in a hundred is voided. But one basket is in two
+    shops, another on two days, and a third has a line without a till. A sample would find none of those."""
+    cluster = make_cluster(workers=3, dialect="duckdb")
+    with cluster.connect(options="-c result_reuse=off") as db:
+        db.execute(f"""CREATE TABLE sales WITH (file_rows = 1000000) AS
+            SELECT n // 3 AS basket, {DAY.format("(n // 90000)")} + (n = 4000000)::int AS day,
+              (basket % 7 + (n = 100)::int)::int AS shop, if(n = {ROWS - 1}, NULL, 'till ' || basket % 2) AS till,
+              n % 100 = 0 AS is_voided, (n % 5)::int AS aisle FROM range({ROWS}) r(n)""")
+        for name, keys in KEYS.items():
+            db.execute(f"CREATE SUMMARY {name} AS SELECT count(DISTINCT basket) FROM sales GROUP BY {keys}")
+        db.execute("OPTIMIZE sales")
+        assert count(cluster, "summary_builds") >= len(KEYS)
+        baskets = "SELECT {0} count(DISTINCT basket) FROM sales WHERE {1} GROUP BY ALL ORDER BY ALL"
+        for groups, condition in [("", "true"), ("day,", "true"), ("shop,", "true"), ("day,", "till IS NULL OR shop < 9")]:
+            assert checked(db, baskets.format(groups, condition)), (groups, condition)
+        assert checked(db, baskets.format("day, is_voided,", "true")) == {"by_flag"}
+        assert checked(db, baskets.format("day, aisle,", "true")) == {"by_aisle"}
+        for condition in ["is_voided OR NOT is_voided", "aisle < 3"]:
+            checked(db, baskets.format("day,", condition))
