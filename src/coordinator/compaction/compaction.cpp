@@ -31,17 +31,27 @@ PeriodPlan PlanPeriodsOf(const catalog::TableDefinition& table, std::vector<cata
   return PlanPeriods(std::move(dated), table.options, effort, std::max<size_t>(workers, 1), cuts_across);
 }
 
-}  // namespace
-
-std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table) {
+PeriodPlan PlanOfBackground(const catalog::Table& table) {
   const catalog::TableDefinition& definition = table.definition();
   if (definition.options.manual_compaction() || load::PeriodColumn(definition) == nullptr) return {};
-  return PlanPeriodsOf(definition, FilesToPlan(table, Effort::kWorthwhile), Effort::kWorthwhile, 1, {}).awaiting_sort;
+  return PlanPeriodsOf(definition, FilesToPlan(table, Effort::kWorthwhile), Effort::kWorthwhile, 1, {});
+}
+
+}  // namespace
+
+std::set<catalog::FileId> FilesAboutToBeReplaced(const catalog::Table& table) {
+  PeriodPlan plan = PlanOfBackground(table);
+  for (const PeriodGroup& group : plan.groups) {
+    for (const catalog::LiveFile& live : group.files) {
+      if (IsLarge(live)) plan.awaiting_sort.insert(live.file.id());
+    }
+  }
+  return std::move(plan.awaiting_sort);
 }
 
 uint64_t UnsortedRows(const catalog::Table& table) {
   uint64_t rows = 0;
-  for (const auto unsorted = FilesAwaitingSort(table); const catalog::LiveFile& live : table.Prune({}))
+  for (const auto unsorted = PlanOfBackground(table).awaiting_sort; const catalog::LiveFile& live : table.Prune({}))
     rows += unsorted.contains(live.file.id()) ? live.file.row_count() : 0;
   return rows;
 }

@@ -11,7 +11,7 @@
 namespace varve::coordinator {
 
 // Those that the background is about to replace, so that nothing is worth deriving from them.
-std::set<catalog::FileId> FilesAwaitingSort(const catalog::Table& table);
+std::set<catalog::FileId> FilesAboutToBeReplaced(const catalog::Table& table);
 uint64_t UnsortedRows(const catalog::Table& table);
 double ShareSorted(const catalog::Table& table);
 // Whether more awaits the sort than the loads that keep arriving.

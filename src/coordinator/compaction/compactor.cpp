@@ -37,11 +37,12 @@ class BackgroundExchange : public sql::Exchange {
   const std::shared_ptr<const Cancellation> cancel_;
 };
 
-// Chosen files are built after the sort, and a sort that has begun behind the queries stays there, where a busy host
-// never runs it. The catalog says this, so it also holds for a coordinator that has just started.
-bool IsSortAwaited(const catalog::Table& table, const catalog::DerivedFiles& derived) {
-  return std::ranges::any_of(derived.ClaimsOf(table.definition().id), &catalog::DerivedFiles::Claim::is_chosen) &&
-         IsBeingSorted(table);
+// If so, queries gain by its large merges, and chosen copies are built only after them. A merge that has begun behind
+// the queries stays there, where a busy host never runs it. The catalog says this, so it also holds for a coordinator
+// that has just started.
+bool IsLaidOutForQueries(const catalog::Table& table, const catalog::DerivedFiles& derived) {
+  return table.definition().options.order_is_chosen() ||
+         std::ranges::any_of(derived.ClaimsOf(table.definition().id), &catalog::DerivedFiles::Claim::is_chosen);
 }
 
 }  // namespace
@@ -158,14 +159,14 @@ void Compactor::Visit(Merges& merges, const std::shared_ptr<catalog::Snapshot>& 
     std::erase_if(tasks, is_large);
   if (std::ranges::none_of(tasks, std::bind_front(&Merges::HasRoomFor, &merges))) return;
 
-  const bool is_awaited = IsSortAwaited(table, *services_.meta.PinDerived());
+  const bool serves_queries = IsLaidOutForQueries(table, *services_.meta.PinDerived());
+  const bool is_awaited = serves_queries && IsBeingSorted(table);
   if (is_awaited)
     spdlog::info("the sort of {} hurries, since derived files wait for it", catalog::DisplayName(definition.name));
   const bool is_hurried = is_awaited || is_hurried_(definition.id);
-  if (!is_hurried && services_.queries.PausesUpkeep(catalog::kDefaultWarehouse, Now() - last_unhurried_)) return;
-  if (!is_hurried) last_unhurried_ = Now();
+  if (!is_hurried && !unhurried_.MayBegin(services_, definition.id)) return;
   for (MergeTask& task : tasks) {
-    task.plan.set_is_hurried(is_hurried);
+    task.plan.set_is_hurried(is_hurried || (serves_queries && is_large(task)));
     if (merges.HasRoomFor(task)) merges.Add(snapshot, definition, task);
   }
   last_served_ = definition.id;

@@ -6,7 +6,7 @@
 #include <string>
 #include <thread>
 
-#include "coordinator/services/services.h"
+#include "coordinator/services/overload_pause.h"
 
 namespace varve::coordinator {
 
@@ -39,7 +39,7 @@ class Compactor {
   std::set<catalog::TableId> failed_;                     // A merge of each has failed, so it waits for `next_period_`.
   Instant next_period_;
   catalog::TableId last_served_ = 0;  // The next visit begins after this table, so that all get their turn.
-  Instant last_unhurried_;            // When it last began merges that nobody waits for.
+  OverloadPause unhurried_;
   std::jthread thread_;
 };
 

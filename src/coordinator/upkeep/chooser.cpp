@@ -43,6 +43,7 @@ void Chooser::Choose(Visit visit, std::vector<Sample> samples) {
   if (order) {
     ordering.Stage({*order});
     visit.table = ordering.Find(visit.table->definition().name);
+    ordering.Commit(kUpkeepName, {}, visit.cancel);
   }
   visit.WithTools(Pace::kHurried, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
@@ -54,8 +55,6 @@ void Chooser::Choose(Visit visit, std::vector<Sample> samples) {
                  catalog::DisplayName(tools.table->definition().name),
                  std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);
     ConsiderHurry(visit, choice.gain);
-    // The order is committed only now, since a sort that has begun behind the queries stays there.
-    if (order) ordering.Commit(kUpkeepName, {}, visit.cancel);
     Adopt(tools, *registry, std::move(choice));
   });
 }

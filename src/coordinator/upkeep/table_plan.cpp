@@ -44,7 +44,7 @@ TablePlan::TablePlan(const catalog::Table& table, const catalog::DerivedFiles& r
       is_complete_(is_complete),
       is_hurried_(!is_complete && now < transition_.hurry_until),
       files_(FilesByTime(table)),
-      unsorted_(is_complete ? std::set<catalog::FileId>() : FilesAwaitingSort(table)) {}
+      short_lived_(is_complete ? std::set<catalog::FileId>() : FilesAboutToBeReplaced(table)) {}
 
 bool TablePlan::AwaitsSort() const { return is_hurried_ && IsBeingSorted(table_); }
 
@@ -84,7 +84,7 @@ void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& bu
   if (transition_.retiring.contains(set.id))
     std::erase_if(builds, [&](const PlannedBuild& build) { return !set.PartOf(build.sources.front()); });
   std::erase_if(builds, [&](const PlannedBuild& build) {
-    return std::ranges::any_of(build.sources, [&](const DataFile& file) { return unsorted_.contains(file.id()); });
+    return std::ranges::any_of(build.sources, [&](const DataFile& file) { return short_lived_.contains(file.id()); });
   });
   AddTasks(claim, std::move(builds));
 }
@@ -96,8 +96,6 @@ void TablePlan::AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<
       std::ranges::fold_left(builds | std::views::transform(&PlannedBuild::unserved_rows), 0.0, std::plus());
   const bool is_urgent =
       is_complete_ || (!is_minor && unserved > kUrgentShare * static_cast<double>(table_.row_count()));
-  // The first part of a set shows how large the others may be.
-  if (set->parts.empty() && !builds.empty()) builds = {std::ranges::max(builds, {}, &PlannedBuild::rows)};
   for (PlannedBuild& build : builds | std::views::reverse) {
     BuildJob job{set, std::move(build.sources)};
     for (const DataFile& source : job.sources) {

@@ -56,7 +56,7 @@ class TablePlan {
   const bool is_complete_;
   const bool is_hurried_;
   const std::vector<catalog::pb::DataFile> files_;
-  const std::set<catalog::FileId> unsorted_;
+  const std::set<catalog::FileId> short_lived_;
   std::vector<BuildTask> tasks_;
   catalog::pb::DerivedChange drops_;
   std::set<catalog::DefinitionId> settled_;

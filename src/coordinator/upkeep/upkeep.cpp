@@ -17,8 +17,6 @@ using catalog::pb::DataFile;
 // So often it looks for new commits, which is cheap.
 constexpr Duration kTick = 250ms;
 constexpr Duration kSearchPeriod = 3s;
-// The first part of a set shows how large the others may be.
-constexpr int kPassesToComplete = 2;
 constexpr catalog::FileId kWholeSet = BuildFailures::kWholeSet;
 
 catalog::PartId PartIdOf(const catalog::DerivedSet& set, const DataFile& source) {
@@ -152,8 +150,10 @@ void Upkeep::Complete(const catalog::TableName& table, const std::string& wareho
   chooser_.view_needs().FollowReadersOf(table, cancel);
   const Visit visit{services_, *store_,   snapshot, snapshot->FindTable(table, snapshot->version()),
                     cancel,    warehouse, true};
-  for (int pass = 0; visit.table && pass < kPassesToComplete && Tend(visit) == Outcome::kBuilt;) ++pass;
-  if (visit.table) summaries_.Complete(visit.table->definition().id, warehouse, cancel);
+  if (!visit.table) return;
+  // The second pass drops the parts that the first has replaced.
+  if (Tend(visit) == Outcome::kBuilt) Tend(visit);
+  summaries_.Complete(visit.table->definition().id, warehouse, cancel);
 }
 
 Upkeep::Outcome Upkeep::Tend(const Visit& visit) {
@@ -182,6 +182,8 @@ Upkeep::Outcome Upkeep::Tend(const Visit& visit) {
   if (tasks.empty()) return outcome;
   // An OPTIMIZE would replace the sources, or is building the same parts.
   if (!visit.is_complete && services_.optimized_tables.AnyContains(table, services_.cluster)) return Outcome::kPutOff;
+  if (std::ranges::none_of(tasks, &BuildTask::is_urgent) && !minor_copies_.MayBegin(services_, table))
+    return Outcome::kPutOff;
   return BuildAll(visit, tasks);
 }
 

@@ -69,6 +69,7 @@ class Upkeep : public sql::DerivedHost {
   Chooser chooser_{services_, traffic_, planner_};
   DamageReports damage_{services_.meta, *store_};
   BuildFailures failures_;
+  OverloadPause minor_copies_;
   SummaryPlanner summary_planner_;
   sql::ClassMaps class_maps_{kBytesOfClassMaps};
   SummaryKeeper summaries_{services_, *store_, {summary_planner_, planner_, failures_, damage_, class_maps_}};

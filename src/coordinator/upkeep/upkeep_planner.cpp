@@ -19,7 +19,9 @@ constexpr Duration kLongestRest = 10s;
 constexpr Duration kLongestVisit = 5s;
 constexpr Duration kLongestHurriedVisit = 20s;
 constexpr size_t kThreadsForEachJob = 4;
-constexpr size_t kMostJobsAtOnce = 64;
+constexpr size_t kMostJobsAtOnce = 512;
+// Each job of a summary uses all workers, and may bring some hundred thousand cells to the coordinator.
+constexpr size_t kFewSummaryJobs = 6;
 constexpr double kShareOfCores = 0.1;
 constexpr Duration kMostCredit = 30s;
 
@@ -73,9 +75,13 @@ UpkeepPlanner::Allowance UpkeepPlanner::AllowanceFor(TableId table, bool is_comp
                                                      Instant now) const {
   const bool is_hurried = is_urgent && IsHurried(table, now);
   const size_t jobs = is_complete || is_hurried ? (threads + 1) / 2 : is_urgent ? threads / kThreadsForEachJob : 1;
-  // A summary's job mostly waits, so a hurry runs twice as many of those.
-  return {.summary_jobs = std::min(is_hurried ? 2 * jobs : jobs, kMostJobsAtOnce),
-          .copy_jobs = std::min(jobs, kMostJobsAtOnce),
+  // A job also waits for its rows and for the store, so a hurry runs twice as many. And one worker does all of a part
+  // of a copy, so any urgent ones are enough for all workers.
+  return {.summary_jobs = std::min(is_hurried ? 2 * jobs : jobs, kFewSummaryJobs + (threads / 8)),
+          .copy_jobs = std::min(is_hurried  ? threads
+                                : is_urgent ? (threads + 1) / 2
+                                            : jobs,
+                                kMostJobsAtOnce),
           .deadline = is_complete ? Instant::max() : now + (is_hurried ? kLongestHurriedVisit : kLongestVisit)};
 }
 
