@@ -209,6 +209,7 @@ void SummaryKeeper::Build(const Round& round, const std::vector<const DerivedSet
     if (!visit.is_complete || !HasLocalSpreads(other.state)) others.push_back(other);
   }
   std::vector<const sql::pb::Summary*> unbuilt;
+  unbuilt.reserve(sets.size());
   for (const DerivedSet* set : sets) unbuilt.push_back(&sql::SummaryOf(*set));
   StateMaker maker(visit, pace, with_.class_maps, others);
   InParallel(sets.size(), at_once, [&](size_t number, size_t) {

@@ -14,7 +14,7 @@ ScratchBlocks::~ScratchBlocks() {
 }
 
 void ScratchBlocks::Add(std::string_view bytes) {
-  if ((space_.memory_left -= std::ssize(bytes)) >= 0) {
+  if (space_.memory_left.fetch_sub(std::ssize(bytes)) >= std::ssize(bytes)) {
     blocks_.push_back({.bytes = std::make_shared<const std::string>(bytes)});
     return;
   }

@@ -208,7 +208,7 @@ class ChunkEncoder {
     AddPage(header, page);
   }
 
-  void AddDataPage(std::string_view page, Encoding::type encoding) {
+  void AddDataPage(const std::string& page, Encoding::type encoding) {
     duckdb_parquet::PageHeader header;
     header.type = duckdb_parquet::PageType::DATA_PAGE;
     header.__isset.data_page_header = true;
@@ -220,7 +220,7 @@ class ChunkEncoder {
     AddPage(header, page);
   }
 
-  void AddPage(duckdb_parquet::PageHeader& header, std::string_view page) {
+  void AddPage(duckdb_parquet::PageHeader& header, const std::string& page) {
     if (page.size() > LZ4_MAX_INPUT_SIZE) throw Error(sqlstate::kLimitExceeded, "a value is too long to be stored");
     header.uncompressed_page_size = static_cast<int32_t>(page.size());
     const int room = duckdb_lz4::LZ4_compressBound(header.uncompressed_page_size);

@@ -22,7 +22,8 @@ def test_a_single_value_that_spans_a_key_is_found_among_millions(make_cluster):
         db.execute("OPTIMIZE sales")
         assert count(cluster, "summary_builds") >= len(KEYS)
         baskets = "SELECT {0} count(DISTINCT basket) FROM sales WHERE {1} GROUP BY ALL ORDER BY ALL"
-        for groups, condition in [("", "true"), ("day,", "true"), ("shop,", "true"), ("day,", "till IS NULL OR shop < 9")]:
+        tills = "till IS NULL OR shop < 9"
+        for groups, condition in [("", "true"), ("day,", "true"), ("shop,", "true"), ("day,", tills)]:
             assert checked(db, baskets.format(groups, condition)), (groups, condition)
         assert checked(db, baskets.format("day, is_voided,", "true")) == {"by_flag"}
         assert checked(db, baskets.format("day, aisle,", "true")) == {"by_aisle"}
