@@ -11,7 +11,7 @@
 #include "load/sort/packed_integers.h"
 #include "load/sort/packed_strings.h"
 #include "load/sort/sort_keys.h"
-#include "load/write/value_dictionary.h"
+#include "load/support/value_dictionary.h"
 
 namespace varve::load {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "base/error.h"
 #include "embedded/order_key.h"
+#include "load/support/value_dictionary.h"
 #include "load/write/page_encodings.h"
 #include "load/write/parquet_format.h"
-#include "load/write/value_dictionary.h"
 #include "lz4.hpp"
 
 namespace varve::load {
