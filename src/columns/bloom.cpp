@@ -1,6 +1,8 @@
 #include "columns/bloom.h"
 
 #include <algorithm>
+#include <array>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -10,20 +12,27 @@
 namespace varve::columns {
 namespace {
 
-constexpr size_t kKeysPerWord = 8;
-constexpr uint32_t kLeastStrings = 4096;
+// A key sets one bit in each word of one block, which lies in one line of the processor's cache.
+using Block = std::array<uint32_t, 8>;
 
-size_t WordOf(uint64_t hash, size_t words) { return (hash >> 32) * words >> 32; }
+constexpr size_t kKeysPerBlock = sizeof(Block) / 2;
+constexpr uint32_t kLeastHashedKeys = 4096;
 
-uint64_t BitsOf(uint64_t hash) {
-  const auto bit = [hash](int place) { return uint64_t{1} << (hash >> 6 * place & 63); };
-  return bit(0) | bit(1) | bit(2) | bit(3);
+size_t BlockOf(uint64_t hash, size_t blocks) { return (hash >> 32) * blocks >> 32; }
+
+Block BitsOf(uint64_t hash) {
+  constexpr int kBitsOfPlace = 5;
+  const uint64_t places = MixBits(hash);
+  Block bits;
+  for (size_t word = 0; word < bits.size(); ++word) bits[word] = uint32_t{1} << (places >> kBitsOfPlace * word & 31);
+  return bits;
 }
 
 }  // namespace
 
 bool SuitsBloom(const Column& column) {
-  if (column.encoding != Encoding::kOffsets) return column.strings.count >= kLeastStrings;
+  if (column.encoding != Encoding::kOffsets)
+    return (column.has_codes() ? column.strings.count : column.rows) >= kLeastHashedKeys;
   if (column.max_code < column.rows / 2 || column.zones.empty() || !column.run_ends.empty()) return false;
   const Zone& middle = column.zones[column.zones.size() / 2];
   return middle.max_code - middle.min_code > column.max_code / 8;
@@ -31,16 +40,23 @@ bool SuitsBloom(const Column& column) {
 
 cache::Chunk MakeBloom(const Column& column) {
   const std::vector<int64_t> keys = KeysOf(column);
-  const auto words = std::make_shared<std::vector<uint64_t>>(keys.size() / kKeysPerWord + 1);
-  for (const int64_t key : keys) (*words)[WordOf(MixBits(key), words->size())] |= BitsOf(MixBits(key));
-  return {{reinterpret_cast<const char*>(words->data()), words->size() * sizeof(uint64_t)}, words};
+  const auto blocks = std::make_shared<std::vector<Block>>(keys.size() / kKeysPerBlock + 1);
+  for (const int64_t key : keys) {
+    Block& block = (*blocks)[BlockOf(MixBits(key), blocks->size())];
+    std::ranges::transform(block, BitsOf(MixBits(key)), block.begin(), std::bit_or());
+  }
+  return {{reinterpret_cast<const char*>(blocks->data()), blocks->size() * sizeof(Block)}, blocks};
 }
 
 bool MayHaveAny(const cache::Chunk& bloom, std::span<const int64_t> keys) {
-  const std::span words(reinterpret_cast<const uint64_t*>(bloom.bytes.data()), bloom.bytes.size() / sizeof(uint64_t));
+  const std::span blocks(reinterpret_cast<const Block*>(bloom.bytes.data()), bloom.bytes.size() / sizeof(Block));
+  for (const int64_t key : keys) __builtin_prefetch(&blocks[BlockOf(MixBits(key), blocks.size())]);
   return std::ranges::any_of(keys, [&](int64_t key) {
-    const uint64_t hash = MixBits(key);
-    return (BitsOf(hash) & ~words[WordOf(hash, words.size())]) == 0;
+    const Block& block = blocks[BlockOf(MixBits(key), blocks.size())];
+    const Block bits = BitsOf(MixBits(key));
+    uint32_t lacking = 0;
+    for (size_t word = 0; word < bits.size(); ++word) lacking |= bits[word] & ~block[word];
+    return lacking == 0;
   });
 }
 

@@ -6,11 +6,11 @@
 #include "cache/chunk.h"
 #include "columns/column.h"
 
-// Says of about 29 in 30 values that a column lacks that it does, in a byte for each row or dictionary entry. Values
-// are KeyMap's keys.
+// A Bloom filter knows of about 799 in 800 values that a column lacks them, and takes two bytes for each row or
+// dictionary entry. So it still turns away most row groups when a hundred values are sought. Values are KeyMap's keys.
 namespace varve::columns {
 
-// Whether the column holds integers or strings, so many and so scattered that neither zones nor runs find one.
+// Whether the column holds values so many and so scattered that neither zones nor runs find one.
 bool SuitsBloom(const Column& column);
 cache::Chunk MakeBloom(const Column& column);
 bool MayHaveAny(const cache::Chunk& bloom, std::span<const int64_t> keys);

@@ -15,9 +15,10 @@ inline constexpr size_t kSlackBytes = 64;
 
 enum class Encoding : uint8_t {
   // value = base + code * step. For every type that DuckDB holds as an integer or a boolean (dates, times, decimals
-  // and enums too), unless a value is outside int64_t.
+  // and enums too) other than UUID, unless a value is outside int64_t.
   kOffsets,
-  // value = strings[code]. The strings are distinct and ascend by their bytes.
+  // value = strings[code]. The strings are distinct and ascend by their bytes. For a UUID they are the 16 bytes that
+  // DuckDB holds, and ascend as the UUIDs do.
   kDictionary,
   // No codes. `data` is DuckDB's own array of `width`-byte values or, for a string type, value = strings[row].
   kPlain,

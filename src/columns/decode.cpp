@@ -108,6 +108,13 @@ void DecodeStrings(const Column& column, Rows rows, duckdb::Vector& out) {
   duckdb::StringVector::AddBuffer(out, duckdb::make_buffer<OwnerBuffer>(column.owner));
 }
 
+void DecodeUuids(const Column& dictionary, Rows rows, duckdb::Vector& out) {
+  Scratch<uint32_t> codes;
+  DecodeCodes(dictionary, rows, codes.data());
+  for (uint32_t i = 0; i < rows.count; ++i)
+    std::memcpy(out.GetData() + i * sizeof(Int128), dictionary.strings[codes[i]].data(), sizeof(Int128));
+}
+
 void DecodeValidity(const Column& column, Rows rows, duckdb::ValidityMask& out) {
   out.Initialize(std::max<duckdb::idx_t>(out.Capacity(), rows.count));
   uint64_t* words = out.GetData();
@@ -130,7 +137,7 @@ void Decode(const Column& column, Rows rows, duckdb::Vector& out) {
   if (column.encoding == Encoding::kOffsets) {
     DecodeOffsets(column, rows, out);
   } else if (column.strings.count != 0) {
-    DecodeStrings(column, rows, out);
+    (out.GetType().id() == duckdb::LogicalTypeId::UUID ? DecodeUuids : DecodeStrings)(column, rows, out);
   } else if (column.width == 4) {
     Gather<4>(column, rows, out.GetData());
   } else if (column.width == 8) {
@@ -145,10 +152,15 @@ void Decode(const Column& column, Rows rows, duckdb::Vector& out) {
 duckdb::Vector StringsOf(const Column& column, const duckdb::LogicalType& type) {
   const uint32_t count = column.strings.count;
   duckdb::Vector all(type, count + 1);
+  duckdb::FlatVector::SetNull(all, count, true);
+  if (type.id() == duckdb::LogicalTypeId::UUID) {
+    std::memcpy(all.GetData(), column.strings.bytes, count * sizeof(Int128));
+    duckdb::Store<Int128>(0, all.GetData() + count * sizeof(Int128));
+    return all;
+  }
   auto* texts = duckdb::FlatVector::GetData<duckdb::string_t>(all);
   for (uint32_t i = 0; i < count; ++i) PutString(column.strings[i], texts[i]);
   texts[count] = duckdb::string_t("", 0);
-  duckdb::FlatVector::SetNull(all, count, true);
   duckdb::StringVector::AddBuffer(all, duckdb::make_buffer<OwnerBuffer>(column.owner));
   return all;
 }

@@ -168,9 +168,58 @@ uint32_t Encoder::NumberOf(const duckdb::string_t& text, uint32_t row) {
   return strings_.size() - 1;
 }
 
+cache::Chunk Encoder::FinishDictionary(std::span<uint32_t> numbers, const auto& rank) {
+  if (strings_.empty()) strings_.emplace_back();
+  std::vector<uint32_t> order(strings_.size());
+  std::ranges::iota(order, 0);
+  const auto text_of = [this](uint32_t number) { return strings_[number]; };
+  std::ranges::sort(order, {}, [&](uint32_t number) { return rank(strings_[number]); });
+  std::vector<uint32_t> code_of(order.size());
+  for (uint32_t code = 0; code < order.size(); ++code) code_of[order[code]] = code;
+  for (uint32_t& number : numbers) number = code_of[number];
+  if (header_.nulls != 0 && !nulls_are_filled_) FillNulls(numbers, validity_);
+
+  header_.encoding = Encoding::kDictionary;
+  header_.strings = strings_.size();
+  header_.string_bytes = TotalBytes(strings_);
+  header_.max_code = strings_.size() - 1;
+  Entry entry = WriteCodes(header_, numbers.data(), validity_, std::identity());
+  PutStrings(entry, order | std::views::transform(text_of));
+  return std::move(entry).Finish();
+}
+
+// A UUID that names a shop or a customer repeats, and its codes then give it runs, zones and one look-up for each
+// value.
+cache::Chunk Encoder::FinishUuids() {
+  constexpr uint32_t kLeastRowsPerEntry = 4;
+  if (!distinct_ || header_.nulls == header_.rows) return FinishPlainValues();
+  const std::span<Int128> values(reinterpret_cast<Int128*>(values_.get()), header_.rows);
+  if (header_.nulls != 0) FillNulls(values, validity_);
+  std::vector<uint32_t> numbers(header_.rows);
+  for (uint32_t row = 0; row < header_.rows; ++row) {
+    if (row > 0 && values[row] == values[row - 1]) {
+      numbers[row] = numbers[row - 1];
+      continue;
+    }
+    const std::string_view bytes(reinterpret_cast<const char*>(&values[row]), sizeof(Int128));
+    const auto [entry, is_new] = numbers_.try_emplace(bytes, strings_.size());
+    numbers[row] = entry->second;
+    if (!is_new) continue;
+    strings_.push_back(bytes);
+    if (strings_.size() * kLeastRowsPerEntry > header_.rows || !FitsDictionary(strings_.size(), row + 1, header_.rows))
+      return FinishPlainValues();
+  }
+  return FinishDictionary(numbers, [](std::string_view bytes) {
+    return duckdb::Load<Int128>(duckdb::const_data_ptr_cast(&bytes.front()));
+  });
+}
+
 cache::Chunk Encoder::Finish() {
   VARVE_CHECK(appended_ == header_.rows);
-  if (IsString(type_)) return distinct_ ? FinishDictionary() : FinishPlainStrings();
+  if (IsString(type_) && !distinct_) return FinishPlainStrings();
+  if (IsString(type_))
+    return FinishDictionary({reinterpret_cast<uint32_t*>(values_.get()), header_.rows}, std::identity());
+  if (type_.id() == duckdb::LogicalTypeId::UUID) return FinishUuids();
   if (!IsHeldAsInteger(type_)) return FinishPlainValues();
   return WithIntegerType(type_, [this]<typename T>(T) { return FinishIntegers<T>(); });
 }
@@ -200,27 +249,6 @@ cache::Chunk Encoder::FinishPlainValues() {
   for (uint32_t row = 0; row < header_.rows && header_.nulls != 0; ++row) {
     if (!IsSet(validity_, row)) std::memset(data + row * value_bytes_, 0, value_bytes_);
   }
-  return std::move(entry).Finish();
-}
-
-cache::Chunk Encoder::FinishDictionary() {
-  if (strings_.empty()) strings_.emplace_back();
-  std::vector<uint32_t> order(strings_.size());
-  std::ranges::iota(order, 0);
-  const auto text_of = [this](uint32_t number) { return strings_[number]; };
-  std::ranges::sort(order, {}, text_of);
-  std::vector<uint32_t> code_of(order.size());
-  for (uint32_t code = 0; code < order.size(); ++code) code_of[order[code]] = code;
-  const std::span<uint32_t> codes(reinterpret_cast<uint32_t*>(values_.get()), header_.rows);
-  for (uint32_t& code : codes) code = code_of[code];
-  if (header_.nulls != 0 && !nulls_are_filled_) FillNulls(codes, validity_);
-
-  header_.encoding = Encoding::kDictionary;
-  header_.strings = strings_.size();
-  header_.string_bytes = TotalBytes(strings_);
-  header_.max_code = strings_.size() - 1;
-  Entry entry = WriteCodes(header_, codes.data(), validity_, std::identity());
-  PutStrings(entry, order | std::views::transform(text_of));
   return std::move(entry).Finish();
 }
 

@@ -37,7 +37,9 @@ class Encoder {
  private:
   void AppendStrings(duckdb::Vector& values, const duckdb::UnifiedVectorFormat& format, uint32_t count);
   uint32_t NumberOf(const duckdb::string_t& text, uint32_t row);
-  cache::Chunk FinishDictionary();
+  cache::Chunk FinishUuids();
+  // The rows' numbers in `strings_` become codes, which ascend by `rank`.
+  cache::Chunk FinishDictionary(std::span<uint32_t> numbers, const auto& rank);
   cache::Chunk FinishPlainStrings();
   cache::Chunk FinishPlainValues();
   template <typename T>

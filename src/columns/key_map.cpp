@@ -45,7 +45,9 @@ void Append(std::string& bytes, const auto& value) {
 int64_t KeyOf(std::string_view text) { return static_cast<int64_t>(HashBytes(text)); }
 
 std::vector<int64_t> KeysOf(const Column& keys) {
-  std::vector<int64_t> all(HasStrings(keys) ? keys.strings.count : keys.rows);
+  std::vector<int64_t> all(keys.strings.count != 0 ? keys.strings.count : keys.rows);
+  for (uint32_t row = 0; HasStrings(keys) && keys.strings.count == 0 && row < keys.rows; ++row)
+    all[row] = KeyOf({keys.data_as<char>() + size_t{row} * keys.width, keys.width});
   for (uint32_t i = 0; i < keys.strings.count; ++i) all[i] = KeyOf(keys.strings[i]);
   if (!HasStrings(keys)) DecodeIntegers(keys, {.count = keys.rows}, all.data());
   return all;

@@ -11,7 +11,7 @@
 namespace varve::columns {
 
 // Part of every entry's name, so that no worker is ever given a layout that it does not know.
-inline constexpr uint8_t kLayoutVersion = 3;
+inline constexpr uint8_t kLayoutVersion = 4;
 
 struct Header {
   int64_t base = 0;

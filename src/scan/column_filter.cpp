@@ -62,12 +62,17 @@ void ColumnFilter::AddConjunct(const duckdb::TableFilter& filter) {
     return;
   }
   required_.Add(RequiredPart(filter, type_));
-  if (const auto passing = columns::IntegersPassing(filter, type_)) {
-    if (MayChange(filter)) return changing_.push_back(&filter);
-    integers_ = columns::Intersection(integers_, *passing);
-  } else if (type_.InternalType() != duckdb::PhysicalType::VARCHAR) {
+  if (const auto passing = columns::IntegersPassing(filter, type_); !passing) {
     beyond_integers_.Add(RequiredPart(filter, type_));
-  } else if (filter.filter_type == TableFilterType::OPTIONAL_FILTER && !MayChange(filter)) {
+  } else if (MayChange(filter)) {
+    changing_.push_back(&filter);
+  } else {
+    integers_ = columns::Intersection(integers_, *passing);
+  }
+  const bool may_have_dictionary =
+      type_.InternalType() == duckdb::PhysicalType::VARCHAR || type_.id() == duckdb::LogicalTypeId::UUID;
+  if (!may_have_dictionary) return;
+  if (filter.filter_type == TableFilterType::OPTIONAL_FILTER && !MayChange(filter)) {
     const duckdb::BoundReferenceExpression value(type_, 0);
     with_optional_.Add(duckdb::make_uniq<duckdb::ExpressionFilter>(filter.ToExpression(value)));
   } else {

@@ -75,6 +75,15 @@ Match JudgeAny(const Items& items, Function judge) {
   return match;
 }
 
+// Only bounds that are equal pass a value with all rows, and they pass no other. So the first that they allow decides.
+Match JudgeList(std::span<const duckdb::Value> values, const ColumnBounds& bounds) {
+  for (const duckdb::Value& value : values) {
+    if (const Match match = JudgeComparison(ExpressionType::COMPARE_EQUAL, value, bounds); match != Match::kNone)
+      return match;
+  }
+  return Match::kNone;
+}
+
 // DuckDB's own check keeps only 8 bytes of a string, and lets NULL pass some filters that it calls always true.
 Match Judge(const duckdb::TableFilter& filter, const ColumnBounds& bounds) {
   switch (filter.filter_type) {
@@ -87,9 +96,7 @@ Match Judge(const duckdb::TableFilter& filter, const ColumnBounds& bounds) {
     case TableFilterType::IS_NOT_NULL:
       return Verdict(!bounds.may_have_value, !bounds.may_have_null);
     case TableFilterType::IN_FILTER:
-      return JudgeAny(filter.Cast<duckdb::InFilter>().values, [&](const duckdb::Value& value) {
-        return JudgeComparison(ExpressionType::COMPARE_EQUAL, value, bounds);
-      });
+      return JudgeList(filter.Cast<duckdb::InFilter>().values, bounds);
     case TableFilterType::CONJUNCTION_OR:
       return JudgeAny(filter.Cast<duckdb::ConjunctionOrFilter>().child_filters,
                       [&](const auto& child) { return Judge(*child, bounds); });

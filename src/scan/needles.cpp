@@ -7,32 +7,41 @@
 
 #include "cache/entry_name.h"
 #include "columns/bloom.h"
-#include "columns/layout.h"
 
 namespace varve::scan {
 namespace {
 
-constexpr uint64_t kMostNeedles = 16;
+constexpr uint64_t kMostNeedles = 512;
 // Making a filter costs about as much as so many searches.
 constexpr int kSearchesBeforeBloom = 3;
 // In place of an order's ID, which is 0 or odd.
 constexpr uint64_t kAnyOrder = 2;
 
 std::vector<int64_t> IntegersOf(const columns::IntegerSet& passing) {
+  constexpr uint64_t kMostIntegers = 32;  // More are mostly a range, which zones find.
   std::vector<int64_t> needles;
   for (const auto [low, high] : passing.ranges) {
     const uint64_t span = static_cast<uint64_t>(high) - static_cast<uint64_t>(low);
-    if (passing.has_null || span >= kMostNeedles - needles.size()) return {};
+    if (passing.has_null || span >= kMostIntegers - needles.size()) return {};
     for (int64_t i = 0; std::cmp_less_equal(i, span); ++i) needles.push_back(low + i);
   }
   return needles;
 }
 
+bool HasHashedKeys(const duckdb::LogicalType& type) {
+  return type == duckdb::LogicalType::VARCHAR || type == duckdb::LogicalType::UUID;
+}
+
 std::vector<int64_t> TextsAmong(std::span<const duckdb::Value> values) {
   std::vector<int64_t> needles;
   for (const duckdb::Value& value : values) {
-    if (values.size() > kMostNeedles || value.IsNull() || value.type() != duckdb::LogicalType::VARCHAR) return {};
-    needles.push_back(columns::KeyOf(duckdb::StringValue::Get(value)));
+    if (values.size() > kMostNeedles || value.IsNull() || !HasHashedKeys(value.type())) return {};
+    if (value.type() == duckdb::LogicalType::UUID) {
+      const auto uuid = value.GetValueUnsafe<duckdb::hugeint_t>();
+      needles.push_back(columns::KeyOf({reinterpret_cast<const char*>(&uuid), sizeof uuid}));
+    } else {
+      needles.push_back(columns::KeyOf(duckdb::StringValue::Get(value)));
+    }
   }
   return needles;
 }
@@ -71,8 +80,21 @@ ResidentForms::Key ResidentKey(const ScanColumn& column, const columns::Unit& un
 }  // namespace
 
 std::vector<int64_t> NeedlesOf(const ScanColumn& column) {
-  if (column.passing) return IntegersOf(*column.passing);
-  return column.type == duckdb::LogicalType::VARCHAR ? TextsOf(*column.filter) : std::vector<int64_t>();
+  if (HasHashedKeys(column.type)) return TextsOf(*column.filter);
+  const bool has_integers = column.passing && column.type.id() != duckdb::LogicalTypeId::UUID;
+  return has_integers ? IntegersOf(*column.passing) : std::vector<int64_t>();
+}
+
+std::optional<columns::CodeSet> CodesOfNeedles(const ScanColumn& column, const columns::Column& form) {
+  constexpr size_t kMostComparisons = 4096;
+  if (form.encoding != columns::Encoding::kDictionary || column.needles.empty() ||
+      form.strings.count * column.needles.size() > kMostComparisons)
+    return std::nullopt;
+  columns::CodeSet codes;
+  for (uint32_t code = 0; code < form.strings.count; ++code) {
+    if (std::ranges::contains(column.needles, columns::KeyOf(form.strings[code]))) codes.Add({code, code});
+  }
+  return codes;
 }
 
 bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
@@ -88,10 +110,11 @@ bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const column
 }
 
 void CountSearch(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
-                 const ColumnPlan& step) {
-  if (!step.form) return;
-  const columns::Column values = *columns::View(*step.form);
-  if (!columns::SuitsBloom(values) || footer.resident->CountSearch(unit.row_group) % kSearchesBeforeBloom != 0) return;
+                 const ColumnPlan& step, const columns::Column& values) {
+  // Other plain values are sought as integers.
+  const bool has_keys = HasHashedKeys(column.type) || values.encoding == columns::Encoding::kOffsets;
+  if (!has_keys || !columns::SuitsBloom(values)) return;
+  if (footer.resident->CountSearch(unit.row_group) % kSearchesBeforeBloom != 0) return;
   const memory::WorkingFor shared(memory::kNobody);
   const std::string name = NameOf(column, unit);
   if (!cache.Contains(name)) cache.KeepInMemory(name, columns::MakeBloom(values), {.uses = cache::Heat::kHotUses});

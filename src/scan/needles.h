@@ -12,11 +12,14 @@ namespace varve::scan {
 // As KeyMap's keys. Empty if NULL or other values may pass too.
 std::vector<int64_t> NeedlesOf(const ScanColumn& column);
 
+// Returns the codes of a small dictionary among which are all those of the needles.
+std::optional<columns::CodeSet> CodesOfNeedles(const ScanColumn& column, const columns::Column& form);
+
 // False if the row group surely lacks them. Notes in `step` if it has no Bloom filter.
 bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
                     ColumnPlan& step);
-// Of a column that had none.
+// Of a column that had none. `values` has all rows of the row group.
 void CountSearch(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
-                 const ColumnPlan& step);
+                 const ColumnPlan& step, const columns::Column& values);
 
 }  // namespace varve::scan

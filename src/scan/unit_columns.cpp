@@ -6,6 +6,7 @@
 #include "cache/entry_name.h"
 #include "catalog/files/scan_entry.h"
 #include "columns/encoder.h"
+#include "columns/layout.h"
 #include "scan/candidates.h"
 #include "scan/direct_form.h"
 #include "scan/needles.h"
@@ -108,7 +109,7 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
 
   for (size_t position = 0; position < request_.size(); ++position) {
     const ColumnPlan& step = plan_.columns[position];
-    if (step.lacks_bloom) CountSearch(request_[position], *footer_, unit, chunks_.cache(), step);
+    if (step.lacks_bloom) NoteSearch(position, unit);
     const bool has_optional = step.source != nullptr && request_[position].filter != nullptr;
     if (step.needs_filter || has_optional) filtered_.push_back(position);
   }
@@ -122,6 +123,18 @@ uint32_t UnitColumns::StartStored(const columns::Unit& unit, const LiveRows& liv
   Exclude(unit, live);
   if (!unit.file.region().empty()) KeepRegion(unit);
   return row_count_;
+}
+
+// A column that the memory cannot keep gains the most by a Bloom filter, and its search reads it anyway.
+void UnitColumns::NoteSearch(size_t position, const columns::Unit& unit) {
+  const ColumnPlan& step = plan_.columns[position];
+  std::optional<columns::Column> values;
+  if (step.form && columns::HeaderOf(step.form->bytes)->is_sparse == 0) {
+    values = columns::View(*step.form);
+  } else if (plan_.searched_in_vain == position && plan_.rows.count() == plan_.group_rows) {
+    if (const columns::Column* read = Find(position)) values = *read;
+  }
+  if (values) CountSearch(request_[position], *footer_, unit, chunks_.cache(), step, *values);
 }
 
 void UnitColumns::Exclude(const columns::Unit& unit, const LiveRows& live) {

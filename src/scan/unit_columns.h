@@ -73,6 +73,7 @@ class UnitColumns : public columns::ColumnSource {
   // `unit` has no mask.
   uint32_t StartStored(const columns::Unit& unit, const LiveRows& live);
   // The one place that decides which rows of the unit are hidden.
+  void NoteSearch(size_t position, const columns::Unit& unit);
   void Exclude(const columns::Unit& unit, const LiveRows& live);
   void KeepRegion(const columns::Unit& unit);
   // Where the unit's order has these positions of its row group, as ascending uint32_t.

@@ -70,7 +70,9 @@ bool MayHave(const IntegerBounds::Bounds& bounds, const columns::IntegerSet& val
 
 // Whether it has many values, and its bounds have room for many more.
 bool SeldomHasNeedles(const ScanColumn& column, const ChunkInfo& chunk, const ColumnBounds& bounds, uint32_t rows) {
-  if (chunk.has_few_values || !column.passing || !bounds.range) return false;
+  if (chunk.has_few_values) return false;
+  if (column.type == duckdb::LogicalType::UUID || column.type == duckdb::LogicalType::VARCHAR) return true;
+  if (!column.passing || !bounds.range) return false;
   const columns::Int128 span =
       columns::ClampedInteger(bounds.range->second) - columns::ClampedInteger(bounds.range->first);
   return span > columns::Int128{2} * rows * column.needles.size();
@@ -168,14 +170,22 @@ bool LieAllOver(const columns::IntegerSet& keys, const columns::Column& form) {
   return far < keys.ranges.size() && keys.ranges[far].low <= form.max();
 }
 
+// Returns the codes by which the form's zones are worth judging.
+std::optional<columns::CodeSet> SoughtCodes(const ScanColumn& column, const columns::Column& form) {
+  if (form.zones.empty()) return std::nullopt;
+  if (form.encoding != columns::Encoding::kOffsets) return CodesOfNeedles(column, form);
+  if (!column.passing || LieAllOver(*column.passing, form)) return std::nullopt;
+  return columns::CodesOf(*column.passing, form);
+}
+
 // By the zones of the filtered columns that are at hand. False if no row is left.
 bool NarrowRows(const std::vector<ScanColumn>& columns, UnitPlan& plan) {
   for (auto [column, step] : std::views::zip(columns, plan.columns)) {
-    if (!step.form || !column.passing || !plan.lacking_runs.empty()) continue;
+    if (!step.form || column.filter == nullptr || !plan.lacking_runs.empty()) continue;
     const columns::Column form = *columns::View(*step.form);
-    if (form.encoding != columns::Encoding::kOffsets || form.zones.empty() || LieAllOver(*column.passing, form))
-      continue;
-    const columns::RowRange rows = columns::RowsThatMayHave(form, columns::CodesOf(*column.passing, form));
+    const std::optional<columns::CodeSet> codes = SoughtCodes(column, form);
+    if (!codes) continue;
+    const columns::RowRange rows = columns::RowsThatMayHave(form, *codes);
     step.narrows_rows |= rows.count() != plan.group_rows;
     plan.rows = {std::max(plan.rows.first, rows.first), std::min(plan.rows.end, rows.end)};
     if (plan.rows.first >= plan.rows.end) return false;

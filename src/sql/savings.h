@@ -8,9 +8,9 @@
 namespace varve::sql {
 
 // The ways in which a statement is spared work, as sys.queries shows them. Histories store a bit for each.
-enum class Saving : uint8_t { kKeptResult, kKeptPlan, kKeySet, kDroppedJoin };
+enum class Saving : uint8_t { kKeptResult, kKeptPlan, kKeySet, kDroppedJoin, kCarriedFilter };
 inline constexpr auto kSavingNames =
-    std::to_array<std::string_view>({"kept result", "kept plan", "key set", "dropped join"});
+    std::to_array<std::string_view>({"kept result", "kept plan", "key set", "dropped join", "carried filter"});
 
 // While it lives, it collects the savings that this thread notes.
 class Savings {

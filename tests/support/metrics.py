@@ -2,7 +2,7 @@
 
 import http.client
 
-# What the column `savings` of sys.queries can list.
+# What the column `savings` of sys.queries can list for small tables too.
 SAVINGS = ("kept result", "kept plan", "key set", "dropped join")
 
 

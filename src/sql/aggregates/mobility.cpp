@@ -47,6 +47,8 @@ constexpr auto kPlainAggregates = std::to_array<PlainAggregate>({
     {"avg", true},
     {"mean", true},
     {dialect::kNumericAverage, true},
+    {"pg_sum_of_pairs", true},
+    {"pg_count_of_pairs", true},
     {"min", true},
     {"max", true},
     {"bool_and", true},
@@ -238,7 +240,7 @@ Mobility MobilityOf(ClientContext& context, LogicalOperator& op) {
 bool HasPlainState(const BoundAggregateExpression& aggregate) {
   const std::string& name = aggregate.function.name;
   if (!FindPlainAggregate(name) || aggregate.function.destructor || !IsFixedSize(aggregate.return_type)) return false;
-  const bool keeps_no_values = name == "count";
+  const bool keeps_no_values = name == "count" || name.ends_with("_of_pairs");
   return keeps_no_values || std::ranges::all_of(aggregate.children, IsFixedSize, &Expression::return_type);
 }
 

@@ -2,6 +2,8 @@
 
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
+#include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/in_filter.hpp>
 #include <duckdb/planner/filter/optional_filter.hpp>
 
 #include "base/metrics.h"
@@ -9,6 +11,7 @@
 #include "embedded/order_key.h"
 #include "sql/derived/copy_order.h"
 #include "sql/estimates/key_sources.h"
+#include "sql/keys/large_joins.h"
 #include "sql/keys/passing_keys.h"
 #include "sql/keys/unused_parts.h"
 #include "sql/logical/join_sides.h"
@@ -31,6 +34,8 @@ constexpr double kMostUsefulShare = 0.6;
 constexpr size_t kMostRangesWithoutJoin = 16;
 // Past this, a worker cannot test keys by a bit each.
 constexpr uint64_t kMostSpanWithoutJoin = 1 << 22;
+// A longer list of UUIDs or texts costs more to send and to judge than it spares one scan.
+constexpr size_t kMostKeysListedForOneScan = 32;
 // An estimate is left alone unless the keys show it to be this many times too low.
 constexpr double kLeastSurprise = 2;
 constexpr double kMostEstimatedRows = 1e18;
@@ -49,6 +54,7 @@ struct Link {
   double share = 1;     // Of the target's rows that are expected to pass.
   double surprise = 1;  // That share is this many times the share of the small table's rows that pass.
   bool replaces_join = false;
+  bool is_list = false;  // Its keys are UUIDs or texts.
 };
 
 // Null unless the key is the date of a timestamp column.
@@ -82,6 +88,12 @@ bool LeadsToCopy(const DerivedUse* derived, const KeyOrigin& origin, LogicalGet&
          HasCopySortedBy(*derived, larger->definition(), origin.table()->definition().name);
 }
 
+bool GivesKeyList(const KeyOrigin& origin, LogicalGet& scan, duckdb::idx_t column) {
+  const auto& larger = AsTableScan(scan)->table;
+  return larger && IsSmall(*origin.table()) && origin.table()->row_count() < larger->row_count() &&
+         SuitsKeyList(origin.scan->returned_types[origin.column]) && SuitsKeyList(scan.returned_types[column]);
+}
+
 void AddLinks(const DerivedUse* derived, LogicalComparisonJoin& join, size_t side, std::vector<Link>& links) {
   for (const duckdb::JoinCondition& condition : join.conditions) {
     if (condition.comparison != duckdb::ExpressionType::COMPARE_EQUAL) continue;
@@ -91,11 +103,13 @@ void AddLinks(const DerivedUse* derived, LogicalComparisonJoin& join, size_t sid
     if (key == nullptr) key = AsDatedColumn(link.KeyOf(1 - side));
     if (!origin || key == nullptr) continue;
     link.origin = *origin;
+    link.is_list = SuitsKeyList(origin->scan->returned_types[origin->column]);
     for (const KeySource& source : FindKeySources(join.children[1 - side], *key)) {
       link.target = source.scan;
       link.column = source.scan->GetColumnIds()[source.column.column_index].GetPrimaryIndex();
-      if ((GivesKeySet(*origin, *source.scan) || LeadsToCopy(derived, *origin, *source.scan)) &&
-          !duckdb::IsVirtualColumn(link.column))
+      if (duckdb::IsVirtualColumn(link.column)) continue;
+      if (GivesKeySet(*origin, *source.scan) || GivesKeyList(*origin, *source.scan, link.column) ||
+          LeadsToCopy(derived, *origin, *source.scan))
         links.push_back(link);
     }
   }
@@ -163,8 +177,16 @@ void FindKeys(duckdb::ClientContext& connection, SmallTables& held, std::vector<
     for (const Link& earlier : links) {
       if (earlier.target == link.origin.scan && earlier.keys) limits.push_back({earlier.column, earlier.keys});
     }
+    const bool is_filtered =
+        !limits.empty() || link.origin.filter != nullptr || !link.origin.scan->table_filters.filters.empty();
+    if (link.is_list && !is_filtered) continue;
     link.keys = PassingKeys(connection, held, link.origin, limits);
+    if (link.keys && link.is_list && link.keys->listed.empty()) link.keys = nullptr;
     if (!link.keys) continue;
+    if (link.is_list) {
+      link.share = static_cast<double>(link.keys->count) / static_cast<double>(link.origin.table()->row_count());
+      continue;
+    }
     const auto* time = AsDatedColumn(link.KeyOf(1 - link.small_side));
     EstimateShare(link, time != nullptr);
     if (time) link.keys = TimesOn(*link.keys, time->return_type == duckdb::LogicalType::TIMESTAMP_TZ);
@@ -205,9 +227,17 @@ bool TryToReplaceJoin(const Link& link, const ColumnUses& uses) {
   return true;
 }
 
+duckdb::unique_ptr<duckdb::TableFilter> FilterOf(const Link& link) {
+  const duckdb::vector<duckdb::Value>& listed = link.keys->listed;
+  if (listed.size() > 1) return duckdb::make_uniq<duckdb::InFilter>(listed);
+  if (listed.size() == 1)
+    return duckdb::make_uniq<duckdb::ConstantFilter>(duckdb::ExpressionType::COMPARE_EQUAL, listed[0]);
+  return embedded::KeySetFilter({link.keys, &link.keys->keys}, link.target->returned_types[link.column]);
+}
+
 void FilterTarget(const Link& link) {
   static metrics::Counter applied("key_sets_applied_total", "Sets of a small table's keys that became a scan's filter");
-  auto filter = embedded::KeySetFilter({link.keys, &link.keys->keys}, link.target->returned_types[link.column]);
+  auto filter = FilterOf(link);
   if (!link.replaces_join) filter = duckdb::make_uniq<duckdb::OptionalFilter>(std::move(filter));
   AddFilter(*link.target, link.column, std::move(filter));
   applied.Add();
@@ -231,7 +261,7 @@ void DropFilteringJoins(OperatorPtr& plan, std::vector<Link>& links) {
   static metrics::Counter dropped("filtering_joins_dropped_total", "Joins that a set of keys replaced");
   DropUnusedParts(plan, [&](LogicalComparisonJoin& join, const auto& uses) -> std::optional<size_t> {
     for (Link& link : links) {
-      if (link.join != &join || !link.keys || !Retrace(link)) continue;
+      if (link.join != &join || !link.keys || link.is_list || !Retrace(link)) continue;
       if (!OnlyFilters(link) || !IsCheaperThanJoin(link, links) || !TryToReplaceJoin(link, uses[link.small_side]))
         continue;
       link.replaces_join = true;
@@ -244,11 +274,21 @@ void DropFilteringJoins(OperatorPtr& plan, std::vector<Link>& links) {
   });
 }
 
+// A long list repays itself where it may be carried on to a large table that is joined to its target.
+bool IsListWorthSending(const Link& link, std::span<const LargeJoin> joins) {
+  const auto may_be_carried = [&](const LargeJoin& join) {
+    return join.source == link.target &&
+           NamesakeIn(*join.target, AsTableScan(*link.target)->scan.columns(static_cast<int>(link.column)));
+  };
+  return link.share <= kMostUsefulShare && !IsSmall(*AsTableScan(*link.target)->table) &&
+         (link.keys->count <= kMostKeysListedForOneScan || std::ranges::any_of(joins, may_be_carried));
+}
+
 // Returns the share of its rows that `op` is now expected to give.
 double AddOptionalFilters(LogicalOperator& op, const std::vector<Link>& links) {
   double share = 1;
   for (const Link& link : links) {
-    if (link.target != &op || !link.keys) continue;
+    if (link.target != &op || !link.keys || link.is_list) continue;
     const bool skips_little = link.share > kMostUsefulShare && link.keys->keys.ranges.size() > kMostRangesWithoutJoin;
     if (link.replaces_join) {
       share *= link.share;
@@ -279,6 +319,12 @@ void ApplyKeySets(duckdb::ClientContext& connection, OperatorPtr& plan) {
   if (held == nullptr) return;
   FindKeys(connection, *held, links);
   RaiseEstimates(*plan, links);
+  // Lists go first, since a join that is dropped takes its scans with it.
+  const std::vector<LargeJoin> large_joins = FindLargeJoins(*plan);
+  for (const Link& link : links) {
+    if (link.keys && link.is_list && IsListWorthSending(link, large_joins)) FilterTarget(link);
+  }
+  if (std::ranges::all_of(links, &Link::is_list)) return;
   DropFilteringJoins(plan, links);
   AddOptionalFilters(*plan, links);
 }

@@ -2,6 +2,7 @@
 
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
+#include <duckdb/planner/filter/in_filter.hpp>
 
 #include <numeric>
 
@@ -11,6 +12,7 @@
 #include "embedded/instance.h"
 #include "embedded/integers.h"
 #include "embedded/key_set_filter.h"
+#include "embedded/order_key.h"
 #include "pgtypes/object_reference.h"
 #include "sql/logical/clock.h"
 #include "sql/logical/column_replacement.h"
@@ -25,6 +27,8 @@ using Rows = std::vector<duckdb::sel_t>;
 
 constexpr size_t kBytesPerEntry = 384;
 constexpr uint64_t kMostFlags = 1 << 20;
+
+bool IsList(const KeyLimit& limit) { return !limit.keys->listed.empty(); }
 
 // The filters of one scan, over the columns that they need, as those are held.
 class Filters {
@@ -68,6 +72,8 @@ class Filters {
   // In the order in which a scan would apply them.
   Expressions Tests() const {
     Expressions tests;
+    for (const KeyLimit& limit : limits_ | std::views::filter(IsList))
+      tests.push_back(duckdb::InFilter(limit.keys->listed).ToExpression(*Reference(limit.column)));
     for (const auto& [column, filter] : origin_.scan->table_filters.filters) {
       tests.push_back(filter->ToExpression(*Reference(column)));
     }
@@ -86,7 +92,7 @@ class Filters {
         rows = table.indexes[Held(column)].Find(*values);
     }
     for (const KeyLimit& limit : limits_) {
-      if (!rows) rows = table.indexes[Held(limit.column)].Find(limit.keys->keys);
+      if (!rows && !IsList(limit)) rows = table.indexes[Held(limit.column)].Find(limit.keys->keys);
     }
     return rows;
   }
@@ -171,6 +177,31 @@ std::shared_ptr<KeySet> SetOf(std::vector<int64_t> keys) {
   return set;
 }
 
+// It lists nothing if the keys are too many.
+std::shared_ptr<KeySet> ListOfKeys(std::span<const duckdb::Value> keys) {
+  auto set = std::make_shared<KeySet>();
+  if (keys.size() > kMostListedKeys) return set;
+  std::map<std::string, const duckdb::Value*> ordered;
+  for (const duckdb::Value& key : keys) ordered[embedded::OrderKey(key)] = &key;
+  std::string bytes;
+  for (const auto& [order_key, key] : ordered) {
+    // A copy of a text would share its memory with the statement's.
+    const bool is_text = key->type() == duckdb::LogicalType::VARCHAR;
+    set->listed.push_back(is_text ? duckdb::Value(std::string(duckdb::StringValue::Get(*key))) : *key);
+    bytes += fmt::format("{}:{}", order_key.size(), order_key);
+  }
+  set->count = ordered.size();
+  set->name = Sha256(bytes);
+  return set;
+}
+
+size_t BytesOf(const KeySet& set) {
+  size_t bytes = std::span(set.keys.ranges).size_bytes() + std::span(set.listed).size_bytes();
+  for (const duckdb::Value& key : set.listed)
+    bytes += key.type() == duckdb::LogicalType::VARCHAR ? duckdb::StringValue::Get(key).size() : 0;
+  return bytes;
+}
+
 bool MayVary(const ExpressionPtr& test) {
   return ReadsClock(*test) || HasPart(*test, [](const duckdb::Expression& part) {
            return !part.IsConsistent() || pgtypes::HasObjectReference(part.return_type);
@@ -178,6 +209,11 @@ bool MayVary(const ExpressionPtr& test) {
 }
 
 }  // namespace
+
+bool SuitsKeyList(const duckdb::LogicalType& type) {
+  return type == duckdb::LogicalType::UUID ||
+         (type == duckdb::LogicalType::VARCHAR && duckdb::StringType::GetCollation(type).empty());
+}
 
 std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, SmallTables& held, const KeyOrigin& origin,
                                           std::span<const KeyLimit> limits) {
@@ -197,7 +233,9 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
   if (std::ranges::any_of(tests, MayVary)) return nullptr;
   std::vector<Members> members;
   for (const KeyLimit& limit : limits) members.emplace_back(limit.keys->keys);
+  const bool is_list = SuitsKeyList(origin.scan->returned_types[origin.column]);
   std::vector<int64_t> keys;
+  std::vector<duckdb::Value> listed;
   try {
     std::deque<duckdb::ExpressionExecutor> executors;
     for (const ExpressionPtr& test : tests) executors.emplace_back(connection, *test);
@@ -211,6 +249,7 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
         rows.push_back((*candidates)[next] % STANDARD_VECTOR_SIZE);
       if (rows.empty()) continue;
       for (const auto& [limit, allowed] : std::views::zip(limits, members)) {
+        if (IsList(limit)) continue;
         size_t count = 0;
         ForEachKey(chunk.data[filters.Held(limit.column)], rows, [&](duckdb::sel_t row, int64_t key) {
           rows[count] = row;
@@ -221,8 +260,11 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
       for (duckdb::ExpressionExecutor& test : executors) {
         if (!rows.empty()) KeepPassing(test, chunk, rows);
       }
-      ForEachKey(chunk.data[filters.Held(origin.column)], rows,
-                 [&](duckdb::sel_t, int64_t key) { keys.push_back(key); });
+      const duckdb::Vector& column = chunk.data[filters.Held(origin.column)];
+      if (!is_list) ForEachKey(column, rows, [&](duckdb::sel_t, int64_t key) { keys.push_back(key); });
+      for (size_t i = 0; is_list && i < rows.size() && listed.size() <= kMostListedKeys; ++i) {
+        if (!duckdb::FlatVector::IsNull(column, rows[i])) listed.push_back(column.GetValue(rows[i]));
+      }
       StatementState::Find(connection)->context.cancel->ThrowIfCanceled();
     }
   } catch (const duckdb::Exception&) {
@@ -230,8 +272,8 @@ std::shared_ptr<const KeySet> PassingKeys(duckdb::ClientContext& connection, Sma
     return nullptr;  // The join stays, and fails if it comes to that row.
   }
   const memory::WorkingFor shared(memory::kNobody);
-  std::shared_ptr<const KeySet> set = SetOf(std::move(keys));
-  held.key_sets().Insert(name, set, kBytesPerEntry + 2 * name.size() + std::span(set->keys.ranges).size_bytes());
+  std::shared_ptr<const KeySet> set = is_list ? ListOfKeys(listed) : SetOf(std::move(keys));
+  held.key_sets().Insert(name, set, kBytesPerEntry + 2 * name.size() + BytesOf(*set));
   return set;
 }
 

@@ -7,6 +7,10 @@
 
 namespace varve::sql {
 
+// Keys of such a type come as a list, and only if there are at most so many.
+bool SuitsKeyList(const duckdb::LogicalType& type);
+inline constexpr size_t kMostListedKeys = 2048;
+
 // That only the rows with one of `keys` in a column matter.
 struct KeyLimit {
   duckdb::idx_t column = 0;  // Its position among the table's.

@@ -27,6 +27,7 @@ struct HeldRows {
 // The keys of the rows of a small table that pass some filters.
 struct KeySet {
   embedded::IntegerSet keys;
+  duckdb::vector<duckdb::Value> listed;  // UUIDs and texts are here instead, in order, unless they are too many.
   uint64_t count = 0;
   bool is_unique = false;  // No two of those rows share a key.
   std::string name;        // Equal for equal keys.

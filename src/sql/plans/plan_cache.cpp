@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <duckdb/planner/operator/logical_join.hpp>
+
 #include <algorithm>
 
 #include "base/crypto.h"
@@ -26,18 +28,23 @@ constexpr size_t kPartsOfMemory = 16;  // One is for the conditions' forms.
 constexpr size_t kBytesPerEntry = 1024;
 // Tables and views change, and with them what can be left open.
 constexpr Duration kLongestRefusal = 10min;
-// Without the constants the optimiser may choose a worse order of joins. That matters only among large tables.
+// Without the constants the optimiser may choose a worse order of joins. That matters only among large tables,
+// and not for an outer join, which stays where it was written.
 constexpr uint64_t kSmallTableRows = 1'000'000;
 constexpr uint64_t kLeastFactRatio = 8;
 
 // Returns the rows of the largest table that reach `op` ungrouped.
 uint64_t FindJoinOfLargeTables(duckdb::LogicalOperator& op, bool& found) {
   if (const TableScanData* data = AsTableScan(op)) return data->table ? data->table->row_count() : 0;
+  const auto* join = dynamic_cast<duckdb::LogicalJoin*>(&op);
+  const bool is_fixed =
+      op.type == duckdb::LogicalOperatorType::LOGICAL_UNION ||
+      (join && (join->join_type == duckdb::JoinType::LEFT || join->join_type == duckdb::JoinType::RIGHT));
   uint64_t largest = 0;
   for (const OperatorPtr& child : op.children) {
     const uint64_t rows = FindJoinOfLargeTables(*child, found);
-    found |= op.type != duckdb::LogicalOperatorType::LOGICAL_UNION &&
-             std::min(rows, largest) > std::max(kSmallTableRows, std::max(rows, largest) / kLeastFactRatio);
+    found |=
+        !is_fixed && std::min(rows, largest) > std::max(kSmallTableRows, std::max(rows, largest) / kLeastFactRatio);
     largest = std::max(rows, largest);
   }
   return op.type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY ? 0 : largest;

@@ -17,6 +17,7 @@
 #include "sql/keys/outer_joins.h"
 #include "sql/keys/scattered_keys.h"
 #include "sql/logical/fallible_calls.h"
+#include "sql/partners/carry_filters.h"
 #include "sql/prune/implied_ranges.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
@@ -150,6 +151,8 @@ void Execution::ChooseFiles() {
   const memory::ShortLived parts_of_plan;
   if (query_.before_pruning) query_.before_pruning(query_);
   ApplyKeySets(workspace_.connection(), query_.plan);
+  Probes probes_of_joins = ProbesFor(workspace_, kPatienceForProbes);
+  options_.narrowed_joins = CarryFiltersToPartners(workspace_.connection(), probes_of_joins, *query_.plan);
   NameContents(workspace_.connection(), *query_.plan);
   const ChangeScan* change = workspace_.state().context.change.get();
   PruneScans(workspace_.connection(), *query_.plan, options_.pruning,

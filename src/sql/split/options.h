@@ -1,6 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
+
+namespace duckdb {
+class LogicalOperator;
+}
 
 namespace varve::sql {
 
@@ -35,6 +40,8 @@ struct SplitOptions {
   bool always_filters_late = false;   // A looked-up table, which only pays for large ones. For tests.
   bool always_lists_leaders = false;  // Under a top-N, which only pays for many groups. For tests.
   bool pruning = true;
+  // The sides of these joins already pick the same rows, so neither is worth filtering by the other's keys.
+  std::vector<const duckdb::LogicalOperator*> narrowed_joins;
 };
 
 }  // namespace varve::sql

@@ -127,6 +127,20 @@ const Expressions* ArgumentsOfDistincts(const LogicalAggregate& aggregate) {
   return arguments;
 }
 
+// Returns the arguments that every DISTINCT call has. Rows that differ in those never give one call the same values.
+Keys SharedArgumentsOfDistincts(const LogicalAggregate& aggregate) {
+  std::optional<Keys> shared;
+  for (const ExpressionPtr& expression : aggregate.expressions) {
+    const auto& call = expression->Cast<BoundAggregateExpression>();
+    if (!call.IsDistinct()) continue;
+    if (!shared) shared = KeysOf(call.children);
+    std::erase_if(*shared, [&](const duckdb::Expression* key) {
+      return std::ranges::none_of(call.children, [&](const ExpressionPtr& own) { return own->Equals(*key); });
+    });
+  }
+  return shared.value_or(Keys());
+}
+
 bool HasQuantile(const LogicalAggregate& aggregate) {
   return std::ranges::any_of(aggregate.expressions, [](const ExpressionPtr& call) {
     return IsQuantileOfNumbers(call->Cast<BoundAggregateExpression>());
@@ -169,6 +183,12 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   if (input->FindIn(GroupsOfEverySet(aggregate))) return AfterGrouping(*input, aggregate);
 
   if (IsFew(groups) && GroupBeforeRanges(aggregate, groups)) return Gather(child, input);
+
+  // A shuffle has already brought equal arguments together, as after a join by the counted key.
+  if (groups < kTooFewToSpread && !options_.shuffles_all_groups &&
+      input->FindIn(SharedArgumentsOfDistincts(aggregate)) && SpreadDistinctArguments(aggregate, *input)) {
+    return GatherGroups(child, input, groups * CountSenders(*child) * BytesOf(KeysOf(aggregate.expressions)));
+  }
 
   const auto are_few = [&](double count) { return aggregate.groups.empty() ? IsFew(count) : AreFewGroups(count); };
   const double group_bytes = BytesOf(KeysOf(aggregate.groups)) + BytesOf(KeysOf(aggregate.expressions));
@@ -435,9 +455,9 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
 
 // Once equal arguments have met, each part can finish with its own, and only plain states are left to merge.
 bool Placer::SpreadDistinctArguments(LogicalAggregate& aggregate, const Partitioning& input) {
-  const auto keys = [&] { return WithoutVolatile(KeysOf(*ArgumentsOfDistincts(aggregate))); };
+  const auto keys = [&] { return WithoutVolatile(SharedArgumentsOfDistincts(aggregate)); };
   if (aggregate.grouping_sets.size() > 1 || !FindExtraGroups(context_, aggregate, Distincts::kDisjoint) ||
-      !ArgumentsOfDistincts(aggregate) || keys().empty()) {
+      keys().empty()) {
     return false;
   }
   if (!input.FindIn(keys())) {

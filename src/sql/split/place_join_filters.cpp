@@ -4,6 +4,8 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/in_filter.hpp>
+#include <duckdb/planner/filter/optional_filter.hpp>
 
 #include <algorithm>
 
@@ -14,9 +16,11 @@
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/column_replacement.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/scan_filters.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/placer.h"
 #include "sql/split/small_sides.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -34,6 +38,41 @@ constexpr double kMaxKeptShare = 0.6;
 constexpr uint64_t kMaxPruningKeys = 20'000;
 constexpr std::array kOrderings = {ExpressionType::COMPARE_LESSTHAN, ExpressionType::COMPARE_LESSTHANOREQUALTO,
                                    ExpressionType::COMPARE_GREATERTHAN, ExpressionType::COMPARE_GREATERTHANOREQUALTO};
+
+// With more keys, too many row groups pass their Bloom filters by chance.
+constexpr uint64_t kMaxNeedles = 512;
+// Sieving fewer rows costs less than the stage that fetches the keys.
+constexpr uint64_t kLeastRowsForNeedles = 2'000'000;
+
+// Whether most row groups are likely to lack all of so many keys, which only their Bloom filters can tell.
+bool SuitsNeedles(duckdb::LogicalGet& scan, ColumnBinding column, uint64_t keys) {
+  constexpr uint64_t kMostRowsPerValue = 16;
+  const TableScanData& data = *AsTableScan(scan);
+  const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
+  const duckdb::LogicalType& type = scan.GetColumnType(index);
+  if (keys > kMaxNeedles || RowsInFiles(data) < kLeastRowsForNeedles || index.IsVirtualColumn() ||
+      (type != duckdb::LogicalType::UUID && type != duckdb::LogicalType::VARCHAR) || !kernels::EqualsByBytes(type))
+    return false;
+  const catalog::ColumnId id = data.scan.columns(static_cast<int>(index.GetPrimaryIndex())).id();
+  return !data.table ||
+         Unwatched(data.table)->Summarize(id).distinct_count() * kMostRowsPerValue >= data.table->row_count();
+}
+
+void AddNeedles(duckdb::LogicalGet& scan, ColumnBinding column, const duckdb::ColumnDataCollection& keys) {
+  duckdb::vector<duckdb::Value> values;
+  for (const duckdb::DataChunk& chunk : keys.Chunks()) {
+    for (size_t row = 0; row < chunk.size(); ++row) {
+      if (duckdb::Value key = chunk.GetValue(0, row); !key.IsNull()) values.push_back(std::move(key));
+    }
+  }
+  if (values.empty()) return;
+  AddFilter(scan, scan.GetColumnIds()[column.column_index].GetPrimaryIndex(),
+            duckdb::make_uniq<duckdb::OptionalFilter>(duckdb::make_uniq<duckdb::InFilter>(std::move(values))));
+}
+
+bool GainsByKeys(const KeySource& target, uint64_t keys) {
+  return SuitsNeedles(*target.scan, target.column, keys) || IsClusteredBy(*target.scan, target.column);
+}
 
 // Calls `use` with each equality's key in `side`, and each target that it has in the other side.
 template <typename Use>
@@ -116,7 +155,7 @@ void Placer::PruneByRepeatedSide(LogicalOperator& join, size_t side) {
     const std::optional<KeyOrigin> origin = OriginOf(rows, key);
     const bool has_key_set = origin && !origin->is_filtered_later && comparison == ExpressionType::COMPARE_EQUAL &&
                              GivesKeySet(*origin, *target.scan) && HoldsSmallTables(context_);
-    if (has_key_set || key.IsVolatile() || !IsClusteredBy(*target.scan, target.column)) return;
+    if (has_key_set || key.IsVolatile() || !GainsByKeys(target, rows.estimated_cardinality)) return;
     const BoundColumnRefExpression column(key.return_type, target.column);
     if (!DropsRows(rows) && EstimateMatchingShare(context_, *target.scan, column, rows, key) > kMaxKeptShare) return;
     OperatorPtr keys = rows.Copy(context_);
@@ -129,8 +168,10 @@ void Placer::PruneByRepeatedSide(LogicalOperator& join, size_t side) {
 void Placer::PruneFiles(OperatorPtr keys, ExpressionType comparison, duckdb::LogicalGet& scan, ColumnBinding column) {
   Materialize(keys, Gather(keys, Place(keys)), {});
   if (!FitsEveryWorker(*keys)) return;
-  PruneByKeys(scan, column, keys->Cast<LogicalComputed>().rows(),
-              comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM);
+  const duckdb::ColumnDataCollection& rows = keys->Cast<LogicalComputed>().rows();
+  const bool null_matches = comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
+  if (PrunableColumn(scan, column)) PruneByKeys(scan, column, rows, null_matches);
+  if (!null_matches && SuitsNeedles(scan, column, rows.Count())) AddNeedles(scan, column, rows);
 }
 
 void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
@@ -140,7 +181,8 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   const bool on_workers = dynamic_cast<LogicalShuffled*>(&rows) != nullptr;
   ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {
     if (key.IsVolatile()) return;
-    if (steps_.runs() && rows.estimated_cardinality <= kMaxPruningKeys && IsClusteredBy(*target.scan, target.column)) {
+    if (steps_.runs() && rows.estimated_cardinality <= kMaxPruningKeys &&
+        GainsByKeys(target, rows.estimated_cardinality)) {
       PruneFiles(ReadKeys(binder_, rows, key, false), comparison, *target.scan, target.column);
     }
 

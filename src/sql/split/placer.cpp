@@ -206,13 +206,17 @@ Partitioning Placer::BringTogether(OperatorPtr& op, const Partitioning& now, con
 std::vector<size_t> Placer::ChooseKeys(LogicalOperator& op, const Keys& candidates) {
   auto all = std::views::iota(size_t{0}, candidates.size()) | std::ranges::to<std::vector>();
   if (all.size() < 2) return all;
-  // Integers hash faster, and are what later joins use.
+  // Integers hash faster, and are what later joins use. Later groups and distinct counts seldom go by an exact time.
+  // A UUID names one thing, so it spreads even few rows as well as all keys together would.
+  const double enough = std::min(kEnoughValues, static_cast<double>(op.estimated_cardinality) / 2);
   const auto merit = [&](size_t index) {
     const double values = EstimateGroups(context_, op, {candidates[index]});
-    return std::pair(values >= kEnoughValues && candidates[index]->return_type.IsIntegral(), values);
+    const duckdb::LogicalType& type = candidates[index]->return_type;
+    const bool is_enough = values >= (type == duckdb::LogicalType::UUID ? enough : kEnoughValues);
+    return std::tuple(is_enough, is_enough && type.IsIntegral(), is_enough && !type.IsTemporal(), values);
   };
   const size_t best = std::ranges::max(all, {}, merit);
-  return merit(best).second >= kEnoughValues ? std::vector{best} : all;
+  return std::get<0>(merit(best)) ? std::vector{best} : all;
 }
 
 Distribution Placer::Materialize(OperatorPtr& op, const Distribution& distribution, const Keys& candidates) {

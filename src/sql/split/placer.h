@@ -20,7 +20,11 @@ struct Ranking;
 class Placer {
  public:
   Placer(duckdb::Binder& binder, Steps& steps, const SplitOptions& options)
-      : binder_(binder), context_(binder.context), steps_(steps), options_(options) {}
+      : binder_(binder),
+        context_(binder.context),
+        steps_(steps),
+        options_(options),
+        self_filtered_(options.narrowed_joins) {}
 
   // Leaves in `plan` what the coordinator runs last.
   void PlaceQuery(OperatorPtr& plan, std::span<const size_t> cluster_keys);

@@ -1,6 +1,7 @@
 #include "sql/summary/cell_aggregate.h"
 
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
+#include <duckdb/common/types/decimal.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/optimizer/column_binding_replacer.hpp>
 #include <duckdb/planner/expression/list.hpp>
@@ -14,10 +15,13 @@
 #include "embedded/column_type.h"
 #include "sql/aggregates/set_functions.h"
 #include "sql/dialect/numbers/names.h"
+#include "sql/dialect/numbers/numeric_calls.h"
 #include "sql/hidden_columns.h"
 #include "sql/kernels/pipeline.h"
+#include "sql/logical/expression_parts.h"
 #include "sql/summary/choices.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/rates.h"
 
 namespace varve::sql {
 namespace {
@@ -135,8 +139,11 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
   // DuckDB divides the sums of the narrowest integers with less precision.
   const bool averages =
       name == dialect::kNumericAverage || (name == "avg" && type.InternalType() != duckdb::PhysicalType::INT16);
-  const std::optional<LogicalType> sum_type = TypeOfSums(type);
+  std::optional<LogicalType> sum_type = TypeOfSums(type);
   if (!sum_type || (name != "sum" && !averages)) return Keep(call);
+  const auto is_rated = [&](const Expression& part) { return AsRatedAmount(part, star_.facts()).has_value(); };
+  if (type.id() == duckdb::LogicalTypeId::DECIMAL && HasPart(*star_.Inlined(argument), is_rated))
+    sum_type = LogicalType::DECIMAL(duckdb::Decimal::MAX_WIDTH_DECIMAL, duckdb::DecimalType::GetScale(type));
   Replacement replacement{ListOf(Over(call, "sum", Share(Measure::SUM, argument, *sum_type)))};
   if (!averages) {
     is_possible_ &= replacement.calls[0]->return_type == call.return_type;
@@ -275,6 +282,12 @@ ExpressionPtr CellAggregate::ShareOfValue(Measure::Kind kind, const Expression& 
     keys_.NoteRead(*counts);
     return make_uniq<duckdb::BoundCaseExpression>(
         std::move(counts), ShareOfValue(kind, *Constant(Value::BIGINT(1)), type), Constant(Value(type)));
+  }
+  if (const auto rated = kind == Measure::SUM ? AsRatedAmount(value, star_.facts()) : std::nullopt) {
+    keys_.NoteRead(*rated->rate);
+    ExpressionPtr amounts = ShareOfValue(kind, *rated->amount, TypeOfSums(rated->amount->return_type).value());
+    const int places = duckdb::DecimalType::GetScale(value.return_type);
+    return Cast(dialect::BindProduct(std::move(amounts), rated->rate->Copy(), places), type);
   }
   is_possible_ &= text.has_value();
   if (!text) return Constant(Value(type));

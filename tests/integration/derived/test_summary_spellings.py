@@ -31,9 +31,12 @@ CREATE TABLE aisles AS SELECT n::int AS aisle_id, nullif(n % 3, 2) AS aisle_tag 
 CREATE TABLE makers AS SELECT n::int AS maker_id, nullif(n % 2, 0) AS maker_tag FROM range(2, 6) r(n);
 CREATE TABLE shops AS SELECT n::int AS shop_id, n % 2 AS shop_tag, (n % 3)::float8 AS floor FROM range(-1, 6) r(n);
 CREATE TABLE days AS SELECT DATE '2026-01-01' + n::int AS day_id, floor(n / 7)::int AS week FROM range(9) r(n);
+CREATE TABLE rates AS SELECT DATE '2026-01-01' + (n % 9)::int AS rate_day, 't' || floor(n / 9) % 2 AS rate_type,
+    (nullif(n, 4) * 0.173)::decimal(5, 4) AS rate, n::smallint AS packs FROM range(20) r(n);
 CREATE TABLE rights AS SELECT 'u' || n % 5 AS who, (n % 4)::int AS allowed FROM range(17) r(n)
 """
 TREE = "items JOIN kinds ON kind_id = kind JOIN aisles ON aisle_id = aisle"
+RATES = "rates ON rate_day = sold::date AND rate_type = type"
 BASKETS = "count(DISTINCT basket)"
 
 # Each has the most cells that its summary may have.
@@ -69,6 +72,8 @@ SPELLINGS = {
     "SELECT week, sum(price) FROM days LEFT JOIN sales ON day = day_id AND shop = 3 GROUP BY 1": 70,
     """SELECT shop, sum(price), sum(area) AS area, count(*) FROM (SELECT shop, price, 0 AS area FROM sales
        UNION ALL SELECT shop_id, -1, shop_tag FROM shops) both_kinds GROUP BY 1""": 7,
+    f"SELECT sum(price * rate), sum(rate * units), sum(packs * weight) FROM sales LEFT JOIN {RATES}": 20,
+    f"SELECT shop, sum(CASE WHEN units > 0 THEN (price - 1) * rate END) FROM sales JOIN {RATES} GROUP BY 1": 420,
     "SELECT count(item_tag) FROM sales LEFT JOIN items ON item_id = item": 4,
     "SELECT date_trunc('week', sold + INTERVAL '1 day'), sum(price) FROM sales GROUP BY 1": 10,
     "SELECT (sold - INTERVAL '4 hours')::date, sum(price) FROM sales WHERE sold IS NOT NULL GROUP BY 1": 240,

@@ -40,7 +40,7 @@ struct Worker {
 };
 
 // Checks all that column.h promises of the bounds, the zones and the runs.
-void CheckSummaries(const columns::Column& column) {
+void CheckSummaries(const columns::Column& column, const duckdb::LogicalType& type) {
   if (!column.has_codes()) return;
   uint64_t least = UINT64_MAX;
   uint64_t greatest = 0;
@@ -61,8 +61,12 @@ void CheckSummaries(const columns::Column& column) {
   }
   EXPECT_EQ(least, column.nulls == column.rows ? UINT64_MAX : 0);
   EXPECT_EQ(greatest, column.max_code);
-  for (uint32_t code = 1; code < column.strings.count; ++code)
-    ASSERT_LT(column.strings[code - 1], column.strings[code]);
+  if (column.strings.count == 0) return;
+  const duckdb::Vector entries = columns::StringsOf(column, type);
+  for (uint32_t code = 1; code < column.strings.count; ++code) {
+    ASSERT_TRUE(type == duckdb::LogicalType::UUID ? entries.GetValue(code - 1) < entries.GetValue(code)
+                                                  : column.strings[code - 1] < column.strings[code]);
+  }
 }
 
 class ColumnsTest : public LoadFixture {
@@ -81,7 +85,8 @@ class ColumnsTest : public LoadFixture {
     chunk.Initialize(*oracle_.context, TypesOf(request));
     for (const columns::Unit& unit : Units()) {
       if (source->Start(unit) == 0) continue;
-      for (size_t i = 0; i < request.columns.size() && request.filters == nullptr; ++i) CheckSummaries(source->Get(i));
+      for (size_t i = 0; i < request.columns.size() && request.filters == nullptr; ++i)
+        CheckSummaries(source->Get(i), chunk.data[i].GetType());
       for (columns::Rows rows; (rows = source->NextRows()).count != 0; AppendLines(chunk, lines)) {
         chunk.Reset();
         for (size_t i = 0; i < request.columns.size(); ++i) Decode(source->Get(i), rows, chunk.data[i]);
@@ -123,6 +128,9 @@ TEST_F(ColumnsTest, ChoosesTheNarrowestEncoding) {
   EXPECT_EQ(describe("'v' || i % 300"), "dictionary 2");
   EXPECT_EQ(describe("'v' || i // 100"), "dictionary 1 in runs");
   EXPECT_EQ(describe("'v' || i"), "plain 0");
+  EXPECT_EQ(describe("md5((i % 300)::TEXT)::UUID"), "dictionary 2");
+  EXPECT_EQ(describe("md5((i // 100)::TEXT)::UUID"), "dictionary 1 in runs");
+  EXPECT_EQ(describe("md5((i // 2)::TEXT)::UUID"), "plain 16");
 }
 
 // The parameter makes a value from `k`, which is from 0 to 4999. Those from 0 and 1 are the type's extremes.

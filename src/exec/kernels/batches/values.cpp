@@ -35,6 +35,12 @@ duckdb::LogicalType HeldAs(const duckdb::LogicalType& type) {
 }
 
 void ReadStrings(const columns::Strings& strings, const int64_t* indexes, size_t count, Vector& out) {
+  if (out.GetType().id() == duckdb::LogicalTypeId::UUID) {
+    constexpr size_t kBytes = sizeof(duckdb::hugeint_t);
+    duckdb::data_ptr_t to = out.GetData();
+    for (size_t i = 0; i < count; ++i) std::memcpy(to + i * kBytes, strings.bytes + indexes[i] * kBytes, kBytes);
+    return;
+  }
   auto* texts = reinterpret_cast<duckdb::string_t*>(out.GetData());
   PrefetchStrings(strings, indexes, count);
   for (size_t i = 0; i < count; ++i) SetString(strings[indexes[i]], texts[i]);
@@ -104,7 +110,7 @@ void ReadVector(const Column& column, const Integers& rows, size_t count, Intege
   if (column.encoding == columns::Encoding::kDictionary) {
     ReadScaled(column, 0, 1, rows, count, scratch.values);
     ReadStrings(column.strings, scratch.values.get(), count, out);
-  } else if (out.GetType().InternalType() == duckdb::PhysicalType::VARCHAR) {
+  } else if (column.strings.count != 0) {
     ReadStrings(column.strings, rows.values, count, out);
   } else {
     static constexpr std::array kByWidth = {ReadPlain<1>, ReadPlain<2>, ReadPlain<4>, ReadPlain<8>, ReadPlain<16>};

@@ -191,7 +191,7 @@ WholeColumn WholeColumn::Of(std::span<const Column> pieces, const duckdb::Logica
   whole.JoinValidity(pieces);
   if (type.InternalType() == duckdb::PhysicalType::VARCHAR) {
     if (!wants_dictionary || !whole.JoinDictionaries(pieces)) whole.JoinStrings(pieces);
-  } else if (std::ranges::all_of(pieces, &Column::has_codes)) {
+  } else if (std::ranges::all_of(pieces, [](const Column& piece) { return piece.encoding == Encoding::kOffsets; })) {
     whole.JoinOffsets(pieces);
   } else {
     whole.JoinValues(pieces, type);

@@ -53,6 +53,43 @@ class InList : public Term {
   Buffer missing_;
 };
 
+// It lists no NULL.
+class UuidList : public Term {
+ public:
+  UuidList(Terms& terms, const duckdb::BoundOperatorExpression& test)
+      : Term(terms, test), operand_(terms.Get(*test.children[0])) {
+    for (const sql::ExpressionPtr& listed : test.children | std::views::drop(1)) {
+      const auto uuid = listed->Cast<duckdb::BoundConstantExpression>().value.GetValueUnsafe<duckdb::hugeint_t>();
+      members_.emplace(uuid.upper, uuid.lower);
+    }
+  }
+
+  static bool Suits(const duckdb::BoundOperatorExpression& test) {
+    return std::ranges::all_of(test.children, [&](const sql::ExpressionPtr& part) {
+      const auto* constant = dynamic_cast<const duckdb::BoundConstantExpression*>(part.get());
+      return part->return_type == duckdb::LogicalType::UUID &&
+             (part == test.children[0] || (constant != nullptr && !constant->value.IsNull()));
+    });
+  }
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    duckdb::Vector& operand = *operand_.AsKeys(batch).vector;
+    duckdb::UnifiedVectorFormat format;
+    operand.ToUnifiedFormat(batch.size, format);
+    const bool wants_members = expression_.GetExpressionType() == duckdb::ExpressionType::COMPARE_IN;
+    int64_t* passes = room_.values.get();
+    for (size_t i = 0; i < batch.size; ++i) {
+      const duckdb::hugeint_t uuid = format.GetData<duckdb::hugeint_t>()[format.sel->get_index(i)];
+      passes[i] = members_.contains({uuid.upper, uuid.lower}) == wants_members ? 1 : 0;
+    }
+    return Integers{passes, NullsOf(operand, batch.size, room_.nulls), 0, 1};
+  }
+
+  Term& operand_;
+  absl::flat_hash_set<std::pair<int64_t, uint64_t>> members_;
+};
+
 }  // namespace
 
 std::unique_ptr<Term> NewInListTerm(Terms& terms, const duckdb::Expression& expression) {
@@ -60,6 +97,7 @@ std::unique_ptr<Term> NewInListTerm(Terms& terms, const duckdb::Expression& expr
   if (expression.GetExpressionType() != COMPARE_IN && expression.GetExpressionType() != COMPARE_NOT_IN) return nullptr;
   const auto& test = expression.Cast<duckdb::BoundOperatorExpression>();
   const duckdb::LogicalType& type = test.children[0]->return_type;
+  if (UuidList::Suits(test)) return std::make_unique<UuidList>(terms, test);
   if (!ComparesAsInteger(type)) return nullptr;
   absl::flat_hash_set<int64_t> members;
   bool has_null = false;

@@ -25,7 +25,7 @@ std::shared_ptr<const EntryRows> Scan::EntryRowsOf(uint32_t joined, size_t wante
   const IndexedTable& side = sides[joined]->table();
   if (origin == nullptr || !side.entry_rows || key.size() != 1 || !sql::kernels::IsSlot(*key[0])) return nullptr;
   const Slot slot = Slot::Of(*key[0]);
-  if (slot.relation != relation || key[0]->return_type.InternalType() != duckdb::PhysicalType::VARCHAR) return nullptr;
+  if (slot.relation != relation || sql::kernels::IsNarrowInteger(key[0]->return_type)) return nullptr;
   const Column& dictionary = column(slot.column);
   // A constant may be one that the file does not store.
   if (dictionary.encoding != Encoding::kDictionary || dictionary.max_code == 0) return nullptr;
