@@ -252,8 +252,7 @@ class Fragment : public OpenFragment {
   void PrepareTallies() {
     const duckdb::LogicalOperator& groups = sql::kernels::GroupsRows(*plan_) ? *plan_ : *plan_->children[0];
     tallies_.emplace(context(), pipeline_, setup_.plan, setup_.shuffles.get(),
-                     vocabularies_.For(pipeline_, setup_.plan.repeating_columns(), sides_),
-                     groups.estimated_cardinality);
+                     vocabularies_.For(pipeline_, setup_.plan, sides_), groups.estimated_cardinality);
   }
 
   // False if the sides turn out to need the general path.

@@ -33,7 +33,7 @@ using duckdb::ClientContext;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
-constexpr int kFormatVersion = 5;
+constexpr int kFormatVersion = 6;
 constexpr duckdb::field_id_t kTypeField = 100;
 constexpr duckdb::field_id_t kStatisticsField = 101;
 constexpr const char* kTimeZone = "TimeZone";

@@ -8,6 +8,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
 #include "embedded/key_set_filter.h"
@@ -26,9 +27,6 @@ using duckdb::LogicalType;
 using duckdb::Value;
 using Int128 = __int128;
 
-// With skewed keys, the sum of all lists' last values is then well below the last winner's.
-constexpr uint64_t kListedPerWinner = 16;
-constexpr uint64_t kShortestList = 400;
 constexpr uint64_t kMostWinners = 1000;
 // The lists of workers that have no kernels for the fragment are not cut.
 constexpr size_t kMostListedBytes = 32 << 20;
@@ -102,10 +100,11 @@ class Standings {
     keys.InitializeEmpty(chunk.GetTypes() | std::views::take(keys_) | std::ranges::to<Types>());
     for (size_t i = 0; i < keys_; ++i) keys.data[i].Reference(chunk.data[i]);
     keys.SetCardinality(chunk);
-    duckdb::Vector names(LogicalType::BLOB, chunk.size());
+    duckdb::Vector& names = names_.emplace_back(LogicalType::BLOB, chunk.size());
     const duckdb::OrderModifiers any(duckdb::OrderType::ASCENDING, duckdb::OrderByNullType::NULLS_LAST);
     duckdb::CreateSortKeyHelpers::CreateSortKey(keys, duckdb::vector<duckdb::OrderModifiers>(keys_, any), names);
     names.Flatten(chunk.size());
+    numbers_.reserve(numbers_.size() + chunk.size());
     for (size_t row = 0; row < chunk.size(); ++row) {
       const duckdb::string_t& name = duckdb::FlatVector::GetData<duckdb::string_t>(names)[row];
       const auto [entry, is_new] =
@@ -164,7 +163,8 @@ class Standings {
 
   const Ranking& ranking_;
   const size_t keys_;
-  absl::flat_hash_map<std::string, size_t> numbers_;
+  std::deque<duckdb::Vector> names_;  // For each row, bytes that are equal if the keys are.
+  absl::flat_hash_map<std::string_view, size_t> numbers_;
   std::vector<Group> groups_;
   std::vector<size_t> group_of_row_;
   LeftOut all_;
@@ -223,15 +223,12 @@ std::optional<Ranking> FindRanking(std::span<duckdb::LogicalOperator* const> pat
   return ranking;
 }
 
-uint64_t LengthOfList(const Ranking& ranking) { return std::max(kShortestList, kListedPerWinner * ranking.winners); }
-
-void SendLists(PartialAggregate& partial, const Ranking& ranking, ExpressionPtr rank) {
+void SendLists(PartialAggregate& partial, pb::LeaderLists lists, ExpressionPtr rank) {
   for (int i = 0; i < kListColumns; ++i)
     partial.groups.push_back(duckdb::make_uniq<duckdb::BoundConstantExpression>(Value::BIGINT(0)));
   partial.group_stats.resize(partial.groups.size());
   partial.expressions.push_back(std::move(rank));
-  partial.leader_lists.emplace().set_length(LengthOfList(ranking));
-  partial.leader_lists->set_nulls_first(ranking.nulls_first);
+  partial.leader_lists = std::move(lists);
 }
 
 std::optional<Candidates> FindCandidates(duckdb::ClientContext& context, Stage& stage, const Ranking& ranking) {

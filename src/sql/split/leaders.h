@@ -22,11 +22,8 @@ struct Ranking {
 // `path` goes down from the plan's root to an aggregate.
 std::optional<Ranking> FindRanking(std::span<duckdb::LogicalOperator* const> path);
 
-// How many groups a list has, if it is cut.
-uint64_t LengthOfList(const Ranking& ranking);
-
-// Makes `partial` send lists, as pb::LeaderLists describes. `rank` is the ranking's aggregate.
-void SendLists(PartialAggregate& partial, const Ranking& ranking, ExpressionPtr rank);
+// Makes `partial` send such lists. `rank` is the ranking's aggregate.
+void SendLists(PartialAggregate& partial, pb::LeaderLists lists, ExpressionPtr rank);
 
 // The groups that may win. All others have been proved to lose.
 struct Candidates {

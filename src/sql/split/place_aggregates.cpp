@@ -356,7 +356,12 @@ double Placer::CollectedBytes(LogicalAggregate& aggregate, double groups) {
     if (!call.IsDistinct() || values.empty()) continue;
     const double sets = groups * CountSenders(rows);
     const auto domain = FindDomain(context_, *values[0], rows).value_or(pb::IntegerDomain());
-    const double listed = std::min(RowsOf(rows), sets * EstimateGroups(context_, rows, values)) * BytesOf(values);
+    // A counted column may decide its groups, as a product does its brand.
+    Keys with_groups = KeysOf(aggregate.groups);
+    with_groups.append_range(values);
+    const double members = std::min(sets * EstimateGroups(context_, rows, values),
+                                    CountSenders(rows) * EstimateGroups(context_, rows, with_groups));
+    const double listed = std::min(RowsOf(rows), members) * BytesOf(values);
     bytes += domain.size() == 0 ? listed : std::min(listed, sets * domain.size() / 8);
   }
   return bytes;

@@ -6,6 +6,8 @@
 #include "sql/aggregates/mobility.h"
 #include "sql/estimates/cardinality.h"
 #include "sql/estimates/estimates.h"
+#include "sql/estimates/key_filter.h"
+#include "sql/kernels/choice.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/join_sides.h"
 #include "sql/logical/statement_state.h"
@@ -48,6 +50,16 @@ bool OnlyTestsKeys(LogicalOperator& join, size_t side) {
   return test.join_type == (side == 1 ? JoinType::SEMI : JoinType::RIGHT_SEMI) && !test.predicate &&
          test.conditions.size() == 1 && test.conditions[0].comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
          kernels::IsNarrowInteger(test.conditions[0].left->return_type);
+}
+
+// The kernels sieve a scan by a semi join of the same fragment, so a filter by the same `keys` would only repeat that.
+void DropKeyFilter(OperatorPtr& op, LogicalOperator& keys) {
+  if (op->children.empty() || kernels::GroupsRows(*op)) return;
+  if (!dynamic_cast<LogicalKeyFilter*>(op.get())) return DropKeyFilter(op->children[0], keys);
+  const auto* own = dynamic_cast<LogicalShuffled*>(op->children[1]->children[0].get());
+  const auto* joined = dynamic_cast<LogicalShuffled*>(&keys);
+  if (own && joined && &own->stage() == &joined->stage() && joined->positions().size() == 1)
+    op = OperatorPtr(std::move(op->children[0]));
 }
 
 // Rows that an outer join fills with NULLs are not where their keys would be.
@@ -192,6 +204,8 @@ bool Placer::IsBroadcastCheaper(LogicalOperator& join, size_t side) {
 
 Distribution Placer::Broadcast(LogicalOperator& join, size_t side, Partitioning other) {
   if (auto* leaf = dynamic_cast<LogicalShuffled*>(join.children[side].get())) leaf->whole = true;
+  if (OnlyTestsKeys(join, side) && kernels::IsAllowed(context_))
+    DropKeyFilter(join.children[1 - side], *join.children[side]);
   if (side == 0) SwapSides(join);
   return other;
 }

@@ -16,8 +16,14 @@ namespace {
 using duckdb::LogicalAggregate;
 using duckdb::LogicalOperator;
 
+// With skewed keys, the sum of all lists' last values is then well below the last winner's.
+constexpr uint64_t kListedPerWinner = 6;
+constexpr uint64_t kShortestList = 400;
+constexpr double kLongestWholeList = 16'000;
+
 // These are nanoseconds of CPU, from journal/leaders-first.md.
 constexpr double kCostOfSentGroup = 80;
+constexpr double kCostOfListedGroup = 250;
 constexpr double kCostOfCollectedByte = 12;
 constexpr double kCostOfRowInFile = 0.3;
 constexpr double kCostOfFilteredRow = 1.5;
@@ -40,22 +46,32 @@ LogicalOperator& LeftmostLeaf(LogicalOperator& op) { return op.children.empty() 
 
 }  // namespace
 
-bool Placer::ListsPay(LogicalAggregate& aggregate, const Ranking& ranking, double groups, bool lists_all) {
+std::optional<pb::LeaderLists> Placer::ChooseLists(LogicalAggregate& aggregate, const Ranking& ranking, double groups,
+                                                   bool lists_all) {
   LogicalOperator& child = *aggregate.children[0];
   const TableScanData* driving = AsTableScan(LeftmostLeaf(child));
-  if (driving == nullptr || options_.gathered_rows == 0) return false;
-  if (options_.always_lists_leaders) return true;
+  if (driving == nullptr || options_.gathered_rows == 0) return std::nullopt;
+  pb::LeaderLists lists;
+  lists.set_length(std::max(kShortestList, kListedPerWinner * ranking.winners));
+  lists.set_nulls_first(ranking.nulls_first);
+  if (options_.always_lists_leaders) return lists;
+
   const double senders = CountSenders(child);
-  const double listed = std::min(groups, static_cast<double>(LengthOfList(ranking))) * senders;
-  const bool few_lose = groups < kFewestGroupsPerWinner * static_cast<double>(ranking.winners);
-  if (senders <= 1 || !IsFew(listed) || few_lose) return false;
   const auto rows = static_cast<double>(child.estimated_cardinality);
-  const double sending =
-      std::min(groups * senders, rows) * kCostOfSentGroup + CollectedBytes(aggregate, groups) * kCostOfCollectedByte;
   const double rescanning = static_cast<double>(RowsInFiles(*driving)) * kCostOfRowInFile + senders * kCostOfSender +
                             rows * (lists_all ? kCostOfFilteredRow : kCostOfGroupedRow);
+  const double risk = lists_all ? kRiskOfSecondScan : 1;
+  // A worker with few rows is the likeliest to lack a candidate, which only a whole list can show.
+  const double whole = lists_all ? std::min(rescanning * risk / (senders * kCostOfListedGroup), kLongestWholeList) : 0;
+  lists.set_whole_length(static_cast<uint32_t>(whole));
+  const double listed = senders * (groups <= whole ? groups : std::min<double>(groups, lists.length()));
+  if (senders <= 1 || !IsFew(listed) || groups < kFewestGroupsPerWinner * static_cast<double>(ranking.winners))
+    return std::nullopt;
+  const double sending =
+      std::min(groups * senders, rows) * kCostOfSentGroup + CollectedBytes(aggregate, groups) * kCostOfCollectedByte;
   const double sending_still = lists_all ? 0 : sending * ShareOfRows(static_cast<double>(ranking.winners) / groups);
-  return listed * kCostOfSentGroup + rescanning * (lists_all ? kRiskOfSecondScan : 1) + sending_still < sending;
+  if (listed * kCostOfListedGroup + rescanning * risk + sending_still >= sending) return std::nullopt;
+  return lists;
 }
 
 bool Placer::ListLeaders(OperatorPtr& op, double& groups) {
@@ -64,9 +80,9 @@ bool Placer::ListLeaders(OperatorPtr& op, double& groups) {
   if (!ranking) return false;
   // Sets and lists of values are too dear to collect for groups that lose.
   const bool lists_all = FindExtraGroups(context_, aggregate, Distincts::kAsGroups) == Keys();
-  if (!ListsPay(aggregate, *ranking, groups, lists_all) || !aggregate.grouping_functions.empty() || HasUnion(*op) ||
-      !IsRepeatable(context_, *op->children[0]) || MobilityOf(context_, *op) != Mobility::kRepeatable ||
-      !DescribeWholeScan(context_, path_)) {
+  const std::optional<pb::LeaderLists> form = ChooseLists(aggregate, *ranking, groups, lists_all);
+  if (!form || !aggregate.grouping_functions.empty() || HasUnion(*op) || !IsRepeatable(context_, *op->children[0]) ||
+      MobilityOf(context_, *op) != Mobility::kRepeatable || !DescribeWholeScan(context_, path_)) {
     return false;
   }
   OperatorPtr copy = CopyPlan(*op);
@@ -76,7 +92,7 @@ bool Placer::ListLeaders(OperatorPtr& op, double& groups) {
   PartialAggregate& partial = AddPartialAggregate(binder_, merge, Distincts::kAsGroups);
   // If equal groups have become one, the candidates' keys would be in other places.
   if (partial.groups.size() != aggregate.groups.size()) return false;
-  SendLists(partial, *ranking, aggregate.expressions[ranking->aggregate]->Copy());
+  SendLists(partial, *form, aggregate.expressions[ranking->aggregate]->Copy());
   OperatorPtr& lists = merge.children[0];
   Gather(lists, Partitioning());
   Stage& stage = *GatheredStage(*lists);

@@ -85,7 +85,9 @@ class Placer {
   bool SpreadDistinctArguments(duckdb::LogicalAggregate& aggregate, const Partitioning& input);
 
   // place_leaders.cpp
-  bool ListsPay(duckdb::LogicalAggregate& aggregate, const Ranking& ranking, double groups, bool lists_all);
+  // Nothing unless they pay. With `lists_all` they have all the aggregates, and otherwise a second scan is certain.
+  std::optional<pb::LeaderLists> ChooseLists(duckdb::LogicalAggregate& aggregate, const Ranking& ranking, double groups,
+                                             bool lists_all);
   // True if `op` has become a merge on the coordinator. Otherwise it may have been left with fewer `groups`.
   bool ListLeaders(OperatorPtr& op, double& groups);
 

@@ -275,6 +275,8 @@ inline constexpr auto kSubqueries = std::to_array<const char*>({
 // Where equal values look different, NULLs have a say, or one step relies on how another left its rows.
 inline constexpr auto kSeams = std::to_array<const char*>({
     "SELECT count(*), count(DISTINCT a.id) FROM facts a JOIN (FROM facts WHERE id < 40) b USING (odd)",
+    "SELECT shop, quantile_cont(price::DOUBLE, [0.25, 0.5]), median((-units)::DOUBLE), median(id::DOUBLE) FROM facts "
+    "GROUP BY 1",
     "SELECT odd + 0 AS o, median(id) FROM facts GROUP BY odd",
     "SELECT count(*) FROM facts a JOIN (FROM facts WHERE id < 9) b ON a.channel COLLATE NOCASE = b.channel",
     "SELECT lower(any_value(channel)), median(id) FROM facts GROUP BY channel COLLATE NOCASE",

@@ -83,6 +83,7 @@ void Aggregation::Close(bool is_whole) {
 }
 
 void Aggregation::KeepLeaders(const sql::pb::LeaderLists& lists) {
+  if (chosen_.size() <= lists.whole_length()) return;
   left_out_ = CutToLeaders(*accumulators_.back(), lists.length(), lists.nulls_first(), chosen_);
 }
 

@@ -25,8 +25,9 @@ namespace {
 using sql::kernels::Relation;
 using sql::kernels::Slot;
 
-// More would not stay in the cache, and take long to number again after each change.
-constexpr uint64_t kMostKeys = 1 << 18;
+// More take long to number again after each change, so only a scan of more rows than keys does that.
+constexpr uint64_t kAlwaysNumberedKeys = 1 << 18;
+constexpr uint64_t kMostKeys = 1 << 22;
 
 // The relations on the way to `last`, from the first on. Empty if a query's filters could change what a row finds.
 std::vector<uint32_t> ChainTo(const Scan& scan, uint32_t last) {
@@ -135,8 +136,12 @@ std::unique_ptr<LookedUpNumbers> LookedUpNumbers::For(Terms& terms, Slot slot) {
   for (const uint32_t relation : chain | std::views::drop(1)) describe(Slot::Of(key_of(relation)));
   describe(slot);
   const IndexedTable& table = scan.sides[slot.relation]->table();
+  const uint64_t keys = scan.sides[chain.front()]->table().index->span();
+  const duckdb::LogicalGet* driving = scan.pipeline.relations[scan.relation].scan;
+  const bool repays = keys <= kAlwaysNumberedKeys || (driving != nullptr && keys <= driving->estimated_cardinality);
   auto arrays = IfRoom([&] {
-    table.derived->RequireRoom(2 * sizeof(int32_t) * scan.sides[chain.front()]->table().index->span());
+    if (!repays) return table.derived->Find<Arrays>(name);
+    table.derived->RequireRoom(2 * sizeof(int32_t) * keys);
     return table.derived->Get(name, *table.cancel, [&] { return MakeArrays(scan, chain, slot); });
   });
   return arrays ? std::make_unique<LookedUpNumbers>(terms.Get(key_of(chain.front())), std::move(arrays)) : nullptr;

@@ -13,8 +13,6 @@ namespace varve::exec::kernels {
 namespace {
 
 constexpr int64_t kLeastSqueezed = int64_t{1} << 62;
-// A whole list can spare a second scan, which is worth sending this many times as much.
-constexpr size_t kWholeListFactor = 4;
 
 // Keeps the groups whose rank is among the highest so far, with all that tie.
 class Leaders {
@@ -167,7 +165,7 @@ void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline
 
 std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, size_t length, bool nulls_first,
                                          std::vector<int64_t>& groups) {
-  if (groups.size() <= kWholeListFactor * length) return std::nullopt;
+  if (groups.size() <= length) return std::nullopt;
   std::vector<std::pair<int64_t, int64_t>> ranked;
   std::optional<int64_t> bar;  // The greatest that has been left out.
   int64_t least = 0;

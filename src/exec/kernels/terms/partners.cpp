@@ -1,5 +1,7 @@
 #include "exec/kernels/terms/partners.h"
 
+#include <duckdb/planner/expression/bound_operator_expression.hpp>
+
 namespace varve::exec::kernels {
 namespace {
 
@@ -12,6 +14,14 @@ std::optional<Slot> KeySlotOf(const Scan& scan, uint32_t relation) {
   const std::vector<sql::ExpressionPtr>& key = scan.pipeline.relations[relation].probe_keys;
   if (key.size() != 1 || !sql::kernels::IsSlot(*key[0]) || Slot::Of(*key[0]).column == Slot::kMark) return std::nullopt;
   return Slot::Of(*key[0]);
+}
+
+// It only shows what the parts of a key depend on, as a rate's do on a currency and a day, and is never evaluated.
+sql::ExpressionPtr Together(const std::vector<sql::ExpressionPtr>& parts) {
+  auto all = duckdb::make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::ARRAY_CONSTRUCTOR,
+                                                                duckdb::LogicalType::SQLNULL);
+  for (const sql::ExpressionPtr& part : parts) all->children.push_back(part->Copy());
+  return all;
 }
 
 }  // namespace
@@ -30,6 +40,7 @@ Partners::Partners(Terms& terms, uint32_t relation) : terms_(terms), relation_(r
   const Scan& scan = terms.scan();
   if (relation == scan.relation) return;
   hashes_scanned_columns_ = !side().table().index->is_dense() && scan.HasOwnKey(relation);
+  if (probe_keys().size() > 1) memo_.emplace(terms, terms.Keep(Together(probe_keys())), kEntriesPerRow);
   if (probe_keys().size() != 1) return;
   key_slot_ = KeySlotOf(scan, relation);
   if (!side().table().index->is_dense()) memo_.emplace(terms, *probe_keys()[0], kEntriesPerRow);

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "exec/kernels/batches/values.h"
+#include "sql/aggregates/aggregate_export.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -18,6 +19,8 @@ constexpr size_t kBytesPerEntry = 256;
 constexpr Duration kPauseAfterOvergrowing = 10min;
 constexpr uint32_t kFewestJoinedRows = 1 << 12;
 constexpr uint32_t kMostJoinedRows = 1 << 21;
+// A set that is sent must have its numbers decoded and sorted again, which only a very sparse column repays.
+constexpr uint32_t kMostValuesSentAsTheyAre = 1 << 26;
 
 std::atomic<uint64_t> last_serial = 0;
 
@@ -136,7 +139,7 @@ void Vocabularies::Keep(const std::string& name, const std::shared_ptr<const Ent
   entries_.Insert(name, entry, kBytesPerEntry + bytes);
 }
 
-Numberings Vocabularies::For(const sql::kernels::Pipeline& pipeline, std::span<const uint32_t> repeating,
+Numberings Vocabularies::For(const sql::kernels::Pipeline& pipeline, const sql::pb::FragmentPlan& plan,
                              const JoinSides& sides) {
   Numberings numberings;
   const auto consider = [&](const sql::ExpressionPtr& key) {
@@ -144,15 +147,19 @@ Numberings Vocabularies::For(const sql::kernels::Pipeline& pipeline, std::span<c
     const Slot slot = Slot::Of(*key);
     const sql::kernels::Relation& table = pipeline.relations[slot.relation];
     const uint32_t rows = slot.relation != 0 ? sides[slot.relation]->table().rows : 0;
-    const bool suits = slot.relation == 0 ? std::ranges::contains(repeating, table.columns[slot.column].id())
-                                          : table.scan != nullptr && !FitsIntegers(key->return_type) &&
-                                                rows >= kFewestJoinedRows && rows <= kMostJoinedRows;
+    const bool suits = slot.relation == 0
+                           ? std::ranges::contains(plan.repeating_columns(), table.columns[slot.column].id())
+                           : table.scan != nullptr && !FitsIntegers(key->return_type) && rows >= kFewestJoinedRows &&
+                                 rows <= kMostJoinedRows;
     if (suits) numberings[slot.index()] = Of(table, slot.column);
   };
   std::ranges::for_each(pipeline.outputs, consider);
   for (const sql::ExpressionPtr& call : pipeline.aggregates) {
     const auto& aggregate = call->Cast<duckdb::BoundAggregateExpression>();
-    if (aggregate.function.name == "value_set") consider(aggregate.children[0]);
+    const sql::Exported* exported = sql::Exported::Of(aggregate);
+    if (exported == nullptr || !exported->how.has_distinct_values()) continue;
+    const uint32_t domain = exported->how.distinct_values().size();
+    if (domain == 0 || domain > kMostValuesSentAsTheyAre || plan.has_whole_scan()) consider(aggregate.children[0]);
   }
   return numberings;
 }

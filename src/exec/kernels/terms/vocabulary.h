@@ -10,6 +10,7 @@
 #include "base/bounded_map.h"
 #include "exec/kernels/batches/value_ids.h"
 #include "exec/kernels/terms/terms.h"
+#include "sql/wire/fragment_plan.pb.h"
 
 namespace varve::exec::kernels {
 
@@ -63,8 +64,8 @@ class Vocabularies {
  public:
   explicit Vocabularies(size_t capacity_bytes);
 
-  // For those `repeating` columns of the driving table, and the texts of joined tables, that the pipeline groups by.
-  Numberings For(const sql::kernels::Pipeline& pipeline, std::span<const uint32_t> repeating, const JoinSides& sides);
+  // For the plan's repeating columns of the driving table, and the texts of joined tables, that the pipeline groups by.
+  Numberings For(const sql::kernels::Pipeline& pipeline, const sql::pb::FragmentPlan& plan, const JoinSides& sides);
 
  private:
   struct Entry;
