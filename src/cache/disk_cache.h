@@ -124,6 +124,8 @@ class DiskCache {
   uint64_t memory_bytes() const;
   // Counts the times that entries have left memory.
   uint64_t memory_losses() const { return memory_losses_; }
+  // What the memory tier has however busy the worker is. It is about a quarter of the worker's memory.
+  uint64_t OwnMemory() const { return std::min(options_.memory_bytes, MostMemory()); }
   uint64_t capacity_bytes() const { return options_.capacity_bytes; }
 
  private:
@@ -152,7 +154,6 @@ class DiskCache {
   bool KeepLike(std::string_view old_name, std::string_view name, const Chunk& chunk);
   void Demote(std::string_view name);
   uint64_t MostMemory() const;
-  uint64_t OwnMemory() const { return std::min(options_.memory_bytes, MostMemory()); }
   uint64_t LeastMemory() const;
   // Call it with the lock held.
   uint64_t MemoryLimit() const;

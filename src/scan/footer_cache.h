@@ -13,7 +13,10 @@ namespace varve::scan {
 // Parsed footers of the files scanned most recently. Files never change, so none goes stale. Thread-safe.
 class FooterCache {
  public:
-  FooterCache(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks) : schemas_(database), masks_(chunks) {}
+  FooterCache(duckdb::DatabaseInstance& database, cache::ChunkReader& chunks)
+      : schemas_(database),
+        masks_(chunks),
+        footers_(std::max(kLeastCapacityBytes, chunks.cache().OwnMemory() / kMemoryDivisor)) {}
 
   Masks& masks() { return masks_; }
   HeatMap& heat() { return heat_; }
@@ -45,12 +48,14 @@ class FooterCache {
   }
 
  private:
-  static constexpr size_t kCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
+  static constexpr size_t kLeastCapacityBytes = 96 << 20;  // About 33,000 row groups of 14 columns.
+  // A group's worker reads a little of nearly every file, so the footers that it needs grow with the whole table.
+  static constexpr size_t kMemoryDivisor = 3;
 
   FileSchemas schemas_;
   Masks masks_;
   HeatMap heat_;
-  BoundedMap<catalog::FileId, Footer> footers_{kCapacityBytes};
+  BoundedMap<catalog::FileId, Footer> footers_;
 };
 
 }  // namespace varve::scan

@@ -47,7 +47,8 @@ columns::Unit Unmasked(columns::Unit unit);
 // The decoded masks that were used most recently. Masks never change, so none goes stale. Thread-safe.
 class Masks {
  public:
-  explicit Masks(cache::ChunkReader& chunks) : chunks_(chunks) {}
+  explicit Masks(cache::ChunkReader& chunks)
+      : chunks_(chunks), decoded_(std::max(kLeastCapacityBytes, chunks.cache().OwnMemory() / kMemoryDivisor)) {}
 
   // The entry's deleted rows, or null if it has no mask. Throws XX001 for a damaged one.
   PositionsPtr Get(const catalog::pb::DataFile& entry, const std::shared_ptr<cache::ReadContext>& reads);
@@ -57,10 +58,11 @@ class Masks {
   void Prefetch(const catalog::pb::DataFile& entry, const std::shared_ptr<cache::ReadContext>& reads);
 
  private:
-  static constexpr size_t kCapacityBytes = 96 << 20;  // For 1% of 1.8 billion rows.
+  static constexpr size_t kLeastCapacityBytes = 96 << 20;  // For 1% of 1.8 billion rows.
+  static constexpr size_t kMemoryDivisor = 8;
 
   cache::ChunkReader& chunks_;
-  BoundedMap<catalog::FileId, Positions> decoded_{kCapacityBytes};
+  BoundedMap<catalog::FileId, Positions> decoded_;
 };
 
 }  // namespace varve::scan

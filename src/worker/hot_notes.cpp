@@ -51,14 +51,18 @@ void HotNotes::Write(const std::string& worker, std::vector<HotFile> files) cons
   if (store::HasDatabaseId(store_)) store_.Put(FolderOf(warehouse_) + Digest(worker), Digest(content) + content);
 }
 
-std::vector<HotFile> HotNotes::Read() const {
+std::vector<HotFile> HotNotes::Read(const Filter& wanted) const {
   std::vector<store::ObjectInfo> listed = store_.List(FolderOf(warehouse_), "", kMostNotes);
   if (listed.empty() && warehouse_ != catalog::kDefaultWarehouse)
     listed = store_.List(FolderOf(catalog::kDefaultWarehouse), "", kMostNotes);
   std::vector<HotNote> notes(listed.size());
   InParallel(listed.size(), kReadsAtOnce, [&](size_t item, size_t) {
     HotNote note = Decode(store_.Get(listed[item].key).value_or(""));
-    if (note.database() == database_) notes[item] = std::move(note);
+    if (note.database() != database_ || note.files().empty()) return;
+    notes[item].set_written_at_us(note.written_at_us());
+    for (HotFile& part : *note.mutable_files()) {
+      if (wanted(part)) *notes[item].add_files() = std::move(part);
+    }
   });
   int64_t newest = 0;
   for (const HotNote& note : notes) newest = std::max(newest, note.written_at_us());
@@ -67,7 +71,7 @@ std::vector<HotFile> HotNotes::Read() const {
   std::vector<std::string> outdated;
   std::map<std::pair<catalog::FileId, uint64_t>, HotFile> merged;
   for (const auto [object, note] : std::views::zip(listed, notes)) {
-    if (note.files().empty() || Duration(newest - note.written_at_us()) > kOutdatedAfter) {
+    if (note.written_at_us() == 0 || Duration(newest - note.written_at_us()) > kOutdatedAfter) {
       outdated.push_back(object.key);
       continue;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,9 +17,10 @@ class HotNotes {
       : store_(store), database_(std::move(database)), warehouse_(std::move(warehouse)) {}
 
   void Write(const std::string& worker, std::vector<scan::pb::HotFile> files) const;
-  // The files in all the warehouse's notes, or in the default one's if it has none, by falling ReadsPerByte. Deletes
-  // the notes that are long outdated.
-  std::vector<scan::pb::HotFile> Read() const;
+  // The `wanted` parts in all the warehouse's notes, or in the default one's if it has none, by falling ReadsPerByte.
+  // Deletes the notes that are long outdated. `wanted` is called on several threads.
+  using Filter = std::function<bool(const scan::pb::HotFile&)>;
+  std::vector<scan::pb::HotFile> Read(const Filter& wanted) const;
 
   // Deletes those of all other warehouses.
   static void KeepOnly(store::ObjectStore& store, const std::vector<std::string>& warehouses);

@@ -74,12 +74,10 @@ void Warmer::FollowNotes(const PartFilter& wanted, const std::stop_token& stop) 
     const auto cancel = std::make_shared<Cancellation>();
     const std::stop_callback on_stop(stop, [&] { cancel->Cancel(Error(sqlstate::kCanceled, "warming has ended")); });
     const CancelScope scope(cancel);
-    noted = notes_.Read();
+    noted = notes_.Read(wanted);
   });
   FileSet files;
-  for (const HotFile& part : noted) {
-    if (wanted(part) || Owns(scan::KeyOf(part))) files.insert(part.file().id());
-  }
+  for (const HotFile& part : noted) files.insert(part.file().id());
   const FileSet retired = RetiredAmong(files);
   std::erase_if(noted, [&](const HotFile& part) { return retired.contains(part.file().id()); });
   for (const HotFile& part : noted) {

@@ -46,7 +46,7 @@ class Warmer {
   uint64_t Copy(placement::Key key, const std::string& peer, uint64_t room_bytes, const std::stop_token& stop);
 
  private:
-  using PartFilter = std::function<bool(const scan::pb::HotFile&)>;
+  using PartFilter = HotNotes::Filter;
 
   struct Goal {
     std::vector<Move> listed;  // What peers hold, and this worker should too.

@@ -17,7 +17,16 @@ using placement::pb::Member;
 constexpr int kRestOverListing = 50;
 constexpr Duration kAskHeirsEvery = 50ms;
 // Past this, as while the disk hangs, further offers are dropped.
-constexpr size_t kMostWaitingMoves = 400'000;
+constexpr size_t kMostWaitingMoves = 1'000'000;
+
+// A large group changes a little with every load, and offering it names all of its entries.
+bool IsMuchTheSame(Shelf::Tally before, Shelf::Tally now) {
+  constexpr uint64_t kLargeBytes = 8 << 20;
+  constexpr uint64_t kSlackDivisor = 32;
+  const uint64_t slack = before.bytes < kLargeBytes ? 0 : before.bytes / kSlackDivisor;
+  const auto [fewer, more] = std::minmax(before.bytes, now.bytes);
+  return before.bits_of_uses == now.bits_of_uses && more - fewer <= slack;
+}
 
 }  // namespace
 
@@ -110,12 +119,11 @@ Offers::Replies Offers::Send(const Requests& requests) {
 
 std::vector<pb::Entry> Offers::DueStandbys(const WarehouseView& view, const WorkerSet& heirs) {
   if (heirs.members().empty()) return {};
-  std::vector<pb::Entry> entries = shelf_.List(
-      [](placement::Key, cache::Heat heat) { return heat.uses >= schedule::kUsesForStandby && !heat.joined; });
+  const auto deserves_one = [](placement::Key, cache::Heat heat) {
+    return heat.uses >= schedule::kUsesForStandby && !heat.joined;
+  };
   // A key is offered again once it has more to offer, or its hottest entry has twice the uses.
-  std::map<placement::Key, Content> due;
-  for (const pb::Entry& entry : entries)
-    due.try_emplace(KeyOf(entry), std::bit_width(entry.uses())).first->second.bytes += entry.size();
+  std::map<placement::Key, Shelf::Tally> due = shelf_.TallyByKey(deserves_one);
 
   const Instant now = Now();
   std::erase_if(offered_, [&](const auto& entry) { return now - entry.second.at > kOfferAgainAfter; });
@@ -124,12 +132,13 @@ std::vector<pb::Entry> Offers::DueStandbys(const WarehouseView& view, const Work
     const Member& heir = *heirs.OwnerOf(key);
     if (view.serving.OwnerOf(key)->name() != neighbours_.self()) return true;
     Offered& offered = offered_[key];
-    if (offered.heir_incarnation == heir.incarnation() && offered.content == content) return true;
+    if (offered.heir_incarnation == heir.incarnation() && IsMuchTheSame(offered.content, content)) return true;
     offered = {heir.address(), heir.incarnation(), content, now};
     return false;
   });
-  std::erase_if(entries, [&](const pb::Entry& entry) { return !due.contains(KeyOf(entry)); });
-  return entries;
+  if (due.empty()) return {};
+  return shelf_.List(
+      [&](placement::Key key, cache::Heat heat) { return deserves_one(key, heat) && due.contains(key); });
 }
 
 }  // namespace varve::worker

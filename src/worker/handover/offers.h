@@ -42,16 +42,10 @@ class Offers {
   void KeepStandbysUntil(const std::stop_token& stop);
 
  private:
-  struct Content {
-    bool operator==(const Content&) const = default;
-
-    int bits_of_uses = 0;
-    uint64_t bytes = 0;
-  };
   struct Offered {
     std::string heir;
     uint64_t heir_incarnation = 0;
-    Content content;
+    Shelf::Tally content;
     Instant at;
   };
   // These two are by the heirs' addresses.

@@ -8,9 +8,16 @@ namespace varve::worker {
 namespace {
 
 // More than can move in the time that a handover has.
-constexpr size_t kMostListed = 200'000;
+constexpr size_t kMostListed = 500'000;
+// While so much of the cache is free, nothing is about to be evicted.
+constexpr uint64_t kAmpleRoomDivisor = 4;
 // Its owner offers it again twice in this time.
 constexpr Duration kStandbyLifetime = 5 * kOfferAgainAfter / 2;
+
+std::optional<placement::Key> KeyOfEntry(std::string_view name, cache::Heat heat) {
+  const std::optional<catalog::FileId> file = cache::FileOfEntry(name);
+  return file && heat.placement_key != 0 ? heat.placement_key : file;
+}
 
 }  // namespace
 
@@ -53,9 +60,9 @@ std::vector<pb::Entry> Shelf::ListBy(const Filter& wanted,
                                      const std::function<uint32_t(std::string_view)>& uses_elsewhere) const {
   std::vector<pb::Entry> entries;
   cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
-    const std::optional<catalog::FileId> file = cache::FileOfEntry(name);
+    const std::optional<placement::Key> key = KeyOfEntry(name, heat);
     heat.uses = std::max(heat.uses, uses_elsewhere(name));
-    if (!file || !wanted(heat.placement_key != 0 ? heat.placement_key : *file, heat)) return;
+    if (!key || !wanted(*key, heat)) return;
     pb::Entry& entry = entries.emplace_back();
     entry.set_name(name);
     entry.set_size(size.content_bytes);
@@ -67,6 +74,18 @@ std::vector<pb::Entry> Shelf::ListBy(const Filter& wanted,
   std::ranges::stable_sort(entries, Hotter);
   entries.resize(std::min(entries.size(), kMostListed));
   return entries;
+}
+
+std::map<placement::Key, Shelf::Tally> Shelf::TallyByKey(const Filter& wanted) const {
+  absl::flat_hash_map<placement::Key, Tally> tallies;
+  cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
+    const std::optional<placement::Key> key = KeyOfEntry(name, heat);
+    if (!key || !wanted(*key, heat)) return;
+    Tally& tally = tallies[*key];
+    tally.bits_of_uses = std::max(tally.bits_of_uses, std::bit_width(heat.uses));
+    tally.bytes += size.content_bytes;
+  });
+  return {tallies.begin(), tallies.end()};
 }
 
 pb::Entries Shelf::ListFor(const pb::HandoverRequest::List& request) {
@@ -100,12 +119,8 @@ std::vector<Move> Shelf::Choose(std::vector<Move> offered, size_t givers) const 
 std::vector<Move> Shelf::ChooseSpare(std::vector<Move> offered) {
   std::ranges::stable_sort(offered, Hotter, &Move::entry);
   const Instant now = Now();
-  std::unique_lock lock(standby_mutex_);
-  if (!standby_room_) {
-    lock.unlock();
-    RenewStandbys();
-    lock.lock();
-  }
+  const std::lock_guard lock(standby_mutex_);
+  if (!standby_room_) CountStandbyRoom();
   std::erase_if(offered, [&](const Move& move) {
     const pb::Entry& entry = move.entry;
     if (!standbys_.contains(entry.name()) && !standby_room_->Take(entry.uses(), DiskBytesOf(entry))) return true;
@@ -119,6 +134,12 @@ void Shelf::RenewStandbys() {
   const Instant now = Now();
   const std::lock_guard lock(standby_mutex_);
   absl::erase_if(standbys_, [&](const auto& standby) { return now - standby.second.offered > kStandbyLifetime; });
+  standby_room_.reset();
+  const uint64_t capacity = cache_.capacity_bytes();
+  if (cache_.disk_bytes() > capacity - capacity / kAmpleRoomDivisor) CountStandbyRoom();
+}
+
+void Shelf::CountStandbyRoom() {
   StandbyRoom& room = standby_room_.emplace(cache_.capacity_bytes());
   cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
     if (heat.hot() && !standbys_.contains(name)) room.AddOwn(heat.uses, size.disk_bytes);

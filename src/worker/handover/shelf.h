@@ -38,6 +38,12 @@ class Shelf {
   // Up to a bound, the hottest entries that are `wanted`, in that order.
   using Filter = std::function<bool(placement::Key, cache::Heat)>;
   std::vector<pb::Entry> List(const Filter& wanted) const;
+  // Sums those up, which is far quicker.
+  struct Tally {
+    int bits_of_uses = 0;  // Of the hottest.
+    uint64_t bytes = 0;
+  };
+  std::map<placement::Key, Tally> TallyByKey(const Filter& wanted) const;
   // Those worth pulling, of the moves that `givers` workers offer.
   std::vector<Move> Choose(std::vector<Move> offered, size_t givers) const;
   // The same for moves that nothing depends on, as StandbyRoom decides.
@@ -60,6 +66,8 @@ class Shelf {
   std::vector<pb::Entry> ListBy(const Filter& wanted,
                                 const std::function<uint32_t(std::string_view)>& uses_elsewhere) const;
   pb::Entries ListFor(const pb::HandoverRequest::List& request);
+  // Drops the standbys that no longer fit, and renews the others. This needs the lock.
+  void CountStandbyRoom();
   // Adds their blocks, and drops those that are not cached or come after the `most` that are.
   pb::Entries TakeOut(pb::Entries entries, int most);
 
