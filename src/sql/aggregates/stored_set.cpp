@@ -18,13 +18,15 @@ constexpr int kBitsOfKind = 3;
 constexpr size_t kMembersOfChoice = 64;
 // Bits are much quicker to unite, so they are chosen even where gaps would take half the room.
 constexpr uint64_t kMostBitsForEachMember = 16;
+// A few members cost more by their unforeseen number than so many bits do.
+constexpr uint64_t kFewBits = 128;
 
 void AppendVarint(uint64_t value, std::string& out) {
   for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
   out.push_back(static_cast<char>(value));
 }
 
-uint64_t TakeVarint(std::string_view& bytes) {
+[[gnu::always_inline]] inline uint64_t TakeVarint(std::string_view& bytes) {
   uint64_t value = 0;
   for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
     const auto byte = static_cast<uint8_t>(bytes.front());
@@ -46,7 +48,8 @@ uint64_t Distance(int64_t from, int64_t to) { return static_cast<uint64_t>(to) -
 
 // In these two, the first of `members` is already written.
 uint64_t ChooseKind(std::span<const int64_t> members) {
-  if (Distance(members.front(), members.back()) <= kMostBitsForEachMember * (members.size() - 1)) return kBits;
+  if (Distance(members.front(), members.back()) <= std::max(kFewBits, kMostBitsForEachMember * (members.size() - 1)))
+    return kBits;
   uint64_t gaps = 0;
   for (size_t i = 1; i < members.size(); ++i) gaps |= Distance(members[i - 1], members[i]);
   return std::bit_width(static_cast<uint64_t>(std::bit_width(gaps) - 1) / 8);
@@ -153,7 +156,8 @@ void StoredSet::AddToBitmap(int64_t first, uint64_t* words) const {
   const auto add_member = [offset, bytes = reinterpret_cast<uint8_t*>(words)](uint64_t distance) {
     bytes[(offset + distance) / 8] |= 1U << (offset + distance) % 8;
   };
-  WithWideInstructions([&] { ForEachBlock(add_words, add_member); });
+  const auto add = [&] { ForEachBlock(add_words, add_member); };
+  span_ <= kFewBits ? add() : WithWideInstructions(add);
 }
 
 void StoredSet::List(absl::FunctionRef<void(std::span<const int64_t>)> visit) const {
