@@ -518,6 +518,7 @@ catalog::FileCount CountFiles(duckdb::LogicalGet& scan, Predicate further) {
 
 void KeepFiles(duckdb::LogicalGet& scan, const std::vector<catalog::LiveFile>& files) {
   TableScanData& data = *AsTableScan(scan);
+  data.scan.clear_summary_needs();  // Cells would also stand for the rows of the dropped files.
   if (data.unlisted) List(data, files);
   std::unordered_set<catalog::FileId> kept;
   for (const catalog::LiveFile& live : files) kept.insert(live.file.id());

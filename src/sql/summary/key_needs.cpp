@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "catalog/find_column.h"
 #include "catalog/stored_places.h"
 #include "embedded/text_length.h"
 #include "sql/kernels/pipeline.h"
@@ -203,12 +204,23 @@ bool KeyNeeds::AddUniqueJoins(pb::SummaryNeeds& needs) const {
   return open.empty();
 }
 
+// Such is Power BI's count, which adds one if there is a NULL. Counts would need each value as a key, but sets do not.
+bool KeyNeeds::IsOnlyTested(catalog::ColumnId counted) const {
+  auto keys = read_ | std::views::filter([&](const SummaryKey& key) { return key.column_id() == counted; });
+  const auto is_test = [](const SummaryKey& key) { return key.grain() >= kSignGrain; };
+  return !keys.empty() && std::ranges::all_of(keys, is_test) &&
+         CanCountBySets(catalog::ColumnWithId(AsTableScan(star_.facts())->table->definition().columns, counted));
+}
+
 std::optional<pb::SummaryNeeds> KeyNeeds::With(const std::vector<Measure>& measures) const {
   if (!is_possible_) return std::nullopt;
   pb::SummaryNeeds needs;
   pb::Summary& summary = *needs.mutable_summary();
   *summary.mutable_keys() = read_;
   summary.mutable_measures()->Assign(measures.begin(), measures.end());
+  for (Measure& measure : *summary.mutable_measures()) {
+    if (measure.kind() == Measure::DISTINCT_COUNT && IsOnlyTested(measure.column_ids(0))) measure = AsSet(measure);
+  }
   Normalize(summary);
   Normalize(*needs.mutable_pinned() = pinned_);
 

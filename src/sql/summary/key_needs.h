@@ -29,6 +29,7 @@ class KeyNeeds {
   void NoteResolved(const duckdb::Expression& resolved);
   void NoteMatch(const Star::Side& side);
   // False if a side that is not looked up may repeat facts, whatever its table holds.
+  bool IsOnlyTested(catalog::ColumnId counted) const;
   bool AddUniqueJoins(pb::SummaryNeeds& needs) const;
 
   duckdb::ClientContext& connection_;

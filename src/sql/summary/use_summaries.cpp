@@ -46,6 +46,13 @@ struct Offer {
   uint64_t members = 0;  // The sets that it reads have at most about so many.
 };
 
+// The files that a scan would read with one offer, and their cost in rows.
+struct Reading {
+  google::protobuf::RepeatedPtrField<DataFile> files;
+  double cost = 0;
+  bool has_region = false;  // Some rows stand in for cells.
+};
+
 // The error says why a summary does not serve, in words for EXPLAIN.
 template <typename T>
 using OrReason = std::expected<T, std::string>;
@@ -73,22 +80,29 @@ class Chooser {
   // Takes the summary that costs least, of those that cost less than this share of the rows.
   std::optional<uint64_t> Swap(double share) {
     probes_.RaisePatience(std::chrono::microseconds(rows_ / kRowsForEachMicrosecond));
-    for (const Offer& offer : Offers()) {
-      auto files = FilesFor(offer, share * static_cast<double>(rows_));
-      if (!files) {
-        derived_.NoteUnused(table_->definition(), *offer.set, files.error());
-        continue;
+    const std::vector<Offer> offers = Offers();
+    const Offer* best = nullptr;
+    Reading cheapest{.cost = share * static_cast<double>(rows_)};
+    // One with more cells may still cost less, if it leaves fewer rows to read.
+    for (const Offer& offer : offers) {
+      if (best != nullptr && offer.cost() >= cheapest.cost) break;
+      if (OrReason<Reading> reading = ReadingOf(offer, cheapest.cost)) {
+        best = &offer;
+        cheapest = *std::move(reading);
+      } else if (best == nullptr) {
+        derived_.NoteUnused(table_->definition(), *offer.set, reading.error());
       }
-      derived_.NoteServed(table_->definition(), *offer.set, data_.scan.files_size());
-      *data_.scan.mutable_files() = *std::move(files);
-      return offer.members;
     }
-    return std::nullopt;
+    if (best == nullptr) return std::nullopt;
+    static metrics::Counter regions("summary_regions_total",
+                                    "Scans that read rows in place of some of a summary's cells");
+    if (cheapest.has_region) regions.Add();
+    derived_.NoteServed(table_->definition(), *best->set, data_.scan.files_size());
+    *data_.scan.mutable_files() = std::move(cheapest.files);
+    return best->members;
   }
 
  private:
-  using Files = google::protobuf::RepeatedPtrField<DataFile>;
-
   std::vector<Offer> Offers() {
     std::vector<Offer> offers;
     for (const DerivedSet* set : derived_.SetsFor(table_->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
@@ -140,53 +154,46 @@ class Chooser {
                : "it was built for another version of the rows";
   }
 
-  OrReason<Files> FilesFor(const Offer& offer, double most_cost) {
+  OrReason<Reading> ReadingOf(const Offer& offer, double most_cost) {
     constexpr const char* kTooDear = "reading rows costs less";
     if (offer.cost() >= most_cost) return std::unexpected(kTooDear);
-    if (!ListsAllFilesThatMayPass()) return std::unexpected("statistics answer for some of the files");
     if (!JoinsRepeatNothing()) return std::unexpected("a join may repeat rows");
     OrReason<pb::Region> doubtful = DoubtfulRegion(offer);
     if (!doubtful) return std::unexpected(std::move(doubtful).error());
 
-    Files files;
-    double cost = offer.cost();
-    const bool has_region = AddRows(offer.state->stored.state(), *doubtful, files, cost);
-    if (cost >= most_cost) return std::unexpected(kTooDear);
-    static metrics::Counter regions("summary_regions_total",
-                                    "Scans that read rows in place of some of a summary's cells");
-    if (has_region) regions.Add();
+    Reading reading{.cost = offer.cost()};
+    AddRows(offer.state->stored.state(), *doubtful, reading);
+    if (reading.cost >= most_cost) return std::unexpected(kTooDear);
     doubtful->set_is_outside(true);
     for (const DataFile* file : offer.cell_files) {
-      DataFile& added = *files.Add() = *file;
-      if (has_region) added.set_region(doubtful->SerializeAsString());
+      DataFile& added = *reading.files.Add() = *file;
+      if (reading.has_region) added.set_region(doubtful->SerializeAsString());
     }
-    return files;
+    return reading;
   }
 
-  // Adds the scan's files that may have rows of the state's tail or of the region. Returns whether any has the latter.
-  // If none has, no cell inside the region passes the scan's filters either.
-  bool AddRows(const catalog::pb::StateName& name, const pb::Region& doubtful, Files& files, double& cost) {
+  // Adds the scan's files that may have rows of the state's tail or of the region. If none has the latter, no cell
+  // inside the region passes the scan's filters either.
+  void AddRows(const catalog::pb::StateName& name, const pb::Region& doubtful, Reading& reading) {
     const std::shared_ptr<const Matches> of_tail = FilesOfTail(probes_, *table_, name);
     const Matches of_region = doubtful.sets().empty() ? Matches() : FilesMeeting(*table_, doubtful);
     const auto match = [](const Matches& matches, const DataFile& file) {
       const auto found = matches.find(file.id());
       return found == matches.end() ? Match::kNone : found->second;
     };
-    bool has_region = false;
     for (const DataFile& file : data_.scan.files()) {
       const Match in_tail = match(*of_tail, file);
       const Match in_region = match(of_region, file);
       if (in_tail == Match::kNone && in_region == Match::kNone) continue;
-      has_region |= in_region != Match::kNone;
-      DataFile& added = *files.Add() = file;
+      reading.has_region |= in_region != Match::kNone;
+      DataFile& added = *reading.files.Add() = file;
       const bool is_whole = in_tail == Match::kAll || in_region == Match::kAll;
-      cost += static_cast<double>(file.row_count()) * (is_whole ? 1 : kCostOfTest);
+      reading.cost += static_cast<double>(file.row_count()) * (is_whole ? 1 : kCostOfTest);
       if (is_whole) continue;
       pb::Region wanted = in_region == Match::kNone ? pb::Region() : doubtful;
       if (in_tail != Match::kNone) wanted.MergeFrom(RegionOfTail(name));
       added.set_region(wanted.SerializeAsString());
     }
-    return has_region;
   }
 
   // Returns the region in which the cells cannot stand for the rows in this query.
@@ -237,12 +244,6 @@ class Chooser {
   bool ReadsTail(const Offer& offer) {
     const std::shared_ptr<const Matches> of_tail = FilesOfTail(probes_, *table_, offer.state->stored.state());
     return std::ranges::any_of(data_.scan.files(), [&](const DataFile& file) { return of_tail->contains(file.id()); });
-  }
-
-  // A shortcut drops files whose rows may pass, and has answered for them already. Scans under a policy take none.
-  bool ListsAllFilesThatMayPass() const {
-    return data_.scan.has_hidden_rows() ||
-           std::cmp_equal(table_->Count(data_.conditions.value()).files, data_.scan.files_size());
   }
 
   const catalog::pb::Column& ColumnOf(catalog::ColumnId id) const {

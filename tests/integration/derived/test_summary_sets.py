@@ -26,6 +26,8 @@ QUERIES = [
            FILTER (day <> '2026-01-05'), count(DISTINCT buyer) FILTER (NOT promo) FROM sales""",
     "SELECT item, count(DISTINCT shop), count(DISTINCT CASE WHEN promo THEN shop END) FROM sales GROUP BY 1",
     "SELECT kind, count(DISTINCT shop) AS n FROM sales LEFT JOIN items USING (item) GROUP BY 1 HAVING n > 9",
+    "SELECT count(DISTINCT shop) + max(CASE WHEN shop IS NULL THEN 1 ELSE 0 END) FROM sales WHERE promo",
+    "SELECT shop > 0, count(DISTINCT shop) FROM sales WHERE shop IS NOT NULL GROUP BY 1",
     "SELECT md5(distinct_set(buyer)), count(DISTINCT buyer) FROM sales WHERE promo",
 ]
 
@@ -36,7 +38,9 @@ def db(cluster):
         connection.execute(f"""CREATE TABLE sales WITH (file_rows = 100000) AS {ROWS.format(0, 400_000)};
             CREATE TABLE items AS SELECT n::int AS item, n % 11 AS kind FROM range(290) r(n);
             CREATE SUMMARY daily AS SELECT {SETS} FROM sales GROUP BY day, promo;
-            CREATE SUMMARY by_item AS SELECT sum(amount), distinct_set(shop) FROM sales GROUP BY item, promo""")
+            CREATE SUMMARY by_item AS SELECT sum(amount), distinct_set(shop) FROM sales GROUP BY item, promo;
+            CREATE SUMMARY by_sign AS SELECT count(DISTINCT shop), max(CASE WHEN shop IS NULL THEN 1 ELSE 0 END)
+                FROM sales GROUP BY shop > 0, promo""")
         connection.execute("OPTIMIZE sales")
         yield connection
 
