@@ -1,6 +1,7 @@
 #include "sql/summary/tail.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/metrics.h"
 #include "catalog/files/file_bounds.h"
@@ -16,6 +17,16 @@ namespace {
 
 using catalog::pb::Column;
 using catalog::pb::DataFile;
+
+// Searching so many rows for a few values costs about as much as counting the distinct values of one.
+constexpr uint64_t kSearchedRowsForEachRow = 8;
+// A search of so few costs about as much as any query.
+constexpr uint64_t kAlwaysSearchedRows = 1 << 20;
+
+// The rows that queries have read since the last search, for want of another.
+struct Debt {
+  mutable std::atomic<uint64_t> rows = 0;
+};
 
 // What is known of the loads up to one version.
 struct Continued {
@@ -36,7 +47,7 @@ class Comparison {
         newest_(RegionOfTail(name_, after)) {}
 
   // Returns false if it cannot tell.
-  bool AddTo(IntegerSet& ranges, uint64_t most_rows) {
+  bool AddTo(IntegerSet& ranges, uint64_t spared_rows) {
     const auto bounds = catalog::BoundsOfFiles(table_, ToPredicate(newest_), counted_.id());
     const auto are_greater = [&](const catalog::Bounds& file) {
       return file.Has(catalog::Bounds::kOnlyNulls) ||
@@ -62,13 +73,28 @@ class Comparison {
                        .lower = {{embedded::OrderKey(ends->front())}},
                        .upper = {{embedded::OrderKey(ends->back())}}};
     }
-    return table_.Count(may_have_them).rows <= most_rows && Search(values, may_have_them, ranges);
+    return IsWorthSearching(table_.Count(may_have_them).rows, spared_rows) && Search(values, may_have_them, ranges);
   }
 
  private:
   bool IsPastState(std::string_view order_key) const {
     const auto greatest = std::ranges::find(facts_.greatest(), counted_.id(), &pb::SummaryFacts::Greatest::counted_id);
     return greatest != facts_.greatest().end() && order_key > greatest->order_key();
+  }
+
+  // While one query searches, the others that ask the same may wait for its answer.
+  bool IsWorthSearching(uint64_t rows, uint64_t spared_rows) {
+    if (rows <= std::max(kAlwaysSearchedRows, kSearchedRowsForEachRow * spared_rows)) return true;
+    return kSearchedRowsForEachRow * (debt_->rows += spared_rows) >= rows;
+  }
+
+  std::shared_ptr<const Debt> FindDebt() {
+    const std::string subject = fmt::format("debt {} {}", name_.table_id(), counted_.id());
+    if (auto known = probes_.Find<Debt>(subject)) return known;
+    const memory::WorkingFor shared(memory::kNobody);
+    const auto debt = std::make_shared<const Debt>();
+    probes_.Keep(subject, debt, sizeof(Debt));
+    return debt;
   }
 
   bool Search(const pb::TableScan& values, const catalog::Predicate& may_have_them, IntegerSet& ranges) {
@@ -89,6 +115,7 @@ class Comparison {
              GROUP BY c0 HAVING bool_or(c1 <= {} OR c1 = {})))",
                      IntegerText(facts_.enclosing_id() != 0 ? "c2" : "NULL", type), name_.through(), name_.as_of()),
          {values, ProbeInput({std::from_range, files}, columns)}});
+    debt_->rows = 0;
     if (ends && !ends->front().IsNull())
       Include(ranges, Enclosing(ends->front().GetValue<int64_t>(), ends->back().GetValue<int64_t>(), type));
     return ends != nullptr;
@@ -100,6 +127,7 @@ class Comparison {
   const pb::SummaryFacts& facts_;
   const Column& counted_;
   const pb::Region newest_;
+  const std::shared_ptr<const Debt> debt_ = FindDebt();
 };
 
 }  // namespace
@@ -118,7 +146,7 @@ std::shared_ptr<const Matches> FilesOfTail(Probes& probes, const catalog::Table&
 
 std::optional<IntegerSet> FindContinuedValues(Probes& probes, const catalog::Table& table,
                                               const catalog::DerivedPart& state, catalog::ColumnId counted,
-                                              uint64_t most_rows) {
+                                              uint64_t spared_rows) {
   const catalog::pb::StateName& name = state.stored.state();
   // States of one name share the finding. What holds for later loads is safe for an earlier version too.
   const std::string subject = fmt::format("continued {} {} {} {} {}", name.table_id(), name.as_of(), name.through(),
@@ -127,7 +155,7 @@ std::optional<IntegerSet> FindContinuedValues(Probes& probes, const catalog::Tab
   const catalog::Version written = table.files().rows_written;
   if (known && known->through >= written) return known->ranges;
   Continued found = known ? *known : Continued();
-  if (!Comparison(probes, table, state, counted, found.through).AddTo(found.ranges, most_rows)) return std::nullopt;
+  if (!Comparison(probes, table, state, counted, found.through).AddTo(found.ranges, spared_rows)) return std::nullopt;
   found.through = written;
   const memory::WorkingFor shared(memory::kNobody);
   probes.Keep(subject, std::make_shared<const Continued>(found), std::span(found.ranges.ranges).size_bytes());

@@ -32,8 +32,6 @@ constexpr double kCostOfTest = 0.125;
 constexpr double kCostOfMember = 0.25;
 // A query waits for probes about as long as a core would take to read these rows in their place.
 constexpr uint64_t kRowsForEachMicrosecond = 200;
-// A probe searches one column, and other queries share it. So it may search this multiple of the query's rows.
-constexpr uint64_t kSearchedRowsForEachRow = 4;
 
 // What a scan would read with one state.
 struct Offer {
@@ -235,7 +233,7 @@ class Chooser {
       }
       if (!ReadsTail(offer)) continue;
       const auto continued =
-          FindContinuedValues(probes_, *table_, *offer.state, counted, kSearchedRowsForEachRow * rows_);
+          FindContinuedValues(probes_, *table_, *offer.state, counted, static_cast<uint64_t>(derived_.work()));
       if (!continued || !include(*continued)) return std::unexpected("later loads may have values that it counts");
     }
     return ranges;
