@@ -23,15 +23,36 @@ constexpr uint64_t kSearchedRowsForEachRow = 8;
 // A search of so few costs about as much as any query.
 constexpr uint64_t kAlwaysSearchedRows = 1 << 20;
 
-// The rows that queries have read since the last search, for want of another.
-struct Debt {
-  mutable std::atomic<uint64_t> rows = 0;
+// Holds the rows that searches of one column spare, or would have spared, less those that they have cost. So under
+// steady traffic each load is searched at once, and a rare tile starts no search that is dearer than its rows.
+// Thread-safe.
+class Account {
+ public:
+  static std::shared_ptr<const Account> Of(Probes& probes, catalog::TableId table, catalog::ColumnId counted) {
+    const std::string subject = fmt::format("account {} {}", table, counted);
+    if (auto known = probes.Find<Account>(subject)) return known;
+    const memory::WorkingFor shared(memory::kNobody);
+    const auto account = std::make_shared<const Account>();
+    probes.Keep(subject, account, sizeof(Account));
+    return account;
+  }
+
+  void Credit(uint64_t spared_rows) const { rows_ += kSearchedRowsForEachRow * spared_rows; }
+  bool Affords(uint64_t searched_rows) const { return searched_rows <= std::max(kAlwaysSearchedRows, rows_.load()); }
+  // Past traffic pays for at most one more search.
+  void Charge(uint64_t searched_rows) const {
+    rows_ = std::clamp(rows_.load(), searched_rows, 2 * searched_rows) - searched_rows;
+  }
+
+ private:
+  mutable std::atomic<uint64_t> rows_ = 0;
 };
 
 // What is known of the loads up to one version.
 struct Continued {
   catalog::Version through = 0;
   IntegerSet ranges;
+  std::shared_ptr<const Account> account;
 };
 
 // Compares the counted values of the tail's newest rows with those of the state.
@@ -47,7 +68,7 @@ class Comparison {
         newest_(RegionOfTail(name_, after)) {}
 
   // Returns false if it cannot tell.
-  bool AddTo(IntegerSet& ranges, uint64_t spared_rows) {
+  bool AddTo(IntegerSet& ranges, const Account& account) {
     const auto bounds = catalog::BoundsOfFiles(table_, ToPredicate(newest_), counted_.id());
     const auto are_greater = [&](const catalog::Bounds& file) {
       return file.Has(catalog::Bounds::kOnlyNulls) ||
@@ -73,28 +94,18 @@ class Comparison {
                        .lower = {{embedded::OrderKey(ends->front())}},
                        .upper = {{embedded::OrderKey(ends->back())}}};
     }
-    return IsWorthSearching(table_.Count(may_have_them).rows, spared_rows) && Search(values, may_have_them, ranges);
+    const uint64_t rows = table_.Count(may_have_them).rows;
+    if (!account.Affords(rows)) return false;
+    // Meanwhile other queries can afford it too, and so wait for the answer.
+    const bool has_answer = Search(values, may_have_them, ranges);
+    account.Charge(rows);
+    return has_answer;
   }
 
  private:
   bool IsPastState(std::string_view order_key) const {
     const auto greatest = std::ranges::find(facts_.greatest(), counted_.id(), &pb::SummaryFacts::Greatest::counted_id);
     return greatest != facts_.greatest().end() && order_key > greatest->order_key();
-  }
-
-  // While one query searches, the others that ask the same may wait for its answer.
-  bool IsWorthSearching(uint64_t rows, uint64_t spared_rows) {
-    if (rows <= std::max(kAlwaysSearchedRows, kSearchedRowsForEachRow * spared_rows)) return true;
-    return kSearchedRowsForEachRow * (debt_->rows += spared_rows) >= rows;
-  }
-
-  std::shared_ptr<const Debt> FindDebt() {
-    const std::string subject = fmt::format("debt {} {}", name_.table_id(), counted_.id());
-    if (auto known = probes_.Find<Debt>(subject)) return known;
-    const memory::WorkingFor shared(memory::kNobody);
-    const auto debt = std::make_shared<const Debt>();
-    probes_.Keep(subject, debt, sizeof(Debt));
-    return debt;
   }
 
   bool Search(const pb::TableScan& values, const catalog::Predicate& may_have_them, IntegerSet& ranges) {
@@ -115,7 +126,6 @@ class Comparison {
              GROUP BY c0 HAVING bool_or(c1 <= {} OR c1 = {})))",
                      IntegerText(facts_.enclosing_id() != 0 ? "c2" : "NULL", type), name_.through(), name_.as_of()),
          {values, ProbeInput({std::from_range, files}, columns)}});
-    debt_->rows = 0;
     if (ends && !ends->front().IsNull())
       Include(ranges, Enclosing(ends->front().GetValue<int64_t>(), ends->back().GetValue<int64_t>(), type));
     return ends != nullptr;
@@ -127,7 +137,6 @@ class Comparison {
   const pb::SummaryFacts& facts_;
   const Column& counted_;
   const pb::Region newest_;
-  const std::shared_ptr<const Debt> debt_ = FindDebt();
 };
 
 }  // namespace
@@ -153,9 +162,11 @@ std::optional<IntegerSet> FindContinuedValues(Probes& probes, const catalog::Tab
                                           counted, FactsOf(state).enclosing_id());
   const auto known = probes.Find<Continued>(subject);
   const catalog::Version written = table.files().rows_written;
-  if (known && known->through >= written) return known->ranges;
-  Continued found = known ? *known : Continued();
-  if (!Comparison(probes, table, state, counted, found.through).AddTo(found.ranges, spared_rows)) return std::nullopt;
+  Continued found = known ? *known : Continued{.account = Account::Of(probes, name.table_id(), counted)};
+  found.account->Credit(spared_rows);
+  if (known && known->through >= written) return found.ranges;
+  if (!Comparison(probes, table, state, counted, found.through).AddTo(found.ranges, *found.account))
+    return std::nullopt;
   found.through = written;
   const memory::WorkingFor shared(memory::kNobody);
   probes.Keep(subject, std::make_shared<const Continued>(found), std::span(found.ranges.ranges).size_bytes());

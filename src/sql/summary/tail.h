@@ -22,7 +22,7 @@ std::shared_ptr<const Matches> FilesOfTail(Probes& probes, const catalog::Table&
 // A value that both the cells and the tail have would be counted twice, as when a load continues a basket. This returns
 // the ranges of the state's enclosing column that have all rows of such values. Each load is compared once for all
 // queries, and statistics mostly spare even that. It is empty if finding out fails, or does not pay yet: the
-// query would read `spared_rows` without it, and a search begins only once such queries have read enough to repay it.
+// query would read `spared_rows` without it, and a search begins only if such queries have been enough to repay it.
 std::optional<IntegerSet> FindContinuedValues(Probes& probes, const catalog::Table& table,
                                               const catalog::DerivedPart& state, catalog::ColumnId counted,
                                               uint64_t spared_rows);
