@@ -15,7 +15,8 @@ namespace {
 // A key sets one bit in each word of one block, which lies in one line of the processor's cache.
 using Block = std::array<uint32_t, 8>;
 
-constexpr size_t kKeysPerBlock = sizeof(Block) / 2;
+// One absent key in about 30,000 then passes. So a search for the values of a whole load still skips most row groups.
+constexpr size_t kKeysPerBlock = sizeof(Block) / 4;
 constexpr uint32_t kLeastHashedKeys = 4096;
 
 size_t BlockOf(uint64_t hash, size_t blocks) { return (hash >> 32) * blocks >> 32; }

@@ -11,7 +11,7 @@
 namespace varve::scan {
 namespace {
 
-constexpr uint64_t kMostNeedles = 512;
+constexpr uint64_t kMostNeedles = 4096;
 // Making a filter costs about as much as so many searches.
 constexpr int kSearchesBeforeBloom = 3;
 // In place of an order's ID, which is 0 or odd.

@@ -1,6 +1,7 @@
 // Filtering a join's second side by the keys that the first turned out to have: files on the coordinator, and row
 // groups and rows on the workers.
 
+#include <duckdb/common/types/value_map.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
@@ -40,17 +41,20 @@ constexpr std::array kOrderings = {ExpressionType::COMPARE_LESSTHAN, ExpressionT
                                    ExpressionType::COMPARE_GREATERTHAN, ExpressionType::COMPARE_GREATERTHANOREQUALTO};
 
 // With more keys, too many row groups pass their Bloom filters by chance.
-constexpr uint64_t kMaxNeedles = 512;
+constexpr uint64_t kMaxNeedles = 4096;
 // Sieving fewer rows costs less than the stage that fetches the keys.
 constexpr uint64_t kLeastRowsForNeedles = 2'000'000;
 
-// Whether most row groups are likely to lack all of so many keys, which only their Bloom filters can tell.
+// The rows that give the keys may repeat them, as the lines of a basket do.
+constexpr uint64_t kMaxRowsOfNeedles = 4 * kMaxNeedles;
+
+// Whether most row groups are likely to lack all the keys of so many rows, which only their Bloom filters can tell.
 bool SuitsNeedles(duckdb::LogicalGet& scan, ColumnBinding column, uint64_t keys) {
   constexpr uint64_t kMostRowsPerValue = 16;
   const TableScanData& data = *AsTableScan(scan);
   const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
   const duckdb::LogicalType& type = scan.GetColumnType(index);
-  if (keys > kMaxNeedles || RowsInFiles(data) < kLeastRowsForNeedles || index.IsVirtualColumn() ||
+  if (keys > kMaxRowsOfNeedles || RowsInFiles(data) < kLeastRowsForNeedles || index.IsVirtualColumn() ||
       (type != duckdb::LogicalType::UUID && type != duckdb::LogicalType::VARCHAR) || !kernels::EqualsByBytes(type))
     return false;
   const catalog::ColumnId id = data.scan.columns(static_cast<int>(index.GetPrimaryIndex())).id();
@@ -59,13 +63,15 @@ bool SuitsNeedles(duckdb::LogicalGet& scan, ColumnBinding column, uint64_t keys)
 }
 
 void AddNeedles(duckdb::LogicalGet& scan, ColumnBinding column, const duckdb::ColumnDataCollection& keys) {
+  duckdb::value_set_t distinct;
   duckdb::vector<duckdb::Value> values;
   for (const duckdb::DataChunk& chunk : keys.Chunks()) {
     for (size_t row = 0; row < chunk.size(); ++row) {
-      if (duckdb::Value key = chunk.GetValue(0, row); !key.IsNull()) values.push_back(std::move(key));
+      if (duckdb::Value key = chunk.GetValue(0, row); !key.IsNull() && distinct.insert(key).second)
+        values.push_back(std::move(key));
     }
   }
-  if (values.empty()) return;
+  if (values.empty() || values.size() > kMaxNeedles) return;
   AddFilter(scan, scan.GetColumnIds()[column.column_index].GetPrimaryIndex(),
             duckdb::make_uniq<duckdb::OptionalFilter>(duckdb::make_uniq<duckdb::InFilter>(std::move(values))));
 }

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.metrics import count
 from tests.support.sessions import sqlstate
 from tests.support.summaries import checked, explain
 
@@ -92,3 +93,24 @@ def test_a_joins_side_may_have_regions_and_masks(db):
         db.execute(f"DELETE FROM sales WHERE line BETWEEN {store}0100 AND {store}0119")
         for query in queries * 2:
             assert checked(db, query) == {"daily"}
+
+
+def test_a_search_for_continued_texts_begins_once_tiles_have_repaid_it(cluster, db):
+    lines = """SELECT n % 50 AS shop, date '2026-01-01' + (n / 110000)::int AS day,
+        md5((n / 200 * 50 + n % 50)::text) AS bill"""
+    db.execute(f"""CREATE TABLE bills WITH (cluster_by = 'period(day, 7), shop', auto_compact = false) AS
+        {lines} FROM range(2200000) r(n)""")
+    db.execute("CREATE SUMMARY counted AS SELECT count(DISTINCT bill) FROM bills GROUP BY day, shop; OPTIMIZE bills")
+    of_shop, of_all = (
+        f"SELECT count(DISTINCT bill) FROM bills WHERE {rows}" for rows in ("shop = 7", "day IS NOT NULL")
+    )
+    searches = count(cluster, "summary_searches")
+    db.execute("INSERT INTO bills VALUES (7, '2026-01-20', 'new')")
+    assert db.execute(of_shop).fetchall() == [(11_001,)]
+    assert checked(db, f"{of_all} AND day < '2026-01-15'") == {"counted"}
+    assert count(cluster, "summary_searches") == searches
+    # Later searches skip row groups by Bloom filters, and must still find the bill that each load continues.
+    for load in range(5):
+        db.execute(f"INSERT INTO bills {lines} FROM range({load * 200}, {load * 200 + 60}) r(n)")
+        assert checked(db, of_all) == checked(db, of_shop) == {"counted"}
+    assert count(cluster, "summary_searches") > searches
