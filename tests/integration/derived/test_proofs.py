@@ -100,7 +100,8 @@ def test_a_search_for_continued_texts_begins_once_tiles_have_repaid_it(cluster, 
         md5((n / 200 * 50 + n % 50)::text) AS bill"""
     db.execute(f"""CREATE TABLE bills WITH (cluster_by = 'period(day, 7), shop', auto_compact = false) AS
         {lines} FROM range(2200000) r(n)""")
-    db.execute("CREATE SUMMARY counted AS SELECT count(DISTINCT bill) FROM bills GROUP BY day, shop; OPTIMIZE bills")
+    db.execute("CREATE SUMMARY counted AS SELECT count(DISTINCT bill) FROM bills GROUP BY day, shop")
+    db.execute("OPTIMIZE bills")
     of_shop, of_all = (
         f"SELECT count(DISTINCT bill) FROM bills WHERE {rows}" for rows in ("shop = 7", "day IS NOT NULL")
     )
