@@ -117,8 +117,11 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   std::vector<DefinitionId> to_build;
   catalog::pb::DerivedChange drops;
   for (const DerivedSet* set : catalog.state().derived->SetsFor(table->definition(), kSummary)) {
-    for (const catalog::PartId part : StatesToDrop(*set, id, catalog)) drops.add_drop_parts(part);
-    if (with_.failures.IsPaused({set->id, BuildFailures::kWholeSet})) continue;
+    const bool is_paused = with_.failures.IsPaused({set->id, BuildFailures::kWholeSet});
+    for (const catalog::PartId part :
+         StatesToDrop(*set, id, catalog, is_paused || with_.planner.WasBlocked(set->id, id)))
+      drops.add_drop_parts(part);
+    if (is_paused) continue;
     const Need need = with_.planner.NeedOf(*set, *table, NewestLookedUp(catalog), catalog.version(), Now());
     if (need == Need::kStepNow || need == Need::kStepSoon) to_step.insert(set->id);
     is_pressing |= need == Need::kStepNow;

@@ -106,14 +106,16 @@ const DerivedPart* StateToStepFrom(const DerivedSet& set, const catalog::Table& 
 }
 
 std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableId table,
-                                          const catalog::Catalog& catalog) {
+                                          const catalog::Catalog& catalog, bool is_failing) {
   const std::vector<catalog::TableId> claimants = catalog.state().derived->ClaimantsOf(set.id);
   // A slow step may commit after a writer's, so the state that came last need not be the one that serves.
   const auto newest = NewestOf(catalog, table);
   const DerivedPart* latest = newest ? catalog::ServingState(set, *newest, NewestLookedUp(catalog)) : nullptr;
   if (latest == nullptr) latest = catalog::LatestState(set, table);
   // Unrelated tables share a set if their summaries are alike, so the clone that needs a start may be any of them.
-  const bool is_any_without_state = std::ranges::any_of(claimants, [&](catalog::TableId claimant) {
+  // But a table that has tried in vain may never get a state, and ends the wait for all.
+  const bool has_tried_in_vain = latest == nullptr && is_failing;
+  const bool is_start_awaited = !has_tried_in_vain && std::ranges::any_of(claimants, [&](catalog::TableId claimant) {
     return catalog::LatestState(set, claimant) == nullptr && NewestOf(catalog, claimant) != nullptr;
   });
   std::set<catalog::FileId> counted;
@@ -132,8 +134,8 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
     bool stays = part->stored.has_state() && ServesRetainedVersion(name, catalog);
     if (stays && name.table_id() != table) {
       // Another table's state is that one's to drop, unless it has let go. Even then a clone may start from it.
-      stays = is_any_without_state ||
-              (std::ranges::contains(claimants, name.table_id()) && NewestOf(catalog, name.table_id()));
+      stays =
+          is_start_awaited || (std::ranges::contains(claimants, name.table_id()) && NewestOf(catalog, name.table_id()));
     } else if (stays && part.get() != latest) {
       stays = HasOwnPast(name, successor->stored.state(), catalog);
       if (stays) {
@@ -225,6 +227,11 @@ void SummaryPlanner::NoteBlocked(catalog::DefinitionId summary, catalog::TableId
   Notes& notes = notes_[{summary, table}];
   notes.blocked_at = version;
   notes.blocked_until = now + kRestWhenBlocked;
+}
+
+bool SummaryPlanner::WasBlocked(catalog::DefinitionId summary, catalog::TableId table) {
+  const std::lock_guard lock(mutex_);
+  return notes_[{summary, table}].blocked_at.has_value();
 }
 
 void SummaryPlanner::KeepOnly(const catalog::DerivedFiles& registry) {

@@ -29,9 +29,10 @@ const catalog::DerivedPart* StateToStepFrom(const catalog::DerivedSet& set, cons
                                             const catalog::FindLookedUp& find);
 
 // Returns the parts of the set that this table's upkeep should drop: states that serve no version within retention, the
-// oldest of the others while they are many or large, and whatever no table can read.
+// oldest of the others while they are many or large, and whatever no table can read. `is_failing` says that the table's
+// last try to make a state has failed.
 std::vector<catalog::PartId> StatesToDrop(const catalog::DerivedSet& set, catalog::TableId table,
-                                          const catalog::Catalog& catalog);
+                                          const catalog::Catalog& catalog, bool is_failing);
 
 // Finds looked-up tables at the catalog's newest version. The catalog must outlive the result.
 catalog::FindLookedUp NewestLookedUp(const catalog::Catalog& catalog);
@@ -70,6 +71,8 @@ class SummaryPlanner {
   bool IsDeadEnd(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state);
   // At that version of the database, the summary's look-ups cannot be made.
   void NoteBlocked(catalog::DefinitionId summary, catalog::TableId table, catalog::Version version, Instant now);
+  // Whether that has happened since the table last got a state.
+  bool WasBlocked(catalog::DefinitionId summary, catalog::TableId table);
   // Forgets the summaries that no table claims any more.
   void KeepOnly(const catalog::DerivedFiles& registry);
 

@@ -77,6 +77,7 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
       last = &drop;
     }
     StageColumns(table, columns, last);
+    StageWidenedSummaries(transaction_, table.name);
   }
   for (const sql::DeclaredKey& key : statement.new_keys) StageNewKey(transaction_, statement.table, key);
 }

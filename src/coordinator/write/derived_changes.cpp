@@ -4,6 +4,7 @@
 #include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "coordinator/transaction/operations.h"
+#include "sql/engine/summary_types.h"
 
 namespace varve::coordinator {
 namespace {
@@ -63,6 +64,18 @@ void StageDeclaration(Transaction& transaction, const sql::DeclareDerived& state
   operation.mutable_set_derived()->set_name(statement.name.name);
   *operation.mutable_set_derived()->mutable_definition() = definition;
   transaction.Stage({operation});
+}
+
+void StageWidenedSummaries(Transaction& transaction, const catalog::TableName& name) {
+  const catalog::TableDefinition table = transaction.Require(name);
+  for (const DerivedDeclaration& declared : table.options.derived()) {
+    const catalog::pb::DerivedDefinition& old = declared.definition();
+    if (old.kind() != catalog::pb::DerivedDefinition::SUMMARY || catalog::Fits(old, table)) continue;
+    catalog::pb::Operation operation = NewOperation(table, "ALTER TABLE");
+    operation.mutable_set_derived()->set_name(declared.name());
+    *operation.mutable_set_derived()->mutable_definition() = sql::WithWidenedMeasures(old, table);
+    transaction.Stage({operation});
+  }
 }
 
 void StageDeclarationRemoval(Transaction& transaction, const sql::DeclareDerived& statement) {

@@ -33,18 +33,6 @@ using duckdb::LogicalType;
 using duckdb::make_uniq;
 using duckdb::Value;
 
-// A part in which a cell's sum does not fit is not built.
-std::optional<LogicalType> TypeOfSums(const LogicalType& type) {
-  constexpr uint8_t kDigitsOfWord = 18;
-  if (type.id() == duckdb::LogicalTypeId::DECIMAL) {
-    return LogicalType::DECIMAL(std::max(duckdb::DecimalType::GetWidth(type), kDigitsOfWord),
-                                duckdb::DecimalType::GetScale(type));
-  }
-  if (type == LogicalType::DOUBLE) return type;
-  return type.IsIntegral() && kernels::IsNarrowInteger(type) ? std::optional<LogicalType>(LogicalType::BIGINT)
-                                                             : std::nullopt;
-}
-
 bool HoldsRowsOfCell(const LogicalType& type) { return Value::UINTEGER(UINT32_MAX).DefaultTryCastAs(type); }
 
 ExpressionPtr Constant(Value value) { return make_uniq<duckdb::BoundConstantExpression>(std::move(value)); }
@@ -90,6 +78,17 @@ Measure CountOf(const catalog::pb::Column& column) {
 }
 
 }  // namespace
+
+std::optional<LogicalType> TypeOfSums(const LogicalType& type) {
+  constexpr uint8_t kDigitsOfWord = 18;
+  if (type.id() == duckdb::LogicalTypeId::DECIMAL) {
+    return LogicalType::DECIMAL(std::max(duckdb::DecimalType::GetWidth(type), kDigitsOfWord),
+                                duckdb::DecimalType::GetScale(type));
+  }
+  if (type == LogicalType::DOUBLE) return type;
+  return type.IsIntegral() && kernels::IsNarrowInteger(type) ? std::optional<LogicalType>(LogicalType::BIGINT)
+                                                             : std::nullopt;
+}
 
 CellAggregate::CellAggregate(duckdb::Binder& binder, duckdb::LogicalOperator& top, const Star& star,
                              Distincts distincts, ColumnsWithSets with_sets)

@@ -10,6 +10,9 @@
 
 namespace varve::sql {
 
+// Returns the type in which cells keep sums of that type, if they can. A summary is not built if a sum outgrows it.
+std::optional<duckdb::LogicalType> TypeOfSums(const duckdb::LogicalType& type);
+
 // An aggregate, DISTINCT or test of membership, put so that it gives the same result whether its facts come as rows, as
 // the cells of summaries, or as both. The plan is unchanged until Apply.
 class CellAggregate {

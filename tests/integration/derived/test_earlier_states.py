@@ -50,3 +50,23 @@ def test_an_earlier_state_goes_once_no_retained_version_needs_it(make_cluster, c
             db.execute(f"ALTER TABLE {table} SET (retention = '1s')")
         wait_until(lambda: stored() == live(), "the store to hold only live files", 30)
         assert checked(db, QUERY) == {"by_region"}
+
+
+@pytest.mark.parametrize("obstacle", ["a failing measure", "a repeated key"])
+def test_a_table_that_can_get_no_state_keeps_none_of_another(make_cluster, obstacle):
+    query = "SELECT region, sum(amount * amount) FROM {} JOIN shops USING (shop) GROUP BY 1"
+    with contextlib.closing(InterceptedLake(make_cluster(workers=1))) as lake:
+        options = {"store": "s3://lake/database", "workers": 1, "gc_interval": "1s", "lease_timeout": "5s"}
+        db = make_cluster(**lake.cluster_options() | options).connect()
+        db.execute(SET_UP)
+        db.execute("CREATE TABLE spoiled AS SELECT shop, amount + 100000 AS amount FROM sales")
+        db.execute(f"DELETE FROM sales WHERE amount > 40000; CREATE SUMMARY of_sales AS {query.format('sales')}")
+        db.execute("OPTIMIZE sales")
+        keys = {f"database/{key}" for (key,) in db.execute("SELECT unnest(object_keys) FROM sys.derived")}
+        assert keys
+        if obstacle == "a repeated key":
+            db.execute("INSERT INTO shops VALUES (1, 1)")
+        db.execute(f"CREATE SUMMARY of_spoiled AS {query.format('spoiled')}")
+        db.execute("OPTIMIZE spoiled")
+        db.execute("DROP SUMMARY of_sales")
+        wait_until(lambda: keys.isdisjoint(lake.bucket.list("database/data/")), "collection", 30)
