@@ -119,7 +119,7 @@ std::optional<Probe> ChangedRows(const SummaryTarget& target, const StateName& s
       query.inputs.push_back(ProbeInput(scan, read));
     }
   }
-  query.text = fmt::format("SELECT {0} FROM ({1}) WHERE {2} <= {3} OR {2} = {4} GROUP BY {5} HAVING sum(sign) <> 0",
+  query.text = fmt::format("SELECT {0}, sum(sign) AS sign FROM ({1}) WHERE {2} <= {3} OR {2} = {4} GROUP BY {5} HAVING sum(sign) <> 0",
                            NamesOf(read), fmt::join(sides, " UNION ALL "), TextOfColumn(catalog::kLoadedVersionColumn),
                            state.through(), state.as_of(), compared);
   return query;

@@ -6,10 +6,10 @@
 #include "catalog/find_column.h"
 #include "sql/engine/summary_changes.h"
 #include "sql/engine/summary_pieces.h"
+#include "sql/engine/summary_touched.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/integer_text.h"
-#include "sql/summary/sign_grain.h"
 
 namespace varve::sql {
 namespace {
@@ -17,21 +17,12 @@ namespace {
 using catalog::ColumnId;
 using Texts = std::vector<std::string>;
 
-// A longer list of values takes longer to plan than it spares.
-constexpr size_t kMostListedValues = 1 << 17;
-
-std::string ValueOf(ColumnId column) { return "facts." + TextOfColumn(column); }
-
 class StepFinder {
  public:
   StepFinder(const SummaryTarget& target, const SummaryAndState& from, std::span<const SummaryAndState> round)
       : target_(target), summary_(from.summary), name_(from.state.stored.state()), round_(round) {
     step_.facts = FactsOf(from.state);
-    for (const SummaryAndState& each : round) {
-      for (const SummaryKey& key : each.summary.keys()) key_columns_.insert(key.column_id());
-      for (const Measure& measure : each.summary.measures()) columns_.insert_range(measure.column_ids());
-    }
-    columns_.insert_range(key_columns_);
+    for (const SummaryAndState& each : round) columns_.insert_range(ColumnsOf(each.summary));
   }
 
   std::optional<SummaryStep> Find(const catalog::Table* held) && {
@@ -40,55 +31,30 @@ class StepFinder {
     if (tail_rows > 0 || !table.files().committed) step_.tail = TailText(name_);
     const std::optional<Probe> changed = ChangedRows(target_, name_, columns_, held);
     if (!changed || (!IsOnePiece(table) && table.row_count() > 2 * name_.rows())) return std::nullopt;
-    if (!changed->text.empty()) AddTouching(*changed);
+    if (!changed->text.empty()) touching_.AddChanged(*changed, KeyColumns(), columns_);
     if (!AddMovedMembers()) return std::nullopt;
     for (const ColumnId counted : CountedColumns(summary_)) AddCountedValues(counted, *changed);
-    if (!is_any_touched_) return std::move(step_);
-    Texts tests;
-    for (const SummaryKey& key : summary_.keys()) AddTestsOf(key, tests);
-    if (tests.empty()) return std::nullopt;
-    step_.touched = fmt::format("({})", fmt::join(tests, " AND "));
+    if (touching_.empty()) return std::move(step_);
+    std::optional<std::string> touched = TouchedText(target_, summary_, touching_, look_ups_);
+    if (!touched) return std::nullopt;
+    step_.touched = *std::move(touched);
     return std::move(step_);
   }
 
  private:
-  // One look-up, with what it found for the state and finds for the target.
-  struct LookUpChange {
-    ColumnId column = 0;
-    std::shared_ptr<const ClassMap> before;
-    std::shared_ptr<const ClassMap> after;
-    ClassChange change{*before, *after};
-  };
-
-  // Timestamps are listed by their days.
-  std::string CodeOfKey(ColumnId column) const {
-    const duckdb::LogicalType type = target_.TypeOf(column);
-    return IsTimestamp(type) ? IntegerText(ValueOf(column) + "::DATE", duckdb::LogicalType::DATE)
-                             : CodeText(ValueOf(column), type);
+  // Returns those of the round's summaries that look up a column, or of all if it is 0.
+  TouchingRows::Columns KeyColumns(ColumnId looked_up = 0) const {
+    TouchingRows::Columns columns;
+    for (const SummaryAndState& each : round_) {
+      const SummaryKey* key = FindKey(each.summary.keys(), looked_up);
+      if (looked_up == 0 || (key != nullptr && !key->look_ups().empty()))
+        columns.insert_range(each.summary.keys() | std::views::transform(&SummaryKey::column_id));
+    }
+    return columns;
   }
 
   Probe RowsWhere(const std::string& condition) const {
     return {fmt::format("SELECT * FROM {} WHERE {}", FactsText(target_.definition()), condition)};
-  }
-
-  // Notes the values that these rows have in each key's column. Too many values count as kNoInteger.
-  void AddTouching(const Probe& rows) {
-    // The ID 0 shows whether there are any rows, also for a summary without keys.
-    std::vector<ColumnId> ids = {0};
-    ids.append_range(key_columns_);
-    Texts codes = {"0::BIGINT"};
-    for (const ColumnId column : key_columns_) codes.push_back(CodeOfKey(column));
-    const auto pairs = target_.Ask(
-        {fmt::format(R"(
-           SELECT id::BIGINT, unnest(CASE WHEN len(codes) > {} THEN ['{}'::BIGINT] ELSE codes END) FROM (
-             SELECT id, list(code) AS codes FROM (
-               SELECT DISTINCT unnest([{}]) AS id, unnest([{}]) AS code FROM ({}) AS facts)
-             GROUP BY id))",
-                     kMostListedValues, kNoInteger, fmt::join(ids, ", "), fmt::join(codes, ", "), rows.text),
-         rows.inputs});
-    is_any_touched_ |= !pairs->empty();
-    for (const auto pair : *pairs | std::views::chunk(2))
-      touched_codes_[static_cast<ColumnId>(pair[0])].insert(pair[1]);
   }
 
   // Returns false if they cannot be told.
@@ -98,10 +64,11 @@ class StepFinder {
         auto before = target_.ClassesOf(key, look_up, name_);
         auto after = target_.ClassesNow(key, look_up);
         if (!before || !after) return false;
-        const auto& moved = look_ups_.emplace_back(key.column_id(), std::move(before), std::move(after)).change.moved();
+        const ColumnId column = key.column_id();
+        const auto& moved = look_ups_.emplace_back(column, look_up, std::move(before), std::move(after)).change.moved();
         if (moved.empty()) continue;
         if (moved.size() > kMostListedValues || moved.front() == kNoInteger) return false;
-        AddTouching(RowsWhere(AmongText(ValueOf(key.column_id()), target_.TypeOf(key.column_id()), moved)));
+        touching_.Add(RowsWhere(AmongText(ValueOf(column), target_.TypeOf(column), moved)), KeyColumns(column));
       }
     }
     return true;
@@ -131,55 +98,16 @@ class StepFinder {
     if (continued.ranges.empty()) return;
     const std::string within =
         IsEverywhere(continued) ? "true" : WithinText(ValueOf(enclosing), target_.TypeOf(enclosing), continued);
-    AddTouching(RowsWhere(fmt::format("{} AND {}", TailText(name_), within)));
-  }
-
-  // Each test holds for all touching rows, and for all of a class or none of it. Leaving one out only touches more
-  // cells.
-  void AddTestsOf(const SummaryKey& key, Texts& tests) {
-    const ColumnId column = key.column_id();
-    const duckdb::LogicalType type = target_.TypeOf(column);
-    const std::vector<int64_t> codes(std::from_range, touched_codes_[column]);
-    if (codes.empty() || codes.front() == kNoInteger) return;
-    if (IsTimestamp(type)) {
-      if (key.is_whole() || (key.grain() != 0 && key.grain() < kSignGrain)) AddTestOfDays(column, codes, tests);
-      return;
-    }
-    if (key.is_whole()) AddTestIfNarrow(column, codes, tests);
-    // A hash could stand for a member of another class too, so only integers and dates can list classes.
-    for (const LookUpChange& look_up : look_ups_) {
-      const auto members =
-          look_up.column == column && IsIntegerOrDate(type) ? look_up.change.WholeClassesOf(codes) : std::nullopt;
-      if (members && members->size() <= kMostListedValues && members->front() != kNoInteger)
-        AddTestIfNarrow(column, *members, tests);
-    }
-  }
-
-  void AddTestOfDays(ColumnId column, std::span<const int64_t> days, Texts& tests) const {
-    constexpr int64_t kMostDays = 10'000'000;
-    if (days.front() < -kMostDays || days.back() > kMostDays) return;
-    IntegerSet times;
-    for (const int64_t day : days) Include(times, {day * kMicrosOfDay, (day + 1) * kMicrosOfDay - 1});
-    tests.push_back(WithinText(ValueOf(column), target_.TypeOf(column), times));
-  }
-
-  // A test that most rows pass costs more than it spares. A hash is dearer to test than an integer.
-  void AddTestIfNarrow(ColumnId column, std::span<const int64_t> codes, Texts& tests) const {
-    const duckdb::LogicalType type = target_.TypeOf(column);
-    const uint64_t values = target_.table().Summarize(column).distinct_count();
-    if (codes.size() * (IsIntegerOrDate(type) ? 3 : 16) <= 2 * values)
-      tests.push_back(AmongText(ValueOf(column), type, codes));
+    touching_.Add(RowsWhere(fmt::format("{} AND {}", TailText(name_), within)), KeyColumns());
   }
 
   const SummaryTarget& target_;
   const pb::Summary& summary_;
   const catalog::pb::StateName& name_;
   const std::span<const SummaryAndState> round_;
-  std::set<ColumnId> key_columns_;  // These two are of all the round's summaries.
-  std::set<ColumnId> columns_;
+  TouchingRows::Columns columns_;  // All the round's summaries read these.
   std::deque<LookUpChange> look_ups_;
-  std::map<ColumnId, std::set<int64_t>> touched_codes_;
-  bool is_any_touched_ = false;
+  TouchingRows touching_{target_, summary_};
   SummaryStep step_;
 };
 

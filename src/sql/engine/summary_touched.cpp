@@ -1,0 +1,192 @@
+#include "sql/engine/summary_touched.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
+
+#include "sql/summary/integer_text.h"
+#include "sql/summary/regions.h"
+#include "sql/summary/sign_grain.h"
+#include "sql/syntax/quoted_name.h"
+
+namespace varve::sql {
+namespace {
+
+using catalog::ColumnId;
+using duckdb::LogicalType;
+
+constexpr int64_t kMostDays = 10'000'000;
+// A test of pairs must leave at most this share of what the two keys' own tests leave, and those at least so many pairs.
+constexpr double kMostShareOfBox = 0.5;
+constexpr double kSmallestBox = 64;
+
+// Whether no class of that key of timestamps has times of two days.
+bool KeepsDaysApart(const SummaryKey& key) { return key.is_whole() || (key.grain() != 0 && key.grain() < kSignGrain); }
+
+// A key whose classes the step leaves as they are, and whose touched ones can be listed.
+struct Axis {
+  // Gives a list of the values that have these codes, to unnest.
+  std::string ValuesText(const Integers& codes) const {
+    return fmt::format("{}unnest('[{}]'::{}[])", is_date ? "DATE '1970-01-01' + " : "", fmt::join(codes, ","),
+                       is_date ? "INTEGER" : "BIGINT");
+  }
+
+  std::string value;
+  bool is_date = false;
+  Integers classes;                                // Each touching row has one.
+  absl::flat_hash_map<int64_t, Integers> members;  // These are the codes of each of those classes.
+  size_t member_count = 0;
+};
+
+// The classes of two axes in which the touching rows lie.
+struct Pairing {
+  Pairing(const Axis& first, const Axis& second) : first(&first), second(&second) {
+    for (const auto [one, other] : std::views::zip(first.classes, second.classes)) {
+      if (classes.emplace(one, other).second) size += first.members.at(one).size() * second.members.at(other).size();
+    }
+  }
+
+  double box() const { return static_cast<double>(first->member_count) * static_cast<double>(second->member_count); }
+  double share() const { return static_cast<double>(size) / box(); }
+
+  std::string Text() const {
+    Integers firsts;
+    Integers seconds;
+    for (const auto& [one, other] : classes) {
+      for (const auto [a, b] : std::views::cartesian_product(first->members.at(one), second->members.at(other))) {
+        firsts.push_back(a);
+        seconds.push_back(b);
+      }
+    }
+    return fmt::format("({}, {}) IN (SELECT {}, {})", first->value, second->value, first->ValuesText(firsts),
+                       second->ValuesText(seconds));
+  }
+
+  const Axis* first;
+  const Axis* second;
+  absl::flat_hash_set<std::pair<int64_t, int64_t>> classes;
+  size_t size = 0;  // So many pairs of members lie in them.
+};
+
+// Each test holds for all touching rows, and for all of a cell or none of it. Leaving one out only touches more cells.
+class Tests {
+ public:
+  Tests(const SummaryTarget& target, const TouchingRows& touching, const std::deque<LookUpChange>& look_ups)
+      : target_(target), touching_(touching), look_ups_(look_ups) {}
+
+  void AddOfKey(const SummaryKey& key) {
+    const ColumnId column = key.column_id();
+    const LogicalType type = target_.TypeOf(column);
+    const Integers codes = touching_.CodesOf(column);
+    if (codes.front() == kNoInteger) return;
+    if (IsTimestamp(type)) {
+      if (KeepsDaysApart(key)) AddOfDays(column, codes);
+      return;
+    }
+    // A hash is dearer to test than an integer.
+    if (key.is_whole() && IsNarrow(column, codes.size() * (IsIntegerOrDate(type) ? 1 : 5)))
+      texts_.push_back(AmongText(ValueOf(column), type, codes));
+    for (const LookUpChange& look_up : look_ups_) {
+      if (look_up.column == column) AddOfClasses(look_up, codes);
+    }
+  }
+
+  // A product that is sold once in each store, each time on another day, passes the tests of all stores and all days.
+  void AddOfBestPair(const SummaryKeys& keys) {
+    std::vector<Axis> axes;
+    for (const SummaryKey& key : keys) {
+      if (auto axis = AxisOf(key)) axes.push_back(*std::move(axis));
+    }
+    std::optional<Pairing> best;
+    for (size_t i = 0; i < axes.size(); ++i) {
+      for (size_t j = 0; j < i; ++j) {
+        Pairing pairing(axes[j], axes[i]);
+        const double most_share = best ? best->share() : kMostShareOfBox;
+        if (pairing.size <= kMostListedValues && pairing.box() >= kSmallestBox && pairing.share() < most_share)
+          best = std::move(pairing);
+      }
+    }
+    if (best) texts_.push_back(best->Text());
+  }
+
+  const std::vector<std::string>& texts() const { return texts_; }
+
+ private:
+  // A test that most rows pass costs more than it spares.
+  bool IsNarrow(ColumnId column, size_t values) const {
+    return 3 * values <= 2 * target_.table().Summarize(column).distinct_count();
+  }
+
+  void AddOfDays(ColumnId column, const Integers& days) {
+    if (days.front() < -kMostDays || days.back() > kMostDays) return;
+    IntegerSet times;
+    for (const int64_t day : days) Include(times, {day * kMicrosOfDay, (day + 1) * kMicrosOfDay - 1});
+    texts_.push_back(WithinText(ValueOf(column), target_.TypeOf(column), times));
+  }
+
+  void AddOfClasses(const LookUpChange& look_up, const Integers& codes) {
+    const LogicalType type = target_.TypeOf(look_up.column);
+    // A hash could be that of a value which is no member. Only those of moved members are known not to be.
+    if (!IsIntegerOrDate(type) && !std::ranges::includes(look_up.change.moved(), codes)) return;
+    const auto members = look_up.change.WholeClassesOf(codes);
+    if (!members || members->size() > kMostListedValues || members->front() == kNoInteger ||
+        !IsNarrow(look_up.column, members->size()))
+      return;
+    const std::string value = ValueOf(look_up.column);
+    if (IsIntegerOrDate(type)) return texts_.push_back(AmongText(value, type, *members));
+    texts_.push_back(fmt::format("{} IN (SELECT member FROM (SELECT TRY_CAST({} AS {}) AS member FROM {}) WHERE {})",
+                                 value, QuotedName(look_up.look_up.key()), type.ToString(),
+                                 TableByName(look_up.look_up), AmongText("member", type, *members)));
+  }
+
+  std::optional<Axis> AxisOf(const SummaryKey& key) const {
+    const Integers* codes = touching_.ListOf(key.column_id());
+    if (codes == nullptr || std::ranges::contains(*codes, kNoInteger)) return std::nullopt;
+    const LogicalType type = target_.TypeOf(key.column_id());
+    const std::string value = ValueOf(key.column_id());
+    Axis axis{.value = IsTimestamp(type) ? value + "::DATE" : IsIntegerOrDate(type) ? value : CodeText(value, type),
+              .is_date = IsTimestamp(type) || type == LogicalType::DATE};
+    if (IsTimestamp(type) ? KeepsDaysApart(key) : key.is_whole()) {
+      axis.classes = *codes;
+      for (const int64_t code : *codes) axis.members.try_emplace(code, 1, code);
+      axis.member_count = axis.members.size();
+      return axis;
+    }
+    const auto unmoved = std::ranges::find_if(look_ups_, [&](const LookUpChange& look_up) {
+      return look_up.column == key.column_id() && look_up.change.moved().empty();
+    });
+    if (unmoved == look_ups_.end() || !IsIntegerOrDate(type)) return std::nullopt;
+    const std::vector<ClassMap::Entry>& entries = unmoved->after->entries;
+    for (const int64_t code : *codes) {
+      const auto entry = std::ranges::lower_bound(entries, code, {}, &ClassMap::Entry::member);
+      if (entry == entries.end() || entry->member != code) return std::nullopt;
+      axis.members.try_emplace(axis.classes.emplace_back(entry->found));
+    }
+    for (const ClassMap::Entry& entry : entries) {
+      const auto touched = axis.members.find(entry.found);
+      if (touched == axis.members.end()) continue;
+      if (entry.member == kNoInteger) return std::nullopt;
+      touched->second.push_back(entry.member);
+      ++axis.member_count;
+    }
+    return axis;
+  }
+
+  const SummaryTarget& target_;
+  const TouchingRows& touching_;
+  const std::deque<LookUpChange>& look_ups_;
+  std::vector<std::string> texts_;
+};
+
+}  // namespace
+
+std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Summary& summary,
+                                       const TouchingRows& touching, const std::deque<LookUpChange>& look_ups) {
+  Tests tests(target, touching, look_ups);
+  for (const SummaryKey& key : summary.keys()) tests.AddOfKey(key);
+  tests.AddOfBestPair(summary.keys());
+  if (tests.texts().empty()) return std::nullopt;
+  return fmt::format("({})", fmt::join(tests.texts(), " AND "));
+}
+
+}  // namespace varve::sql

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <deque>
+
+#include "sql/engine/summary_touching.h"
+
+namespace varve::sql {
+
+// One look-up of a key, with what it found for a state and finds for the target of its step.
+struct LookUpChange {
+  catalog::ColumnId column = 0;
+  const SummaryLookUp& look_up;
+  std::shared_ptr<const ClassMap> before;
+  std::shared_ptr<const ClassMap> after;
+  ClassChange change{*before, *after};
+};
+
+// Returns the condition for SummaryStep::touched, or nothing if no test of the keys would spare enough cells. There must
+// be touching rows, and `look_ups` must have all those of the summary.
+std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Summary& summary,
+                                       const TouchingRows& touching, const std::deque<LookUpChange>& look_ups);
+
+}  // namespace varve::sql

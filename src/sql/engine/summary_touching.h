@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sql/engine/summary_target.h"
+
+namespace varve::sql {
+
+// A longer list of values takes longer to plan than it spares.
+inline constexpr size_t kMostListedValues = 1 << 17;
+
+// The rows that touch cells of one summary in a step, by the codes of their keys' columns. A timestamp's code is its
+// day, and any other's is its CodeText.
+//
+// Each call names columns that include the summary's own. Summaries that name the same share one query.
+class TouchingRows {
+ public:
+  using Columns = std::set<catalog::ColumnId>;
+
+  // The references must outlive this.
+  TouchingRows(const SummaryTarget& target, const pb::Summary& summary) : target_(target), summary_(summary) {}
+
+  // Adds the rows of the query.
+  void Add(const Probe& rows, const Columns& keys);
+  // Adds those of ChangedRows. If they are few, it leaves out the rows that differ in none of the summary's columns.
+  void AddChanged(const Probe& changed, const Columns& keys, const Columns& compared);
+
+  bool empty() const { return !has_any_; }
+  // Returns the codes that occur in a key's column, ascending. Too many count as kNoInteger.
+  Integers CodesOf(catalog::ColumnId key) const;
+  // Returns each row's code, in the same order for all keys. It is null if the rows were too many to list.
+  const Integers* ListOf(catalog::ColumnId key) const;
+
+ private:
+  std::vector<std::string> CodeTexts(const Columns& keys) const;
+  void AddRow(std::span<const int64_t> codes, const Columns& keys);
+  void AddEachColumn(const Probe& rows, const Columns& keys);
+
+  const SummaryTarget& target_;
+  const pb::Summary& summary_;
+  std::map<catalog::ColumnId, Integers> codes_;
+  bool are_listed_ = true;
+  bool has_any_ = false;
+};
+
+// Returns the columns that the summary's keys and measures read.
+TouchingRows::Columns ColumnsOf(const pb::Summary& summary);
+// Gives the column's value in `facts`.
+std::string ValueOf(catalog::ColumnId column);
+
+}  // namespace varve::sql
