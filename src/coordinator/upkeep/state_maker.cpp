@@ -12,7 +12,7 @@
 #include "load/write/mask_writer.h"
 #include "sql/derived/derived_use.h"
 #include "sql/engine/summary_pieces.h"
-#include "sql/engine/summary_step.h"
+#include "sql/engine/summary_small_step.h"
 
 namespace varve::coordinator {
 namespace {
@@ -57,39 +57,29 @@ NewFiles WriteCells(const BuildTools& tools, const sql::pb::Summary& summary, co
   return files;
 }
 
-// Returns the positions of the touched cells of each of those files that has any, ascending, by its DataId.
-std::map<catalog::FileId, std::vector<uint32_t>> FindTouched(const sql::SummaryTarget& target,
-                                                             const sql::pb::Summary& summary,
-                                                             const sql::SummaryStep& step, const NewFiles& files) {
-  std::map<catalog::FileId, std::vector<uint32_t>> touched;
-  if (step.touched.empty() || files.empty()) return touched;
-  const std::vector<DataFile> entries(std::from_range, files | std::views::transform(&catalog::pb::NewFile::file));
-  const sql::Integers places = target.Fetch(sql::TouchedCells(target, summary, step, entries));
-  for (const auto place : places | std::views::chunk(2)) touched[place[0]].push_back(static_cast<uint32_t>(place[1]));
-  for (std::vector<uint32_t>& positions : touched | std::views::values) std::ranges::sort(positions);
-  return touched;
+// A state's files, as a step divides them.
+struct DividedFiles {
+  DividedFiles(const catalog::pb::DerivedPart& state, Folding folding, bool has_new_cells) {
+    const std::vector<int> to_fold = FilesToFold(state, folding, has_new_cells);
+    for (const auto& [position, file] : std::views::enumerate(state.files()))
+      (std::ranges::binary_search(to_fold, position) ? folded : kept).push_back(file);
+  }
+
+  NewFiles kept;
+  NewFiles folded;
+};
+
+std::vector<DataFile> EntriesOf(const NewFiles& files) {
+  return {std::from_range, files | std::views::transform(&catalog::pb::NewFile::file)};
 }
 
-// Returns the files of the state that the step leads to.
-NewFiles TakeStep(const BuildTools& tools, const sql::SummaryTarget& target, const sql::pb::Summary& summary,
-                  const catalog::pb::DerivedPart& from, const sql::SummaryStep& step, Folding folding, Pace pace) {
-  const std::vector<int> to_fold = FilesToFold(from, folding, !step.touched.empty() || !step.tail.empty());
-  std::vector<DataFile> folded;
-  NewFiles files;
-  // The new rows are taken to have as many cells each as the old ones.
-  const uint64_t new_rows = target.table().row_count() - std::min(target.table().row_count(), from.state().rows());
-  auto expected_cells =
-      static_cast<uint64_t>(static_cast<double>(CellsIn(from.files())) * static_cast<double>(new_rows) /
-                            static_cast<double>(from.state().rows() + 1));
-  for (const auto& [position, file] : std::views::enumerate(from.files())) {
-    if (std::ranges::binary_search(to_fold, position)) {
-      expected_cells += folded.emplace_back(file.file()).row_count();
-    } else {
-      files.push_back(file);
-    }
-  }
-  auto touched = FindTouched(target, summary, step, files);
-  for (const std::vector<uint32_t>& positions : touched | std::views::values) expected_cells += positions.size();
+// Returns the files without the cells at those places, which are pairs of a DataId and a position, and with those that
+// `write` gives.
+NewFiles Replace(const BuildTools& tools, NewFiles files, const sql::Integers& places,
+                 const std::function<NewFiles()>& write) {
+  std::map<catalog::FileId, std::vector<uint32_t>> touched;
+  for (const auto place : places | std::views::chunk(2)) touched[place[0]].push_back(static_cast<uint32_t>(place[1]));
+  for (std::vector<uint32_t>& positions : touched | std::views::values) std::ranges::sort(positions);
   std::erase_if(files, [&](const catalog::pb::NewFile& file) {
     const auto positions = touched.find(catalog::DataId(file.file()));
     if (positions == touched.end() || positions->second.size() < file.file().row_count()) return false;
@@ -104,13 +94,54 @@ NewFiles TakeStep(const BuildTools& tools, const sql::SummaryTarget& target, con
     masks->Add(file.file(), std::move(positions.mapped()), tools.upload.NewFileId(),
                [&file](const catalog::pb::NewFile& masked) { *file.mutable_file() = masked.file(); });
   }
-  const sql::Probe query = sql::NewCells(target, summary, step, folded);
-  const NewFiles added = query.text.empty() ? NewFiles() : WriteCells(tools, summary, query, expected_cells, pace);
+  const NewFiles added = write();
   masks->Finish();
   // A touched cell that stayed would be counted twice.
   if (!touched.empty()) throw Error(sqlstate::kInternal, "internal error: touched cells lie in no file of their state");
   files.append_range(added);
   return files;
+}
+
+// What a step leads to.
+struct Stepped {
+  sql::pb::SummaryFacts facts;
+  NewFiles files;
+};
+
+std::optional<Stepped> TakeSmallStep(const BuildTools& tools, const sql::StepBasis& basis, Folding folding, Pace pace) {
+  static metrics::Counter steps("summary_small_steps_total", "Steps of summaries that subtracted and added few rows");
+  sql::SmallStep step(basis);
+  if (!step.FetchRows()) return std::nullopt;
+  const DividedFiles files(basis.from.state.stored, folding, step.changes_cells());
+  const auto cells = step.FindCells(EntriesOf(files.kept), EntriesOf(files.folded));
+  if (!cells) return std::nullopt;
+  steps.Add();
+  return Stepped(step.facts(), Replace(tools, files.kept, cells->replaced, [&] {
+                   return cells->query.text.empty() ? NewFiles()
+                                                    : WriteCells(tools, basis.from.summary, cells->query, 0, pace);
+                 }));
+}
+
+std::optional<Stepped> TakeStep(const BuildTools& tools, const sql::StepBasis& basis, Folding folding, Pace pace) {
+  const auto step = sql::FindStep(basis);
+  if (!step) return std::nullopt;
+  const sql::SummaryTarget& target = basis.target;
+  const sql::pb::Summary& summary = basis.from.summary;
+  const catalog::pb::DerivedPart& from = basis.from.state.stored;
+  const DividedFiles files(from, folding, !step->touched.empty() || !step->tail.empty());
+  const sql::Integers places = step->touched.empty() || files.kept.empty()
+                                   ? sql::Integers()
+                                   : target.Fetch(sql::TouchedCells(target, summary, *step, EntriesOf(files.kept)));
+  // The new rows are taken to have as many cells each as the old ones.
+  const uint64_t new_rows = target.table().row_count() - std::min(target.table().row_count(), from.state().rows());
+  const auto new_cells =
+      static_cast<uint64_t>(static_cast<double>(CellsIn(from.files())) * static_cast<double>(new_rows) /
+                            static_cast<double>(from.state().rows() + 1));
+  const uint64_t expected_cells = new_cells + CellsIn(files.folded) + places.size() / 2;
+  const sql::Probe query = sql::NewCells(target, summary, *step, EntriesOf(files.folded));
+  return Stepped(step->facts, Replace(tools, files.kept, places, [&] {
+                   return query.text.empty() ? NewFiles() : WriteCells(tools, summary, query, expected_cells, pace);
+                 }));
 }
 
 catalog::pb::DerivedPart StateOf(const catalog::DerivedSet& set, catalog::pb::StateName name,
@@ -147,10 +178,12 @@ StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const cat
     auto name = target.NameFor(summary);
     if (!name) return;
     made = std::unexpected(Obstacle::kNeedsBuild);
-    const auto step = sql::FindStep(target, {summary, start.state}, round_, held);
-    if (!step) return;
-    made = StateOf(start.set, *std::move(name), step->facts,
-                   TakeStep(tools, target, summary, start.state.stored, *step, folding, pace_));
+    const auto basis = sql::StepBasis::Of(target, {summary, start.state}, round_, held);
+    if (!basis) return;
+    std::optional<Stepped> stepped = TakeSmallStep(tools, *basis, folding, pace_);
+    if (!stepped) stepped = TakeStep(tools, *basis, folding, pace_);
+    if (!stepped) return;
+    made = StateOf(start.set, *std::move(name), stepped->facts, stepped->files);
     steps.Add();
   });
   const bool builds_in_passing = !made && made.error() == Obstacle::kNeedsBuild && sql::IsOnePiece(*visit_.table);

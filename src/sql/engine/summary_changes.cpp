@@ -114,14 +114,16 @@ std::optional<Probe> ChangedRows(const SummaryTarget& target, const StateName& s
       (scan == scans.size() ? scans.emplace_back() : scans[scan]).push_back(file);
     }
     for (const std::vector<DataFile>& scan : scans) {
-      sides.push_back(fmt::format("SELECT *, {} AS sign FROM (FROM varve_changed_files({})) AS input({})", sign,
+      sides.push_back(fmt::format("SELECT *, {} AS weight FROM (FROM varve_changed_files({})) AS input({})", sign,
                                   query.inputs.size(), NamesOf(read)));
       query.inputs.push_back(ProbeInput(scan, read));
     }
   }
-  query.text = fmt::format("SELECT {0}, sum(sign) AS sign FROM ({1}) WHERE {2} <= {3} OR {2} = {4} GROUP BY {5} HAVING sum(sign) <> 0",
-                           NamesOf(read), fmt::join(sides, " UNION ALL "), TextOfColumn(catalog::kLoadedVersionColumn),
-                           state.through(), state.as_of(), compared);
+  query.text = fmt::format(
+      "SELECT {0}, sum(weight)::BIGINT AS sign FROM ({1}) WHERE {2} <= {3} OR {2} = {4} GROUP BY {5} HAVING "
+      "sum(weight) <> 0",
+      NamesOf(read), fmt::join(sides, " UNION ALL "), TextOfColumn(catalog::kLoadedVersionColumn), state.through(),
+      state.as_of(), compared);
   return query;
 }
 

@@ -4,6 +4,7 @@
 
 #include "sql/engine/summary_pieces.h"
 #include "sql/summary/expression_text.h"
+#include "sql/summary/held_rows.h"
 #include "sql/summary/integer_text.h"
 
 namespace varve::sql {
@@ -89,6 +90,17 @@ Probe SpreadSearch::ExcessQuery(const Texts& texts, const std::string& condition
 }
 
 void SpreadSearch::SearchAmong(const std::set<std::string>& texts, const Probe& values) {
+  if (const Probe condition = HasValueAmong(values); !condition.text.empty()) Search(texts, condition);
+}
+
+void SpreadSearch::SearchIn(const std::set<std::string>& texts, const Held& rows) {
+  for (const Texts& some : OpenAmong(texts)) {
+    const std::string query = SpreadsQuery(target_.definition(), counted_, some, enclosing_, "true", rows->Text());
+    Note(some, *target_.Ask({.text = query, .held = {rows}}));
+  }
+}
+
+Probe SpreadSearch::HasValueAmong(const Probe& values) const {
   // Rising numbers lie in a few narrow ranges, by which statistics skip most of the table.
   const duckdb::LogicalType type = target_.TypeOf(counted_);
   const bool has_ranges = type.IsIntegral() && HasIntegers(type);
@@ -96,14 +108,13 @@ void SpreadSearch::SearchAmong(const std::set<std::string>& texts, const Probe& 
       {fmt::format("SELECT min(n), max(n) FROM (SELECT {} AS n FROM ({}) AS listed(value) WHERE value IS NOT NULL) "
                    "GROUP BY n >> 16",
                    has_ranges ? "value::BIGINT" : "0::BIGINT", values.text),
-       values.inputs});
-  if (ends->empty()) return;
+       values.inputs, values.held});
+  if (ends->empty()) return {};
   IntegerSet ranges;
   for (const auto range : *ends | std::views::chunk(2)) Include(ranges, {range[0], range[1]});
   const std::string column = "facts." + TextOfColumn(counted_);
-  Search(texts,
-         {fmt::format("{} AND {} IN ({})", has_ranges ? WithinText(column, type, ranges) : "true", column, values.text),
-          values.inputs});
+  return {fmt::format("{} AND {} IN ({})", has_ranges ? WithinText(column, type, ranges) : "true", column, values.text),
+          values.inputs, values.held};
 }
 
 std::vector<Texts> SpreadSearch::OpenAmong(const std::set<std::string>& texts) {

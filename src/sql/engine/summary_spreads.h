@@ -25,6 +25,10 @@ class SpreadSearch {
   void SearchAll(const std::set<std::string>& texts, const RunJobs& run_jobs);
   // This looks only at the values that the query gives in its one column, but at all their rows.
   void SearchAmong(const std::set<std::string>& texts, const Probe& values);
+  // This looks at the rows, which must be all that have their values.
+  void SearchIn(const std::set<std::string>& texts, const Held& rows);
+  // Returns a condition for the rows of `facts` that have such a query's values. Its text is empty if there are none.
+  Probe HasValueAmong(const Probe& values) const;
   // Returns the ranges of the enclosing column that have the values whose rows were found to differ in that text.
   const IntegerSet& RangesOf(const std::string& text) { return found_[text]; }
   // Adds what has been found of the summary's keys, and the counted column's greatest value.

@@ -6,7 +6,6 @@
 #include "catalog/find_column.h"
 #include "sql/engine/summary_changes.h"
 #include "sql/engine/summary_pieces.h"
-#include "sql/engine/summary_touched.h"
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/integer_text.h"
@@ -17,61 +16,53 @@ namespace {
 using catalog::ColumnId;
 using Texts = std::vector<std::string>;
 
+// Returns false if the moved members cannot be told.
+bool AddLookUps(StepBasis& basis) {
+  Texts moved_rows;
+  for (const SummaryKey& key : basis.from.summary.keys()) {
+    for (const SummaryLookUp& look_up : key.look_ups()) {
+      auto before = basis.target.ClassesOf(key, look_up, basis.name());
+      auto after = basis.target.ClassesNow(key, look_up);
+      if (!before || !after) return false;
+      const ColumnId column = key.column_id();
+      const auto& moved =
+          basis.look_ups.emplace_back(column, look_up, std::move(before), std::move(after)).change.moved();
+      if (moved.empty()) continue;
+      if (moved.size() > kMostListedValues || moved.front() == kNoInteger) return false;
+      moved_rows.push_back(AmongText(ValueOf(column), basis.target.TypeOf(column), moved));
+    }
+  }
+  if (!moved_rows.empty()) basis.moved = fmt::format("({})", fmt::join(moved_rows, " OR "));
+  return true;
+}
+
+Columns Gather(const StepBasis& basis, const StepBasis::Among& among, Columns (*columns_of)(const pb::Summary&)) {
+  Columns columns;
+  for (const SummaryAndState& each : basis.round) {
+    if (!among || among(basis, each.summary)) columns.insert_range(columns_of(each.summary));
+  }
+  return columns;
+}
+
 class StepFinder {
  public:
-  StepFinder(const SummaryTarget& target, const SummaryAndState& from, std::span<const SummaryAndState> round)
-      : target_(target), summary_(from.summary), name_(from.state.stored.state()), round_(round) {
-    step_.facts = FactsOf(from.state);
-    for (const SummaryAndState& each : round) columns_.insert_range(ColumnsOf(each.summary));
-  }
+  explicit StepFinder(const StepBasis& basis)
+      : basis_(basis), step_{.tail = basis.tail, .facts = FactsOf(basis.from.state)} {}
 
-  std::optional<SummaryStep> Find(const catalog::Table* held) && {
-    const catalog::Table& table = target_.table();
-    const uint64_t tail_rows = table.Count(ToPredicate(RegionOfTail(name_))).rows;
-    if (tail_rows > 0 || !table.files().committed) step_.tail = TailText(name_);
-    const std::optional<Probe> changed = ChangedRows(target_, name_, columns_, held);
-    if (!changed || (!IsOnePiece(table) && table.row_count() > 2 * name_.rows())) return std::nullopt;
-    if (!changed->text.empty()) touching_.AddChanged(*changed, KeyColumns(), columns_);
-    if (!AddMovedMembers()) return std::nullopt;
-    for (const ColumnId counted : CountedColumns(summary_)) AddCountedValues(counted, *changed);
+  std::optional<SummaryStep> Find() && {
+    if (!basis_.changed.text.empty()) touching_.Add(basis_.changed, basis_.KeysOfRound());
+    if (!basis_.moved.empty()) touching_.Add(RowsWhere(basis_.moved), basis_.KeysOfRound(&StepBasis::LooksUpMoved));
+    for (const ColumnId counted : CountedColumns(summary_)) AddCountedValues(counted, basis_.changed);
     if (touching_.empty()) return std::move(step_);
-    std::optional<std::string> touched = TouchedText(target_, summary_, touching_, look_ups_);
+    std::optional<std::string> touched = TouchedText(target_, summary_, touching_, basis_.look_ups);
     if (!touched) return std::nullopt;
     step_.touched = *std::move(touched);
     return std::move(step_);
   }
 
  private:
-  // Returns those of the round's summaries that look up a column, or of all if it is 0.
-  TouchingRows::Columns KeyColumns(ColumnId looked_up = 0) const {
-    TouchingRows::Columns columns;
-    for (const SummaryAndState& each : round_) {
-      const SummaryKey* key = FindKey(each.summary.keys(), looked_up);
-      if (looked_up == 0 || (key != nullptr && !key->look_ups().empty()))
-        columns.insert_range(each.summary.keys() | std::views::transform(&SummaryKey::column_id));
-    }
-    return columns;
-  }
-
   Probe RowsWhere(const std::string& condition) const {
     return {fmt::format("SELECT * FROM {} WHERE {}", FactsText(target_.definition()), condition)};
-  }
-
-  // Returns false if they cannot be told.
-  bool AddMovedMembers() {
-    for (const SummaryKey& key : summary_.keys()) {
-      for (const SummaryLookUp& look_up : key.look_ups()) {
-        auto before = target_.ClassesOf(key, look_up, name_);
-        auto after = target_.ClassesNow(key, look_up);
-        if (!before || !after) return false;
-        const ColumnId column = key.column_id();
-        const auto& moved = look_ups_.emplace_back(column, look_up, std::move(before), std::move(after)).change.moved();
-        if (moved.empty()) continue;
-        if (moved.size() > kMostListedValues || moved.front() == kNoInteger) return false;
-        touching_.Add(RowsWhere(AmongText(ValueOf(column), target_.TypeOf(column), moved)), KeyColumns(column));
-      }
-    }
-    return true;
   }
 
   // New and changed rows may make a value span a key. And a cell must not get a second piece with a value that it has.
@@ -83,13 +74,8 @@ class StepFinder {
       sources.push_back(
           fmt::format("SELECT {} FROM {} WHERE {}", ValueOf(counted), FactsText(target_.definition()), step_.tail));
     if (sources.empty()) return;
-    std::set<std::string> texts = {TailText(name_)};
-    for (const auto& [summary, state] : round_) {
-      if (!std::ranges::contains(CountedColumns(summary), counted)) continue;
-      for (const SummaryKey& key : summary.keys()) {
-        if (!IsEverywhere(SpreadOf(FactsOf(state), counted, key.column_id()))) texts.insert(SpreadText(key));
-      }
-    }
+    std::set<std::string> texts = basis_.OpenSpreadTexts(counted);
+    texts.insert(TailText(name_));
     const ColumnId enclosing = step_.facts.enclosing_id();
     SpreadSearch search(target_, counted, enclosing);
     search.SearchAmong(texts, {fmt::to_string(fmt::join(sources, " UNION ALL ")), changed.inputs});
@@ -98,15 +84,13 @@ class StepFinder {
     if (continued.ranges.empty()) return;
     const std::string within =
         IsEverywhere(continued) ? "true" : WithinText(ValueOf(enclosing), target_.TypeOf(enclosing), continued);
-    touching_.Add(RowsWhere(fmt::format("{} AND {}", TailText(name_), within)), KeyColumns());
+    touching_.Add(RowsWhere(fmt::format("{} AND {}", TailText(name_), within)), basis_.KeysOfRound());
   }
 
-  const SummaryTarget& target_;
-  const pb::Summary& summary_;
-  const catalog::pb::StateName& name_;
-  const std::span<const SummaryAndState> round_;
-  TouchingRows::Columns columns_;  // All the round's summaries read these.
-  std::deque<LookUpChange> look_ups_;
+  const StepBasis& basis_;
+  const SummaryTarget& target_ = basis_.target;
+  const pb::Summary& summary_ = basis_.from.summary;
+  const catalog::pb::StateName& name_ = basis_.name();
   TouchingRows touching_{target_, summary_};
   SummaryStep step_;
 };
@@ -118,10 +102,42 @@ std::string CellsText(const std::vector<catalog::pb::Column>& columns) {
 
 }  // namespace
 
-std::optional<SummaryStep> FindStep(const SummaryTarget& target, const SummaryAndState& from,
-                                    std::span<const SummaryAndState> round, const catalog::Table* held) {
-  return StepFinder(target, from, round).Find(held);
+std::optional<StepBasis> StepBasis::Of(const SummaryTarget& target, const SummaryAndState& from,
+                                       std::span<const SummaryAndState> round, const catalog::Table* held) {
+  std::optional<StepBasis> basis(std::in_place, target, from, round);
+  const catalog::Table& table = target.table();
+  const catalog::pb::StateName& name = basis->name();
+  if (table.Count(ToPredicate(RegionOfTail(name))).rows > 0 || !table.files().committed) basis->tail = TailText(name);
+  std::optional<Probe> changed = ChangedRows(target, name, basis->ColumnsOfRound(), held);
+  if (!changed || (!IsOnePiece(table) && table.row_count() > 2 * name.rows()) || !AddLookUps(*basis))
+    return std::nullopt;
+  basis->changed = *std::move(changed);
+  return basis;
 }
+
+bool StepBasis::LooksUpMoved(const pb::Summary& summary) const {
+  return std::ranges::any_of(look_ups, [&](const LookUpChange& look_up) {
+    const SummaryKey* key = FindKey(summary.keys(), look_up.column);
+    return !look_up.change.moved().empty() && key != nullptr && !key->look_ups().empty();
+  });
+}
+
+Columns StepBasis::ColumnsOfRound(const Among& among) const { return Gather(*this, among, ColumnsOf); }
+
+Columns StepBasis::KeysOfRound(const Among& among) const { return Gather(*this, among, KeysOf); }
+
+std::set<std::string> StepBasis::OpenSpreadTexts(ColumnId counted) const {
+  std::set<std::string> texts;
+  for (const auto& [summary, state] : round) {
+    if (!std::ranges::contains(CountedColumns(summary), counted)) continue;
+    for (const SummaryKey& key : summary.keys()) {
+      if (!IsEverywhere(SpreadOf(FactsOf(state), counted, key.column_id()))) texts.insert(SpreadText(key));
+    }
+  }
+  return texts;
+}
+
+std::optional<SummaryStep> FindStep(const StepBasis& basis) { return StepFinder(basis).Find(); }
 
 Probe TouchedCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
                    const std::vector<catalog::pb::DataFile>& files) {

@@ -4,12 +4,43 @@
 #include <string>
 
 #include "sql/engine/summary_spreads.h"
+#include "sql/engine/summary_touched.h"
 
 namespace varve::sql {
 
-// A *step* leads from one state of a summary to the state for other rows. It drops the cells that are *touched*,
-// computes those again from the target's rows, and adds cells for the rest of the state's tail. No measure is ever
-// subtracted, so the same rule holds for floats, extremes and distinct counts.
+// A *step* leads from one state of a summary to the state for other rows. This is what lies between the two.
+struct StepBasis {
+  using Among = std::function<bool(const StepBasis&, const pb::Summary&)>;
+
+  // Returns nothing if the summary must be built anew, because what has changed can no longer be told. `round` has all
+  // the summaries that are being led to this target. For `held`, see ChangedRows. The references must outlive the
+  // result.
+  static std::optional<StepBasis> Of(const SummaryTarget& target, const SummaryAndState& from,
+                                     std::span<const SummaryAndState> round, const catalog::Table* held);
+
+  const catalog::pb::StateName& name() const { return from.state.stored.state(); }
+  // Whether the summary looks up a column of which members have moved here.
+  bool LooksUpMoved(const pb::Summary& summary) const;
+
+  // Summaries share a query if they ask it alike. So each asks for what all the round's need, or those `among` them.
+  Columns ColumnsOfRound(const Among& among = {}) const;
+  Columns KeysOfRound(const Among& among = {}) const;
+  // Returns the SpreadText of each key that the values of `counted` are not known to span everywhere.
+  std::set<std::string> OpenSpreadTexts(catalog::ColumnId counted) const;
+
+  const SummaryTarget& target;
+  SummaryAndState from;
+  std::span<const SummaryAndState> round;
+  // These two are the conditions on `facts` for the state's tail and for the rows of moved members, or empty for none.
+  std::string tail;
+  std::string moved;
+  Probe changed;  // This is as ChangedRows gives it.
+  std::deque<LookUpChange> look_ups;
+};
+
+// A step of any size, which the workers compute. It drops the cells that are *touched*, computes those again from the
+// target's rows, and adds cells for the rest of the state's tail. It subtracts nothing, so the same rule holds for
+// floats, extremes and distinct counts. For few rows, a SmallStep costs far less.
 //
 // Say that a summary is by day, store and category, and a scone sold in store 4 on two days moves from dairy to bakery.
 // Then `touched` is "the day is one of those two, the store is 4, and the product is in dairy or bakery".
@@ -22,11 +53,8 @@ struct SummaryStep {
   pb::SummaryFacts facts;  // These are the new state's.
 };
 
-// Finds the step from `from` to the target. It returns nothing if the summary must be built anew, because all its cells
-// are touched, or what has changed can no longer be told. `round` has all the summaries that are being led to this
-// target, and so lets them ask the same questions. For `held`, see ChangedRows.
-std::optional<SummaryStep> FindStep(const SummaryTarget& target, const SummaryAndState& from,
-                                    std::span<const SummaryAndState> round, const catalog::Table* held);
+// Returns nothing if the summary must be built anew, because about all its cells are touched.
+std::optional<SummaryStep> FindStep(const StepBasis& basis);
 
 // Gives the data file's ID and the position of each touched cell of those files.
 Probe TouchedCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,

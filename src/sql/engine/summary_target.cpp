@@ -9,6 +9,7 @@
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
 #include "sql/split/options.h"
+#include "sql/summary/held_rows.h"
 #include "sql/summary/integer_text.h"
 
 namespace varve::sql {
@@ -33,13 +34,14 @@ bool AppendVersions(const StateName& state, const SummaryLookUp& look_up, std::s
 
 }  // namespace
 
-std::shared_ptr<const Integers> SharedAnswers::Get(const std::string& question, const std::function<Integers()>& find) {
+std::shared_ptr<const void> SharedAnswers::Get(const std::string& question,
+                                               const std::function<std::shared_ptr<const void>()>& find) {
   std::unique_lock of_map(mutex_);
   Entry& entry = entries_[question];
   of_map.unlock();
   const std::lock_guard of_entry(entry.mutex);
-  if (!entry.answer) entry.answer = std::make_shared<const Integers>(find());
-  return entry.answer;
+  if (!entry.answer) entry.answer = find();
+  return *entry.answer;
 }
 
 std::unique_ptr<Cursor> RunForCells(Engine& engine, const Probe& query, StatementContext context) {
@@ -70,7 +72,31 @@ Integers SummaryTarget::Fetch(const Probe& query) const {
 }
 
 std::shared_ptr<const Integers> SummaryTarget::Ask(const Probe& query) const {
-  return answers_.Get(NameOf(query), [&] { return Fetch(query); });
+  return std::static_pointer_cast<const Integers>(
+      answers_.Get("integers " + NameOf(query), [&] { return std::make_shared<const Integers>(Fetch(query)); }));
+}
+
+Held SummaryTarget::Hold(const Probe& query, std::optional<size_t> most) const {
+  // A LIMIT would keep the kernels from running the query.
+  const auto cursor = engine_.Execute(query, context_);
+  std::vector<std::string> names;
+  duckdb::vector<duckdb::LogicalType> types;
+  for (const catalog::pb::Column& column : cursor->TableColumns()) {
+    names.push_back(column.name());
+    types.push_back(embedded::ParseType(column.type()));
+  }
+  duckdb::DataChunk* chunk = cursor->NextChunk();
+  auto rows = std::make_shared<HeldRows>(std::move(names), chunk ? chunk->GetTypes() : types);
+  for (; chunk != nullptr; chunk = cursor->NextChunk()) {
+    if (most && rows->size() + chunk->size() > *most) return nullptr;
+    rows->Append(*chunk);
+  }
+  return rows;
+}
+
+Held SummaryTarget::Share(const Probe& query, size_t most) const {
+  return std::static_pointer_cast<const HeldRows>(
+      answers_.Get(fmt::format("rows {} {}", most, NameOf(query)), [&] { return Hold(query, most); }));
 }
 
 std::shared_ptr<const catalog::Table> SummaryTarget::FindNow(const SummaryLookUp& look_up) const {

@@ -21,12 +21,14 @@ using ClassMaps = BoundedMap<std::string, ClassMap>;
 class SharedAnswers {
  public:
   // Only the first caller with that question runs `find`. The others wait for it.
-  std::shared_ptr<const Integers> Get(const std::string& question, const std::function<Integers()>& find);
+  // A question always has the same type of answer.
+  std::shared_ptr<const void> Get(const std::string& question,
+                                  const std::function<std::shared_ptr<const void>()>& find);
 
  private:
   struct Entry {
     std::mutex mutex;  // It guards `answer`.
-    std::shared_ptr<const Integers> answer;
+    std::optional<std::shared_ptr<const void>> answer;
   };
 
   std::mutex mutex_;  // It guards the map, but not its entries.
@@ -52,6 +54,10 @@ class SummaryTarget {
   Integers Fetch(const Probe& query) const;
   // The same, but it runs only once for all who share the answers.
   std::shared_ptr<const Integers> Ask(const Probe& query) const;
+  // Returns the rows of any query, or null if they are more than `most`.
+  Held Hold(const Probe& query, std::optional<size_t> most = std::nullopt) const;
+  // The same, but it runs only once for all who share the answers.
+  Held Share(const Probe& query, size_t most) const;
 
   // Returns the name of a state for these rows. It is empty if there can be none, because a look-up lacks its table or
   // a column, or can find several rows.

@@ -16,7 +16,8 @@ using catalog::ColumnId;
 using duckdb::LogicalType;
 
 constexpr int64_t kMostDays = 10'000'000;
-// A test of pairs must leave at most this share of what the two keys' own tests leave, and those at least so many pairs.
+// A test of pairs must leave at most this share of what the two keys' own tests leave, and those at least so many
+// pairs.
 constexpr double kMostShareOfBox = 0.5;
 constexpr double kSmallestBox = 64;
 
@@ -144,7 +145,9 @@ class Tests {
     if (codes == nullptr || std::ranges::contains(*codes, kNoInteger)) return std::nullopt;
     const LogicalType type = target_.TypeOf(key.column_id());
     const std::string value = ValueOf(key.column_id());
-    Axis axis{.value = IsTimestamp(type) ? value + "::DATE" : IsIntegerOrDate(type) ? value : CodeText(value, type),
+    Axis axis{.value = IsTimestamp(type)       ? value + "::DATE"
+                       : IsIntegerOrDate(type) ? value
+                                               : CodeText(value, type),
               .is_date = IsTimestamp(type) || type == LogicalType::DATE};
     if (IsTimestamp(type) ? KeepsDaysApart(key) : key.is_whole()) {
       axis.classes = *codes;

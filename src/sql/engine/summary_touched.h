@@ -15,8 +15,8 @@ struct LookUpChange {
   ClassChange change{*before, *after};
 };
 
-// Returns the condition for SummaryStep::touched, or nothing if no test of the keys would spare enough cells. There must
-// be touching rows, and `look_ups` must have all those of the summary.
+// Returns the condition for SummaryStep::touched, or nothing if no test of the keys would spare enough cells. There
+// must be touching rows, and `look_ups` must have all those of the summary.
 std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Summary& summary,
                                        const TouchingRows& touching, const std::deque<LookUpChange>& look_ups);
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/summary/expression_text.h"
+#include "sql/summary/held_rows.h"
 #include "sql/summary/integer_text.h"
 
 namespace varve::sql {
@@ -14,9 +15,12 @@ constexpr size_t kMostListedRows = 1 << 16;
 
 }  // namespace
 
-TouchingRows::Columns ColumnsOf(const pb::Summary& summary) {
-  TouchingRows::Columns columns;
-  for (const SummaryKey& key : summary.keys()) columns.insert(key.column_id());
+Columns KeysOf(const pb::Summary& summary) {
+  return {std::from_range, summary.keys() | std::views::transform(&SummaryKey::column_id)};
+}
+
+Columns ColumnsOf(const pb::Summary& summary) {
+  Columns columns = KeysOf(summary);
   for (const Measure& measure : summary.measures()) columns.insert_range(measure.column_ids());
   return columns;
 }
@@ -34,49 +38,18 @@ std::vector<std::string> TouchingRows::CodeTexts(const Columns& keys) const {
   return texts;
 }
 
-void TouchingRows::AddRow(std::span<const int64_t> codes, const Columns& keys) {
-  has_any_ = true;
-  for (const auto [column, code] : std::views::zip(keys, codes.subspan(1))) {
-    if (FindKey(summary_.keys(), column) != nullptr) codes_[column].push_back(code);
-  }
-}
-
 void TouchingRows::Add(const Probe& rows, const Columns& keys) {
-  const std::vector<std::string> texts = CodeTexts(keys);
-  const auto listed = target_.Ask(
-      {fmt::format("SELECT {} FROM ({}) AS facts LIMIT {}", fmt::join(texts, ", "), rows.text, kMostListedRows + 1),
-       rows.inputs});
-  if (listed->size() > kMostListedRows * texts.size()) return AddEachColumn(rows, keys);
-  for (const auto row : *listed | std::views::chunk(texts.size())) AddRow(row, keys);
-}
-
-void TouchingRows::AddChanged(const Probe& changed, const Columns& keys, const Columns& compared) {
-  std::vector<std::string> texts = CodeTexts(keys);
-  const size_t sign = texts.size();
-  texts.push_back("sign::BIGINT");
-  const Columns own = ColumnsOf(summary_);
-  std::vector<size_t> own_places = {texts.size()};
-  texts.push_back(fmt::format("coalesce({}::BIGINT, -1)", ValueOf(catalog::kLoadedVersionColumn)));
-  for (const ColumnId column : compared) {
-    if (own.contains(column)) own_places.push_back(texts.size());
-    texts.push_back(fmt::format("(hash({}::VARCHAR) >> 1)::BIGINT", ValueOf(column)));
-  }
-  const auto listed = target_.Ask(
-      {fmt::format("SELECT {} FROM ({}) AS facts LIMIT {}", fmt::join(texts, ", "), changed.text, kMostListedRows + 1),
-       changed.inputs});
-  if (listed->size() > kMostListedRows * texts.size()) return AddEachColumn(changed, keys);
-
-  struct Alike {
-    int64_t gained = 0;
-    std::span<const int64_t> any;
-  };
-  std::map<Integers, Alike> by_own_values;
-  for (const std::span<const int64_t> row : *listed | std::views::chunk(texts.size())) {
-    Alike& alike = by_own_values[{std::from_range, own_places | std::views::transform([&](size_t i) { return row[i]; })}];
-    alike = {alike.gained + row[sign], row};
-  }
-  for (const Alike& alike : by_own_values | std::views::values) {
-    if (alike.gained != 0) AddRow(alike.any, keys);
+  const Held listed =
+      target_.Share({fmt::format("SELECT {} FROM ({}) AS facts", fmt::join(CodeTexts(keys), ", "), rows.text),
+                     rows.inputs, rows.held},
+                    kMostListedRows);
+  if (!listed) return AddEachColumn(rows, keys);
+  has_any_ |= listed->size() > 0;
+  for (duckdb::DataChunk& chunk : listed->rows().Chunks()) {
+    for (const auto [column, codes] : std::views::zip(keys, chunk.data | std::views::drop(1))) {
+      if (FindKey(summary_.keys(), column) != nullptr)
+        codes_[column].append_range(std::span(duckdb::FlatVector::GetData<int64_t>(codes), chunk.size()));
+    }
   }
 }
 
@@ -90,7 +63,7 @@ void TouchingRows::AddEachColumn(const Probe& rows, const Columns& keys) {
              SELECT DISTINCT unnest([{}]) AS id, unnest([{}]) AS code FROM ({}) AS facts)
            GROUP BY id))",
                    kMostListedValues, kNoInteger, fmt::join(ids, ", "), fmt::join(CodeTexts(keys), ", "), rows.text),
-       rows.inputs});
+       rows.inputs, rows.held});
   has_any_ = true;
   are_listed_ = false;
   for (const auto pair : *pairs | std::views::chunk(2)) codes_[static_cast<ColumnId>(pair[0])].push_back(pair[1]);

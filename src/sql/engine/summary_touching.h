@@ -10,21 +10,19 @@ namespace varve::sql {
 // A longer list of values takes longer to plan than it spares.
 inline constexpr size_t kMostListedValues = 1 << 17;
 
+using Columns = std::set<catalog::ColumnId>;
+
 // The rows that touch cells of one summary in a step, by the codes of their keys' columns. A timestamp's code is its
 // day, and any other's is its CodeText.
 //
 // Each call names columns that include the summary's own. Summaries that name the same share one query.
 class TouchingRows {
  public:
-  using Columns = std::set<catalog::ColumnId>;
-
   // The references must outlive this.
   TouchingRows(const SummaryTarget& target, const pb::Summary& summary) : target_(target), summary_(summary) {}
 
   // Adds the rows of the query.
   void Add(const Probe& rows, const Columns& keys);
-  // Adds those of ChangedRows. If they are few, it leaves out the rows that differ in none of the summary's columns.
-  void AddChanged(const Probe& changed, const Columns& keys, const Columns& compared);
 
   bool empty() const { return !has_any_; }
   // Returns the codes that occur in a key's column, ascending. Too many count as kNoInteger.
@@ -34,7 +32,6 @@ class TouchingRows {
 
  private:
   std::vector<std::string> CodeTexts(const Columns& keys) const;
-  void AddRow(std::span<const int64_t> codes, const Columns& keys);
   void AddEachColumn(const Probe& rows, const Columns& keys);
 
   const SummaryTarget& target_;
@@ -45,7 +42,8 @@ class TouchingRows {
 };
 
 // Returns the columns that the summary's keys and measures read.
-TouchingRows::Columns ColumnsOf(const pb::Summary& summary);
+Columns ColumnsOf(const pb::Summary& summary);
+Columns KeysOf(const pb::Summary& summary);
 // Gives the column's value in `facts`.
 std::string ValueOf(catalog::ColumnId column);
 

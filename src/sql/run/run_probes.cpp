@@ -4,6 +4,7 @@
 
 #include "sql/derived/derived_use.h"
 #include "sql/dialect.h"
+#include "sql/summary/held_rows.h"
 
 namespace varve::sql {
 namespace {
@@ -66,9 +67,10 @@ std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
   workspace.state().changed_files = probe.inputs;
   workspace.state().makes_table = workspace.state().feeds_plans = true;  // Its rows stand in for a table's.
   workspace.state().reads_texts_as_stored = true;
-  return std::make_unique<Execution>(workspace, [&workspace, text = probe.text] {
+  return std::make_unique<Execution>(workspace, [&workspace, text = probe.text, held = probe.held] {
     duckdb::Parser parser;
     parser.ParseQuery(text);
+    for (const Held& rows : held) rows->BindIn(*parser.statements.at(0));
     return BindQuery(workspace.connection(), *parser.statements.at(0), {});
   });
 }

@@ -25,7 +25,10 @@ std::string IntegerText(const std::string& value, const LogicalType& type) {
 }
 
 std::string CodeText(const std::string& value, const LogicalType& type) {
-  return IsIntegerOrDate(type) ? IntegerText(value, type) : fmt::format("(hash({}) >> 1)::BIGINT", value);
+  if (IsIntegerOrDate(type)) return IntegerText(value, type);
+  // DuckDB gives one hash to all wide numbers whose halves are equal, such as 0 and -1.
+  const bool is_wide = type.IsNumeric() && duckdb::GetTypeIdSize(type.InternalType()) > sizeof(int64_t);
+  return fmt::format("(hash({}{}) >> 1)::BIGINT", value, is_wide ? "::VARCHAR" : "");
 }
 
 std::string LiteralText(int64_t integer, const LogicalType& type) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -8,10 +9,14 @@
 
 namespace varve::sql {
 
+class HeldRows;
+using Held = std::shared_ptr<const HeldRows>;
+
 // A query over given files. It reads its nth input as varve_changed_files(n), whose columns are c0, c1 and so on.
 struct Probe {
   std::string text;
   std::vector<pb::TableScan> inputs;
+  std::vector<Held> held;  // It may read these too.
 };
 
 pb::TableScan ProbeInput(const std::vector<catalog::pb::DataFile>& files,

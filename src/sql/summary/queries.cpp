@@ -150,7 +150,7 @@ std::string SpreadText(const SummaryKey& key) {
 }
 
 std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnId counted, const Texts& texts,
-                         catalog::ColumnId enclosing, const std::string& condition) {
+                         catalog::ColumnId enclosing, const std::string& condition, const std::string& from) {
   const duckdb::LogicalType type = enclosing == 0
                                        ? duckdb::LogicalType::BIGINT
                                        : embedded::ParseType(catalog::ColumnWithId(table.columns, enclosing).type());
@@ -171,8 +171,9 @@ std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnI
         FROM {} WHERE facts.{} IS NOT NULL AND {} GROUP BY facts.{})
       GROUP BY bits, CASE WHEN bits <> 0 THEN {} END)",
                      fmt::join(bits, " + "), IntegerText(fmt::format("max({})", place), type), kNoInteger, kNoInteger,
-                     IntegerText(least, type), IntegerText(fmt::format("max({})", place), type), FactsText(table),
-                     TextOfColumn(counted), condition, TextOfColumn(counted), stretch);
+                     IntegerText(least, type), IntegerText(fmt::format("max({})", place), type),
+                     from.empty() ? FactsText(table) : from, TextOfColumn(counted), condition, TextOfColumn(counted),
+                     stretch);
 }
 
 std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text) {

@@ -33,10 +33,11 @@ std::string FactsText(const catalog::TableDefinition& table);
 std::string SpreadText(const SummaryKey& key);
 // Gives rows of four BIGINTs for the values of `counted` in the rows that meet the condition: a bit for each of the
 // `texts` in which a value's rows differ, how many such values there are, and their least and greatest IntegerText of
-// the `enclosing` column, which may be 0. The condition must take all rows of a value or none.
+// the `enclosing` column, which may be 0. The condition must take all rows of a value or none. They are the table's,
+// unless `from` gives others.
 std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnId counted,
                          const std::vector<std::string>& texts, catalog::ColumnId enclosing,
-                         const std::string& condition);
+                         const std::string& condition, const std::string& from = "");
 // Gives each `member` for which the look-up finds a row, with a text for its `class`.
 std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text);
 

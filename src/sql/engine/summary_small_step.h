@@ -1,0 +1,52 @@
+#pragma once
+
+#include "sql/engine/summary_netting.h"
+#include "sql/engine/summary_step.h"
+
+namespace varve::sql {
+
+// A step for few rows, which costs what they do and not what their cells' rows do. The workers only fetch the rows that
+// have changed, moved or been loaded, once for all of a round's summaries, and the cells that lose any. The coordinator
+// subtracts and adds. Only the cells that this leaves in doubt are computed again from their rows.
+class SmallStep {
+ public:
+  struct Cells {
+    // These are the data file's ID and the position of each cell to mask.
+    Integers replaced;
+    // This gives the new cells. Its text is empty if there are none.
+    Probe query;
+  };
+
+  // The references must outlive this.
+  explicit SmallStep(const StepBasis& basis) : basis_(basis), facts_(FactsOf(basis.from.state)) {}
+
+  // Returns false if the rows are too many, or of a kind that only FindStep can take.
+  bool FetchRows();
+  // The calls below need those rows.
+  bool changes_cells() const;
+  const pb::SummaryFacts& facts() const { return facts_; }
+  // The new cells include all that stay of the `folded` files. Returns nothing if the cells are too many.
+  std::optional<Cells> FindCells(const std::vector<catalog::pb::DataFile>& kept,
+                                 const std::vector<catalog::pb::DataFile>& folded) const;
+
+ private:
+  Held ShareRows(const std::string& condition, const Columns& columns) const;
+  bool AddRowsOfValues(catalog::ColumnId counted, const std::vector<Held>& measured, std::vector<std::string>& sources,
+                       std::vector<Held>& read);
+  // Returns a condition for the cells that those rows are in, which is empty if there are none.
+  std::string CellsOf(const Held& rows, const char* condition) const;
+  Held FetchCells(const std::string& touched, const std::vector<catalog::pb::DataFile>& kept,
+                  const std::vector<catalog::pb::DataFile>& folded) const;
+  std::optional<Probe> WithoutDoubts(const Probe& netted, const std::string& touched) const;
+  Probe InLayout(Probe cells, const std::string& condition) const;
+
+  const StepBasis& basis_;
+  const SummaryTarget& target_ = basis_.target;
+  const pb::Summary& summary_ = basis_.from.summary;
+  const Netting netting_{target_, summary_, basis_.look_ups};
+  pb::SummaryFacts facts_;
+  Held changed_;
+  Held rows_;  // They are as Netting takes them.
+};
+
+}  // namespace varve::sql

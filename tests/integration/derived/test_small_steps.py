@@ -1,0 +1,94 @@
+"""Small steps subtract and add. The cells here have few rows, so that they often empty, turn NULL or lose an extreme."""
+
+import os
+import random
+
+import pytest
+
+from tests.support.metrics import count
+from tests.support.summaries import checked
+
+ROWS = 60_000
+STAR = """sales LEFT JOIN items USING (item) LEFT JOIN days USING (day) LEFT JOIN cards USING (card)"""
+INNER = "sales JOIN items USING (item) JOIN days USING (day)"
+SUMMARIES = {
+    "total": "SELECT sum(amount), max(price), count(refund) FROM sales",
+    "keys_alone": "SELECT day, shop, till FROM sales GROUP BY ALL",
+    "zero_sums": "SELECT day, shop, till, sum(refund), sum(amount - price), sum(price) FROM sales GROUP BY ALL",
+    "extremes": f"SELECT week, shop, aisle, min(price), max(price), min(till), max(weight) FROM {STAR} GROUP BY ALL",
+    "baskets": f"SELECT week, shop, aisle, count(DISTINCT basket), count(*), sum(weight) FROM {INNER} GROUP BY ALL",
+    "two_counts": f"SELECT week, aisle, count(DISTINCT basket), count(DISTINCT voucher) FROM {INNER} GROUP BY ALL",
+    "hours": f"SELECT date_trunc('hour', sold_at), tier, amount > 0, sum(amount) FROM {STAR} GROUP BY ALL",
+    "sets": f"SELECT week, tier, shop, distinct_set(voucher), count(amount) FROM {STAR} GROUP BY ALL",
+}
+ACROSS_CELLS = [
+    f"SELECT aisle, count(DISTINCT basket) FROM {INNER} GROUP BY ALL",
+    f"SELECT tier, count(DISTINCT voucher) FROM {STAR} GROUP BY ALL",
+]
+OF_CELLS = [query.replace("distinct_set(", "count(DISTINCT ") for query in SUMMARIES.values()]
+# Each is a digest of all groups, so that one wrong cell shows.
+QUERIES = [f"SELECT count(*), sum(hash(c)) FROM ({query}) c" for query in OF_CELLS + ACROSS_CELLS]
+
+
+def lines(first, end, salt=0):
+    """The weights are sums of halves, which add up alike in any order."""
+    return f"""SELECT n AS line, nullif(b, 7) AS basket, day, day + to_hours(b % 3) AS sold_at,
+          nullif(hash(-b) % 150, 0)::int AS shop, 't' || b % 2 AS till, nullif(hash(n, 1) % 520, 1)::int AS item,
+          'c' || hash(b, 2) % 310 AS card, CASE WHEN n % 5 = 0 THEN n // 20 END AS voucher,
+          (hash(n, 3, {salt}) % 5)::int - 2 AS amount, (hash(n, 4, {salt}) % 9)::int::decimal(8, 2) AS price,
+          CASE WHEN hash(n, 5, {salt}) % 9 < 2 THEN (n % 3)::int - 1 END AS refund, (n % 11 / 2)::double AS weight
+        FROM (SELECT n, n // 4 AS b, DATE '2026-01-01' + (hash(b) % 72)::int AS day FROM range({first}, {end}) r(n))"""
+
+
+def random_write(rng):
+    line, day = rng.randrange(ROWS), f"DATE '2026-01-01' + {rng.randrange(72)}"
+    few = rng.choice([
+        f"line % 997 = {line % 997}",
+        f"basket = {line // 4}",
+        f"shop = {rng.randrange(150)} AND day = {day}",
+        f"item = {rng.randrange(520)}",
+    ])  # fmt: skip
+    change = rng.choice([
+        "amount = 0", "refund = NULL", "refund = 1", "price = price + 1", "weight = 9", "voucher = 3", "till = NULL",
+        f"item = {rng.randrange(520)}", f"basket = {line // 4}", "day = day + 1", "line = line",
+    ])  # fmt: skip
+    return rng.choice([
+        f"DELETE FROM sales WHERE {few}",
+        f"UPDATE sales SET {change} WHERE {few}",
+        f"UPDATE sales SET {change} WHERE {few}",
+        f"INSERT INTO sales {lines(line * 2 + 1, line * 2 + 12)}",
+        f"INSERT INTO sales FROM sales WHERE {few}",
+        f"""MERGE INTO sales t USING ({lines(line, line + 30, salt=line)}) s ON t.line = s.line
+            WHEN MATCHED AND s.amount = 2 THEN DELETE WHEN MATCHED THEN UPDATE WHEN NOT MATCHED THEN INSERT""",
+        f"UPDATE items SET aisle = {rng.choice([rng.randrange(14), 'NULL'])} WHERE item % 260 = {rng.randrange(260)}",
+        f"UPDATE items SET aisle = {rng.randrange(12)} WHERE item = {rng.randrange(8)}",
+        f"DELETE FROM items WHERE item = {rng.randrange(500)}",
+        "UPDATE items SET aisle = (aisle + 1) % 14",
+        f"UPDATE days SET week = {rng.randrange(10)} WHERE day = {day}",
+        f"UPDATE cards SET tier = {rng.randrange(8)} WHERE card = 'c{rng.randrange(300)}'",
+    ])  # fmt: skip
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("VARVE_SUMMARY_SEEDS", "2"))))
+def test_netted_cells_are_those_of_the_rows(make_cluster, seed):
+    cluster, rng = make_cluster(workers=2, dialect="duckdb"), random.Random(seed)
+    with cluster.connect(options="-c result_reuse=off") as db:
+        db.execute(f"""CREATE TABLE sales AS {lines(0, ROWS)};
+            CREATE TABLE items AS SELECT n::int AS item, n % 12 AS aisle FROM range(500) r(n);
+            CREATE TABLE cards AS SELECT 'c' || n AS card, n % 8 AS tier FROM range(300) r(n);
+            CREATE TABLE days AS SELECT DATE '2026-01-01' + n::int AS day, n // 7 AS week FROM range(70) r(n)""")
+        # Summaries serve only if they have far fewer cells than the table has rows.
+        db.execute(f"INSERT INTO sales (line) SELECT NULL FROM range({2 * ROWS})")
+        for name, query in SUMMARIES.items():
+            db.execute(f"CREATE SUMMARY {name} AS {query}")
+        db.execute("OPTIMIZE sales")
+        served = set()
+        for _ in range(25):
+            write = random_write(rng)
+            db.execute(write)
+            for query in QUERIES:
+                served |= checked(db, query)
+        assert served == set(SUMMARIES)
+        assert count(cluster, "summary_small_steps") > 0.8 * count(cluster, "summary_steps")
+        assert 0 < count(cluster, "summary_doubts") < count(cluster, "summary_small_steps")
+        assert not any("without a state" in node.log() for node in cluster.nodes("coordinator"))
