@@ -60,10 +60,13 @@ std::shared_ptr<void> StatePreparer::Prepare(Transaction& work, std::optional<In
     const Outdated outdated = work.LacksStates() ? OutdatedBy(work) : Outdated();
     if (outdated.empty() || services_.meta.IsStoreFull() || ReadyWorkers(services_, catalog::kDefaultWarehouse).empty())
       return nullptr;
-    work.Bring({}, 0);
     const Deadline limit(cancel, Now() + (deadline ? std::min(kLongestWait, (*deadline - Now()) / 2) : kLongestWait));
     turn = AwaitTurn(outdated, limit.cancel());
-    if (turn) Step(work, outdated, limit.cancel());
+    if (turn) {
+      Step(work, outdated, limit.cancel());
+    } else {
+      work.Bring({}, 0);
+    }
   } catch (...) {
     NoteMiss(CurrentError());
   }
@@ -132,6 +135,9 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
   write.set_base_version(work.version());
   *write.mutable_operations() = work.operations();
   const auto staged = catalog::WithUncommitted(newest, write);
+  // A write steps only once. But one that has already lost a race, as against a compaction, has left above, and may
+  // step at its next try.
+  work.Bring({}, 0);
 
   std::mutex mutex;
   std::vector<catalog::pb::DerivedPart> states;

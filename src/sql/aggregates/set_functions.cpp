@@ -121,6 +121,38 @@ AggregateFunction DistinctSetOf(const duckdb::vector<LogicalType>& arguments) {
   return Over(arguments, kDistinctSet, LogicalType::BLOB, GiveSets);
 }
 
+void ChangeSets(duckdb::DataChunk& arguments, duckdb::ExpressionState& /*state*/, Vector& result) {
+  arguments.Flatten();
+  const auto is_null = [&](size_t argument, size_t row) { return FlatVector::IsNull(arguments.data[argument], row); };
+  const auto members_of = [&](size_t argument, size_t row) {
+    std::vector<int64_t> members;
+    const duckdb::string_t& bytes = FlatVector::GetData<duckdb::string_t>(arguments.data[argument])[row];
+    if (!is_null(argument, row))
+      StoredSet({bytes.GetData(), bytes.GetSize()}).List([&](auto some) { members.append_range(some); });
+    return members;
+  };
+  auto* sets = FlatVector::GetData<duckdb::string_t>(result);
+  for (size_t row = 0; row < arguments.size(); ++row) {
+    if (!is_null(0, row) && is_null(1, row) && is_null(2, row)) {
+      sets[row] =
+          duckdb::StringVector::AddStringOrBlob(result, FlatVector::GetData<duckdb::string_t>(arguments.data[0])[row]);
+      continue;
+    }
+    std::vector<int64_t> staying;
+    std::ranges::set_difference(members_of(0, row), members_of(1, row), std::back_inserter(staying));
+    std::vector<int64_t> members;
+    std::ranges::set_union(staying, members_of(2, row), std::back_inserter(members));
+    // Damaged bytes may list members out of order.
+    if (std::ranges::adjacent_find(members, std::greater_equal()) != members.end())
+      throw duckdb::InvalidInputException("the members of a set do not ascend");
+    std::string bytes;
+    if (!members.empty()) WriteStoredSet(members, bytes);
+    sets[row] = duckdb::StringVector::AddStringOrBlob(result, bytes);
+    FlatVector::SetNull(result, row, members.empty());
+  }
+  if (arguments.size() == 1) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+}
+
 }  // namespace
 
 void RegisterSetFunctions(duckdb::ExtensionLoader& loader) {
@@ -134,6 +166,11 @@ void RegisterSetFunctions(duckdb::ExtensionLoader& loader) {
   }
   loader.RegisterFunction(sets);
   loader.RegisterFunction(counts);
+  duckdb::ScalarFunction changed(kChangedSet, {LogicalType::BLOB, LogicalType::BLOB, LogicalType::BLOB},
+                                 LogicalType::BLOB, ChangeSets);
+  changed.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+  duckdb::BaseScalarFunction::SetReturnsError(changed);
+  loader.RegisterFunction(changed);
 }
 
 bool CanHaveSets(const LogicalType& type) {

@@ -13,6 +13,9 @@ inline constexpr const char* kDistinctSet = "distinct_set";
 // varve_count_members(DISTINCT x, set) gives that set's size. It is split and run like count(DISTINCT x), so that rows
 // cost it no more. The members must lie within the statistics of x.
 inline constexpr const char* kCountMembers = "varve_count_members";
+// varve_changed_set(set, lost, gained) is no aggregate. It takes the second set's members out, and then adds the
+// third's.
+inline constexpr const char* kChangedSet = "varve_changed_set";
 
 void RegisterSetFunctions(duckdb::ExtensionLoader& loader);
 

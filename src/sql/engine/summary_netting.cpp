@@ -59,17 +59,20 @@ struct NettingTexts {
     proofs_of_rows.push_back(stays);
   }
 
-  void AddMeasure(const Measure& measure, bool may_be_null) {
+  // `is_doubted` says that a sum may be NULL, or that a set lacks the rows of its lost values.
+  void AddMeasure(const Measure& measure, bool is_doubted) {
     const std::string name = TextOfColumn(FieldOf(measure));
     const std::string counts = measure.kind() == Measure::DISTINCT_COUNT
                                    ? fmt::format("role IN ({}, {})", measure.column_ids(0), Netting::kWholeRole)
+                               : measure.kind() == Measure::DISTINCT_SET
+                                   ? fmt::format("role <= 0 OR (is_after AND role = {})", measure.column_ids(0))
                                    : "role <= 0";
     of_rows.push_back(fmt::format("({} FILTER ({}))::{} AS {}", CallOf(measure), counts, measure.type(), name));
     of_cells.push_back(name);
-    results.push_back(fmt::format("({})::{} AS {}", ResultOf(measure, name, may_be_null), measure.type(), name));
+    results.push_back(fmt::format("({})::{} AS {}", ResultOf(measure, name, is_doubted), measure.type(), name));
   }
 
-  std::string ResultOf(const Measure& measure, const std::string& name, bool may_be_null) {
+  std::string ResultOf(const Measure& measure, const std::string& name, bool is_doubted) {
     const bool is_float = embedded::ParseType(measure.type()).IsFloating();
     if (measure.kind() == Measure::MIN || measure.kind() == Measure::MAX) {
       const char* function = measure.kind() == Measure::MIN ? "min" : "max";
@@ -83,9 +86,13 @@ struct NettingTexts {
       return Over(function, name, kStaying);
     }
     if (measure.kind() == Measure::DISTINCT_SET) {
-      doubts.push_back(fmt::format("{} AND {} IS DISTINCT FROM {}", Has(name, kBefore), Over("min", name, kBefore),
-                                   Over("min", name, kAfter)));
-      return Over(kDistinctSet, name, kStaying);
+      // Each side has one share, so `min` only picks it.
+      const std::string lost = Over("min", name, kBefore);
+      const std::string gained = Over("min", name, kAfter);
+      std::string set = fmt::format("{}({}, {}, {})", kChangedSet, Over(kDistinctSet, name, kOld), lost, gained);
+      if (is_doubted) doubts.push_back(fmt::format("{0} IS NOT NULL AND {0} IS DISTINCT FROM {1}", lost, gained));
+      proofs_of_rows.push_back(set + " IS NOT NULL");
+      return set;
     }
     if (is_float) {
       doubts.push_back(Has(name, kBefore));
@@ -93,7 +100,7 @@ struct NettingTexts {
     }
     std::string net = fmt::format("sum(CASE WHEN {0} THEN -{1} ELSE {1} END)", kBefore, name);
     proofs_of_rows.push_back(net + " <> 0");
-    if (measure.kind() == Measure::SUM && may_be_null)
+    if (measure.kind() == Measure::SUM && is_doubted)
       doubts.push_back(fmt::format("{} AND NOT {} AND {} = 0", Has(name, kBefore), Has(name, kAfter), net));
     return net;
   }
@@ -168,7 +175,8 @@ std::vector<std::string> Netting::ClassTexts() const {
   return whole;
 }
 
-bool Netting::MayBeNull(const Measure& measure) const {
+bool Netting::IsDoubted(const Measure& measure) const {
+  if (measure.kind() == Measure::DISTINCT_SET) return doubted_sets_.contains(measure.column_ids(0));
   if (measure.column_ids_size() != 1 || measure.argument() != TextOfColumn(measure.column_ids(0))) return true;
   const catalog::pb::ColumnStats stats = target_.table().Summarize(measure.column_ids(0));
   return !stats.has_null_count() || stats.null_count() > 0;
@@ -191,7 +199,7 @@ Probe Netting::Net(const HeldRows& rows, const Held& cells) const {
       texts.AddMember(key);
     }
   }
-  for (const Measure& measure : summary_.measures()) texts.AddMeasure(measure, MayBeNull(measure));
+  for (const Measure& measure : summary_.measures()) texts.AddMeasure(measure, IsDoubted(measure));
 
   Probe query{.held = {WithClasses(rows)}};
   std::string shares = fmt::format("SELECT {} FROM {} GROUP BY {}", fmt::join(texts.of_rows, ", "),

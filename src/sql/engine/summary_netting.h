@@ -8,8 +8,9 @@ namespace varve::sql {
 //
 // Beside the summary's own columns, each of those rows has these two:
 //   is_after   Whether it counts as the target has it, or else as the state had it.
-//   role       kMeasuredRole, kWholeRole, or the ID of a column for whose distinct counts alone it is there. Such rows
-//              must come with all rows of their value, on either side.
+//   role       kMeasuredRole, kWholeRole, or the ID of a column for whose distinct count or set alone it is there.
+//              A count needs all rows of each value on both sides. A set needs those of its lost values as they are
+//              now.
 class Netting {
  public:
   // The row is lost or gained. It counts for all measures but distinct counts.
@@ -20,6 +21,9 @@ class Netting {
   // The references must outlive this.
   Netting(const SummaryTarget& target, const pb::Summary& summary, const std::deque<LookUpChange>& look_ups)
       : target_(target), summary_(summary), look_ups_(look_ups) {}
+
+  // Says that the rows lack what the column's sets need.
+  void DoubtSetsOf(catalog::ColumnId column) { doubted_sets_.insert(column); }
 
   // Lists further columns that the rows and the cells must have, each after a comma. They are computed from `facts`.
   std::string CodesText() const;
@@ -34,11 +38,12 @@ class Netting {
   // Appends a column for each look-up, which tells its classes apart.
   Held WithClasses(const HeldRows& rows) const;
   std::vector<std::string> ClassTexts() const;
-  bool MayBeNull(const Measure& measure) const;
+  bool IsDoubted(const Measure& measure) const;
 
   const SummaryTarget& target_;
   const pb::Summary& summary_;
   const std::deque<LookUpChange>& look_ups_;
+  Columns doubted_sets_;
 };
 
 }  // namespace varve::sql

@@ -34,6 +34,26 @@ std::string RoleText(const std::string& is_after, int64_t role) {
   return fmt::format("{} AS is_after, {}::BIGINT AS role", is_after, role);
 }
 
+Columns With(Columns columns, ColumnId more) {
+  columns.insert(more);
+  return columns;
+}
+
+StepBasis::Among Having(const Measure& measure) {
+  return [&measure](const StepBasis&, const pb::Summary& summary) { return HasMeasure(summary, measure); };
+}
+
+// Gives those columns of the changed rows, and how many such rows the table has `gained`. So rows that differ only in
+// other columns cancel out.
+std::string GainsText(const SummaryTarget& target, const HeldRows& changed, const Columns& columns) {
+  std::string compared = TextOfColumn(catalog::kLoadedVersionColumn) + ListOf(columns);
+  for (const ColumnId column : columns) {
+    if (kernels::HasLookalikes(target.TypeOf(column))) compared += fmt::format(", {}::VARCHAR", TextOfColumn(column));
+  }
+  return fmt::format("SELECT sum(sign)::BIGINT AS gained{} FROM {} GROUP BY {}", ListOf(columns), changed.Text(),
+                     compared);
+}
+
 }  // namespace
 
 Held SmallStep::ShareRows(const std::string& condition, const Columns& columns) const {
@@ -60,87 +80,89 @@ bool SmallStep::FetchRows() {
       (!basis_.changed.text.empty() && !basis_.moved.empty()))
     return false;
 
-  Probe all;
-  Texts sources;
-  const auto add_rows = [&](const char* is_after) {
-    sources.push_back(fmt::format("SELECT {}{} FROM {}", RoleText(is_after, Netting::kMeasuredRole), ListOf(own),
-                                  all.held.back()->Text()));
-  };
   if (!basis_.tail.empty()) {
-    if (!all.held.emplace_back(ShareRows(basis_.tail, basis_.ColumnsOfRound()))) return false;
-    add_rows("true");
+    const Held tail = read_.emplace_back(ShareRows(basis_.tail, basis_.ColumnsOfRound()));
+    if (!tail) return false;
+    AddSource("true", Netting::kMeasuredRole, own, tail->Text());
   }
   if (!basis_.moved.empty()) {
     const std::string condition = fmt::format("{} AND NOT {}", basis_.moved, TailText(basis_.name()));
-    if (!all.held.emplace_back(ShareRows(condition, basis_.ColumnsOfRound(&StepBasis::LooksUpMoved)))) return false;
-    add_rows("false");
-    add_rows("true");
+    moved_ = read_.emplace_back(ShareRows(condition, basis_.ColumnsOfRound(&StepBasis::LooksUpMoved)));
+    if (!moved_) return false;
+    for (const char* is_after : {"false", "true"}) AddSource(is_after, Netting::kMeasuredRole, own, moved_->Text());
   }
   if (!basis_.changed.text.empty()) {
-    changed_ = all.held.emplace_back(target_.Share(basis_.changed, kMostRows));
+    changed_ = read_.emplace_back(target_.Share(basis_.changed, kMostRows));
     if (!changed_) return false;
-    // Rows that differ only in the columns of other summaries cancel out.
-    std::string compared = TextOfColumn(catalog::kLoadedVersionColumn) + ListOf(own);
-    for (const ColumnId column : own) {
-      if (kernels::HasLookalikes(target_.TypeOf(column)))
-        compared += fmt::format(", {}::VARCHAR", TextOfColumn(column));
-    }
-    sources.push_back(
-        fmt::format("SELECT {0}{1} FROM (SELECT gained, unnest(range(abs(gained))){1} FROM "
-                    "(SELECT sum(sign)::BIGINT AS gained{1} FROM {2} GROUP BY {3}))",
-                    RoleText("gained > 0", Netting::kMeasuredRole), ListOf(own), changed_->Text(), compared));
+    AddSource("gained > 0", Netting::kMeasuredRole, own,
+              fmt::format("(SELECT *, unnest(range(abs(gained))) FROM ({}))", GainsText(target_, *changed_, own)));
   }
-  if (sources.empty()) return true;
-  const auto hold_all = [&] {
-    all.text =
-        fmt::format("SELECT *{} FROM ({}) AS facts", netting_.CodesText(), fmt::join(sources, " UNION ALL BY NAME "));
-    rows_ = target_.Hold(all);
-  };
-  const std::vector<ColumnId> counted_columns = CountedColumns(summary_);
+  if (sources_.empty()) return true;
   // A change of other columns must not cost this summary the search for its counted values.
-  if (counted_columns.empty() || (changed_ && basis_.tail.empty())) hold_all();
-  if (counted_columns.empty() || (rows_ && !changes_cells())) return true;
+  if (changed_ && basis_.tail.empty()) HoldSources();
+  if (rows_ && !changes_cells()) return true;
 
-  const std::vector<Held> measured = all.held;
-  for (const ColumnId counted : counted_columns) {
-    if (!AddRowsOfValues(counted, measured, sources, all.held)) return false;
+  const std::vector<Held> measured = read_;
+  for (const Measure& measure : summary_.measures()) {
+    if (measure.kind() == Measure::DISTINCT_SET && (changed_ || moved_)) AddRowsForSet(measure);
+    if (measure.kind() == Measure::DISTINCT_COUNT && !AddRowsForCount(measure, measured)) return false;
   }
-  hold_all();
+  if (!rows_ || read_.size() > measured.size()) HoldSources();
   return true;
 }
 
-// A distinct count can be netted only over all rows of the values that the `measured` rows have.
-bool SmallStep::AddRowsOfValues(ColumnId counted, const std::vector<Held>& measured, Texts& sources,
-                                std::vector<Held>& read) {
-  const auto values_of = [&](const Held& rows) {
-    return fmt::format("SELECT {} FROM {}", ValueOf(counted), rows->Text());
-  };
-  const auto is_counting = [&](const StepBasis&, const pb::Summary& other) {
-    return std::ranges::contains(CountedColumns(other), counted);
-  };
-  SpreadSearch search(target_, counted, facts_.enclosing_id());
-  Probe query = search.HasValueAmong(
-      {.text = fmt::to_string(fmt::join(measured | std::views::transform(values_of), " UNION ALL ")),
-       .held = measured});
-  if (!query.text.empty()) {
-    Columns shared = basis_.KeysOfRound(is_counting);
-    shared.insert(counted);
-    query.text = fmt::format("SELECT {} AS is_new{} FROM {} WHERE {}", TailText(basis_.name()), ListOf(shared),
-                             FactsText(target_.definition()), query.text);
-    const Held rows = read.emplace_back(target_.Share(query, kMostRowsOfValues));
-    if (!rows) return false;
-    search.SearchIn(basis_.OpenSpreadTexts(counted), rows);
+void SmallStep::AddSource(const std::string& is_after, int64_t role, const Columns& columns, const std::string& from) {
+  sources_.push_back(fmt::format("SELECT {}{} FROM {}", RoleText(is_after, role), ListOf(columns), from));
+}
 
-    Columns own = KeysOf(summary_);
-    own.insert(counted);
-    std::string before = fmt::format("SELECT 1 AS times{} FROM {} WHERE NOT is_new", ListOf(own), rows->Text());
-    if (changed_) before += fmt::format(" UNION ALL SELECT -sign{} FROM {}", ListOf(own), changed_->Text());
-    sources.push_back(fmt::format("SELECT {}{} FROM {}", RoleText("true", counted), ListOf(own), rows->Text()));
-    sources.push_back(fmt::format("SELECT {}{} FROM ({}) GROUP BY {} HAVING sum(times) > 0", RoleText("false", counted),
-                                  ListOf(own), before, ListOf(own).substr(2)));
-  }
+void SmallStep::HoldSources() {
+  rows_ = target_.Hold({.text = fmt::format("SELECT *{} FROM ({}) AS facts", netting_.CodesText(),
+                                            fmt::join(sources_, " UNION ALL BY NAME ")),
+                        .held = read_});
+}
+
+Held SmallStep::ShareRowsOfValues(const Measure& measure, const Probe& values) const {
+  const ColumnId column = measure.column_ids(0);
+  Probe query = SpreadSearch(target_, column, 0).HasValueAmong(values);
+  query.text = fmt::format("SELECT {} AS is_new{} FROM {} WHERE {}", TailText(basis_.name()),
+                           ListOf(With(basis_.KeysOfRound(Having(measure)), column)), FactsText(target_.definition()),
+                           query.text.empty() ? "false" : query.text);
+  return target_.Share(query, kMostRowsOfValues);
+}
+
+bool SmallStep::AddRowsForCount(const Measure& count, const std::vector<Held>& measured) {
+  const ColumnId counted = count.column_ids(0);
+  const auto values = measured | std::views::transform([&](const Held& rows) {
+                        return fmt::format("SELECT {} FROM {}", ValueOf(counted), rows->Text());
+                      });
+  const Held rows = read_.emplace_back(
+      ShareRowsOfValues(count, {.text = fmt::to_string(fmt::join(values, " UNION ALL ")), .held = measured}));
+  if (!rows) return false;
+  SpreadSearch search(target_, counted, facts_.enclosing_id());
+  search.SearchIn(basis_.OpenSpreadTexts(counted), rows);
   search.AddTo(summary_, facts_);
+
+  const Columns own = With(KeysOf(summary_), counted);
+  const std::string list = ListOf(own).substr(2);
+  std::string before = fmt::format("SELECT 1 AS times, {} FROM {} WHERE NOT is_new", list, rows->Text());
+  if (changed_) before += fmt::format(" UNION ALL SELECT -sign, {} FROM {}", list, changed_->Text());
+  AddSource("true", counted, own, rows->Text());
+  AddSource("false", counted, own, fmt::format("({}) GROUP BY {} HAVING sum(times) > 0", before, list));
   return true;
+}
+
+// A value stays in a cell's set if the cell has another row with it.
+void SmallStep::AddRowsForSet(const Measure& set) {
+  const ColumnId column = set.column_ids(0);
+  // A changed row that keeps its keys and its value is such a row itself.
+  const std::string lost =
+      moved_ ? moved_->Text()
+             : fmt::format("({}) AS facts WHERE gained < 0",
+                           GainsText(target_, *changed_, With(basis_.KeysOfRound(Having(set)), column)));
+  const Held rows = ShareRowsOfValues(
+      set, {.text = fmt::format("SELECT {} FROM {}", ValueOf(column), lost), .held = {moved_ ? moved_ : changed_}});
+  if (!rows) return netting_.DoubtSetsOf(column);
+  AddSource("true", column, With(KeysOf(summary_), column), read_.emplace_back(rows)->Text());
 }
 
 std::string SmallStep::CellsOf(const Held& rows, const char* condition) const {

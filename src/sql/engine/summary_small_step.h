@@ -31,8 +31,13 @@ class SmallStep {
 
  private:
   Held ShareRows(const std::string& condition, const Columns& columns) const;
-  bool AddRowsOfValues(catalog::ColumnId counted, const std::vector<Held>& measured, std::vector<std::string>& sources,
-                       std::vector<Held>& read);
+  // Returns all rows that have one of the query's values, with `is_new` for those of the tail and the keys of the
+  // round's summaries that have that measure. It is null if they are too many.
+  Held ShareRowsOfValues(const Measure& measure, const Probe& values) const;
+  bool AddRowsForCount(const Measure& count, const std::vector<Held>& measured);
+  void AddRowsForSet(const Measure& set);
+  void AddSource(const std::string& is_after, int64_t role, const Columns& columns, const std::string& from);
+  void HoldSources();
   // Returns a condition for the cells that those rows are in, which is empty if there are none.
   std::string CellsOf(const Held& rows, const char* condition) const;
   Held FetchCells(const std::string& touched, const std::vector<catalog::pb::DataFile>& kept,
@@ -43,9 +48,12 @@ class SmallStep {
   const StepBasis& basis_;
   const SummaryTarget& target_ = basis_.target;
   const pb::Summary& summary_ = basis_.from.summary;
-  const Netting netting_{target_, summary_, basis_.look_ups};
+  Netting netting_{target_, summary_, basis_.look_ups};
   pb::SummaryFacts facts_;
   Held changed_;
+  Held moved_;
+  std::vector<std::string> sources_;  // These queries give `rows_` together, and read `read_`.
+  std::vector<Held> read_;
   Held rows_;  // They are as Netting takes them.
 };
 

@@ -1,4 +1,4 @@
-"""Small steps subtract and add. The cells here have few rows, so that they often empty, turn NULL or lose an extreme."""
+"""Small steps subtract and add. Cells have few rows here, so they often empty, turn NULL or lose an extreme."""
 
 import os
 import random
@@ -10,24 +10,29 @@ from tests.support.summaries import checked
 
 ROWS = 60_000
 STAR = """sales LEFT JOIN items USING (item) LEFT JOIN days USING (day) LEFT JOIN cards USING (card)"""
-INNER = "sales JOIN items USING (item) JOIN days USING (day)"
 SUMMARIES = {
     "total": "SELECT sum(amount), max(price), count(refund) FROM sales",
     "keys_alone": "SELECT day, shop, till FROM sales GROUP BY ALL",
     "zero_sums": "SELECT day, shop, till, sum(refund), sum(amount - price), sum(price) FROM sales GROUP BY ALL",
     "extremes": f"SELECT week, shop, aisle, min(price), max(price), min(till), max(weight) FROM {STAR} GROUP BY ALL",
-    "baskets": f"SELECT week, shop, aisle, count(DISTINCT basket), count(*), sum(weight) FROM {INNER} GROUP BY ALL",
-    "two_counts": f"SELECT week, aisle, count(DISTINCT basket), count(DISTINCT voucher) FROM {INNER} GROUP BY ALL",
+    "baskets": f"SELECT week, shop, aisle, count(DISTINCT basket), count(*), sum(weight) FROM {STAR} GROUP BY ALL",
+    "two_counts": f"SELECT day, aisle, count(DISTINCT basket), count(DISTINCT voucher) FROM {STAR} GROUP BY ALL",
     "hours": f"SELECT date_trunc('hour', sold_at), tier, amount > 0, sum(amount) FROM {STAR} GROUP BY ALL",
     "sets": f"SELECT week, tier, shop, distinct_set(voucher), count(amount) FROM {STAR} GROUP BY ALL",
+    "only_sets": f"SELECT aisle, till, distinct_set(basket), distinct_set(shop) FROM {STAR} GROUP BY ALL",
 }
-ACROSS_CELLS = [
-    f"SELECT aisle, count(DISTINCT basket) FROM {INNER} GROUP BY ALL",
-    f"SELECT tier, count(DISTINCT voucher) FROM {STAR} GROUP BY ALL",
-]
-OF_CELLS = [query.replace("distinct_set(", "count(DISTINCT ") for query in SUMMARIES.values()]
-# Each is a digest of all groups, so that one wrong cell shows.
-QUERIES = [f"SELECT count(*), sum(hash(c)) FROM ({query}) c" for query in OF_CELLS + ACROSS_CELLS]
+
+
+def queries(rng):
+    """Each is a digest of all groups, so that one wrong cell shows. Counts add up only within one aisle."""
+    across_cells = [
+        f"SELECT count(DISTINCT basket) FROM {STAR} GROUP BY ALL",
+        f"SELECT tier, distinct_set(voucher) FROM {STAR} GROUP BY ALL",
+    ]
+    for query in [*SUMMARIES.values(), *across_cells]:
+        fixes = [f"WHERE aisle = {aisle}" for aisle in rng.sample(range(12), 3)] if "DISTINCT" in query else [""]
+        text = " UNION ALL ".join(query.replace("GROUP BY", f"{fix} GROUP BY") for fix in fixes)
+        yield f"SELECT count(*), sum(hash(c)) FROM ({text.replace('distinct_set(', 'count(DISTINCT ')}) c"
 
 
 def lines(first, end, salt=0):
@@ -86,7 +91,7 @@ def test_netted_cells_are_those_of_the_rows(make_cluster, seed):
         for _ in range(25):
             write = random_write(rng)
             db.execute(write)
-            for query in QUERIES:
+            for query in queries(rng):
                 served |= checked(db, query)
         assert served == set(SUMMARIES)
         assert count(cluster, "summary_small_steps") > 0.8 * count(cluster, "summary_steps")
