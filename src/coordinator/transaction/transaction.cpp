@@ -262,6 +262,10 @@ std::string Transaction::SerializedOperations() const {
   return bare.SerializeAsString();
 }
 
+bool Transaction::LacksStates() const {
+  return !prepared_ || (!prepared_->states.empty() && prepared_->operations != SerializedOperations());
+}
+
 void Transaction::Bring(std::vector<catalog::pb::DerivedPart> states, catalog::Version prepared_at) {
   const bool has_any = !states.empty();
   prepared_ = {std::move(states), prepared_at, has_any ? SerializedOperations() : ""};

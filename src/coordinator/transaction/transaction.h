@@ -101,8 +101,10 @@ class Transaction {
   // again.
   void Rebase(std::shared_ptr<catalog::Snapshot> base);
 
-  // Whether no states of summaries have been prepared for it yet, nor has that been tried.
-  bool LacksStates() const { return !prepared_; }
+  // Whether no states of summaries have been prepared for its present operations, nor has that been tried in vain.
+  bool LacksStates() const;
+  // Its tries have waited so long for their states in all.
+  Duration& wait_for_states() { return wait_for_states_; }
   // The commit brings these states, which were prepared for its present operations at that version. After a Rebase it
   // does so only if its operations are the same again.
   void Bring(std::vector<catalog::pb::DerivedPart> states, catalog::Version prepared_at);
@@ -141,6 +143,7 @@ class Transaction {
   std::set<catalog::TableId> dependents_read_;
   std::unique_ptr<meta::Upload> upload_;
   std::optional<Prepared> prepared_;
+  Duration wait_for_states_{};
 };
 
 }  // namespace varve::coordinator

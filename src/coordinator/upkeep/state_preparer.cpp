@@ -1,5 +1,6 @@
 #include "coordinator/upkeep/state_preparer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -60,7 +61,10 @@ std::shared_ptr<void> StatePreparer::Prepare(Transaction& work, std::optional<In
     const Outdated outdated = work.LacksStates() ? OutdatedBy(work) : Outdated();
     if (outdated.empty() || services_.meta.IsStoreFull() || ReadyWorkers(services_, catalog::kDefaultWarehouse).empty())
       return nullptr;
-    const Deadline limit(cancel, Now() + (deadline ? std::min(kLongestWait, (*deadline - Now()) / 2) : kLongestWait));
+    const Instant began = Now();
+    const Duration left = kLongestWait - work.wait_for_states();
+    const absl::Cleanup count_wait = [&] { work.wait_for_states() += Now() - began; };
+    const Deadline limit(cancel, began + (deadline ? std::min(left, (*deadline - began) / 2) : left));
     turn = AwaitTurn(outdated, limit.cancel());
     if (turn) {
       Step(work, outdated, limit.cancel());
@@ -135,8 +139,7 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
   write.set_base_version(work.version());
   *write.mutable_operations() = work.operations();
   const auto staged = catalog::WithUncommitted(newest, write);
-  // A write steps only once. But one that has already lost a race, as against a compaction, has left above, and may
-  // step at its next try.
+  // A write that has already lost a race, as against a compaction, has left above, and steps at its next try.
   work.Bring({}, 0);
 
   std::mutex mutex;
