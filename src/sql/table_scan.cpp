@@ -7,6 +7,7 @@
 #include <duckdb/storage/statistics/base_statistics.hpp>
 #include <duckdb/storage/statistics/node_statistics.hpp>
 
+#include "catalog/files/masked_file.h"
 #include "catalog/stored_places.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
@@ -36,10 +37,20 @@ bool MayBeInfinite(const BaseStatistics& statistics) {
                                                            : reaches_end(duckdb::timestamp_t::infinity().value);
 }
 
+unique_ptr<BaseStatistics> StatisticsOfPositions(const catalog::pb::DataFile& file) {
+  BaseStatistics statistics = BaseStatistics::CreateUnknown(duckdb::LogicalType::BIGINT);
+  duckdb::NumericStats::SetMin(statistics, duckdb::Value::BIGINT(0));
+  duckdb::NumericStats::SetMax(statistics, duckdb::Value::BIGINT(static_cast<int64_t>(catalog::StoredRows(file))));
+  statistics.SetDistinctCount(file.row_count());
+  return statistics.ToUnique();
+}
+
 // The optimiser drops filters and overflow checks on the strength of these, so they hold only what is certain.
 // Bounds are for integers alone: a float's key forgets the sign of zero, and a string's may be cut.
 unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_data, duckdb::column_t index) {
   const auto& data = bind_data->Cast<TableScanData>();
+  if (!data.table && index == HiddenIndex(kRowColumn) && data.scan.files_size() == 1 && !data.scan.driving())
+    return StatisticsOfPositions(data.scan.files(0));
   if (!data.table || duckdb::IsVirtualColumn(index)) return nullptr;
   const catalog::pb::Column& column = data.scan.columns(static_cast<int>(index));
   const duckdb::LogicalType type = embedded::ParseType(column.type());

@@ -18,6 +18,7 @@
 #include "sql/keys/scattered_keys.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/partners/carry_filters.h"
+#include "sql/partners/numbered_values.h"
 #include "sql/prune/implied_ranges.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
@@ -164,6 +165,8 @@ void Execution::ChooseFiles() {
   FindPlacementGroups(*query_.plan);
   WidenScatteredKeySets(*query_.plan);
   PushImpliedRanges(*query_.plan);
+  if (numbering_ != Numbering::kGivenUp)
+    numbering_ = NumberCountedValues(*query_.binder, probes, query_.plan) ? Numbering::kUsed : Numbering::kUnused;
 }
 
 void Execution::Split(Exchange* exchange) {
@@ -254,6 +257,13 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
     } catch (...) {
       workspace_.ThrowIfCanceled();
       const Error error = embedded::CurrentDuckDbError();
+      // The file that numbers its values may be lost or damaged, and belongs to a table that the query does not name.
+      const bool is_of_files = error.code().starts_with("58") || error.code().starts_with("XX");
+      if (numbering_ == Numbering::kUsed && is_of_files && !gave_rows_) {
+        numbering_ = Numbering::kGivenUp;
+        failure_with_derived_files_ = error;
+        continue;
+      }
       if (const auto& derived = workspace_.state().context.derived; derived && derived->GiveUpAfter(error)) {
         failure_with_derived_files_ = error;
         if (!gave_rows_) continue;

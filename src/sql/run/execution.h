@@ -42,6 +42,7 @@ class Execution {
 
  private:
   struct Attempt;
+  enum class Numbering : uint8_t { kUnused, kUsed, kGivenUp };  // See NumberCountedValues.
 
   void ChooseFiles();
   void Split(Exchange* exchange);
@@ -60,6 +61,7 @@ class Execution {
   std::unique_ptr<Attempt> attempt_;
   int restarts_ = 0;
   std::optional<Error> failure_with_derived_files_;
+  Numbering numbering_ = Numbering::kUnused;
   bool reads_derived_files_ = false;
   bool gave_rows_ = false;
   bool explained_ = false;

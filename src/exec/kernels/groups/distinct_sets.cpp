@@ -26,6 +26,7 @@ void DistinctSets::Add(const Batch& batch, const simd::Groups& groups) {
 }
 
 void DistinctSets::AddValues(const Batch& batch, const simd::Groups& groups) {
+  if (call_.filter && taken_.Choose(batch, nullptr) == 0) return;
   const Integers keys = key_.Get(batch);
   const size_t count = taken_.Choose(batch, keys.nulls);
   if (count == 0) return;
