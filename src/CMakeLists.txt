@@ -56,7 +56,8 @@ set_source_files_properties(pgtypes/nested_text.cpp PROPERTIES COMPILE_OPTIONS
 target_link_libraries(varve_exec PRIVATE hwy::hwy hwy::hwy_contrib)
 # Their plain loops are for the compiler to vectorise.
 set_source_files_properties(exec/shuffle/codec.cpp exec/flat/row_order.cpp sql/wire/set_encoding.cpp
-  load/sort/spooled_column.cpp load/sort/column_sorter.cpp load/write/page_encodings.cpp
+  load/sort/spooled_column.cpp load/sort/column_sorter.cpp load/write/column_summary.cpp
+  load/write/page_encodings.cpp
   sql/wire/rice_code.cpp exec/kernels/groups/pair_set.cpp exec/kernels/groups/key_table.cpp
   PROPERTIES COMPILE_OPTIONS -O3 SKIP_PRECOMPILE_HEADERS ON)
 target_link_libraries(varve_cli PUBLIC CLI11::CLI11 ${PQ_LIBRARY})

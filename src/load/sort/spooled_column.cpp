@@ -11,6 +11,7 @@
 #include "load/sort/packed_integers.h"
 #include "load/sort/packed_strings.h"
 #include "load/sort/sort_keys.h"
+#include "load/support/flag_bits.h"
 #include "load/support/value_dictionary.h"
 
 namespace varve::load {
@@ -65,10 +66,10 @@ class Spool : public SpooledColumn {
     // Each NULL takes the value of some other row, so that it widens no range.
     ChunkOf<duckdb::sel_t> sources;  // NOLINT(*-member-init): these two are filled before they are read.
     ChunkOf<uint8_t> is_null;        // NOLINT(*-member-init)
-    const size_t nulls = FindNulls(format, rows, sources, is_null);
+    const size_t nulls = WithWideInstructions([&] { return FindNulls(format, rows, sources, is_null); });
     Put(static_cast<uint16_t>(rows), own.pending);
     Put(static_cast<uint16_t>(nulls), own.pending);
-    if (nulls > 0) PackIntegers<uint8_t>(std::span(is_null).first(rows), own.pending);
+    if (nulls > 0) AppendFlags(std::span(is_null).first(rows), own.pending);
     own.has_nulls |= nulls > 0;
     if (nulls < rows) {
       const bool is_direct = nulls == 0 && !format.sel->IsSet();
@@ -133,12 +134,9 @@ class Spool : public SpooledColumn {
       duckdb::ValidityMask& validity = duckdb::FlatVector::Validity(values);
       validity.Initialize(group.rows);
       const uint8_t* const flags = &is_null_[group.first - window_.first];
-      for (size_t first = 0; first < group.rows; first += 64) {
-        uint64_t nulls = 0;
-        for (size_t bit = 0; bit < std::min<size_t>(64, group.rows - first); ++bit)
-          nulls |= uint64_t{flags[first + bit]} << bit;
-        validity.GetData()[first / 64] = ~nulls;
-      }
+      std::string bits;
+      AppendFlags({flags, group.rows}, bits);
+      std::ranges::transform(bits, reinterpret_cast<char*>(validity.GetData()), std::bit_not<char>());
     }
 
    private:
@@ -163,7 +161,7 @@ class Spool : public SpooledColumn {
           Record record{.first = first, .rows = Take<uint16_t>(in)};
           const size_t nulls = Take<uint16_t>(in);
           record.is_null = std::span(is_null).first(nulls > 0 ? record.rows : 0);
-          if (nulls > 0) UnpackIntegers(in, std::span(is_null).first(record.rows));
+          if (nulls > 0) TakeFlags(in, record.rows, is_null.data());
           if (nulls < record.rows) record.in = in;
           visit(record);
           if (nulls < record.rows) in = record.in;
@@ -181,13 +179,21 @@ class Spool : public SpooledColumn {
 
   static size_t FindNulls(const UnifiedVectorFormat& format, size_t rows, ChunkOf<duckdb::sel_t>& sources,
                           ChunkOf<uint8_t>& is_null) {
-    if (format.validity.AllValid()) return 0;
-    const duckdb::validity_t* const words = format.validity.GetData();
-    size_t nulls = 0;
-    for (size_t row = 0; row < rows; ++row) {
-      const duckdb::sel_t source = sources[row] = format.sel->get_index(row);
-      nulls += is_null[row] = ~(words[source / 64] >> (source % 64)) & 1;
+    const duckdb::sel_t* const chosen = format.sel->data();
+    if (format.validity.AllValid() || (chosen == nullptr && format.validity.CheckAllValid(rows))) return 0;
+    if (chosen != nullptr) {
+      std::copy_n(chosen, rows, sources.begin());
+    } else {
+      std::ranges::iota(sources, 0);
     }
+    const auto* const bytes = reinterpret_cast<const uint8_t*>(format.validity.GetData());
+    uint32_t nulls = 0;
+    for (size_t row = 0; row < rows; ++row) {
+      const uint8_t is_absent = ~(bytes[sources[row] / 8] >> (sources[row] % 8)) & 1;
+      is_null[row] = is_absent;
+      nulls += is_absent;
+    }
+    if (nulls == 0) return 0;
     if (nulls == rows) return nulls;
     const duckdb::sel_t present = sources[std::ranges::find(is_null, 0) - is_null.begin()];
     for (size_t row = 0; row < rows; ++row) sources[row] = is_null[row] != 0 ? present : sources[row];
@@ -305,6 +311,9 @@ class TextSpool final : public Spool {
   }
 
  private:
+  // Rows that are longer still make a group of their own, so they need not be told apart.
+  static constexpr uint32_t kFar = 1 << 30;
+
   struct Texts {
     void Unpack(Record& record) {
       if (record.in == nullptr) {
@@ -356,10 +365,13 @@ class TextSpool final : public Spool {
       share.longest_text = std::max<size_t>(share.longest_text, entry.GetSize());
       share.entry_bytes += sizeof(string_t) + BytesBeside(entry.GetSize());
     }
-    for (size_t row = 0; row < values.rows; ++row) {
-      const int64_t size = values.is_null != nullptr && values.is_null[row] != 0 ? 0 : entries[codes[row]].GetSize();
-      text_bytes[row] = static_cast<int32_t>(std::min<int64_t>(text_bytes[row] + size, INT32_MAX));
-    }
+    WithWideInstructions([&] {
+      ChunkOf<uint32_t> sizes;  // NOLINT(*-member-init): it is filled before it is read.
+      for (size_t row = 0; row < values.rows; ++row) sizes[row] = entries[codes[row]].GetSize();
+      for (size_t row = 0; row < values.rows && values.is_null != nullptr; ++row) sizes[row] *= 1 - values.is_null[row];
+      for (size_t row = 0; row < values.rows; ++row)
+        text_bytes[row] = static_cast<int32_t>(std::min(text_bytes[row] + std::min(sizes[row], kFar), kFar));
+    });
     Put(static_cast<uint16_t>(entries.size()), share.pending);
     PackStrings(entries, share.pending);
     WithWideInstructions([&] { PackIntegers(std::span(codes), share.pending); });
@@ -391,8 +403,10 @@ class TextSpool final : public Spool {
       texts.Unpack(record);
       nulls.Add(record, places);
       const uint32_t* const own_places = &places[record.first];
-      std::fill_n(numbers.begin(), texts.entries.size(), 0);
-      for (size_t row = 0; row < record.rows; ++row) {
+      // An entry is copied only if a row of the window has it.
+      const bool takes_all = window.rows == places.size() && record.in != nullptr;
+      std::fill_n(numbers.begin(), texts.entries.size(), takes_all ? 1 : 0);
+      for (size_t row = 0; row < record.rows && !takes_all; ++row) {
         const bool is_null = !record.is_null.empty() && record.is_null[row] != 0;
         numbers[texts.codes[row]] |= window.SlotOf(own_places[row]) < window.rows && !is_null ? 1 : 0;
       }

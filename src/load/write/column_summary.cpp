@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "base/wide_instructions.h"
 #include "embedded/order_key.h"
 #include "load/support/vector_leaves.h"
 
@@ -24,7 +25,7 @@ uint64_t Mix(uint64_t bits) {
 }
 
 // As InsertElement, which is a call and a store for each value.
-void Note(uint64_t hash, duckdb::HyperLogLog& distinct) {
+[[gnu::always_inline]] inline void Note(uint64_t hash, duckdb::HyperLogLog& distinct) {
   using duckdb::HyperLogLog;
   const int zeros = std::countr_zero(hash >> HyperLogLog::P | uint64_t{1} << HyperLogLog::Q);
   if (zeros >= distinct.GetRegister(hash % HyperLogLog::M)) [[unlikely]]
@@ -104,17 +105,25 @@ void ColumnSummary::WidenTo(duckdb::Vector& values, duckdb::idx_t count) {
   if constexpr (std::is_same_v<T, duckdb::string_t>) {
     // Comparing is slow, and most text columns repeat a few short values.
     std::array<__uint128_t, kRememberedTexts> seen{};
-    seen.fill(~__uint128_t{0});
+    __uint128_t previous = ~__uint128_t{0};
+    seen.fill(previous);
     ForEachValue<T>(values, count, [&](const T& text) {
-      if (!text.IsInlined()) return widen(text, duckdb::Hash(text));
       const auto bits = std::bit_cast<__uint128_t>(text);
+      if (std::exchange(previous, bits) == bits) return;
+      if (!text.IsInlined()) return widen(text, duckdb::Hash(text));
       const uint64_t hash = Mix(Mix(static_cast<uint64_t>(bits)) ^ static_cast<uint64_t>(bits >> 64));
       if (std::exchange(seen[hash % seen.size()], bits) != bits) widen(text, hash);
     });
   } else if constexpr (std::is_integral_v<T>) {
-    ForEachValue<T>(values, count, [&](T value) {
-      min = std::min(min, value);
-      max = std::max(max, value);
+    WithWideInstructions([&] {
+      T least = min;
+      T greatest = max;
+      ForEachValue<T>(values, count, [&](T value) {
+        least = std::min(least, value);
+        greatest = std::max(greatest, value);
+      });
+      min = least;
+      max = greatest;
     });
     if (min == max) {
       Note(Mix(Mix(min)), distinct_);

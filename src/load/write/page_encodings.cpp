@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <limits>
 
 #include "base/wide_instructions.h"
@@ -132,19 +131,5 @@ void AppendDeltas(std::span<const uint64_t> values, std::string& out) { AppendAl
 
 void AppendByteStreams(std::span<const uint32_t> values, std::string& out) { AppendAllByteStreams(values, out); }
 void AppendByteStreams(std::span<const uint64_t> values, std::string& out) { AppendAllByteStreams(values, out); }
-
-void AppendBits(std::span<const uint8_t> values, std::string& out) {
-  // The product has the lowest bits of a word's eight bytes side by side in its highest byte.
-  constexpr uint64_t kGathersBits = 0x0102040810204080;
-  for (size_t first = 0; first < values.size(); first += 8) {
-    uint64_t word = 0;
-    if (first + 8 <= values.size()) {
-      std::memcpy(&word, &values[first], 8);
-    } else {
-      std::memcpy(&word, &values[first], values.size() - first);
-    }
-    out.push_back(static_cast<char>(word * kGathersBits >> 56));
-  }
-}
 
 }  // namespace varve::load

@@ -21,7 +21,4 @@ void AppendDeltas(std::span<const uint64_t> values, std::string& out);
 void AppendByteStreams(std::span<const uint32_t> values, std::string& out);
 void AppendByteStreams(std::span<const uint64_t> values, std::string& out);
 
-// PLAIN for booleans, each of which is 0 or 1.
-void AppendBits(std::span<const uint8_t> values, std::string& out);
-
 }  // namespace varve::load

@@ -5,7 +5,9 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/wide_instructions.h"
 #include "embedded/order_key.h"
+#include "load/support/flag_bits.h"
 #include "load/support/value_dictionary.h"
 #include "load/write/page_encodings.h"
 #include "load/write/parquet_format.h"
@@ -51,7 +53,7 @@ class ChunkEncoder {
   explicit ChunkEncoder(const duckdb::LogicalType& type) : type_(type) {}
 
   EncodedColumn Encode(std::span<const ColumnPiece> pieces) && {
-    Gather(pieces);
+    WithWideInstructions([&] { Gather(pieces); });
     const auto dictionary = MakeDictionary();
     if (dictionary) AddDictionaryPage(dictionary->entries);
     metadata_.data_page_offset = std::ssize(bytes_);
@@ -164,7 +166,7 @@ class ChunkEncoder {
       AppendPlain(values_, page);
       return Encoding::PLAIN;
     } else if constexpr (std::is_same_v<Held, bool>) {
-      AppendBits(values_, page);
+      AppendFlags(values_, page);
       return Encoding::PLAIN;
     } else if constexpr (std::is_floating_point_v<Held>) {
       AppendByteStreams(values_, page);
