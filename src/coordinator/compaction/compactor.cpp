@@ -37,7 +37,7 @@ class BackgroundExchange : public sql::Exchange {
   const std::shared_ptr<const Cancellation> cancel_;
 };
 
-// If so, queries gain by its large merges, and chosen copies are built only after them. A merge that has begun behind
+// If so, queries gain by its merges, and chosen copies are built only after them. A merge that has begun behind
 // the queries stays there, where a busy host never runs it. The catalog says this, so it also holds for a coordinator
 // that has just started.
 bool IsLaidOutForQueries(const catalog::Table& table, const catalog::DerivedFiles& derived) {
@@ -166,7 +166,7 @@ void Compactor::Visit(Merges& merges, const std::shared_ptr<catalog::Snapshot>& 
   const bool is_hurried = is_awaited || is_hurried_(definition.id);
   if (!is_hurried && !unhurried_.MayBegin(services_, definition.id)) return;
   for (MergeTask& task : tasks) {
-    task.plan.set_is_hurried(is_hurried || (serves_queries && is_large(task)));
+    task.plan.set_is_hurried(is_hurried || serves_queries);
     if (merges.HasRoomFor(task)) merges.Add(snapshot, definition, task);
   }
   last_served_ = definition.id;

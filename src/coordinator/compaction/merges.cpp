@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/cancel_scope.h"
+#include "base/in_parallel.h"
 #include "base/metrics.h"
 #include "catalog/files/masked_file.h"
 #include "coordinator/compaction/period_plan.h"
@@ -16,6 +17,7 @@ namespace varve::coordinator {
 namespace {
 
 constexpr size_t kMostWaiters = 1 << 16;
+constexpr size_t kMostCommitsAtOnce = 16;
 
 // The pieces get equal shares of the live rows, so a sort that a fault has interrupted goes on with what is left.
 std::vector<std::optional<Piece>> CutIntoPieces(const MergeTask& task, load::Loader& loader) {
@@ -62,6 +64,7 @@ struct Merges::Job {
   std::optional<Piece> piece;
   std::vector<exec::pb::Written> written;  // There is one for each slice.
   size_t unfinished = 0;
+  Instant began = Now();
   std::exception_ptr error;
   std::optional<Transaction> transaction;
   std::optional<FileNames::Ticket> ticket;
@@ -177,10 +180,16 @@ std::vector<Merges::Ended> Merges::Await(Duration longest) {
   }
   // The workers should not stand idle during the commits.
   StartQueued();
-  return {std::from_range, whole | std::views::transform([&](const auto& job) { return End(*job); })};
+  // Commits that are sent together share a write to the store. But the pieces of one file would only conflict.
+  const auto pieces = std::ranges::stable_partition(whole, [](const auto& job) { return !job->piece; });
+  const size_t others = whole.size() - pieces.size();
+  std::vector<Ended> ended(others);
+  InParallel(others, kMostCommitsAtOnce, [&](size_t job, size_t) { ended[job] = End(*whole[job]); });
+  for (const auto& job : pieces) ended.push_back(End(*job));
+  return ended;
 }
 
-Merges::Ended Merges::End(Job& job) {
+Merges::Ended Merges::End(Job& job) const {
   Ended ended{.table = job.table.id, .name = job.table.name, .sorted_anew = job.task.sorts_anew, .error = job.error};
   if (job.error) return ended;
   MergedFiles merged{.inputs = std::move(job.task.files), .piece = job.piece};
@@ -197,6 +206,12 @@ Merges::Ended Merges::End(Job& job) {
   }
   try {
     ended.version = committer_.Commit(*job.transaction, job.table, merged);
+    if (std::ranges::any_of(merged.inputs, IsLarge)) {
+      const auto rows = merged.outputs | std::views::transform([](const auto& out) { return out.file().row_count(); });
+      spdlog::info("a merge of {} files of {} with {} rows has {} after {} ms", merged.inputs.size(),
+                   catalog::DisplayName(job.table.name), std::ranges::fold_left(rows, uint64_t{0}, std::plus()),
+                   ended.version ? "committed" : "lost a race", (Now() - job.began) / 1ms);
+    }
   } catch (...) {
     ended.error = std::current_exception();
   }

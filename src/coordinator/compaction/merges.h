@@ -22,7 +22,7 @@ namespace varve::coordinator {
 //   for (MergeTask& task : PlanMerges(table, files, effort, workers, merges.BusyFiles())) merges.Add(...);
 //   for (const Merges::Ended& ended : merges.Await(5s)) ...
 //
-// It is for one thread, which also makes the commits, inside Await. So a snapshot that this thread pins and BusyFiles
+// It is for one thread, and commits only inside Await. So a snapshot that this thread pins and BusyFiles
 // always agree: each file of an added merge is either busy, or that merge has ended.
 class Merges {
  public:
@@ -75,7 +75,7 @@ class Merges {
   void StartQueued();
   void Start(Slice slice);
   void Deliver(Reply reply);
-  Ended End(Job& job);
+  Ended End(Job& job) const;
 
   const MergeCommitter committer_;
   sql::Exchange& exchange_;

@@ -203,6 +203,10 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
   sql::pb::SummaryFacts facts;
   const Instant began = Now();
   std::atomic<int64_t> facts_ms = 0;
+  const auto stop_if_dropped = [&] {
+    if (!visit_.services.meta.PinDerived()->sets().contains(set.id))
+      throw Error(sqlstate::kWriteConflict, "the summary was dropped meanwhile");
+  };
   const auto run_jobs = [&](size_t count, const auto& job) {
     InParallel(count, width, [&](size_t number, size_t) {
       facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
@@ -219,6 +223,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
   std::vector<NewFiles> files(pieces.size());
   std::atomic<int64_t> cells_ms = 0;
   const auto build = [&](size_t piece, uint64_t expected_cells) {
+    stop_if_dropped();
     cells_ms += Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
                   files[piece] =
                       WriteCells(tools, summary, {sql::CellsQuery(summary, target.definition(), pieces[piece])},

@@ -102,7 +102,8 @@ void TablePlan::AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<
       const auto* part = set->PartOf(source);
       if (part && !std::ranges::contains(job.replaced, part)) job.replaced.push_back(part);
     }
-    job.is_hurried = is_urgent && is_hurried_;
+    // Queries that lack a chosen copy can take all cores. Its minor jobs are rationed before they begin.
+    job.is_hurried = (claim.is_chosen && !is_complete_) || (is_urgent && is_hurried_);
     tasks_.push_back({.job = std::move(job),
                       .is_urgent = is_urgent,
                       .is_declared = !claim.is_chosen,

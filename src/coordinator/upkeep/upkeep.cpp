@@ -17,6 +17,7 @@ using catalog::pb::DataFile;
 // So often it looks for new commits, which is cheap.
 constexpr Duration kTick = 250ms;
 constexpr Duration kSearchPeriod = 3s;
+constexpr Duration kTimeWorthLogging = 2s;
 constexpr catalog::FileId kWholeSet = BuildFailures::kWholeSet;
 
 catalog::PartId PartIdOf(const catalog::DerivedSet& set, const DataFile& source) {
@@ -250,7 +251,14 @@ void Upkeep::Build(const Visit& visit, const BuildTask& task) {
     CommitDerived(services_.meta, std::move(change), visit.cancel);
   });
   failures_.NoteSuccess(task.key());
-  if (!task.is_urgent) planner_.Charge(began, work, visit.Threads());
+  const Duration elapsed = Now() - began;
+  if (elapsed >= kTimeWorthLogging) {
+    spdlog::info("built a part of {} from {} files in {} ms",
+                 sql::NameOfDerived(visit.table->definition(), task.job.set->definition->stored),
+                 task.job.sources.size(), elapsed / 1ms);
+  }
+  // A worker reports nothing of the threads that sort and encode for it.
+  if (!task.is_urgent) planner_.Charge(began, std::max(work, elapsed), visit.Threads());
 }
 
 // A job that failed in this coordinator's OPTIMIZE may have been done by another since, or have lost its source.

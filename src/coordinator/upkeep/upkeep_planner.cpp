@@ -29,7 +29,7 @@ constexpr Duration kMostCredit = 30s;
 constexpr double kGainToHurry = 0.75;
 constexpr double kBusyShareOfCores = 0.1;
 // With less to gain, a hurry soon ends, and new files are then not urgent.
-constexpr double kMajorGain = 0.2;
+constexpr double kMajorGain = 0.08;
 constexpr Duration kHurry = 5min;
 constexpr Duration kEndOfHurry = 45s;
 constexpr double kCoveredEnough = 0.95;

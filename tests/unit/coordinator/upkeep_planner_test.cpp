@@ -51,7 +51,7 @@ TEST(UpkeepPlanner, AHurryNeedsBusyQueriesAndASortThatAdvances) {
 
 TEST(UpkeepPlanner, WhatIsNoLongerChosenServesUntilItsSuccessorIsBuilt) {
   UpkeepPlanner planner;
-  planner.Adopt(kTable, {.gain = 0.1, .wanted = {3}, .chosen_before = {1, 2}, .covered = {{1, 1.0}}}, kStart);
+  planner.Adopt(kTable, {.gain = 0.05, .wanted = {3}, .chosen_before = {1, 2}, .covered = {{1, 1.0}}}, kStart);
   const Transition transition = planner.OpenTransitions().at(kTable);
   EXPECT_EQ(transition.retiring, Ids{1});
   EXPECT_EQ(transition.minor, Ids{3});
