@@ -99,6 +99,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Sampling queries by their work](sampling-by-work.md)
 - [Sorting in pieces, without rounds](sorting-in-pieces.md)
 - [Summaries as states: what was built](summaries-as-states.md)
+- [Sets in summaries, and cheaper proofs](sets-in-summaries.md)
 - [Trying the states](trying-the-states.md)
 
 ## Planning and reuse

@@ -74,6 +74,10 @@ Summary TraitOf(const Measure& measure) {
   return trait;
 }
 
+bool IsDistinct(const Measure& measure) {
+  return measure.kind() == Measure::DISTINCT_COUNT || measure.kind() == Measure::DISTINCT_SET;
+}
+
 // The trait itself, and the finer ones that could stand in for it.
 std::vector<Summary> WithStandIns(const Summary& trait, const catalog::TableDefinition& table) {
   std::vector<Summary> all = {trait};
@@ -81,7 +85,7 @@ std::vector<Summary> WithStandIns(const Summary& trait, const catalog::TableDefi
     if (!key.is_whole()) all.push_back(TraitOf(WholeKey(key.column_id())));
   }
   for (const Measure& measure : trait.measures()) {
-    if (measure.kind() != Measure::DISTINCT_COUNT && measure.kind() != Measure::DISTINCT_SET) continue;
+    if (!IsDistinct(measure)) continue;
     const catalog::ColumnId counted = measure.column_ids(0);
     all.push_back(TraitOf(WholeKey(counted)));
     const catalog::pb::Column& column = catalog::ColumnWithId(table.columns, counted);
@@ -162,7 +166,7 @@ class SoundedRules : public SummaryRules {
     Wish plain;
     std::vector<Measure> counts;
     for (const Summary& trait : Split(needed)) {
-      if (!trait.measures().empty() && trait.measures(0).kind() == Measure::DISTINCT_COUNT) {
+      if (!trait.measures().empty() && IsDistinct(trait.measures(0))) {
         counts.push_back(trait.measures(0));
       } else if (const auto implied = ImpliedBy(trait)) {
         plain.needed |= *implied;
@@ -284,9 +288,9 @@ class SoundedRules : public SummaryRules {
     const auto counted = NumberOf(TraitOf(WholeKey(count.column_ids(0))));
     if (!counted) return {};
     std::vector<Wish> ways = {{implied_[*counted], {}, KeysOf(count.column_ids(0)), kCostOfValueAsKey}};
-    // Any key of the counted column would be made a whole one.
     const Traits members = KeysOf(count.column_ids(0));
-    if (const auto set = ImpliedBy(TraitOf(sql::AsSet(count)))) ways.emplace_back(*set, members, members, 1);
+    if (const auto set = ImpliedBy(TraitOf(sql::AsSet(count)))) ways.emplace_back(*set, Traits(), members, 1);
+    if (count.kind() == Measure::DISTINCT_SET) return ways;
     const auto counts = ImpliedBy(TraitOf(count));
     // A query is taken to pin the keys that it needs, but for those that it filters by a list or a range.
     const auto leaves_open = [&](const sql::ScanNeed::Filter& filter) {
@@ -294,6 +298,7 @@ class SoundedRules : public SummaryRules {
       return key != nullptr && filter.values != 1 && key->grain() != sql::kSignGrain && Spans(*counted, *key);
     };
     if (!counts || std::ranges::any_of(sample.scan.filters, leaves_open)) return ways;
+    // Any key of the counted column would be made a whole one.
     Wish& adding = ways.emplace_back(*counts, members);
     for (const size_t number : EachKey(~keys & ~members))
       adding.spoilers[number] = Spans(*counted, traits_[number].keys(0));

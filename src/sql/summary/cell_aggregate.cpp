@@ -121,7 +121,7 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
   const LogicalType& type = argument.return_type;
   if (call.IsDistinct()) {
     const bool adds_counts = name == "count" && distincts_ == Distincts::kAsCounts && !star_.has_other_rows();
-    return adds_counts ? ReplaceDistinctCount(call, *star_.Inlined(argument)) : Keep(call);
+    return adds_counts ? ReplaceDistinctCount(call, *OverFacts(argument)) : Keep(call);
   }
   if (name == kDistinctSet) return ReplaceSet(call, *star_.Inlined(argument));
   const auto count = [&] { return Over(call, "sum", Share(Measure::COUNT, argument, LogicalType::BIGINT)); };
@@ -156,6 +156,18 @@ CellAggregate::Replacement CellAggregate::Replace(const BoundAggregateExpression
     return Call(binder_, dialect::kAverageOfSum, std::move(sums));
   };
   return replacement;
+}
+
+ExpressionPtr CellAggregate::OverFacts(const Expression& argument) const {
+  ExpressionPtr inlined = star_.Inlined(argument);
+  const Star::Side* side = star_.SideWithKey(*star_.Resolved(argument));
+  if (side == nullptr || side->from->table_index != star_.facts().table_index) return inlined;
+  const catalog::pb::Column& column = *ListedColumn(star_.facts(), *side->from);
+  const LogicalType type = embedded::ParseType(column.type());
+  if (!CanHaveSets(type) || !type.IsIntegral()) return inlined;
+  return make_uniq<duckdb::BoundCaseExpression>(
+      IsNotNull(std::move(inlined)), make_uniq<duckdb::BoundColumnRefExpression>(column.name(), type, *side->from),
+      Constant(Value(type)));
 }
 
 const catalog::pb::Column* CellAggregate::CountedColumn(const Expression& argument) {

@@ -40,6 +40,8 @@ class CellAggregate {
   Replacement Replace(const duckdb::BoundAggregateExpression& call);
   Replacement ReplaceDistinctCount(const duckdb::BoundAggregateExpression& call, const duckdb::Expression& argument);
   Replacement ReplaceSet(const duckdb::BoundAggregateExpression& call, const duckdb::Expression& argument);
+  // Returns the argument, inlined. The key of a joined table becomes the facts' column, wherever that has a partner.
+  ExpressionPtr OverFacts(const duckdb::Expression& argument) const;
   // Returns the column that each outcome of the argument is, unless that is NULL. It is null if there is no such
   // column.
   const catalog::pb::Column* CountedColumn(const duckdb::Expression& argument);

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "catalog/find_column.h"
 #include "catalog/stored_places.h"
+#include "embedded/column_type.h"
 #include "embedded/text_length.h"
 #include "sql/kernels/pipeline.h"
 #include "sql/logical/expression_parts.h"
@@ -107,6 +108,12 @@ void KeyNeeds::NoteGroupOfEverySet(const Expression& group) {
 }
 
 void KeyNeeds::NoteResolved(const Expression& resolved) {
+  if (const ExpressionType type = resolved.GetExpressionType();
+      type == ExpressionType::OPERATOR_IS_NULL || type == ExpressionType::OPERATOR_IS_NOT_NULL) {
+    // A key is NULL just where the fact has no partner.
+    if (const Star::Side* side = star_.SideWithKey(*resolved.Cast<duckdb::BoundOperatorExpression>().children[0]))
+      return NoteMatch(*side);
+  }
   const auto column = BindingOf(resolved);
   const Star::Side* side = column ? star_.SideOf(*column) : nullptr;
   if (side != nullptr) NoteMatch(*side);
@@ -204,12 +211,13 @@ bool KeyNeeds::AddUniqueJoins(pb::SummaryNeeds& needs) const {
   return open.empty();
 }
 
-// Such is Power BI's count, which adds one if there is a NULL. Counts would need each value as a key, but sets do not.
-bool KeyNeeds::IsOnlyTested(catalog::ColumnId counted) const {
+// A query may read a class of a counted column, such as a customer's segment or whether there is a customer. Counts
+// would then need each value as a key, but sets do not. Dates are few, and best kept whole.
+bool KeyNeeds::NeedsSets(catalog::ColumnId counted) const {
   auto keys = read_ | std::views::filter([&](const SummaryKey& key) { return key.column_id() == counted; });
-  const auto is_test = [](const SummaryKey& key) { return key.grain() >= kSignGrain; };
-  return !keys.empty() && std::ranges::all_of(keys, is_test) &&
-         CanCountBySets(catalog::ColumnWithId(AsTableScan(star_.facts())->table->definition().columns, counted));
+  if (keys.empty() || std::ranges::any_of(keys, &SummaryKey::is_whole)) return false;
+  const auto& column = catalog::ColumnWithId(AsTableScan(star_.facts())->table->definition().columns, counted);
+  return CanCountBySets(column) && embedded::ParseType(column.type()).IsIntegral();
 }
 
 std::optional<pb::SummaryNeeds> KeyNeeds::With(const std::vector<Measure>& measures) const {
@@ -219,7 +227,7 @@ std::optional<pb::SummaryNeeds> KeyNeeds::With(const std::vector<Measure>& measu
   *summary.mutable_keys() = read_;
   summary.mutable_measures()->Assign(measures.begin(), measures.end());
   for (Measure& measure : *summary.mutable_measures()) {
-    if (measure.kind() == Measure::DISTINCT_COUNT && IsOnlyTested(measure.column_ids(0))) measure = AsSet(measure);
+    if (measure.kind() == Measure::DISTINCT_COUNT && NeedsSets(measure.column_ids(0))) measure = AsSet(measure);
   }
   Normalize(summary);
   Normalize(*needs.mutable_pinned() = pinned_);

@@ -28,8 +28,8 @@ class KeyNeeds {
   SummaryKey KeyThrough(const Star::Side& side, SummaryLookUp found) const;
   void NoteResolved(const duckdb::Expression& resolved);
   void NoteMatch(const Star::Side& side);
+  bool NeedsSets(catalog::ColumnId counted) const;
   // False if a side that is not looked up may repeat facts, whatever its table holds.
-  bool IsOnlyTested(catalog::ColumnId counted) const;
   bool AddUniqueJoins(pb::SummaryNeeds& needs) const;
 
   duckdb::ClientContext& connection_;

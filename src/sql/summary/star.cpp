@@ -270,6 +270,12 @@ const Star::Side* Star::SideOf(ColumnBinding resolved) const {
   return found == sides_.end() ? nullptr : &*found;
 }
 
+const Star::Side* Star::SideWithKey(const Expression& resolved) const {
+  const std::optional<ColumnBinding> column = BindingOf(resolved);
+  const Side* side = column ? SideOf(*column) : nullptr;
+  return side != nullptr && side->from && side->key == *column ? side : nullptr;
+}
+
 ExpressionPtr Star::Inlined(const Expression& expression) const {
   ExpressionPtr copy = expression.Copy();
   Expand(copy, spine_projections_);

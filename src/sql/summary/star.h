@@ -46,6 +46,8 @@ class Star {
   const std::vector<Condition>& conditions() const { return conditions_; }
   // Null for the facts, and for a side without a table.
   const Side* SideOf(duckdb::ColumnBinding resolved) const;
+  // Null unless the expression is the `key` of a side that has a `from`.
+  const Side* SideWithKey(const duckdb::Expression& resolved) const;
 
   // The same expression of the input's columns, over the facts' columns and the sides' results.
   ExpressionPtr Inlined(const duckdb::Expression& expression) const;

@@ -28,6 +28,12 @@ QUERIES = [
     "SELECT kind, count(DISTINCT shop) AS n FROM sales LEFT JOIN items USING (item) GROUP BY 1 HAVING n > 9",
     "SELECT count(DISTINCT shop) + max(CASE WHEN shop IS NULL THEN 1 ELSE 0 END) FROM sales WHERE promo",
     "SELECT shop > 0, count(DISTINCT shop) FROM sales WHERE shop IS NOT NULL GROUP BY 1",
+    "SELECT kind, count(DISTINCT item), count(DISTINCT i.item) FROM sales LEFT JOIN items i USING (item) GROUP BY 1",
+    "SELECT day, count(DISTINCT i.item) FROM sales JOIN items i USING (item) WHERE kind < 4 GROUP BY 1",
+    """SELECT count(DISTINCT s.item) FROM sales s LEFT JOIN items i USING (item)
+       WHERE i.item IS NULL AND day > '2026-01-02'""",
+    """SELECT day, count(DISTINCT i.item)
+       FROM sales s LEFT JOIN (SELECT item FROM items WHERE kind <> 2) i ON i.item = s.item GROUP BY 1""",
     "SELECT md5(distinct_set(buyer)), count(DISTINCT buyer) FROM sales WHERE promo",
 ]
 
@@ -39,6 +45,7 @@ def db(cluster):
             CREATE TABLE items AS SELECT n::int AS item, n % 11 AS kind FROM range(290) r(n);
             CREATE SUMMARY daily AS SELECT {SETS} FROM sales GROUP BY day, promo;
             CREATE SUMMARY by_item AS SELECT sum(amount), distinct_set(shop) FROM sales GROUP BY item, promo;
+            CREATE SUMMARY by_kind AS SELECT count(DISTINCT item) FROM sales JOIN items USING (item) GROUP BY day, kind;
             CREATE SUMMARY by_sign AS SELECT count(DISTINCT shop), max(CASE WHEN shop IS NULL THEN 1 ELSE 0 END)
                 FROM sales GROUP BY shop > 0, promo""")
         connection.execute("OPTIMIZE sales")
@@ -62,6 +69,7 @@ def test_sets_need_no_proof_under_writes(cluster, db):
         f"INSERT INTO sales {ROWS.format(399_000, 402_000)}",
         "SET masks = always; DELETE FROM sales WHERE day = '2026-01-02' AND shop < 5",
         "UPDATE sales SET buyer = -9000000, basket = NULL WHERE day = '2026-01-05' AND item = 3",
+        "UPDATE items SET kind = 2 WHERE item IN (0, 14); DELETE FROM items WHERE item = 1",
         "OPTIMIZE sales",
     ):
         db.execute(write)
