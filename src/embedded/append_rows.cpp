@@ -33,11 +33,29 @@ void OwnStrings(duckdb::Vector& to, size_t at, size_t count) {
   }
 }
 
+// Such as the states of an aggregate. The room for longer arrays is made only as they are copied.
+bool IsPlainArray(duckdb::Vector& arrays) {
+  const auto is_plain = [](duckdb::Vector& vector) {
+    return vector.GetVectorType() == duckdb::VectorType::FLAT_VECTOR && FlatVector::Validity(vector).AllValid();
+  };
+  constexpr size_t kMostItems = 8;
+  return duckdb::ArrayType::GetSize(arrays.GetType()) <= kMostItems && is_plain(arrays) &&
+         is_plain(duckdb::ArrayVector::GetEntry(arrays)) &&
+         duckdb::TypeIsConstantSize(duckdb::ArrayType::GetChildType(arrays.GetType()).InternalType());
+}
+
 }  // namespace
 
 void AppendRows(duckdb::Vector& from, size_t count, duckdb::Vector& to, size_t at) {
   if (count == 0) return;
   const duckdb::PhysicalType type = from.GetType().InternalType();
+  if (type == duckdb::PhysicalType::ARRAY && IsPlainArray(from)) {
+    duckdb::Vector& items = duckdb::ArrayVector::GetEntry(from);
+    const size_t bytes =
+        duckdb::ArrayType::GetSize(from.GetType()) * duckdb::GetTypeIdSize(items.GetType().InternalType());
+    std::memcpy(duckdb::ArrayVector::GetEntry(to).GetData() + at * bytes, items.GetData(), count * bytes);
+    return;
+  }
   const bool is_string = type == duckdb::PhysicalType::VARCHAR;
   if ((!is_string && !duckdb::TypeIsConstantSize(type)) || count > STANDARD_VECTOR_SIZE) {
     return duckdb::VectorOperations::Copy(from, to, count, 0, at);

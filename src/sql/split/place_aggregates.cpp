@@ -66,10 +66,31 @@ constexpr double kMostParts = 1024;
 // Estimates of a join on ranges are far too high, so each of its rows is taken to have this many partners.
 constexpr double kUsualPartnersInRange = 8;
 
-// Whether the keys come from scans, and none of those is clustered by them.
+const TableScanData* DrivingScanOf(LogicalOperator& op) {
+  return op.children.empty() ? AsTableScan(op) : DrivingScanOf(*op.children[0]);
+}
+
+// Whether `op` reads `column` from a table that it looks up, and not from the rows that drive it.
+bool IsLookedUp(LogicalOperator& op, duckdb::ColumnBinding column) {
+  if (op.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
+    return std::ranges::any_of(ColumnsUsedBy(*op.expressions.at(column.column_index)),
+                               [&](duckdb::ColumnBinding read) { return IsLookedUp(*op.children[0], read); });
+  }
+  if (op.children.empty()) return false;
+  if (std::ranges::contains(op.children[0]->GetColumnBindings(), column)) return IsLookedUp(*op.children[0], column);
+  return op.type == duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN && DrivingScanOf(*op.children[1]) != nullptr;
+}
+
+// Whether the keys come from scans, and none of those is clustered by them. A looked-up key is never taken to be so:
+// its estimates are the least certain, and each plain row would have to be looked up after the shuffle, or carry its
+// texts.
 bool LieScattered(OperatorPtr& input, const Keys& keys) {
   std::vector<KeySource> sources;
-  for (const duckdb::Expression* key : keys) sources.append_range(FindKeySources(input, *key));
+  for (const duckdb::Expression* key : keys) {
+    const auto is_looked_up = [&](duckdb::ColumnBinding column) { return IsLookedUp(*input, column); };
+    if (std::ranges::any_of(ColumnsUsedBy(*key), is_looked_up)) return false;
+    sources.append_range(FindKeySources(input, *key));
+  }
   return !sources.empty() && std::ranges::none_of(sources, [](const KeySource& source) {
     return IsClusteredBy(*source.scan, source.column);
   });
@@ -164,10 +185,6 @@ void AllowWholeScan(PartialAggregate& partial, const LogicalAggregate& merge,
   // Equal groups have become one there.
   const auto& key = merge.groups[whole_scan->own_keys().group()]->Cast<duckdb::BoundColumnRefExpression>();
   partial.whole_scan->mutable_own_keys()->set_group(key.binding.column_index);
-}
-
-const TableScanData* DrivingScanOf(LogicalOperator& op) {
-  return op.children.empty() ? AsTableScan(op) : DrivingScanOf(*op.children[0]);
 }
 
 }  // namespace

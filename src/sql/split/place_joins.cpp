@@ -117,6 +117,11 @@ std::optional<size_t> Placer::FindRepeatedSide(LogicalOperator& join) {
   }
   for (const size_t side : {smaller, 1 - smaller}) {
     if (work[side] >= options_.repeated_bytes || !may_repeat(side)) continue;
+    // A few narrow columns of a large table are still many rows to index, in the one thread that a small table gets.
+    const uint64_t other_rows = join.children[1 - side]->estimated_cardinality;
+    const bool should_drive = rows[side] >= rows[1 - side] && DistributesOver(join, side) &&
+                              join.children[side]->estimated_cardinality > std::max(kRowsPerStage, other_rows);
+    if (should_drive) continue;
     if (is_small(side) || (side == smaller && rows[0] == rows[1] && is_cheap_look_up(side))) return side;
   }
   return std::nullopt;

@@ -185,6 +185,25 @@ TEST_F(FusedTest, RunsOfRowsAreFoldedBeforeTheirShuffle) {
   EXPECT_TRUE(plan.contains("  Rows: 15000") && plan.contains("sum_of_counts")) << plan;
 }
 
+TEST_F(FusedTest, LengthsAndCapturedGroupsAgreeWithDuckDb) {
+  warehouse_.Plain(R"(
+    CREATE TABLE links AS SELECT i, maybe(i, 1, ['http://', 'https://', 'ftp://', ''][1 + pick(i, 2, 4)]
+      || ['www.', 'www', ''][1 + pick(i, 3, 3)] || ['', 'a.org', 'shop-' || i, CASE WHEN i > 4000 THEN 'bücher.de' END][1 + pick(i, 4, 4)]
+      || ['', '/', '/a/b?q=' || i, '/x' || chr(10) || 'y', '@' || i][1 + pick(i, 5, 5)]) AS url FROM range(9000) t(i))");
+  warehouse_.Load("links", 3000);
+  std::vector<std::string> values = {"length(url)", "strlen(url)", "char_length(url)::SMALLINT + 1"};
+  for (const char* pattern :
+       {R"(^https?://(?:www\.)?([^/]+)/.*$)", "^([a-z]*)://.+$", "^[^@]+@([0-9]+)$", "^(.*)[^x]*$",
+        "^h?t?t?p?([^a-z/]*)", "^(?:http)s?:/+([^/?]+)", "^(?:http://)?([^/]+)(?:/a)?$"}) {
+    values.push_back(fmt::format(R"(regexp_replace(url, '{}', '\1'))", pattern));
+    values.push_back(fmt::format("regexp_extract(url, '{}', 1)", pattern));
+  }
+  for (const std::string& value : values) {
+    const std::string text = fmt::format("SELECT {}, sum(i) FROM links WHERE i % 11 < i // 800 GROUP BY 1", value);
+    EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+  }
+}
+
 TEST_F(FusedTest, RandomQueriesAgreeWithTheGeneralPathOnEveryInstructionSet) {
   const uint64_t first = FromEnvironment("VARVE_FUSED_SEED", 0);
   const uint64_t count = FromEnvironment("VARVE_FUSED_QUERIES", 300);

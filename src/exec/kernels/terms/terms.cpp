@@ -1,15 +1,19 @@
 #include "exec/kernels/terms/terms.h"
 
+#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
+#include "base/wide_instructions.h"
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/column_memo.h"
 #include "exec/kernels/terms/granule.h"
 #include "exec/kernels/terms/in_list.h"
 #include "exec/kernels/terms/operators.h"
 #include "exec/kernels/terms/partners.h"
+#include "exec/kernels/terms/text_capture.h"
 #include "exec/kernels/terms/text_part.h"
 #include "exec/kernels/terms/text_pattern.h"
+#include "exec/kernels/terms/text_search.h"
 #include "exec/kernels/terms/time_functions.h"
 
 namespace varve::exec::kernels {
@@ -220,6 +224,124 @@ class PartTerm : public MemoTerm {
   const TextPart part_;
 };
 
+class CaptureTerm : public MemoTerm {
+ public:
+  CaptureTerm(Terms& terms, const Expression& expression, TextCapture capture)
+      : MemoTerm(terms, expression),
+        capture_(std::move(capture)),
+        call_(expression.Copy()),
+        rest_(terms.scan().context) {
+    call_->Cast<duckdb::BoundFunctionExpression>().children[0] =
+        duckdb::make_uniq<duckdb::BoundReferenceExpression>(duckdb::LogicalType::VARCHAR, 0);
+    rest_.AddExpression(*call_);
+    undecided_.Initialize(terms.scan().context, {duckdb::LogicalType::VARCHAR}, kBatchRows);
+  }
+
+ private:
+  Vector* ComputeVector(const Batch& batch) override {
+    if (Vector* remembered = MemoTerm::ComputeVector(batch)) return remembered;
+    const Column& column = terms_.scan().ColumnAt(capture_.slot());
+    const Integers strings = StringsOf(column, terms_.RowsOf(capture_.slot().relation, batch), batch.size, room_);
+    Vector& out = vector_room_.Fresh(type());
+    auto* results = duckdb::FlatVector::GetData<duckdb::string_t>(out);
+    int64_t* positions = positions_.get();
+    size_t left = 0;
+    PrefetchStrings(column.strings, strings.values, batch.size);
+    for (size_t i = 0; i < batch.size; ++i) {
+      results[i] = "";
+      if (strings.nulls != nullptr && strings.nulls[i] != 0) continue;
+      const std::string_view text = column.strings[strings.values[i]];
+      if (const std::optional<std::string_view> captured = capture_.Of(text)) {
+        SetString(*captured, results[i]);
+      } else {
+        SetString(text, duckdb::FlatVector::GetData<duckdb::string_t>(undecided_.data[0])[left]);
+        positions[left++] = static_cast<int64_t>(i);
+      }
+    }
+    SetNulls(strings.nulls, batch.size, out);
+    if (left != 0) CallFunction(left, out);
+    return &out;
+  }
+
+  void CallFunction(size_t count, Vector& out) {
+    undecided_.SetCardinality(count);
+    Vector& results = rest_room_.Fresh(type());
+    rest_.ExecuteExpression(undecided_, results);
+    results.Flatten(count);
+    for (size_t i = 0; i < count; ++i) {
+      if (duckdb::FlatVector::IsNull(results, i)) {
+        duckdb::FlatVector::SetNull(out, positions_.get()[i], true);
+      } else {
+        duckdb::FlatVector::GetData<duckdb::string_t>(out)[positions_.get()[i]] =
+            duckdb::StringVector::AddString(out, duckdb::FlatVector::GetData<duckdb::string_t>(results)[i]);
+      }
+    }
+  }
+
+  const TextCapture capture_;
+  const sql::ExpressionPtr call_;
+  duckdb::ExpressionExecutor rest_;  // For the texts that `capture_` leaves undecided.
+  duckdb::DataChunk undecided_;
+  VectorRoom rest_room_;
+  Buffer positions_;
+};
+
+// A text's bytes follow from its offsets, and so do its characters where the texts around it are all ASCII.
+class LengthTerm : public MemoTerm {
+ public:
+  static bool Suits(const Expression& expression) {
+    constexpr std::array<std::string_view, 5> kNames = {"strlen", "length", "len", "char_length", "character_length"};
+    const duckdb::BoundFunctionExpression* call = AsCall(expression);
+    return call != nullptr && std::ranges::contains(kNames, call->function.name) && call->children.size() == 1 &&
+           sql::kernels::IsSlot(*call->children[0]) && IsPlainText(call->children[0]->return_type);
+  }
+
+  LengthTerm(Terms& terms, const Expression& expression)
+      : MemoTerm(terms, expression),
+        slot_(Slot::Of(*AsCall(expression)->children[0])),
+        counts_bytes_(AsCall(expression)->function.name == "strlen") {}
+
+ private:
+  static size_t CountContinuations(std::string_view bytes) {
+    return WithWideInstructions([bytes] {
+      uint32_t count = 0;
+      for (const char byte : bytes) count += (byte & 0xc0) == 0x80 ? 1 : 0;
+      return count;
+    });
+  }
+
+  static bool IsAscii(std::string_view bytes) {
+    return WithWideInstructions([bytes] {
+      uint8_t all = 0;
+      for (const char byte : bytes) all |= byte;
+      return all < 0x80;
+    });
+  }
+
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    constexpr size_t kMaxStringsPerRow = 4;
+    if (auto remembered = counts_bytes_ ? std::nullopt : MemoTerm::ComputeIntegers(batch)) return remembered;
+    const Column& column = terms_.scan().ColumnAt(slot_);
+    const columns::Strings& all = column.strings;
+    const Integers strings = StringsOf(column, terms_.RowsOf(slot_.relation, batch), batch.size, room_);
+    const auto [first, last] = simd::FindBounds(strings.values, batch.size);
+    const bool has_only_bytes =
+        counts_bytes_ || (std::cmp_less(last - first, kMaxStringsPerRow * batch.size) &&
+                          IsAscii({all.bytes + all.offsets[first], all.bytes + all.offsets[last + 1]}));
+    int64_t* lengths = lengths_.get();
+    if (!has_only_bytes) PrefetchStrings(all, strings.values, batch.size);
+    for (size_t i = 0; i < batch.size; ++i) {
+      const std::string_view text = all[strings.values[i]];
+      lengths[i] = static_cast<int64_t>(text.size() - (has_only_bytes ? 0 : CountContinuations(text)));
+    }
+    return Integers{lengths, strings.nulls, 0, simd::FindBounds(lengths, batch.size).max};
+  }
+
+  const Slot slot_;
+  const bool counts_bytes_;
+  Buffer lengths_;
+};
+
 // As the routes of shuffles mostly are.
 bool IsHashOfNumbers(const Expression& expression) {
   const duckdb::BoundFunctionExpression* call = AsCall(expression);
@@ -252,6 +374,9 @@ std::unique_ptr<Term> NewTerm(Terms& terms, const Expression& expression) {
   if (auto pattern = TextPattern::For(expression))
     return std::make_unique<PatternTerm>(terms, expression, std::move(*pattern));
   if (auto part = TextPart::For(expression)) return std::make_unique<PartTerm>(terms, expression, std::move(*part));
+  if (auto capture = TextCapture::For(expression))
+    return std::make_unique<CaptureTerm>(terms, expression, std::move(*capture));
+  if (LengthTerm::Suits(expression)) return std::make_unique<LengthTerm>(terms, expression);
   const bool remembers = terms.memoizes() && IsWorthRemembering(expression);
   if (!remembers || !ReadsOneTimeCoarsely(terms.scan(), expression)) {
     if (std::unique_ptr<Term> term = NewTimeTerm(terms, expression)) return term;
