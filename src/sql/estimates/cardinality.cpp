@@ -12,6 +12,7 @@
 #include "sql/estimates/earlier_result.h"
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_filter.h"
+#include "sql/estimates/key_sources.h"
 #include "sql/logical/join_sides.h"
 
 namespace varve::sql {
@@ -29,6 +30,8 @@ constexpr double kMaxRows = 1e18;
 constexpr double kValuesFromTime = 400;
 // The catalog's counts of values are estimates, so a column with this many for each row is taken to be unique.
 constexpr double kUniqueShare = 0.8;
+// The optimiser's guess for an unknown filter is a fifth, so only a smaller share is news.
+constexpr double kMostNotedShare = 0.1;
 
 double RowsOf(const LogicalOperator& op) { return std::max(static_cast<double>(op.estimated_cardinality), 1.0); }
 
@@ -269,11 +272,50 @@ double EstimateJoin(duckdb::ClientContext& context, duckdb::LogicalComparisonJoi
   }
 }
 
+LogicalOperator& LeftmostLeaf(LogicalOperator& op) { return op.children.empty() ? op : LeftmostLeaf(*op.children[0]); }
+
+// Gives the share of its first input that a join keeps by looking it up in a filtered table, or 1. That input's own
+// estimate may count it already if its scan is narrowed by the key, as by a calendar's days, or reads derived files.
+double ShareKeptByLookUp(duckdb::ClientContext& context, duckdb::LogicalComparisonJoin& join) {
+  const TableScanData* table = AsTableScan(LeftmostLeaf(*join.children[1]));
+  if ((join.join_type != JoinType::INNER && join.join_type != JoinType::SEMI) || join.conditions.size() != 1 ||
+      !IsEquality(join.conditions[0]) || table == nullptr || !table->table) {
+    return 1;
+  }
+  const double share = RowsOf(*join.children[1]) / std::max(static_cast<double>(table->table->row_count()), 1.0);
+  const TableScanData* driving = AsTableScan(LeftmostLeaf(join));
+  if (share > kMostNotedShare || driving == nullptr || !driving->conditions) return 1;
+  const std::vector<KeySource> sources = FindKeySources(join.children[0], *join.conditions[0].left);
+  if (sources.size() != 1 || AsTableScan(*sources[0].scan) != driving) return 1;
+  duckdb::LogicalGet& scan = *sources[0].scan;
+  if (scan.table_filters.filters.contains(scan.GetColumnIds()[sources[0].column.column_index].GetPrimaryIndex()))
+    return 1;
+  return Estimator(context).Of(*join.children[1], *join.conditions[0].right).is_unique ? share : 1;
+}
+
+// A kept plan was optimised without the constants of its filters, and knows only later that a brand has a few hundred
+// of a million listings. This passes that on to the joins above, and gives the factor by which the estimate shrank.
+double LowerByLookUps(duckdb::ClientContext& context, LogicalOperator& op) {
+  using enum LogicalOperatorType;
+  double factor = 1;
+  for (OperatorPtr& child : op.children | std::views::reverse) factor = LowerByLookUps(context, *child);
+  const bool is_join = op.type == LOGICAL_COMPARISON_JOIN && DistributesOver(op, 0);
+  if (!is_join && op.type != LOGICAL_PROJECTION && op.type != LOGICAL_FILTER) return 1;
+  const double before = RowsOf(op);
+  double rows = before * factor;
+  if (const double share = is_join ? ShareKeptByLookUp(context, op.Cast<duckdb::LogicalComparisonJoin>()) : 1;
+      share < 1)
+    rows = std::min(rows, RowsOf(*op.children[0]) * share);
+  if (rows < before) op.SetEstimatedCardinality(static_cast<uint64_t>(std::ceil(rows)));
+  return rows / before;
+}
+
 }  // namespace
 
 void PrepareEstimates(duckdb::ClientContext& context, LogicalOperator& plan) {
   plan.ResolveOperatorTypes();
   ForEachOperator(plan, [&](LogicalOperator& op) { op.SetEstimatedCardinality(op.EstimateCardinality(context)); });
+  LowerByLookUps(context, plan);
 }
 
 double EstimateGroups(duckdb::ClientContext& context, LogicalOperator& input, const Keys& keys) {
