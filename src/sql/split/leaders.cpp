@@ -12,6 +12,7 @@
 #include <ranges>
 
 #include "embedded/key_set_filter.h"
+#include "sql/aggregates/number_order.h"
 #include "sql/estimates/cardinality.h"
 #include "sql/estimates/key_sources.h"
 #include "sql/kernels/shortlist.h"
@@ -30,8 +31,6 @@ using Int128 = __int128;
 constexpr uint64_t kMostWinners = 1000;
 // The lists of workers that have no kernels for the fragment are not cut.
 constexpr size_t kMostListedBytes = 32 << 20;
-// Sums of many values up to this cannot overflow.
-constexpr Int128 kGreatestRank = Int128{1} << 96;
 // These follow the groups in a list.
 enum ListColumn : uint8_t { kCut, kMostLeftOut, kLeastLeftOut, kListColumns };
 
@@ -46,7 +45,7 @@ bool IsZero(const Expression& expression) {
 
 // Whether `rank` has the value of one aggregate, as tools write it. A NULL that becomes 0 no longer comes first.
 bool FindAggregate(const Expression& rank, Ranking& ranking) {
-  if (!IsExact(rank.return_type)) return false;
+  if (!IsExact(rank.return_type) && rank.return_type != LogicalType::DOUBLE) return false;
   if (kernels::IsSlot(rank)) {
     ranking.aggregate = kernels::Slot::Of(rank).column;
     return true;
@@ -57,25 +56,49 @@ bool FindAggregate(const Expression& rank, Ranking& ranking) {
     return choices.size() == 2 && IsZero(*choices[1]) && FindAggregate(*choices[0], ranking);
   }
   const auto* cast = dynamic_cast<const duckdb::BoundCastExpression*>(&rank);
-  return cast != nullptr && !cast->try_cast && FindAggregate(*cast->child, ranking) &&
-         ScaleOf(rank.return_type) >= ScaleOf(cast->child->return_type);
+  return cast != nullptr && !cast->try_cast && IsExact(rank.return_type) && IsExact(cast->child->return_type) &&
+         FindAggregate(*cast->child, ranking) && ScaleOf(rank.return_type) >= ScaleOf(cast->child->return_type);
 }
 
 bool AddsUp(const duckdb::BoundAggregateExpression& call) {
   constexpr std::array<std::string_view, 4> kNames = {"sum", "sum_no_overflow", "count", "count_star"};
   const duckdb::PhysicalType type = call.return_type.InternalType();
   return std::ranges::contains(kNames, call.function.name) && !call.IsDistinct() && !call.order_bys &&
-         (type == duckdb::PhysicalType::INT64 || type == duckdb::PhysicalType::INT128);
+         (type == duckdb::PhysicalType::INT64 || type == duckdb::PhysicalType::INT128 ||
+          type == duckdb::PhysicalType::DOUBLE);
 }
 
-Int128 IntegerAt(duckdb::Vector& column, size_t row) {
-  if (column.GetType().InternalType() == duckdb::PhysicalType::INT64)
-    return duckdb::FlatVector::GetData<int64_t>(column)[row];
-  const duckdb::hugeint_t value = duckdb::FlatVector::GetData<duckdb::hugeint_t>(column)[row];
-  return Int128{value.upper} << 64 | value.lower;
-}
+int64_t BigintAt(duckdb::Vector& column, size_t row) { return duckdb::FlatVector::GetData<int64_t>(column)[row]; }
+
+// Reads exact ranks.
+struct Integers {
+  using Number = Int128;
+
+  static Number RankAt(duckdb::Vector& column, size_t row) {
+    if (column.GetType().InternalType() == duckdb::PhysicalType::INT64) return BigintAt(column, row);
+    const duckdb::hugeint_t value = duckdb::FlatVector::GetData<duckdb::hugeint_t>(column)[row];
+    return Int128{value.upper} << 64 | value.lower;
+  }
+  static Number OfBound(int64_t bound) { return bound; }
+  static Number Slack(Number /*magnitude*/) { return 0; }
+
+  // Sums of many values up to this cannot overflow.
+  static constexpr Number kGreatest = Int128{1} << 96;
+};
+
+// Reads sums of doubles. Their last digits depend on the order of adding, so near ranks count as ties.
+struct Reals {
+  using Number = double;
+
+  static Number RankAt(duckdb::Vector& column, size_t row) { return duckdb::FlatVector::GetData<double>(column)[row]; }
+  static Number OfBound(int64_t bound) { return ValueOfOrder<double>(bound); }
+  static Number Slack(Number magnitude) { return magnitude * 1e-9; }
+
+  static constexpr Number kGreatest = 1e290;
+};
 
 // What some cut lists could have left out of one group. A list that does not have a group adds 0 to it.
+template <typename Number>
 struct LeftOut {
   void Add(const LeftOut& other) {
     lists += other.lists;
@@ -84,13 +107,16 @@ struct LeftOut {
   }
 
   uint64_t lists = 0;
-  Int128 most = 0;
-  Int128 least = 0;
+  Number most = 0;
+  Number least = 0;
 };
 
 // Bounds the rank of each group by the lists.
+template <typename Ranks>
 class Standings {
  public:
+  using Number = Ranks::Number;
+
   Standings(const Ranking& ranking, size_t keys) : ranking_(ranking), keys_(keys) {}
 
   // False if the lists can prove nothing.
@@ -112,15 +138,16 @@ class Standings {
       Group& group = is_new ? groups_.emplace_back() : groups_[entry->second];
       group_of_row_.push_back(entry->second);
 
-      const Int128 cut = IntegerAt(chunk.data[keys_ + kCut], row);
-      const LeftOut list{cut != pb::LeaderLists::WHOLE ? 1U : 0U, IntegerAt(chunk.data[keys_ + kMostLeftOut], row),
-                         IntegerAt(chunk.data[keys_ + kLeastLeftOut], row)};
-      if (list.most == INT64_MAX) return false;
+      const int64_t cut = BigintAt(chunk.data[keys_ + kCut], row);
+      const int64_t most = BigintAt(chunk.data[keys_ + kMostLeftOut], row);
+      const LeftOut<Number> list{cut != pb::LeaderLists::WHOLE ? 1U : 0U, Ranks::OfBound(most),
+                                 Ranks::OfBound(BigintAt(chunk.data[keys_ + kLeastLeftOut], row))};
+      if (most == INT64_MAX || !Note(list.most) || !Note(list.least)) return false;
       if (cut == pb::LeaderLists::FIRST_OF_CUT) all_.Add(list);
       group.listed_in.Add(list);
       if (duckdb::FlatVector::IsNull(chunk.data.back(), row)) continue;
-      const Int128 rank = IntegerAt(chunk.data.back(), row);
-      if (rank > kGreatestRank || rank < -kGreatestRank) return false;
+      const Number rank = Ranks::RankAt(chunk.data.back(), row);
+      if (!Note(rank)) return false;
       group.sum = group.sum.value_or(0) + rank;
     }
     return true;
@@ -128,14 +155,14 @@ class Standings {
 
   // After the last chunk. It leaves out the rows.
   std::optional<Candidates> Judge() {
-    std::vector<Int128> floors;
+    std::vector<Number> floors;
     for (const Group& group : groups_) {
       if (group.sum) floors.push_back(*group.sum + all_.least - group.listed_in.least);
     }
     if (floors.size() >= ranking_.winners) {
       const auto last = floors.begin() + static_cast<ptrdiff_t>(ranking_.winners - 1);
       std::ranges::nth_element(floors, last, std::greater());
-      bar_ = *last;
+      bar_ = *last - Ranks::Slack(magnitude_);
     }
     if (all_.lists != 0 && (!bar_ || all_.most >= *bar_)) return std::nullopt;
     Candidates candidates{.are_whole = true};
@@ -152,9 +179,15 @@ class Standings {
 
  private:
   struct Group {
-    std::optional<Int128> sum;  // Without one, the group's rank may be NULL.
-    LeftOut listed_in;
+    std::optional<Number> sum;  // Without one, the group's rank may be NULL.
+    LeftOut<Number> listed_in;
   };
+
+  // False if it is too large, or no number.
+  bool Note(Number value) {
+    magnitude_ = std::max({magnitude_, value, -value});
+    return value >= -Ranks::kGreatest && value <= Ranks::kGreatest;
+  }
 
   bool MayWin(const Group& group) const {
     return !bar_ || (!group.sum && ranking_.nulls_first) ||
@@ -167,9 +200,40 @@ class Standings {
   absl::flat_hash_map<std::string_view, size_t> numbers_;
   std::vector<Group> groups_;
   std::vector<size_t> group_of_row_;
-  LeftOut all_;
-  std::optional<Int128> bar_;  // Enough groups are known to reach it.
+  LeftOut<Number> all_;
+  Number magnitude_ = 0;       // The greatest of any rank or bound.
+  std::optional<Number> bar_;  // Enough groups are known to reach it.
 };
+
+template <typename Ranks>
+std::optional<Candidates> ReadLists(duckdb::ClientContext& context, Stage& stage, const Ranking& ranking) {
+  if (stage.ReadAhead(kMostListedBytes) > kMostListedBytes) return std::nullopt;
+  const Types& types = stage.plan().types;
+  Standings<Ranks> standings(ranking, stage.plan().Cast<duckdb::LogicalAggregate>().groups.size() - kListColumns);
+  std::deque<DataChunk> chunks;
+  while (const std::optional<std::string> batch = stage.NextBatch()) {
+    for (BatchReader reader(*batch); !reader.ended();) {
+      DataChunk& chunk = chunks.emplace_back();
+      chunk.Initialize(context, types);
+      if (reader.Next(chunk) && !standings.Add(chunk)) return std::nullopt;
+    }
+  }
+  std::optional<Candidates> candidates = standings.Judge();
+  if (!candidates) return std::nullopt;
+  BatchWriter writer(duckdb::BufferAllocator::Get(context), types);
+  for (size_t next = 0; DataChunk& chunk : chunks) {
+    duckdb::SelectionVector chosen(chunk.size());
+    size_t count = 0;
+    for (size_t row = 0; row < chunk.size(); ++row) {
+      if (standings.IsOfCandidate(next++)) chosen.set_index(count++, row);
+    }
+    if (count == 0) continue;
+    chunk.Slice(chosen, count);
+    writer.Append(chunk);
+  }
+  candidates->rows = writer.Finish();
+  return candidates;
+}
 
 // The test is named, since a reader of the plan may have no right to the values that have lost.
 ExpressionPtr IsAmong(const Expression& key, const duckdb::value_set_t& values) {
@@ -232,32 +296,8 @@ void SendLists(PartialAggregate& partial, pb::LeaderLists lists, ExpressionPtr r
 }
 
 std::optional<Candidates> FindCandidates(duckdb::ClientContext& context, Stage& stage, const Ranking& ranking) {
-  if (stage.ReadAhead(kMostListedBytes) > kMostListedBytes) return std::nullopt;
-  const Types& types = stage.plan().types;
-  Standings standings(ranking, stage.plan().Cast<duckdb::LogicalAggregate>().groups.size() - kListColumns);
-  std::deque<DataChunk> chunks;
-  while (const std::optional<std::string> batch = stage.NextBatch()) {
-    for (BatchReader reader(*batch); !reader.ended();) {
-      DataChunk& chunk = chunks.emplace_back();
-      chunk.Initialize(context, types);
-      if (reader.Next(chunk) && !standings.Add(chunk)) return std::nullopt;
-    }
-  }
-  std::optional<Candidates> candidates = standings.Judge();
-  if (!candidates) return std::nullopt;
-  BatchWriter writer(duckdb::BufferAllocator::Get(context), types);
-  for (size_t next = 0; DataChunk& chunk : chunks) {
-    duckdb::SelectionVector chosen(chunk.size());
-    size_t count = 0;
-    for (size_t row = 0; row < chunk.size(); ++row) {
-      if (standings.IsOfCandidate(next++)) chosen.set_index(count++, row);
-    }
-    if (count == 0) continue;
-    chunk.Slice(chosen, count);
-    writer.Append(chunk);
-  }
-  candidates->rows = writer.Finish();
-  return candidates;
+  return (stage.plan().types.back() == LogicalType::DOUBLE ? ReadLists<Reals> : ReadLists<Integers>)(context, stage,
+                                                                                                     ranking);
 }
 
 double KeepCandidates(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate, const Candidates& candidates,

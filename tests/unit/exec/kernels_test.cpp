@@ -144,9 +144,11 @@ TEST_F(FusedTest, ListsOfLeadersProveTheWinnersOrAreIgnored) {
   units_return_ = true;
   std::set<size_t> scans;
   for (const char* keys : {"k", "moving", "even", "name", "pair, i % 2", "nullif(k, 2)"}) {
-    for (const char* rank : {"sum(amount) DESC", "count(*) DESC", "sum(signed)::BIGINT DESC", "sum(huge) DESC",
-                             "sum(rare_null) DESC NULLS FIRST", "sum(mostly_null) DESC NULLS FIRST",
-                             "sum(-mostly_null) DESC NULLS LAST", "coalesce(sum(-mostly_null), 0) DESC NULLS FIRST"}) {
+    for (const char* rank :
+         {"sum(amount) DESC", "count(*) DESC", "sum(signed)::BIGINT DESC", "sum(huge) DESC",
+          "sum(signed * 0.25::DOUBLE) DESC", "sum(if(i = 9, 'nan', rare_null::DOUBLE)) DESC NULLS LAST",
+          "sum(rare_null) DESC NULLS FIRST", "sum(mostly_null) DESC NULLS FIRST", "sum(-mostly_null) DESC NULLS LAST",
+          "coalesce(sum(-mostly_null), 0) DESC NULLS FIRST"}) {
       for (const char* other : {"avg(signed)", "count(DISTINCT even)"}) {
         const std::string text = fmt::format(
             "SELECT {0}, {1}, 100 // sum(signed) FROM lines {3} JOIN names USING (k) GROUP BY {0} ORDER BY {2}, {0} "

@@ -84,7 +84,8 @@ void Aggregation::Close(bool is_whole) {
 
 void Aggregation::KeepLeaders(const sql::pb::LeaderLists& lists) {
   if (chosen_.size() <= lists.whole_length()) return;
-  left_out_ = CutToLeaders(*accumulators_.back(), lists.length(), lists.nulls_first(), chosen_);
+  const bool is_real = IsReal(scan_.pipeline.aggregates.back()->return_type);
+  left_out_ = CutToLeaders(*accumulators_.back(), is_real, lists.length(), lists.nulls_first(), chosen_);
 }
 
 void Aggregation::MarkAsCut(size_t count, duckdb::DataChunk& out) {

@@ -8,6 +8,7 @@
 
 #include "columns/integers.h"
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/aggregates/number_order.h"
 
 namespace varve::exec::kernels {
 namespace {
@@ -163,7 +164,7 @@ void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline
   groups = std::move(unranked);
 }
 
-std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, size_t length, bool nulls_first,
+std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, bool is_real, size_t length, bool nulls_first,
                                          std::vector<int64_t>& groups) {
   if (groups.size() <= length) return std::nullopt;
   std::vector<std::pair<int64_t, int64_t>> ranked;
@@ -175,8 +176,17 @@ std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, size_t length, boo
     ranked.resize(length);
   };
   Buffer room;
+  VectorRoom reals;
+  IntegerRoom orders;
   for (const auto some : groups | std::views::chunk(kBatchRows)) {
-    const std::optional<Integers> values = totals.Totals(some.data(), some.size());
+    std::optional<Integers> values = totals.Totals(some.data(), some.size());
+    if (is_real) {
+      duckdb::Vector& sums = reals.Fresh(duckdb::LogicalType::DOUBLE);
+      totals.GiveResults(some.data(), some.size(), sums);
+      std::transform(duckdb::FlatVector::GetData<double>(sums), duckdb::FlatVector::GetData<double>(sums) + some.size(),
+                     orders.values.get(), sql::OrderOf<double>);
+      values = Integers{orders.values.get(), NullsOf(sums, some.size(), orders.nulls)};
+    }
     if (!values) return std::nullopt;
     int64_t* ranks = room.get();
     simd::Choose(values->nulls != nullptr ? values->nulls : Repeated<0>(),

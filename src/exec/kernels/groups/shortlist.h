@@ -23,8 +23,9 @@ void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline
                     std::vector<int64_t>& groups);
 
 // Keeps the `length` groups whose totals are highest, and gives bounds of the others' totals and 0. A NULL counts as 0,
-// or as the greatest integer. It gives nothing and keeps all if they are no more, or have no such totals.
-std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, size_t length, bool nulls_first,
+// or as the greatest integer. A real counts as the integer that has its order. It gives nothing and keeps all if they
+// are no more, or have no such totals.
+std::optional<simd::Bounds> CutToLeaders(Accumulator& totals, bool is_real, size_t length, bool nulls_first,
                                          std::vector<int64_t>& groups);
 
 }  // namespace varve::exec::kernels
