@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "catalog/access/all_rights.h"
 #include "catalog/access/policies.h"
 #include "catalog/access/policy_use.h"
 #include "catalog/access/rights.h"
@@ -21,6 +22,8 @@ class RestrictedSnapshot final : public Snapshot {
       : base_(std::move(base)),
         user_(std::move(user)),
         visibility_(*base_, base_->version(), {base_->users(), user_}) {}
+
+  const std::shared_ptr<Snapshot>& base() const { return base_; }
 
   Version version() const override { return base_->version(); }
   Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
@@ -184,6 +187,11 @@ class RestrictedSnapshot final : public Snapshot {
 };
 
 }  // namespace
+
+std::shared_ptr<Snapshot> WithAllRights(std::shared_ptr<Snapshot> snapshot) {
+  const auto* restricted = dynamic_cast<const RestrictedSnapshot*>(snapshot.get());
+  return restricted ? restricted->base() : std::move(snapshot);
+}
 
 std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot) {
   if (principal.id == 0) return snapshot;

@@ -8,6 +8,8 @@
 #include "base/fallback.h"
 #include "base/in_parallel.h"
 #include "base/metrics.h"
+#include "catalog/access/all_rights.h"
+#include "catalog/files/table_files.h"
 #include "catalog/names.h"
 #include "catalog/state/state.h"
 #include "coordinator/upkeep/table_plan.h"
@@ -46,6 +48,34 @@ class Deadline {
   std::jthread timer_;
   std::stop_callback<std::function<void()>> on_parent_;
 };
+
+// A write on top of some version, with all rights.
+struct Staged {
+  std::shared_ptr<catalog::Snapshot> base;
+  std::shared_ptr<catalog::Snapshot> staged;
+  bool is_newest = true;
+};
+
+// The writer's own version may lack the change of the writer before her, so the newest comes first. But a compaction
+// may have replaced her files there, which her commit will undo.
+Staged Stage(meta::Client& meta, const Transaction& work, const Cancellation& cancel) {
+  catalog::pb::Write write;
+  write.set_base_version(work.version());
+  *write.mutable_operations() = work.operations();
+  const auto newest = meta.Pin(kUpkeepName, meta::PinScope::kAllTables, cancel);
+  try {
+    return {newest, catalog::WithUncommitted(newest, write)};
+  } catch (const Error& error) {
+    const auto is_revised = [&](catalog::TableId id) {
+      const auto table = newest->FindTableById(id, newest->version());
+      return !table || table->files().rows_revised > work.version();
+    };
+    // A write that has lost a race against another change steps at its next try.
+    if (error.code() != sqlstate::kWriteConflict || std::ranges::any_of(work.TablesChanged(), is_revised)) throw;
+  }
+  const auto own = catalog::WithAllRights(work.base());
+  return {own, catalog::WithUncommitted(own, write), false};
+}
 
 void NoteMiss(const Error& error) {
   if (error.code() != sqlstate::kCanceled) NoteFallback("preparing a summary", error, Expected::kFaultsAndRefusals);
@@ -132,27 +162,22 @@ std::shared_ptr<void> StatePreparer::AwaitTurn(const Outdated& outdated, const C
 void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Cancellation& cancel) {
   static metrics::Counter prepared("summary_prepared_states_total",
                                    "States of summaries that writes brought with them");
-  // The writer's own snapshot has her rights and policies, and may lack the change of the writer before her.
   const auto registry = services_.meta.PinDerived();
-  const auto newest = services_.meta.Pin(kUpkeepName, meta::PinScope::kAllTables, cancel);
-  catalog::pb::Write write;
-  write.set_base_version(work.version());
-  *write.mutable_operations() = work.operations();
-  const auto staged = catalog::WithUncommitted(newest, write);
-  // A write that has already lost a race, as against a compaction, has left above, and steps at its next try.
+  const auto [base, staged, is_newest] = Stage(services_.meta, work, cancel);
   work.Bring({}, 0);
 
   std::mutex mutex;
   std::vector<catalog::pb::DerivedPart> states;
   size_t bytes = 0;
   for (const auto& [id, summaries] : outdated) {
-    const auto committed = newest->FindTableById(id, newest->version());
+    const auto committed = base->FindTableById(id, base->version());
     const auto table = committed ? staged->FindTable(committed->definition().name, staged->now()) : nullptr;
     if (!table || table->definition().id != id) continue;
     std::vector<StateMaker::Start> starts;
     for (const DerivedSet* set : registry->SetsFor(table->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
-      const auto* state =
-          summaries.contains(set->id) ? StateToStepFrom(*set, *committed, LookedUpIn(*newest)) : nullptr;
+      // The registry may have states of later versions than the writer's own, from which no step leads back.
+      const auto find = is_newest ? StateToStepFrom : catalog::ServingState;
+      const auto* state = summaries.contains(set->id) ? find(*set, *committed, LookedUpIn(*base)) : nullptr;
       if (state != nullptr && !planner_.IsDeadEnd(set->id, id, state->stored.id())) starts.emplace_back(*set, *state);
     }
     const Visit visit{.services = services_,
@@ -174,7 +199,7 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
     });
   }
   prepared.Add(states.size());
-  work.Bring(std::move(states), newest->version());
+  work.Bring(std::move(states), base->version());
 }
 
 }  // namespace varve::coordinator

@@ -13,6 +13,7 @@ namespace {
 using Texts = std::vector<std::string>;
 
 constexpr size_t kMostTextsAtOnce = 60;
+constexpr double kMostValuesForEachListed = 1.5;
 // Once so many values differ in a key, and such a share of all, it is taken to be so everywhere and searched no more.
 constexpr int64_t kFewestForEverywhere = 1000;
 constexpr int64_t kValuesForEachThatSpans = 16;
@@ -105,16 +106,25 @@ Probe SpreadSearch::HasValueAmong(const Probe& values) const {
   const duckdb::LogicalType type = target_.TypeOf(counted_);
   const bool has_ranges = type.IsIntegral() && HasIntegers(type);
   const auto ends = target_.Ask(
-      {fmt::format("SELECT min(n), max(n) FROM (SELECT {} AS n FROM ({}) AS listed(value) WHERE value IS NOT NULL) "
-                   "GROUP BY n >> 16",
+      {fmt::format("SELECT min(n), max(n), count(*) FROM "
+                   "(SELECT DISTINCT {} AS n FROM ({}) AS listed(value) WHERE value IS NOT NULL) GROUP BY n >> 16",
                    has_ranges ? "value::BIGINT" : "0::BIGINT", values.text),
        values.inputs, values.held});
   if (ends->empty()) return {};
   IntegerSet ranges;
-  for (const auto range : *ends | std::views::chunk(2)) Include(ranges, {range[0], range[1]});
+  double listed = 0;
+  for (const auto range : *ends | std::views::chunk(3)) {
+    Include(ranges, {range[0], range[1]});
+    listed += static_cast<double>(range[2]);
+  }
+  double within = 0;
+  for (const auto& [low, high] : ranges.ranges) within += static_cast<double>(high) - static_cast<double>(low) + 1;
   const std::string column = "facts." + TextOfColumn(counted_);
-  return {fmt::format("{} AND {} IN ({})", has_ranges ? WithinText(column, type, ranges) : "true", column, values.text),
-          values.inputs, values.held};
+  const std::string in_ranges = has_ranges ? WithinText(column, type, ranges) : "true";
+  // A load's baskets fill their range, and then need not be sent to the workers.
+  if (has_ranges && within <= kMostValuesForEachListed * listed) return {in_ranges};
+  return {fmt::format("{} AND {} IN (SELECT DISTINCT * FROM ({}))", in_ranges, column, values.text), values.inputs,
+          values.held};
 }
 
 std::vector<Texts> SpreadSearch::OpenAmong(const std::set<std::string>& texts) {

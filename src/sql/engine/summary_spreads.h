@@ -27,7 +27,8 @@ class SpreadSearch {
   void SearchAmong(const std::set<std::string>& texts, const Probe& values);
   // This looks at the rows, which must be all that have their values.
   void SearchIn(const std::set<std::string>& texts, const Held& rows);
-  // Returns a condition for the rows of `facts` that have such a query's values. Its text is empty if there are none.
+  // Returns a condition for the rows of `facts` that have such a query's values, and perhaps all rows of further
+  // values. Its text is empty if there are none.
   Probe HasValueAmong(const Probe& values) const;
   // Returns the ranges of the enclosing column that have the values whose rows were found to differ in that text.
   const IntegerSet& RangesOf(const std::string& text) { return found_[text]; }
