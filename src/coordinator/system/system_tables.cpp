@@ -110,14 +110,17 @@ Rows Derived(const SystemScope& scope) {
     const auto found = scope.snapshot->FindTable(table.name, scope.version);
     if (HidesRows(*found)) continue;
     for (const sql::DerivedState& state : scope.derived->List(*found)) {
-      // These two may tell of other tables, and of other users' queries.
+      // These may tell of other tables, and of other users' queries.
       const Cell definition = scope.only_user ? Cell() : state.definition;
       const Cell error = scope.only_user ? Cell() : NullIfEmpty(state.error);
-      rows.push_back(
-          Row(catalog::DisplayName(table.name), state.name,
-              state.kind == catalog::pb::DerivedDefinition::SUMMARY ? "summary" : "sorted copy", !state.is_chosen,
-              definition, state.rows_covered, state.rows, state.files, state.bytes, error,
-              fmt::format("[{}]", fmt::join(state.objects | std::views::transform(catalog::DataKey), ", "))));
+      const auto share = [&](std::optional<double> value) {
+        return value && !scope.only_user ? Cell(fmt::format("{:.3f}", *value)) : Cell();
+      };
+      rows.push_back(Row(catalog::DisplayName(table.name), state.name,
+                         state.kind == catalog::pb::DerivedDefinition::SUMMARY ? "summary" : "sorted copy",
+                         !state.is_chosen, definition, state.rows_covered, state.rows, state.files, state.bytes, error,
+                         fmt::format("[{}]", fmt::join(state.objects | std::views::transform(catalog::DataKey), ", ")),
+                         state.rows_covered > 0, share(state.spares), share(state.costs)));
     }
   }
   return rows;
@@ -299,7 +302,8 @@ std::vector<Definition> Definitions() {
       {"derived", Derived,
        {{"table_name", kText}, {"name", kText}, {"kind", kText}, {"declared", "BOOLEAN"}, {"definition", kText},
         {"rows_covered", kNumber}, {"row_count", kNumber}, {"file_count", kNumber}, {"bytes", kNumber},
-        {"error", kText}, {"object_keys", "VARCHAR[]"}}},
+        {"error", kText}, {"object_keys", "VARCHAR[]"}, {"serves_now", "BOOLEAN"}, {"spares", "DOUBLE"},
+        {"costs", "DOUBLE"}}},
       {"warehouses", Warehouses, {{"name", kText}, {"size", kNumber}, {"min_size", kNumber}, {"max_size", kNumber}, {"suspend_after", kText}}},
       {"workers", Workers,
        {{"warehouse", kText}, {"name", kText}, {"state", kText}, {"cache_bytes", kNumber}, {"address", kText},

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/files/file_bounds.h"
+#include "catalog/files/masked_file.h"
 
 namespace varve::coordinator {
 namespace {
@@ -101,17 +102,40 @@ bool IsTime(const catalog::pb::Column& column) {
   return column.type() == "DATE" || column.type().starts_with("TIMESTAMP");
 }
 
+// Returns the files in the order of their latest times, each with the rank of that time.
+std::vector<std::pair<DataFile, size_t>> RankedByTime(const catalog::Table& table) {
+  std::vector<std::pair<DataFile, size_t>> files;
+  for (catalog::LiveFile& live : table.Prune({})) files.emplace_back(std::move(live.file), files.size());
+  const catalog::TableDefinition& definition = table.definition();
+  const auto first = std::ranges::find_if(definition.columns, IsTime);
+  const catalog::ColumnId period = definition.options.period().column_id();
+  if (first == definition.columns.end() && period == 0) return files;
+  auto bounds = catalog::BoundsOfFiles(table, {}, period != 0 ? period : first->id());
+  const auto end_of = [&](const auto& file) { return bounds[file.first.id()].max.view(); };
+  std::ranges::stable_sort(files, {}, end_of);
+  for (size_t i = 0; i < files.size(); ++i)
+    files[i].second = i > 0 && end_of(files[i]) == end_of(files[i - 1]) ? files[i - 1].second : i;
+  return files;
+}
+
 }  // namespace
 
 std::vector<DataFile> FilesByTime(const catalog::Table& table) {
-  auto files = table.Prune({}) | std::views::transform(&catalog::LiveFile::file) | std::ranges::to<std::vector>();
-  const catalog::TableDefinition& definition = table.definition();
-  const auto first = std::ranges::find_if(definition.columns, IsTime);
-  if (first == definition.columns.end()) return files;
-  const catalog::ColumnId period = definition.options.period().column_id();
-  auto bounds = catalog::BoundsOfFiles(table, {}, period != 0 ? period : first->id());
-  std::ranges::stable_sort(files, {}, [&](const DataFile& file) { return bounds[file.id()].max.view(); });
-  return files;
+  return {std::from_range, RankedByTime(table) | std::views::keys | std::views::as_rvalue};
+}
+
+std::map<catalog::FileId, double> AgesOfFiles(const catalog::Table& table) {
+  std::map<catalog::FileId, double> ages;
+  uint64_t later_rows = 0;
+  const auto end_together = [](const auto& one, const auto& other) { return one.second == other.second; };
+  for (const auto files : RankedByTime(table) | std::views::reverse | std::views::chunk_by(end_together)) {
+    const double age = static_cast<double>(later_rows) / static_cast<double>(table.row_count() + 1);
+    for (const DataFile& file : files | std::views::keys) {
+      ages[catalog::DataId(file)] = age;
+      later_rows += file.row_count();
+    }
+  }
+  return ages;
 }
 
 Density DensityOf(const catalog::DerivedSet& set) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -26,6 +27,9 @@ struct PlannedBuild {
 
 // Parts take neighbours in this order, so that a window of time meets few of them.
 std::vector<catalog::pb::DataFile> FilesByTime(const catalog::Table& table);
+
+// Returns the data files, by their DataIds, each with the share of the table's rows that lie in files which end later.
+std::map<catalog::FileId, double> AgesOfFiles(const catalog::Table& table);
 
 // Chooses the parts to build over `files`, which are in the order of time. Building them and asking again comes to an
 // end.

@@ -1,11 +1,13 @@
 #include "coordinator/upkeep/choice.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <ranges>
 #include <valarray>
 
-#include "base/error.h"
+#include "coordinator/upkeep/copy_columns.h"
+#include "sql/derived/copy_order.h"
 
 namespace varve::coordinator {
 namespace {
@@ -18,15 +20,21 @@ using Costs = std::valarray<double>;
 // Sizes are shares of the table's.
 constexpr double kBudget = 0.5;
 constexpr double kRoomForSummaries = 0.05;
-constexpr size_t kMostCopies = 6;
-constexpr size_t kMostFailedCopies = 2;
+constexpr size_t kMostCopies = 8;
+// What a copy must spare for the room that it takes, in units of price for the table's size. The price that fills the
+// budget best is not known, so each of these is tried. A plan with the other leaves more room to summaries.
+constexpr std::array kPricesOfRoom = {0.5, 2.0, 5.0, 12.0};
+constexpr double kPriceOfSummariesRoom = 3;
+// Some queries that summaries seem to serve will miss them, since they ask what no sample did. Copies do not fail so.
+// That share is taken to be this over the root of the number of samples.
+constexpr double kMissesOfOneSample = 5;
+constexpr double kMostMisses = 0.3;
 // Of the rows that a query spans: the cost of opening their files. A summary has fewer.
 constexpr double kShareOfFiles = 0.004;
 constexpr double kShareOfFilesOfCells = 0.002;
 // A row or cell that passes is joined and aggregated. Counting its distinct values costs more again.
 constexpr double kCostOfPassing = 5;
 constexpr double kCostOfDistinctCount = 3;
-constexpr double kCostOfMember = 1;
 // Cells are read by the row group too, and the latest rows beside them.
 constexpr double kRowsOfSummary = 60'000;
 constexpr double kShareLeftByIndex = 0.05;
@@ -34,12 +42,14 @@ constexpr double kShareLeftByIndex = 0.05;
 // they grow with the table, as building does, but a few queries that nothing serves do not raise them much.
 constexpr double kShareOfPlainInPrices = 0.006;
 // As Burden::upkeep.
-constexpr double kUpkeepOfCopy = 2;
-// Another copy in the place of a built one must leave at most this share of the cost.
+constexpr double kUpkeepOfCopy = 2.5;
+// Other copies in the place of built ones must leave at most the first share of the cost. The second holds while those
+// are not built yet, and keeps each choice from beginning them again.
 constexpr double kCostToStartAnew = 0.85;
+constexpr double kCostToChangePlans = 0.96;
+// A copy must make so many samples so much cheaper.
 constexpr size_t kFewestSamplesServed = 5;
-// A copy leaves out the columns that less of its gain needs.
-constexpr double kGainOfColumn = 0.005;
+constexpr double kLeastSpeedUp = 1.5;
 constexpr double kBytesOfPosition = 1.5;
 constexpr size_t kMostDemands = 800;
 
@@ -97,14 +107,14 @@ class Chooser {
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double rows = sample.weight * static_cast<double>(sample.scan.rows);
       const double passing = rows * SharePassing(sample.scan, situation.table.options.period().column_id());
-      const double share = ShareRead(sample.scan, own_order);
+      const double share = own_shares_.emplace_back(ShareRead(sample.scan, own_order));
       const bool counts = sample.summary && rules.CountsDistinct(*sample.summary);
       costs_of_passing_.push_back(passing * (kCostOfPassing + (counts ? kCostOfDistinctCount : 0)));
       plain_[index] = Cost(index, share);
       Demand& demand = demands_.emplace_back(sample.summary ? rules.WaysFor(sample) : std::vector<Wish>(), 1);
       demand.least_cost = (sample.weight * (kFixedRows + kRowsOfSummary)) + (rows * kShareOfFilesOfCells);
       demand.cost_of_cells = (rows * share) + (passing * kCostOfPassing);
-      demand.cost_of_members = passing * kCostOfMember;
+      demand.cost_of_counting = passing;
       const auto bytes = std::as_bytes(std::span(demand.ways));
       kinds_.push_back(numbers.try_emplace({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, numbers.size())
                            .first->second);
@@ -121,21 +131,31 @@ class Chooser {
         }
       }
     }
+    columns_.emplace(samples_, [&](catalog::ColumnId id) { return bytes_for_each_guessed_ * GuessedBytesOf(id); });
     fixed_ = PlanOf(situation.fixed);
     with_fixed_ = CostsOf(fixed_);
   }
 
   Choice Choose() const {
     const Plan before = PlanOf(situation_.chosen);
-    // A copy that was chosen from fewer samples lacks their rare columns.
     std::vector<Option> kept = before.copies;
-    std::erase_if(kept,
-                  [&](const Option& copy) { return !IndexOf(copy.definition) && BuiltOf(copy.definition).share == 0; });
-    Thin(kept, with_fixed_);
-    Plan best = WithMoreCopies(kept, before.summaries);
-    if (std::ranges::any_of(kept, [&](const Option& copy) { return !IndexOf(copy.definition); })) {
-      Plan anew = WithMoreCopies({}, before.summaries);
-      if (Total(anew) < kCostToStartAnew * Total(best)) best = std::move(anew);
+    Thin(kept, plain_);
+    Plan best = Around(kept, before.summaries);
+    const Costs with_summaries = CostsOf({.summaries = best.summaries});
+    std::set<std::vector<catalog::DefinitionId>> tried = {IdsOf(kept)};
+    for (const auto& more :
+         {BestCopies(kept, with_summaries), WithMoreCopies(kept, with_summaries, kPriceOfSummariesRoom)}) {
+      if (!tried.insert(IdsOf(more)).second) continue;
+      if (Plan plan = Around(more, before.summaries); Total(plan) < Total(best)) best = std::move(plan);
+    }
+    double built = 0;
+    for (const Option& copy : kept)
+      built = std::max(built, IndexOf(copy.definition) ? 0 : BuiltOf(copy.definition).share);
+    if (!kept.empty()) {
+      const double to_beat = std::lerp(kCostToChangePlans, kCostToStartAnew, built) * Total(best);
+      Plan anew{BestCopies({}, with_summaries), best.summaries};
+      if (Total(anew) < to_beat) anew = Around(anew.copies, before.summaries);
+      if (Total(anew) < to_beat) best = std::move(anew);
     }
 
     const double present = Least(CostsOf(before, /*as_built=*/true), CostsOf(fixed_, /*as_built=*/true)).sum();
@@ -152,6 +172,9 @@ class Chooser {
       now = Least(now, next->costs);
       summaries.erase(next);
     }
+    Definitions all = choice.definitions;
+    all.append_range(situation_.fixed);
+    choice.balances = BalancesOf(all);
     return choice;
   }
 
@@ -170,14 +193,43 @@ class Chooser {
   double SizeOf(double bytes) const { return bytes / situation_.bytes_for_each_row; }
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
 
-  double PriceOf(const Option& copy) const {
-    return market_.PriceOf({.burden = {1, copy.size * situation_.bytes_for_each_row, kUpkeepOfCopy},
-                            .is_built = BuiltOf(copy.definition).share > 0});
+  // Of a copy or an index.
+  double PriceOf(double size, bool is_built = false) const {
+    return market_.PriceOf({.burden = {1, size * situation_.bytes_for_each_row, kUpkeepOfCopy}, .is_built = is_built});
+  }
+  double PriceOf(const Option& copy) const { return PriceOf(copy.size, BuiltOf(copy.definition).share > 0); }
+
+  Balances BalancesOf(const Definitions& definitions) const {
+    std::vector<Costs> costs;
+    Balances balances;
+    for (const Definition& definition : definitions) {
+      Plan own = PlanOf({definition});
+      costs.push_back(CostsOf(own));
+      for (SummaryPick& pick : own.summaries) pick.is_built = true;
+      balances[catalog::IdOf(definition)].costs =
+          own.copies.empty() ? market_.PriceOf(own.summaries[0]) : PriceOf(own.copies[0].size, /*is_built=*/true);
+    }
+    const auto cost_without = [&](const Costs* left_out) {
+      Costs least = plain_;
+      for (const Costs& own : costs) least = &own == left_out ? least : Least(least, own);
+      return least.sum();
+    };
+    for (const double total = cost_without(nullptr);
+         const auto& [definition, own] : std::views::zip(definitions, costs)) {
+      Balance& balance = balances[catalog::IdOf(definition)];
+      balance = {(cost_without(&own) / total) - 1, balance.costs / total};
+    }
+    return balances;
+  }
+
+  Costs Expected(const Costs& with_copies, const Costs& with_summaries) const {
+    const double misses = std::min(kMostMisses, kMissesOfOneSample / std::sqrt(static_cast<double>(samples_.size())));
+    return (misses * with_copies) + ((1 - misses) * Least(with_copies, with_summaries));
   }
 
   // The samples' costs and the prices.
   double Total(const Plan& plan) const {
-    double total = Least(CostsOf(plan), with_fixed_).sum();
+    double total = Expected(CostsWith(plan.copies), CostsOf({.summaries = plan.summaries})).sum();
     for (const Option& copy : plan.copies) total += PriceOf(copy);
     for (const SummaryPick& pick : plan.summaries) total += market_.PriceOf(pick);
     return total;
@@ -188,28 +240,50 @@ class Chooser {
     return known != situation_.built.end() ? known->second : Situation::Built{.share = 0};
   }
 
-  double GuessedBytesOf(const auto& columns) const {
+  double GuessedBytesOf(catalog::ColumnId column) const {
+    const auto known = situation_.guessed_bytes.find(column);
+    return known != situation_.guessed_bytes.end() ? known->second : 1;
+  }
+
+  double GuessedBytesOf(const std::ranges::range auto& columns) const {
     double bytes = 0;
-    for (const catalog::pb::Column& column : columns)
-      bytes += situation_.guessed_bytes.contains(column.id()) ? situation_.guessed_bytes.at(column.id()) : 1;
+    for (const catalog::pb::Column& column : columns) bytes += GuessedBytesOf(column.id());
     return bytes;
   }
 
   double SizeOfCopy(const Definition& copy) const {
     const auto [density, share] = BuiltOf(copy);
-    return SizeOf(share > 0 ? density.bytes
+    return sql::ShareOfCopy(copy) *
+           SizeOf(share > 0 ? density.bytes
                             : kBytesOfPosition + (bytes_for_each_guessed_ * GuessedBytesOf(copy.columns())));
   }
 
-  Option OptionOf(const Definition& copy) const {
-    Option option{copy, SizeOfCopy(copy), plain_};
-    sql::pb::CopySpec spec;
-    VARVE_CHECK(spec.ParseFromString(copy.spec()));
+  // With a copy of all its columns.
+  Costs CostsWithCopy(const sql::pb::CopySpec& spec) const {
+    const auto [shares, is_new] = shares_read_.try_emplace(spec.order(0).SerializeAsString());
+    for (size_t sample = 0; is_new && sample < samples_.size(); ++sample)
+      shares->second.push_back(ShareRead(samples_[sample].scan, spec.order(0)));
+    Costs costs(samples_.size());
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
-      if (!std::ranges::includes(copy.columns(), sample.scan.columns, {}, &catalog::pb::Column::id)) continue;
-      option.costs[index] = Cost(index, ShareRead(sample.scan, spec.order(0)));
+      const double covered = sample.shares_in_latest[std::min(spec.halvings(), kMostHalvings)];
+      costs[index] =
+          std::min(plain_[index], Cost(index, std::lerp(own_shares_[index], shares->second[index], covered)));
+    }
+    return costs;
+  }
+
+  Option OptionOf(const Definition& copy) const {
+    Option option{copy, SizeOfCopy(copy), CostsWithCopy(sql::SpecOfCopy(copy))};
+    for (const auto& [index, sample] : std::views::enumerate(samples_)) {
+      if (!std::ranges::includes(copy.columns(), sample.scan.columns, {}, &catalog::pb::Column::id))
+        option.costs[index] = plain_[index];
     }
     return option;
+  }
+
+  static std::vector<catalog::DefinitionId> IdsOf(const std::vector<Option>& options) {
+    return {std::from_range,
+            options | std::views::transform(&Option::definition) | std::views::transform(catalog::IdOf)};
   }
 
   const Situation::Index* IndexOf(const Definition& definition) const {
@@ -275,7 +349,7 @@ class Chooser {
       all.cost += costs[sample];
       all.least_cost += own.least_cost;
       all.cost_of_cells += own.cost_of_cells;
-      all.cost_of_members += own.cost_of_members;
+      all.cost_of_counting += own.cost_of_counting;
     }
     std::vector<Demand> demands(std::from_range, alike | std::views::values | std::views::as_rvalue);
     std::ranges::stable_sort(demands, std::greater(), [](const Demand& one) { return one.cost - one.least_cost; });
@@ -290,7 +364,7 @@ class Chooser {
     market.demands = demands;
     market.room = RoomBeside(copies);
     Plan plan{.summaries = ImproveSummaries(market, std::move(summaries))};
-    Thin(copies, Least(CostsOf(plan), with_fixed_));
+    Thin(copies, CostsOf(plan));
     plan.copies = std::move(copies);
     return plan;
   }
@@ -306,55 +380,50 @@ class Chooser {
     return room;
   }
 
-  // Returns the copies and indexes that might repay their price in this plan, the most promising first.
-  std::vector<Option> OffersBeside(const Plan& plan) const {
-    const Costs without_summaries = CostsWith(plan.copies);
-    const Costs with_summaries = Least(CostsOf(plan), with_fixed_);
-    const double room = RoomBeside(plan.copies);
-    std::vector<Option> offers = Copies(without_summaries, room - kRoomForSummaries);
-    for (const Situation::Index& index : situation_.indexes) offers.push_back(OptionOf(index));
-    double price_of_summaries = 0;
-    for (const SummaryPick& pick : plan.summaries) price_of_summaries += market_.PriceOf(pick);
-    const double gain_of_summaries = without_summaries.sum() - with_summaries.sum() + 1;
-    // It may also make some summaries idle.
-    const auto worth = [&](const Option& offer) {
-      const double gain = Gain(offer, with_summaries);
-      return gain - PriceOf(offer) + (price_of_summaries * (Gain(offer, without_summaries) - gain) / gain_of_summaries);
-    };
-    std::erase_if(offers, [&](const Option& offer) {
-      const size_t served = Costs(without_summaries[1.5 * offer.costs < without_summaries]).size();
-      return offer.size > room || served < kFewestSamplesServed || worth(offer) <= 0;
-    });
-    std::ranges::stable_sort(offers, std::greater(), worth);
-    return offers;
+  // Adds the copies and indexes that gain the most beside the summaries, while they repay their price and their room.
+  std::vector<Option> WithMoreCopies(std::vector<Option> copies, const Costs& with_summaries,
+                                     double price_of_room) const {
+    price_of_room *= market_.unit_of_price;
+    while (copies.size() < kMostCopies) {
+      const Costs now = CostsWith(copies);
+      const auto gains_of = [&](const Costs& costs) -> Costs {
+        return Expected(now, with_summaries) - Expected(Least(now, costs), with_summaries);
+      };
+      const double room = RoomBeside(copies);
+      std::vector<Option> offers = Copies(gains_of, room - kRoomForSummaries, price_of_room);
+      for (const Situation::Index& index : situation_.indexes) offers.push_back(OptionOf(index));
+      std::pair<double, const Option*> best;
+      for (const Option& offer : offers) {
+        if (offer.size > room || Costs(now[kLeastSpeedUp * offer.costs < now]).size() < kFewestSamplesServed) continue;
+        const double worth = gains_of(offer.costs).sum() - PriceOf(offer) - (price_of_room * offer.size);
+        if (worth > best.first) best = {worth, &offer};
+      }
+      if (best.second == nullptr) break;
+      copies.push_back(*best.second);
+    }
+    return copies;
   }
 
-  // Each must earn its room against the summaries that could have it.
-  Plan WithMoreCopies(const std::vector<Option>& copies, const std::vector<SummaryPick>& summaries) const {
-    Plan best = Around(copies, summaries);
-    std::set<catalog::DefinitionId> tried;
-    for (size_t failures = 0; failures < kMostFailedCopies && best.copies.size() < kMostCopies;) {
-      const std::vector<Option> offers = OffersBeside(best);
-      const auto offer = std::ranges::find_if(
-          offers, [&](const Option& each) { return tried.insert(catalog::IdOf(each.definition)).second; });
-      if (offer == offers.end()) break;
-      std::vector<Option> more = best.copies;
-      more.push_back(*offer);
-      if (Plan plan = Around(std::move(more), summaries); Total(plan) < Total(best)) {
-        best = std::move(plan);
-      } else {
-        ++failures;
-      }
+  std::vector<Option> BestCopies(const std::vector<Option>& kept, const Costs& with_summaries) const {
+    std::pair<double, std::vector<Option>> best = {HUGE_VAL, kept};
+    for (const double price_of_room : kPricesOfRoom) {
+      std::vector<Option> copies = WithMoreCopies(kept, with_summaries, price_of_room);
+      if (price_of_room > kPricesOfRoom[0])
+        copies = WithMoreCopies(std::move(copies), with_summaries, kPricesOfRoom[0]);
+      if (copies.size() == kept.size()) break;
+      double total = Expected(CostsWith(copies), with_summaries).sum();
+      for (const Option& copy : copies) total += PriceOf(copy);
+      if (total < best.first) best = {total, std::move(copies)};
     }
-    return best;
+    return std::move(best.second);
   }
 
   // Drops what the others have made idle, and the least worthy while they are over the budget.
-  void Thin(std::vector<Option>& copies, const Costs& without_copies) const {
+  void Thin(std::vector<Option>& copies, const Costs& with_summaries) const {
     const auto cost_without = [&](const Option* left_out) {
-      Costs costs = without_copies;
+      Costs costs = with_fixed_;
       for (const Option& copy : copies) costs = &copy == left_out ? costs : Least(costs, copy.costs);
-      return costs.sum();
+      return Expected(costs, with_summaries).sum();
     };
     while (!copies.empty()) {
       const double cost = cost_without(nullptr);
@@ -365,58 +434,56 @@ class Chooser {
     }
   }
 
-  // One for each attribute that is filtered, and for each on the way to it.
-  std::vector<Option> Copies(const Costs& now, double room) const {
+  // Each attribute that is filtered, and each on the way to it.
+  std::vector<Attribute> KeysOfCopies() const {
     std::map<std::string, Attribute> keys;
     for (const Sample& sample : samples_) {
       for (const auto& filter : sample.scan.filters) {
+        if (!filter.keys.empty() && filter.keys[0] > sql::kMostLookedUpRows) continue;
         for (Attribute key = filter.attribute; filter.values > 0; key.mutable_look_ups()->RemoveLast()) {
           if (!keys.try_emplace(key.SerializeAsString(), key).second || key.look_ups().empty()) break;
         }
       }
     }
-    std::vector<Option> options;
-    for (const Attribute& key : keys | std::views::values | std::views::filter(situation_.can_sort_by)) {
-      options.push_back(OptionOf(CopyBy(key, now, room)));
-    }
-    return options;
+    return {std::from_range, keys | std::views::values | std::views::filter(situation_.can_sort_by)};
   }
 
-  // With the columns that gain the most, as far as there is room.
-  Definition CopyBy(const Attribute& key, const Costs& now, double room) const {
-    sql::pb::CopySpec spec;
-    *spec.add_order() = key;
-    std::map<catalog::ColumnId, double> gains;
-    for (const auto& [index, sample] : std::views::enumerate(samples_)) {
-      const double cost = Cost(index, ShareRead(sample.scan, key));
-      if (1.5 * cost >= now[index]) continue;
-      for (const catalog::ColumnId column : sample.scan.columns) gains[column] += now[index] - cost;
+  // One for each key and each share of the table, with the columns that repay their bytes. `gains_of` tells what the
+  // samples would gain if they had the given costs.
+  std::vector<Option> Copies(const auto& gains_of, double room, double price_of_room) const {
+    const double price = price_of_room + PriceOf(1) - PriceOf(0);
+    std::vector<Option> options;
+    for (const auto& [key, halvings] : std::views::cartesian_product(keys_, std::views::iota(0U, kMostHalvings + 1))) {
+      sql::pb::CopySpec spec;
+      *spec.add_order() = key;
+      spec.set_halvings(halvings);
+      const Costs gains = gains_of(CostsWithCopy(spec));
+      if (gains.sum() <= PriceOf(0)) continue;
+      const double size_of_byte = std::ldexp(SizeOf(1), -static_cast<int>(halvings));
+      std::set<catalog::ColumnId> columns =
+          columns_->Best({&gains[0], gains.size()}, price * size_of_byte, (room / size_of_byte) - kBytesOfPosition);
+      if (columns.empty()) continue;
+      columns.insert(key.column_id());
+      options.push_back(OptionOf(
+          catalog::DefineDerived(Definition::SORTED_COPY, situation_.table, columns, spec.SerializeAsString())));
     }
-    auto wanted = gains | std::views::keys | std::ranges::to<std::vector>();
-    std::ranges::stable_sort(wanted, std::greater(), [&](catalog::ColumnId column) { return gains[column]; });
-    std::set<catalog::ColumnId> columns = {key.column_id()};
-    const auto define = [&] {
-      return catalog::DefineDerived(Definition::SORTED_COPY, situation_.table, columns, spec.SerializeAsString());
-    };
-    Definition copy = define();
-    for (const catalog::ColumnId column : wanted) {
-      columns.insert(column);
-      if (gains[column] < kGainOfColumn * gains[key.column_id()] || SizeOfCopy(define()) > room) break;
-      copy = define();
-    }
-    return copy;
+    return options;
   }
 
   const Situation& situation_;
   SummaryRules& rules_;
   const std::span<const Sample> samples_;
+  const std::vector<Attribute> keys_ = KeysOfCopies();
   double bytes_for_each_guessed_ = situation_.bytes_for_each_row / GuessedBytesOf(situation_.table.columns);
-  // These four are for each sample.
-  Costs plain_;  // With the table alone.
+  // These five are for each sample.
+  Costs plain_;                     // With the table alone.
+  std::vector<double> own_shares_;  // That the table's order leaves it to read.
   std::vector<double> costs_of_passing_;
   std::vector<Demand> demands_;  // Without their `cost`.
   std::vector<size_t> kinds_;    // Those with the same ways have the same.
   SummaryMarket market_{.rules = rules_, .bytes_for_each_row = situation_.bytes_for_each_row};
+  mutable std::map<std::string, std::vector<double>> shares_read_;  // By the bytes of a copy's key.
+  std::optional<CopyColumns> columns_;
   Plan fixed_;
   Costs with_fixed_;
 };

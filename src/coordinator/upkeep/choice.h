@@ -36,10 +36,18 @@ struct Situation {
   double share_sorted = 1;                            // By the table's own order.
 };
 
+// What one derived file does to the CPU of its table's queries, as estimated. Both are shares of that.
+struct Balance {
+  double spares = 0;  // The queries would cost so much more without it.
+  double costs = 0;   // Its upkeep.
+};
+using Balances = std::map<catalog::DefinitionId, Balance>;
+
 struct Choice {
   Definitions definitions;
   double gain = 0;  // The share of the samples' present cost that sorting and building the rest spares.
   std::map<catalog::DefinitionId, double> gains;  // In rows, of each summary after those that gain more.
+  Balances balances;                              // Also of the fixed ones.
 };
 
 // The sorted copies and summaries, besides the fixed ones, that leave the least CPU for the samples' queries, for

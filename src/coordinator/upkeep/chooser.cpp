@@ -88,6 +88,16 @@ void Chooser::Adopt(const BuildTools& tools, const catalog::DerivedFiles& regist
                  catalog::DisplayName(table.name));
   }
   planner_.Adopt(table.id, std::move(verdict), Now());
+  const std::lock_guard lock(mutex_);
+  std::erase_if(balances_, [&](const auto& entry) { return registry.ClaimsOf(entry.first).empty(); });
+  balances_[table.id] = std::move(choice.balances);
+}
+
+std::optional<Balance> Chooser::BalanceOf(catalog::TableId table, catalog::DefinitionId definition) const {
+  const std::lock_guard lock(mutex_);
+  const auto all = balances_.find(table);
+  return all != balances_.end() && all->second.contains(definition) ? std::optional(all->second.at(definition))
+                                                                    : std::nullopt;
 }
 
 void Chooser::EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "coordinator/upkeep/choice.h"
 #include "coordinator/upkeep/summary_rules.h"
 #include "coordinator/upkeep/traffic.h"
@@ -29,6 +31,9 @@ class Chooser {
   // Releases the retiring definitions if their successors are built, or have taken too long.
   void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
 
+  // By the table's last choice, if this coordinator has made that.
+  std::optional<Balance> BalanceOf(catalog::TableId table, catalog::DefinitionId definition) const;
+
  private:
   void ConsiderHurry(const Visit& visit, double gain);
   void Adopt(const BuildTools& tools, const catalog::DerivedFiles& registry, Choice choice);
@@ -38,6 +43,8 @@ class Chooser {
   UpkeepPlanner& planner_;
   ViewNeeds view_needs_{services_};
   Soundings soundings_;
+  mutable std::mutex mutex_;  // It guards `balances_`.
+  std::map<catalog::TableId, Balances> balances_;
 };
 
 }  // namespace varve::coordinator

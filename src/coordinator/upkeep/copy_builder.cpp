@@ -158,7 +158,9 @@ class CopyBuilder : public Builder {
     const auto columns = definition.columns() | std::views::transform(&catalog::pb::Column::id) |
                          std::views::filter(std::not_fn(catalog::IsPlacesColumn)) | std::views::transform(name_of) |
                          std::ranges::to<std::vector>();
-    return fmt::format("BY {}: {}", fmt::join(order, ", "), fmt::join(columns, ", "));
+    const double share = sql::ShareOfCopy(definition);
+    const std::string rows = share < 1 ? fmt::format(", for the latest 1/{} of the rows", 1 / share) : "";
+    return fmt::format("BY {}{}: {}", fmt::join(order, ", "), rows, fmt::join(columns, ", "));
   }
 
  private:

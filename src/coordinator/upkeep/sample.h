@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "sql/derived/query_needs.h"
@@ -9,11 +10,16 @@ namespace varve::coordinator {
 // What any query costs besides its scan, in rows.
 inline constexpr double kFixedRows = 400'000;
 
+// A chosen copy may be kept for just the latest half, quarter or eighth of its table.
+inline constexpr uint32_t kMostHalvings = 3;
+
 // One scan of a query that was picked from the traffic.
 struct Sample {
   sql::ScanNeed scan;
   std::optional<catalog::pb::DerivedDefinition> summary;  // The smallest that serves it.
   double weight = 1;                                      // The queries that it stands for.
+  // The share of its rows that such a copy would have, by its CopySpec::halvings.
+  std::array<double, kMostHalvings + 1> shares_in_latest = {1, 0.5, 0.25, 0.125};
 };
 
 inline bool SuitsIndex(const sql::ScanNeed::Filter& filter) {

@@ -31,6 +31,7 @@ std::string Encoded(const Sample& sample) {
   }
   stored.set_rows(sample.scan.rows);
   stored.set_weight(sample.weight);
+  for (const double share : sample.shares_in_latest) stored.add_shares_in_latest(static_cast<float>(share));
   if (sample.summary) *stored.mutable_summary() = *sample.summary;
   if (stored.ByteSizeLong() > kMostBytesOfSample) stored.clear_summary();
   return stored.SerializeAsString();
@@ -51,6 +52,7 @@ Sample Decoded(const pb::Sample& stored) {
                 .weight = std::max(1.0, stored.weight())};
   for (const pb::Sample::Filter& each : stored.filters())
     sample.scan.filters.push_back({each.attribute(), each.values(), each.share(), {std::from_range, each.keys()}});
+  std::ranges::copy(stored.shares_in_latest() | std::views::take(kMostHalvings + 1), sample.shares_in_latest.begin());
   if (stored.has_summary()) sample.summary = stored.summary();
   return sample;
 }

@@ -4,6 +4,7 @@
 
 #include "catalog/derived/state_name.h"
 #include "coordinator/upkeep/indexes.h"
+#include "sql/derived/copy_order.h"
 
 namespace varve::coordinator {
 namespace {
@@ -43,6 +44,10 @@ std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& tabl
       if (set.definition->stored.kind() == Definition::SUMMARY || !set.PartOf(live.file)) continue;
       shares[claim.definition] += static_cast<double>(live.file.row_count()) / static_cast<double>(table.row_count());
     }
+  }
+  for (auto& [id, share] : shares) {
+    const Definition& definition = registry.sets().at(id)->definition->stored;
+    if (definition.kind() == Definition::SORTED_COPY) share = std::min(1.0, share / sql::ShareOfCopy(definition));
   }
   return shares;
 }

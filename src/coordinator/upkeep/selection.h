@@ -4,7 +4,7 @@
 
 namespace varve::coordinator {
 
-// Of the table's rows, for each of its definitions that covers any.
+// Of the rows that it is to have, for each of the table's definitions that covers any.
 std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
                                                       const catalog::DerivedFiles& registry);
 

@@ -22,8 +22,10 @@ constexpr double kBytesOfKey = 0.4;
 constexpr double kBytesOfMeasure = 1.6;
 constexpr double kBytesOfMember = 1.6;
 constexpr double kBytesOfBitmap = 3;
-// As Wish::cost_of_member.
-constexpr double kCostOfValueAsKey = 3;
+// These are for a Wish.
+constexpr double kCostOfValueAsKey = 4;
+constexpr double kCostOfSet = 15;
+constexpr double kCostOfMember = 1.2;
 // What each of these adds to Burden::upkeep.
 constexpr double kUpkeepOfMeasure = 0.03;
 constexpr double kUpkeepOfDistinctCount = 0.6;
@@ -180,7 +182,7 @@ class SoundedRules : public SummaryRules {
       std::vector<Wish> both;
       for (const auto& [one, other] : std::views::cartesian_product(ways, own) | std::views::take(kMostWays))
         both.emplace_back(one.needed | other.needed, one.spoilers | other.spoilers, one.members | other.members,
-                          one.cost_of_member + other.cost_of_member);
+                          one.cost_of_cell + other.cost_of_cell, one.cost_of_member + other.cost_of_member);
       ways = std::move(both);
     }
     std::erase_if(ways, [&](const Wish& way) {
@@ -287,9 +289,10 @@ class SoundedRules : public SummaryRules {
   std::vector<Wish> WaysToCount(const Measure& count, const Sample& sample, const Summary& needed, const Traits& keys) {
     const auto counted = NumberOf(TraitOf(WholeKey(count.column_ids(0))));
     if (!counted) return {};
-    std::vector<Wish> ways = {{implied_[*counted], {}, KeysOf(count.column_ids(0)), kCostOfValueAsKey}};
+    std::vector<Wish> ways = {{implied_[*counted], {}, {}, kCostOfValueAsKey, 0}};
     const Traits members = KeysOf(count.column_ids(0));
-    if (const auto set = ImpliedBy(TraitOf(sql::AsSet(count)))) ways.emplace_back(*set, Traits(), members, 1);
+    if (const auto set = ImpliedBy(TraitOf(sql::AsSet(count))))
+      ways.emplace_back(*set, Traits(), members, kCostOfSet, kCostOfMember);
     if (count.kind() == Measure::DISTINCT_SET) return ways;
     const auto counts = ImpliedBy(TraitOf(count));
     // A query is taken to pin the keys that it needs, but for those that it filters by a list or a range.

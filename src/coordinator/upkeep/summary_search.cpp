@@ -13,8 +13,8 @@ using Care = SummaryRules::Care;
 
 // These are shares of SummaryMarket::unit_of_price, for a tiny and plain summary. Building is spread over ten minutes.
 // A summary that is built has paid that, which keeps the choice from flapping.
-constexpr double kPriceOfUpkeep = 0.015;
-constexpr double kPriceOfBuilding = 0.018;
+constexpr double kPriceOfUpkeep = 0.009;
+constexpr double kPriceOfBuilding = 0.015;
 // The same two for as many bytes as the table has.
 constexpr double kPriceOfKeepingBytes = 0.35;
 constexpr double kPriceOfWritingBytes = 0.7;
@@ -150,7 +150,7 @@ class Search {
         if ((way.needed & lacking).any() || (way.spoilers & keys).any()) continue;
         const auto [known, is_new] = members.try_emplace(way.members);
         if (is_new) known->second = market_.BurdenOf(keys | way.members, care).cells;
-        const double gain = most_gain - (demand.cost_of_members * way.cost_of_member * known->second);
+        const double gain = most_gain - (demand.cost_of_counting * way.CostOfCounting(cells, known->second));
         if (gain > best.first) best = {gain, number};
       }
       gains[best.second] = {gains[best.second].first + best.first, best.second};
@@ -307,7 +307,7 @@ double SummaryMarket::CostWith(const Demand& demand, const SummaryPick& pick) co
   if (way == demand.ways.end()) return HUGE_VAL;
   const double members = way->members.any() ? rules.BurdenOf(pick.traits | way->members, Care::kEstimate).cells : 0;
   return demand.least_cost + (demand.cost_of_cells * pick.burden.cells) +
-         (demand.cost_of_members * way->cost_of_member * members);
+         (demand.cost_of_counting * way->CostOfCounting(pick.burden.cells, members));
 }
 
 std::vector<SummaryPick> ImproveSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks) {

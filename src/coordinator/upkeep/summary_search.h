@@ -18,12 +18,17 @@ using Traits = std::bitset<256>;
 // One way in which a summary can serve a query.
 struct Wish {
   bool IsMetBy(const Traits& held) const { return (needed & ~held).none() && (spoilers & held).none(); }
-  bool operator==(const Wish&) const = default;
+  // All three are for each row.
+  double CostOfCounting(double cells, double all_members) const {
+    return (cost_of_cell * cells) + (cost_of_member * all_members);
+  }
 
-  Traits needed;              // With all that follows from that.
-  Traits spoilers;            // With any of these, its distinct counts would not add up.
-  Traits members;             // The keys whose distinct values it unites, from sets or from the cells' keys.
-  double cost_of_member = 0;  // In multiples of what one in a set costs.
+  Traits needed;    // With all that follows from that.
+  Traits spoilers;  // With any of these, its distinct counts would not add up.
+  Traits members;   // The keys whose values it reads from sets.
+  // What its distinct counts take for each cell and for each member, in rows that are read.
+  double cost_of_cell = 0;
+  double cost_of_member = 0;
 };
 
 // What a summary takes, for each row of its table.
@@ -59,10 +64,10 @@ class SummaryRules {
 struct Demand {
   std::vector<Wish> ways;
   size_t samples = 0;
-  double cost = 0;             // Without a chosen summary.
-  double least_cost = 0;       // With one that has no cells.
-  double cost_of_cells = 0;    // What a cell for each row would add to that.
-  double cost_of_members = 0;  // And a member of a set for each row.
+  double cost = 0;              // Without a chosen summary.
+  double least_cost = 0;        // With one that has no cells.
+  double cost_of_cells = 0;     // What a cell for each row would add to that.
+  double cost_of_counting = 0;  // The rows that pass, to which a Wish's CostOfCounting applies.
 };
 
 struct SummaryPick {

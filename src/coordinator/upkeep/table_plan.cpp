@@ -5,6 +5,7 @@
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
 #include "coordinator/compaction/compaction.h"
+#include "sql/derived/copy_order.h"
 
 namespace varve::coordinator {
 namespace {
@@ -13,6 +14,8 @@ using catalog::pb::DataFile;
 
 // With so much of a table unserved, its queries cost more than building does.
 constexpr double kUrgentShare = 0.02;
+// A copy of the latest rows keeps a file for this much longer, so that one at its edge does not come and go.
+constexpr double kGrowthOfBuiltShare = 1.1;
 
 // Returns the data files of every version that is kept of these tables.
 absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,
@@ -48,6 +51,16 @@ TablePlan::TablePlan(const catalog::Table& table, const catalog::DerivedFiles& r
 
 bool TablePlan::AwaitsSort() const { return is_hurried_ && IsBeingSorted(table_); }
 
+std::vector<DataFile> TablePlan::FilesOf(const catalog::DerivedSet& set) const {
+  std::vector<DataFile> files = files_;
+  const double share = sql::ShareOfCopy(set.definition->stored);
+  if (share == 1) return files;
+  std::erase_if(files, [&, ages = AgesOfFiles(table_)](const DataFile& file) {
+    return ages.at(catalog::DataId(file)) >= share * (set.PartOf(file) ? kGrowthOfBuiltShare : 1);
+  });
+  return files;
+}
+
 void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& builder, const Decay& decay) {
   const catalog::DerivedSet& set = *registry_.sets().at(claim.definition);
   const catalog::TableId own_id = table_.definition().id;
@@ -66,7 +79,8 @@ void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& bu
                          .outlives_source = outlives_source};
 
   // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
-  std::vector<DataFile> live = files_;
+  std::vector<DataFile> own = FilesOf(set);
+  std::vector<DataFile> live = own;
   std::set<catalog::FileId> of_elders;
   for (const catalog::TableId other : claimants) {
     const auto clone = other == own_id ? nullptr : NewestOf(newest_, other);
@@ -75,7 +89,6 @@ void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& bu
       if (other < own_id) of_elders.insert(catalog::DataId(entry.file));
     }
   }
-  std::vector<DataFile> own = files_;
   std::erase_if(own, [&](const DataFile& file) { return of_elders.contains(catalog::DataId(file)); });
   for (const catalog::PartId part : PlanDrops(set, live, rules)) drops_.add_drop_parts(part);
 

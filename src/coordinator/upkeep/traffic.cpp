@@ -10,6 +10,7 @@
 #include "catalog/names.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
+#include "coordinator/upkeep/build_plan.h"
 #include "coordinator/upkeep/builder.h"
 #include "coordinator/upkeep/planning_limit.h"
 #include "worker/hot_notes.h"
@@ -18,13 +19,14 @@ namespace varve::coordinator {
 namespace {
 
 constexpr const char* kName = "upkeep";
+constexpr double kShareOfServedWork = 0.3;
 constexpr size_t kKeptSpendings = 100;
 constexpr Duration kShortestPause = 10ms;
-// The pause after a sample, in multiples of the CPU time that it took. The first holds until there are enough.
-constexpr int kFirstPauseForEachWork = 8;
+// The pause after a sample, in multiples of the CPU time that it took. It grows with the table's samples so far, since
+// the first choices need them soon, and the first ones date from before the order and copies that change what is dear.
+constexpr int kFirstPauseForEachWork = 3;
 constexpr int kPauseForEachWork = 60;
-// The first samples date from before the table's order and copies, which change what is dear.
-constexpr uint64_t kEnoughSamples = 2 * uint64_t{SamplePool::kKeptSamples};
+constexpr uint64_t kSamplesForEachPause = 300;
 // However short its life, a coordinator takes only about an eighth of its samples with it.
 constexpr int kPoolingsForEachLife = 8;
 constexpr Duration kShortestPoolingPause = 500ms;
@@ -52,6 +54,18 @@ uint64_t RowsSpanned(const catalog::Table& table, const sql::ScanNeed& scan, uin
   return static_cast<uint64_t>(std::min(rows, static_cast<double>(listed) / std::max(left, share)));
 }
 
+// `ages` is kept from one sample to the next, since finding them reads the statistics of all files.
+void NoteAges(const catalog::Table& table, const std::vector<catalog::FileId>& files,
+              std::map<catalog::FileId, double>& ages, Sample& sample) {
+  const auto is_known = [&](catalog::FileId file) { return ages.contains(file); };
+  if (!std::ranges::all_of(files, is_known)) ages = AgesOfFiles(table);
+  const auto known = static_cast<double>(std::ranges::count_if(files, is_known));
+  for (int halvings = 0; known > 0 && halvings <= static_cast<int>(kMostHalvings); ++halvings) {
+    const auto is_late = [&](catalog::FileId file) { return is_known(file) && ages[file] < std::ldexp(1, -halvings); };
+    sample.shares_in_latest[halvings] = static_cast<double>(std::ranges::count_if(files, is_late)) / known;
+  }
+}
+
 void Attempt(std::string_view what, const auto& step) {
   try {
     step();
@@ -68,13 +82,14 @@ void Traffic::Start() { thread_ = std::jthread(std::bind_front(&Traffic::Work, t
 void Traffic::Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
                     const sql::SettingValues& settings, const sql::DerivedUse& derived,
                     const std::shared_ptr<QueryRun>& run) {
-  if (derived.rows_listed().empty()) return;  // Its result was kept, or its tables are small.
-  const double work = kFixedRows + derived.work();
+  if (derived.listed().empty()) return;  // Its result was kept, or its tables are small.
+  // The next choice is mostly about the queries that nothing serves yet.
+  const double work = kFixedRows + (derived.work() * (derived.last_served() != 0 ? kShareOfServedWork : 1));
   const std::lock_guard lock(mutex_);
   work_since_sample_ += work;
   if (!std::bernoulli_distribution(work / work_since_sample_)(random_)) return;
   if (!offered_) has_offer_.notify_one();
-  offered_ = {query, {parameters.begin(), parameters.end()}, settings, derived.rows_listed(), {run}, work};
+  offered_ = {query, {parameters.begin(), parameters.end()}, settings, derived.listed(), {run}, work};
 }
 
 void Traffic::Work(const std::stop_token& stop) {
@@ -96,7 +111,7 @@ void Traffic::Work(const std::stop_token& stop) {
     if (offered) {
       const Duration before = ThreadCpuTime();
       int pause = kPauseForEachWork;
-      Attempt("study a query", [&] { pause = Study(*std::move(offered), cancel) ? kFirstPauseForEachWork : pause; });
+      Attempt("study a query", [&] { pause = Study(*std::move(offered), cancel); });
       next_sample = Now() + std::max(kShortestPause, pause * (ThreadCpuTime() - before));
     }
     if (table != 0 && Now() >= due) Attempt("pool samples", [&] { Pool(table); });
@@ -109,7 +124,7 @@ void Traffic::Work(const std::stop_token& stop) {
   }
 }
 
-bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
+int Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel) {
   const auto snapshot = services_.meta.Pin(kName, meta::PinScope::kTablesRead, *cancel);
   // Its user's row policies add to what it needs.
   const pb::QueryRecord run = offered.spending.run->Record();
@@ -118,14 +133,20 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
   sql::QueryNeeds needs =
       services_.engine.NeedsOf(offered.query, offered.parameters,
                                ContextOfUpkeep(services_, as_seen, limit.cancel(), std::move(offered.settings)));
-  const std::lock_guard lock(mutex_);
-  bool wants_more = false;
+  uint64_t pause = kPauseForEachWork;
   for (const auto& [table, scan] : needs.scans) {
-    if (!offered.rows_listed.contains(table->definition().id) || catalog::IsTemporary(table->definition().name.schema))
+    if (!offered.listed.contains(table->definition().id) || catalog::IsTemporary(table->definition().name.schema))
       continue;
+    std::unique_lock lock(mutex_);
     OfTable& seen = tables_[table->definition().id];
+    if (seen.spendings.empty() || seen.spendings.back().run != offered.spending.run)
+      seen.spendings.push_back(offered.spending);
+    if (seen.spendings.size() > kKeptSpendings) seen.spendings.pop_front();
+    lock.unlock();
     Sample& sample = seen.unpooled.emplace_back(scan);
-    sample.scan.rows = RowsSpanned(*table, scan, std::min(scan.rows, offered.rows_listed[table->definition().id]));
+    const sql::Listing& listing = offered.listed.at(table->definition().id);
+    sample.scan.rows = RowsSpanned(*table, scan, std::min(scan.rows, listing.most_rows));
+    NoteAges(*table, listing.files, seen.ages_of_files, sample);
     sample.weight = offered.spending.runs;
     const auto summary = std::ranges::find_if(needs.definitions, [&](const auto& each) {
       return each.need.kind() == catalog::pb::DerivedDefinition::SUMMARY &&
@@ -135,12 +156,9 @@ bool Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel
       sample.summary = summary->need;
       needs.definitions.erase(summary);
     }
-    wants_more |= !seen.has_enough;
-    if (seen.spendings.empty() || seen.spendings.back().run != offered.spending.run)
-      seen.spendings.push_back(offered.spending);
-    if (seen.spendings.size() > kKeptSpendings) seen.spendings.pop_front();
+    pause = std::min(pause, seen.pooled / kSamplesForEachPause);
   }
-  return wants_more;
+  return std::max(static_cast<int>(pause), kFirstPauseForEachWork);
 }
 
 std::pair<Instant, catalog::TableId> Traffic::NextPooling() const {
@@ -168,7 +186,7 @@ void Traffic::Pool(catalog::TableId table) {
   const bool is_owner = OwnTables(services_.cluster).Has(table);
   pb::PooledSamples pooled = pool_.Add(table, {seen.unpooled, waited, is_owner});
   seen.unpooled.clear();
-  seen.has_enough = pooled.total() >= kEnoughSamples;
+  seen.pooled = pooled.total();
   lock.lock();
   // The owner sorts and builds, so it should choose too. But it may have no clients.
   if (HasNewsSince(pooled, seen.total_at_choice) && (is_owner || HasNewsSince(pooled, pooled.total_seen_by_owner())))

@@ -45,25 +45,26 @@ class Traffic {
     sql::Query query;
     std::vector<pgtypes::Parameter> parameters;
     sql::SettingValues settings;
-    std::map<catalog::TableId, uint64_t> rows_listed;
+    std::map<catalog::TableId, sql::Listing> listed;
     Spending spending;
     double work = 0;
   };
   // The lock guards only the last three fields. The others are its own thread's.
   struct OfTable {
     std::vector<Sample> unpooled;
+    std::map<catalog::FileId, double> ages_of_files;
     Instant first_sampled = Now();
     Instant next_pooling;
     bool is_new = true;
-    bool has_enough = false;
+    uint64_t pooled = 0;  // By all coordinators.
     uint64_t total_at_choice = 0;
     std::optional<pb::PooledSamples> news;
     std::deque<Spending> spendings;  // Never empty.
   };
 
   void Work(const std::stop_token& stop);
-  // Returns whether one of its tables has too few samples yet.
-  bool Study(Offered offered, const std::shared_ptr<Cancellation>& cancel);
+  // Returns for how many times its CPU the thread should then pause.
+  int Study(Offered offered, const std::shared_ptr<Cancellation>& cancel);
   // The table whose samples are due first, and when. The caller holds the lock.
   std::pair<Instant, catalog::TableId> NextPooling() const;
   void Pool(catalog::TableId table);

@@ -61,6 +61,15 @@ Coverage CoverageOf(const catalog::DerivedSet& set, const catalog::Table& table,
   return coverage;
 }
 
+void Attempt(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (...) {
+    NoteFallback("upkeep", CurrentError(), Expected::kFaultsAndRefusals);
+    spdlog::debug("no upkeep for now: {}", CurrentError().what());
+  }
+}
+
 }  // namespace
 
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
@@ -70,9 +79,11 @@ void Upkeep::Start() {
   traffic_.Start();
   summaries_.Start();
   thread_ = std::jthread(std::bind_front(&Upkeep::Work, this));
+  choosing_ = std::jthread(std::bind_front(&Upkeep::Choose, this));
 }
 
 void Upkeep::Stop() {
+  choosing_ = {};
   thread_ = {};
   summaries_.Stop();
   traffic_.Stop();
@@ -81,20 +92,12 @@ void Upkeep::Stop() {
 void Upkeep::Work(const std::stop_token& stop) {
   Cancellation cancel;
   const std::stop_callback on_stop(stop, [&] { cancel.Cancel(Error(sqlstate::kShutdown, "shutting down")); });
-  const auto attempt = [](const auto& step) {
-    try {
-      step();
-    } catch (...) {
-      NoteFallback("upkeep", CurrentError(), Expected::kFaultsAndRefusals);
-      spdlog::debug("no upkeep for now: {}", CurrentError().what());
-    }
-  };
   std::vector<catalog::TableId> tables;
   Instant next_search;
   for (bool has_built = false;;) {
     if (std::unique_lock lock(mutex_); !has_built) changed_.wait_for(lock, stop, kTick, [] { return false; });
     if (stop.stop_requested()) return;
-    attempt([&] {
+    Attempt([&] {
       damage_.DropParts(cancel);
       if (Now() < next_search) return;
       next_search = Now() + kSearchPeriod;  // A search that fails rests too.
@@ -103,14 +106,26 @@ void Upkeep::Work(const std::stop_token& stop) {
       next_search = Now() + kSearchPeriod;
       planner_.KeepVisitsOf(tables);
       summaries_.SetTables(tables);
-      for (const auto& [id, transition] : planner_.OpenTransitions())
-        attempt([&] { chooser_.EndTransition(id, transition, cancel); });
     });
+    has_built = false;
+    for (const catalog::TableId id : tables) Attempt([&] { has_built |= TendIfDue(id, cancel); });
+  }
+}
+
+void Upkeep::Choose(const std::stop_token& stop) {
+  Cancellation cancel;
+  const std::stop_callback on_stop(stop, [&] { cancel.Cancel(Error(sqlstate::kShutdown, "shutting down")); });
+  for (Instant next_ending; !stop.stop_requested();) {
     traffic_.ChooseFromNews([&](catalog::TableId table, std::vector<Sample> samples) {
       chooser_.Choose(Visit::Of(services_, *store_, table, cancel), std::move(samples));
     });
-    has_built = false;
-    for (const catalog::TableId id : tables) attempt([&] { has_built |= TendIfDue(id, cancel); });
+    if (Now() >= next_ending) {
+      next_ending = Now() + kSearchPeriod;
+      for (const auto& [id, transition] : planner_.OpenTransitions())
+        Attempt([&] { chooser_.EndTransition(id, transition, cancel); });
+    }
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, kTick, [] { return false; });
   }
 }
 
@@ -291,6 +306,8 @@ std::vector<sql::DerivedState> Upkeep::List(const catalog::Table& table) {
     state.definition = derived.kind() == catalog::pb::DerivedDefinition::SUMMARY
                            ? sql::Describe(sql::SummaryOf(derived), definition)
                            : copies_->Describe(derived, definition);
+    if (const auto balance = chooser_.BalanceOf(definition.id, id))
+      std::tie(state.spares, state.costs) = std::pair(balance->spares, balance->costs);
     if (!registry->sets().contains(id)) continue;
     const catalog::DerivedSet& set = *registry->sets().at(id);
     const Coverage coverage = CoverageOf(set, table, services_.meta.CopyCatalog());

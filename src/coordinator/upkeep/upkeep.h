@@ -50,6 +50,8 @@ class Upkeep : public sql::DerivedHost {
   static constexpr size_t kBytesOfClassMaps = 256 << 20;
 
   void Work(const std::stop_token& stop);
+  // Choices have a thread of their own, since building a part of a copy can take a minute.
+  void Choose(const std::stop_token& stop);
   std::vector<catalog::TableId> FindTables(const Cancellation& cancel);
   // Returns whether it built anything.
   bool TendIfDue(catalog::TableId table, const Cancellation& cancel);
@@ -79,6 +81,7 @@ class Upkeep : public sql::DerivedHost {
   std::condition_variable_any changed_;
   std::set<catalog::TableId> tended_;  // Some thread is visiting each of these just now.
   std::jthread thread_;
+  std::jthread choosing_;
 };
 
 }  // namespace varve::coordinator

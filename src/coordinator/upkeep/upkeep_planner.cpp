@@ -26,7 +26,7 @@ constexpr double kShareOfCores = 0.1;
 constexpr Duration kMostCredit = 30s;
 
 // Upkeep hurries for a choice that spares so much of queries that want so many of the cores.
-constexpr double kGainToHurry = 0.75;
+constexpr double kGainToHurry = 0.6;
 constexpr double kBusyShareOfCores = 0.1;
 // With less to gain, a hurry soon ends, and new files are then not urgent.
 constexpr double kMajorGain = 0.08;

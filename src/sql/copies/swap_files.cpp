@@ -17,7 +17,7 @@ bool UseDerivedFiles(duckdb::ClientContext& connection, Probes& probes, duckdb::
   bool uses_any = false;
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
-    if (data && data->table) derived->NoteListed(*Unwatched(data->table), RowsInFiles(*data));
+    if (data && data->table) derived->NoteListed(*Unwatched(data->table), data->scan.files());
     if (!data || !data->conditions || data->scan.files().empty()) return;
     auto& scan = op.Cast<duckdb::LogicalGet>();
     std::optional<uint64_t> members;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "catalog/names.h"
 #include "sql/derived/attribute.pb.h"
@@ -20,6 +21,11 @@ inline pb::CopySpec SpecOfCopy(const catalog::pb::DerivedDefinition& definition)
 // Only this one of a copy's sort keys has an index.
 inline const pb::Attribute& LeadOfCopy(const catalog::DerivedSet& set) {
   return set.definition->Decoded(SpecOfCopy).order(0);
+}
+
+// Of its table's rows. Those are the latest ones.
+inline double ShareOfCopy(const catalog::pb::DerivedDefinition& definition) {
+  return std::ldexp(1, -static_cast<int>(SpecOfCopy(definition).halvings()));
 }
 
 inline bool HasCopySortedBy(const DerivedUse& derived, const catalog::TableDefinition& table,

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "catalog/files/masked_file.h"
+
 namespace varve::sql {
 
 using catalog::pb::DerivedDefinition;
@@ -16,12 +18,20 @@ std::vector<const catalog::DerivedSet*> DerivedUse::SetsFor(const catalog::Table
   return sets;
 }
 
-void DerivedUse::NoteListed(const catalog::Table& table, uint64_t rows) {
+void DerivedUse::NoteListed(const catalog::Table& table,
+                            const google::protobuf::RepeatedPtrField<catalog::pb::DataFile>& files) {
   // A smaller table is scanned whole in a few milliseconds.
   constexpr uint64_t kFewestRows = 4'000'000;
   if (table.row_count() < kFewestRows) return;
-  uint64_t& most = rows_listed_[table.definition().id];
-  most = std::max(most, rows);
+  // The small files of the latest loads are many, and say little about the times that it reads.
+  constexpr uint64_t kFewestRowsOfFile = 1 << 16;
+  Listing& listing = listed_[table.definition().id];
+  uint64_t rows = 0;
+  for (const catalog::pb::DataFile& file : files) {
+    rows += file.row_count();
+    if (file.row_count() >= kFewestRowsOfFile) listing.files.push_back(catalog::DataId(file));
+  }
+  listing.most_rows = std::max(listing.most_rows, rows);
 }
 
 void DerivedUse::NoteServed(const catalog::TableDefinition& table, const catalog::DerivedSet& set, size_t files) {

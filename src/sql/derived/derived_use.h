@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,15 @@ struct DerivedState {
   uint64_t bytes = 0;
   std::string error;
   std::vector<catalog::FileId> objects;
+  // These are estimates, as shares of the CPU that the table's queries take.
+  std::optional<double> spares;
+  std::optional<double> costs;
+};
+
+// What pruning has left a statement's scans of one table.
+struct Listing {
+  uint64_t most_rows = 0;              // Of any one scan.
+  std::vector<catalog::FileId> files;  // These are the DataIds of all scans' large files.
 };
 
 // What a coordinator does for the statements that read derived files. Thread-safe.
@@ -53,10 +63,10 @@ class DerivedUse {
   std::vector<const catalog::DerivedSet*> SetsFor(const catalog::TableDefinition& table,
                                                   catalog::pb::DerivedDefinition::Kind kind) const;
 
-  // Pruning has left a scan so many of the table's rows.
-  void NoteListed(const catalog::Table& table, uint64_t rows);
+  // Pruning has left a scan these of the table's files.
+  void NoteListed(const catalog::Table& table, const google::protobuf::RepeatedPtrField<catalog::pb::DataFile>& files);
   // Only of the tables that are large enough to choose derived files for.
-  const std::map<catalog::TableId, uint64_t>& rows_listed() const { return rows_listed_; }
+  const std::map<catalog::TableId, Listing>& listed() const { return listed_; }
   // A scan would read about so many rows if there were no summaries.
   void NoteWork(double rows) { work_ += rows; }
   double work() const { return work_; }
@@ -86,7 +96,7 @@ class DerivedUse {
   const std::function<void(std::string)> show_;
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
   std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
-  std::map<catalog::TableId, uint64_t> rows_listed_;
+  std::map<catalog::TableId, Listing> listed_;
   double work_ = 0;
   catalog::DefinitionId last_served_ = 0;
   mutable bool was_offered_ = false;

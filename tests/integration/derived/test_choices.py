@@ -66,6 +66,29 @@ def test_upkeep_hurries_to_sort_and_copy_a_busy_table(cluster):
     assert "the upkeep of busy hurries" in cluster.nodes("coordinator")[0].log()
 
 
+def test_queries_of_the_last_days_get_a_copy_of_only_those(cluster):
+    cluster.sql(f"CREATE TABLE late WITH (cluster_by = 'day', file_rows = 500000) AS {ROWS}")
+    query = "SELECT median(amount), max(a + b + {}) FROM late WHERE day >= DATE '2026-03-01' AND item = {}"
+    state = "SELECT rows_covered, spares > costs FROM sys.derived WHERE table_name = 'late' AND serves_now"
+    with traffic(cluster, lambda rng: query.format(rng.getrandbits(30), rng.randrange(500))):
+        wait_until(lambda: is_served(cluster, "late", query.format(0, 7)), "the copy")
+    assert chosen_for(cluster, "late") == ["BY item, for the latest 1/8 of the rows: day, item, amount, a, b"]
+    [(rows, pays)] = cluster.sql(state)
+    assert rows <= 2_000_000
+    assert pays
+
+    # New rows push the old ones out, and a window may lie partly before the copy.
+    cluster.sql(f"INSERT INTO late SELECT * REPLACE (day + 70 AS day) FROM ({ROWS}) WHERE i < 2000000")
+    newest = query.replace("03-01", "03-28").format(0, 7)
+    wait_until(lambda: is_served(cluster, "late", newest), "the new rows' part")
+    cluster.sql("DELETE FROM late WHERE i % 1000 = 7; OPTIMIZE late")
+    assert cluster.sql(state)[0][0] <= 2_500_000
+    wide = query.replace("03-01", "02-01").format(0, 7)
+    assert is_served(cluster, "late", wide)
+    with cluster.connect(options="-c derived_files=off") as db:
+        assert cluster.sql(wide) == db.execute(wide).fetchall()
+
+
 def test_a_summary_serves_until_a_wider_one_is_built_and_takes_no_passing_measures(cluster):
     cluster.sql(f"CREATE TABLE grown WITH (auto_compact = false) AS {ROWS}")
     by_shop, by_channel = (

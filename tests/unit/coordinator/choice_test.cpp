@@ -74,8 +74,9 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
       sql::pb::CopySpec spec;
       names.insert(each.kind() == Definition::SUMMARY || !spec.ParseFromString(each.spec())
                        ? each.spec()
-                       : fmt::format("{} by {}{}", each.columns() | std::views::transform(&catalog::pb::Column::id),
-                                     spec.order(0).column_id(), std::string(spec.order(0).look_ups_size(), '>')));
+                       : fmt::format("{} by {}{}{}", each.columns() | std::views::transform(&catalog::pb::Column::id),
+                                     spec.order(0).column_id(), std::string(spec.order(0).look_ups_size(), '>'),
+                                     std::string(spec.halvings(), '/')));
     }
     return names;
   }
@@ -115,6 +116,13 @@ TEST_F(ChoiceTest, TheBudgetGoesToAnotherCopyOnlyIfThatIsFarBetter) {
   EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 1"});
   Filter(200, 2, {1, 2, 3, 4, 5, 6});
   EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 2"});
+}
+
+TEST_F(ChoiceTest, CopiesOfTheLatestRowsShareTheBudgetIfScansReadOnlyThose) {
+  for (const catalog::ColumnId key : {1, 2, 3}) Filter(100, key, {1, 2, 3, 4, 5, 6, 7, 8});
+  for (Sample& sample : samples) sample.shares_in_latest = {1, 1, 1, 0.4};
+  const auto by = [](int key) { return fmt::format("[1, 2, 3, 4, 5, 6, 7, 8] by {}//", key); };
+  EXPECT_EQ(Choose(), (Names{by(1), by(2), by(3)}));
 }
 
 TEST_F(ChoiceTest, NeedsShareASummaryWhileItStaysSmall) {
