@@ -172,6 +172,7 @@ class Chooser {
       now = Least(now, next->costs);
       summaries.erase(next);
     }
+    choice.unseen = ShareUnseen();
     Definitions all = choice.definitions;
     all.append_range(situation_.fixed);
     choice.balances = BalancesOf(all);
@@ -198,6 +199,19 @@ class Chooser {
     return market_.PriceOf({.burden = {1, size * situation_.bytes_for_each_row, kUpkeepOfCopy}, .is_built = is_built});
   }
   double PriceOf(const Option& copy) const { return PriceOf(copy.size, BuiltOf(copy.definition).share > 0); }
+
+  double ShareUnseen() const {
+    std::vector<size_t> counts(samples_.size());
+    for (const size_t kind : kinds_) ++counts[kind];
+    double all = 1;
+    double lone = 0;
+    for (const auto& [sample, demand] : std::views::enumerate(demands_)) {
+      const double stake = demand.ways.empty() ? 0 : std::max(0.0, plain_[sample] - demand.least_cost);
+      all += stake;
+      lone += counts[kinds_[sample]] == 1 ? stake : 0;
+    }
+    return lone / all;
+  }
 
   Balances BalancesOf(const Definitions& definitions) const {
     std::vector<Costs> costs;

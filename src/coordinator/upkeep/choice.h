@@ -47,6 +47,9 @@ struct Choice {
   Definitions definitions;
   double gain = 0;  // The share of the samples' present cost that sorting and building the rest spares.
   std::map<catalog::DefinitionId, double> gains;  // In rows, of each summary after those that gain more.
+  // The share of what summaries could spare that is in samples which are the only ones of their kind. About as much of
+  // the traffic is of kinds that no sample shows.
+  double unseen = 0;
   Balances balances;                              // Also of the fixed ones.
 };
 

@@ -9,6 +9,11 @@
 #include "coordinator/write/order_choice.h"
 
 namespace varve::coordinator {
+namespace {
+
+constexpr double kMostUnseen = 0.1;
+
+}  // namespace
 
 Definitions Chooser::RequiredFor(const catalog::TableDefinition& table) const {
   Definitions required = DeclaredFor(table);
@@ -35,7 +40,8 @@ catalog::pb::DerivedChange Chooser::Claim(const catalog::TableDefinition& table,
   return change;
 }
 
-void Chooser::Choose(Visit visit, std::vector<Sample> samples) {
+void Chooser::Choose(Visit visit, const pb::PooledSamples& pooled) {
+  const std::vector<Sample> samples = SamplesIn(pooled);
   // The table's own order comes first, since it takes no storage and no copy need repeat it.
   Transaction ordering(services_.meta, visit.snapshot);
   const catalog::TableId id = visit.table->definition().id;
@@ -55,7 +61,8 @@ void Chooser::Choose(Visit visit, std::vector<Sample> samples) {
                  catalog::DisplayName(tools.table->definition().name),
                  std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);
     ConsiderHurry(visit, choice.gain);
-    Adopt(tools, *registry, std::move(choice));
+    // What the first few samples of varied traffic ask for would be replaced before it is built.
+    if (choice.unseen < kMostUnseen || !IsYoung(pooled)) Adopt(tools, *registry, std::move(choice));
   });
 }
 

@@ -27,7 +27,7 @@ class Chooser {
                                    const Definitions& chosen, const Cancellation& cancel);
 
   // Chooses the table's order and its derived files from these samples of its queries.
-  void Choose(Visit visit, std::vector<Sample> samples);
+  void Choose(Visit visit, const pb::PooledSamples& pooled);
   // Releases the retiring definitions if their successors are built, or have taken too long.
   void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
 

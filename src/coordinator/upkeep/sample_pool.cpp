@@ -18,6 +18,8 @@ constexpr uint64_t kUsualNews = 250;
 // Slow queries give few samples, and need a choice the most. So fewer will do once they have taken this long in all.
 constexpr Duration kLongestWait = 30s;
 constexpr uint64_t kFewestNews = 40;
+constexpr uint64_t kSamplesOfYouth = 1400;
+constexpr Duration kYouth = 50s;
 
 std::string Encoded(const Sample& sample) {
   pb::Sample stored;
@@ -116,6 +118,10 @@ bool HasNewsSince(const pb::PooledSamples& pooled, uint64_t total) {
   const Duration waited = Duration(pooled.waited_us()) / pooled.total() * news;
   const Duration age(pooled.written_at_us() - pooled.created_at_us());
   return news >= kUsualNews || std::min(waited, age) >= kLongestWait;
+}
+
+bool IsYoung(const pb::PooledSamples& pooled) {
+  return pooled.total() < kSamplesOfYouth && Duration(pooled.written_at_us() - pooled.created_at_us()) < kYouth;
 }
 
 std::vector<Sample> SamplesIn(const pb::PooledSamples& pooled) {

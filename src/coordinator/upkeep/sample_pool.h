@@ -43,6 +43,8 @@ class SamplePool {
 
 // Whether enough samples for a choice have come since the pool had that total.
 bool HasNewsSince(const pb::PooledSamples& pooled, uint64_t total);
+// Whether it is so new that it will soon have many times its samples.
+bool IsYoung(const pb::PooledSamples& pooled);
 std::vector<Sample> SamplesIn(const pb::PooledSamples& pooled);
 
 }  // namespace varve::coordinator

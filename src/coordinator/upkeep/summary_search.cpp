@@ -15,6 +15,8 @@ using Care = SummaryRules::Care;
 // A summary that is built has paid that, which keeps the choice from flapping.
 constexpr double kPriceOfUpkeep = 0.009;
 constexpr double kPriceOfBuilding = 0.015;
+// Its building may have begun.
+constexpr double kUnpaidOnceChosen = 0.3;
 // The same two for as many bytes as the table has.
 constexpr double kPriceOfKeepingBytes = 0.35;
 constexpr double kPriceOfWritingBytes = 0.7;
@@ -76,7 +78,7 @@ class Search {
   double SizeOf(const SummaryPick& pick) const { return pick.burden.bytes / market_.bytes_for_each_row; }
 
   double PriceOf(const SummaryPick& pick) const {
-    return market_.PriceOf(pick) + (pick.is_built ? 0 : price_of_room_ * SizeOf(pick));
+    return market_.PriceOf(pick) + (pick.definition ? 0 : price_of_room_ * SizeOf(pick));
   }
 
   double RoomWithout(const Places& left_out) const {
@@ -234,7 +236,7 @@ class Search {
     const Costs without = CostsWithout(places);
     std::optional<Offer> offer = Grow(keys, without, RoomWithout(places));
     if (!offer) return false;
-    // The margin ends the search, and spares a summary whose building may have begun.
+    // The margin ends the search.
     const double margin = places.empty() ? 0 : kPriceOfBuilding * market_.unit_of_price / 4;
     if (offer->worth - DoubtOf(CostsWithout({}), offer->costs) <= WorthOf(places, without) + margin) return false;
     for (const size_t place : places | std::views::drop(1) | std::views::reverse)
@@ -296,7 +298,7 @@ Burden SummaryMarket::BurdenOf(const Traits& traits, Care care) const {
 }
 
 double SummaryMarket::PriceOf(const SummaryPick& pick) const {
-  const double unpaid = pick.is_built ? 0 : 1;
+  const double unpaid = pick.is_built ? 0 : pick.definition ? kUnpaidOnceChosen : 1;
   return unit_of_price *
          ((pick.burden.upkeep * (kPriceOfUpkeep + unpaid * kPriceOfBuilding)) +
           (pick.burden.bytes / bytes_for_each_row * (kPriceOfKeepingBytes + unpaid * kPriceOfWritingBytes)));

@@ -229,14 +229,14 @@ double Traffic::ThreadsWantedBy(catalog::TableId table) {
   return time / (Now() - spendings.front().since);
 }
 
-void Traffic::ChooseFromNews(const std::function<void(catalog::TableId, std::vector<Sample>)>& choose) {
+void Traffic::ChooseFromNews(const std::function<void(catalog::TableId, const pb::PooledSamples&)>& choose) {
   std::map<catalog::TableId, pb::PooledSamples> news;
   for (const std::lock_guard lock(mutex_); auto& [table, seen] : tables_) {
     if (auto pooled = std::exchange(seen.news, std::nullopt)) news.emplace(table, *std::move(pooled));
   }
   for (const auto& [table, pooled] : news) {
     Attempt("choose derived files", [&] {
-      choose(table, SamplesIn(pooled));
+      choose(table, pooled);
       const std::lock_guard lock(mutex_);
       if (!tables_.contains(table)) return;
       tables_.at(table).total_at_choice = pooled.total();

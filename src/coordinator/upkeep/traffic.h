@@ -28,7 +28,7 @@ class Traffic {
   void Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
              const sql::SettingValues& settings, const sql::DerivedUse& derived, const std::shared_ptr<QueryRun>& run);
   // Calls `choose` with the latest samples of each table that has had many new ones since that last succeeded.
-  void ChooseFromNews(const std::function<void(catalog::TableId, std::vector<Sample>)>& choose);
+  void ChooseFromNews(const std::function<void(catalog::TableId, const pb::PooledSamples&)>& choose);
   // How many threads the queries that read it have lately kept busy, or would have if they had not had to wait.
   double ThreadsWantedBy(catalog::TableId table);
   // Whether no coordinator has seen a query read it for days. Now and then it asks the store.
