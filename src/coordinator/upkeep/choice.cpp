@@ -114,7 +114,7 @@ class Chooser {
       Demand& demand = demands_.emplace_back(sample.summary ? rules.WaysFor(sample) : std::vector<Wish>(), 1);
       demand.least_cost = (sample.weight * (kFixedRows + kRowsOfSummary)) + (rows * kShareOfFilesOfCells);
       demand.cost_of_cells = (rows * share) + (passing * kCostOfPassing);
-      demand.cost_of_counting = passing;
+      demand.passing_rows = passing;
       const auto bytes = std::as_bytes(std::span(demand.ways));
       kinds_.push_back(numbers.try_emplace({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, numbers.size())
                            .first->second);
@@ -363,7 +363,7 @@ class Chooser {
       all.cost += costs[sample];
       all.least_cost += own.least_cost;
       all.cost_of_cells += own.cost_of_cells;
-      all.cost_of_counting += own.cost_of_counting;
+      all.passing_rows += own.passing_rows;
     }
     std::vector<Demand> demands(std::from_range, alike | std::views::values | std::views::as_rvalue);
     std::ranges::stable_sort(demands, std::greater(), [](const Demand& one) { return one.cost - one.least_cost; });

@@ -50,7 +50,7 @@ struct Choice {
   // The share of what summaries could spare that is in samples which are the only ones of their kind. About as much of
   // the traffic is of kinds that no sample shows.
   double unseen = 0;
-  Balances balances;                              // Also of the fixed ones.
+  Balances balances;  // Also of the fixed ones.
 };
 
 // The sorted copies and summaries, besides the fixed ones, that leave the least CPU for the samples' queries, for

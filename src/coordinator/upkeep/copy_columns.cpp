@@ -37,6 +37,7 @@ std::set<catalog::ColumnId> CopyColumns::Best(std::span<const double> gains, dou
     double gain = 0;
   };
   std::vector<Reading> unserved;
+  unserved.reserve(readings_.size());
   for (const Columns& columns : readings_) unserved.emplace_back(columns);
   for (const auto& [reading, gain] : std::views::zip(readings_of_samples_, gains)) {
     if (reading) unserved[*reading].gain += gain;

@@ -27,6 +27,7 @@ constexpr double kCostOfValueAsKey = 4;
 constexpr double kCostOfSet = 15;
 constexpr double kCostOfMember = 1.2;
 // What each of these adds to Burden::upkeep.
+constexpr double kUpkeepOfCellForEachRow = 25;
 constexpr double kUpkeepOfMeasure = 0.03;
 constexpr double kUpkeepOfDistinctCount = 0.6;
 constexpr double kUpkeepOfSet = 0.4;
@@ -320,6 +321,7 @@ class SoundedRules : public SummaryRules {
     if (!std::ranges::all_of(EachKey(finest), [&](size_t number) { return in_sample_[number].has_value(); }))
       return cells;
     cells.burden.cells = Count(finest, care) / sample_.rows_of_lot();
+    cells.burden.upkeep += kUpkeepOfCellForEachRow * cells.burden.cells;
     for (const auto& [column, own] : of_column_) {
       const Traits held = finest & own;
       if (held.none()) continue;

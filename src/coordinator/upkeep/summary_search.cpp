@@ -23,6 +23,8 @@ constexpr double kPriceOfWritingBytes = 0.7;
 // A gain counts for so many of its standard errors less. So one or two samples never give a summary a key.
 constexpr double kErrorsOfDoubt = 1.5;
 constexpr double kWorthOfTwin = 0.005;
+// A measure that many queries use will also be asked for with keys that no sample has combined it with.
+constexpr double kHopeForServed = 0.01;
 constexpr size_t kMostSummaries = 32;
 // In each round, new bytes cost so much more: this multiple of the demands' present cost for the table's size. So the
 // room goes first to what spares the most for each byte.
@@ -142,32 +144,36 @@ class Search {
     const double cells = error * market_.BurdenOf(keys, care).cells;
     if (cells > kMostCellsForEachRow) return {keys, -HUGE_VAL};
     const Traits lacking = keys_ & ~keys;
-    std::vector<std::pair<double, size_t>> gains(measures_.size());
+    struct Stake {
+      double hope = 0;  // The gain, and a part of what other summaries gain already.
+      double gain = 0;
+      size_t measures = 0;
+    };
+    std::vector<Stake> stakes(measures_.size());
     std::unordered_map<Traits, double> members = {{{}, 0}};
     for (const auto& [demand, numbers, cost] : std::views::zip(market_.demands, measures_of_ways_, now)) {
-      const double most_gain = cost - demand.least_cost - (demand.cost_of_cells * cells);
-      if (most_gain <= 0) continue;
-      std::pair<double, size_t> best;
+      std::pair<double, size_t> best = {demand.cost, 0};
       for (const auto& [way, number] : std::views::zip(demand.ways, numbers)) {
         if ((way.needed & lacking).any() || (way.spoilers & keys).any()) continue;
         const auto [known, is_new] = members.try_emplace(way.members);
         if (is_new) known->second = market_.BurdenOf(keys | way.members, care).cells;
-        const double gain = most_gain - (demand.cost_of_counting * way.CostOfCounting(cells, known->second));
-        if (gain > best.first) best = {gain, number};
+        best = std::min(best, {demand.CostAt(way, cells, known->second), number});
       }
-      gains[best.second] = {gains[best.second].first + best.first, best.second};
+      const double gain = std::max(0.0, cost - best.first);
+      Stake& stake = stakes[best.second];
+      stake = {stake.hope + std::lerp(gain, demand.cost - best.first, kHopeForServed), stake.gain + gain, best.second};
     }
-    std::erase_if(gains, [](const auto& gain) { return gain.first <= 0; });
-    std::ranges::sort(gains, std::greater());
+    std::erase_if(stakes, [](const Stake& stake) { return stake.hope <= 0; });
+    std::ranges::sort(stakes, std::greater(), &Stake::hope);
     Traits traits = keys;
     double price = price_of(keys);
     double gained = 0;
-    for (const auto& [gain, number] : gains) {
-      const Traits more = traits | measures_[number];
+    for (const Stake& stake : stakes) {
+      const Traits more = traits | measures_[stake.measures];
       const double higher = more == traits ? price : price_of(more);
-      if (gain <= higher - price) continue;
+      if (stake.hope <= higher - price) continue;
       std::tie(traits, price) = std::pair(more, higher);
-      gained += gain;
+      gained += stake.gain;
     }
     return {traits, gained > 0 ? gained - price : -HUGE_VAL};
   }
@@ -308,8 +314,7 @@ double SummaryMarket::CostWith(const Demand& demand, const SummaryPick& pick) co
   const auto way = std::ranges::find_if(demand.ways, [&](const Wish& each) { return each.IsMetBy(pick.traits); });
   if (way == demand.ways.end()) return HUGE_VAL;
   const double members = way->members.any() ? rules.BurdenOf(pick.traits | way->members, Care::kEstimate).cells : 0;
-  return demand.least_cost + (demand.cost_of_cells * pick.burden.cells) +
-         (demand.cost_of_counting * way->CostOfCounting(pick.burden.cells, members));
+  return demand.CostAt(*way, pick.burden.cells, members);
 }
 
 std::vector<SummaryPick> ImproveSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks) {

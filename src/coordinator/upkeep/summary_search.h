@@ -18,10 +18,6 @@ using Traits = std::bitset<256>;
 // One way in which a summary can serve a query.
 struct Wish {
   bool IsMetBy(const Traits& held) const { return (needed & ~held).none() && (spoilers & held).none(); }
-  // All three are for each row.
-  double CostOfCounting(double cells, double all_members) const {
-    return (cost_of_cell * cells) + (cost_of_member * all_members);
-  }
 
   Traits needed;    // With all that follows from that.
   Traits spoilers;  // With any of these, its distinct counts would not add up.
@@ -62,12 +58,18 @@ class SummaryRules {
 
 // Samples that are alike. The costs are for them all.
 struct Demand {
+  // With so many cells and members of sets for each row.
+  double CostAt(const Wish& way, double cells, double members) const {
+    return least_cost + (cost_of_cells * cells) +
+           (passing_rows * (way.cost_of_cell * cells + way.cost_of_member * members));
+  }
+
   std::vector<Wish> ways;
   size_t samples = 0;
-  double cost = 0;              // Without a chosen summary.
-  double least_cost = 0;        // With one that has no cells.
-  double cost_of_cells = 0;     // What a cell for each row would add to that.
-  double cost_of_counting = 0;  // The rows that pass, to which a Wish's CostOfCounting applies.
+  double cost = 0;           // Without a chosen summary.
+  double least_cost = 0;     // With one that has no cells.
+  double cost_of_cells = 0;  // What a cell for each row would add to that.
+  double passing_rows = 0;
 };
 
 struct SummaryPick {
