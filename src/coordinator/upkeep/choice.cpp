@@ -267,7 +267,7 @@ class Chooser {
 
   double SizeOfCopy(const Definition& copy) const {
     const auto [density, share] = BuiltOf(copy);
-    return sql::ShareOfCopy(copy) *
+    return situation_.shares_in_latest[std::min(sql::SpecOfCopy(copy).halvings(), kMostHalvings)] *
            SizeOf(share > 0 ? density.bytes
                             : kBytesOfPosition + (bytes_for_each_guessed_ * GuessedBytesOf(copy.columns())));
   }
@@ -468,12 +468,13 @@ class Chooser {
     const double price = price_of_room + PriceOf(1) - PriceOf(0);
     std::vector<Option> options;
     for (const auto& [key, halvings] : std::views::cartesian_product(keys_, std::views::iota(0U, kMostHalvings + 1))) {
+      if (situation_.shares_in_latest[halvings] >= 2 * kEvenShares[halvings]) continue;
       sql::pb::CopySpec spec;
       *spec.add_order() = key;
       spec.set_halvings(halvings);
       const Costs gains = gains_of(CostsWithCopy(spec));
       if (gains.sum() <= PriceOf(0)) continue;
-      const double size_of_byte = std::ldexp(SizeOf(1), -static_cast<int>(halvings));
+      const double size_of_byte = SizeOf(situation_.shares_in_latest[halvings]);
       std::set<catalog::ColumnId> columns =
           columns_->Best({&gains[0], gains.size()}, price * size_of_byte, (room / size_of_byte) - kBytesOfPosition);
       if (columns.empty()) continue;

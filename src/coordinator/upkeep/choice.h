@@ -33,6 +33,7 @@ struct Situation {
   std::function<bool(const sql::pb::Attribute&)> can_sort_by;
   std::vector<Index> indexes;                         // The summaries that may serve as such.
   std::map<catalog::ColumnId, double> guessed_bytes;  // Of a value. Only their proportions count.
+  SharesInLatest shares_in_latest = kEvenShares;      // Of the table.
   double share_sorted = 1;                            // By the table's own order.
 };
 

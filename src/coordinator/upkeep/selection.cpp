@@ -17,15 +17,27 @@ double BytesForEachRow(const catalog::Table& table) {
   return static_cast<double>(bytes) / static_cast<double>(table.row_count() + 1);
 }
 
-// By the bits that tell its values apart. A text with many values is stored in full.
+// By the bits that tell its values apart. Without a dictionary, a value takes the bytes in which the extremes differ.
 double GuessBytes(const catalog::Table& table, const catalog::pb::Column& column) {
   constexpr double kBitsOfLargestDictionary = 18;
-  constexpr double kBytesOfText = 8;
+  constexpr double kMostBytes = 16;
   const catalog::pb::ColumnStats stats = table.Summarize(column.id());
   const double bits = std::log2(static_cast<double>(stats.distinct_count() + 2));
-  const bool is_plain = bits > kBitsOfLargestDictionary && (column.type() == "VARCHAR" || column.type() == "UUID");
+  const auto differing = static_cast<double>(stats.max().end() - std::ranges::mismatch(stats.min(), stats.max()).in2);
+  const double bytes = std::max(bits / 8, bits > kBitsOfLargestDictionary ? std::min(differing, kMostBytes) : 0);
   const double nulls = static_cast<double>(stats.null_count()) / static_cast<double>(table.row_count() + 1);
-  return (is_plain ? kBytesOfText : bits / 8) * std::max(0.1, 1 - nulls);
+  return bytes * std::max(0.1, 1 - nulls);
+}
+
+// A copy takes all files that end at one time or none, so it may have far more than its half or quarter.
+SharesInLatest SharesOfTableInLatest(const catalog::Table& table) {
+  SharesInLatest shares{};
+  shares.fill(1);
+  for (const double age : AgesOfFiles(table) | std::views::values) {
+    for (const auto& [halvings, share] : std::views::enumerate(shares))
+      share = age >= std::ldexp(1, -static_cast<int>(halvings)) ? std::min(share, age) : share;
+  }
+  return shares;
 }
 
 }  // namespace
@@ -65,6 +77,7 @@ Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& regis
   });
   Situation situation{table, BytesForEachRow(*tools.table), samples, std::move(required)};
   situation.share_sorted = share_sorted;
+  situation.shares_in_latest = SharesOfTableInLatest(*tools.table);
   for (const catalog::pb::Column& column : table.columns)
     situation.guessed_bytes[column.id()] = GuessBytes(*tools.table, column);
   situation.indexes = PossibleIndexes(*tools.table, samples, situation.fixed);

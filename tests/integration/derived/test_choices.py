@@ -81,7 +81,8 @@ def test_queries_of_the_last_days_get_a_copy_of_only_those(cluster):
     cluster.sql(f"INSERT INTO late SELECT * REPLACE (day + 70 AS day) FROM ({ROWS}) WHERE i < 2000000")
     newest = query.replace("03-01", "03-28").format(0, 7)
     wait_until(lambda: is_served(cluster, "late", newest), "the new rows' part")
-    cluster.sql("DELETE FROM late WHERE i % 1000 = 7; OPTIMIZE late")
+    cluster.sql("DELETE FROM late WHERE i % 1000 = 7")
+    cluster.sql("OPTIMIZE late")
     assert cluster.sql(state)[0][0] <= 2_500_000
     wide = query.replace("03-01", "02-01").format(0, 7)
     assert is_served(cluster, "late", wide)
