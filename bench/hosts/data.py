@@ -65,7 +65,9 @@ class Data:
             days = " UNION ALL ".join(f"({self.day_query(day)})" for day in range(first, first + step))
             coordinator = free.get()
             try:
-                cluster.sql(f"INSERT INTO sales FROM ({days})", coordinator=coordinator)
+                with cluster.connect(coordinator) as db:
+                    db.execute("SET dialect = duckdb")  # PostgreSQL's exact powers would take 250 µs a row.
+                    db.execute(f"INSERT INTO sales FROM ({days})".encode())
             finally:
                 free.put(coordinator)
 
