@@ -18,7 +18,6 @@ using sql::pb::Attribute;
 using Costs = std::valarray<double>;
 
 // Sizes are shares of the table's.
-constexpr double kBudget = 0.5;
 constexpr double kRoomForSummaries = 0.05;
 constexpr size_t kMostCopies = 8;
 // What a copy must spare for the room that it takes, in units of price for the table's size. The price that fills the
@@ -57,6 +56,7 @@ struct Option {
   Definition definition;
   double size = 0;
   Costs costs;
+  double upkeep = kUpkeepOfCopy;
 };
 
 Costs Least(Costs costs, const Costs& others) {
@@ -195,10 +195,12 @@ class Chooser {
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
 
   // Of a copy or an index.
-  double PriceOf(double size, bool is_built = false) const {
-    return market_.PriceOf({.burden = {1, size * situation_.bytes_for_each_row, kUpkeepOfCopy}, .is_built = is_built});
+  double PriceOf(double size, double upkeep = kUpkeepOfCopy, bool is_built = false) const {
+    return market_.PriceOf({.burden = {1, size * situation_.bytes_for_each_row, upkeep}, .is_built = is_built});
   }
-  double PriceOf(const Option& copy) const { return PriceOf(copy.size, BuiltOf(copy.definition).share > 0); }
+  double PriceOf(const Option& copy) const {
+    return PriceOf(copy.size, copy.upkeep, BuiltOf(copy.definition).share > 0);
+  }
 
   double ShareUnseen() const {
     std::vector<size_t> counts(samples_.size());
@@ -221,7 +223,8 @@ class Chooser {
       costs.push_back(CostsOf(own));
       for (SummaryPick& pick : own.summaries) pick.is_built = true;
       balances[catalog::IdOf(definition)].costs =
-          own.copies.empty() ? market_.PriceOf(own.summaries[0]) : PriceOf(own.copies[0].size, /*is_built=*/true);
+          own.copies.empty() ? market_.PriceOf(own.summaries[0])
+                             : PriceOf(own.copies[0].size, own.copies[0].upkeep, /*is_built=*/true);
     }
     const auto cost_without = [&](const Costs* left_out) {
       Costs least = plain_;
@@ -308,7 +311,8 @@ class Chooser {
 
   Option OptionOf(const Situation::Index& index) const {
     const auto [density, share] = BuiltOf(index.definition);
-    Option option{index.definition, SizeOf((share > 0 ? density : index.density).bytes), plain_};
+    Option option{index.definition, SizeOf((share > 0 ? density : index.density).bytes), plain_,
+                  1 + (kUpkeepOfCellForEachRow * index.density.rows)};
     const auto seeks = [&](const auto& filter) {
       return SuitsIndex(filter) && filter.attribute.column_id() == index.column;
     };

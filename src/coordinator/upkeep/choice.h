@@ -12,6 +12,9 @@
 
 namespace varve::coordinator {
 
+// A table's derived files take at most this share of its size, unless more are declared.
+inline constexpr double kBudget = 0.5;
+
 struct Situation {
   struct Built {
     Density density;

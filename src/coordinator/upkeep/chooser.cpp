@@ -107,6 +107,14 @@ std::optional<Balance> Chooser::BalanceOf(catalog::TableId table, catalog::Defin
                                                                     : std::nullopt;
 }
 
+void Chooser::MakeRoom(const catalog::Table& table, const catalog::DerivedFiles& registry, const Transition& transition,
+                       const Cancellation& cancel) {
+  Definitions chosen = ChosenFor(table.definition(), registry);
+  const auto evicted = UpkeepPlanner::ToEvict(transition, SizesOfDerived(table, registry), kBudget);
+  if (std::erase_if(chosen, [&](const auto& each) { return evicted.contains(catalog::IdOf(each)); }) > 0)
+    Claim(table.definition(), registry, chosen, cancel);
+}
+
 void Chooser::EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel) {
   const auto snapshot = services_.meta.Pin(kUpkeepName, meta::PinScope::kTablesRead, cancel);
   const auto live = snapshot->ListTables(snapshot->version());
@@ -117,7 +125,8 @@ void Chooser::EndTransition(catalog::TableId table, const Transition& transition
     std::erase_if(staying, [&](const auto& each) { return transition.retiring.contains(catalog::IdOf(each)); });
     auto covered = SharesCovered(*found, *registry);
     const auto shares = staying | std::views::transform([&](const auto& each) { return covered[catalog::IdOf(each)]; });
-    if (!UpkeepPlanner::CanEnd(transition, {std::from_range, shares}, Now())) return;
+    if (!UpkeepPlanner::CanEnd(transition, {std::from_range, shares}, Now()))
+      return MakeRoom(*found, *registry, transition, cancel);
     Claim(found->definition(), *registry, staying, cancel);
   }
   planner_.EndTransition(table);

@@ -28,7 +28,7 @@ class Chooser {
 
   // Chooses the table's order and its derived files from these samples of its queries.
   void Choose(Visit visit, const pb::PooledSamples& pooled);
-  // Releases the retiring definitions if their successors are built, or have taken too long.
+  // Releases the retiring definitions if their successors are built, have taken too long, or need their room.
   void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
 
   // By the table's last choice, if this coordinator has made that.
@@ -36,6 +36,8 @@ class Chooser {
 
  private:
   void ConsiderHurry(const Visit& visit, double gain);
+  void MakeRoom(const catalog::Table& table, const catalog::DerivedFiles& registry, const Transition& transition,
+                const Cancellation& cancel);
   void Adopt(const BuildTools& tools, const catalog::DerivedFiles& registry, Choice choice);
 
   const Services& services_;

@@ -40,10 +40,8 @@ SharesInLatest SharesOfTableInLatest(const catalog::Table& table) {
   return shares;
 }
 
-}  // namespace
-
-std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
-                                                      const catalog::DerivedFiles& registry) {
+std::map<catalog::DefinitionId, double> SharesOfTableCovered(const catalog::Table& table,
+                                                             const catalog::DerivedFiles& registry) {
   std::map<catalog::DefinitionId, double> shares;
   // A summary that has any state is at most a step behind.
   for (const auto& claim : registry.ClaimsOf(table.definition().id)) {
@@ -57,6 +55,22 @@ std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& tabl
       shares[claim.definition] += static_cast<double>(live.file.row_count()) / static_cast<double>(table.row_count());
     }
   }
+  return shares;
+}
+
+}  // namespace
+
+std::map<catalog::DefinitionId, double> SizesOfDerived(const catalog::Table& table,
+                                                       const catalog::DerivedFiles& registry) {
+  auto sizes = SharesOfTableCovered(table, registry);
+  for (const double bytes = BytesForEachRow(table); auto& [id, size] : sizes)
+    size *= DensityOf(*registry.sets().at(id)).bytes / bytes;
+  return sizes;
+}
+
+std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
+                                                      const catalog::DerivedFiles& registry) {
+  auto shares = SharesOfTableCovered(table, registry);
   for (auto& [id, share] : shares) {
     const Definition& definition = registry.sets().at(id)->definition->stored;
     if (definition.kind() == Definition::SORTED_COPY) share = std::min(1.0, share / sql::ShareOfCopy(definition));

@@ -8,6 +8,10 @@ namespace varve::coordinator {
 std::map<catalog::DefinitionId, double> SharesCovered(const catalog::Table& table,
                                                       const catalog::DerivedFiles& registry);
 
+// As shares of the table's size, for the same definitions.
+std::map<catalog::DefinitionId, double> SizesOfDerived(const catalog::Table& table,
+                                                       const catalog::DerivedFiles& registry);
+
 // What ChooseDerived picks, given what the table's derived files have measured. The `retiring` ones count as dropped.
 Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& registry, Definitions required,
                      const std::set<catalog::DefinitionId>& retiring, std::vector<Sample> samples, double share_sorted,

@@ -27,7 +27,6 @@ constexpr double kCostOfValueAsKey = 4;
 constexpr double kCostOfSet = 15;
 constexpr double kCostOfMember = 1.2;
 // What each of these adds to Burden::upkeep.
-constexpr double kUpkeepOfCellForEachRow = 25;
 constexpr double kUpkeepOfMeasure = 0.03;
 constexpr double kUpkeepOfDistinctCount = 0.6;
 constexpr double kUpkeepOfSet = 0.4;

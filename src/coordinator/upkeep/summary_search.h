@@ -11,6 +11,8 @@
 namespace varve::coordinator {
 
 inline constexpr double kMostCellsForEachRow = 0.33;
+// What so many cells add to Burden::upkeep.
+inline constexpr double kUpkeepOfCellForEachRow = 25;
 
 // What a summary has: each bit is a measure, or one thing that a key tells apart.
 using Traits = std::bitset<256>;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace varve::coordinator {
 namespace {
@@ -139,6 +140,21 @@ void UpkeepPlanner::Adopt(TableId table, Verdict verdict, Instant now) {
 bool UpkeepPlanner::CanEnd(const Transition& transition, const std::vector<double>& shares_covered, Instant now) {
   return now >= transition.retire_by ||
          std::ranges::all_of(shares_covered, [](double share) { return share >= kCoveredEnough; });
+}
+
+std::set<DefinitionId> UpkeepPlanner::ToEvict(const Transition& transition, const std::map<DefinitionId, double>& sizes,
+                                              double budget) {
+  std::vector<std::pair<double, DefinitionId>> retiring;
+  for (const auto& [id, size] : sizes) {
+    budget -= size;
+    if (transition.retiring.contains(id)) retiring.emplace_back(size, id);
+  }
+  std::ranges::sort(retiring, std::greater());
+  std::set<DefinitionId> evicted;
+  for (const auto& [size, id] : retiring) {
+    if (std::exchange(budget, budget + size) < 0) evicted.insert(id);
+  }
+  return evicted;
 }
 
 void UpkeepPlanner::EndTransition(TableId table) {

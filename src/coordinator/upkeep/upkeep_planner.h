@@ -87,6 +87,9 @@ class UpkeepPlanner {
   void Adopt(catalog::TableId table, Verdict verdict, Instant now);
   // Whether the retiring definitions can go, if those that stay cover these shares of the table.
   static bool CanEnd(const Transition& transition, const std::vector<double>& shares_covered, Instant now);
+  // Returns the retiring definitions that must go at once, the largest first, for all `sizes` to fit the budget.
+  static std::set<catalog::DefinitionId> ToEvict(const Transition& transition,
+                                                 const std::map<catalog::DefinitionId, double>& sizes, double budget);
   void EndTransition(catalog::TableId table);
 
   Transition TransitionOf(catalog::TableId table) const;

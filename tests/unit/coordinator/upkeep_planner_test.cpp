@@ -49,6 +49,13 @@ TEST(UpkeepPlanner, AHurryNeedsBusyQueriesAndASortThatAdvances) {
   EXPECT_FALSE(planner.IsHurried(kTable, kStart + 10min));
 }
 
+TEST(UpkeepPlanner, WhatRetiresMakesRoomForItsSuccessor) {
+  const Transition transition{.retiring = {1, 2, 3}};
+  EXPECT_EQ(UpkeepPlanner::ToEvict(transition, {{1, 0.01}, {2, 0.3}, {3, 0.1}, {4, 0.05}}, 0.5), Ids{});
+  EXPECT_EQ(UpkeepPlanner::ToEvict(transition, {{1, 0.01}, {2, 0.3}, {3, 0.1}, {4, 0.2}}, 0.5), Ids{2});
+  EXPECT_EQ(UpkeepPlanner::ToEvict(transition, {{1, 0.01}, {2, 0.3}, {3, 0.1}, {4, 0.45}}, 0.5), (Ids{2, 3}));
+}
+
 TEST(UpkeepPlanner, WhatIsNoLongerChosenServesUntilItsSuccessorIsBuilt) {
   UpkeepPlanner planner;
   planner.Adopt(kTable, {.gain = 0.05, .wanted = {3}, .chosen_before = {1, 2}, .covered = {{1, 1.0}}}, kStart);
