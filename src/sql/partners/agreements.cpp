@@ -29,7 +29,7 @@ using Sides = std::array<JoinedFiles, 2>;
 
 // Comparing a row with its partners costs about as much as sieving so many rows by a join's keys. A file is compared
 // once the queries that lacked it have sieved that many rows for each of its own, so a rare join pays for no proof.
-constexpr double kSievedRowsPerComparedRow = 40;
+constexpr double kSievedRowsPerComparedRow = 120;
 // Added rows that repeat a key more often are grouped first, so that a key which both tables repeat makes no product.
 constexpr int64_t kMostUngroupedRepeats = 16;
 // Against at most this multiple of their rows, added rows are joined by a hash of their keys, which is cheaper to move.
@@ -284,11 +284,15 @@ class Growth {
     const std::vector<DataFile> others = PossiblePartners(side, added);
     if (others.empty()) return true;
     compared.Add();
-    const auto repeats = probes_.Ask(ProbeOfRepeats(side, added));
-    if (!repeats) return false;
-    probes_.RaisePatience(kPatienceOnceBegun);  // Or a slow first probe would always keep the second from starting.
-    const auto answer =
-        probes_.Ask(ProbeOf(side, added, others, repeats->at(0).GetValue<int64_t>() > kMostUngroupedRepeats));
+    // Grouping a few rows costs less than asking whether they need it.
+    bool is_grouped = RowsOf(added) <= kMostAwaitedRows;
+    if (!is_grouped) {
+      const auto repeats = probes_.Ask(ProbeOfRepeats(side, added));
+      if (!repeats) return false;
+      is_grouped = repeats->at(0).GetValue<int64_t>() > kMostUngroupedRepeats;
+      probes_.RaisePatience(kPatienceOnceBegun);  // Or a slow first probe would always keep the second from starting.
+    }
+    const auto answer = probes_.Ask(ProbeOf(side, added, others, is_grouped));
     if (!answer) return false;
     for (auto next = answer->begin(); Finding& finding : proof_.findings) {
       if (!finding.holds) continue;

@@ -68,7 +68,7 @@ def is_carried(session, query):
 
 
 def repeat(session, query):
-    for _ in range(50):
+    for _ in range(130):
         session.execute(query)
 
 
