@@ -142,22 +142,27 @@ class Carrier {
  public:
   explicit Carrier(const LargeJoin& join) : join_(join) {}
 
-  // Returns whether it has given the target a list of values.
+  // An optional filter stands for a join or a filter further up, which the optimiser may have put after this join. It
+  // should drop its rows before they are moved, and a row that it let through could find its partners gone.
+  void Require(duckdb::idx_t position, const Column& counterpart) const {
+    for (FilterPtr* part : CarriedParts(*join_.source, position)) {
+      if ((*part)->filter_type != TableFilterType::OPTIONAL_FILTER) continue;
+      *part = WithoutOption(**part).Copy();
+      ScaleEstimates(*join_.join, *join_.source, ShareOf(**part, counterpart));
+    }
+  }
+
+  // The source's filter must have been required. Returns whether it has given the target a list of values.
   bool Carry(duckdb::idx_t position, const Column& counterpart, Agreement agreement) const {
     const duckdb::LogicalType type = join_.source->returned_types[position];
     const duckdb::idx_t place = ReadForFilter(*join_.target, counterpart, type);
     bool lists_values = false;
     for (FilterPtr* part : CarriedParts(*join_.source, position)) {
-      const bool was_optional = (*part)->filter_type == TableFilterType::OPTIONAL_FILTER;
-      // A row that it let through would find its partners gone.
-      if (was_optional) *part = WithoutOption(**part).Copy();
       if (AgreesByDistance(type)) {
         AddRange(place, embedded::IntegersPassing(**part, type).value_or(embedded::AllIntegers()), agreement);
         continue;
       }
-      const double share = ShareOf(**part, counterpart);
-      if (was_optional) ScaleEstimates(*join_.join, *join_.source, share);
-      if (Add(place, (*part)->Copy())) ScaleEstimates(*join_.join, *join_.target, share);
+      if (Add(place, (*part)->Copy())) ScaleEstimates(*join_.join, *join_.target, ShareOf(**part, counterpart));
       lists_values |= CountListed(**part) > 0;
     }
     return lists_values;
@@ -225,6 +230,7 @@ bool CarryOver(Probes& probes, catalog::Snapshot& snapshot, const LargeJoin& joi
     if (duckdb::IsVirtualColumn(position) || std::ranges::contains(join.keys | std::views::keys, position)) continue;
     const Column* counterpart = CarriedParts(*join.source, position).empty() ? nullptr : CounterpartOf(join, position);
     if (counterpart == nullptr) continue;
+    Carrier(join).Require(position, *counterpart);
     positions.push_back(position);
     pairs.push_back({ColumnOf(*join.source, position), *counterpart});
   }
