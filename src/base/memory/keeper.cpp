@@ -29,6 +29,9 @@ constexpr int kPauseOverCount = 200;
 constexpr int kPauseOverCountWhenShort = 10;
 // Huge pages make each thread's partly used ones resident in full, which only a large node can afford.
 constexpr uint64_t kLeastForHugePages = uint64_t{2} << 30;
+// A smaller one can still have them for its buffers, which all threads share.
+constexpr uint64_t kLeastForHugeBuffers = 1'000'000'000;
+constexpr unsigned kExceptAdvised = 2;  // This is PR_THP_DISABLE_EXCEPT_ADVISED, of Linux 6.18.
 // The program needs about a third of this before its first statement.
 constexpr uint64_t kLeastLimit = 192 << 20;
 
@@ -59,7 +62,8 @@ void MeasureOverhead(BufferPool& pool) {
   if (is_exact) {
     const Duration began = ThreadCpuTime();
     taken += static_cast<int64_t>(pool.CountUntouchedBytes());
-    const bool is_short = totals.used() > totals.comfortable();
+    // Caches alone keep a busy node at its comfortable size, and their buffers are all written.
+    const bool is_short = totals.used() > totals.comfortable() && StatementsHoldMuch();
     count_after = Now() + (ThreadCpuTime() - began) * (is_short ? kPauseOverCountWhenShort : kPauseOverCount);
   }
   const int64_t overhead = std::max<int64_t>(taken - std::max(before, known()), 0);
@@ -103,6 +107,12 @@ void ReleaseUnneeded(BufferPool& pool) {
   pool.Release(unneeded / (taken > unneeded / kBusyShare ? kBusyShare : 2));
 }
 
+void LimitHugePages(uint64_t limit) {
+  if (limit >= kLeastForHugePages) return;
+  if (limit < kLeastForHugeBuffers || prctl(PR_SET_THP_DISABLE, 1, kExceptAdvised, 0, 0) != 0)
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+}
+
 void Keep(const std::stop_token& stop) {
   const metrics::Gauge nursery("memory_nursery_bytes", "Allocated pages of short-lived objects.",
                                ShortLived::UsedBytes);
@@ -139,7 +149,7 @@ Keeper::~Keeper() {
 void Keeper::SetLimit(uint64_t bytes, const char* flag) {
   bytes = std::clamp<uint64_t>(bytes, kLeastLimit, kNoLimit);
   PutProgramInHugePages();
-  if (bytes < kLeastForHugePages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  LimitHugePages(bytes);
   BufferPool::Get().SetShelfBytes(std::min<uint64_t>(bytes / 512, 16 << 20));
   totals.limit_flag = flag;
   totals.limit = static_cast<int64_t>(bytes);
