@@ -29,9 +29,6 @@ constexpr int kPauseOverCount = 200;
 constexpr int kPauseOverCountWhenShort = 10;
 // Huge pages make each thread's partly used ones resident in full, which only a large node can afford.
 constexpr uint64_t kLeastForHugePages = uint64_t{2} << 30;
-// A smaller one can still have them for its buffers, which all threads share.
-constexpr uint64_t kLeastForHugeBuffers = 1'000'000'000;
-constexpr unsigned kExceptAdvised = 2;  // This is PR_THP_DISABLE_EXCEPT_ADVISED, of Linux 6.18.
 // The program needs about a third of this before its first statement.
 constexpr uint64_t kLeastLimit = 192 << 20;
 
@@ -107,12 +104,6 @@ void ReleaseUnneeded(BufferPool& pool) {
   pool.Release(unneeded / (taken > unneeded / kBusyShare ? kBusyShare : 2));
 }
 
-void LimitHugePages(uint64_t limit) {
-  if (limit >= kLeastForHugePages) return;
-  if (limit < kLeastForHugeBuffers || prctl(PR_SET_THP_DISABLE, 1, kExceptAdvised, 0, 0) != 0)
-    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
-}
-
 void Keep(const std::stop_token& stop) {
   const metrics::Gauge nursery("memory_nursery_bytes", "Allocated pages of short-lived objects.",
                                ShortLived::UsedBytes);
@@ -149,7 +140,7 @@ Keeper::~Keeper() {
 void Keeper::SetLimit(uint64_t bytes, const char* flag) {
   bytes = std::clamp<uint64_t>(bytes, kLeastLimit, kNoLimit);
   PutProgramInHugePages();
-  LimitHugePages(bytes);
+  if (bytes < kLeastForHugePages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   BufferPool::Get().SetShelfBytes(std::min<uint64_t>(bytes / 512, 16 << 20));
   totals.limit_flag = flag;
   totals.limit = static_cast<int64_t>(bytes);
