@@ -7,7 +7,7 @@ from pathlib import Path
 
 from bench.dashboards.sales import Sales
 from bench.harness.varve_cluster import new_cluster
-from bench.scale import catalog, connections, soak, workers
+from bench.scale import catalog, connections, soak, tiles, workers
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -24,6 +24,9 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--workers", type=int, default=512)
     run.add_argument("--files", nargs="+", type=int, default=[10_000, 100_000])
     run.add_argument("--rate", type=float, default=100)
+    run = runs.add_parser("tiles", help=tiles.__doc__)
+    run.add_argument("--workers", nargs="+", type=int, default=[1, 8, 64, 96, 512])
+    run.add_argument("--tiles", type=int, default=6000)
     run = runs.add_parser("users", help=connections.__doc__)
     run.add_argument("--connections", type=int, default=4000)
     run.add_argument("--rates", nargs="+", type=float, default=[300, 1000, 2000, 3000])
@@ -53,6 +56,8 @@ def main() -> None:
             catalog.run(cluster, options.files, upkeep=not options.keep)
         elif options.run == "workers":
             workers.run(cluster, options.workers, options.files, options.rate)
+        elif options.run == "tiles":
+            tiles.run(cluster, options.workers, options.tiles)
         elif options.run == "soak":
             soak.run(cluster, sales_data(options), cores, options.minutes, options.rate)
         else:
