@@ -19,7 +19,6 @@
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/estimates/key_filter.h"
 #include "sql/fragment/narrowed_scan.h"
-#include "sql/fragment/prepared_operators.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/logical/statement_state.h"
@@ -34,7 +33,7 @@ using duckdb::ClientContext;
 using duckdb::LogicalOperator;
 using duckdb::LogicalOperatorType;
 
-constexpr int kFormatVersion = 7;
+constexpr int kFormatVersion = 6;
 constexpr duckdb::field_id_t kTypeField = 100;
 constexpr duckdb::field_id_t kStatisticsField = 101;
 constexpr const char* kTimeZone = "TimeZone";
@@ -141,63 +140,21 @@ void NoteHalves(LogicalOperator& aggregate, pb::OperatorNote& note, pb::Fragment
   }
 }
 
-// While it lives, a scan lacks what differs between the queries of a shape, and its note has that instead.
-class BareScan {
- public:
-  BareScan(duckdb::LogicalGet& get, pb::OperatorNote& note) : get_(get), narrowed_(get) {
-    if (AsTableScan(get)->scan.has_row_rule())
+std::string SerializeNarrowly(LogicalOperator& root) {
+  std::list<NarrowedScan> scans;
+  ForEachOperator(root, [&](LogicalOperator& op) {
+    if (!AsTableScan(op)) return;
+    if (AsTableScan(op)->scan.has_row_rule())
       throw Error(sqlstate::kInternal, "internal error: a scan has skipped its row policies");
-    if (!get.table_filters.filters.empty()) note.set_filters(SerializeNode(get.table_filters));
-    Swap();
-    note.set_files(files_.SerializeAsString());
-  }
-  BareScan(const BareScan&) = delete;
-  ~BareScan() { Swap(); }
-
- private:
-  void Swap() {
-    pb::TableScan& scan = AsTableScan(get_)->scan;
-    get_.table_filters.filters.swap(filters_.filters);
-    scan.mutable_files()->Swap(files_.mutable_files());
-    scan.mutable_content()->swap(*files_.mutable_content());
-    const uint64_t rows = scan.estimated_rows();
-    scan.set_estimated_rows(files_.estimated_rows());
-    files_.set_estimated_rows(rows);
-  }
-
-  duckdb::LogicalGet& get_;
-  duckdb::TableFilterSet filters_;
-  pb::TableScan files_;
-  NarrowedScan narrowed_;  // It points to the filters, wherever they are.
-};
-
-void RestoreScan(ClientContext& context, const pb::OperatorNote& note, duckdb::LogicalGet& get) {
-  if (!AsTableScan(get)->scan.MergeFromString(note.files()))
-    throw Error(sqlstate::kCorrupt, "a plan holds a damaged table scan");
-  if (note.filters().empty()) return;
-  duckdb::MemoryStream stream = StreamOver(note.filters());
-  duckdb::BinaryDeserializer deserializer(stream);
-  duckdb::bound_parameter_map_t parameters;
-  deserializer.Set<ClientContext&>(context);
-  deserializer.Set<duckdb::bound_parameter_map_t&>(parameters);
-  deserializer.Begin();
-  get.table_filters = duckdb::TableFilterSet::Deserialize(deserializer);
-}
-
-bool ReadsClock(const Stability& stability, const pb::FragmentPlan& plan) {
-  // The names are in the bytes also where no walk of the plan goes, as in lambdas.
-  const auto is_named = [&](const std::string& function) {
-    const auto names_it = [&](const pb::OperatorNote& note) { return note.filters().contains(function); };
-    return plan.operators().contains(function) || std::ranges::any_of(plan.notes(), names_it);
-  };
-  return stability.casts_by_clock || std::ranges::any_of(stability.clock_functions, is_named);
+    scans.emplace_back(op.Cast<duckdb::LogicalGet>());
+  });
+  return SerializeNode(root);
 }
 
 struct NoteReader {
   void Apply(OperatorPtr& op) {
     const pb::OperatorNote& note = plan.notes().at(next++);
     op->SetEstimatedCardinality(note.estimated_rows());
-    if (AsTableScan(*op)) RestoreScan(context, note, op->Cast<duckdb::LogicalGet>());
     if (auto* statistics = StatisticsOf(*op)) {
       for (const std::string& bytes : note.statistics()) statistics->push_back(DecodeStatistics(bytes));
     }
@@ -212,7 +169,6 @@ struct NoteReader {
     if (note.key_filter()) key_filters.push_back(&op);
   }
 
-  ClientContext& context;
   const pb::FragmentPlan& plan;
   const ShuffleLeafMaker& make_shuffle_leaf;
   int next = 0;
@@ -234,7 +190,7 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
   const StatementState* statement = StatementState::Find(context);
   plan.set_result_reuse(statement && std::ranges::contains(statement->context.settings, kReuseAllowed));
   plan.set_fused(kernels::IsAllowed(context));
-  std::list<BareScan> scans;
+  plan.set_operators(SerializeNarrowly(root));
   ForEachOperator(root, [&](LogicalOperator& op) {
     pb::OperatorNote& note = *plan.add_notes();
     note.set_estimated_rows(op.estimated_cardinality);
@@ -243,10 +199,7 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
     }
     note.set_key_filter(dynamic_cast<LogicalKeyFilter*>(&op) != nullptr);
     if (op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) NoteHalves(op, note, plan);
-    if (AsTableScan(op)) scans.emplace_back(op.Cast<duckdb::LogicalGet>(), note);
   });
-  plan.set_operators(SerializeNode(root));
-  plan.set_reads_clock(!statement || ReadsClock(statement->stability, plan));
   return plan;
 }
 
@@ -266,8 +219,8 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan, con
   context.config.set_variables[kCalendar] = duckdb::Value(plan.calendar());
   duckdb::MetaTransaction::Get(context).start_timestamp = duckdb::timestamp_t(plan.now_us());
 
-  OperatorPtr root = PreparedOperators(context, plan);
-  NoteReader notes{context, plan, make_shuffle_leaf};
+  OperatorPtr root = DeserializeNode<LogicalOperator>(context, plan.operators());
+  NoteReader notes{plan, make_shuffle_leaf};
   notes.Apply(root);
   LogicalOperator& partial = plan.routed() ? *root->children[0] : *root;
   for (int i = 0; i < plan.exports_size(); ++i) {

@@ -2,14 +2,13 @@
 
 #include <duckdb/planner/logical_operator_visitor.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
-#include <duckdb/storage/object_cache.hpp>
 
 #include <algorithm>
 
-#include "base/bounded_map.h"
 #include "base/crypto.h"
 #include "sql/content_names.h"
 #include "sql/fragment/fragment_plan.h"
+#include "sql/logical/statement_state.h"
 #include "sql/reuse/scan_conditions.h"
 
 namespace varve::sql {
@@ -21,9 +20,6 @@ using FormPtr = std::shared_ptr<const FragmentForm>;
 
 // The keys and partials of more would take seconds to make, and push all else out of the cache.
 constexpr size_t kMostKeyedFiles = 100'000;
-constexpr size_t kBytesOfForms = 64 << 20;
-constexpr size_t kLargestKnownForm = 512 << 10;
-constexpr size_t kBytesPerSerializedByte = 12;
 
 // In the same order for a plan and its copy.
 template <typename Visit>
@@ -37,16 +33,26 @@ void ForEachScan(LogicalOperator& root, const Visit& visit) {
 
 // Leaves out the scans' conditions and files, and what differs between queries and tables that do the same to a file.
 void Normalize(LogicalOperator& root) {
-  ForEachScan(root, [](duckdb::LogicalGet&, TableScanData& data, LogicalOperator& parent) {
+  ForEachScan(root, [](duckdb::LogicalGet& get, TableScanData& data, LogicalOperator& parent) {
+    get.table_filters.filters.clear();
     if (parent.type == duckdb::LogicalOperatorType::LOGICAL_FILTER) parent.expressions.clear();
     data.table = nullptr;
     data.scan.clear_files();
+    data.scan.clear_content();
+    data.scan.clear_estimated_rows();
     data.scan.clear_table_id();
     data.scan.clear_table_name();
   });
   ForEachOperator(root, [&](LogicalOperator& op) {
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(op, [](ExpressionPtr* part) { ForgetWording(**part); });
   });
+}
+
+bool ReadsClock(const Stability& stability, const pb::FragmentPlan& plan) {
+  // The names are in the bytes also where no walk of the plan goes, as in lambdas and the scans' filters.
+  return stability.casts_by_clock || std::ranges::any_of(stability.clock_functions, [&](const std::string& name) {
+           return plan.operators().contains(name);
+         });
 }
 
 // Its rows are groups followed by exports, which is what a roll-up can merge.
@@ -57,39 +63,23 @@ bool IsPlainPartial(const LogicalOperator& root, const pb::FragmentPlan& plan) {
          std::cmp_equal(aggregate.expressions.size(), plan.exports_size());
 }
 
-// It belongs to the database, whose functions its forms refer to.
-struct KnownForms : duckdb::ObjectCacheEntry {
-  static std::string ObjectType() { return "fragment_forms"; }
-  std::string GetObjectType() override { return ObjectType(); }
-
-  BoundedMap<std::string, FragmentForm> by_plan{kBytesOfForms};
-};
-
 // Null if nothing of it may be kept.
-FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment, const LogicalOperator& live_root) {
+FormPtr FormOf(duckdb::ClientContext& connection, const Fragment& fragment) {
   pb::FragmentPlan plan = ParsePlan(fragment.plan);
-  if (!plan.reusable() || plan.reads_clock() || !IsPlainPartial(live_root, plan)) return nullptr;
+  if (!plan.reusable() || ReadsClock(StatementState::Find(connection)->stability, plan)) return nullptr;
+  OperatorPtr root = DeserializeNode<LogicalOperator>(connection, plan.operators());
+  if (!IsPlainPartial(*root, plan)) return nullptr;
+  Normalize(*root);
+
   // Whatever else the plan holds is part of the key.
+  plan.set_operators(SerializeNode(*root));
   plan.clear_now_us();
   for (pb::OperatorNote& note : *plan.mutable_notes()) {
     note.clear_estimated_rows();
     note.clear_statistics();
-    note.clear_filters();
-    note.clear_files();
   }
-  const auto known = duckdb::ObjectCache::GetObjectCache(connection).GetOrCreate<KnownForms>(KnownForms::ObjectType());
-  const std::string key = Sha256(plan.SerializeAsString());
-  if (FormPtr form = known->by_plan.Find(key)) return form;
-
-  const size_t bytes = kBytesPerSerializedByte * plan.operators().size();
-  const memory::WorkingFor owner(bytes <= kLargestKnownForm ? memory::kNobody : memory::CurrentOwner());
-  OperatorPtr root = DeserializeNode<LogicalOperator>(connection, plan.operators());
-  Normalize(*root);
-  plan.set_operators(SerializeNode(*root));
-  FormPtr form = std::make_shared<FragmentForm>(Sha256(plan.SerializeAsString()), std::move(root),
-                                                std::vector<pb::AggregateExport>(std::from_range, plan.exports()));
-  if (bytes <= kLargestKnownForm) known->by_plan.Insert(key, form, bytes);
-  return form;
+  return std::make_shared<FragmentForm>(Sha256(plan.SerializeAsString()), std::move(root),
+                                        std::vector<pb::AggregateExport>(std::from_range, plan.exports()));
 }
 
 }  // namespace
@@ -98,7 +88,7 @@ std::optional<FragmentKeys> KeysOf(duckdb::ClientContext& connection, const Frag
   if (fragment.files.empty() || !fragment.inputs.empty() || fragment.gives_result) return std::nullopt;
   if (fragment.files.size() > kMostKeyedFiles) return std::nullopt;
   if (std::ranges::any_of(fragment.files, [](const auto& file) { return !file.region().empty(); })) return std::nullopt;
-  FragmentKeys keys{.form = FormOf(connection, fragment, root)};
+  FragmentKeys keys{.form = FormOf(connection, fragment)};
   if (!keys.form) return std::nullopt;
 
   std::string joined = keys.form->digest;
