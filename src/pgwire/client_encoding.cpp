@@ -136,6 +136,7 @@ std::string ClientEncoding::Encode(std::string_view text) const {
 }
 
 std::string ClientEncoding::EncodeLossily(std::string_view text) const {
+  if (is_utf8() && std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return std::string(text);
   // A message may quote half a character, which some drivers cannot get past.
   std::string valid;
   icu::UnicodeString::fromUTF8(text).findAndReplace(u"\uFFFD", u"?").toUTF8String(valid);
