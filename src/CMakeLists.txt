@@ -73,7 +73,7 @@ endforeach()
 
 add_executable(varve cli/main.cpp)
 target_link_libraries(varve PRIVATE varve_cli)
-# So that its code can lie in huge pages; see base/memory/program_pages.h.
+# So that its code can lie in huge pages; see base/memory/huge_pages.h.
 target_link_options(varve PRIVATE -Wl,-z,max-page-size=0x200000 -Wl,-z,separate-loadable-segments)
 # A sanitizer brings its own allocator.
 if(NOT VARVE_SANITIZE)

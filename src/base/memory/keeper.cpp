@@ -13,8 +13,8 @@
 
 #include "base/cpu_pacer.h"
 #include "base/memory/buffer_pool.h"
+#include "base/memory/huge_pages.h"
 #include "base/memory/nursery.h"
-#include "base/memory/program_pages.h"
 #include "base/memory/registry.h"
 #include "base/memory/tally.h"
 
@@ -29,6 +29,7 @@ constexpr int kPauseOverCount = 200;
 constexpr int kPauseOverCountWhenShort = 10;
 // Huge pages make each thread's partly used ones resident in full, which only a large node can afford.
 constexpr uint64_t kLeastForHugePages = uint64_t{2} << 30;
+constexpr uint64_t kShareOfHugeHeap = 8;
 // The program needs about a third of this before its first statement.
 constexpr uint64_t kLeastLimit = 192 << 20;
 
@@ -140,7 +141,11 @@ Keeper::~Keeper() {
 void Keeper::SetLimit(uint64_t bytes, const char* flag) {
   bytes = std::clamp<uint64_t>(bytes, kLeastLimit, kNoLimit);
   PutProgramInHugePages();
-  if (bytes < kLeastForHugePages) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  if (bytes < kLeastForHugePages) {
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  } else {
+    PutHeapInHugePages(bytes / kShareOfHugeHeap);
+  }
   BufferPool::Get().SetShelfBytes(std::min<uint64_t>(bytes / 512, 16 << 20));
   totals.limit_flag = flag;
   totals.limit = static_cast<int64_t>(bytes);

@@ -1,8 +1,10 @@
-#include "base/memory/program_pages.h"
+#include "base/memory/huge_pages.h"
 
 #include <link.h>
+#include <mimalloc.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -25,5 +27,15 @@ int CollapseSegments(dl_phdr_info* object, size_t /*size*/, void* /*data*/) {
 }  // namespace
 
 void PutProgramInHugePages() { dl_iterate_phdr(CollapseSegments, nullptr); }
+
+// mimalloc fills its first arena from the front, so an early object shows where that begins.
+void PutHeapInHugePages(size_t bytes) {
+  char* const early = static_cast<char*>(mi_malloc(1));
+  if (!early) return;
+  char* const start = early + (kHugePage - reinterpret_cast<uintptr_t>(early) % kHugePage);
+  madvise(start, std::min(bytes, mi_option_get_size(mi_option_arena_reserve) / 2) / kHugePage * kHugePage,
+          MADV_HUGEPAGE);
+  mi_free(early);
+}
 
 }  // namespace varve::memory
