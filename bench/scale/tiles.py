@@ -96,8 +96,6 @@ def run(cluster: Cluster, sizes: Sequence[int], count: int) -> None:
         cluster.resize(size)
         if len(old) < size < 2 * len(old):  # After a larger step, the figure has been several times the whole.
             moved = sum(held for name, held in cached_bytes(cluster).items() if name not in old)
-            print(
-                f"From {len(old)} to {size} workers, the new ones took {moved / sum(old.values()):.0%} of the cached bytes"
-            )
+            print(f"From {len(old)} workers on, new ones took {moved / sum(old.values()):.0%} of the cached bytes")
         send(cluster, tiles, answers)
         print(f"{size} workers: {measure(cluster, tiles, answers)}")
