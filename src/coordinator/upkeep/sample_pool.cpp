@@ -24,6 +24,7 @@ constexpr Duration kYouth = 50s;
 std::string Encoded(const Sample& sample) {
   pb::Sample stored;
   stored.mutable_columns()->Assign(sample.scan.columns.begin(), sample.scan.columns.end());
+  stored.mutable_open_keys()->Assign(sample.scan.open_keys.begin(), sample.scan.open_keys.end());
   for (const sql::ScanNeed::Filter& filter : sample.scan.filters) {
     pb::Sample::Filter& each = *stored.add_filters();
     *each.mutable_attribute() = filter.attribute;
@@ -50,7 +51,9 @@ void DropOldest(pb::PooledSamples& pooled) {
 }
 
 Sample Decoded(const pb::Sample& stored) {
-  Sample sample{.scan = {.columns = {std::from_range, stored.columns()}, .rows = stored.rows()},
+  Sample sample{.scan = {.columns = {std::from_range, stored.columns()},
+                         .rows = stored.rows(),
+                         .open_keys = {std::from_range, stored.open_keys()}},
                 .weight = std::max(1.0, stored.weight())};
   for (const pb::Sample::Filter& each : stored.filters())
     sample.scan.filters.push_back({each.attribute(), each.values(), each.share(), {std::from_range, each.keys()}});

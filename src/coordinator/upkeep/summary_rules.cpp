@@ -295,12 +295,10 @@ class SoundedRules : public SummaryRules {
       ways.emplace_back(*set, Traits(), members, kCostOfSet, kCostOfMember);
     if (count.kind() == Measure::DISTINCT_SET) return ways;
     const auto counts = ImpliedBy(TraitOf(count));
-    // A query is taken to pin the keys that it needs, but for those that it filters by a list or a range.
-    const auto leaves_open = [&](const sql::ScanNeed::Filter& filter) {
-      const sql::SummaryKey* key = sql::FindKey(needed.keys(), filter.attribute.column_id());
-      return key != nullptr && filter.values != 1 && key->grain() != sql::kSignGrain && Spans(*counted, *key);
+    const auto spoils = [&](const sql::SummaryKey& key) {
+      return sample.scan.open_keys.contains(key.column_id()) && Spans(*counted, key);
     };
-    if (!counts || std::ranges::any_of(sample.scan.filters, leaves_open)) return ways;
+    if (!counts || std::ranges::any_of(needed.keys(), spoils)) return ways;
     // Any key of the counted column would be made a whole one.
     Wish& adding = ways.emplace_back(*counts, members);
     for (const size_t number : EachKey(~keys & ~members))

@@ -21,6 +21,8 @@ struct ScanNeed {
   std::set<catalog::ColumnId> columns;
   std::vector<Filter> filters;
   uint64_t rows = 0;  // In the files that its equalities leave.
+  // The keys of a summary for it in which the rows of one group may differ. Distinct counts must add up across them.
+  std::set<catalog::ColumnId> open_keys;
 };
 
 struct QueryNeeds {

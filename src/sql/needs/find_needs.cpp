@@ -277,11 +277,15 @@ QueryNeeds FindNeeds(duckdb::Binder& binder, OperatorPtr plan) {
   QueryNeeds needs;
   dialect::CompareMidnightsLocally(binder.context, *plan);
   RewriteForScans(binder, plan);
-  for (auto& [table, definition] : SummariesFor(binder, plan))
+  std::map<catalog::TableId, std::set<catalog::ColumnId>> open_keys;
+  for (auto& [table, definition, open] : SummariesFor(binder, plan)) {
     needs.definitions.emplace_back(table, std::move(definition));
+    open_keys[table->definition().id].merge(open);
+  }
   duckdb::RemoveUnusedColumns(binder, binder.context, true).VisitOperator(*plan);
   const Survey survey(binder.context, *plan);
   survey.AddScans(needs);
+  for (auto& [table, scan] : needs.scans) scan.open_keys = open_keys[table->definition().id];
   survey.AddCopy(*plan, needs);
   return needs;
 }

@@ -205,8 +205,12 @@ std::vector<WantedSummary> SummariesFor(duckdb::Binder& binder, OperatorPtr& pla
     const auto is_seen = [&](const SummaryKey& key) {
       return std::ranges::contains(table->definition().columns, key.column_id(), &catalog::pb::Column::id);
     };
-    if (const auto& needs = aggregate.needs(); needs && std::ranges::all_of(needs->summary().keys(), is_seen))
-      wanted.push_back({table, DefineSummary(needs->summary(), table->definition())});
+    const auto& needs = aggregate.needs();
+    if (!needs || !std::ranges::all_of(needs->summary().keys(), is_seen)) return;
+    WantedSummary& added = wanted.emplace_back(table, DefineSummary(needs->summary(), table->definition()));
+    for (const SummaryKey& key : needs->summary().keys()) {
+      if (!Refines(needs->pinned(), key)) added.open_keys.insert(key.column_id());
+    }
   });
   return wanted;
 }

@@ -3,6 +3,7 @@
 #include <duckdb/planner/binder.hpp>
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "catalog/derived/derived_files.h"
@@ -29,6 +30,7 @@ SeenSummaries PrepareForSummaries(duckdb::Binder& binder, OperatorPtr& plan);
 struct WantedSummary {
   std::shared_ptr<const catalog::Table> table;
   catalog::pb::DerivedDefinition definition;
+  std::set<catalog::ColumnId> open_keys;  // See ScanNeed.
 };
 // The smallest for each aggregate that can have one.
 std::vector<WantedSummary> SummariesFor(duckdb::Binder& binder, OperatorPtr& plan);

@@ -163,3 +163,15 @@ def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster):
     with traffic(cluster, by("shop"), coordinator=0), traffic(cluster, by("channel"), coordinator=1):
         wait_until(lambda: choices() >= 4, "four choices", timeout_s=150)
     assert cluster.sql("SELECT count(*) FROM sys.history WHERE operation = 'CLUSTER'") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("table", "test", "measure"),
+    [("fixed", "=", "count(DISTINCT basket)"), ("left_open", "<>", "distinct_set(basket)")],
+)
+def test_counts_that_do_not_add_up_get_sets(cluster, table, test, measure):
+    cluster.sql(f"CREATE TABLE {table} WITH (auto_compact = false) AS SELECT *, i >> 3 AS basket FROM ({ROWS}) rows")
+    query = f"SELECT day, count(DISTINCT basket) FROM {table} WHERE channel {test} {{}} GROUP BY day"
+    with traffic(cluster, lambda rng: query.format(rng.choice([1, 2]))):
+        wait_until(lambda: is_served(cluster, table, query.format(1)), "a summary")
+    assert chosen_for(cluster, table) == [f"BY day, channel: {measure}"]
