@@ -3,6 +3,8 @@
 #include <duckdb/common/types.hpp>
 
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "columns/column.h"
 #include "columns/decode.h"
@@ -35,6 +37,8 @@ class ColumnSource {
   // hidden. Not for ID 0 or a filter-only column that it Proves. It is read at the first call, and valid until the next
   // Start unless it is copied.
   virtual const Column& Get(size_t position) = 0;
+  // What statistics say of such a column, if it holds signed integers and no NULL. It reads nothing.
+  virtual std::optional<std::pair<int64_t, int64_t>> Bounds(size_t position) const = 0;
   // If not empty, no other rows of the unit can pass the request's filters and key filters. In order.
   virtual std::span<const RowRange> Candidates() const = 0;
   // Whether all of those pass the key filter with that number.

@@ -40,6 +40,11 @@ class UnitColumns : public columns::ColumnSource {
             row_count_ == plan_.group_rows && plan_.candidates.empty()};
   }
   const columns::Column& Get(size_t position) override;
+  std::optional<std::pair<int64_t, int64_t>> Bounds(size_t position) const override {
+    const FileColumn* source = plan_.columns[position].source;
+    if (source == nullptr) return std::nullopt;
+    return BoundsWithoutNulls(request_[position], *source, footer_->row_groups[row_group_]);
+  }
   std::span<const columns::RowRange> Candidates() const override { return plan_.candidates; }
   bool Settles(uint32_t join) const override;
   std::span<const uint64_t> Excluded() const override { return excluded_.words(); }

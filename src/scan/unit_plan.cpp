@@ -275,6 +275,18 @@ bool IsSpared(const ScanColumn& column, const FileColumn& source, const Footer& 
   return range != nullptr && range->low <= bounds.min && !bounds.may_have_null;
 }
 
+std::optional<std::pair<int64_t, int64_t>> BoundsWithoutNulls(const ScanColumn& column, const FileColumn& source,
+                                                              const RowGroupInfo& group) {
+  const bool is_plain = column.id < catalog::kLoadedVersionColumn && source.schema->type == column.type;
+  if (!is_plain || !IsSignedWord(column.type)) return std::nullopt;
+  const ChunkInfo& chunk = group.chunks[source.first_leaf];
+  if (chunk.null_count != 0 || !chunk.bounds) return std::nullopt;
+  return ValueRange(chunk, *source.schema).transform([](const auto& range) {
+    return std::pair(static_cast<int64_t>(columns::ClampedInteger(range.first)),
+                     static_cast<int64_t>(columns::ClampedInteger(range.second)));
+  });
+}
+
 void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,
                     std::span<uint8_t> flags) {
   for (const ScanColumn& column : columns) {

@@ -76,6 +76,10 @@ struct ScanOptions {
 // A quick look at whether only its filter needs a column, and all of the row group passes that.
 bool IsSpared(const ScanColumn& column, const FileColumn& source, const Footer& footer, uint32_t row_group);
 
+// As in columns::ColumnSource::Bounds.
+std::optional<std::pair<int64_t, int64_t>> BoundsWithoutNulls(const ScanColumn& column, const FileColumn& source,
+                                                              const RowGroupInfo& group);
+
 // Sets the flag of each of a file's `units` in which its statistics show that no row passes the filters.
 void FlagEmptyUnits(const std::vector<ScanColumn>& columns, const Footer& footer, std::span<const columns::Unit> units,
                     std::span<uint8_t> flags);

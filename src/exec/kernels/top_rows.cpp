@@ -21,8 +21,8 @@ constexpr size_t kFewestRowsByZone = 4 * kBatchRows;
 constexpr size_t kFewestPruned = 256;
 constexpr size_t kZoneWords = columns::kZoneRows / 64;
 
-// A row is dropped by its zone or its rank, which follow from the first key, or else by all its keys. Only then are its
-// other columns read.
+// A row is dropped by its unit, its zone or its rank, which follow from the first key, or else by all its keys. Only
+// then are its other columns read.
 class TopRows : public Tally {
  public:
   TopRows(const TallySetup& setup, std::unique_ptr<Cursor> cursor)
@@ -39,7 +39,8 @@ class TopRows : public Tally {
 
   void Add(columns::UnitSource& units) override {
     embedded::IntoDuckDb([&] {
-      for (std::optional<columns::Unit> unit; cursor_->Start(unit = units.Next());) {
+      const auto is_wanted = std::bind_front(&TopRows::MayReachBar, this);
+      for (std::optional<columns::Unit> unit; cursor_->Start(unit = units.Next(), is_wanted);) {
         NoteUnit({unit->file.id(), unit->row_group});
         AddUnit();
       }
@@ -91,12 +92,21 @@ class TopRows : public Tally {
   bool descends() const { return first_.type == duckdb::OrderType::DESCENDING; }
   bool has_nulls_first() const { return first_.null_order == duckdb::OrderByNullType::NULLS_FIRST; }
 
+  bool IsOrderedByColumn() const {
+    return sql::kernels::IsSlot(*first_.expression) && Slot::Of(*first_.expression).relation == 0;
+  }
+
+  bool MayReachBar(const columns::ColumnSource& source) const {
+    if (!IsOrderedByColumn()) return true;
+    const auto bounds = source.Bounds(Slot::Of(*first_.expression).column);
+    return !bounds || (descends() ? bounds->second : ~bounds->first) >= setup_.bar;
+  }
+
   // The best zones go first, so that rows which came in the order of their key do not each beat the last.
   void AddUnit() {
     Selector& selector = cursor_->selector();
     const Selector::Consume add = std::bind_front(&TopRows::AddBatch, this);
-    const bool is_column = sql::kernels::IsSlot(*first_.expression) && Slot::Of(*first_.expression).relation == 0;
-    if (!is_column || selector.CountCandidates() < kFewestRowsByZone) return selector.Finish(add);
+    if (!IsOrderedByColumn() || selector.CountCandidates() < kFewestRowsByZone) return selector.Finish(add);
     const columns::Column& column = cursor_->terms().scan().ColumnAt(Slot::Of(*first_.expression));
     if (column.zones.empty()) return selector.Finish(add);
     zones_.clear();

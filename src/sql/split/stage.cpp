@@ -1,6 +1,7 @@
 #include "sql/split/stage.h"
 
 #include <fmt/ranges.h>
+#include <duckdb/planner/operator/logical_top_n.hpp>
 
 #include <algorithm>
 #include <ranges>
@@ -54,6 +55,11 @@ bool IsDivisible(LogicalOperator& op, const LogicalOperator& leaf) {
   return false;
 }
 
+bool KeepsGreatestRows(LogicalOperator& op) {
+  return op.type == LogicalOperatorType::LOGICAL_TOP_N &&
+         op.Cast<duckdb::LogicalTopN>().orders[0].type == duckdb::OrderType::DESCENDING;
+}
+
 std::string DescribeCounters(const ScanCounters& scan) {
   return fmt::format(
       "  Files: {} counted, {} reused, {} stolen, {} reissued  Bytes: {} from cache, {} from peers, {} from store, {} "
@@ -100,6 +106,8 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
     if (exchange) ListFiles(LeftmostLeaf(*plan_));
     driving->scan.set_driving(true);
     fragment.files.assign(driving->scan.files().begin(), driving->scan.files().end());
+    // Times and serial numbers grow from file to file, so the last files' rows rule out the other files.
+    if (KeepsGreatestRows(*plan_)) std::ranges::reverse(fragment.files);
     fragment.files_pruned = driving->files_pruned;
     fragment.place = PlaceOf(*driving);
     driving->scan.clear_files();

@@ -20,9 +20,15 @@ class Cursor {
 
   // False at the end of the units.
   bool Start(const std::optional<columns::Unit>& unit) {
+    return Start(unit, [](const columns::ColumnSource&) { return true; });
+  }
+
+  // A unit that is not wanted has no rows, and none of its columns is read.
+  bool Start(const std::optional<columns::Unit>& unit, const auto& is_wanted) {
     cancel_.ThrowIfCanceled();
     ++scan_.unit;
     scan_.rows = unit && source_ ? source_->Start(*unit) : 0;
+    if (scan_.rows != 0 && !is_wanted(*source_)) scan_.rows = 0;
     if (scan_.rows != 0) origin_ = {sql::ContentName(unit->file), unit->row_group, source_->part()};
     scan_.origin = &origin_;
     selector_.Start(scan_.rows != 0 ? source_.get() : nullptr);
