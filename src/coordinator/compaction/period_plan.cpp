@@ -16,7 +16,8 @@ namespace {
 
 constexpr uint64_t kMostFileRows = 2 << 20;
 // A settled period is rewritten unasked only for this share of a full one. The second holds once a merge's late rows
-// are the third, so that they do not pile up for good.
+// are the third, so that they do not pile up for good. But they must be the first share of all periods that they span
+// too: a first sort leaves a few late rows of every period, and would otherwise be followed by a second.
 constexpr uint64_t kLeastShare = 64;
 constexpr uint64_t kLeastShareInTheEnd = 1024;
 constexpr uint64_t kMostLateShare = 8;
@@ -200,18 +201,31 @@ class Planner {
     return group;
   }
 
+  uint64_t SettledRowsIn(std::span<const load::PeriodSpan> spans) const {
+    uint64_t rows = 0;
+    for (const auto& [period, files] : settled_) {
+      const auto has_period = [&](const load::PeriodSpan& span) { return span.first <= period && period <= span.last; };
+      if (std::ranges::any_of(spans, has_period)) rows += RowsOf(files);
+    }
+    return rows;
+  }
+
   void MergeLoose() {
-    std::set<catalog::FileId> late;
-    for (const DatedFile& file : shared_) late.insert(file.keyed.live.file.id());
+    std::map<catalog::FileId, load::PeriodSpan> late;
+    for (const DatedFile& file : shared_) late[file.keyed.live.file.id()] = file.span.value();
     std::vector<catalog::RangedFile> loose;
     for (const auto* files : {&shared_, &unsorted_}) {
       for (const DatedFile& file : *files) loose.push_back({file.keyed.live, file.times});
     }
     for (auto& group : PlanCompaction(std::move(loose), sizes_, Effort::kWorthwhile)) {
       uint64_t late_rows = 0;
-      for (const catalog::LiveFile& live : group)
-        late_rows += late.contains(live.file.id()) ? live.file.row_count() : 0;
-      const bool are_many = late_rows >= full_period_ / kMostLateShare;
+      std::vector<load::PeriodSpan> spans;
+      for (const catalog::LiveFile& live : group) {
+        if (!late.contains(live.file.id())) continue;
+        late_rows += live.file.row_count();
+        spans.push_back(late[live.file.id()]);
+      }
+      const bool are_many = late_rows >= std::max(full_period_ / kMostLateShare, SettledRowsIn(spans) / kLeastShare);
       AddMixed(std::move(group), are_many ? std::max<uint64_t>(2, full_period_ / kLeastShareInTheEnd) : UINT64_MAX);
     }
   }
