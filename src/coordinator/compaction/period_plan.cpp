@@ -16,8 +16,7 @@ namespace {
 
 constexpr uint64_t kMostFileRows = 2 << 20;
 // A settled period is rewritten unasked only for this share of a full one. The second holds once a merge's late rows
-// are the third, so that they do not pile up for good. But they must be the first share of all periods that they span
-// too: a first sort leaves a few late rows of every period, and would otherwise be followed by a second.
+// are the third, so that they do not pile up for good.
 constexpr uint64_t kLeastShare = 64;
 constexpr uint64_t kLeastShareInTheEnd = 1024;
 constexpr uint64_t kMostLateShare = 8;
@@ -88,6 +87,7 @@ class Planner {
     for (DatedFile& file : files) {
       rows_born_[file.keyed.live.file.birth_version()] += RowsOf(file);
       is_moving_rows_ |= file.is_busy && (!file.span || file.span->is_shared);
+      is_rewriting_much_ |= file.is_busy && IsLarge(file.keyed.live) && !(file.span && file.span->is_shared);
       (!file.span ? unsorted_ : file.span->is_shared ? shared_ : settled_[file.span->first]).push_back(std::move(file));
     }
     std::erase_if(shared_, std::mem_fn(&DatedFile::is_busy));
@@ -102,8 +102,12 @@ class Planner {
   PeriodPlan Plan() && {
     SortUnsorted();
     if (effort_ == Effort::kWorthwhile) {
-      MergeLoose();
+      const auto sorts = std::ssize(plan_.groups);
       MergePeriods();
+      const auto merges = std::ssize(plan_.groups);
+      MergeLoose();
+      // The small merges must not queue behind the periods'.
+      std::rotate(plan_.groups.begin() + sorts, plan_.groups.begin() + merges, plan_.groups.end());
     } else {
       // While rows are on their way into the periods, merging those would be wasted.
       if (!is_moving_rows_ && plan_.groups.empty()) SplitShared();
@@ -201,31 +205,26 @@ class Planner {
     return group;
   }
 
-  uint64_t SettledRowsIn(std::span<const load::PeriodSpan> spans) const {
-    uint64_t rows = 0;
-    for (const auto& [period, files] : settled_) {
-      const auto has_period = [&](const load::PeriodSpan& span) { return span.first <= period && period <= span.last; };
-      if (std::ranges::any_of(spans, has_period)) rows += RowsOf(files);
-    }
-    return rows;
+  // A first sort leaves a few late rows of every period. If they joined their periods then, the table would be written
+  // a second time. So they stay in shared files while periods are still being sorted or merged.
+  bool MayLateRowsJoin() const {
+    const auto rewrites_much = [](const PeriodGroup& group) { return std::ranges::any_of(group.files, IsLarge); };
+    return !is_rewriting_much_ && std::ranges::none_of(plan_.groups, rewrites_much);
   }
 
   void MergeLoose() {
-    std::map<catalog::FileId, load::PeriodSpan> late;
-    for (const DatedFile& file : shared_) late[file.keyed.live.file.id()] = file.span.value();
+    const bool may_join = MayLateRowsJoin();
+    std::set<catalog::FileId> late;
+    for (const DatedFile& file : shared_) late.insert(file.keyed.live.file.id());
     std::vector<catalog::RangedFile> loose;
     for (const auto* files : {&shared_, &unsorted_}) {
       for (const DatedFile& file : *files) loose.push_back({file.keyed.live, file.times});
     }
     for (auto& group : PlanCompaction(std::move(loose), sizes_, Effort::kWorthwhile)) {
       uint64_t late_rows = 0;
-      std::vector<load::PeriodSpan> spans;
-      for (const catalog::LiveFile& live : group) {
-        if (!late.contains(live.file.id())) continue;
-        late_rows += live.file.row_count();
-        spans.push_back(late[live.file.id()]);
-      }
-      const bool are_many = late_rows >= std::max(full_period_ / kMostLateShare, SettledRowsIn(spans) / kLeastShare);
+      for (const catalog::LiveFile& live : group)
+        late_rows += late.contains(live.file.id()) ? live.file.row_count() : 0;
+      const bool are_many = may_join && late_rows >= full_period_ / kMostLateShare;
       AddMixed(std::move(group), are_many ? std::max<uint64_t>(2, full_period_ / kLeastShareInTheEnd) : UINT64_MAX);
     }
   }
@@ -306,7 +305,8 @@ class Planner {
   uint64_t full_period_ = 0;
   size_t slices_ = 0;
   bool is_first_sort_ = false;
-  bool is_moving_rows_ = false;  // Unsorted or shared files are busy.
+  bool is_moving_rows_ = false;     // Unsorted or shared files are busy.
+  bool is_rewriting_much_ = false;  // Large files that are not shared are busy.
   PeriodPlan plan_;
 };
 

@@ -188,7 +188,7 @@ TEST(PeriodPlanTest, ASortThatNeverWaitsKeepsItsLanesBusyAndTakesUnderTwoPasses)
       fmt::println("{} workers, effort {}: {:.2f} rewrites", workers, std::to_underlying(effort),
                    model.rewrites_per_row());
       EXPECT_TRUE(effort == Effort::kWorthwhile || model.IsOneRun());
-      EXPECT_LT(model.rewrites_per_row(), workers == 1 ? 1.4 : 2);
+      EXPECT_LT(model.rewrites_per_row(), workers == 1 || effort == Effort::kWorthwhile ? 1.4 : 2);
       EXPECT_EQ(model.Settle(effort), 0);
     }
   }
