@@ -11,6 +11,8 @@
 namespace varve::coordinator {
 namespace {
 
+// A shape is taken from so much of a text.
+constexpr size_t kShapedBytes = 64 << 10;
 constexpr uint64_t kSmallestScanBuffer = 8 << 20;
 constexpr uint64_t kLargestScanBuffer = 256 << 20;
 // A statement that computes more than this here is not just merging what its workers sent.
@@ -27,10 +29,10 @@ std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
 
 }  // namespace
 
-QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record)
+QueryRun::QueryRun(QueryLog& log, pb::QueryRecord record, schedule::Shape shape)
     : log_(log),
       id_(record.query_id()),
-      shape_(schedule::ShapeOf(record.sql())),
+      shape_(shape),
       ticket_(log.admission_, record.warehouse(), record.user_id()),
       record_(std::move(record)) {
   record_.set_state("running");
@@ -268,7 +270,7 @@ std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, 
   record.set_pid(pid);
   record.set_warehouse(warehouse);
   record.set_sql(CutAtCharacter(sql, kKeptSqlBytes));
-  return Add(std::move(record));
+  return Add(std::move(record), sql);
 }
 
 void QueryLog::CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look) {
@@ -287,8 +289,8 @@ std::shared_ptr<QueryRun> QueryLog::BeginUnlisted(const std::string& warehouse) 
   return Add(std::move(record));
 }
 
-std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record) {
-  auto run = std::make_shared<QueryRun>(*this, std::move(record));
+std::shared_ptr<QueryRun> QueryLog::Add(pb::QueryRecord record, std::string_view sql) {
+  auto run = std::make_shared<QueryRun>(*this, std::move(record), schedule::ShapeOf(sql.substr(0, kShapedBytes)));
   const std::lock_guard lock(begun_mutex_);
   begun_.push_back(run);
   return run;
@@ -304,8 +306,9 @@ pgwire::Claim QueryLog::ClaimFor(std::string_view sql, const std::string& wareho
                                  bool may_be_kept) {
   using enum pgwire::Claim::Kind;
   pgwire::Claim claim{.gate = admission_.GateOf(warehouse), .user = user_id};
-  if (sql.empty()) return claim;
-  const schedule::Shape shape = schedule::ShapeOf(CutAtCharacter(sql, kKeptSqlBytes));
+  // A write may begin like a query, so only a whole text's shape may get it refused.
+  if (sql.empty() || sql.size() > kShapedBytes) return claim;
+  const schedule::Shape shape = schedule::ShapeOf(sql);
   const bool is_seen = may_be_kept && seen_.Contains(sql);
   const std::lock_guard lock(costs_mutex_);
   if (costs_.Queues(shape)) claim.kind = is_seen ? kSeenQuery : costs_.IsLight(shape) ? kLightQuery : kQuery;

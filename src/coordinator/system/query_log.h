@@ -54,7 +54,7 @@ class QueryLog;
 // Thread-safe.
 class QueryRun {
  public:
-  QueryRun(QueryLog& log, pb::QueryRecord record);
+  QueryRun(QueryLog& log, pb::QueryRecord record, schedule::Shape shape = 0);
 
   const std::string& id() const { return id_; }
   const std::shared_ptr<Cancellation>& cancel() const { return cancel_; }
@@ -183,7 +183,7 @@ class QueryLog {
  private:
   friend class QueryRun;
 
-  std::shared_ptr<QueryRun> Add(pb::QueryRecord record);
+  std::shared_ptr<QueryRun> Add(pb::QueryRecord record, std::string_view sql = {});
   // This needs `mutex_`.
   void AdoptBegun();
   void BoundUnreadOutput();

@@ -520,6 +520,18 @@ TEST_F(QueryLogTest, AKnownShapeIsClaimedAsAQueryAndItsGateFollowsTheQueue) {
   EXPECT_EQ(gate->state, pgwire::Gate::State::kOpen);
 }
 
+TEST_F(QueryLogTest, AWriteThatBeginsLikeALongQueryIsNotTakenForOne) {
+  for (const size_t bytes : {5000, 70'000}) {
+    const std::string start = fmt::format("WITH a AS (FROM {}) ", std::string(bytes, 't'));
+    const auto run = log.Begin("ada", 1, "main", start + "FROM a");
+    run->Approach();
+    run->End();
+    const auto kind_of = [&](const char* end) { return log.ClaimFor(start + end, "main", 0, false).kind; };
+    EXPECT_EQ(kind_of("INSERT INTO b FROM a"), pgwire::Claim::Kind::kOther);
+    EXPECT_EQ(kind_of("FROM a") == pgwire::Claim::Kind::kOther, bytes > 5000);
+  }
+}
+
 TEST_F(QueryLogTest, UpkeepPausesWhileQueriesWaitButNotForEver) {
   const auto gate = admission.GateOf("main");
   EXPECT_FALSE(log.PausesUpkeep("main", 1s));
