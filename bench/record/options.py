@@ -46,7 +46,9 @@ def parse_arguments(description: str) -> argparse.Namespace:
     add("--search", type=float, default=math.inf, help="no further rate is tried once the open loops took so long")
 
     add = parser.add_argument_group("One open loop at --rate through events, in place of a run's phases").add_argument
-    add("--events", type=events.event, nargs="+", default=[], help="such as 30:size=12 60:kill 90:wipe 120:pause=20")
+    add(
+        "--events", type=events.event, nargs="+", default=[], help="such as 30:size=12 60:kill=all 90:wipe 120:pause=20"
+    )
     add("--churn", action="store_true", help="a resize by half every 2 minutes, and a lost disk or a pause every 5")
     add("--restart", choices=["cold", "disks"], help="begin just after all has restarted, without or with the caches")
 

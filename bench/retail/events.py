@@ -1,8 +1,10 @@
 """What happens to the warehouse during a run. Seconds count from the end of the warm-up, as the report's do."""
 
+import os
 import random
 import re
 import shutil
+import signal
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -47,18 +49,25 @@ class Kill:
 
     second: float
     loses_disk: bool = False
+    of_all: bool = False
 
     def apply(self, cluster: Cluster) -> str:
-        node = victim(cluster, self.second)
-        lost = cluster.dir / f"lost-cache-{self.second}"
-        if self.loses_disk:
-            cluster.pause(node.name)  # The replacement starts too soon for the cache to go afterwards.
-            (node.dir / "data" / "cache").rename(lost)
-        cluster.kill(node.name)
-        shutil.rmtree(lost, ignore_errors=True)
-        wait_until(lambda: cluster.node(node.name).pid not in (None, node.pid), "a replacement")
-        wait_until(lambda: cluster.sql(STATE, [node.name]) == [("ready",)], "it to be ready")
-        return f"replaced {node.name}{' and its disk' if self.loses_disk else ''}, with {pulled([node])}"
+        nodes = cluster.nodes("worker") if self.of_all else [victim(cluster, self.second)]
+        pids = [node.pid for node in nodes if node.pid]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)  # A replacement starts too soon for the cache to go afterwards.
+        try:
+            for node in nodes if self.loses_disk else ():
+                (node.dir / "data" / "cache").rename(node.dir / "lost")
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGKILL)
+        for node in nodes:
+            shutil.rmtree(node.dir / "lost", ignore_errors=True)
+        wait_until(lambda: not {None, *pids} & {node.pid for node in cluster.nodes("worker")}, "the replacements")
+        wait_until(lambda: all(cluster.sql(STATE, [node.name]) == [("ready",)] for node in nodes), "them to be ready")
+        names = "all workers" if self.of_all else nodes[0].name
+        return f"killed {names}{' and emptied the disk' if self.loses_disk else ''}, and replaced with {pulled(nodes)}"
 
 
 @dataclass(frozen=True)
@@ -79,13 +88,13 @@ type Event = Resize | Kill | Pause
 
 
 def event(text: str) -> Event:
-    """Reads 30:size=12, 60:kill, 90:wipe or 120:pause=20."""
+    """Reads 30:size=12, 60:kill, 90:wipe or 120:pause=20. With kill=all or wipe=all, every worker is replaced."""
     second, _, action = text.partition(":")
     match action.split("="):
         case ["size", workers]:
             return Resize(float(second), int(workers))
-        case ["kill" | "wipe" as kind]:
-            return Kill(float(second), loses_disk=kind == "wipe")
+        case ["kill" | "wipe" as kind, *whom] if whom in ([], ["all"]):
+            return Kill(float(second), loses_disk=kind == "wipe", of_all=bool(whom))
         case ["pause", seconds]:
             return Pause(float(second), float(seconds))
     raise ValueError(text)

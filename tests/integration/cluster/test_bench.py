@@ -100,6 +100,8 @@ def test_the_benchmark_of_record_measures_each_portal_and_starts_again_from_a_sa
     before = saved_files()
     again = rows_of_table("--portals marketplace --rate 50 --connections 1100 --checks 20")
     assert "Rate that holds" in again
+    moving = rows_of_table("--portals marketplace --rate 20 --hold 6 --checks 10 --events 0:size=3 3:wipe=all")
+    assert moving["Refused"] == ["0"]
     assert saved_files() == before
 
 
