@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "coordinator/compaction/compaction.h"
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/upkeep/selection.h"
@@ -12,6 +14,7 @@ namespace varve::coordinator {
 namespace {
 
 constexpr double kMostUnseen = 0.1;
+constexpr double kGainAtRest = 0.02;
 
 }  // namespace
 
@@ -40,7 +43,7 @@ catalog::pb::DerivedChange Chooser::Claim(const catalog::TableDefinition& table,
   return change;
 }
 
-void Chooser::Choose(Visit visit, const pb::PooledSamples& pooled) {
+bool Chooser::Choose(Visit visit, const pb::PooledSamples& pooled) {
   const std::vector<Sample> samples = SamplesIn(pooled);
   // The table's own order comes first, since it takes no storage and no copy need repeat it.
   Transaction ordering(services_.meta, visit.snapshot);
@@ -51,6 +54,7 @@ void Chooser::Choose(Visit visit, const pb::PooledSamples& pooled) {
     visit.table = ordering.Find(visit.table->definition().name);
     ordering.Commit(kUpkeepName, {}, visit.cancel);
   }
+  bool is_at_rest = false;
   visit.WithTools(Pace::kHurried, [&](const BuildTools& tools) {
     const auto registry = services_.meta.PinDerived();
     const Instant began = Now();
@@ -61,9 +65,11 @@ void Chooser::Choose(Visit visit, const pb::PooledSamples& pooled) {
                  catalog::DisplayName(tools.table->definition().name),
                  std::chrono::duration_cast<std::chrono::milliseconds>(Now() - began), 100 * choice.gain);
     ConsiderHurry(visit, choice.gain);
+    is_at_rest = std::abs(choice.gain) < kGainAtRest;
     // What the first few samples of varied traffic ask for would be replaced before it is built.
     if (choice.unseen < kMostUnseen || !IsYoung(pooled)) Adopt(tools, *registry, std::move(choice));
   });
+  return is_at_rest;
 }
 
 void Chooser::ConsiderHurry(const Visit& visit, double gain) {

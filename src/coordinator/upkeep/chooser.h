@@ -27,7 +27,8 @@ class Chooser {
                                    const Definitions& chosen, const Cancellation& cancel);
 
   // Chooses the table's order and its derived files from these samples of its queries.
-  void Choose(Visit visit, const pb::PooledSamples& pooled);
+  // Returns whether it has them all already.
+  bool Choose(Visit visit, const pb::PooledSamples& pooled);
   // Releases the retiring definitions if their successors are built, have taken too long, or need their room.
   void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
 

@@ -85,6 +85,7 @@ pb::PooledSamples SamplePool::Add(catalog::TableId table, const Addition& additi
   pooled.set_total(pooled.total() + addition.samples.size());
   pooled.set_waited_us(pooled.waited_us() + addition.waited.count());
   if (addition.is_of_owner) pooled.set_total_seen_by_owner(pooled.total());
+  if (addition.total_at_rest != 0) pooled.set_total_at_rest(addition.total_at_rest);
   pooled.set_written_at_us(WallNow().time_since_epoch().count());
   if (pooled.created_at_us() == 0) pooled.set_created_at_us(pooled.written_at_us());
   const std::string bytes = meta::EncodePart(std::array{catalog::MakeBlob(pooled.SerializeAsString())});

@@ -23,6 +23,7 @@ class SamplePool {
     std::span<const Sample> samples;
     Duration waited{};  // For sampled queries.
     bool is_of_owner = false;
+    uint64_t total_at_rest = 0;
   };
 
   SamplePool(store::ObjectStore& store, const meta::Client& meta) : store_(store), meta_(meta) {}

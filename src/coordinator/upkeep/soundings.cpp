@@ -13,6 +13,7 @@ namespace {
 constexpr double kRowsOfPieceForEachDrawn = 24;
 constexpr double kMostDrawnValues = 12e6;
 constexpr double kMostDrawnRows = 1e6;
+constexpr double kLeastFilling = 0.2;
 constexpr Duration kLongestUse = 24h;
 constexpr size_t kMostSoundedTables = 6;
 // No ClassMap::Entry::found is negative.
@@ -22,16 +23,10 @@ sql::SummaryKey WithoutLookUps(const sql::SummaryKey& key) {
   return key.look_ups().empty() ? key : WholeKey(key.column_id());
 }
 
-// What fails for its SQL or its data could not be built either.
-void Ask(const BuildTools& tools, const std::function<void(const sql::SummaryTarget&)>& ask) {
-  try {
-    sql::SharedAnswers answers;
-    sql::ClassMaps unused(0);
-    ask({tools.services.engine, tools.Context(), *tools.table, answers, unused});
-  } catch (const Error& error) {
-    if (IsFault(error)) throw;
-    NoteFallback("sounding a table", error, Expected::kFaultsAndRefusals);
-  }
+auto Ask(const BuildTools& tools, const auto& ask) {
+  sql::SharedAnswers answers;
+  sql::ClassMaps unused(0);
+  return ask(sql::SummaryTarget(tools.services.engine, tools.Context(), *tools.table, answers, unused));
 }
 
 }  // namespace
@@ -53,48 +48,57 @@ std::vector<std::optional<RowSample::Key>> Sounding::Prepare(std::span<const sql
   if (!plain.empty() && (is_old || !std::ranges::all_of(plain, is_drawn))) Draw(plain, tools);
   std::vector<std::optional<RowSample::Key>> found;
   for (const sql::SummaryKey& key : keys) {
+    // A look-up that fails is tried again by the next choice, since its table may have been mended or come back.
     const std::string name = key.SerializeAsString();
-    if (!keys_.contains(name)) keys_.emplace(name, LookUp(key, tools));
-    found.push_back(keys_.at(name));
+    const auto known = keys_.contains(name) ? keys_.at(name) : LookUp(key, tools);
+    if (found.emplace_back(known)) keys_[name] = *known;
   }
   return found;
 }
 
 void Sounding::Draw(const std::map<std::string, sql::SummaryKey>& keys, const BuildTools& tools) {
-  // Queries mostly ask for late times, but the last piece may be a small remainder.
-  const std::vector<std::string> pieces = sql::PiecesOfBuild(*tools.table, {});
-  const std::string& piece = pieces[(pieces.size() - 1) * 3 / 4];
-  const double rows_of_piece = static_cast<double>(tools.table->row_count() + 1) / static_cast<double>(pieces.size());
-  const double chance = std::min({1 / kRowsOfPieceForEachDrawn, kMostDrawnRows / rows_of_piece,
-                                  kMostDrawnValues / static_cast<double>(keys.size()) / rows_of_piece});
   Sounding fresh;
-  for (const std::string& name : keys | std::views::keys) fresh.keys_[name] = std::nullopt;
-  Ask(tools, [&](const sql::SummaryTarget& target) {
-    const sql::Integers values =
-        sql::DrawClasses(target, keys | std::views::values | std::ranges::to<std::vector>(), piece, chance);
-    fresh.sample_ = RowSample(values.size() / keys.size(), chance);
-    for (const auto& [place, name] : std::views::enumerate(keys | std::views::keys)) {
-      fresh.keys_[name] = fresh.sample_.Add(values | std::views::drop(place) | std::views::stride(keys.size()) |
-                                            std::ranges::to<std::vector>());
-    }
-  });
   fresh.rows_of_table_ = tools.table->row_count();
-  // A failure may have passed by the next choice.
-  fresh.drawn_ = fresh.sample_.rows() > 0 ? Now() : Now() - kLongestUse;
+  fresh.drawn_ = Now();
+  sql::Integers values;
+  const auto draw = [&](const std::string& condition, size_t pieces) {
+    const double rows = static_cast<double>(fresh.rows_of_table_ + 1) / static_cast<double>(pieces);
+    const double chance = std::min({1 / kRowsOfPieceForEachDrawn, kMostDrawnRows / rows,
+                                    kMostDrawnValues / static_cast<double>(keys.size()) / rows});
+    values = Ask(tools, [&](const sql::SummaryTarget& target) {
+      return sql::DrawClasses(target, keys | std::views::values | std::ranges::to<std::vector>(), condition, chance);
+    });
+    fresh.sample_ = RowSample(values.size() / keys.size(), chance);
+    return fresh.sample_.rows_of_lot() / rows;
+  };
+  // Queries mostly ask for late times, but the last piece may be a small remainder. Odd times can leave any nearly
+  // empty.
+  const std::vector<std::string> pieces = sql::PiecesOfBuild(*tools.table, {});
+  if (draw(pieces[(pieces.size() - 1) * 3 / 4], pieces.size()) < kLeastFilling) draw("true", 1);
+  for (const auto& [place, name] : std::views::enumerate(keys | std::views::keys)) {
+    fresh.keys_[name] = fresh.sample_.Add(values | std::views::drop(place) | std::views::stride(keys.size()) |
+                                          std::ranges::to<std::vector>());
+  }
   *this = std::move(fresh);
 }
 
 std::optional<RowSample::Key> Sounding::LookUp(const sql::SummaryKey& key, const BuildTools& tools) {
-  const std::optional<RowSample::Key> members = keys_.at(WholeKey(key.column_id()).SerializeAsString());
+  const RowSample::Key members = keys_.at(WholeKey(key.column_id()).SerializeAsString());
   std::shared_ptr<const sql::ClassMap> classes;
-  if (members) Ask(tools, [&](const sql::SummaryTarget& target) { classes = target.ClassesNow(key, key.look_ups(0)); });
+  try {
+    classes = Ask(tools, [&](const sql::SummaryTarget& target) { return target.ClassesNow(key, key.look_ups(0)); });
+  } catch (const Error& error) {
+    // What fails for its SQL or its data could not be built either.
+    if (IsFault(error)) throw;
+    NoteFallback("sounding a look-up", error, Expected::kFaultsAndRefusals);
+  }
   if (!classes || !classes->IsUnique()) return std::nullopt;
   std::vector<int64_t> codes;
-  for (const int64_t member : sample_.CodesOf(*members)) {
+  for (const int64_t member : sample_.CodesOf(members)) {
     const auto entry = std::ranges::lower_bound(classes->entries, member, {}, &sql::ClassMap::Entry::member);
     codes.push_back(entry != classes->entries.end() && entry->member == member ? entry->found : kNotFound);
   }
-  return sample_.AddCoarser(*members, codes);
+  return sample_.AddCoarser(members, codes);
 }
 
 Sounding& Soundings::Of(catalog::TableId table) {

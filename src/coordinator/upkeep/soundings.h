@@ -16,7 +16,8 @@ namespace varve::coordinator {
 class Sounding {
  public:
   // Returns the sample's key for each of these, which must be a whole column, a grain, or one look-up. It is empty for
-  // one that no summary could be built with. The rows are drawn anew if they lack a column, or are old.
+  // a look-up that no summary could be built with. The rows are drawn anew if they lack a column, or are old. If that
+  // fails it throws, since a choice without them would drop every summary.
   std::vector<std::optional<RowSample::Key>> Prepare(std::span<const sql::SummaryKey> keys, const BuildTools& tools);
   // Prepare must have been called.
   RowSample& sample() { return sample_; }
@@ -26,7 +27,7 @@ class Sounding {
   std::optional<RowSample::Key> LookUp(const sql::SummaryKey& key, const BuildTools& tools);
 
   RowSample sample_{0, 1};
-  std::map<std::string, std::optional<RowSample::Key>> keys_;  // By their bytes.
+  std::map<std::string, RowSample::Key> keys_;  // By their bytes.
   uint64_t rows_of_table_ = 0;
   Instant drawn_;
 };

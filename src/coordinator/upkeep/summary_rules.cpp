@@ -227,7 +227,10 @@ class SoundedRules : public SummaryRules {
     for (const size_t other : EachKey(~keys)) {
       const sql::SummaryKey& key = traits_[other].keys(0);
       const auto is_twin = [&](size_t number) { return FirstTwinOf(number) == FirstTwinOf(other); };
-      if (key.look_ups().empty() && key.grain() < sql::kSignGrain && std::ranges::any_of(EachKey(keys), is_twin))
+      const bool is_plain = key.look_ups().empty() && key.grain() < sql::kSignGrain;
+      // Keys that have one class in the sample may have nothing else in common.
+      if (is_plain && sample_.CodesOf(in_sample_[other].value()).size() > 1 &&
+          std::ranges::any_of(EachKey(keys), is_twin))
         twins.push_back(implied_[other]);
     }
     return twins;

@@ -177,6 +177,7 @@ void Traffic::Pool(catalog::TableId table) {
     if (spending.run->ended() && !std::exchange(spending.is_pooled, true))
       waited += Duration(spending.run->Record().elapsed_us());
   }
+  const uint64_t total_at_rest = std::exchange(seen.total_at_rest, 0);
   lock.unlock();
   const Duration pause = (Now() - seen.first_sampled) / kPoolingsForEachLife;
   seen.next_pooling = Now() + std::clamp(pause, kShortestPoolingPause, kLongestPoolingPause);
@@ -184,12 +185,13 @@ void Traffic::Pool(catalog::TableId table) {
   if (seen.unpooled.size() > SamplePool::kKeptSamples)
     seen.unpooled.erase(seen.unpooled.begin(), seen.unpooled.end() - SamplePool::kKeptSamples);
   const bool is_owner = OwnTables(services_.cluster).Has(table);
-  pb::PooledSamples pooled = pool_.Add(table, {seen.unpooled, waited, is_owner});
+  pb::PooledSamples pooled = pool_.Add(table, {seen.unpooled, waited, is_owner, total_at_rest});
   seen.unpooled.clear();
   seen.pooled = pooled.total();
   lock.lock();
   // The owner sorts and builds, so it should choose too. But it may have no clients.
-  if (HasNewsSince(pooled, seen.total_at_choice) && (is_owner || HasNewsSince(pooled, pooled.total_seen_by_owner())))
+  if (HasNewsSince(pooled, std::max(seen.total_at_choice, pooled.total_at_rest())) &&
+      (is_owner || HasNewsSince(pooled, pooled.total_seen_by_owner())))
     seen.news = std::move(pooled);
 }
 
@@ -229,17 +231,18 @@ double Traffic::ThreadsWantedBy(catalog::TableId table) {
   return time / (Now() - spendings.front().since);
 }
 
-void Traffic::ChooseFromNews(const std::function<void(catalog::TableId, const pb::PooledSamples&)>& choose) {
+void Traffic::ChooseFromNews(const std::function<bool(catalog::TableId, const pb::PooledSamples&)>& choose) {
   std::map<catalog::TableId, pb::PooledSamples> news;
   for (const std::lock_guard lock(mutex_); auto& [table, seen] : tables_) {
     if (auto pooled = std::exchange(seen.news, std::nullopt)) news.emplace(table, *std::move(pooled));
   }
   for (const auto& [table, pooled] : news) {
     Attempt("choose derived files", [&] {
-      choose(table, pooled);
+      const bool is_at_rest = choose(table, pooled);
       const std::lock_guard lock(mutex_);
       if (!tables_.contains(table)) return;
       tables_.at(table).total_at_choice = pooled.total();
+      tables_.at(table).total_at_rest = is_at_rest ? pooled.total() : 0;
       tables_.at(table).news.reset();
     });
   }

@@ -27,8 +27,9 @@ class Traffic {
   // For a query that its user was allowed to run, once it has been planned.
   void Offer(const sql::Query& query, std::span<const pgtypes::Parameter> parameters,
              const sql::SettingValues& settings, const sql::DerivedUse& derived, const std::shared_ptr<QueryRun>& run);
-  // Calls `choose` with the latest samples of each table that has had many new ones since that last succeeded.
-  void ChooseFromNews(const std::function<void(catalog::TableId, const pb::PooledSamples&)>& choose);
+  // Calls `choose` with the latest samples of each table that has had many new ones since that last succeeded. It
+  // returns whether the table has all that it should have.
+  void ChooseFromNews(const std::function<bool(catalog::TableId, const pb::PooledSamples&)>& choose);
   // How many threads the queries that read it have lately kept busy, or would have if they had not had to wait.
   double ThreadsWantedBy(catalog::TableId table);
   // Whether no coordinator has seen a query read it for days. Now and then it asks the store.
@@ -49,7 +50,7 @@ class Traffic {
     Spending spending;
     double work = 0;
   };
-  // The lock guards only the last three fields. The others are its own thread's.
+  // The lock guards only the last four fields. The others are its own thread's.
   struct OfTable {
     std::vector<Sample> unpooled;
     std::map<catalog::FileId, double> ages_of_files;
@@ -58,6 +59,7 @@ class Traffic {
     bool is_new = true;
     uint64_t pooled = 0;  // By all coordinators.
     uint64_t total_at_choice = 0;
+    uint64_t total_at_rest = 0;  // Until the pool has been told.
     std::optional<pb::PooledSamples> news;
     std::deque<Spending> spendings;  // Never empty.
   };

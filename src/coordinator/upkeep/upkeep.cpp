@@ -117,7 +117,7 @@ void Upkeep::Choose(const std::stop_token& stop) {
   const std::stop_callback on_stop(stop, [&] { cancel.Cancel(Error(sqlstate::kShutdown, "shutting down")); });
   for (Instant next_ending; !stop.stop_requested();) {
     traffic_.ChooseFromNews([&](catalog::TableId table, const pb::PooledSamples& pooled) {
-      chooser_.Choose(Visit::Of(services_, *store_, table, cancel), pooled);
+      return chooser_.Choose(Visit::Of(services_, *store_, table, cancel), pooled);
     });
     if (Now() >= next_ending) {
       next_ending = Now() + kSearchPeriod;

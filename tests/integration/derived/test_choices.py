@@ -122,6 +122,14 @@ def test_look_ups_of_whole_rows_get_an_index(cluster):
     wait_until(lambda: is_served(cluster, "sought", query.format(1_234_567)), "its use")
 
 
+def test_a_table_with_an_absurd_date_gets_no_summary_of_single_rows(cluster):
+    rows = f"SELECT * REPLACE (if(i = 5, DATE '9999-01-01', day) AS day) FROM ({ROWS.replace('8000000', '17000000')})"
+    cluster.sql(f"CREATE TABLE odd WITH (cluster_by = 'shop', auto_compact = false) AS {rows}")
+    queries = ["SELECT item, sum(amount) FROM odd GROUP BY 1", "SELECT sum(amount) FROM odd WHERE a % 7 = 1"]
+    with traffic(cluster, lambda rng: rng.choice(queries)):
+        assert wait_until(lambda: chosen_for(cluster, "odd"), "a choice") == ["BY item: sum(amount)"]
+
+
 def pooled(cluster):
     return [key for key in Bucket(cluster, "varve").list("") if "/meta/samples/" in key]
 
