@@ -22,6 +22,9 @@ using catalog::pb::DataFile;
 // Fewer cells cost a coordinator less than a further shuffle costs the workers.
 constexpr uint64_t kFewestCellsForWorkers = 500'000;
 constexpr uint64_t kGuessedRowsOfCell = 8;
+// Pieces with far fewer cells would give small files, which the next steps would fold, and so write again.
+constexpr uint64_t kCellsOfJoinedPiece = kFewestCellsForWorkers - 1;
+constexpr size_t kMostJoinedPieces = 6;
 
 uint64_t CellsIn(const auto& files) {
   uint64_t cells = 0;
@@ -219,7 +222,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
               1ms;
   if (!name) return std::unexpected(Obstacle::kBlocked);
 
-  const std::vector<std::string> pieces = sql::PiecesOfBuild(*visit_.table, summary);
+  std::vector<std::string> pieces = sql::PiecesOfBuild(*visit_.table, summary);
   std::vector<NewFiles> files(pieces.size());
   std::atomic<int64_t> cells_ms = 0;
   const auto build = [&](size_t piece, uint64_t expected_cells) {
@@ -233,7 +236,10 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
   };
   // The first piece shows how many cells the others will have.
   build(0, visit_.table->row_count() / pieces.size() / kGuessedRowsOfCell);
-  InParallel(pieces.size() - 1, width, [&](size_t piece, size_t) { build(piece + 1, CellsIn(files[0])); });
+  const uint64_t cells_of_first = CellsIn(files[0]);
+  const size_t joined = std::clamp<uint64_t>(kCellsOfJoinedPiece / (cells_of_first + 1), 1, kMostJoinedPieces);
+  pieces = sql::PiecesOfBuild(*visit_.table, summary, joined);
+  InParallel(pieces.size() - 1, width, [&](size_t piece, size_t) { build(piece + 1, joined * cells_of_first); });
   builds.Add();
   if (pieces.size() > 1) {
     spdlog::info("built {} with {} cells in {} ms: its cells took {} ms of CPU, and its facts {}",

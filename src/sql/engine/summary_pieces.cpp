@@ -1,6 +1,7 @@
 #include "sql/engine/summary_pieces.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/files/file_bounds.h"
 #include "catalog/find_column.h"
@@ -78,7 +79,8 @@ catalog::ColumnId ColumnToCut(const catalog::TableDefinition& table, const pb::S
 
 }  // namespace
 
-std::vector<std::string> RangesOfColumn(const catalog::Table& table, catalog::ColumnId column, uint64_t count) {
+std::vector<std::string> RangesOfColumn(const catalog::Table& table, catalog::ColumnId column, uint64_t count,
+                                        size_t joined) {
   const duckdb::LogicalType type =
       embedded::ParseType(catalog::ColumnWithId(table.definition().columns, column).type());
   std::set<int64_t> ends;
@@ -87,7 +89,7 @@ std::vector<std::string> RangesOfColumn(const catalog::Table& table, catalog::Co
   const std::string value = "facts." + TextOfColumn(column);
   std::vector<std::string> ranges;
   std::string above = "true";
-  for (const int64_t end : ends) {
+  for (const int64_t end : ends | std::views::stride(joined)) {
     ranges.push_back(fmt::format("{} AND {} <= {}", above, value, LiteralText(end, type)));
     above = fmt::format("{} > {}", value, LiteralText(end, type));
   }
@@ -97,10 +99,10 @@ std::vector<std::string> RangesOfColumn(const catalog::Table& table, catalog::Co
 
 bool IsOnePiece(const catalog::Table& table) { return table.row_count() < kRowsOfPiece; }
 
-std::vector<std::string> PiecesOfBuild(const catalog::Table& table, const pb::Summary& summary) {
+std::vector<std::string> PiecesOfBuild(const catalog::Table& table, const pb::Summary& summary, size_t joined) {
   const catalog::ColumnId column = ColumnToCut(table.definition(), summary);
   if (column == 0) return {"true"};
-  return RangesOfColumn(table, column, std::min(table.row_count() / kRowsOfPiece + 1, kMostPieces));
+  return RangesOfColumn(table, column, std::min(table.row_count() / kRowsOfPiece + 1, kMostPieces), joined);
 }
 
 }  // namespace varve::sql

@@ -29,3 +29,14 @@ def test_a_single_value_that_spans_a_key_is_found_among_millions(make_cluster):
         assert checked(db, baskets.format("day, aisle,", "true")) == {"by_aisle"}
         for condition in ["is_voided OR NOT is_voided", "aisle < 3"]:
             checked(db, baskets.format("day,", condition))
+
+
+def test_pieces_with_few_cells_are_joined_and_have_each_row_once(make_cluster):
+    cluster = make_cluster(workers=2, dialect="duckdb")
+    with cluster.connect(options="-c result_reuse=off") as db:
+        db.execute(f"""CREATE TABLE clicks WITH (file_rows = 2000000) AS
+            SELECT if(n % 9999999 = 5, NULL, {DAY.format("(n // 300000)")}) AS day FROM range(40000000) r(n);
+            CREATE SUMMARY daily AS SELECT count(*) FROM clicks GROUP BY day""")
+        db.execute("OPTIMIZE clicks")
+        assert checked(db, "SELECT day, count(*) FROM clicks GROUP BY day") == {"daily"}
+        assert db.execute("SELECT file_count FROM sys.derived").fetchall() == [(2,)]
