@@ -71,7 +71,7 @@ void Offers::Leave() {
     }
     served = std::move(heirs);
   }
-  spdlog::info("handed its cache over in {} ms", (Now() - began) / 1ms);
+  spdlog::info("handed over its cache in {} ms", (Now() - began) / 1ms);
 }
 
 void Offers::KeepStandbysUntil(const std::stop_token& stop) {
