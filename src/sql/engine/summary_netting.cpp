@@ -132,7 +132,7 @@ std::string Netting::CodesText() const {
   return text;
 }
 
-Held Netting::WithClasses(const HeldRows& rows) const {
+Held Netting::WithClasses(const FetchedRows& rows) const {
   const auto place_of = [&](const std::string& name) {
     return std::ranges::find(rows.names(), name) - rows.names().begin();
   };
@@ -142,7 +142,7 @@ Held Netting::WithClasses(const HeldRows& rows) const {
     names.push_back(fmt::format("class_{}", number));
     types.push_back(duckdb::LogicalType::BIGINT);
   }
-  const auto classed = std::make_shared<HeldRows>(std::move(names), types);
+  const auto classed = std::make_shared<FetchedRows>(std::move(names), types);
   duckdb::DataChunk wider;
   wider.Initialize(duckdb::Allocator::DefaultAllocator(), types);
   for (duckdb::DataChunk& chunk : rows.rows().Chunks()) {
@@ -182,7 +182,7 @@ bool Netting::IsDoubted(const Measure& measure) const {
   return !stats.has_null_count() || stats.null_count() > 0;
 }
 
-Probe Netting::Net(const HeldRows& rows, const Held& cells) const {
+Probe Netting::Net(const FetchedRows& rows, const Held& cells) const {
   NettingTexts texts;
   Texts row_groups = {"is_after"};
   Texts parts;

@@ -32,11 +32,11 @@ class Netting {
   // doubt if it cannot be told without its other rows: it may be empty now, or have lost a float, an extreme, a member
   // of a set, or the row whose key it stores. `cells` may be null, or else have all pieces of each cell that loses a
   // row, with a false `is_after`.
-  Probe Net(const HeldRows& rows, const Held& cells) const;
+  Probe Net(const FetchedRows& rows, const Held& cells) const;
 
  private:
   // Appends a column for each look-up, which tells its classes apart.
-  Held WithClasses(const HeldRows& rows) const;
+  Held WithClasses(const FetchedRows& rows) const;
   std::vector<std::string> ClassTexts() const;
   bool IsDoubted(const Measure& measure) const;
 

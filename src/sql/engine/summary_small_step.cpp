@@ -45,7 +45,7 @@ StepBasis::Among Having(const Measure& measure) {
 
 // Gives those columns of the changed rows, and how many such rows the table has `gained`. So rows that differ only in
 // other columns cancel out.
-std::string GainsText(const SummaryTarget& target, const HeldRows& changed, const Columns& columns) {
+std::string GainsText(const SummaryTarget& target, const FetchedRows& changed, const Columns& columns) {
   std::string compared = TextOfColumn(catalog::kLoadedVersionColumn) + ListOf(columns);
   for (const ColumnId column : columns) {
     if (kernels::HasLookalikes(target.TypeOf(column))) compared += fmt::format(", {}::VARCHAR", TextOfColumn(column));

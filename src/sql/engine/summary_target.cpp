@@ -86,7 +86,7 @@ Held SummaryTarget::Hold(const Probe& query, std::optional<size_t> most) const {
     types.push_back(embedded::ParseType(column.type()));
   }
   duckdb::DataChunk* chunk = cursor->NextChunk();
-  auto rows = std::make_shared<HeldRows>(std::move(names), chunk ? chunk->GetTypes() : types);
+  auto rows = std::make_shared<FetchedRows>(std::move(names), chunk ? chunk->GetTypes() : types);
   for (; chunk != nullptr; chunk = cursor->NextChunk()) {
     if (most && rows->size() + chunk->size() > *most) return nullptr;
     rows->Append(*chunk);
@@ -95,7 +95,7 @@ Held SummaryTarget::Hold(const Probe& query, std::optional<size_t> most) const {
 }
 
 Held SummaryTarget::Share(const Probe& query, size_t most) const {
-  return std::static_pointer_cast<const HeldRows>(
+  return std::static_pointer_cast<const FetchedRows>(
       answers_.Get(fmt::format("rows {} {}", most, NameOf(query)), [&] { return Hold(query, most); }));
 }
 

@@ -20,14 +20,14 @@ std::string NewTableName() {
 
 }  // namespace
 
-HeldRows::HeldRows(std::vector<std::string> names, const duckdb::vector<duckdb::LogicalType>& types)
+FetchedRows::FetchedRows(std::vector<std::string> names, const duckdb::vector<duckdb::LogicalType>& types)
     : table_name_(NewTableName()),
       names_(std::move(names)),
       rows_(std::make_unique<duckdb::ColumnDataCollection>(duckdb::Allocator::DefaultAllocator(), types)) {}
 
-std::string HeldRows::Text() const { return fmt::format("(FROM {}) AS facts", table_name_); }
+std::string FetchedRows::Text() const { return fmt::format("(FROM {}) AS facts", table_name_); }
 
-void HeldRows::BindIn(duckdb::SQLStatement& statement) const {
+void FetchedRows::BindIn(duckdb::SQLStatement& statement) const {
   VisitNodes(statement, [&](duckdb::QueryNode& node) {
     auto* select = dynamic_cast<duckdb::SelectNode*>(&node);
     const auto* table = select ? dynamic_cast<const duckdb::BaseTableRef*>(select->from_table.get()) : nullptr;

@@ -16,9 +16,9 @@ namespace varve::sql {
 
 // Rows in the coordinator's memory, which probes can read. A probe that reads nothing else asks no worker, and so costs
 // about a millisecond, where one with a shuffle costs a hundred. The rows do not change once they are shared.
-class HeldRows {
+class FetchedRows {
  public:
-  HeldRows(std::vector<std::string> names, const duckdb::vector<duckdb::LogicalType>& types);
+  FetchedRows(std::vector<std::string> names, const duckdb::vector<duckdb::LogicalType>& types);
 
   void Append(duckdb::DataChunk& chunk) { rows_->Append(chunk); }
 

@@ -9,8 +9,8 @@
 
 namespace varve::sql {
 
-class HeldRows;
-using Held = std::shared_ptr<const HeldRows>;
+class FetchedRows;
+using Held = std::shared_ptr<const FetchedRows>;
 
 // A query over given files. It reads its nth input as varve_changed_files(n), whose columns are c0, c1 and so on.
 struct Probe {
