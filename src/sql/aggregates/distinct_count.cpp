@@ -161,6 +161,23 @@ struct Unions {
     }
   }
 
+  template <auto kUnite>
+  static void Encode(Vector& states, AggregateInputData& input, Vector& result, idx_t count, idx_t offset) {
+    SetWriter writer(input.bind_data->Cast<Domain>().values);
+    HashedUnion::Table table;
+    for (State* state : StatesIn<State>(states, count)) {
+      std::string set;
+      if (state->counted != 0) {
+        set = writer.OfCount(state->counted);
+      } else if constexpr (kIsBounded) {
+        set = (state->set.*kUnite)(SpaceOf(input), writer);
+      } else {
+        set = (state->set.*kUnite)(table);
+      }
+      FlatVector::GetData<string_t>(result)[offset++] = duckdb::StringVector::AddStringOrBlob(result, set);
+    }
+  }
+
   template <auto kCount>
   static AggregateFunction Counting() {
     return ArenaAggregate<State, Unite>("count_union", {LogicalType::BLOB}, LogicalType::BIGINT, Combine,
@@ -198,6 +215,10 @@ template <typename Value>
 struct Hashed : Sets<ValueSet<Value>> {
   using Set = ValueSet<Value>;
 
+  static duckdb::aggregate_finalize_t EncodingUnion() {
+    constexpr auto kUnite = std::is_integral_v<Value> ? &HashedUnion::UniteIntegers : &HashedUnion::UniteStrings;
+    return Unions<HashedUnion>::Encode<kUnite>;
+  }
   static AggregateFunction Uniting() {
     constexpr auto kCount = std::is_integral_v<Value> ? &HashedUnion::CountIntegers : &HashedUnion::CountStrings;
     return Unions<HashedUnion>::Counting<kCount>();
@@ -363,6 +384,12 @@ void CountDistinctValues(BoundAggregateExpression& count, const pb::IntegerDomai
     count.function = Unions<IntegerSet>::Counting<&IntegerSet::Count>();
   }
   count.bind_info = duckdb::make_uniq<Domain>(domain, true);
+}
+
+duckdb::aggregate_finalize_t EncodingOfUnion(const LogicalType& type, const pb::IntegerDomain& domain) {
+  duckdb::aggregate_finalize_t encode = Unions<IntegerSet>::Encode<&IntegerSet::Encode>;
+  if (domain.size() == 0) WithHashedType(type, [&](auto, auto kind) { encode = kind.EncodingUnion(); });
+  return encode;
 }
 
 }  // namespace varve::sql

@@ -29,5 +29,8 @@ void WriteHashedValues(duckdb::Vector& values, size_t count, SetWriter& writer);
 void CollectDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);
 // Turns a count into the aggregate that unites such sets and returns the size.
 void CountDistinctValues(duckdb::BoundAggregateExpression& count, const pb::IntegerDomain& domain);
+// Returns what ends such a merge with the united set in place of its size. The collector's own end would not do, since
+// the two keep their sets in different ways.
+duckdb::aggregate_finalize_t EncodingOfUnion(const duckdb::LogicalType& type, const pb::IntegerDomain& domain);
 
 }  // namespace varve::sql

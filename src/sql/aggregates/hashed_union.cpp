@@ -61,8 +61,7 @@ void HashedUnion::Add(std::string_view piece, duckdb::ArenaAllocator& arena) {
 }
 
 template <typename Values>
-uint64_t HashedUnion::Count(Table& table) const {
-  if (newest_ == nullptr || newest_->earlier == nullptr) return values_;
+uint64_t HashedUnion::Fill(Table& table) const {
   const int bits = std::bit_width(values_ + values_ / 2 + 1);
   table.assign(size_t{1} << bits, 0);
   uint64_t* const slots = table.data();
@@ -97,7 +96,24 @@ uint64_t HashedUnion::Count(Table& table) const {
   return count;
 }
 
-uint64_t HashedUnion::CountIntegers(Table& table) const { return Count<Integers>(table); }
-uint64_t HashedUnion::CountStrings(Table& table) const { return Count<Strings>(table); }
+template <typename Values>
+std::string HashedUnion::Unite(Table& table) const {
+  if (!has_several_pieces()) return std::string(newest_ != nullptr ? newest_->piece : "");
+  const auto count = static_cast<uint32_t>(Fill<Values>(table));
+  std::string piece(1, static_cast<char>(PieceTag::kHashed));
+  piece.append(reinterpret_cast<const char*>(&count), sizeof count);
+  for (const uint64_t slot : table) {
+    const auto* value = std::bit_cast<const char*>(slot & ((uint64_t{1} << kBitsOfAddress) - 1));
+    if (value != nullptr) piece.append(value, Values::BytesOf({value, sizeof(uint32_t)}));
+  }
+  return piece;
+}
+
+uint64_t HashedUnion::CountIntegers(Table& table) const {
+  return has_several_pieces() ? Fill<Integers>(table) : values_;
+}
+uint64_t HashedUnion::CountStrings(Table& table) const { return has_several_pieces() ? Fill<Strings>(table) : values_; }
+std::string HashedUnion::UniteIntegers(Table& table) const { return Unite<Integers>(table); }
+std::string HashedUnion::UniteStrings(Table& table) const { return Unite<Strings>(table); }
 
 }  // namespace varve::sql

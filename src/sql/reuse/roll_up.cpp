@@ -4,6 +4,7 @@
 #include <duckdb/storage/buffer_manager.hpp>
 
 #include "sql/aggregates/aggregate_export.h"
+#include "sql/aggregates/distinct_count.h"
 #include "sql/wire/batch.h"
 #include "sql/wire/group_table.h"
 
@@ -19,7 +20,10 @@ ExpressionPtr MergeIntoExport(const duckdb::Expression& partial, const pb::Aggre
   const ExpressionPtr exported = partial.Copy();
   ExportAggregate(exported->Cast<BoundAggregateExpression>(), how);
   auto& merge = result->Cast<BoundAggregateExpression>();
-  merge.function.finalize = exported->Cast<BoundAggregateExpression>().function.finalize;
+  const auto& sent = exported->Cast<BoundAggregateExpression>();
+  merge.function.finalize = how.has_distinct_values()
+                                ? EncodingOfUnion(sent.children[0]->return_type, how.distinct_values())
+                                : sent.function.finalize;
   merge.function.return_type = merge.return_type = exported->return_type;
   return result;
 }
