@@ -119,7 +119,7 @@ std::optional<catalog::pb::Operation> ChooseOrder(const catalog::Table& table, s
     // Only the order of arrival shows that an integer is a time.
     if (!spread || (is_integer && !spread->follows_files)) continue;
     const uint32_t length = PeriodLength(*spread, is_integer);
-    facts.times[column.id()] = {length, std::max(1.0, spread->days / length), is_integer};
+    facts.times[column.id()] = {length, CountPeriods(*spread, length), is_integer};
   }
   // Each file has few values of the present key only because it is the key.
   if (!facts.options.cluster_by().empty()) facts.times.erase(facts.options.cluster_by(0));

@@ -187,6 +187,15 @@ def test_a_small_table_gets_long_periods(db):
     assert order(db) == "period(day, 448), outlet"
 
 
+def test_an_integer_that_spells_dates_gets_periods_by_its_days(db):
+    """Half a year has 183 days, but lies among 9,400 values if a new year begins in it."""
+    key = "(year(day) * 10000 + month(day) * 100 + day(day))::INT"
+    days = "SELECT DATE '2025-10-01' + (n // 20000)::INT AS day FROM range(183 * 20000) r(n)"
+    db.execute(f"CREATE TABLE t WITH (file_rows = 500000) AS SELECT {key} AS date_key, 1 AS outlet FROM ({days})")
+    db.execute("ALTER TABLE t SET (cluster_by = 'period(date_key), outlet')")
+    assert order(db) == "period(date_key, 400), outlet"
+
+
 @pytest.fixture
 def overtaken(make_cluster):
     """Gives a cluster, a session, and a block during which an OPTIMIZE has planned its sort and waits."""

@@ -295,6 +295,10 @@ TEST(PeriodLengthTest, IsAWeekUnlessThatHasTooFewRowsOrTooMany) {
   EXPECT_EQ(PeriodLength({60e3, 487}, false), 56);
   EXPECT_EQ(PeriodLength({1, 487}, false), 448);
   EXPECT_EQ(PeriodLength({400e3, 487}, true), 5);
+  const auto of_date_key = [](double rows_per_day) { return PeriodLength({rows_per_day, 487, true, true}, true); };
+  EXPECT_EQ(of_date_key(400e3), 7);
+  EXPECT_EQ(of_date_key(60e3), 200);
+  EXPECT_EQ(of_date_key(1), 10'000);
 }
 
 }  // namespace
