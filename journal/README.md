@@ -80,6 +80,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Iceberg in and out, and partitioned exports](iceberg.md)
 - [Exports, what tools send, and S3 as it is commonly run](exports-and-tools.md)
 - [The format of table files](file-format.md)
+- [An encoder of our own for table files](own-parquet-encoder.md)
 - [Changing rows in immutable files](row-changes.md)
 - [A change is pruned by its join's keys](keys-of-a-change.md)
 - [Masks](masks.md)
@@ -98,6 +99,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The pace and quality of the choice](pace-of-the-choice.md)
 - [Sampling queries by their work](sampling-by-work.md)
 - [Sorting in pieces, without rounds](sorting-in-pieces.md)
+- [Settling: from a load to full speed](settling.md)
 - [Summaries as states: what was built](summaries-as-states.md)
 - [Sets in summaries, and cheaper proofs](sets-in-summaries.md)
 - [Trying the states](trying-the-states.md)
