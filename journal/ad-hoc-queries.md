@@ -24,7 +24,7 @@ Figures are milliseconds of the workers' CPU, measured as in [the entry on leade
 
 - **Folding.** An aggregate with few rows in a group shuffles its rows, since a hash table would spare nothing. But a basket's
   lines are neighbours. Comparing each row with the last needs no table, and gives up by itself where there are no runs.
-- **Estimates.** A kept plan is optimised without its constants. It took a brand for a fifth of the listings, and shuffled a few
+- **Estimates.** A kept plan is optimised without its constants. It took a brand for far more listings than it has, and shuffled a few
   hundred groups.
 
 ## Long texts
