@@ -68,12 +68,22 @@ Three changes help counts of rows too:
 
 Those pairs ran eight minutes apart, and not in turns.
 
+## Getting them chosen
+
+- **`marketplace` first got added counts by `status`, which served nothing.** The choice took a key to be fixed unless a list or a range
+  filtered it, and `<>` is neither. A sample now carries the keys that the planner itself found open. The choice for that shape
+  is tested, but its gain on the portal was not measured.
+- **A class of the counted column made it a whole key,** as for customers by their segment, or Power BI's `max(CASE WHEN x IS NULL ...)`.
+  A cell's stored member is already in its set, so sets need no such rule. Counting a joined table's key is put the same way.
+- On 30 million retail lines and defaults, Varve chose a set of customers, and derived files served 65% of that tile. All 52 answers that
+  were computed anew were right, after 150 s of writes.
+
 ## Proofs
 
 - **A scan that lists no row of the tail needs no proof.** It used to ask for one.
 - **A search skips row groups by Bloom filters.** With 16 bits a key, a third of the row groups would pass for the 300 receipts of
-  one load. They now have 32. The first tile after a load took 128 to 243 ms with its search, and now takes 10 to 50, from the fourth
-  load on. That is for the 29 million lines, and all but about 8 ms grows with the table.
+  one load. They now have 32. The first tile after a load took 128 to 243 ms with its search. It now takes 10 to 50, once three
+  searches have made the filters. Each figure is one of a dozen loads into the 29 million lines, and both grow with the table.
 - **Searches are paid from an account** of the rows that they spare. Before, a search could read four times the rows of the query's
   files. A store's tile lists whole files, so that was hundreds of times its own rows, while a week's tiles could never start one.
 
@@ -87,5 +97,7 @@ whether a shortcut had dropped some. The shortcut now says so itself.
   otherwise has the whole scan.
 - I first priced a set by the bytes of the files that a scan lists. A file of cells spans more days than the files of rows, so a
   narrow tile read rows.
+- A run of the portal crashed its coordinator within a second. Two classes had been given one name in one namespace, and the linker
+  kept one destructor for both. Neither the compiler nor the tests of either had noticed.
 - The earlier sets of queries were reviewed on the way. 420 random queries over 14 columns of 12 types agreed with DuckDB, with
   roll-ups, joins on ranges and uncommitted rows.
