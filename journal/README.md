@@ -119,6 +119,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Partial aggregates](partial-aggregates.md)
 - [What a query costs the coordinator](cost-of-a-query.md)
 - [The coordinator's roofline](coordinator-roofline.md)
+- [Wake-ups and misses: a short query's fixed cost](wake-ups-and-misses.md)
 - [The fixed cost of a query](fixed-cost.md)
 - [The SQL that BI tools write](sql-of-tools.md)
 

@@ -25,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--files", nargs="+", type=int, default=[10_000, 100_000])
     run.add_argument("--rate", type=float, default=100)
     run = runs.add_parser("tiles", help=tiles.__doc__)
-    run.add_argument("--workers", nargs="+", type=int, default=[1, 8, 64, 96, 512])
+    run.add_argument("--workers", nargs="+", type=int, default=[1, 8, 64, 512])
     run.add_argument("--tiles", type=int, default=6000)
     run = runs.add_parser("users", help=connections.__doc__)
     run.add_argument("--connections", type=int, default=4000)

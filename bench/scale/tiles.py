@@ -17,6 +17,7 @@ ROWS_A_WEEK = 250_000
 STORES = 2000
 CLIENTS = 8
 IDLE_S = 3
+GROWN_SIZE = 64
 ROWS = f"""SELECT DATE '2025-01-06' + CAST(i * 7 // {ROWS_A_WEEK} AS INT) AS day, CAST(i % {STORES} AS INT) AS store,
     CAST(i * 31 % 4999 AS INT) AS item, i % 1009 AS amount FROM range({WEEKS * ROWS_A_WEEK}) t(i)"""
 SHAPES = (
@@ -24,6 +25,7 @@ SHAPES = (
     "SELECT item, sum(amount) FROM sales WHERE {} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20",
     "SELECT sum(amount), count(DISTINCT item) FROM sales WHERE {}",
 )
+WIDE_SCAN = "SELECT sum(amount), sum(item), sum(store), count(DISTINCT day) FROM sales"
 
 type Answers = dict[str, list[tuple[Any, ...]]]
 
@@ -86,16 +88,24 @@ def measure(cluster: Cluster, tiles: list[str], answers: Answers) -> str:
     )
 
 
+def grow_by_half(cluster: Cluster, tiles: list[str], answers: Answers) -> str:
+    """The caches start empty, since those of earlier sizes would hold much that nobody reads any more. So small
+    a table has only eight placement groups, so the share depends much on which of them move."""
+    cluster.empty_caches()
+    send(cluster, [WIDE_SCAN] * CLIENTS + tiles, answers)
+    old = cached_bytes(cluster)
+    cluster.resize(len(old) * 3 // 2)
+    moved = sum(held for name, held in cached_bytes(cluster).items() if name not in old)
+    return f"Growing from {len(old)} workers by half moved {moved / sum(old.values()):.0%} of the cached bytes"
+
+
 def run(cluster: Cluster, sizes: Sequence[int], count: int) -> None:
     tiles = draw_tiles(count)
-    answers = expected_answers(tiles)
-    cluster.resize(sizes[0])
+    answers = expected_answers([*tiles, WIDE_SCAN])
     fill(cluster)
     for size in sizes:
-        old = cached_bytes(cluster)
         cluster.resize(size)
-        if len(old) < size < 2 * len(old):  # After a larger step, the figure has been several times the whole.
-            moved = sum(held for name, held in cached_bytes(cluster).items() if name not in old)
-            print(f"From {len(old)} workers on, new ones took {moved / sum(old.values()):.0%} of the cached bytes")
         send(cluster, tiles, answers)
         print(f"{size} workers: {measure(cluster, tiles, answers)}")
+        if size == GROWN_SIZE:
+            print(grow_by_half(cluster, tiles, answers))
