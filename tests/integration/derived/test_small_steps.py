@@ -45,6 +45,18 @@ def lines(first, end, salt=0):
         FROM (SELECT n, n // 4 AS b, DATE '2026-01-01' + (hash(b) % 72)::int AS day FROM range({first}, {end}) r(n))"""
 
 
+def set_up(db):
+    db.execute(f"""CREATE TABLE sales AS {lines(0, ROWS)};
+        CREATE TABLE items AS SELECT n::int AS item, n % 12 AS aisle FROM range(500) r(n);
+        CREATE TABLE cards AS SELECT 'c' || n AS card, n % 8 AS tier FROM range(300) r(n);
+        CREATE TABLE days AS SELECT DATE '2026-01-01' + n::int AS day, n // 7 AS week FROM range(70) r(n)""")
+    # Summaries serve only if they have far fewer cells than the table has rows.
+    db.execute(f"INSERT INTO sales (line) SELECT NULL FROM range({2 * ROWS})")
+    for name, query in SUMMARIES.items():
+        db.execute(f"CREATE SUMMARY {name} AS {query}")
+    db.execute("OPTIMIZE sales")
+
+
 def random_write(rng):
     line, day = rng.randrange(ROWS), f"DATE '2026-01-01' + {rng.randrange(72)}"
     few = rng.choice([
@@ -78,15 +90,7 @@ def random_write(rng):
 def test_netted_cells_are_those_of_the_rows(make_cluster, seed):
     cluster, rng = make_cluster(workers=2, dialect="duckdb"), random.Random(seed)
     with cluster.connect(options="-c result_reuse=off") as db:
-        db.execute(f"""CREATE TABLE sales AS {lines(0, ROWS)};
-            CREATE TABLE items AS SELECT n::int AS item, n % 12 AS aisle FROM range(500) r(n);
-            CREATE TABLE cards AS SELECT 'c' || n AS card, n % 8 AS tier FROM range(300) r(n);
-            CREATE TABLE days AS SELECT DATE '2026-01-01' + n::int AS day, n // 7 AS week FROM range(70) r(n)""")
-        # Summaries serve only if they have far fewer cells than the table has rows.
-        db.execute(f"INSERT INTO sales (line) SELECT NULL FROM range({2 * ROWS})")
-        for name, query in SUMMARIES.items():
-            db.execute(f"CREATE SUMMARY {name} AS {query}")
-        db.execute("OPTIMIZE sales")
+        set_up(db)
         served = set()
         for _ in range(25):
             write = random_write(rng)
