@@ -103,6 +103,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Summaries as states: what was built](summaries-as-states.md)
 - [Sets in summaries, and cheaper proofs](sets-in-summaries.md)
 - [Trying the states](trying-the-states.md)
+- [Small steps: writes that cost what they change](small-steps.md)
 
 ## Planning and reuse
 
