@@ -95,6 +95,10 @@ whether a shortcut had dropped some. The shortcut now says so itself.
 - The last merge of a set that is cut into parts adds counts. It reused the state of the aggregate that it replaced, which had always
   been `count`. With the new aggregate, such plans gave 0. The first test found it, but only with the kernels off, since one worker
   otherwise has the whole scan.
+- **Keeping pieces gave wrong counts for 40 minutes on `main`.** A roll-up of kept partial results ended the union with the collector's
+  finaliser, which was right only while both had one kind of state. My random queries never repeated a query after a write, and so made
+  no roll-up. That is the same mistake as the one above: I changed a state without searching for all who finish it.
+- A review found that widening a column past `bigint` failed every distinct count of it, if a summary had its sets. They now become counts.
 - I first priced a set by the bytes of the files that a scan lists. A file of cells spans more days than the files of rows, so a
   narrow tile read rows.
 - A run of the portal crashed its coordinator within a second. Two classes had been given one name in one namespace, and the linker

@@ -2,6 +2,7 @@
 
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
+#include "sql/aggregates/set_functions.h"
 #include "sql/summary/cell_aggregate.h"
 #include "sql/summary/expression_text.h"
 
@@ -16,6 +17,10 @@ catalog::pb::DerivedDefinition WithWidenedMeasures(const catalog::pb::DerivedDef
     if (measure.kind() == Measure::MIN || measure.kind() == Measure::MAX) measure.set_type(type.ToString());
     if (const auto of_sums = TypeOfSums(type); of_sums && measure.kind() == Measure::SUM)
       measure.set_type(of_sums->ToString());
+    if (measure.kind() == Measure::DISTINCT_SET && !CanHaveSets(type)) {
+      measure.set_kind(Measure::DISTINCT_COUNT);
+      measure.set_type("BIGINT");
+    }
   }
   return DefineSummary(std::move(widened), table);
 }

@@ -211,7 +211,7 @@ CellAggregate::Replacement CellAggregate::ReplaceDistinctCount(const BoundAggreg
   const catalog::pb::Column* column = CountedColumn(argument);
   if (column == nullptr) return Keep(call);
   const auto values = [&](const auto&) { return Read(UncountedValues(*column)); };
-  const auto sets = with_sets_.find(column->id());
+  const auto sets = CanHaveSets(argument.return_type) ? with_sets_.find(column->id()) : with_sets_.end();
   Expressions calls =
       ListOf(sets != with_sets_.end() ? OverSets(call, kCountMembers, argument, *column)
                                       : Over(call, "count", MapChoices(argument, argument.return_type, values)));

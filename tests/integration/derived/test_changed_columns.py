@@ -33,6 +33,14 @@ def test_it_holds_the_values_of_a_widened_column(db, change, row):
     assert checked(db, QUERY) == {"by_shop"}
 
 
+def test_a_set_of_a_column_that_becomes_too_wide_turns_into_a_count(db):
+    db.execute("CREATE SUMMARY sets AS SELECT sum(returned), distinct_set(units) FROM sales GROUP BY shop")
+    db.execute("ALTER TABLE sales ALTER units TYPE numeric(30, 0)")
+    db.execute("OPTIMIZE sales")
+    assert checked(db, "SELECT shop, sum(returned), count(DISTINCT units) FROM sales GROUP BY 1") == {"sets"}
+    assert checked(db, "SELECT count(DISTINCT units) FROM sales") == set()
+
+
 def test_an_administrator_under_a_policy_may_widen_its_column(cluster, db):
     db.execute("""CREATE USER bea PASSWORD 'secret'; GRANT ADMIN ON sales TO bea;
         ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON sales TO bea USING (shop = 1)""")
