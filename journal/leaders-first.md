@@ -70,7 +70,8 @@ three to five runs. The tables had the daily density of 200 million lines, but o
 The limit for two sums by a key is about 1.3 ns a row. At 100 million lines, the company's top listings take 15 ns a row for three
 weeks, and a country's take 32 ns a row for ten months, with both scans. Those have 400,000 groups, which no core's cache holds.
 In their profile, gathering the columns takes 16%, the array from a key to its group 25%, and the sums 7%. Prefetching in that
-array from 512 KB on, and not only from 2 MB, gained nothing: 674 against 698 ms for five queries.
+array from 512 KB on, and not only from 2 MB, gained nothing: 674 against 698 ms for five queries. Numbering the
+groups by their keys, without that array, gained 7% on ten queries, which is within the noise. Neither was kept.
 
 ## Wrong guesses
 
