@@ -39,7 +39,8 @@ two figures are the second and third rounds, and all answers were equal.
 | Its build, CPU-seconds | | 9 | 1 |
 
 So a key already gives most of the gain for scattered values. Sets win by their size and their build, and where values lie close.
-A member costs 2 ns here, and a cell with a set about 35, where I had guessed 1 and 5. Small sets lose most of that to branches.
+A member costs 2 ns here, and a cell with a set about 35, where I had guessed 1 and 5. I blamed branches, and stored every set
+that spans up to 128 values as bits. That gave 51 and 48 ms for the products, but rows had become quicker by more, so it shows no gain.
 
 These designs were weighed and not built:
 
