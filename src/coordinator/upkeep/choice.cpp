@@ -27,6 +27,7 @@ constexpr double kPriceOfSummariesRoom = 3;
 // Some queries that summaries seem to serve will miss them, since they ask what no sample did. Copies do not fail so.
 // That share is taken to be this over the root of the number of samples.
 constexpr double kMissesOfOneSample = 5;
+constexpr double kFewestMisses = 0.12;  // Summaries also fall behind writes.
 constexpr double kMostMisses = 0.3;
 // Of the rows that a query spans: the cost of opening their files. A summary has fewer.
 constexpr double kShareOfFiles = 0.004;
@@ -114,6 +115,7 @@ class Chooser {
       Demand& demand = demands_.emplace_back(sample.summary ? rules.WaysFor(sample) : std::vector<Wish>(), 1);
       demand.least_cost = (sample.weight * (kFixedRows + kRowsOfSummary)) + (rows * kShareOfFilesOfCells);
       demand.cost_of_cells = (rows * share) + (passing * kCostOfPassing);
+      demand.read_rows = rows * share;
       demand.passing_rows = passing;
       const auto bytes = std::as_bytes(std::span(demand.ways));
       kinds_.push_back(numbers.try_emplace({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, numbers.size())
@@ -125,7 +127,8 @@ class Chooser {
         const auto [density, share] = BuiltOf(held);
         if (share == 0) continue;
         if (held.kind() == Definition::SORTED_COPY) {
-          bytes_for_each_guessed_ = (density.bytes - kBytesOfPosition) / GuessedBytesOf(held.columns());
+          bytes_for_each_guessed_ =
+              std::max(density.bytes - kBytesOfPosition, density.bytes / 2) / GuessedBytesOf(held.columns());
         } else {
           market_.measured_cells[rules.TraitsOf(held) & rules.Keys()] = density.rows;
         }
@@ -240,7 +243,8 @@ class Chooser {
   }
 
   Costs Expected(const Costs& with_copies, const Costs& with_summaries) const {
-    const double misses = std::min(kMostMisses, kMissesOfOneSample / std::sqrt(static_cast<double>(samples_.size())));
+    const double misses =
+        std::clamp(kMissesOfOneSample / std::sqrt(static_cast<double>(samples_.size())), kFewestMisses, kMostMisses);
     return (misses * with_copies) + ((1 - misses) * Least(with_copies, with_summaries));
   }
 
@@ -367,6 +371,7 @@ class Chooser {
       all.cost += costs[sample];
       all.least_cost += own.least_cost;
       all.cost_of_cells += own.cost_of_cells;
+      all.read_rows += own.read_rows;
       all.passing_rows += own.passing_rows;
     }
     std::vector<Demand> demands(std::from_range, alike | std::views::values | std::views::as_rvalue);

@@ -20,7 +20,7 @@ constexpr size_t kMostWays = 9;
 // Bytes of a cell, and of one value in a set.
 constexpr double kBytesOfKey = 0.4;
 constexpr double kBytesOfMeasure = 1.6;
-constexpr double kBytesOfMember = 1.6;
+constexpr double kBytesOfMember = 2.4;
 constexpr double kBytesOfBitmap = 3;
 // These are for a Wish.
 constexpr double kCostOfValueAsKey = 4;

@@ -296,6 +296,15 @@ class Search {
 
 }  // namespace
 
+double Demand::CostAt(const Wish& way, double cells, double members) const {
+  // A scan reads all sets of its files, also those of cells that fail its filters. UseSummaries has the same two rules.
+  constexpr double kCostOfReadingMember = 0.7;
+  constexpr double kMostCostOfReading = 0.45;
+  if (cells + (kCostOfReadingMember * members) > kMostCostOfReading) return HUGE_VAL;
+  return least_cost + (cost_of_cells * cells) + (read_rows * kCostOfReadingMember * members) +
+         (passing_rows * (way.cost_of_cell * cells + way.cost_of_member * members));
+}
+
 Burden SummaryMarket::BurdenOf(const Traits& traits, Care care) const {
   Burden burden = rules.BurdenOf(traits, care);
   const auto known = care == Care::kGuess ? measured_cells.end() : measured_cells.find(traits & rules.Keys());

@@ -60,17 +60,15 @@ class SummaryRules {
 
 // Samples that are alike. The costs are for them all.
 struct Demand {
-  // With so many cells and members of sets for each row.
-  double CostAt(const Wish& way, double cells, double members) const {
-    return least_cost + (cost_of_cells * cells) +
-           (passing_rows * (way.cost_of_cell * cells + way.cost_of_member * members));
-  }
+  // With so many cells and members of sets for each row. It is infinite where a query would read the rows instead.
+  double CostAt(const Wish& way, double cells, double members) const;
 
   std::vector<Wish> ways;
   size_t samples = 0;
   double cost = 0;           // Without a chosen summary.
   double least_cost = 0;     // With one that has no cells.
   double cost_of_cells = 0;  // What a cell for each row would add to that.
+  double read_rows = 0;
   double passing_rows = 0;
 };
 

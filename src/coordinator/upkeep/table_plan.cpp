@@ -31,6 +31,17 @@ absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catal
   return kept;
 }
 
+// Returns those of the table's `files` that the copy is to have.
+std::vector<DataFile> FilesOfCopy(const catalog::DerivedSet& set, const catalog::Table& table,
+                                  std::vector<DataFile> files) {
+  const double share = sql::ShareOfCopy(set.definition->stored);
+  if (share == 1) return files;
+  std::erase_if(files, [&, ages = AgesOfFiles(table)](const DataFile& file) {
+    return ages.at(catalog::DataId(file)) >= share * (set.PartOf(file) ? kGrowthOfBuiltShare : 1);
+  });
+  return files;
+}
+
 }  // namespace
 
 std::shared_ptr<const catalog::Table> NewestOf(const catalog::Catalog& catalog, catalog::TableId table) {
@@ -51,16 +62,6 @@ TablePlan::TablePlan(const catalog::Table& table, const catalog::DerivedFiles& r
 
 bool TablePlan::AwaitsSort() const { return is_hurried_ && IsBeingSorted(table_); }
 
-std::vector<DataFile> TablePlan::FilesOf(const catalog::DerivedSet& set) const {
-  std::vector<DataFile> files = files_;
-  const double share = sql::ShareOfCopy(set.definition->stored);
-  if (share == 1) return files;
-  std::erase_if(files, [&, ages = AgesOfFiles(table_)](const DataFile& file) {
-    return ages.at(catalog::DataId(file)) >= share * (set.PartOf(file) ? kGrowthOfBuiltShare : 1);
-  });
-  return files;
-}
-
 void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& builder, const Decay& decay) {
   const catalog::DerivedSet& set = *registry_.sets().at(claim.definition);
   const catalog::TableId own_id = table_.definition().id;
@@ -79,14 +80,15 @@ void TablePlan::Add(const catalog::DerivedFiles::Claim& claim, const Builder& bu
                          .outlives_source = outlives_source};
 
   // Clones share files. Each is built for the oldest table that has it, or they would replace each other's parts.
-  std::vector<DataFile> own = FilesOf(set);
+  std::vector<DataFile> own = FilesOfCopy(set, table_, files_);
   std::vector<DataFile> live = own;
   std::set<catalog::FileId> of_elders;
   for (const catalog::TableId other : claimants) {
     const auto clone = other == own_id ? nullptr : NewestOf(newest_, other);
-    for (const catalog::LiveFile& entry : clone ? clone->Prune({}) : std::vector<catalog::LiveFile>()) {
-      live.push_back(entry.file);
-      if (other < own_id) of_elders.insert(catalog::DataId(entry.file));
+    if (!clone) continue;
+    for (const DataFile& file : FilesOfCopy(set, *clone, FilesByTime(*clone))) {
+      live.push_back(file);
+      if (other < own_id) of_elders.insert(catalog::DataId(file));
     }
   }
   std::erase_if(own, [&](const DataFile& file) { return of_elders.contains(catalog::DataId(file)); });

@@ -47,8 +47,6 @@ class TablePlan {
   std::vector<BuildTask> TakeTasks();
 
  private:
-  // Returns those of the table's files that the copy is to have.
-  std::vector<catalog::pb::DataFile> FilesOf(const catalog::DerivedSet& set) const;
   void AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<PlannedBuild> builds);
 
   const catalog::Table& table_;
