@@ -124,6 +124,8 @@ file for each bug, under the number that tests and the known issues use.
 - [Wake-ups and misses: a short query's fixed cost](wake-ups-and-misses.md)
 - [The fixed cost of a query](fixed-cost.md)
 - [The SQL that BI tools write](sql-of-tools.md)
+- [Filters carried across a join of two large tables](agreements.md)
+- [UUIDs and texts as keys](uuid-keys.md)
 
 ## Running a query on the workers
 
