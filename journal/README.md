@@ -182,6 +182,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The cache's order of rows, on a table that has its own](reordering-sorted-tables.md)
 - [Cold starts, and size 0](cold-starts.md)
 - [Keeping caches warm through a resize](handover.md)
+- [One routine warms a worker](warming.md)
 - [Growth under load, and losses with full caches](growth-and-loss.md)
 
 ## PostgreSQL's SQL and protocol
