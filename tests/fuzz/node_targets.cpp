@@ -184,7 +184,7 @@ void ReadEntry(std::string_view input) {
 Seeds Entries() {
   const ScratchDir dir;
   cache::EntryFolder folder(dir.path(), "scope", {}, nullptr);
-  folder.Write("name", folder.Encode("name", "content"));
+  folder.Write("name", folder.Take(folder.Encode("name", "content")));
   const std::filesystem::path file = *std::filesystem::directory_iterator(dir.path());
   return {file.filename().string() + "\n" + ReadFile(file)};
 }
