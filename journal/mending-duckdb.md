@@ -30,3 +30,12 @@ would change the last digits of results. ICU stays conda-forge's.
   for leaving out the HTTP client does not build.
 - I took the prebuilt library out of the environment, and only a fresh one showed that the package's licence files came from it.
 - Linking statically broke the ThreadSanitizer filter, which went by the library's name ([fault-harness.md](fault-harness.md)).
+
+## One patch for each subject
+
+By 0.5.0 there were 367 patches, and 46 got their order from names such as `zzzz-`. They are now 31, by subject, with a `series` file.
+Each former patch is a `Change:` at the head of one, under its old name less the `z`s. All 420 patched files kept their digests.
+
+Moving patches past each other would have conflicted wherever two touch the same lines. So the tool weaves each file: every line knows the
+subject that adds or removes it, and any order of subjects can be written out. Lines that one patch added and a later one removed are gone.
+The price is that a hunk no longer belongs to one cause, and that only the whole series is known to compile.

@@ -1,9 +1,11 @@
-"""Usage: duckdb_patches.py apply | save NAME | check
+"""Usage: duckdb_patches.py apply | save SUBJECT | check
 
-`apply` makes build-duckdb/source DuckDB's source with every patch of duckdb/patches. It touches only the files that
-change, and refuses to overwrite edits, unless they are to another release than that of duckdb/release.txt.
-`save` moves the edits made there into duckdb/patches/NAME.patch, new or not.
-`check` requires each patch to begin with its kind, its reason and its test.
+duckdb/patches has one patch for each subject, and its file `series` gives their order.
+
+`apply` makes build-duckdb/source DuckDB's source with every patch. It touches only the files that change, and refuses
+to overwrite edits, unless they are to another release than that of duckdb/release.txt.
+`save` adds the edits made there to duckdb/patches/SUBJECT.patch, new or not, and fits the other patches to them.
+`check` requires each patch to begin with its changes, each with a name, a kind, a reason and a test.
 """
 
 import difflib
@@ -14,17 +16,19 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 VERSION = (ROOT / "duckdb/release.txt").read_text().split()[0]
 ORIGINAL = ROOT / f".deps/duckdb-{VERSION}"
 PATCHES = ROOT / "duckdb/patches"
+SERIES = PATCHES / "series"
 SOURCE = ROOT / "build-duckdb/source"
 APPLIED = ROOT / "build-duckdb/applied.json"  # The digest of each patched file, as this tool left it.
-NEW_PREAMBLE = "Kind: \nReason: \nTest: \n\n"
-PREAMBLE = re.compile(r"Kind: (fault|dialect|embedding)\nReason: (.+\n)+Test: \S")
+NEW_CHANGE = "Change: \nKind: \nReason: \nTest: \n\n"
+CHANGE = re.compile(r"Change: \S+\nKind: (fault|dialect|embedding)\nReason: (.+\n)+Test: \S(.*\n?)+")
 
 Files = dict[str, bytes]
 
@@ -38,19 +42,34 @@ def digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
-def patched(patches: Iterable[Path]) -> Files:
-    """The files that those patches change, as they are afterwards."""
+def subjects() -> list[str]:
+    listed = SERIES.read_text().split()
+    if odd := set(listed) ^ {patch.stem for patch in PATCHES.glob("*.patch")}:
+        raise SystemExit(f"{SERIES} and its folder disagree about {', '.join(sorted(odd))}.")
+    return listed
+
+
+def patch_of(subject: str) -> Path:
+    return PATCHES / f"{subject}.patch"
+
+
+def preamble(subject: str) -> str:
+    return patch_of(subject).read_text().partition("--- a/")[0]
+
+
+def stages(series: list[str]) -> Iterator[tuple[str, Files]]:
+    """Gives each subject with the files that its patch changes, as they are after it."""
     with tempfile.TemporaryDirectory() as scratch:
-        names: set[str] = set()
-        for patch in sorted(patches):
-            for name in set(re.findall(r"^\+\+\+ b/(\S+)", patch.read_text(), re.MULTILINE)) - names:
-                names.add(name)
-                Path(scratch, name).parent.mkdir(parents=True, exist_ok=True)
-                Path(scratch, name).write_bytes(original(name))
-            command = ["patch", "--silent", "--force", "--strip=1", "--fuzz=0", "--input", str(patch)]
+        for subject in series:
+            names = re.findall(r"^\+\+\+ b/(\S+)", patch_of(subject).read_text(), re.MULTILINE)
+            for name in names:
+                if not (path := Path(scratch, name)).exists():
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    path.write_bytes(original(name))
+            command = ["patch", "--silent", "--force", "--strip=1", "--fuzz=0", "--input", str(patch_of(subject))]
             if subprocess.run(command, cwd=scratch).returncode != 0:
-                raise SystemExit(f"{patch.name} does not apply after the patches that sort before it.")
-        return {name: Path(scratch, name).read_bytes() for name in names}
+                raise SystemExit(f"{subject}.patch does not apply after the patches before it in the series.")
+            yield subject, {name: Path(scratch, name).read_bytes() for name in names}
 
 
 def applied() -> dict[str, str]:
@@ -67,7 +86,8 @@ def start_anew() -> None:
 def apply() -> None:
     if not APPLIED.exists() or not (SOURCE / f".version-{VERSION}").exists():
         start_anew()
-    before, wanted = applied(), patched(PATCHES.glob("*.patch"))
+    before = applied()
+    wanted = {name: content for _, files in stages(subjects()) for name, content in files.items()}
     changes = {}
     for name in before.keys() | wanted.keys():
         content, last = wanted.get(name, original(name)), before.get(name, digest(original(name)))
@@ -87,31 +107,82 @@ def lines(content: bytes) -> list[str]:
     return [line.decode() for line in content.splitlines(keepends=True)]  # Text would split at form feeds too.
 
 
-def save(name: str) -> None:
+@dataclass
+class Line:
+    text: str
+    added_by: str | None = None  # The release has it if no subject does.
+    removed_by: str | None = None
+
+
+class Weave:
+    """Has all lines of one file, with the subject that adds or removes each, so that any subject can take an edit."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.lines = [Line(text) for text in lines(original(name))]
+
+    def edit(self, subject: str, content: bytes) -> None:
+        places = [place for place, line in enumerate(self.lines) if line.removed_by is None]
+        texts = lines(content)
+        matcher = difflib.SequenceMatcher(None, [self.lines[place].text for place in places], texts)
+        for kind, first, end, first_new, end_new in reversed(matcher.get_opcodes()):
+            if kind == "equal":
+                continue
+            for place in places[first:end]:
+                self.lines[place].removed_by = subject
+            after = places[end - 1] + 1 if end else 0
+            self.lines[after:after] = [Line(text, subject) for text in texts[first_new:end_new]]
+        self.lines = [line for line in self.lines if not (line.added_by and line.removed_by)]
+
+    def after(self, series: list[str]) -> list[str]:
+        return [line.text for line in self.lines if line.added_by in (None, *series) and line.removed_by not in series]
+
+    def diff(self, earlier: list[str], subject: str) -> str:
+        before, after = self.after(earlier), self.after([*earlier, subject])
+        return "".join(
+            difflib.unified_diff(before, after, f"a/{self.name}", f"b/{self.name}", n=2) if before != after else ()
+        )
+
+
+def rewrite(edits: list[tuple[str, Files]], preambles: dict[str, str]) -> None:
+    """Writes the patches that together make those edits. `preambles` has the subjects in the order of the series."""
+    weaves = {name: Weave(name) for name in sorted({name for _, files in edits for name in files})}
+    for subject, files in edits:
+        for name, content in files.items():
+            weaves[name].edit(subject, content)
+    series = list(preambles)
+    for place, subject in enumerate(series):
+        diffs = (weave.diff(series[:place], subject) for weave in weaves.values())
+        patch_of(subject).write_text(preambles[subject] + "".join(diffs))
+    SERIES.write_text("".join(f"{subject}\n" for subject in series))
+
+
+def save(subject: str) -> None:
     apply()  # Or a patch that has come since would be saved in reverse.
-    target = PATCHES / f"{name}.patch"
-    others = patched(patch for patch in PATCHES.glob("*.patch") if patch != target)
-    text = target.read_text().partition("--- a/")[0] if target.exists() else NEW_PREAMBLE
-    for path in sorted(path for path in SOURCE.rglob("*") if path.is_file()):
-        file = str(path.relative_to(SOURCE))
-        before, after = others.get(file, original(file)), path.read_bytes()
-        if before != after:
-            text += "".join(difflib.unified_diff(lines(before), lines(after), f"a/{file}", f"b/{file}", n=2))
-    target.write_text(text)
+    known = applied()
+    present = {str(path.relative_to(SOURCE)): path.read_bytes() for path in SOURCE.rglob("*") if path.is_file()}
+    edited = {name: now for name, now in present.items() if digest(now) != known.get(name, digest(original(name)))}
+    preambles = {one: preamble(one) for one in subjects()}
+    preambles.setdefault(subject, NEW_CHANGE)
+    rewrite([*stages(subjects()), (subject, edited)], preambles)
     apply()
 
 
 def check() -> None:
-    if names := [patch.name for patch in sorted(PATCHES.glob("*.patch")) if not PREAMBLE.match(patch.read_text())]:
-        raise SystemExit(f"{', '.join(names)}: begin with Kind: (fault, dialect or embedding), Reason: and Test:.")
+    for subject in subjects():
+        if not all(CHANGE.fullmatch(change) for change in preamble(subject).strip().split("\n\n")):
+            raise SystemExit(
+                f"{subject}.patch: begin with a paragraph for each change, "
+                "of Change:, Kind: (fault, dialect or embedding), Reason: and Test:."
+            )
 
 
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["apply"]:
             apply()
-        case ["save", patch_name]:
-            save(patch_name)
+        case ["save", given]:
+            save(given)
         case ["check"]:
             check()
         case _:
