@@ -6,6 +6,8 @@ import psycopg
 import pytest
 from psycopg.adapt import Transformer
 
+from tests.support.sessions import type_name
+
 SQLSTATE = psycopg.pq.DiagnosticField.SQLSTATE
 
 # Each column's type and value, and another value.
@@ -146,7 +148,11 @@ def rows(db, result):
 def prepare(db, query):
     checked(db.pgconn.prepare(b"", query))
     description = checked(db.pgconn.describe_prepared(b""))
-    return [db.adapters.types[description.param_type(i)].name for i in range(description.nparams)]
+    names = [type_name(db, description.param_type(i)) for i in range(description.nparams)]
+    # The look-up of a domain has taken the place of the unnamed statement.
+    checked(db.pgconn.prepare(b"", query))
+    checked(db.pgconn.describe_prepared(b""))
+    return names
 
 
 @pytest.mark.parametrize(("columns", "values"), list(cases()))

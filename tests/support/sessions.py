@@ -39,3 +39,10 @@ def commit(connection, statement):
 
 def answer(connection, query):
     return connection.execute(query).fetchall()
+
+
+def type_name(connection, oid):
+    """Like a driver, it looks up a type that is not built in, and takes a domain for its base type."""
+    if oid not in [known.oid for known in connection.adapters.types]:
+        [(oid,)] = connection.execute(f"SELECT typbasetype FROM pg_type WHERE oid = {oid} AND typtype = 'd'")
+    return connection.adapters.types[oid].name

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from psycopg.types.json import Json
 
-from tests.support.sessions import answer, commit, sqlstate
+from tests.support.sessions import answer, commit, sqlstate, type_name
 
 LONG_FRACTION = Decimal("0." + "1" * 45)
 
@@ -168,8 +168,7 @@ def test_described_types(db, query, parameter, result):
     db.execute("CREATE TABLE IF NOT EXISTS described (id BIGINT, name TEXT, sold_at TIMESTAMP, amount DECIMAL(9, 2))")
     db.pgconn.prepare(b"", query.encode())
     description = db.pgconn.describe_prepared(b"")
-    types = db.adapters.types
-    assert (types[description.param_type(0)].name, types[description.ftype(0)].name) == (parameter, result)
+    assert (type_name(db, description.param_type(0)), type_name(db, description.ftype(0))) == (parameter, result)
 
 
 def test_a_parameter_names_a_version_as_a_constant_does(db):
