@@ -78,7 +78,9 @@ constinit thread_local int64_t objects_before_keeping = 10'000;
   void* block = is_plain && request.size <= RecentBlocks::kLargest ? recent.Take(bytes) : nullptr;
   if (!block) {
     if (--objects_before_keeping == 0) KeepRecentBlocks();
-    block = is_plain ? mi_umalloc(request.size, &bytes) : mi_umalloc_aligned(request.size, request.alignment, &bytes);
+    // A sized delete files a block under its rounded size, so it must have that, however mimalloc rounds.
+    const size_t size = request.size <= RecentBlocks::kLargest ? bytes : request.size;
+    block = is_plain ? mi_umalloc(size, &bytes) : mi_umalloc_aligned(request.size, request.alignment, &bytes);
     if (!block) return nullptr;
   }
   if (!tally.Charge(bytes, request.bears)) [[unlikely]] {

@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/metrics.h"
+#include "base/thread_priority.h"
 #include "net/spawn.h"
 
 namespace varve::net {
@@ -65,8 +66,7 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
     if (!Admit(message.size())) return;
     const Length length(message.size());
     std::string_view header(reinterpret_cast<const char*>(length.data()), sizeof length);
-    // Waking the loop would cost more than the write. The loop's own messages wait, so that they share one.
-    if (!flushing_ && message.size() <= kLargestSentAtOnce && std::this_thread::get_id() != loop_thread_) {
+    if (!flushing_ && message.size() <= kLargestSentAtOnce && ShouldWriteItself()) {
       const size_t written = attached_.WriteAtOnce(header, message);
       queued_bytes_ -= written;
       sent_bytes_.Add(written);
@@ -106,6 +106,10 @@ class Outbox final : public Link, public std::enable_shared_from_this<Outbox> {
     uint32_t number = 0;
     std::string message;
   };
+
+  // Waking the loop would cost this thread more than a write. But the loop's own messages wait, so that they share one,
+  // and a thread of low priority could lose its core in the write, with the lock held.
+  bool ShouldWriteItself() const { return std::this_thread::get_id() != loop_thread_ && !RunsBehindQueries(); }
 
   void CloseLocked() {
     closed_ = true;

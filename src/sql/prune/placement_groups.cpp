@@ -25,7 +25,7 @@ constexpr uint64_t kMostRowsOfWholeSummary = 8'000'000;
 // Further characters say nothing more about a group.
 constexpr size_t kTellingCharacters = 8;
 // Keys that really are spread so thinly get narrower groups at the ends, which share more row groups.
-constexpr double kLeastSparseness = 6;
+constexpr double kLeastSparseness = 8;
 
 // Tells where a value lies between a column's least and greatest, as if the values were evenly spread.
 class Scale {
@@ -34,14 +34,17 @@ class Scale {
     if (is_text) FindAlphabet(all.min(), all.max());
     low_ = NumberOf(all.min());
     width_ = NumberOf(all.max()) - low_;
-    if (!is_text) dense_width_ = static_cast<double>(RoundedUp(all.distinct_count()));
+    const uint64_t keys = is_text ? 0 : all.distinct_count();
+    // The count is an estimate, and any change of this width moves most keys to another group.
+    if (keys != 0 && width_ >= kLeastSparseness * static_cast<double>(keys))
+      dense_width_ = static_cast<double>(std::bit_ceil(keys + keys / 8));
   }
 
   // One far key, such as a web shop's 99999, would put all others into one group. So where the range is far wider than
   // the keys are many, the stretch at either end that could hold them all is a scale of its own.
   KeyRange RangeOf(std::string_view lower, std::string_view upper) const {
     const KeyRange range{PlaceOf(lower), PlaceOf(upper)};
-    if (dense_width_ == 0 || width_ < kLeastSparseness * dense_width_) return range;
+    if (dense_width_ == 0) return range;
     const double part = dense_width_ / width_;
     if (range.last <= part) return {range.first / part, range.last / part};
     if (range.first >= 1 - part) return {1 - (1 - range.first) / part, 1 - (1 - range.last) / part};
@@ -49,12 +52,6 @@ class Scale {
   }
 
  private:
-  // The count is an estimate, and each change of it moves groups.
-  static uint64_t RoundedUp(uint64_t keys) {
-    const uint64_t step = std::max<uint64_t>(std::bit_floor(keys) / 8, 1);
-    return keys == 0 ? 0 : (keys / step + 2) * step;
-  }
-
   double PlaceOf(std::string_view key) const {
     if (is_text_ && !key.starts_with(prefix_)) return key < prefix_ ? 0 : 1;
     return width_ > 0 ? std::clamp((NumberOf(key) - low_) / width_, 0.0, 1.0) : 0;
@@ -94,7 +91,7 @@ class Scale {
   int last_letter_ = 0;
   double low_ = 0;
   double width_ = 0;
-  double dense_width_ = 0;  // It is 0 if that is not known.
+  double dense_width_ = 0;  // It is 0 unless the keys are known to be that sparse.
 };
 
 // The order keys between which a condition keeps a column. A null one is no bound.
