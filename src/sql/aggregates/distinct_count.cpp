@@ -339,7 +339,9 @@ bool HashSetsFit(duckdb::ClientContext& context, const LogicalType& type, duckdb
   uint64_t rows = input.estimated_cardinality;
   ForEachOperator(input, [&](duckdb::LogicalOperator& op) {
     const TableScanData* data = AsTableScan(op);
-    rows = std::max<uint64_t>(rows, data != nullptr ? RowsInFiles(*data) : op.estimated_cardinality);
+    // A scan's own estimate includes the members of its stored sets.
+    rows = std::max<uint64_t>(
+        rows, data != nullptr ? std::max(RowsInFiles(*data), data->scan.estimated_rows()) : op.estimated_cardinality);
   });
   return input.estimated_cardinality <= kMaxHashedRows &&
          rows <= duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / row_bytes;

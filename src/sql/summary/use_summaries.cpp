@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "catalog/derived/state_name.h"
 #include "catalog/find_column.h"
+#include "embedded/order_key.h"
 #include "sql/derived/derived_use.h"
 #include "sql/logical/plan_tree.h"
 #include "sql/logical/statement_state.h"
@@ -113,17 +114,31 @@ class Chooser {
       }
       Offer& offer = offers.emplace_back(set, state, CellFilesOf(*state, data_.conditions.value()));
       for (const DataFile* file : offer.cell_files) offer.cells += file->row_count();
-      if (ReadsSetsOf(SummaryOf(*set))) offer.members = EstimateMembers(*state);
+      offer.members = EstimateMembers(SummaryOf(*set), *state);
     }
     std::ranges::stable_sort(offers, {}, &Offer::cost);
     return offers;
   }
 
   // Only the sets of cells that pass are united, and those are taken to have the scan's share of the table.
-  uint64_t EstimateMembers(const DerivedPart& state) const {
+  uint64_t EstimateMembers(const pb::Summary& held, const DerivedPart& state) const {
+    auto read = held.measures() | std::views::filter([&](const Measure& measure) {
+                  return measure.kind() == Measure::DISTINCT_SET && Reads(measure);
+                });
+    if (read.empty()) return 0;
+    // A byte may hold hundreds of members, each of which then takes a place in a hash set.
+    if (!std::ranges::all_of(read, std::bind_front(&Chooser::FitsBitmap, this))) return rows_;
     double bytes = 0;
     for (const catalog::pb::NewFile& file : state.stored.files()) bytes += static_cast<double>(file.file().bytes());
     return static_cast<uint64_t>(bytes * static_cast<double>(rows_) / static_cast<double>(table_->row_count() + 1));
+  }
+
+  bool FitsBitmap(const Measure& set) const {
+    const catalog::pb::ColumnStats stats = table_->Summarize(set.column_ids(0));
+    if (!stats.has_min() || !stats.has_max()) return false;
+    const auto least = embedded::FromOrderKey(stats.min(), duckdb::LogicalType::BIGINT);
+    const auto greatest = embedded::FromOrderKey(stats.max(), duckdb::LogicalType::BIGINT);
+    return least && greatest && __int128{greatest->GetValue<int64_t>()} - least->GetValue<int64_t>() < UINT32_MAX;
   }
 
   bool Reads(const Measure& measure) const {
@@ -135,12 +150,6 @@ class Chooser {
     return std::ranges::all_of(needs_.summary().measures(), [&](const Measure& measure) {
       if (measure.kind() != Measure::DISTINCT_COUNT) return true;
       return CountsBySets(held, measure) ? Reads(AsSet(measure)) : !HasMeasure(held, measure) || Reads(measure);
-    });
-  }
-
-  bool ReadsSetsOf(const pb::Summary& held) const {
-    return std::ranges::any_of(held.measures(), [&](const Measure& measure) {
-      return measure.kind() == Measure::DISTINCT_SET && Reads(measure);
     });
   }
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.integration.derived import test_random_derived as histories
 from tests.support.metrics import count
-from tests.support.summaries import checked
+from tests.support.summaries import checked, explain
 
 CLUSTER_OPTIONS = {"workers": 3, "dialect": "duckdb"}
 # Shops are few, buyers scattered, orders rising, and cards have no bounds that a bitmap could hold.
@@ -88,6 +88,17 @@ def test_sets_change_no_answer_in_a_random_history(cluster, monkeypatch, has_pol
         histories.test_derived_files_cross_no_policy if has_policies else histories.test_derived_files_change_no_answer
     )
     run(cluster, seed=2 * histories.SEEDS[0])
+
+
+def test_dense_sets_without_bounds_are_not_taken_for_few_values(make_cluster):
+    cluster = make_cluster(workers=2, dialect="duckdb", coordinator_memory="400MB")
+    with cluster.connect() as db:
+        db.execute("""CREATE TABLE orders AS SELECT (n >> 20)::int AS day, if(n = 0, 1::bigint << 40, n) AS id
+            FROM range(6000000) r(n); CREATE SUMMARY ids AS SELECT distinct_set(id) FROM orders GROUP BY day""")
+        db.execute("OPTIMIZE orders")
+        query = "SELECT count(DISTINCT id) FROM orders WHERE day >= 0"
+        assert checked(db, query) == {"ids"}
+        assert "shuffled" in explain(db, query)
 
 
 def test_bytes_that_are_no_set_are_refused(db):
