@@ -36,12 +36,12 @@ struct Integers {
 struct Strings {
   static std::string_view At(const char* value) { return {value + sizeof(uint32_t), Load<uint32_t>(value)}; }
   static size_t BytesOf(std::string_view rest) {
-    return sizeof(uint32_t) + (rest.size() < sizeof(uint32_t) ? 0 : At(rest.data()).size());
+    return sizeof(uint32_t) + (rest.size() < sizeof(uint32_t) ? 0 : Load<uint32_t>(&rest.front()));
   }
   static uint64_t HashOf(const char* value) {
     const std::string_view bytes = At(value);
     if (bytes.size() != kBytesOfUuid) return HashBytes(bytes);
-    return MixBits(Load<uint64_t>(bytes.data()) + MixBits(Load<uint64_t>(&bytes[sizeof(uint64_t)])));
+    return MixBits(Load<uint64_t>(&bytes.front()) + MixBits(Load<uint64_t>(&bytes[sizeof(uint64_t)])));
   }
   static bool AreEqual(const char* one, const char* other) {
     const bool are_uuids = At(one).size() == kBytesOfUuid && At(other).size() == kBytesOfUuid;
