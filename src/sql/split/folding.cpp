@@ -14,7 +14,9 @@ namespace {
 using duckdb::BoundAggregateExpression;
 
 bool IgnoresRepeats(const BoundAggregateExpression& call) {
-  return !call.order_bys && (call.IsDistinct() || call.function.name == "min" || call.function.name == "max");
+  // max(x, n) lists the n greatest values with their repeats.
+  const bool is_extreme = (call.function.name == "min" || call.function.name == "max") && call.children.size() == 1;
+  return !call.order_bys && (call.IsDistinct() || is_extreme);
 }
 
 bool CountsRows(const BoundAggregateExpression& call) { return call.function.name == "count_star" && !call.filter; }

@@ -175,7 +175,7 @@ TEST_F(FusedTest, RunsOfRowsAreFoldedBeforeTheirShuffle) {
   for (const char* key : {"buyer", "buyer, card"}) {
     for (const char* calls : {"count(DISTINCT basket), sum(units)", "count(*), max(receipt), sum(units * 2), min(card)",
                               "sum(narrow)", "sum(tight), sum(buyer)", "sum(vast)", "sum(DISTINCT units), sum(units)",
-                              "count(DISTINCT card), count(units), sum(units)"}) {
+                              "count(DISTINCT card), count(units), sum(units)", "max(basket, 3), min(receipt, 2)"}) {
       const std::string text = fmt::format("SELECT {0}, {1} FROM baskets GROUP BY {0}", key, calls);
       ++schedule_seed_;
       EXPECT_TRUE(Agree(Run(text, schedule_seed_ % 3 != 0), Plain(text))) << text;
