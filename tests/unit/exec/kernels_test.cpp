@@ -181,6 +181,11 @@ TEST_F(FusedTest, RunsOfRowsAreFoldedBeforeTheirShuffle) {
       EXPECT_TRUE(Agree(Run(text, schedule_seed_ % 3 != 0), Plain(text))) << text;
     }
   }
+  for (const char* rows : {"baskets", "baskets WHERE i % 2 = 7"}) {
+    const std::string text = fmt::format(
+        "SELECT buyer, card, count(*), sum(units), sum(DISTINCT basket) FROM {} GROUP BY ROLLUP (1, 2)", rows);
+    EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+  }
   const auto explain = std::get<sql::Explain>(
       sql::Parse("EXPLAIN ANALYZE SELECT buyer, count(*), sum(DISTINCT basket) FROM baskets GROUP BY 1").at(0).body);
   const std::string plan = fmt::to_string(fmt::join(engine_->Explain(explain, {}, NewContext(true)), "\n"));
