@@ -22,10 +22,10 @@ One idle worker warmed 17 columns of 11 million sorted `retail` lines, which too
 | Core-seconds for each GB from the store | User | System | In all |
 |---|---|---|---|
 | Through DuckDB's reader, five runs | 7.9 to 8.8 | 3.7 to 7.2 | 12.0 to 16.1 |
-| Straight from the pages, five runs | 5.3 to 6.7 | 3.4 to 6.8 | 9.1 to 13.1 |
+| Straight from the pages, five runs | 5.2 to 6.7 | 3.4 to 6.8 | 9.1 to 13.1 |
 
 Two further runs of the new code under a profiler took 14.2 and 17.7. The user's part includes the process's start, HTTP and packing.
-**So the aim of "several times cheaper" was missed: the gain is a fifth to a quarter.** I had taken decoding for two thirds of the cost, as
+**So the aim of "several times cheaper" was missed: the gain is about a fifth.** I had taken decoding for two thirds of the cost, as
 the earlier profile said. In mine, 35 to 40% was the kernel clearing fresh pages for the memory tier, which here costs up to 2 s a GB. Forms
 take twice their Parquet, and any design pays for that.
 
@@ -58,10 +58,10 @@ The rate limit and the wait for lulls went at the same time, and were not measur
 | The store beside busy peers | Removed | It had never shown a gain |
 | Where an entry's key survives a restart | In the notes, which name each key's row groups | The disk's format stays, and a lost disk is covered too |
 | A standby's heat | None. Its owner's uses are kept beside the cache | As a hot entry, its eviction made the disk seem too small, and a replacement was not told of it |
-| How long a queue is excused | While a worker says that it fills its cache, within a bound | Conversion and reading a disk are work, not waits, so scans did not count as cold |
+| How long a queue is excused | While a worker says that it fills its cache, for at most a minute | Conversion and reading a disk are work, not waits, so scans did not count as cold |
 
 **Replaced files** were not in the plan. Uses halve every 10 or 30 minutes, while compaction and summaries replace hot files every few
-seconds. In 90 s of `marketplace`, eight workers retired 271 files. Guessing from the pause since a file's last read would have
+seconds. In 90 s of `marketplace`, a worker let a retired file go 271 times. Guessing from the pause since a file's last read would have
 mistaken a store's rare tile for a dead file, so workers ask a coordinator. The gain was not measured, since it grows with hours of running.
 
 **Footers** had a fixed 96 MB, which is about 11,000 row groups of 40 columns. A group's worker reads a little of nearly every file, so by
@@ -70,7 +70,7 @@ that count they would have thrashed from a billion or two rows on. This was reas
 ## Events
 
 `python -m bench record --size dev --rate 60 --hold 100 --events ...` ran `retail` at 30 million lines beside writes, on eight workers and three
-cores. These are single runs with one seed. The later program has a morning's other gains too: its closed loop gave 160 a second, against 118.
+cores. These are single runs with one seed. The later program has other changes of the same day too: its closed loop gave 160 a second, against 118.
 Nothing was refused in either, and the checked answers were right.
 
 | Event | Took before, s | After | Tiles' worst p99 in 10 s before, s | After |

@@ -11,6 +11,9 @@ namespace varve::worker {
 namespace {
 
 constexpr Duration kChoresPeriod = 1s;
+// An entry may have been on its way from a peer or the store when its file was deleted, and erased rows must not stay.
+// So each deleted file is dropped once more, after one to two of these periods.
+constexpr int kChoresPerSecondLook = 10;
 constexpr int kChoresPerFitting = 5;
 constexpr int kChoresPerCooling = 10min / kChoresPeriod;
 // Past this, as while the disk hangs, deleted files are left to the CacheAudit.
@@ -36,15 +39,22 @@ std::string CacheKeeper::OnDeletedFiles(const std::string& request) {
 }
 
 void CacheKeeper::Run(const std::stop_token& stop) {
+  using Files = absl::flat_hash_set<catalog::FileId>;
+  const auto drop = [this](const Files& files) {
+    if (files.empty()) return;
+    cache_.EraseIf([&](std::string_view name) { return files.contains(cache::FileOfEntry(name).value_or(0)); });
+  };
+  Files of_this_period;
+  Files of_last_period;
   std::condition_variable_any never;
   for (uint64_t round = 1; !stop.stop_requested(); ++round) {
     std::unique_lock lock(mutex_);
     never.wait_for(lock, stop, kChoresPeriod, [] { return false; });
-    const absl::flat_hash_set<catalog::FileId> deleted = std::exchange(deleted_, {});
+    const Files deleted = std::exchange(deleted_, {});
     lock.unlock();
-    if (!deleted.empty()) {
-      cache_.EraseIf([&](std::string_view name) { return deleted.contains(cache::FileOfEntry(name).value_or(0)); });
-    }
+    drop(deleted);
+    of_this_period.insert(deleted.begin(), deleted.end());
+    if (round % kChoresPerSecondLook == 0) drop(std::exchange(of_last_period, std::exchange(of_this_period, {})));
     cache_.DropSecondCopies(Now());
     if (round % kChoresPerFitting == 1) cache_.FitPageCache(memory::PageCacheRoom(worker_memory_bytes_));
     if (round % kChoresPerCooling == 0) cache_.Cool();

@@ -1,5 +1,6 @@
 #include "worker/warmer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/cancel_scope.h"
@@ -84,13 +85,15 @@ void Warmer::FollowNotes(const PartFilter& wanted, const std::stop_token& stop) 
     if (Owns(scan::KeyOf(part))) heat_.Inherit(part);
   }
   bool has_told = false;
+  const absl::Cleanup take_back = [&] {
+    if (has_told) hooks_.on_ready(/*fills_cache=*/false);
+  };
   const auto in_turn = [&](const HotFile& part) {
     if (!wanted(part)) return false;
     if (Now() - began > kShortFilling && !std::exchange(has_told, true)) hooks_.on_ready(/*fills_cache=*/true);
     return true;
   };
   preparer_.PrepareNoted(noted, in_turn, stop);
-  if (has_told) hooks_.on_ready(/*fills_cache=*/false);
 }
 
 void Warmer::Start(Hooks hooks) {
@@ -113,7 +116,7 @@ void Warmer::Start(Hooks hooks) {
       Join(stopping_.get_token());
     } catch (const std::exception& error) {
       spdlog::warn("cannot warm the cache: {}", error.what());
-      hooks_.on_ready(/*fills_cache=*/false);
+      if (!stopping_.stop_requested()) hooks_.on_ready(/*fills_cache=*/false);
     }
     Attempt("keep the cache warm", [&] { KeepUp(stopping_.get_token()); });
     kept_.set_value();
@@ -165,7 +168,7 @@ void Warmer::KeepUp(const std::stop_token& stop) {
       return has_gone(placement::SeedOf(before->serving.OwnerOf(key)->name())) && Owns(key);
     };
     if (std::ranges::any_of(before->serving.seeds(), has_gone) && known_->wanted > 0)
-      Reach({.pull = {.stop = stop}, .wants_noted = is_orphan});
+      Attempt("fetch what a lost worker had", [&] { Reach({.pull = {.stop = stop}, .wants_noted = is_orphan}); });
     if (Now() < next_note) continue;
     WriteNote();
     pause = std::min(2 * pause, kNotePeriod);

@@ -13,6 +13,8 @@ constexpr const char* kLoadService = "load";
 constexpr const char* kAutoscalerUser = "autoscaler";
 constexpr Duration kReportLifetime = 2s;
 constexpr Duration kLongestWaitForLog = 2s;
+// The hottest data comes first. After this, a real overload must be refused again, however much is left to fetch.
+constexpr Duration kLongestFilling = 1min;
 constexpr size_t kMostStepsInHand = 16;
 
 struct Staff {
@@ -44,7 +46,7 @@ schedule::Phase PhaseOf(const catalog::pb::Warehouse& warehouse, Staff staff, Du
   const bool lacks_workers = warehouse.size() == 0 || staff.workers < warehouse.size();
   if (warehouse.suspend_after_us() > 0 && lacks_workers && staffed_for < schedule::kWaitForAllResumed)
     return schedule::Phase::kResuming;
-  if (staff.fills_caches) return schedule::Phase::kFilling;
+  if (staff.fills_caches && unchanged_for < kLongestFilling) return schedule::Phase::kFilling;
   return unchanged_for < schedule::kLongestColdStart ? schedule::Phase::kNew : schedule::Phase::kSettled;
 }
 
