@@ -23,6 +23,15 @@ constexpr uint64_t kRowsOfSlice = 1 << 23;
 constexpr uint64_t kRowsOfHashedSlice = 1 << 25;
 constexpr uint64_t kMostHashedSlices = 16;
 constexpr uint64_t kRowsOfSample = 1 << 20;
+// Fewer values that differ may be mistakes, which someone will mend. Only a local spread is then looked at again.
+constexpr int64_t kFewestInSample = 3;
+
+// `rows` is the answer to a SpreadsQuery, and `bit` is the place of one of its texts.
+int64_t ValuesThatSpan(const Integers& rows, int64_t bit) {
+  int64_t values = 0;
+  for (const auto row : rows | std::views::chunk(4)) values += ((row[0] >> bit) & 1) * row[1];
+  return values;
+}
 
 double LengthOf(const IntegerSet& set) {
   double length = 0;
@@ -76,8 +85,9 @@ void SpreadSearch::SearchSample(const std::set<std::string>& texts) {
     for (const auto row : *rows | std::views::chunk(4)) {
       if (row[2] != kNoInteger && row[2] <= row[3]) Include(all, {row[2], row[3]});
     }
-    for (const std::string& text : some) {
-      if (2 * LengthOf(found_[text]) > LengthOf(all)) Include(found_[text], {kNoInteger, INT64_MAX});
+    for (const auto& [bit, text] : std::views::enumerate(some)) {
+      if (ValuesThatSpan(*rows, bit) >= kFewestInSample && 2 * LengthOf(found_[text]) > LengthOf(all))
+        Include(found_[text], {kNoInteger, INT64_MAX});
     }
   }
 }
@@ -145,13 +155,11 @@ void SpreadSearch::Note(const Texts& texts, const Integers& rows) {
   const duckdb::LogicalType type = enclosing_ == 0 ? duckdb::LogicalType::BIGINT : target_.TypeOf(enclosing_);
   for (const auto& [bit, text] : std::views::enumerate(texts)) {
     int64_t values = 0;
-    int64_t spanning = 0;
     for (const auto row : rows | std::views::chunk(4)) {
       values += row[1];
-      if (((row[0] >> bit) & 1) == 0) continue;
-      spanning += row[1];
-      Include(found_[text], Enclosing(row[2], std::max(row[2], row[3]), type));
+      if (((row[0] >> bit) & 1) != 0) Include(found_[text], Enclosing(row[2], std::max(row[2], row[3]), type));
     }
+    const int64_t spanning = ValuesThatSpan(rows, bit);
     if (spanning >= kFewestForEverywhere && spanning * kValuesForEachThatSpans >= values)
       Include(found_[text], {kNoInteger, INT64_MAX});
   }
