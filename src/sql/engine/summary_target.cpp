@@ -17,6 +17,9 @@ namespace {
 
 using catalog::pb::StateName;
 
+// Sets and long texts can make few rows large.
+constexpr size_t kMostHeldBytes = 32 << 20;
+
 const StateName::LookedUp* FindName(const StateName& state, const SummaryLookUp& look_up) {
   const auto found = std::ranges::find_if(state.looked_up(), [&](const StateName::LookedUp& name) {
     return name.schema() == look_up.schema() && name.name() == look_up.table();
@@ -88,8 +91,8 @@ Held SummaryTarget::Hold(const Probe& query, std::optional<size_t> most) const {
   duckdb::DataChunk* chunk = cursor->NextChunk();
   auto rows = std::make_shared<FetchedRows>(std::move(names), chunk ? chunk->GetTypes() : types);
   for (; chunk != nullptr; chunk = cursor->NextChunk()) {
-    if (most && rows->size() + chunk->size() > *most) return nullptr;
     rows->Append(*chunk);
+    if (most && (rows->size() > *most || rows->rows().SizeInBytes() > kMostHeldBytes)) return nullptr;
   }
   return rows;
 }

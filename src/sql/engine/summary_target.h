@@ -54,7 +54,7 @@ class SummaryTarget {
   Integers Fetch(const Probe& query) const;
   // The same, but it runs only once for all who share the answers.
   std::shared_ptr<const Integers> Ask(const Probe& query) const;
-  // Returns the rows of any query, or null if they are more than `most`.
+  // Returns the rows of any query, or null if `most` is given and they are more, or take too many bytes.
   Held Hold(const Probe& query, std::optional<size_t> most = std::nullopt) const;
   // The same, but it runs only once for all who share the answers.
   Held Share(const Probe& query, size_t most) const;
