@@ -188,9 +188,9 @@ class RestrictedSnapshot final : public Snapshot {
 
 }  // namespace
 
-std::shared_ptr<Snapshot> WithAllRights(std::shared_ptr<Snapshot> snapshot) {
+std::shared_ptr<Snapshot> WithAllRights(const std::shared_ptr<Snapshot>& snapshot) {
   const auto* restricted = dynamic_cast<const RestrictedSnapshot*>(snapshot.get());
-  return restricted ? restricted->base() : std::move(snapshot);
+  return restricted ? restricted->base() : snapshot;
 }
 
 std::shared_ptr<Snapshot> SeenBy(const Principal& principal, std::shared_ptr<Snapshot> snapshot) {

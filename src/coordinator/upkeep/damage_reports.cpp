@@ -8,8 +8,13 @@
 
 namespace varve::coordinator {
 
+bool IsDamage(const Error& error) {
+  return error.cause() == Cause::kDataFile &&
+         (error.code() == sqlstate::kMissingFile || error.code().starts_with("XX"));
+}
+
 void DamageReports::Note(const Error& error) {
-  const bool is_damage = error.code() == sqlstate::kMissingFile || error.code().starts_with("XX");
+  const bool is_damage = IsDamage(error);
   if (error.cause() != Cause::kDataFile || (!is_damage && error.code() != sqlstate::kIoError)) return;
   const auto note_if_named = [&](catalog::PartId part, const catalog::pb::DataFile& object) {
     if (object.id() != error.object()) return;

@@ -10,6 +10,9 @@
 
 namespace varve::coordinator {
 
+// Whether the error says that a data file, of a table or a derived one, is missing or has other bytes.
+bool IsDamage(const Error& error);
+
 // Gathers the derived files that queries could not read, so that their parts are dropped and built again. Only an
 // object that is missing or has other bytes is damaged: an outage or a refusal says nothing about it. Thread-safe.
 class DamageReports {

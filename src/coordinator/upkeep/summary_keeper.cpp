@@ -261,10 +261,12 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
   } catch (...) {
     const Error error = CurrentError();
     with_.damage.Note(error);
-    // A step reads earlier versions too, whose rows may not suit the summary though the present ones do.
-    if (from != 0 && IsRefusal(error) && error.code() != sqlstate::kWriteConflict)
-      with_.planner.NoteDeadEnd(set.id, table, from);
-    NoteFailure(with_.failures, visit, set, nullptr, round.IsDeclared(set), error);
+    // A step reads old cells and earlier versions too. Those may be lost, or not suit the summary, though the present
+    // rows do. So only the build that follows can fail an OPTIMIZE.
+    const bool is_dead_end =
+        from != 0 && (IsDamage(error) || (IsRefusal(error) && error.code() != sqlstate::kWriteConflict));
+    if (is_dead_end) with_.planner.NoteDeadEnd(set.id, table, from);
+    NoteFailure(with_.failures, visit, set, nullptr, round.IsDeclared(set) && !is_dead_end, error);
     return false;
   }
 }
@@ -306,22 +308,26 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
              !IsUpToDate(start.state, *round.visit.table, LookedUpIn(*round.visit.snapshot));
     });
   }
-  {
+  std::set<std::pair<DefinitionId, catalog::PartId>> replaced;
+  const auto build_what_no_step_gives = [&] {
     const Round round = next_round();
     std::vector<const DerivedSet*> unbuilt = round.Sets();
     std::erase_if(unbuilt, [&](const DerivedSet* set) {
       const catalog::DerivedPart* start = round.StartOf(*set);
-      return start && !reviewed.contains(set->id) && !with_.planner.IsDeadEnd(set->id, table, start->stored.id());
+      const catalog::PartId id = start ? start->stored.id() : 0;
+      const bool is_due = !start || reviewed.erase(set->id) > 0 || with_.planner.IsDeadEnd(set->id, table, id);
+      return !is_due || !replaced.emplace(set->id, id).second;
     });
     if (!unbuilt.empty()) Build(round, unbuilt);
-  }
+  };
+  build_what_no_step_gives();
   // A summary whose state has stayed the same has failed, and is left alone.
   std::set<catalog::PartId> tried;
   const auto needs_folding = [&](const StateMaker::Start& start) {
     return !FilesToFold(start.state.stored, Folding::kAllMasks, false).empty() &&
            tried.insert(start.state.stored.id()).second;
   };
-  for (int pass = 0; pass < kMostPasses && step_if(next_round(), needs_folding);) ++pass;
+  for (int pass = 0; pass < kMostPasses && step_if(next_round(), needs_folding); ++pass) build_what_no_step_gives();
 }
 
 }  // namespace varve::coordinator

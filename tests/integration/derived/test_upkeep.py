@@ -204,3 +204,26 @@ def test_earlier_states_go_once_their_versions_have_expired(cluster):
     earlier = {key for (key,) in keys - listed()}
     assert len(earlier) >= 2
     wait_until(lambda: earlier.isdisjoint(Bucket(cluster, "varve").list("db/data/")), "collection")
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+@pytest.mark.parametrize("write", ["INSERT INTO lost VALUES (1, 5)", "DELETE FROM lost WHERE shop = 7"])
+def test_optimize_builds_a_summary_whose_step_meets_a_lost_file(make_cluster, write, is_missing):
+    """The load is stepped in, and the deleted cell's mask is folded away. Both read the old cells."""
+    cluster, query = make_cluster(workers=1), "SELECT shop, sum(amount) FROM lost GROUP BY 1"
+    shops = 100 if write.startswith("INSERT") else 30_000
+    cluster.sql(f"CREATE TABLE lost AS SELECT n % {shops} AS shop, n AS amount FROM generate_series(1, 200000) g(n)")
+    cluster.sql(f"CREATE SUMMARY of_lost AS {query}")
+    cluster.sql("OPTIMIZE lost")
+    cluster.sql(write)
+    bucket = Bucket(cluster, "varve")
+    spoilt = {key for (key,) in cluster.sql("SELECT unnest(object_keys) FROM sys.derived")}
+    for key in spoilt:
+        content = bucket.request("GET", f"db/{key}")
+        bucket.request("PUT", f"db/{key}", body=flipped(content, len(content) - 1))
+        if is_missing:
+            bucket.delete(f"db/{key}")
+    cluster.empty_caches()
+    cluster.sql("OPTIMIZE lost")
+    assert spoilt.isdisjoint(key for (key,) in cluster.sql("SELECT unnest(object_keys) FROM sys.derived"))
+    assert served_by(cluster, query) == "of_lost"
