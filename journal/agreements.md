@@ -61,6 +61,13 @@ would never repay it. Now a file is proved when the queries that lacked it have 
 renting or buying skis. The first guess at that price, 40 sieved rows for each row proved, was far too low: the measured price is 150 or
 more, and the code uses 120.
 
+## Under faults
+
+The suites in `tests/faults` do not check that they reach this mechanism. In one trial, three clients ran joins and
+distinct counts twice in one snapshot, with and without pruning, beside loads, deletes, compactions and at last rows that disagreed. Workers
+were killed or paused 22 times and the coordinator was killed once. All 1,401 pairs of answers were equal, 254 of them with a carried
+filter, and the only errors were the connections that the coordinator's death closed.
+
 ## What failed
 
 - A compaction replaced proved files by unproved ones, which showed as a test that failed now and then. The proof now follows a compaction,
