@@ -3,7 +3,7 @@
 import pytest
 from psycopg.pq import DiagnosticField
 
-from tests.support.sessions import answer
+from tests.support.sessions import answer, type_name
 
 BYTES = b"C:\\x41b"
 
@@ -25,7 +25,11 @@ def described(db, columns):
     description = db.pgconn.describe_prepared(b"")
     if description.error_message:
         return description.error_field(DiagnosticField.SQLSTATE).decode()
-    return [db.adapters.types[description.param_type(i)].name for i in range(description.nparams)]
+    names = [type_name(db, description.param_type(i)) for i in range(description.nparams)]
+    # The look-up of a domain has taken the place of the unnamed statement.
+    db.pgconn.prepare(b"", f"SELECT {columns} FROM t".encode())
+    db.pgconn.describe_prepared(b"")
+    return names
 
 
 def texts(result):
