@@ -166,12 +166,15 @@ class Chooser {
     for (const Option& copy : best.copies) choice.definitions.push_back(copy.definition);
     std::vector<Option> summaries;
     summaries.reserve(best.summaries.size());
-    for (const SummaryPick& pick : best.summaries)
-      summaries.push_back({pick.definition ? *pick.definition : rules_.Define(pick.traits), 0, CostsOf({{}, {pick}})});
+    for (const SummaryPick& pick : best.summaries) {
+      summaries.push_back({pick.definition ? *pick.definition : rules_.Define(pick.traits), 0, CostsOf({{}, {pick}}),
+                           pick.burden.upkeep});
+    }
     for (Costs now = CostsWith(best.copies); !summaries.empty();) {
-      const auto next = std::ranges::max_element(summaries, {}, [&](const Option& one) { return Gain(one, now); });
+      const auto yield = [&](const Option& one) { return Gain(one, now) / one.upkeep; };
+      const auto next = std::ranges::max_element(summaries, {}, yield);
       choice.definitions.push_back(next->definition);
-      choice.gains[catalog::IdOf(next->definition)] = Gain(*next, now);
+      choice.gains[catalog::IdOf(next->definition)] = yield(*next);
       now = Least(now, next->costs);
       summaries.erase(next);
     }

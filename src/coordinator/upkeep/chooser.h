@@ -13,7 +13,7 @@ namespace varve::coordinator {
 
 // Decides which derived files each table should have, and commits that as the table's claims: those that declarations
 // and materialized views require, and those that its traffic repays. It builds nothing. Thread-safe, except that only
-// one thread may call Choose and EndTransition.
+// one thread may call Choose, EndTransition and ForgetIdleSoundings.
 class Chooser {
  public:
   Chooser(const Services& services, Traffic& traffic, UpkeepPlanner& planner)
@@ -32,6 +32,7 @@ class Chooser {
   // Releases the retiring definitions if their successors are built, have taken too long, or need their room.
   void EndTransition(catalog::TableId table, const Transition& transition, const Cancellation& cancel);
 
+  void ForgetIdleSoundings() { soundings_.ForgetIdle(); }
   // By the table's last choice, if this coordinator has made that.
   std::optional<Balance> BalanceOf(catalog::TableId table, catalog::DefinitionId definition) const;
 

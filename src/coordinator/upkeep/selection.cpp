@@ -23,7 +23,9 @@ double GuessBytes(const catalog::Table& table, const catalog::pb::Column& column
   constexpr double kMostBytes = 16;
   const catalog::pb::ColumnStats stats = table.Summarize(column.id());
   const double bits = std::log2(static_cast<double>(stats.distinct_count() + 2));
-  const auto differing = static_cast<double>(stats.max().end() - std::ranges::mismatch(stats.min(), stats.max()).in2);
+  // An integer's key begins with its length.
+  const auto first = std::ranges::mismatch(stats.min(), stats.max()).in2;
+  const auto differing = static_cast<double>(stats.max().end() - first) - (first == stats.max().begin() ? 1 : 0);
   const double bytes = std::max(bits / 8, bits > kBitsOfLargestDictionary ? std::min(differing, kMostBytes) : 0);
   const double nulls = static_cast<double>(stats.null_count()) / static_cast<double>(table.row_count() + 1);
   return bytes * std::max(0.1, 1 - nulls);

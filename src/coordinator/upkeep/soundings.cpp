@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/fallback.h"
+#include "base/memory/budget.h"
 #include "sql/engine/summary_pieces.h"
 #include "sql/engine/summary_target.h"
 
@@ -11,10 +12,14 @@ namespace {
 
 // With a 27th of a piece, estimates were 0.8 to 1.4 times the truth, and with an 80th up to 2.4 times.
 constexpr double kRowsOfPieceForEachDrawn = 24;
+// A value takes up to 24 bytes while they are drawn, which should be at most a third of the free memory.
+constexpr double kRoomForEachValue = 72;
+constexpr double kFewestDrawnValues = 2e6;
 constexpr double kMostDrawnValues = 12e6;
 constexpr double kMostDrawnRows = 1e6;
 constexpr double kLeastFilling = 0.2;
-constexpr Duration kLongestUse = 24h;
+constexpr Duration kLongestUse = 1h;
+constexpr Duration kLongestIdleness = 10min;
 constexpr size_t kMostSoundedTables = 6;
 // No ClassMap::Entry::found is negative.
 constexpr int64_t kNotFound = -1;
@@ -61,10 +66,12 @@ void Sounding::Draw(const std::map<std::string, sql::SummaryKey>& keys, const Bu
   fresh.rows_of_table_ = tools.table->row_count();
   fresh.drawn_ = Now();
   sql::Integers values;
+  const double most_values =
+      std::clamp(static_cast<double>(memory::SpareBytes()) / kRoomForEachValue, kFewestDrawnValues, kMostDrawnValues);
   const auto draw = [&](const std::string& condition, size_t pieces) {
     const double rows = static_cast<double>(fresh.rows_of_table_ + 1) / static_cast<double>(pieces);
-    const double chance = std::min({1 / kRowsOfPieceForEachDrawn, kMostDrawnRows / rows,
-                                    kMostDrawnValues / static_cast<double>(keys.size()) / rows});
+    const double chance = std::min(
+        {1 / kRowsOfPieceForEachDrawn, kMostDrawnRows / rows, most_values / static_cast<double>(keys.size()) / rows});
     values = Ask(tools, [&](const sql::SummaryTarget& target) {
       return sql::DrawClasses(target, keys | std::views::values | std::ranges::to<std::vector>(), condition, chance);
     });
@@ -99,6 +106,10 @@ std::optional<RowSample::Key> Sounding::LookUp(const sql::SummaryKey& key, const
     codes.push_back(entry != classes->entries.end() && entry->member == member ? entry->found : kNotFound);
   }
   return sample_.AddCoarser(members, codes);
+}
+
+void Soundings::ForgetIdle() {
+  std::erase_if(tables_, [](const auto& entry) { return Now() > entry.second.first + kLongestIdleness; });
 }
 
 Sounding& Soundings::Of(catalog::TableId table) {

@@ -36,6 +36,8 @@ class Sounding {
 class Soundings {
  public:
   Sounding& Of(catalog::TableId table);
+  // Each takes tens of megabytes, and has codes of rows that may have been erased since.
+  void ForgetIdle();
 
  private:
   std::map<catalog::TableId, std::pair<Instant, Sounding>> tables_;

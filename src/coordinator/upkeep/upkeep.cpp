@@ -121,6 +121,7 @@ void Upkeep::Choose(const std::stop_token& stop) {
     });
     if (Now() >= next_ending) {
       next_ending = Now() + kSearchPeriod;
+      chooser_.ForgetIdleSoundings();
       for (const auto& [id, transition] : planner_.OpenTransitions())
         Attempt([&] { chooser_.EndTransition(id, transition, cancel); });
     }

@@ -22,7 +22,7 @@ struct Transition {
   // These are no longer chosen. They serve until their successors are built, or until `retire_by`.
   std::set<catalog::DefinitionId> retiring;
   Instant retire_by;
-  // Each summary spares the sampled queries about so many rows.
+  // What each summary spares for the work of building it. They are built in this order.
   std::map<catalog::DefinitionId, double> gains;
 };
 

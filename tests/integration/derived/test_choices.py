@@ -89,6 +89,15 @@ def test_queries_of_the_last_days_get_a_copy_of_only_those(cluster):
     with cluster.connect(options="-c derived_files=off") as db:
         assert cluster.sql(wide) == db.execute(wide).fetchall()
 
+    # A clone's old rows keep no part either.
+    cluster.sql("CREATE TABLE later CLONE late")
+    for table in ("late", "later"):
+        cluster.sql(f"INSERT INTO {table} SELECT * REPLACE (day + 140 AS day) FROM ({ROWS}) WHERE i < 3000000")
+    cluster.sql("OPTIMIZE later")
+    cluster.sql("OPTIMIZE late")
+    assert cluster.sql(state)[0][0] <= 3_000_000
+    assert is_served(cluster, "late", query.replace("03-01", "06-13").format(0, 7))
+
 
 def test_a_summary_serves_until_a_wider_one_is_built_and_takes_no_passing_measures(cluster):
     cluster.sql(f"CREATE TABLE grown WITH (auto_compact = false) AS {ROWS}")
