@@ -167,6 +167,31 @@ def test_samples_outlast_coordinators_and_their_disks_but_not_their_table(make_c
     )
 
 
+def test_a_restart_repeats_no_choice_that_left_nothing_to_build(make_cluster):
+    cluster = make_cluster(workers=1)
+    cluster.sql(f"CREATE TABLE calm WITH (auto_compact = false) AS {ROWS}")
+    [coordinator] = cluster.nodes("coordinator")
+    query = "SELECT shop, sum(amount) FROM calm GROUP BY shop"
+
+    def ask_until_pooled(times):
+        for _ in range(times):
+            before = Bucket(cluster, "varve").contents(pooled(cluster)[0])
+
+            def has_changed(before=before):
+                return cluster.sql(query) and Bucket(cluster, "varve").contents(pooled(cluster)[0]) != before
+
+            wait_until(has_changed, "pooled samples")
+
+    with traffic(cluster, lambda rng: query):
+        wait_until(lambda: "would spare 0%" in coordinator.log(), "a choice at rest")
+    ask_until_pooled(2)
+    choices = coordinator.log().count("samples of calm in")
+    cluster.stop_node(coordinator.name)
+    cluster.start_node(coordinator.name)
+    ask_until_pooled(4)
+    assert coordinator.log().count("samples of calm in") == choices
+
+
 def test_coordinators_with_unlike_traffic_agree_on_one_order(make_cluster):
     cluster = make_cluster(workers=1, coordinators=2)
     cluster.sql(f"CREATE TABLE shared AS {ROWS}")
