@@ -43,6 +43,6 @@ def answer(connection, query):
 
 def type_name(connection, oid):
     """Like a driver, it looks up a type that is not built in, and takes a domain for its base type."""
-    if oid not in [known.oid for known in connection.adapters.types]:
+    if connection.adapters.types.get(oid) is None:
         [(oid,)] = connection.execute(f"SELECT typbasetype FROM pg_type WHERE oid = {oid} AND typtype = 'd'")
     return connection.adapters.types[oid].name
