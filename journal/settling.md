@@ -108,3 +108,12 @@ The first was still building at its end, and the second had built everything by 
   sort key. Routing the first shuffle by ranges would spare about a third. Building each piece on one worker might spare three quarters.
 - **Builds in ranges, newest first.** A summary still serves only once it is whole.
 - In one run of `marketplace`, a chosen copy was not begun for a minute. A starved merge was the likely cause, and it did not recur, but that was not proved.
+
+## Open: small workers
+
+In one run of `retail` with workers of 625 MB, four builds or steps of summaries failed for lack of memory, and two of those summaries did not serve
+two minutes later. A second run with the same memory and pace of writes had no such failure, and all twelve summaries served after 133 s.
+The cause is not known. A suspect is that `MemoryShares` gives writes 384 MB whatever else it has promised, which is too much below about 1.5 GB,
+and that a sort by columns really uses five eighths of it while three summaries are being built.
+
+That second run also shows the next wait. The sort ended 42 s after the load, but the first choice came only 18 s later, and the next weighing took 25 s.
