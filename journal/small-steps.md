@@ -44,11 +44,35 @@ The classes of a look-up come from the maps that the coordinator already had, by
 
 ## Results
 
-On the same database, a correction's charged CPU fell from 6.3 core-seconds to 1.3, and its commit to 2.3 s.
+These are from the same saved database, with 25 summaries and warm caches. The steps ran in the background, so they say nothing of commits.
+The old and the new program ran an hour apart and not alternately, and other parts of the program had changed too.
+`python -m bench.record.write_costs` measures in the same way.
+
+| Write | Core-seconds | Before | Charged | Before |
+|---|--:|--:|--:|--:|
+| A correction, three times | 2.5, 3.6, 6.3 | 13 to 19 | 1.0, 1.4, 2.3 | 4.3 to 6.8 |
+| A moved product, three times | 8.7, 9.4, 10.7 | 30 | 5.7, 5.8, 6.3 | 19 |
+| The best-seller, with 3% of all rows, by large steps | 17 | Not measured | 12 | |
+
+The totals include about 0.12 cores of a quiet cluster, for 4 to 12 s. The first move and the first correction met cold caches, and came
+with over 100 core-seconds each of warming and of unfinished builds. In an earlier run, two corrections that waited for 23 summaries
+committed in 2.3 and 2.4 s.
+
+**So the goals of 1 core-second for a correction and 5 for a move are missed with this many summaries,** already at half the size. The
+choice now takes about ten. With seven, on 30 million lines, a correction took 1.8 to 2.6 in all, and a move 1.4.
 
 Under traffic on 30 million lines, upkeep then took 0.10 of a query's 6.1 ms on `retail`, with writes at a third of their pace on three
 cores. On `marketplace` at the full pace, the steps' queries took 1.6 core-seconds in 78 s. Loads every 1.5 s added about one file to each
 query. What that costs was lost in the machine's noise of 15%, and a profile showed no function that grew by more than 0.6%.
+
+## Checks
+
+`tests.faults.summary_histories` ran twice, with two writers, a loader and four readers on two coordinators. It compared 125,073 answers with
+those from rows, three in ten rounds at a past version, through 572 writes and 47 kills and pauses. All were equal, and a summary served 90%
+of those that were explained. Its table has 180,000 rows, so it seldom takes a large step.
+
+Eight mistakes were planted, one at a time: each of the five doubts left out, sets without their values' other rows, counts without the
+changed rows, and no search for spreads. `test_small_steps.py` failed on each.
 
 ## What went wrong
 
@@ -65,6 +89,8 @@ query. What that costs was lost in the machine's noise of 15%, and a profile sho
    compaction could not be staged on the newest version. Both committed without their states. Both now bring them.
 6. Sending a load's 9,000 baskets to the workers inside a plan cost the coordinator 150 ms. Values that fill their range are now sent as
    that range.
+7. Four fault runs of nine failed, because `OPTIMIZE` reported the error of a step that had met a spoilt file of cells. A lost derived file may
+   cost only time, so the summary is now built from rows.
 
 ## Two leads
 
