@@ -75,8 +75,24 @@ Summaries cannot solve `marketplace`. A day, a warehouse and the four filters le
 and one whole copy fills the budget. But most windows are recent, and a copy already serves file by file. So a copy may now have only the latest half, quarter or eighth.
 Each sample notes how much of its scan lies there.
 
-On 100 million lines, Varve then chose the latest quarter by brand, and the latest eighth by country, vertical and warehouse. They took 43% of the table
+In one run on 100 million lines, Varve then chose the latest quarter by brand, and the latest eighth by country, vertical and warehouse. They took 43% of the table
 together, as the one copy had, and were built within 80 s on three busy cores.
+
+## The result
+
+**The warm queries gain little. The gain is in size, in building and in rest.** One program replayed the same 1,500 queries of `marketplace` on both layouts,
+one at a time and with reuse off. There were 100 million lines, eight workers on three cores, and hardly any writes. Each layout was chosen once.
+
+| Layout | Copies | Summaries and indexes | Of the table's size | Served | Workers' ms a query, in two warm passes |
+|---|--:|--:|--:|--:|---|
+| The earlier search's | 1 whole | 18 | 60% | 21% | 7.06, 6.43 |
+| This one's | 2 quarters | 8 | 50% | 35% | 5.94, 6.25 |
+
+The new layout was chosen 59 s after the start, and built within three more minutes beside four clients. In that time one summary was added, and nothing was dropped.
+Twelve answers were computed anew, and agreed. The two passes differ about as much as the layouts do, so the 10% is not sure.
+
+Of the 6.25 ms, 2.7 are tiles of a vertical, a country or the company that read rows, led by top listings. One buyer's orders take 0.7 although an index serves them,
+since the extremes of a buyer's sellers are far apart. The budget is full, so these need smaller copies or cheaper scans, and not a better search alone.
 
 ## What failed, and wrong guesses
 
@@ -96,4 +112,5 @@ together, as the one copy had, and were built within 80 s on three busy cores.
 - Filters are taken to pass an even share, though users of large suppliers are the busiest.
 - Each summary is sorted by the table's order and then by its columns, whatever its filters are.
 - No layout was declared by hand to measure the search against, and nothing here ran on more than 100 million lines.
+- A copy's size is a guess until it is built, and only the next choice corrects an excess.
 - With a full pool, each choice still changed one or two summaries of `retail`.
