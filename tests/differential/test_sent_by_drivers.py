@@ -161,6 +161,10 @@ def test_a_parameter_that_repeats_its_description_divides_integers(both, stateme
 def test_a_parameter_that_repeats_its_description_may_still_have_a_fraction(both):
     query = "SELECT (qty / $1)::float8 FROM (SELECT 3 AS qty) t"
     assert answer(both[0], query, ["2.5"], described_types(both[0], query)) == [b"1.2"]
+    both[0].execute("CREATE TEMP TABLE halved AS SELECT 3 AS qty")
+    update = "UPDATE halved SET qty = qty / coalesce($1, 2)"
+    answer(both[0], update, ["0.5"], described_types(both[0], update))
+    assert answer(both[0], "SELECT qty FROM halved", []) == [b"6"]
 
 
 @pytest.mark.parametrize("value", [None, "2"])

@@ -3,7 +3,7 @@
 import pytest
 from psycopg.pq import DiagnosticField
 
-from tests.support.sessions import answer, type_name
+from tests.support.sessions import answer, parameter_type
 
 BYTES = b"C:\\x41b"
 
@@ -25,7 +25,7 @@ def described(db, columns):
     description = db.pgconn.describe_prepared(b"")
     if description.error_message:
         return description.error_field(DiagnosticField.SQLSTATE).decode()
-    names = [type_name(db, description.param_type(i)) for i in range(description.nparams)]
+    names = [parameter_type(db, description.param_type(i), columns) for i in range(description.nparams)]
     # The look-up of a domain has taken the place of the unnamed statement.
     db.pgconn.prepare(b"", f"SELECT {columns} FROM t".encode())
     db.pgconn.describe_prepared(b"")

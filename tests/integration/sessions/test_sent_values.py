@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from psycopg.types.json import Json
 
-from tests.support.sessions import answer, commit, sqlstate, type_name
+from tests.support.sessions import answer, commit, parameter_type, sqlstate
 
 LONG_FRACTION = Decimal("0." + "1" * 45)
 
@@ -168,7 +168,8 @@ def test_described_types(db, query, parameter, result):
     db.execute("CREATE TABLE IF NOT EXISTS described (id BIGINT, name TEXT, sold_at TIMESTAMP, amount DECIMAL(9, 2))")
     db.pgconn.prepare(b"", query.encode())
     description = db.pgconn.describe_prepared(b"")
-    assert (type_name(db, description.param_type(0)), type_name(db, description.ftype(0))) == (parameter, result)
+    assert parameter_type(db, description.param_type(0), query) == parameter
+    assert db.adapters.types[description.ftype(0)].name == result
 
 
 def test_a_parameter_names_a_version_as_a_constant_does(db):
