@@ -8,6 +8,7 @@ file for each bug, under the number that tests and the known issues use.
 
 - [One design for the files: groups, states and steps](files-and-states.md)
 - [The benchmark of record, and release 0.4.0 on it](benchmark-of-record.md)
+- [Runs at full size on the way to 0.5.0](full-size-runs.md)
 
 ## Figures and workloads
 

@@ -1,0 +1,68 @@
+# Runs at full size on the way to 0.5.0
+
+Most changes of this release were timed at 6 to 100 million lines on a crowded machine. These runs are on a quiet one, and they are the judge.
+All use [the benchmark of record](benchmark-of-record.md), with two portals side by side on 32 cores. Every checked answer was right.
+
+## Thirty million lines misled
+
+With states but without placement groups, three alternating runs of 30 s gave these rates.
+
+| | 24e0f495 | 8c4a6c9e |
+|---|---|---|
+| `retail` | 970, 933, 916 | 1,108, 1,109, 1,253 |
+| `marketplace` | 902, 890, 846 | 1,103, 1,157, 1,305 |
+
+That looked like a gain of a fifth to a third. At 200 million lines, the same states and the groups gained next to nothing, as the next table shows.
+
+## Two hundred million lines
+
+Each commit settled its own database once, and **the commits were not run alternately.** A run starts with empty caches, and measures its
+seconds 60 to 90. It checks eight answers. The files of `retail` were in memory, and those of `marketplace` on a disk.
+
+| | 24e0f495 | e42b18f6 | b1ab9857 |
+|---|---|---|---|
+| What it adds | | States, groups | The price of the choice, sets, small steps, leading groups, quicker builds, warming |
+| `retail`, answers a second | 535 | 354, 537, 377, 387 | **1,134, 972, 1,032** |
+| With reuse off, in the next 15 s | 451 | 614, 757, 708, 712 | 978, 935, 869 |
+| CPU of workers + coordinator, ms | 18.2 + 3.2 | 18 to 29 + 3.2 to 4.0 | 7.4 to 8.7 + 2.1 to 2.6 |
+| A correction, s | | 6.9 | 3.5 |
+| Each minute of settling | 56 37 51 102 52 39 109 237 195 178 | 58 35 39 28 59 204 485 457 617 604 | 35 36 110 427 720 656 879 1,243 |
+| `marketplace`, answers a second | 234 | 247, 265, 258, 246 | **309, 243, 274** |
+| With reuse off | 131 | 254, 257, 286, 260 | 266, 277, 252 |
+| CPU of workers + coordinator, ms | 42.4 + 7.8 | 38 to 41 + 5.9 to 6.5 | 26 to 34 + 11.8 to 14.5 |
+| A correction, s | | 16.0 | 16.2 |
+| Each minute of settling | 119 42 133 163 214 222 224 225 214 191 | 126 35 60 99 113 90 138 92 128 176 | 71 27 94 143 200 233 261 206 |
+| Derived GB | 0.5 | 7.3 | 2.9 to 3.5 |
+
+Half of the runs of e42b18f6 were of d06598be, which differs in nothing that the portals use. Two more fell to 236 and 269 on `retail`, and to 166 and 188
+on `marketplace`, while the machine's host took about 90 s from its cores. That commit was still warming when it was measured, since its later loop without
+reuse is the faster. So part of the gain of b1ab9857 on `retail` is quicker warming. The runs do not tell the changes' gains apart.
+
+## No rate held
+
+| Portal | Open loops of b1ab9857 |
+|---|---|
+| `retail` | At 826 a second, 628 queries were refused within 102 s, though the cores were idle for 21% of that time. No lower rate was tried |
+| `marketplace` | The tiles' p99 was 1.8 s at 219 and at 178 a second, and 2.4 s at 137 |
+
+## Where the time goes in b1ab9857
+
+**The coordinator of `marketplace` became twice as dear, and that is the next bottleneck.** Queries account for 2.0 ms of its 12 to 15. At 137 a second it still
+used 4.5 cores, so the work does not follow the queries. Corrections take 16 s, which is the whole wait for their steps. One summary has 63 million cells,
+and was finished in the eighth minute. The guess is that steps, which now net their rows on the coordinator, run for that one and never end in time. It was not profiled.
+
+| `retail` | Share of the queries' CPU | Workers' ms | `marketplace` | Share | Workers' ms |
+|---|--:|--:|---|--:|--:|
+| Ad hoc | 23.6% | 212 | Top listings | 18.2% | 24 |
+| Top products | 12.1% | 11 | Headline | 9.3% | 16 |
+| Totals | 10.2% | 3.6 | Ad hoc | 7.5% | 108 |
+| Customers | 8.7% | 22 | One buyer, despite an index | 7.5% | 69 |
+| Totals against last year | 8.0% | 6.7 | Monthly trend | 7.1% | 38 |
+
+Derived files serve 79% of the queries of `retail`, and 35% of those of `marketplace`. The workers' CPU that belongs to no query fell from over half to about
+a quarter on `retail`, and is still over 40% on `marketplace`.
+
+## What failed
+
+A run of a5d5a008 gave nothing, since its coordinators crashed while they settled. That commit had two classes named `HeldRows`, which c832dbf5 mended,
+and the crash has not come back.
