@@ -165,7 +165,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     const std::lock_guard lock(shared_->mutex);
     RequireExists(at);
     const TableHistory* history = readable_tables().Find(id);
-    if (history && at < history->created()) return nullptr;
+    if (history && (at < history->created() || at >= history->dropped())) return nullptr;
     // UNDROP names the table's last change, which may precede the first version of a restored database.
     auto table = history ? Kept(*history, at) : nullptr;
     if (table) return Pinned(std::move(table), at);

@@ -15,7 +15,7 @@ Visit Visit::Of(const Services& services, store::ObjectStore& store, catalog::Ta
                 const Cancellation& cancel) {
   const auto snapshot = services.meta.Pin(kUpkeepName, meta::PinScope::kTablesRead, cancel);
   auto found = snapshot->FindTableById(table, snapshot->version());
-  if (!found) throw Error(sqlstate::kUndefinedTable, "table {} does not exist yet", table);
+  if (!found) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
   return {services, store, snapshot, std::move(found), cancel};
 }
 

@@ -98,6 +98,18 @@ TEST_F(LineageTest, ReplacingManyTablesGoesThroughTheUsersOnce) {
   EXPECT_LT(std::clock() - created, 10 * (created - began));
 }
 
+// Upkeep and OPTIMIZE follow a table by its ID, and must not take its end for a version that has expired.
+TEST_F(LineageTest, AnIdFindsNoTableOutsideItsLife) {
+  const Version created = Commit({Create("t")});
+  const Version dropped = Commit({Drop("t", 1)});
+  const Version later = Commit({Create("t")});
+  const auto snapshot = db.Pin();
+  EXPECT_EQ(snapshot->FindTableById(2, created), nullptr);
+  EXPECT_NE(snapshot->FindTableById(1, created), nullptr);
+  EXPECT_EQ(snapshot->FindTableById(1, dropped), nullptr);
+  EXPECT_EQ(snapshot->FindTableById(1, later), nullptr);
+}
+
 TEST_F(LineageTest, EpochsSurviveACheckpoint) {
   Commit({Create("t")});
   Replace(1);
