@@ -34,6 +34,7 @@ file for each bug, under the number that tests and the known issues use.
 - [From 145 to nearly 300 queries a second on 32 hosts](three-hundred-a-second.md)
 - [Two billion retail lines on separate hosts](two-billion-lines.md)
 - [Two billion retail lines, a second time](two-billion-lines-again.md)
+- [Two billion retail lines on defaults](two-billion-on-defaults.md)
 - [Matching thieves on 512 workers](many-workers.md)
 - [Making the catalog hold 8 million files](large-catalog.md)
 

@@ -1,8 +1,9 @@
 """Varve as the benchmark runs it: all its processes on the given cores, over a slow and faulty store."""
 
+import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,10 +15,11 @@ import psycopg
 from bench.dashboards import sales
 from bench.dashboards.dashboards import Query
 from bench.harness.traffic import Client, Rows
-from tools.local_cluster import Cluster
+from tools.local_cluster import WAIT_TIMEOUT_S, Cluster, Node, StrPath, wait_until
 
 STORE_LATENCY_MS = 27
 STORE_ERROR_RATE = 0.005
+LONGEST_WARMING_S = 300
 
 
 @dataclass(frozen=True)
@@ -40,6 +42,36 @@ class Varve:
             return rows, int(connection.info.parameter_status("varve.version") or "")
 
         return run
+
+
+class RemoteCluster(Cluster):
+    """Only what can be done over SQL connections."""
+
+    def __init__(self, dsns: Sequence[str]) -> None:
+        super().__init__(".")
+        self.dsns = list(dsns)
+
+    def load(self, table: str, *files: StrPath, request_id: str | None = None) -> int:
+        command = [self.binary, "load", "--dsn", self.dsn, table, *files]
+        return int(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.split()[-1])
+
+    def nodes(self, role: str | None = None) -> list[Node]:
+        """None of them is on this host."""
+        return []
+
+    def resize(self, workers: int, warehouse: str = "main") -> None:
+        self.sql(f'ALTER WAREHOUSE "{warehouse}" SET SIZE = {workers}')
+        self.wait_for_workers(workers, warehouse, LONGEST_WARMING_S)
+
+    def wait_for_workers(self, count: int, warehouse: str = "main", timeout_s: float = WAIT_TIMEOUT_S) -> None:
+        query = "SELECT state FROM sys.workers WHERE warehouse = %s"
+        with self.connect() as db:
+
+            def are_ready() -> bool:
+                time.sleep(0.5)  # Asking every worker for its state is not free.
+                return db.execute(query, [warehouse]).fetchall() == [("ready",)] * count
+
+            wait_until(are_ready, f"{count} ready workers", timeout_s)
 
 
 def new_cluster(folder: Path | None, cores: list[int], **options: Any) -> Cluster:  # noqa: ANN401

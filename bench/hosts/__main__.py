@@ -14,12 +14,13 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.harness.varve_cluster import RemoteCluster
 from bench.hosts import wide
 from bench.hosts.data import Data
 from bench.hosts.meters import add_metrics_arguments, meters_of
 from bench.hosts.oracle import Oracle
 from bench.hosts.report import print_result
-from bench.hosts.rig import RemoteCluster, Rig
+from bench.hosts.rig import Rig
 from bench.hosts.shaped import ShapedCluster
 from bench.hosts.users import Mix, Plan
 from tools.namespaces import ISOLATION, why_no_isolation

@@ -12,9 +12,9 @@ from pathlib import Path
 import psycopg
 
 from bench.dashboards.sales import SORT_ORDER
+from bench.harness.varve_cluster import RemoteCluster
 from bench.hosts.data import DAYS, Data
 from bench.hosts.meters import Meters
-from bench.hosts.rig import RemoteCluster
 
 
 def export_days(cluster: RemoteCluster, data: Data, target: str) -> None:

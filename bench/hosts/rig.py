@@ -1,7 +1,6 @@
 """Runs traffic against a cluster that is given by addresses, with a load every 2 s, and checks every answer."""
 
 import os
-import subprocess
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -9,34 +8,17 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from bench.harness.traffic import sleep_until
-from bench.harness.varve_cluster import Varve
+from bench.harness.varve_cluster import RemoteCluster, Varve
 from bench.hosts.data import Data
 from bench.hosts.meters import Meters
 from bench.hosts.oracle import Oracle
 from bench.hosts.report import COUNTERS, Result
 from bench.hosts.users import Plan, Users
-from tools.local_cluster import WAIT_TIMEOUT_S, Cluster, StrPath, wait_until
 
 LOAD_PERIOD_S = 2
 MAX_PROCESSES = 6
 WARMING_CLIENTS = 4
 QUERIES_A_PROCESS = 500
-
-
-class RemoteCluster(Cluster):
-    """Only what can be done over SQL connections."""
-
-    def __init__(self, dsns: Sequence[str]) -> None:
-        super().__init__(".")
-        self.dsns = list(dsns)
-
-    def load(self, table: str, *files: StrPath, request_id: str | None = None) -> int:
-        command = [self.binary, "load", "--dsn", self.dsn, table, *files]
-        return int(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.split()[-1])
-
-    def wait_for_workers(self, count: int, warehouse: str = "main", timeout_s: float = WAIT_TIMEOUT_S) -> None:
-        query = "SELECT state FROM sys.workers WHERE warehouse = %s"
-        wait_until(lambda: self.sql(query, [warehouse]) == [("ready",)] * count, f"{count} ready workers", timeout_s)
 
 
 @dataclass

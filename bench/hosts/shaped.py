@@ -11,9 +11,8 @@ from pathlib import Path
 import psutil
 import psycopg
 
-from bench.harness.varve_cluster import STORE_ERROR_RATE, STORE_LATENCY_MS
+from bench.harness.varve_cluster import STORE_ERROR_RATE, STORE_LATENCY_MS, RemoteCluster
 from bench.hosts.meters import Meters
-from bench.hosts.rig import RemoteCluster
 from tools.local_cluster import default_binary, to_flags, wait_until
 from tools.namespaces import IsolatedHosts, run
 

@@ -4,8 +4,8 @@ import time
 from collections.abc import Sequence
 
 from bench.harness.oracle import WrongAnswer
+from bench.harness.varve_cluster import RemoteCluster
 from bench.hosts.meters import Meters
-from bench.hosts.rig import RemoteCluster
 from bench.scale.tables import Table
 from bench.scale.workers import slowed
 

@@ -53,6 +53,17 @@ def use_of_cores(traffic: Traffic) -> str:
     return ", ".join(f"{share:.0%} {state}" for state, share in traffic.usage.core_states.items())
 
 
+def of_writes(writes: list[Write]) -> str:
+    rows: list[list[object]] = [["Write", "Made", "Refused", "Every, s", "Median, s", "Longest, s"]]
+    for kind in sorted({write.kind for write in writes}):
+        own = [write for write in writes if write.kind == kind]
+        times = [write.acknowledged - write.began for write in own if write.version]
+        period = (own[-1].began - own[0].began) / max(len(own) - 1, 1)
+        seconds = (period, percentile(times, 0.5), percentile(times, 1))
+        rows.append([kind, len(times), len(own) - len(times), *(f"{one:.1f}" for one in seconds)])
+    return costs.markdown(rows)
+
+
 @dataclass(frozen=True)
 class Run:
     """Rates count only answers. The shapes in `unanswered` are sent like any other, but have no part in the latencies
@@ -96,16 +107,6 @@ class Run:
             "Peak memory, GB": f"{max(traffic.usage.peak_memory_bytes for traffic in loops) / 1e9:.1f}",
         }
 
-    def _writes(self) -> str:
-        rows: list[list[object]] = [["Write", "Made", "Refused", "Every, s", "Median, s", "Longest, s"]]
-        for kind in sorted({write.kind for write in self.writes}):
-            own = [write for write in self.writes if write.kind == kind]
-            times = [write.acknowledged - write.began for write in own if write.version]
-            period = (own[-1].began - own[0].began) / max(len(own) - 1, 1)
-            seconds = (period, percentile(times, 0.5), percentile(times, 1))
-            rows.append([kind, len(times), len(own) - len(times), *(f"{one:.1f}" for one in seconds)])
-        return costs.markdown(rows)
-
     def details(self) -> str:
         parts = [f"Refused: {shape}: {error.splitlines()[0][:160]}" for shape, error in sorted(self.unanswered.items())]
         parts += [f"In the closed loop, Varve's cores were {use_of_cores(self.closed)}."]
@@ -116,7 +117,10 @@ class Run:
                 f"Open loops: {'; '.join(map(str, self.trials))}. In the last, the cores were "
                 f"{use_of_cores(last.traffic)}, and a query took {cpu_by_role(last.traffic)} ms of CPU."
             ]
-        parts += [costs.by_speed(self.trials[-1].query_costs if self.trials else self.closed_costs), self._writes()]
+        parts += [
+            costs.by_speed(self.trials[-1].query_costs if self.trials else self.closed_costs),
+            of_writes(self.writes),
+        ]
         return "\n\n".join(parts)
 
 

@@ -14,9 +14,8 @@ from bench.harness.portal import checks, costs
 from bench.harness.portal.traffic import Loop, Reply, Traffic, drive
 from bench.harness.portal.writes import Write, writing
 from bench.harness.sender import allow_many_connections
-from bench.harness.varve_cluster import Varve, new_cluster, watch_usage
+from bench.harness.varve_cluster import RemoteCluster, Varve, new_cluster, watch_usage
 from bench.hosts.meters import add_metrics_arguments, meters_of
-from bench.hosts.rig import RemoteCluster
 from bench.retail import events, local, oracle, peer, remote
 from bench.retail.data import Retailer
 from bench.retail.report import report

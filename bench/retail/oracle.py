@@ -11,17 +11,19 @@ from bench.harness.portal.writes import Write
 from bench.retail.data import WIDE_VIEW, Retailer
 from bench.retail.reach import Reach
 
+AUDITED_VERSION = re.compile(r"sales AS s AT \(VERSION => (\d+)\)")
+
 
 def audit_reading(table: str, sql: str) -> str:
     """DuckDB keeps no versions, so a table stands in for the one that an audit names."""
-    return re.sub(r"sales AS s AT \(VERSION => \d+\)", f"{table} AS s", sql)
+    return AUDITED_VERSION.sub(f"{table} AS s", sql)
 
 
 class Oracle:
     """Reads the source files."""
 
-    def __init__(self, retailer: Retailer) -> None:
-        self._db = duckdb.connect(config={"memory_limit": "12GB"})
+    def __init__(self, retailer: Retailer, memory: str = "12GB") -> None:
+        self._db = duckdb.connect(config={"memory_limit": memory})
         self._db.execute("SET GLOBAL parquet_metadata_cache = true")
         self._retailer = retailer
         for table, [file] in retailer.dimension_files().items():

@@ -5,10 +5,11 @@ import itertools
 import math
 import random
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol
 
-from bench.harness.portal.traffic import Reply
+from bench.harness.portal.traffic import Query, Reply
 from bench.harness.portal.writes import Write
 
 type Rows = list[tuple[Any, ...]]
@@ -60,29 +61,47 @@ def require_fresh(replies: list[Reply], committed: list[Write]) -> None:
             raise WrongAnswerError(f"Version {reply.outcome.version} was read after {known} was acknowledged")
 
 
-def check(oracle: Oracle, writes: list[Write], replies: list[Reply], most: int) -> list[Reply]:
-    """All replies must be fresh, and equal queries must agree between writes. Up to `most` are computed anew, as many
-    of each shape, among those whose rows were kept. Returns those. The oracle must be a new one."""
-    committed = sorted((write for write in writes if write.version), key=lambda write: write.version or 0)
+def in_order_of_commit(writes: list[Write]) -> list[Write]:
+    return sorted((write for write in writes if write.version), key=lambda write: write.version or 0)
+
+
+def choose(writes: list[Write], replies: list[Reply], most: int, kind: Callable[[Query], str | None]) -> list[Reply]:
+    """All replies must be fresh, and equal queries must agree between writes. Of those whose rows were kept, this gives
+    up to `most` to compute anew, with as many of each kind. A query of the kind None is never chosen."""
+    committed = in_order_of_commit(writes)
     versions = [write.version or 0 for write in committed]
     answered = [reply for reply in replies if not reply.outcome.error]
     require_fresh(answered, committed)
 
     distinct: dict[tuple[int, str], Reply] = {}
-    by_shape = defaultdict(list)
+    by_kind = defaultdict(list)
     with_rows = [reply for reply in answered if reply.outcome.rows is not None]
     for reply in random.Random(0).sample(with_rows, len(with_rows)):
         state = bisect.bisect(versions, reply.outcome.version or 0)
         first = distinct.setdefault((state, reply.query.sql), reply)
         if first is not reply and not reply.query.reads_clock:
             require_equal(reply, first.outcome.rows or [])
-        elif oracle.can_afford(reply.query.sql):
-            by_shape[reply.query.shape].append((state, reply))
-    chosen = list(filter(None, itertools.chain(*itertools.zip_longest(*by_shape.values()))))[:most]
+        elif its_kind := kind(reply.query):
+            by_kind[its_kind].append(reply)
+    return list(filter(None, itertools.chain(*itertools.zip_longest(*by_kind.values()))))[:most]
 
+
+def compute_anew(oracle: Oracle, writes: list[Write], replies: list[Reply]) -> None:
+    """The oracle must be a new one."""
+    committed = in_order_of_commit(writes)
+    versions = [write.version or 0 for write in committed]
+    by_state = defaultdict(list)
+    for reply in replies:
+        by_state[bisect.bisect(versions, reply.outcome.version or 0)].append(reply)
     with ThreadPoolExecutor(CHECKS_AT_ONCE) as pool:
-        for state in range(len(committed) + 1):
-            list(pool.map(oracle.check, [reply for its_state, reply in chosen if its_state == state]))
-            if state < len(committed):
-                oracle.apply(committed[state])
-    return [reply for _, reply in chosen]
+        for state in range(max(by_state, default=-1) + 1):
+            if state:
+                oracle.apply(committed[state - 1])
+            list(pool.map(oracle.check, by_state[state]))
+
+
+def check(oracle: Oracle, writes: list[Write], replies: list[Reply], most: int) -> list[Reply]:
+    """Gives the replies that were computed anew, which are as many of each shape."""
+    chosen = choose(writes, replies, most, lambda query: query.shape if oracle.can_afford(query.sql) else None)
+    compute_anew(oracle, writes, chosen)
+    return chosen

@@ -113,3 +113,27 @@ def test_a_wrong_or_stale_answer_is_caught(tmp_path):
     for wrong in ((0, 4, "Kim"), (2, 5, "Manager 1"), (2, 4, "Manager 1")):
         with pytest.raises(checks.WrongAnswerError):
             check(*wrong)
+
+
+def test_shares_on_other_hosts_check_a_given_clusters_answers(tmp_path):
+    def step(name, options, *more):
+        own = [] if name == "share" else ["--dir", tmp_path, "--lines", "2e5"]
+        command = [sys.executable, "-m", "bench", "apart", name, *own, *options.split(), *more]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    with Cluster(workers=2, coordinators=2, port=0, worker_memory="1GB", coordinator_memory="1GB") as cluster:
+        assert step("fill", "--dsns", *cluster.dsns).returncode == 0
+        options = "--clients 4 --senders 2 --warm-up 0 --seconds 4 --write-pace 10 --kept-share 1 --checks 100"
+        for seed in (1, 2):
+            done = step("run", f"{options} --seed {seed} --dsns", *cluster.dsns)
+            assert "| Refused | 0 |" in done.stdout, done.stderr
+
+    archives = [tmp_path / f"{number}.zip" for number in range(2)]
+    for number, archive in enumerate(archives):
+        done = step(
+            "share", f"--questions {(tmp_path / 'questions.json').as_uri()} --number {number} --of 2 --to", archive
+        )
+        assert done.returncode == 0, done.stderr
+    assert "WrongAnswerError" in step("check", "--shares", archives[0].as_uri()).stderr
+    done = step("check", "--shares", *(archive.as_uri() for archive in archives))
+    assert len(re.findall(r"right were \d+ answers", done.stdout)) == 2, done.stderr
