@@ -6,7 +6,7 @@ import sys
 WORKLOADS = {
     "record": ("record", "the benchmark of record: reporting portals on defaults and eight workers, beside writes"),
     "apart": ("record.apart", "its retail portal on a running cluster of other hosts, at billions of lines"),
-    "retail": ("retail", "one of those portals with set-up SQL, resizes, kills, DuckDB as a peer, or other hosts"),
+    "retail": ("retail", "one of those portals with set-up SQL, resizes, kills, or DuckDB as a peer"),
     "dashboards": ("dashboards", "eight shapes on a sorted table, beside DuckDB and ClickHouse"),
     "tiers": ("retail.tiers", "the retail portal with more hot data than memory"),
     "analysts": ("analysts", "heavy queries and exports, also beside dashboards and larger than memory"),

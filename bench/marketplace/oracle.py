@@ -28,9 +28,6 @@ class Oracle:
             CREATE VIEW order_items AS FROM first_items WHERE NOT {is_open} UNION ALL FROM open_items;
             {WIDE_VIEW}""")
 
-    def can_afford(self, sql: str) -> bool:
-        return True
-
     def apply(self, write: Write) -> None:
         if write.rows:
             self._db.read_csv(str(write.rows["order_items"]), header=True, all_varchar=True).insert_into("open_items")

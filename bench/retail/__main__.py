@@ -1,11 +1,10 @@
-"""The retail portal, with what the benchmark of record leaves out: set-up SQL, events, a peer, other hosts."""
+"""The retail portal, with what the benchmark of record leaves out: set-up SQL, events and a peer."""
 
 import argparse
 import math
 import os
 import tempfile
 from collections import Counter
-from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -14,9 +13,8 @@ from bench.harness.portal import checks, costs
 from bench.harness.portal.traffic import Loop, Reply, Traffic, drive
 from bench.harness.portal.writes import Write, writing
 from bench.harness.sender import allow_many_connections
-from bench.harness.varve_cluster import RemoteCluster, Varve, new_cluster, watch_usage
-from bench.hosts.meters import add_metrics_arguments, meters_of
-from bench.retail import events, local, oracle, peer, remote
+from bench.harness.varve_cluster import Varve, new_cluster, watch_usage
+from bench.retail import events, local, oracle, peer
 from bench.retail.data import Retailer
 from bench.retail.report import report
 from bench.retail.users import SCOPE_SHARES, Portal
@@ -29,8 +27,6 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--dir", type=Path, required=True, help="keeps the source files and the cluster, for later runs")
     add("--cluster", default="cluster", help="its folder in there; give each build of Varve its own")
-    add("--dsns", nargs="+", metavar="DSN", help="of a running cluster's coordinators; its workers make the rows")
-    add_metrics_arguments(parser)
     add("--lines", type=lambda text: int(float(text)), default=200_000_000)
     add("--data-seed", type=int, default=1)
     add("--seed", type=int, default=1, help="of the users, their queries and the writes")
@@ -53,7 +49,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--kill", type=events.kill, nargs="+", default=[], metavar="SECOND", help="a worker, which is then replaced")
     add("--cold", action="store_true", help="empty the workers' disk caches first")
     add("--checks", type=int, default=520, help="answers to compute anew with DuckDB")
-    add("--check-lines", type=float, default=3e8, help="with --dsns, the most lines to make for one check")
     add("--cores", type=int, default=12, help="the first so many are Varve's, and the others the clients'")
     add("--workers", type=int, default=1)
     add("--worker-memory", default="12GB")
@@ -63,8 +58,6 @@ def parse_arguments() -> argparse.Namespace:
     options.events = sorted(options.resize + options.kill, key=lambda event: event.second)
     if not all(0 <= event.second < options.seconds for event in options.events):
         parser.error("--resize and --kill take seconds from 0 to below --seconds")
-    if options.dsns and (options.kill or options.cold or options.peer):
-        parser.error("--kill, --cold and --peer need a cluster of the run's own: leave out --dsns")
     if options.peer:
         if options.rate or options.events:
             parser.error("--peer compares calm, closed loops: leave out --rate, --resize and --kill")
@@ -85,9 +78,7 @@ def run(cluster: Cluster, portal: Portal, options: argparse.Namespace) -> Traffi
         senders=options.senders,
         most_ad_hoc=options.most_ad_hoc,
     )
-
-    watch = remote.watch_usage(meters_of(options)) if options.dsns else watch_usage(cluster)
-    return drive(loop, events.during(options.events, cluster, watch))
+    return drive(loop, events.during(options.events, cluster, watch_usage(cluster)))
 
 
 def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
@@ -103,7 +94,7 @@ def own_cluster(options: argparse.Namespace, cores: list[int]) -> Cluster:
 
 
 def check(retailer: Retailer, writes: list[Write], replies: list[Reply], options: argparse.Namespace) -> None:
-    judge = oracle.FilelessOracle(retailer, options.check_lines) if options.dsns else oracle.Oracle(retailer)
+    judge = oracle.Oracle(retailer)
     scopes = Counter(reply.query.scope for reply in checks.check(judge, writes, replies, options.checks))
     print(f"{scopes.total()} of {len(replies)} answers were computed anew, and agree. All were fresh.")
     print("By scope: " + ", ".join(f"{scope} {scopes[scope]}" for scope in SCOPE_SHARES))
@@ -120,12 +111,12 @@ def measure(cluster: Cluster, retailer: Retailer, portal: Portal, options: argpa
     with tempfile.TemporaryDirectory() as scratch:
         make, rows = partial(make_write, retailer), Path(scratch)
         with (
-            pinned(cores if options.dsns else cores_besides(cores[: options.cores])),
+            pinned(cores_besides(cores[: options.cores])),
             writing(cluster, make, {} if options.no_writes else periods, options.seed, rows, writes),
         ):
             traffic = run(cluster, portal, options)
         print(costs.by_shape(costs.recent_costs(cluster, traffic), traffic.measured))
-        if not (options.peer or options.dsns):
+        if not options.peer:
             cluster.down()  # The oracle needs the memory.
         check(retailer, writes, traffic.replies, options)
     report(traffic, writes)
@@ -139,10 +130,9 @@ def main() -> None:
     allow_many_connections()
     retailer = Retailer(options.dir, options.lines, options.data_seed)
     cores = sorted(os.sched_getaffinity(0))[: options.cores]
-    with nullcontext(RemoteCluster(options.dsns)) if options.dsns else own_cluster(options, cores) as cluster:
-        if not options.dsns:
-            cluster.resize(options.workers)  # An earlier run may have left another size.
-        first_version = (remote if options.dsns else local).prepare(cluster, retailer, options.setup)
+    with own_cluster(options, cores) as cluster:
+        cluster.resize(options.workers)  # An earlier run may have left another size.
+        first_version = local.prepare(cluster, retailer, options.setup)
         if options.cold:
             cluster.empty_caches(forget=False)
         if not options.prepare:

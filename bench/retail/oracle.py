@@ -1,6 +1,5 @@
 """Holds replies against plain DuckDB, over the first rows and the writes up to each reply's version."""
 
-import math
 import re
 
 import duckdb
@@ -9,7 +8,6 @@ from bench.harness.portal.checks import Rows, require_equal
 from bench.harness.portal.traffic import Reply
 from bench.harness.portal.writes import Write
 from bench.retail.data import WIDE_VIEW, Retailer
-from bench.retail.reach import Reach
 
 AUDITED_VERSION = re.compile(r"sales AS s AT \(VERSION => (\d+)\)")
 
@@ -42,9 +40,6 @@ class Oracle:
         self._db.read_parquet(list(map(str, files["sales"]))).create_view("first_sales")
         self._db.read_parquet(list(map(str, files["returns"]))).create("returns")
 
-    def can_afford(self, sql: str) -> bool:
-        return True
-
     def answer(self, sql: str) -> Rows:
         return self._db.cursor().execute(sql).fetchall()
 
@@ -60,24 +55,3 @@ class Oracle:
 
     def check(self, reply: Reply) -> None:
         require_equal(reply, self.answer(audit_reading("first_sales", reply.query.sql)))
-
-
-class FilelessOracle(Oracle):
-    """Makes, for each query, the baskets that it can touch. It can afford those of about `most_lines` lines."""
-
-    def __init__(self, retailer: Retailer, most_lines: float = math.inf) -> None:
-        super().__init__(retailer)
-        self._most_lines = most_lines
-
-    def _create_facts(self) -> None:
-        self._db.execute(f"CREATE TABLE first_sales AS {self._retailer.sales_query('range(0)')}")
-
-    def can_afford(self, sql: str) -> bool:
-        return Reach(self._retailer, sql).lines <= self._most_lines
-
-    def answer(self, sql: str) -> Rows:
-        # A temporary view is its cursor's own, and hides the empty table, also from the views over that.
-        with self._db.cursor() as db:
-            db.execute(f"CREATE TEMP VIEW first_sales AS {Reach(self._retailer, sql).sales_query(db)}")
-            db.execute(f"CREATE TEMP VIEW returns AS {self._retailer.returns_query('first_sales')}")
-            return db.execute(sql).fetchall()

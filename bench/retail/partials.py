@@ -1,8 +1,7 @@
-"""Splits a portal's query into partial queries, which run on each share of the baskets, and a last one that merges them.
+"""Splits a portal's query into partial queries for each share of the baskets, and a last one that merges their rows.
 
-It rewrites DuckDB's own syntax tree. A partial query groups by every column that is used outside an aggregate, so the last
-query can keep its expressions. No basket is in two shares, so their counts of distinct baskets add up. A fault here makes
-a right answer look wrong, and never a wrong one right.
+It rewrites DuckDB's own syntax tree. A partial query groups by every column that is used outside an aggregate, so the
+last query can keep its expressions. No basket is in two shares, so their counts of distinct baskets add up.
 """
 
 import json
@@ -14,7 +13,7 @@ import duckdb
 
 type Node = dict[str, Any]
 
-FACTS = ("sales", "sales_wide", "returns")
+FACTS = ("sales", "returns")  # These begin the names of the facts' tables and views.
 # Each aggregate names its partial aggregates, and says how their columns merge.
 MERGES = {
     "sum": (["sum"], "sum({})"),
@@ -54,7 +53,7 @@ def _has_facts(source: Node) -> bool:
     """One style of the portal joins its tables in a subquery named source."""
     if source["type"] == "JOIN":
         return _has_facts(source["left"])
-    return source["alias"] == "source" or source.get("table_name", "").startswith(FACTS)
+    return bool(source["alias"] == "source" or source.get("table_name", "").startswith(FACTS))
 
 
 @dataclass(frozen=True)

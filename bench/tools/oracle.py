@@ -56,9 +56,6 @@ class Oracle:
                 CREATE VIEW {table} AS
                   FROM first_{table} WHERE {column} < {moment(OPEN_FROM)} UNION ALL FROM open_{table}""")
 
-    def can_afford(self, sql: str) -> bool:
-        return True
-
     def apply(self, write: Write) -> None:
         for table, file in write.rows.items():
             self._db.execute(f"COPY open_{table} FROM ? (FORMAT csv, HEADER, AUTO_DETECT false)", [str(file)])

@@ -31,8 +31,6 @@ def are_equal(got: Rows, expected: Rows) -> bool:
 
 
 class Oracle(Protocol):
-    def can_afford(self, sql: str) -> bool: ...
-
     def apply(self, write: Write) -> None: ...
 
     def check(self, reply: Reply) -> None:
@@ -102,6 +100,6 @@ def compute_anew(oracle: Oracle, writes: list[Write], replies: list[Reply]) -> N
 
 def check(oracle: Oracle, writes: list[Write], replies: list[Reply], most: int) -> list[Reply]:
     """Gives the replies that were computed anew, which are as many of each shape."""
-    chosen = choose(writes, replies, most, lambda query: query.shape if oracle.can_afford(query.sql) else None)
+    chosen = choose(writes, replies, most, lambda query: query.shape)
     compute_anew(oracle, writes, chosen)
     return chosen

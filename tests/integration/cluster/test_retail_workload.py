@@ -2,7 +2,9 @@
 
 import hashlib
 import itertools
+import random
 import re
+import shutil
 import subprocess
 import sys
 
@@ -14,9 +16,10 @@ from bench.harness.portal import checks
 from bench.harness.portal.traffic import Query, Reply
 from bench.harness.portal.writes import Write
 from bench.harness.sender import Outcome
-from bench.retail import oracle, remote, shapes
+from bench.retail import oracle, partials, remote, shapes, shares
 from bench.retail.data import Retailer
 from bench.retail.users import Portal
+from bench.retail.writes import make_write
 from tests.support.cluster import Cluster
 
 
@@ -56,7 +59,13 @@ class FailsHalfWay(Retailer):
         return super().sales_query(baskets.replace("(20000 + n", "(missing"))
 
 
-def test_a_given_cluster_makes_the_rows_itself_and_resumes(folder, tmp_path):
+def step(folder, name, options, *more):
+    own = [] if name == "share" else ["--dir", folder, "--lines", "2e5"]
+    command = [sys.executable, "-m", "bench", "apart", name, *own, *options.split(), *more]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def test_a_given_cluster_makes_the_rows_itself_and_resumes_and_shares_check_its_answers(folder, tmp_path):
     retailer = Retailer(tmp_path, 200_000, 1)
     with Cluster(workers=2, coordinators=2, port=0, worker_memory="1GB", coordinator_memory="1GB") as cluster:
         cluster.sql("CREATE TABLE sales (mine INTEGER)")
@@ -70,11 +79,8 @@ def test_a_given_cluster_makes_the_rows_itself_and_resumes(folder, tmp_path):
         with pytest.raises(SystemExit, match="--lines 200000 --data-seed 1"):
             remote.prepare(cluster, Retailer(tmp_path, 200_000, 2))
 
-        options = "--seconds 2 --correct-every 1 --change-dimension-every 0.5 --most-ad-hoc 0 --checks 20 --dsns"
-        assert "| ad hoc" not in run_workload(tmp_path, options, *cluster.dsns)
+        assert step(tmp_path, "fill", "--dsns", *cluster.dsns).returncode == 0
         assert not list(tmp_path.glob("*/sales*"))
-
-        remote.prepare(cluster, retailer)
         files = Retailer(folder, 200_000, 1).table_files()
         with remote.connect_as_duckdb(cluster) as db:
             for table in ("sales", "returns"):
@@ -82,14 +88,41 @@ def test_a_given_cluster_makes_the_rows_itself_and_resumes(folder, tmp_path):
                 source = duckdb.read_parquet(list(map(str, files[table])))
                 assert db.execute(digest).fetchall() == source.query(table, digest).fetchall()
 
+        options = "--clients 4 --senders 1 --warm-up 0 --seconds 2 --write-pace 20 --kept-share 1 --checks 40"
+        for seed in (1, 2):
+            done = step(tmp_path, "run", f"{options} --most-ad-hoc 0 --seed {seed} --dsns", *cluster.dsns)
+            assert "| Refused | 0 |" in done.stdout, done.stderr
+            assert "| ad hoc" not in done.stdout
 
-def test_the_oracle_without_files_agrees_with_the_one_that_reads_them(folder):
-    retailer = Retailer(folder, 200_000, 1)
-    plain, fileless = oracle.Oracle(retailer), oracle.FilelessOracle(retailer)
+    archives = [tmp_path / f"{number}.zip" for number in range(2)]
+    for number, archive in enumerate(archives):
+        options = f"--number {number} --of 2 --to {archive} --questions"
+        assert step(tmp_path, "share", options, (tmp_path / "questions.json").as_uri()).returncode == 0
+    assert "WrongAnswerError" in step(tmp_path, "check", "--shares", archives[0].as_uri()).stderr
+    done = step(tmp_path, "check", "--shares", *(archive.as_uri() for archive in archives))
+    assert len(re.findall(r"right were \d+ answers", done.stdout)) == 2, done.stderr
+
+
+def test_the_oracle_of_shares_agrees_with_the_one_that_reads_all_files(folder, tmp_path):
+    retailer, rng = Retailer(folder, 200_000, 1), random.Random(1)
+    kinds = ["correction", "load", "dimension", "correction", "dimension", "dimension", "dimension"]
+    writes = [make_write(retailer, kind, number, rng, tmp_path) for number, kind in enumerate(kinds)]
+    plain = oracle.Oracle(retailer)
+    for version, write in enumerate(writes, 2):
+        write.version = version
+        plain.apply(write)
     queries = itertools.islice(itertools.chain.from_iterable(Portal(retailer, 1, 1).pages("1")), 5000)
-    for query in {query.shape: query for query in queries}.values():
-        sql = oracle.audit_reading("first_sales", query.sql)
-        assert checks.are_equal(fileless.answer(sql), plain.answer(sql)), sql
+    replies = [
+        Reply(query, 0, Outcome(0, 0, plain.answer(oracle.audit_reading("first_sales", query.sql)), len(writes) + 1))
+        for query in {query.shape: query for query in queries if partials.can_split(query.sql)}.values()
+    ]
+
+    questions, folders = shares.questions_of(retailer, writes, replies), [tmp_path / "0", tmp_path / "1"]
+    for number, own in enumerate(folders):
+        shares.answer_share(questions, number, len(folders), tmp_path / "share.zip", 1_000_000, "1GB")
+        shutil.unpack_archive(tmp_path / "share.zip", own)
+    checks.compute_anew(shares.MergingOracle(retailer, folders, replies), writes, replies)
+    assert {reply.query.shape for reply in replies} == {*shapes.SHAPES, "ad hoc", "audit"}
 
 
 def test_the_queries_are_those_that_earlier_figures_had(tmp_path):
@@ -113,27 +146,3 @@ def test_a_wrong_or_stale_answer_is_caught(tmp_path):
     for wrong in ((0, 4, "Kim"), (2, 5, "Manager 1"), (2, 4, "Manager 1")):
         with pytest.raises(checks.WrongAnswerError):
             check(*wrong)
-
-
-def test_shares_on_other_hosts_check_a_given_clusters_answers(tmp_path):
-    def step(name, options, *more):
-        own = [] if name == "share" else ["--dir", tmp_path, "--lines", "2e5"]
-        command = [sys.executable, "-m", "bench", "apart", name, *own, *options.split(), *more]
-        return subprocess.run(command, capture_output=True, text=True)
-
-    with Cluster(workers=2, coordinators=2, port=0, worker_memory="1GB", coordinator_memory="1GB") as cluster:
-        assert step("fill", "--dsns", *cluster.dsns).returncode == 0
-        options = "--clients 4 --senders 2 --warm-up 0 --seconds 4 --write-pace 10 --kept-share 1 --checks 100"
-        for seed in (1, 2):
-            done = step("run", f"{options} --seed {seed} --dsns", *cluster.dsns)
-            assert "| Refused | 0 |" in done.stdout, done.stderr
-
-    archives = [tmp_path / f"{number}.zip" for number in range(2)]
-    for number, archive in enumerate(archives):
-        done = step(
-            "share", f"--questions {(tmp_path / 'questions.json').as_uri()} --number {number} --of 2 --to", archive
-        )
-        assert done.returncode == 0, done.stderr
-    assert "WrongAnswerError" in step("check", "--shares", archives[0].as_uri()).stderr
-    done = step("check", "--shares", *(archive.as_uri() for archive in archives))
-    assert len(re.findall(r"right were \d+ answers", done.stdout)) == 2, done.stderr
