@@ -23,6 +23,7 @@ inline constexpr size_t kMaxTables = 100'000;  // Dropped ones count until they 
 inline constexpr Duration kMaxRetention = std::chrono::days(36'500);
 
 inline constexpr size_t kMaxUsers = 100'000;
+inline constexpr size_t kMaxTags = 10'000;
 inline constexpr size_t kMaxWarehouses = 256;
 inline constexpr size_t kMaxWarehouseNameBytes = 40;
 inline constexpr uint32_t kMaxWarehouseSize = 1024;
@@ -37,6 +38,8 @@ inline constexpr Duration kRequestIdLifetime = std::chrono::days(7);
 // sys.history covers the longest retention of any table, but at least this many versions and at most this many rows.
 inline constexpr uint64_t kMinHistoryVersions = 10'000;
 inline constexpr size_t kMaxHistoryRows = 1'000'000;
+// Each node keeps the history in memory, so the statements of one row are cut to this length.
+inline constexpr size_t kMaxHistoryStatementBytes = 1000;
 
 inline constexpr size_t kMaxViewBytes = 1 << 20;
 inline constexpr size_t kMaxPolicyBytes = 256 << 10;  // Of one table.

@@ -103,6 +103,7 @@ struct FamilyLoads;
 class ObjectRecord;
 class OldViewSources;
 class PolicyUse;
+class Tags;
 class Users;
 
 // One table at one version. Immutable and thread-safe. Its files exist while the snapshot that gave it is held.
@@ -162,6 +163,7 @@ struct HistoryEntry {
   uint64_t rows_removed = 0;
   bool readable = false;
   TableId table_id = 0;
+  std::string statement;
 };
 
 struct KnownRequest {
@@ -185,7 +187,8 @@ class Snapshot {
   // Null if no table, view or schema had the name at that version. Throws 72000 if the version has left retention, and
   // 22023 if it is past version().
   virtual std::shared_ptr<const Table> FindTable(const TableName& name, Version at) = 0;
-  // Whatever its name was then, and without uncommitted changes. Null if it did not exist yet; otherwise as FindTable.
+  // Finds it whatever its name was then, and without uncommitted changes. It gives null if the table did not exist at
+  // that version, also after its drop, and is otherwise as FindTable.
   virtual std::shared_ptr<const Table> FindTableById(TableId id, Version at) = 0;
   // The last version of the table in retention that was most recently dropped under this name and not brought back,
   // as of version `at`; null if there is none. Throws 72000 if there may have been one.
@@ -201,6 +204,9 @@ class Snapshot {
   // The version that was current at `time`. May block. Throws 22023 for the future and 72000 for the forgotten past.
   // A very recent time may give a version past version(), which this snapshot can then read too.
   virtual Version VersionAt(Timestamp time) = 0;
+  virtual std::shared_ptr<const Tags> tags() = 0;
+  // Throws 42704 if there is no such tag.
+  virtual Version VersionOfTag(const std::string& name);
   virtual std::vector<pb::Warehouse> Warehouses() = 0;
   virtual std::shared_ptr<const Users> users() = 0;
   // As of the version `newest`, which may be past version(). Empty if the table is forgotten.

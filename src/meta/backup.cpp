@@ -9,6 +9,7 @@
 #include "base/in_parallel.h"
 #include "catalog/files/file_checksums.h"
 #include "catalog/files/late_checksums.h"
+#include "catalog/state/state.h"
 #include "meta/stored_checkpoints.h"
 #include "store/database_id.h"
 #include "store/retry.h"
@@ -262,7 +263,9 @@ Copied BackUp(Client& client, ObjectStore& database, ObjectStore& target) {
   catalog::Catalog catalog = client.CopyCatalog();
   const auto snapshot = client.PinEvenUnleased("backup", PinScope::kTablesRead, never);
   PinTables(*snapshot, catalog.version());
-  const std::vector<DataFile> files = catalog.LiveFiles();
+  // A tag may be dropped while its files are being copied.
+  for (const auto& [name, tag] : catalog.state().tags->all()) PinTables(*snapshot, tag.version());
+  const std::vector<DataFile> files = catalog.LiveAndTaggedFiles();
 
   Claim(target, store::DatabaseId(database));
   CopyMissing(database, files, target);
@@ -291,7 +294,7 @@ Copied Restore(ObjectStore& backup, ObjectStore& target) {
   Checkpoint checkpoint = CheckpointOf(LoadCatalog(backup, *summary));
   checkpoint.catalog.BeginAtPresent();
   const Slot slot = checkpoint.catalog.slot();
-  const std::vector<DataFile> files = checkpoint.catalog.LiveFiles();
+  const std::vector<DataFile> files = checkpoint.catalog.LiveAndTaggedFiles();
   RequireAll(backup, files);
 
   const Copied copied{checkpoint.catalog.version(), files.size(), BytesOf(files)};

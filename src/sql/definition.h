@@ -74,6 +74,7 @@ struct Rename {
   catalog::TableName to;  // The part that is empty stays.
 };
 
+// Unless it is by time, its value is a version's number or a tag's name.
 struct PastVersion {
   bool by_time = false;
   Query value;
@@ -94,6 +95,24 @@ struct CloneTable {
 
 struct UndropTable {
   catalog::TableName table;
+};
+
+// ALTER TABLE table PUBLISH clone
+struct PublishClone {
+  catalog::TableName table;
+  catalog::TableName clone;
+};
+
+struct CreateTag {
+  std::string name;
+  bool if_not_exists = false;
+  std::optional<PastVersion> at;
+  std::optional<Duration> retain;
+};
+
+struct DropTag {
+  bool if_exists = false;
+  std::string name;
 };
 
 struct CreateView {
@@ -171,12 +190,13 @@ struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
                DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze, DeclareDerived,
-               ChangePolicy>
+               ChangePolicy, PublishClone, CreateTag, DropTag>
       action;
 
   // The query whose parameters are the statement's, if there is one.
   const Query* query() const {
     if (const auto* restore = std::get_if<RestoreTable>(&action)) return &restore->to.value;
+    if (const auto* tag = std::get_if<CreateTag>(&action); tag && tag->at) return &tag->at->value;
     const auto* clone = std::get_if<CloneTable>(&action);
     return clone && clone->at ? &clone->at->value : nullptr;
   }

@@ -23,7 +23,9 @@ inline constexpr const char* kReuseSetting = "result_reuse";
 inline constexpr const char* kDerivedFilesSetting = "derived_files";
 
 class DerivedUse;
+struct NetChanges;
 class SmallTables;
+class StoredRows;
 
 using TextRow = std::vector<std::optional<std::string>>;
 
@@ -33,6 +35,7 @@ struct SystemTable {
   std::vector<std::pair<std::string, std::string>> columns;  // Name and type.
   std::function<std::vector<TextRow>()> rows;                // Called only if a running statement reads the table.
   std::function<std::vector<TextRow>()> rows_in_policy;      // If set, in place of `rows` for a policy's subquery.
+  std::shared_ptr<const StoredRows> stored;  // If set, in place of `rows`, for a table too large to hold.
 };
 
 // They are made when they are first asked for, which few statements do.
@@ -80,8 +83,9 @@ struct StatementContext {
   std::shared_ptr<std::set<catalog::TableId>> tables_seen;
   // The least that a worker of the session's warehouse has for joins, groups and sorts. Empty, or 0, if unknown.
   std::function<uint64_t()> operator_bytes;
-  std::shared_ptr<DerivedUse> derived;        // Null if it may read no sorted copy or summary.
-  std::shared_ptr<SmallTables> small_tables;  // Null if none may be held.
+  std::shared_ptr<DerivedUse> derived;            // Null if it may read no sorted copy or summary.
+  std::shared_ptr<SmallTables> small_tables;      // Null if none may be held.
+  std::shared_ptr<const NetChanges> net_changes;  // Only the queries of PUBLISH have these.
 };
 
 }  // namespace varve::sql

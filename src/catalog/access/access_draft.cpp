@@ -33,6 +33,7 @@ void AccessDraft::Authorize(const pb::Operation& operation) const {
     if (resets_all ? std::ranges::any_of(before_->defaults(), is_own_limit) : IsLimit(change.setting().name()))
       rights_.RequireAdmin("change a limit");
   }
+  if (operation.has_create_tag() || operation.has_drop_tag()) rights_.RequireAdmin("create or drop tags");
   if (operation.has_change_role()) rights_.RequireAdmin("grant or revoke roles");
   if (operation.change_grant().grant().scope() == pb::Grant::LOCATION)
     rights_.RequireAdmin("grant or revoke locations");

@@ -36,6 +36,7 @@ class RestrictedSnapshot final : public Snapshot {
     return base_->LoadsOfFamily(name, except);
   }
   std::shared_ptr<const Users> users() override { return base_->users(); }
+  std::shared_ptr<const Tags> tags() override { return base_->tags(); }
   std::optional<Fate> FateOf(TableId id, Version newest) override { return base_->FateOf(id, newest); }
   Family FamilyOf(TableId id, Version newest) override { return base_->FamilyOf(id, newest); }
   void EndLookups() override { base_->EndLookups(); }
@@ -118,6 +119,10 @@ class RestrictedSnapshot final : public Snapshot {
       // Even the user's own OPTIMIZE counts all rows.
       return !known->second || (ruled.contains(id) && (!is_own(entry) || entry.operation == "OPTIMIZE"));
     });
+    // A statement may quote what its reader may not see, also of other tables.
+    for (HistoryEntry& entry : entries) {
+      if (!is_admin && !is_own(entry)) entry.statement.clear();
+    }
     return entries;
   }
 

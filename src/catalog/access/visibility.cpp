@@ -26,6 +26,15 @@ bool GrantsRest(const Lineage& lineage, Visibility::Purpose purpose) {
   return purpose != Visibility::Purpose::kKeepReading && lineage.last.fate.name_reused;
 }
 
+// A tag may keep an early version of a dropped table long after its last one has been collected.
+std::vector<DatedDefinition> WithLastDefinition(Snapshot& snapshot, TableId table, Version first, Version today) {
+  std::vector<DatedDefinition> definitions = snapshot.DefinitionsOf(table, first, today);
+  const std::optional<Fate> fate = definitions.empty() ? std::nullopt : snapshot.FateOf(table, today);
+  if (fate && fate->remains && definitions.back().last < fate->dropped - 1)
+    definitions.push_back({fate->remains->definition, fate->dropped - 1});
+  return definitions;
+}
+
 }  // namespace
 
 Visibility::Visibility(Snapshot& snapshot, Version today, Rights rights)
@@ -63,7 +72,7 @@ std::set<ColumnId> Visibility::OpenColumns(const TableDefinition& table, Version
 
   std::set<ColumnId> open = GrantedColumns(past, purpose);
   if (rights_.On(*lineage) == pb::NONE) return open;
-  for (const DatedDefinition& later : snapshot_.DefinitionsOf(table.id, at, today_)) {
+  for (const DatedDefinition& later : WithLastDefinition(snapshot_, table.id, at, today_)) {
     if (ReadableFrom(past, later.definition->name.schema, purpose) > later.last) continue;
     open.insert_range(SameColumns(table, *later.definition) | std::views::keys);
     if (open.size() == table.columns.size()) break;
@@ -141,7 +150,7 @@ bool Visibility::OpensAnyVersion(TableId table) {
   const Lineage* lineage = LineageOf(table);
   if (!lineage || rights_.On(*lineage) == pb::NONE) return false;
   if (lineage->dropped == kNever || rights_.On(*lineage) == pb::ADMIN) return true;
-  return std::ranges::any_of(snapshot_.DefinitionsOf(table, 0, today_), [&](const DatedDefinition& dated) {
+  return std::ranges::any_of(WithLastDefinition(snapshot_, table, 0, today_), [&](const DatedDefinition& dated) {
     return ReadableFrom({*dated.definition, dated.last, *lineage}, dated.definition->name.schema, Purpose::kRead) <=
            dated.last;
   });

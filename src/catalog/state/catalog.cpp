@@ -125,7 +125,7 @@ void Collect(State& state) {
   // A lease that has yet to log a hold may be about to pin again what only other leases' pins have kept.
   if (holds.seen_slot == 0) return;
   const size_t known_before = state.tables.size();
-  Garbage garbage = state.tables.Collect(holds, state.timeline.version());
+  Garbage garbage = state.tables.Collect(holds, state.tags->SparedVersions(holds.seen_slot), state.timeline.version());
   if (!state.has_agreed_families)
     state.expired_room.NoteForgotten(known_before - state.tables.size(), state.tables, state.object_records);
   state.has_more_garbage = garbage.full();
@@ -144,6 +144,13 @@ void TrimEarlierTables(State& state) {
   state.earlier_tables = earlier;
 }
 
+void AgeTags(State& state) {
+  if (state.tags->empty()) return;
+  const auto tags = std::make_shared<Tags>(*state.tags);
+  tags->CountRound(state.timeline.clock(), state.slot, state.leases.CombineHolds(state.slot).seen_slot);
+  state.tags = tags;
+}
+
 // Before the settings are logged, a round would take their zeros for the retention and the lease timeout.
 bool RunRound(State& state, const pb::Command::Round& round) {
   if (state.settings.max_silent_rounds() == 0) return false;
@@ -152,6 +159,7 @@ bool RunRound(State& state, const pb::Command::Round& round) {
   state.timeline.CountRound(Duration(round.elapsed_us()));
   for (const LeaseId lease : state.leases.CountSilence(state.settings.max_silent_rounds())) CloseLease(state, lease);
   state.tables.AdvanceHorizons(state.timeline, retention, state.slot);
+  AgeTags(state);
   Collect(state);
   TrimEarlierTables(state);
   ForgetThePast(state, state.tables.LongestRetention(retention));
@@ -193,6 +201,25 @@ pb::Outcome ApplyCommand(State& state, const pb::Command& command, Timestamp tim
       break;
   }
   return outcome;
+}
+
+std::vector<pb::DataFile> FilesAt(const Tables& tables, std::set<Version> versions, Version now) {
+  versions.insert(now);
+  std::vector<pb::DataFile> files;
+  absl::flat_hash_set<FileId> seen;  // Clones share files.
+  for (const TableHistory& history : tables.all() | std::views::values) {
+    std::shared_ptr<const Table> earlier;
+    for (const Version version : versions) {
+      const std::shared_ptr<const Table> table = version == now || history.IsLasting() ? history.At(version) : nullptr;
+      if (!table) continue;
+      for (LiveFile& live : earlier ? DiffFiles(earlier.get(), table.get()).added : table->Prune({})) {
+        if (live.file.has_mask() && seen.insert(live.file.id()).second) files.push_back(MaskObject(live.file));
+        if (seen.insert(DataId(live.file)).second) files.push_back(Unmasked(std::move(live.file)));
+      }
+      earlier = table;
+    }
+  }
+  return files;
 }
 
 }  // namespace
@@ -246,18 +273,10 @@ bool Catalog::IsOpen(LeaseId lease) const { return state_->leases.Find(lease) !=
 bool Catalog::has_more_garbage() const { return state_->has_more_garbage; }
 std::vector<FileId> Catalog::Condemned(size_t limit) const { return state_->files.Condemned(limit); }
 
-std::vector<pb::DataFile> Catalog::LiveFiles() const {
-  std::vector<pb::DataFile> files;
-  absl::flat_hash_set<FileId> seen;  // Clones share files.
-  for (const TableHistory& history : state_->tables.all() | std::views::values) {
-    const std::shared_ptr<const Table> table = history.At(version());
-    if (!table) continue;
-    for (LiveFile& live : table->Prune({})) {
-      if (live.file.has_mask() && seen.insert(live.file.id()).second) files.push_back(MaskObject(live.file));
-      if (seen.insert(DataId(live.file)).second) files.push_back(Unmasked(std::move(live.file)));
-    }
-  }
-  return files;
+std::vector<pb::DataFile> Catalog::LiveFiles() const { return FilesAt(state_->tables, {}, version()); }
+
+std::vector<pb::DataFile> Catalog::LiveAndTaggedFiles() const {
+  return FilesAt(state_->tables, state_->tags->SparedVersions(slot()), version());
 }
 
 bool Catalog::MaySweep(FileId file) const { return state_->files.IsSettled(file) && !state_->files.IsReferenced(file); }

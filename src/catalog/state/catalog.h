@@ -33,9 +33,10 @@ class Catalog {
   // catalog is then of no further use: 0A000 for a command of a newer release, and 55000 as replay/expired_room.h says.
   std::vector<pb::Outcome> Apply(Slot slot, const pb::Batch& batch);
 
-  // For a copy that starts a new database: closes all leases, and drops every past version and derived file.
+  // For a copy that starts a new database: closes all leases, and drops every derived file and each past
+  // version that has no tag.
   void ForgetAllButPresent();
-  // From now on earlier versions are refused, even of a table that has not changed since.
+  // From now on earlier versions without a tag are refused, even of a table that has not changed since.
   void BeginAtPresent();
 
   Slot slot() const;
@@ -53,6 +54,8 @@ class Catalog {
 
   // Those of all tables at the newest version.
   std::vector<pb::DataFile> LiveFiles() const;
+  // These are the files that a backup needs.
+  std::vector<pb::DataFile> LiveAndTaggedFiles() const;
 
   // Whether a collect command has work to do.
   bool has_more_garbage() const;

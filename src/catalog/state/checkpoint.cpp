@@ -28,6 +28,7 @@ pb::CheckpointHead Describe(const State& state, BlobNumbers& blobs) {
   state.object_records.Save(head, blobs);
   state.lapsed_objects->Save(*head.mutable_lapsed_objects(), blobs);
   state.clone_origins.Save(head);
+  if (!state.tags->empty()) state.tags->Save(*head.mutable_tags());
   state.earlier_tables->Save(head, blobs);
   head.set_has_old_earlier_tables(state.has_old_earlier_tables);
   if (state.old_view_sources) state.old_view_sources->Save(*head.mutable_old_view_sources());
@@ -75,6 +76,7 @@ Catalog Catalog::Load(const Blobs& blobs) {
   state.object_records = ObjectRecords(head, blobs);
   state.lapsed_objects = std::make_shared<LapsedObjects>(head.lapsed_objects(), blobs);
   state.clone_origins = CloneOrigins(head);
+  state.tags = std::make_shared<Tags>(head.tags());
   state.earlier_tables = std::make_shared<EarlierTables>(head, blobs);
   state.has_old_earlier_tables = head.has_old_earlier_tables();
   if (head.has_old_view_sources()) state.old_view_sources = std::make_shared<OldViewSources>(head.old_view_sources());

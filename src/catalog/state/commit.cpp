@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "base/utf8.h"
 #include "catalog/access/protected_names.h"
 #include "catalog/access/rights.h"
 #include "catalog/limits.h"
@@ -73,6 +74,21 @@ void CheckUndrops(const State& state, const pb::Write& write) {
   }
 }
 
+// No file of a version goes before the horizon has passed it, or while it has a tag. The writer's pin is not enough,
+// since VACUUM may already have reported that no tag keeps what it has expired.
+void CheckNewTags(const State& state, const pb::Write& write) {
+  for (const pb::Operation& operation : write.operations()) {
+    const Version version = operation.create_tag().tag().version();
+    if (!operation.has_create_tag() || state.tags->IsTagged(version)) continue;
+    const auto is_retained = [&](TableId id) {
+      return state.tables.Find(id) && state.tables.Find(id)->horizon() <= version;
+    };
+    if (version <= state.timeline.version() && std::ranges::all_of(operation.create_tag().table_ids(), is_retained))
+      continue;
+    throw Error(sqlstate::kWriteConflict, "version {} has left retention meanwhile; nothing was committed", version);
+  }
+}
+
 class LatestState final : public DraftBase {
  public:
   explicit LatestState(const State& state) : state_(state) {}
@@ -81,6 +97,7 @@ class LatestState final : public DraftBase {
   bool is_commit() const override { return true; }
   std::vector<pb::Warehouse> Warehouses() const override { return *state_.warehouses; }
   std::shared_ptr<const Users> users() const override { return state_.users; }
+  std::shared_ptr<const Tags> tags() const override { return state_.tags; }
   std::optional<Fate> FateOf(TableId id) const override { return state_.tables.FateOf(id, version()); }
   std::vector<TableName> Names() const override { return state_.tables.Names(version()); }
 
@@ -219,6 +236,8 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   row.set_operation(fmt::to_string(fmt::join(labels, ", ")));
   row.set_user_name(write.user_name());
   row.set_request_id(write.request_id());
+  if (row.statement().size() > kMaxHistoryStatementBytes)
+    row.set_statement(fmt::format("{}...", CutAtCharacter(row.statement(), kMaxHistoryStatementBytes)));
   state.history.Push(row);
   if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
   while (write.most_history_bytes() > 0 && state.history.bytes() > write.most_history_bytes()) state.history.Pop(1);
@@ -275,6 +294,7 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
     row.set_table_name(DisplayName(change.definition.name));
     row.set_rows_added(change.rows_added);
     row.set_rows_removed(change.rows_removed);
+    row.set_statement(change.statements);
     AddHistory(state, write, change.labels, std::move(row));
     state.files.Refer(std::move(change.references));
   }
@@ -287,10 +307,16 @@ void Publish(State& state, const pb::Write& write, Draft draft, Timestamp time) 
   if (draft.earlier_tables) state.earlier_tables = draft.earlier_tables;
   if (draft.changes_warehouses) state.SetWarehouses(std::move(draft.warehouses));
   if (draft.users) state.users = std::make_shared<Users>(*std::move(draft.users));
+  if (draft.tags) {
+    draft.tags->Commit(state.timeline.time(), state.slot);
+    state.tags = std::make_shared<Tags>(*std::move(draft.tags));
+  }
   if (write.has_expiry()) {
     AddHistory(state, write, {"VACUUM"}, ApplyExpiry(state, write.expiry()));
   } else if (!draft.labels.empty() || draft.tables.empty()) {
-    AddHistory(state, write, draft.labels, {});
+    pb::HistoryRecord row;
+    row.set_statement(draft.statements);
+    AddHistory(state, write, draft.labels, std::move(row));
   }
   if (!write.request_id().empty()) {
     pb::SavedRequest request;
@@ -339,6 +365,7 @@ pb::Outcome ApplyWrite(State& state, const pb::Write& write, Timestamp time) {
     CheckReads(state, write);
     CheckDefinitionReads(state.tables, write, state.timeline.version());
     CheckUndrops(state, write);
+    CheckNewTags(state, write);
     if (write.has_expiry()) RequireToExpire(state, write);
     CheckFiles(state, NewTableFileIds(write));
     draft = CheckedDraft(state, write);

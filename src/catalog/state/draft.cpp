@@ -25,12 +25,18 @@ void AddLabel(std::vector<std::string>& labels, const std::string& label) {
   if (!std::ranges::contains(labels, label)) labels.push_back(label);
 }
 
+void AddStatement(std::string& statements, const std::string& statement) {
+  if (statement.empty() || statements.size() > kMaxHistoryStatementBytes) return;
+  statements.append(statements.empty() ? "" : "; ").append(statement);
+}
+
 }  // namespace
 
 class Drafter {
  public:
   Drafter(const DraftBase& base, const pb::Write& write)
       : base_(base),
+        writer_(write.user_name()),
         writer_saw_(write.base_version()),
         version_(base.version() + 1),
         rules_(base.is_commit() ? write.rules() : kRules),
@@ -55,9 +61,18 @@ class Drafter {
     } else if (ChangeWarehouses(draft_.warehouses, operation)) {
       draft_.changes_warehouses = true;
       if (operation.has_drop_warehouse()) access_.OnDropped(OnWarehouse(operation.drop_warehouse().name()));
+    } else if (operation.has_create_tag()) {
+      pb::Tag tag = operation.create_tag().tag();
+      tag.set_user_name(writer_);
+      TagsToChange().Create(std::move(tag));
+    } else if (operation.has_drop_tag()) {
+      TagsToChange().Drop(operation.drop_tag());
     } else {
-      return AddLabel(Apply(operation).labels, operation.label());
+      TableChange& change = Apply(operation);
+      AddStatement(change.statements, operation.statement());
+      return AddLabel(change.labels, operation.label());
     }
+    AddStatement(draft_.statements, operation.statement());
     AddLabel(draft_.labels, operation.label());
   }
 
@@ -80,6 +95,8 @@ class Drafter {
   }
 
  private:
+  Tags& TagsToChange() { return draft_.tags ? *draft_.tags : draft_.tags.emplace(*base_.tags()); }
+
   TableChange& Apply(const pb::Operation& operation) {
     const TableName name = NameOf(operation.table());
     if (operation.has_create_table() || operation.has_clone()) {
@@ -270,6 +287,17 @@ class Drafter {
                      [&](Version at) { return base_.CompactionAt(change.definition.id, at); });
     }
     if (operation.has_restore()) RestoreTable(change, operation.restore());
+    if (operation.has_mark_published()) MarkPublished(change);
+  }
+
+  static void MarkPublished(TableChange& clone) {
+    pb::TableOptions::CloneBase& base = *clone.definition.options.mutable_clone_base();
+    if (base.is_published()) {
+      throw Error(sqlstate::kWriteConflict, "\"{}\" was published meanwhile; nothing was committed",
+                  clone.definition.name.name);
+    }
+    base.set_is_published(true);
+    clone.redefined = true;
   }
 
   void SetRowSecurity(TableChange& change, pb::RowSecurity security) {
@@ -311,6 +339,11 @@ class Drafter {
     RequireKind(definition, pb::TABLE);
     RequireOnSource(clone.undrop() ? pb::ADMIN : pb::READ, definition);
     if (rules_ > 6 && !clone.undrop()) NoteClonedFrom(definition.name, definition.options);
+    definition.options.clear_clone_base();
+    if (clone.notes_base() && past) {
+      definition.options.mutable_clone_base()->set_table_id(clone.source().id());
+      definition.options.mutable_clone_base()->set_version(clone.version());
+    }
     definition.inherited = clone.undrop() ? InheritAll(definition) : nullptr;
     definition.id = 0;
     definition.epoch = 0;
@@ -362,6 +395,7 @@ class Drafter {
   }
 
   const DraftBase& base_;
+  const std::string writer_;
   const Version writer_saw_;
   const Version version_;
   const uint32_t rules_;

@@ -8,6 +8,7 @@
 #include "catalog/access/users.h"
 #include "catalog/files/lapsed_objects.h"
 #include "catalog/tables/table_change.h"
+#include "catalog/tables/tags.h"
 
 namespace varve::catalog {
 
@@ -20,9 +21,11 @@ struct Draft {
   std::vector<pb::Warehouse> warehouses;
   bool changes_warehouses = false;
   std::optional<Users> users;  // Empty if they are unchanged.
+  std::optional<Tags> tags;    // So are these.
   FamilyChanges families;
   std::shared_ptr<const EarlierTables> earlier_tables;  // Only a write of 0.4.0 may set these.
   std::vector<std::string> labels;                      // Of the operations that change no table.
+  std::string statements;                               // These are of the same operations.
 };
 
 // The database that a write is applied to: the latest one when it commits, and its own snapshot until then.
@@ -34,6 +37,7 @@ class DraftBase {
   virtual bool is_commit() const = 0;
   virtual std::vector<pb::Warehouse> Warehouses() const = 0;
   virtual std::shared_ptr<const Users> users() const = 0;
+  virtual std::shared_ptr<const Tags> tags() const = 0;
   virtual std::optional<Fate> FateOf(TableId table) const = 0;
   virtual std::vector<TableName> Names() const = 0;
   virtual std::vector<TableName> ViewsTiedTo(const pb::TableRef& source) const = 0;

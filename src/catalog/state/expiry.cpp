@@ -11,6 +11,20 @@ namespace {
 // A table that is published from a clone with a new name each day must not grow for ever.
 constexpr int kMostSourcesOfClone = 32;
 
+// They may quote the values that are being erased.
+void ForgetStatements(State& state, const pb::Expiry& expiry) {
+  const std::set<TableId> tables(expiry.table_ids().begin(), expiry.table_ids().end());
+  const auto is_expired = [&](const pb::HistoryRecord& row) {
+    return !row.statement().empty() && row.version() <= expiry.through() && tables.contains(row.table_id());
+  };
+  if (std::ranges::none_of(state.history.items(), is_expired)) return;
+  const PackedQueue<pb::HistoryRecord> rows = std::exchange(state.history, {});
+  for (pb::HistoryRecord row : rows.items()) {
+    if (is_expired(row)) row.clear_statement();
+    state.history.Push(row);
+  }
+}
+
 }  // namespace
 
 void RequireToExpire(const State& state, const pb::Write& write) {
@@ -25,6 +39,7 @@ void RequireToExpire(const State& state, const pb::Write& write) {
 
 pb::HistoryRecord ApplyExpiry(State& state, const pb::Expiry& expiry) {
   for (const TableId id : expiry.table_ids()) state.tables.ExpirePastOf(id, expiry.through(), state.slot);
+  ForgetStatements(state, expiry);
   pb::HistoryRecord row;
   row.set_table_id(expiry.table().id());
   row.set_table_name(DisplayName({expiry.table().schema(), expiry.table().name()}));

@@ -92,6 +92,16 @@ void ObjectDraft::Load(TableChange& change, const pb::ObjectChange& objects) {
   // Another load may have taken one of them before it was deleted and forgotten.
   if (objects.must_be_new() && change.base && base_.is_commit())
     RequireNoneForgotten(base_.ObjectsOf(change.base->definition()).get(), writer_saw_);
+  if (const auto had = objects.untaken_since() != 0 ? Of(change) : nullptr) {
+    for (const ObjectRecord::Entry& taken : TakenBy(objects)) {
+      const std::optional<ObjectRecord::Entry> own = had->Find(taken.name);
+      if (!own || own->version <= objects.untaken_since()) continue;
+      throw Error(sqlstate::kWriteConflict,
+                  "table \"{}\" and its clone have both loaded the same object, which the table did in version {}; "
+                  "nothing was committed",
+                  change.definition.name.name, Version{own->version});
+    }
+  }
   ObjectRecord& record = ToChange(change);
   const ObjectRecord before = record;
   recorder().Load(record, objects);

@@ -26,6 +26,7 @@ struct SlotView {
   Version version;
   std::shared_ptr<const std::vector<pb::Warehouse>> warehouses;
   std::shared_ptr<const Users> users;
+  std::shared_ptr<const Tags> tags;
 };
 
 struct Reader {
@@ -47,19 +48,21 @@ ReadableRanges FindReadableRanges(const State& state, const Tables& tables) {
   return ranges;
 }
 
-HistoryEntry ToEntry(const pb::HistoryRecord& row, const ReadableRanges& ranges) {
+HistoryEntry ToEntry(const pb::HistoryRecord& row, const ReadableRanges& ranges, const Tags& tags) {
   const auto range = ranges.find(row.table_id());
-  return {
-      .version = row.version(),
-      .committed_at = Timestamp(Duration(row.committed_at_us())),
-      .table_name = row.table_name(),
-      .operation = row.operation(),
-      .user_name = row.user_name(),
-      .request_id = row.request_id(),
-      .rows_added = row.rows_added(),
-      .rows_removed = row.rows_removed(),
-      .readable = range != ranges.end() && row.version() >= range->second.first && row.version() < range->second.second,
-      .table_id = row.table_id()};
+  const bool is_readable = range != ranges.end() && row.version() < range->second.second &&
+                           (row.version() >= range->second.first || tags.IsTagged(row.version()));
+  return {.version = row.version(),
+          .committed_at = Timestamp(Duration(row.committed_at_us())),
+          .table_name = row.table_name(),
+          .operation = row.operation(),
+          .user_name = row.user_name(),
+          .request_id = row.request_id(),
+          .rows_added = row.rows_added(),
+          .rows_removed = row.rows_removed(),
+          .readable = is_readable,
+          .table_id = row.table_id(),
+          .statement = row.statement()};
 }
 
 }  // namespace
@@ -75,7 +78,8 @@ struct PinRegistry::Shared {
   uint64_t holds_made = 0;
 
   void RememberSlot() {
-    recent.push_back({catalog.slot(), catalog.version(), catalog.state().warehouses, catalog.state().users});
+    recent.push_back(
+        {catalog.slot(), catalog.version(), catalog.state().warehouses, catalog.state().users, catalog.state().tags});
     if (recent.size() > kMaxRecentSlots) recent.pop_front();
   }
 
@@ -115,6 +119,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   Version version() const override { return view_.version; }
   std::vector<pb::Warehouse> Warehouses() override { return *view_.warehouses; }
   std::shared_ptr<const Users> users() override { return view_.users; }
+  std::shared_ptr<const Tags> tags() override { return view_.tags; }
 
   void ExpectRewrites() override {
     const std::lock_guard lock(shared_->mutex);
@@ -241,7 +246,7 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
     lock.unlock();
     std::vector<HistoryEntry> entries;
     for (const pb::HistoryRecord& row : rows.items()) {
-      if (row.version() <= view_.version) entries.push_back(ToEntry(row, ranges));
+      if (row.version() <= view_.version) entries.push_back(ToEntry(row, ranges, *view_.tags));
     }
     return entries;
   }
@@ -288,12 +293,12 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   }
 
   std::shared_ptr<const Table> Readable(const TableHistory& history, Version at) const {
-    return at < state().tables.first_version() ? nullptr : Kept(history, at);
+    return at < state().tables.first_version() && !IsTagged(history, at) ? nullptr : Kept(history, at);
   }
 
   std::shared_ptr<const Table> Kept(const TableHistory& history, Version at) const {
     auto table = history.At(at);
-    const bool readable = table && (at >= history.horizon() || IsPinned(history, *table, at));
+    const bool readable = table && (at >= history.horizon() || IsTagged(history, at) || IsPinned(history, *table, at));
     return readable ? table : nullptr;
   }
 
@@ -320,6 +325,11 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
       changes.push_back({version, same_rows, std::exchange(before, table), table});
     }
     return changes;
+  }
+
+  // It goes by the newest tags, as the horizons do, since the next hold says that it has seen them.
+  bool IsTagged(const TableHistory& history, Version at) const {
+    return state().tags->IsTagged(at) && history.IsLasting();
   }
 
   bool IsPinned(const TableHistory& history, const Table& table, Version at) const {

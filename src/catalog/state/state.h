@@ -19,6 +19,7 @@
 #include "catalog/tables/leases.h"
 #include "catalog/tables/old_view_sources.h"
 #include "catalog/tables/tables.h"
+#include "catalog/tables/tags.h"
 #include "catalog/tables/timeline.h"
 
 namespace varve::catalog {
@@ -34,6 +35,7 @@ struct State {
   Leases leases;
   FileFates files;
   Tables tables;
+  std::shared_ptr<const Tags> tags = std::make_shared<Tags>();
   bool has_agreed_families = false;  // A lease of rules 7 or later has been opened.
   ExpiredRoom expired_room;
   std::shared_ptr<const DerivedFiles> derived = std::make_shared<DerivedFiles>();

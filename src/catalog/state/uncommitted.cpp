@@ -18,6 +18,7 @@ class SnapshotBase final : public DraftBase {
   bool is_commit() const override { return false; }
   std::vector<pb::Warehouse> Warehouses() const override { return snapshot_.Warehouses(); }
   std::shared_ptr<const Users> users() const override { return snapshot_.users(); }
+  std::shared_ptr<const Tags> tags() const override { return snapshot_.tags(); }
   std::optional<Fate> FateOf(TableId id) const override { return snapshot_.FateOf(id, version()); }
   std::shared_ptr<const Table> Current(const TableName& name) const override {
     return snapshot_.FindTable(name, snapshot_.now());
@@ -79,6 +80,7 @@ class UncommittedSnapshot final : public Snapshot {
     families_ = std::move(draft.families);
     warehouses_ = std::move(draft.warehouses);
     users_ = draft.users ? std::make_shared<const Users>(*std::move(draft.users)) : base_->users();
+    tags_ = draft.tags ? std::make_shared<const Tags>(*std::move(draft.tags)) : base_->tags();
   }
 
   // Without those that its user has lost since the draft began.
@@ -92,6 +94,7 @@ class UncommittedSnapshot final : public Snapshot {
     return warehouses;
   }
   std::shared_ptr<const Users> users() override { return users_; }
+  std::shared_ptr<const Tags> tags() override { return tags_; }
   Version version() const override { return base_->version(); }
   Version now() const override { return kStaged; }
   Version VersionAt(Timestamp time) override { return base_->VersionAt(time); }
@@ -163,6 +166,7 @@ class UncommittedSnapshot final : public Snapshot {
   const std::vector<pb::Warehouse> first_warehouses_;
   std::vector<pb::Warehouse> warehouses_;
   std::shared_ptr<const Users> users_;
+  std::shared_ptr<const Tags> tags_;
 };
 
 }  // namespace

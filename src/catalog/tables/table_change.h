@@ -42,6 +42,7 @@ struct TableChange {
   TableFiles files;
   IdList references;  // One for each object of each entry that the index has gained.
   std::vector<std::string> labels;
+  std::string statements;                       // These are for sys.history, like the labels.
   std::vector<uint64_t> fingerprints;           // Of the files that were loaded.
   std::shared_ptr<const ObjectRecord> objects;  // Null if it is unchanged.
   bool redefined = false;

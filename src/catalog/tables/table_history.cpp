@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/names.h"
+
 namespace varve::catalog {
 
 namespace {
@@ -254,6 +256,11 @@ void TableHistory::ReplaceRetention(Duration retention) {
   if (!options_at_drop_) options_at_drop_ = states_.back().definition->options;
   options_at_drop_->set_retention_us(retention.count());
   retention_of_heir_ = 0s;
+}
+
+bool TableHistory::IsLasting() const {
+  if (states_.empty()) return remains_ && !IsTemporary(remains_->definition->name.schema);
+  return !IsTemporary(states_.back().definition->name.schema);
 }
 
 Duration TableHistory::Retention(Duration by_default) const {

@@ -71,6 +71,8 @@ class TableHistory {
   Version horizon() const { return steps_.empty() ? floor_ : steps_.back().horizon; }
   Version oldest_kept() const { return pinned_.empty() ? floor_ : pinned_.front().state.from; }
   Version dropped() const { return dropped_; }
+  // Tells whether it is known to be no session's temporary table.
+  bool IsLasting() const;
   // Zero once all of it has left retention.
   Duration Retention(Duration by_default) const;
   // Of a view.

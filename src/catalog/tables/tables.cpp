@@ -184,10 +184,13 @@ void Tables::ExpirePastOf(TableId id, Version through, Slot slot) {
   if (const auto table = tables_.find(id); table != tables_.end()) table->second.Expire(through, slot);
 }
 
-Garbage Tables::Collect(const Holds& holds, Version now) {
+Garbage Tables::Collect(const Holds& holds, const std::set<Version>& tagged, Version now) {
   Garbage garbage{.max_files = kMaxCondemnedPerStep, .max_repacks = kMaxRepacksPerStep};
-  for (auto& [id, table] : tables_)
-    table.Collect(holds.seen_slot, holds.PinsOf(id), holds.OldestRewriterOf(id), garbage);
+  for (auto& [id, table] : tables_) {
+    std::set<Version> pinned = holds.PinsOf(id);
+    if (table.IsLasting()) pinned.insert(tagged.lower_bound(table.created()), tagged.lower_bound(table.horizon()));
+    table.Collect(holds.seen_slot, std::move(pinned), holds.OldestRewriterOf(id), garbage);
+  }
   EraseCollected();
   ForgetOldestNames(now);
   CountDefinitions();

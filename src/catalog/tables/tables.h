@@ -61,8 +61,9 @@ class Tables {
   // Does the same for one table, unless that is forgotten.
   void ExpirePastOf(TableId id, Version through, Slot slot);
   void AdvanceHorizons(const Timeline& timeline, Duration default_retention, Slot slot);
-  // Returns files that nobody can read any more, as many as one step may condemn.
-  Garbage Collect(const Holds& holds, Version now);
+  // Returns files that nobody can read any more, as many as one step may condemn. Lasting tables keep the versions
+  // in `tagged`.
+  Garbage Collect(const Holds& holds, const std::set<Version>& tagged, Version now);
 
   size_t size() const { return tables_.size(); }
   uint64_t definition_bytes() const { return definition_bytes_; }

@@ -51,6 +51,7 @@ class Reporter {
       Remains("view", OwnName(), "a view has the name today, and the tables that it reads are not touched");
     AddDroppedColumns();
     for (const auto& [id, table] : after_.state().tables.all()) AddIfRelated(id, table);
+    AddTags();
     AddMappings();
     AddPins();
     Remains("log", "", "file bounds and conditions stay in the catalog until a later checkpoint");
@@ -153,6 +154,24 @@ class Reporter {
       return Remains(std::move(kind), "", "you may not read it; an administrator's DRY RUN names it");
     Remains(std::move(kind), catalog::DisplayName(after_.state().tables.FateOf(id, after_.version())->name),
             std::move(detail));
+  }
+
+  // A related table that only a tag keeps is listed nowhere else, and no VACUUM could free it.
+  void AddTags() {
+    const auto& tags = after_.state().tags->all();
+    if (tags.empty()) return;
+    for (const auto& [id, table] : after_.state().tables.all()) {
+      const bool is_erased = erasure_.tables.contains(id);
+      if (!table.IsLasting() || (!is_erased && table.horizon() < table.dropped())) continue;
+      catalog::TableHistory later = table;
+      if (is_erased) later.Expire(outcome_.through, after_.slot());
+      for (const auto& [name, tag] : tags) {
+        const auto kept = tag.version() < later.horizon() ? table.At(tag.version()) : nullptr;
+        if (!kept || kept->definition().kind != catalog::pb::TABLE) continue;
+        if (is_erased || Relation(table, kept->definition()))
+          Remains("tag", name, fmt::format("it keeps version {} readable until it is dropped", tag.version()));
+      }
+    }
   }
 
   // Another table's copy that is sorted by a column of this one keeps a list of its keys.

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "catalog/names.h"
+#include "catalog/tables/tags.h"
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/settings/option_values.h"
@@ -117,6 +118,7 @@ std::optional<std::string> SessionState::Resolve(const std::string& setting, con
   if (value && setting == "warehouse") RequireWarehouse(*newest(), Lowercase(*value));
   if (!value || value->empty() || setting != "as_of") return value;
   const auto snapshot = newest();
+  if (catalog::MayBeTagName(*value)) return std::to_string(snapshot->VersionOfTag(*value));
   const std::optional<catalog::Version> version = AsCount(*value);
   // A recent time can mean a commit that was still under way when the snapshot was taken.
   if (!version) return std::to_string(snapshot->VersionAt(services_.engine.ParseTimestamp(*value, settings().all())));

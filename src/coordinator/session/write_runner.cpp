@@ -77,6 +77,7 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
   const meta::PinScope scope = alone ? meta::PinScope::kTablesRead : meta::PinScope::kAllTables;
   Transaction& work = state_.OpenWork(*sent.run, scope);
   transaction.writes().has_begun = true;
+  work.set_statement(sent.statement.text);
   work.set_search_path(state_.SearchPath());
   const std::optional<sql::Statement> temporary = MadeTemporaryByPath(sent.statement, work);
   const Call call{temporary ? *temporary : sent.statement, sent.parameters, sent.copy, sent.last, sent.run};

@@ -6,6 +6,7 @@
 
 #include "base/memory/budget.h"
 #include "base/paced_slices.h"
+#include "base/utf8.h"
 #include "sql/savings.h"
 
 namespace varve::coordinator {
@@ -20,12 +21,6 @@ constexpr int kMostMergingPerScanning = 4;
 // On a busy host, a free thread can take this long to wake. That is no queue.
 constexpr Duration kLongestWaking = 100ms;
 constexpr uint64_t kNoScan = 0;  // Scans are numbered from 1.
-
-std::string_view CutAtCharacter(std::string_view utf8, size_t most_bytes) {
-  if (utf8.size() <= most_bytes) return utf8;
-  while (most_bytes > 0 && (utf8[most_bytes] & 0xC0) == 0x80) --most_bytes;
-  return utf8.substr(0, most_bytes);
-}
 
 }  // namespace
 

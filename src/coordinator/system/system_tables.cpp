@@ -15,6 +15,7 @@
 #include "catalog/names.h"
 #include "catalog/tables/lineage.h"
 #include "catalog/tables/sort_order.h"
+#include "catalog/tables/tags.h"
 #include "placement/rendezvous.h"
 #include "sql/savings.h"
 
@@ -54,7 +55,18 @@ Rows History(const SystemScope& scope) {
   for (const catalog::HistoryEntry& entry : scope.snapshot->History()) {
     rows.push_back(Row(entry.version, entry.committed_at, NullIfEmpty(entry.table_name), entry.operation,
                        entry.user_name, NullIfEmpty(entry.request_id), entry.rows_added, entry.rows_removed,
-                       entry.readable));
+                       entry.readable, NullIfEmpty(entry.statement)));
+  }
+  return rows;
+}
+
+Rows Tags(const SystemScope& scope) {
+  Rows rows;
+  for (const auto tags = scope.snapshot->tags(); const auto& [name, tag] : tags->all()) {
+    rows.push_back(Row(name, tag.version(),
+                       tag.created_at_us() != 0 ? ToCell(Timestamp(Duration(tag.created_at_us()))) : Cell(),
+                       MaySee(scope, tag.user_name()) ? Cell(tag.user_name()) : Cell(),
+                       tag.has_retain_us() ? Cell(FormatDuration(Duration(tag.retain_us()))) : Cell()));
   }
   return rows;
 }
@@ -291,7 +303,9 @@ std::vector<Definition> Definitions() {
       {"history", History,
        {{"version", kNumber}, {"committed_at", kTime}, {"table_name", kText}, {"operation", kText},
         {"user_name", kText}, {"request_id", kText}, {"rows_added", kNumber}, {"rows_removed", kNumber},
-        {"readable", "BOOLEAN"}}},
+        {"readable", "BOOLEAN"}, {"statement", kText}}},
+      {"tags", Tags,
+       {{"name", kText}, {"version", kNumber}, {"created_at", kTime}, {"user_name", kText}, {"retain", kText}}},
       {"tables", Tables,
        {{"table_name", kText}, {"row_count", kNumber}, {"file_count", kNumber}, {"cluster_by", kText},
         {"retention", kText}, {"file_rows", kNumber}, {"auto_compact", "BOOLEAN"}}},

@@ -1,6 +1,9 @@
 #include "coordinator/transaction/transaction.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/text.h"
+#include "base/utf8.h"
 #include "catalog/access/policy_use.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
@@ -160,6 +163,7 @@ void Transaction::Rebase(std::shared_ptr<catalog::Snapshot> base) {
   view_ = base_ = std::move(base);
   write_.Clear();
   write_bytes_ = 0;
+  texts_.clear();
   staged_buffers_.clear();
   saved_buffers_ = 0;
   staged_.reset();
@@ -189,9 +193,30 @@ void Transaction::NameWriter() {
   write_.set_user_id(user_.id);
 }
 
+void Transaction::set_statement(std::string_view text) {
+  // The catalog marks the cut, for which it must get more than it keeps.
+  constexpr size_t kLongestCharacter = 4;
+  statement_ = CutAtCharacter(absl::StripAsciiWhitespace(text), catalog::kMaxHistoryStatementBytes + kLongestCharacter);
+}
+
+void Transaction::AddStatement(catalog::pb::Operation& operation) {
+  // The history lists a grant apart from the other changes of its table.
+  const catalog::pb::TableRef& table = operation.table();
+  const bool is_of_table = operation.has_table() && !operation.has_change_grant();
+  Texts& texts = texts_[is_of_table ? catalog::KeyOf({table.schema(), table.name()}) : catalog::NameKey()];
+  std::string text = operation.statement().empty() ? statement_ : operation.statement();
+  operation.clear_statement();
+  if (text == texts.last || texts.bytes > catalog::kMaxHistoryStatementBytes) return;
+  operation.set_statement(text);
+  texts = {std::move(text), texts.bytes + operation.statement().size()};
+}
+
 void Transaction::Stage(std::vector<catalog::pb::Operation> operations) {
   size_t bytes = write_bytes_;
-  for (const catalog::pb::Operation& operation : operations) bytes += operation.ByteSizeLong();
+  for (catalog::pb::Operation& operation : operations) {
+    AddStatement(operation);
+    bytes += operation.ByteSizeLong();
+  }
   if (write_.operations_size() + operations.size() > kMaxOperations || bytes > meta::kMaxCommandBytes) {
     throw Error(sqlstate::kLimitExceeded,
                 "a transaction may make {} changes, with {} MB of metadata; commit more often", kMaxOperations,
@@ -219,6 +244,8 @@ sql::RowBuffer& Transaction::BufferFor(const catalog::TableDefinition& table) {
 
 void Transaction::StageFirstHeld(catalog::pb::Operation append) {
   if (staged_buffers_.size() == staged_buffers_.capacity()) staged_buffers_.reserve(2 * staged_buffers_.size() + 1);
+  // The rows may be of many statements, and of earlier ones than the present.
+  append.set_statement(fmt::format("INSERT INTO {} VALUES ...", catalog::DisplayName(held_rows_.front().table().name)));
   Stage({std::move(append)});
   staged_buffers_.push_back(write_.operations_size());
   held_rows_.erase(held_rows_.begin());
@@ -249,6 +276,7 @@ void Transaction::RollBackTo(const Mark& mark) {
   staged_ = std::move(staged);
   write_ = std::move(kept);
   write_bytes_ = write_.ByteSizeLong();
+  texts_.clear();
 }
 
 meta::Upload& Transaction::upload() {

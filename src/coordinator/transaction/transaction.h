@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/access/rights.h"
+#include "catalog/names.h"
 #include "catalog/state/uncommitted.h"
 #include "meta/client.h"
 #include "sql/engine/row_buffer.h"
@@ -59,6 +60,8 @@ class Transaction {
 
   // Where the names that have no schema are looked up, for the statement that is being staged.
   void set_search_path(std::vector<std::string> schemas) { search_path_ = std::move(schemas); }
+  // sys.history shows this text for what is staged from now on. It must have no password.
+  void set_statement(std::string_view text);
   // What the name may mean, in order.
   std::vector<catalog::TableName> Candidates(const catalog::TableName& name) const;
   // With the staged changes; null if there is no such table or view.
@@ -119,8 +122,15 @@ class Transaction {
     std::string operations;  // They are serialised.
   };
 
+  // What the staged operations on one table tell sys.history.
+  struct Texts {
+    std::string last;
+    size_t bytes = 0;
+  };
+
   std::string SerializedOperations() const;
   void NameWriter();
+  void AddStatement(catalog::pb::Operation& operation);
   // Among held_rows_, from the first that no savepoint shares. Their number if there is none.
   size_t FindBuffer(const catalog::TableName& name) const;
 
@@ -130,6 +140,8 @@ class Transaction {
   std::shared_ptr<catalog::Snapshot> view_;
   catalog::pb::Write write_;
   size_t write_bytes_ = 0;
+  std::string statement_;
+  std::map<catalog::NameKey, Texts> texts_;       // Operations on no table have the empty name.
   std::unique_ptr<catalog::Uncommitted> staged_;  // Has the operations of write_, or is null.
   std::vector<sql::RowBuffer> held_rows_;
   std::vector<int> staged_buffers_;  // How many operations there were after each.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/overloaded.h"
 #include "base/text.h"
 #include "catalog/access/policies.h"
 #include "catalog/names.h"
+#include "catalog/state/state.h"
 #include "catalog/tables/sort_order.h"
 #include "catalog/tables/view_ties.h"
 #include "coordinator/settings/setting_defaults.h"
@@ -38,13 +40,13 @@ using catalog::TableDefinition;
 using catalog::TableName;
 using catalog::pb::Operation;
 
-DefinitionWriter::DefinitionWriter(Transaction& transaction, sql::Engine& engine,
-                                   std::span<const pgtypes::Parameter> parameters,
-                                   std::function<sql::StatementContext()> context)
-    : transaction_(transaction), engine_(engine), parameters_(parameters), context_(std::move(context)) {}
+DefinitionWriter::DefinitionWriter(Transaction& transaction, const WriteTools& tools)
+    : transaction_(transaction), tools_(tools), engine_(tools.services.engine), context_(tools.new_context) {}
 
 void DefinitionWriter::Stage(const sql::Definition& statement) {
-  std::visit([&](const auto& action) { Stage(action); }, statement.action);
+  std::visit(
+      Overloaded{[](const sql::PublishClone&) { VARVE_CHECK(false); }, [&](const auto& action) { Stage(action); }},
+      statement.action);
 }
 
 void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
@@ -234,6 +236,7 @@ void DefinitionWriter::KeepOptions(const TableDefinition& replaced, const TableD
 
 Operation::Clone DefinitionWriter::CloneSource(const sql::CloneTable& statement) {
   Operation::Clone clone;
+  clone.set_notes_base(true);
   if (!statement.at) {
     const TableDefinition source = transaction_.Require(statement.source);
     transaction_.NoteReads({source.id});
@@ -289,6 +292,44 @@ void DefinitionWriter::Stage(const sql::UndropTable& statement) {
   }
   if (expired) std::rethrow_exception(expired);
   throw Error(sqlstate::kUndefinedTable, "there is no dropped table \"{}\"", statement.table.name);
+}
+
+void DefinitionWriter::Stage(const sql::CreateTag& statement) {
+  transaction_.rights().RequireAdmin("create or drop tags");
+  if (statement.if_not_exists && transaction_.snapshot()->tags()->Find(statement.name)) return;
+  const auto is_of_tag = [](const Operation& staged) { return staged.has_create_tag() || staged.has_drop_tag(); };
+  if (!statement.at && !std::ranges::all_of(transaction_.operations(), is_of_tag)) {
+    throw Error(sqlstate::kActiveTransaction,
+                "a tag names a committed version, and this transaction has written; commit first, or say AS OF");
+  }
+  const catalog::Version version = statement.at ? Evaluate(*statement.at) : transaction_.version();
+  const catalog::Catalog newest = tools_.services.meta.CopyCatalog();
+  if (version > newest.version()) {
+    throw Error(sqlstate::kInvalidParameter, "version {} does not exist yet; the current version is {}", version,
+                transaction_.version());
+  }
+  Operation operation;
+  operation.set_label("CREATE TAG");
+  Operation::CreateTag& create = *operation.mutable_create_tag();
+  create.mutable_tag()->set_name(statement.name);
+  create.mutable_tag()->set_version(version);
+  if (statement.retain) create.mutable_tag()->set_retain_us(statement.retain->count());
+  for (const catalog::Tables::Naming& naming : newest.state().tables.Namings()) {
+    if (version < naming.from || version >= naming.to || catalog::IsTemporary(naming.name.first)) continue;
+    // This throws 72000 with the table's name if the version is no longer whole.
+    if (const auto table = transaction_.committed().FindTable({naming.name.first, naming.name.second}, version))
+      create.add_table_ids(table->definition().id);
+  }
+  transaction_.Stage({operation});
+}
+
+void DefinitionWriter::Stage(const sql::DropTag& statement) {
+  transaction_.rights().RequireAdmin("create or drop tags");
+  if (statement.if_exists && !transaction_.snapshot()->tags()->Find(statement.name)) return;
+  Operation operation;
+  operation.set_label("DROP TAG");
+  operation.set_drop_tag(statement.name);
+  transaction_.Stage({operation});
 }
 
 void DefinitionWriter::Stage(const sql::CreateView& statement) {
@@ -366,7 +407,7 @@ void DefinitionWriter::Stage(const sql::SetComment& statement) {
 }
 
 catalog::Version DefinitionWriter::Evaluate(const sql::PastVersion& version) {
-  return engine_.Evaluate(version, parameters_, context_());
+  return engine_.Evaluate(version, tools_.parameters, context_());
 }
 
 }  // namespace varve::coordinator

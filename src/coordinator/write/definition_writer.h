@@ -1,20 +1,19 @@
 #pragma once
 
 #include <functional>
-#include <span>
 #include <vector>
 
 #include "coordinator/transaction/transaction.h"
+#include "coordinator/write/write_tools.h"
 #include "sql/engine/engine.h"
 
 namespace varve::coordinator {
 
-// Stages the statements that write no file: changes of columns and names, views, schemas, RESTORE, CLONE and UNDROP.
+// Stages the statements that write no file: changes of columns and names, views, schemas, tags, RESTORE, CLONE and
+// UNDROP.
 class DefinitionWriter {
  public:
-  // `context` gives the transaction as it is at the call.
-  DefinitionWriter(Transaction& transaction, sql::Engine& engine, std::span<const pgtypes::Parameter> parameters,
-                   std::function<sql::StatementContext()> context);
+  DefinitionWriter(Transaction& transaction, const WriteTools& tools);
 
   void Stage(const sql::Definition& statement);
 
@@ -36,6 +35,8 @@ class DefinitionWriter {
   void Stage(const sql::Analyze& statement);
   void Stage(const sql::DeclareDerived& statement);
   void Stage(const sql::ChangePolicy& statement);
+  void Stage(const sql::CreateTag& statement);
+  void Stage(const sql::DropTag& statement);
 
   // `drop` is the change that drops those columns that the table loses, or null.
   void StageColumns(const catalog::TableDefinition& table, const std::vector<catalog::pb::Column>& columns,
@@ -49,9 +50,9 @@ class DefinitionWriter {
   void KeepOptions(const catalog::TableDefinition& replaced, const catalog::TableDefinition& clone);
 
   Transaction& transaction_;
+  const WriteTools& tools_;
   sql::Engine& engine_;
-  const std::span<const pgtypes::Parameter> parameters_;
-  const std::function<sql::StatementContext()> context_;
+  const std::function<sql::StatementContext()>& context_;
 };
 
 }  // namespace varve::coordinator

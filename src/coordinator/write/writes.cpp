@@ -295,7 +295,7 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
 uint64_t StatementWriter::Stage(const sql::Definition& statement) {
   if (const auto* alter = std::get_if<sql::AlterColumns>(&statement.action))
     FoldMasksOverNulls(tools_, transaction_, *alter);
-  DefinitionWriter(transaction_, tools_.services.engine, tools_.parameters, tools_.new_context).Stage(statement);
+  DefinitionWriter(transaction_, tools_).Stage(statement);
   if (const auto* view = std::get_if<sql::CreateView>(&statement.action); view && view->is_materialized) {
     tools_.notices.emplace_back(
         "unlike in PostgreSQL, a materialized view is always current: it follows each change of its tables, without "

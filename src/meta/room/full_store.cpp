@@ -22,7 +22,8 @@ constexpr size_t kLargestLateWrite = size_t{512} << 10;
 
 bool Frees(const Operation& operation) {
   const bool removes_files = !operation.rewrite().removed_ids().empty() || !operation.rewrite().removed().empty();
-  return operation.has_drop_table() || operation.has_truncate() || removes_files || operation.set_options().retention();
+  return operation.has_drop_table() || operation.has_truncate() || removes_files ||
+         operation.set_options().retention() || operation.has_drop_tag();
 }
 
 // A job may repeat such a statement for ever.
@@ -39,7 +40,9 @@ bool DropsDerived(const Operation& operation) {
 
 // Any table can be freed by these steps alone: bring it back if it is dropped, end its retention, and drop it.
 bool LeadsToRoom(const Operation& operation, const catalog::Catalog& catalog) {
-  if (operation.clone().undrop() || operation.set_options().retention() || DropsDerived(operation)) return true;
+  if (operation.clone().undrop() || operation.set_options().retention() || DropsDerived(operation) ||
+      operation.has_drop_tag())
+    return true;
   const catalog::TableHistory* history = catalog.state().tables.Find(operation.table().id());
   const auto table = history ? history->At(catalog.version()) : nullptr;
   return Frees(operation) && table && table->row_count() > 0 &&

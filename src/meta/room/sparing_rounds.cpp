@@ -51,6 +51,7 @@ Catalog AfterRound(Catalog copy, Duration elapsed) {
 }
 
 bool HasAnyVersionExpired(const Catalog& before, const Catalog& after) {
+  if (after.state().tags->all().size() < before.state().tags->all().size()) return true;
   return std::ranges::any_of(before.state().tables.all(), [&](const auto& entry) {
     const catalog::TableHistory* later = after.state().tables.Find(entry.first);
     return !later || later->horizon() != entry.second.horizon();

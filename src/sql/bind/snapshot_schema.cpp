@@ -11,6 +11,7 @@
 
 #include "base/text.h"
 #include "catalog/names.h"
+#include "catalog/tables/tags.h"
 #include "embedded/instance.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
@@ -201,6 +202,13 @@ catalog::Version VersionOf(bool by_time, const duckdb::Value& value, ClientConte
     const duckdb::Value instant = value.CastAs(connection, LogicalType::TIMESTAMP_TZ);
     return snapshot.VersionAt(Timestamp(Duration(instant.GetValueUnsafe<int64_t>())));
   }
+  if (value.type() == LogicalType::STRUCT({{"tag", LogicalType::VARCHAR}})) {
+    const duckdb::Value& name = duckdb::StructValue::GetChildren(value).at(0);
+    if (name.IsNull()) throw Error(sqlstate::kInvalidParameter, "NULL names no tag");
+    return snapshot.VersionOfTag(name.ToString());
+  }
+  if (value.type().id() == duckdb::LogicalTypeId::VARCHAR && catalog::MayBeTagName(value.ToString()))
+    return snapshot.VersionOfTag(value.ToString());
   duckdb::Value version;
   std::string ignored;  // Without a place for the message, the cast throws.
   if (!value.TryCastAs(connection, LogicalType::UBIGINT, version, &ignored, /*strict=*/true) ||

@@ -7,6 +7,7 @@
 #include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -14,9 +15,11 @@
 
 #include "catalog/access/policies.h"
 #include "catalog/stored_places.h"
+#include "catalog/tables/tags.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "sql/bind/changed_files.h"
+#include "sql/bind/snapshot_schema.h"
 #include "sql/bind/source_recorder.h"
 #include "sql/bind/text_shape.h"
 #include "sql/bind/view_sources.h"
@@ -49,9 +52,14 @@ struct Range {
   std::vector<ChangedFiles> scans;
 };
 
-catalog::Version VersionArgument(const duckdb::Value& value) {
-  if (value.GetValue<int64_t>() >= 0) return value.GetValue<int64_t>();
-  throw Error(sqlstate::kInvalidParameter, "{} is not a version", value.ToString());
+// A text is a version's number, a tag's name, or else a time.
+catalog::Version VersionArgument(const duckdb::Value& value, duckdb::ClientContext& connection) {
+  const std::string text = value.ToString();
+  int64_t number = 0;
+  const bool is_text = value.type().id() == duckdb::LogicalTypeId::VARCHAR;
+  const bool by_time =
+      is_text ? !absl::SimpleAtoi(text, &number) && !catalog::MayBeTagName(text) : value.type().IsTemporal();
+  return VersionOf(by_time, value, connection, *StatementState::Find(connection)->context.snapshot);
 }
 
 // It has no rows, even if the table did not exist yet. At the present, it is also how parameters for the versions are
@@ -94,8 +102,8 @@ Range FindRange(duckdb::ClientContext& connection, const duckdb::vector<duckdb::
   if (std::ranges::any_of(arguments, &duckdb::Value::IsNull)) {
     throw Error(sqlstate::kInvalidParameter, "table_changes takes no NULL");
   }
-  const catalog::Version after = VersionArgument(arguments[1]);
-  const catalog::Version through = VersionArgument(arguments[2]);
+  const catalog::Version after = VersionArgument(arguments[1], connection);
+  const catalog::Version through = VersionArgument(arguments[2], connection);
   if (after > through) throw Error(sqlstate::kInvalidParameter, "version {} comes after {}", after, through);
 
   const StatementContext& context = StatementState::Find(connection)->context;
@@ -206,8 +214,7 @@ duckdb::unique_ptr<duckdb::TableRef> BindTableChanges(duckdb::ClientContext& con
 }  // namespace
 
 void RegisterTableChanges(duckdb::ExtensionLoader& loader) {
-  duckdb::TableFunction changes("table_changes", {LogicalType::VARCHAR, LogicalType::BIGINT, LogicalType::BIGINT},
-                                nullptr);
+  duckdb::TableFunction changes("table_changes", {LogicalType::VARCHAR, LogicalType::ANY, LogicalType::ANY}, nullptr);
   changes.bind_replace = BindTableChanges;
   loader.RegisterFunction(changes);
 

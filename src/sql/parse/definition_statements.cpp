@@ -1,13 +1,19 @@
 // Statements that only change the catalog: columns, names, views, schemas, and the repairs.
 
+#include <absl/strings/numbers.h>
+#include <duckdb/parser/keyword_helper.hpp>
+
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/error.h"
 #include "base/text.h"
+#include "catalog/limits.h"
 #include "catalog/tables/definition.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/keys.h"
+#include "sql/parse/past_spellings.h"
 #include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
@@ -139,23 +145,54 @@ Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
   return {tag, std::move(alter)};
 }
 
-PastVersion ReadPastVersion(bool by_time, TokenReader& reader) {
-  return {by_time, std::get<Query>(ParseByDuckDb(fmt::format("SELECT ({}\n)", ReadClause(reader)), reader.dialect()))};
+// VERSION, TIMESTAMP or TAG comes first. `link` may stand between that and the value.
+PastVersion ReadPastVersion(TokenReader& reader, TokenReader::Phrase link) {
+  const bool by_time = reader.Accept({"timestamp"});
+  const bool by_tag = !by_time && reader.Accept({"tag"});
+  if (!by_time && !by_tag) reader.Expect({"version"});
+  if (!reader.Accept(link) && *link.begin() == "=>") reader.Fail();
+  std::string value;
+  if (by_tag && (reader.At(Token::Kind::kWord) || reader.At(Token::Kind::kQuotedName))) {
+    value = duckdb::KeywordHelper::WriteQuoted(reader.Name());
+  } else {
+    value = ReadClause(reader, {"retain"});
+  }
+  if (by_tag) value = TagExpression(value);
+  return {by_time, std::get<Query>(ParseByDuckDb(fmt::format("SELECT ({}\n)", value), reader.dialect()))};
 }
 
-bool ReadIsTime(TokenReader& reader) {
-  if (reader.Accept({"timestamp"})) return true;
-  reader.Expect({"version"});
-  return false;
+std::string ReadTagName(TokenReader& reader) {
+  return reader.At(Token::Kind::kString) ? reader.Value() : reader.Name();
+}
+
+Duration ReadTagRetention(TokenReader& reader) {
+  static constexpr std::array<std::pair<std::string_view, Duration>, 4> kUnits = {
+      {{"days", 24h}, {"hours", 1h}, {"minutes", 1min}, {"seconds", 1s}}};
+  int64_t count = 0;
+  const bool has_count = reader.At(Token::Kind::kNumber) && absl::SimpleAtoi(reader.Value(), &count);
+  for (const auto& [plural, length] : kUnits) {
+    if (!has_count || !reader.AcceptAnyOf({plural, plural.substr(0, plural.size() - 1)})) continue;
+    if (count > 0 && count <= catalog::kMaxRetention / length) return count * length;
+    throw Error(sqlstate::kInvalidParameter, "a tag may be retained from 1 second to {} days",
+                catalog::kMaxRetention / 24h);
+  }
+  throw Error(sqlstate::kSyntaxError, "write RETAIN n DAYS, with a whole number, or HOURS, MINUTES or SECONDS");
+}
+
+CreateTag ParseCreateTag(TokenReader& reader) {
+  CreateTag tag;
+  tag.if_not_exists = reader.Accept({"if", "not", "exists"});
+  tag.name = ReadTagName(reader);
+  if (reader.Accept({"as", "of"})) tag.at = ReadPastVersion(reader, {"as", "of"});
+  if (reader.Accept({"retain"})) tag.retain = ReadTagRetention(reader);
+  return tag;
 }
 
 RestoreTable ParseRestore(TokenReader& reader) {
   reader.Accept({"table"});
   RestoreTable restore{.table = ReadTableName(reader)};
   reader.Expect({"to"});
-  const bool by_time = ReadIsTime(reader);
-  reader.Accept({"as", "of"});
-  restore.to = ReadPastVersion(by_time, reader);
+  restore.to = ReadPastVersion(reader, {"as", "of"});
   return restore;
 }
 
@@ -169,9 +206,7 @@ std::optional<CloneTable> ParseClone(TokenReader& statement) {
   if (!reader.Accept({"clone"})) return std::nullopt;
   clone.source = ReadTableName(reader);
   if (reader.Accept({"at", "("})) {
-    const bool by_time = ReadIsTime(reader);
-    reader.Expect({"=>"});
-    clone.at = ReadPastVersion(by_time, reader);
+    clone.at = ReadPastVersion(reader, {"=>"});
     reader.Expect({")"});
   }
   statement = reader;
@@ -335,6 +370,9 @@ std::optional<Definition> ParseDefinition(TokenReader& reader) {
   if (reader.Accept({"comment", "on"})) return {{"COMMENT", ParseComment(reader)}};
   if (reader.Accept({"restore"})) return {{"RESTORE", ParseRestore(reader)}};
   if (reader.Accept({"undrop", "table"})) return {{"UNDROP TABLE", UndropTable{ReadTableName(reader)}}};
+  if (reader.Accept({"create", "tag"})) return {{"CREATE TAG", ParseCreateTag(reader)}};
+  if (reader.Accept({"drop", "tag"}))
+    return {{"DROP TAG", DropTag{reader.Accept({"if", "exists"}), ReadTagName(reader)}}};
   if (auto derived = ParseDerived(reader)) return derived;
   if (auto clone = ParseClone(reader)) return {{"CREATE TABLE", *std::move(clone)}};
   if (auto view = ParseCreateView(reader)) return {{"CREATE VIEW", *std::move(view)}};

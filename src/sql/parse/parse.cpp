@@ -10,6 +10,7 @@
 #include "embedded/instance.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/later_statements.h"
+#include "sql/parse/past_spellings.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
 #include "sql/syntax/parsed_query.h"
@@ -118,6 +119,11 @@ StatementBody ParseBody(TokenReader reader) {
   return ParseByDuckDb(reader.Rest(), reader.dialect());
 }
 
+StatementBody ParseRespelled(const std::string& text, Dialect dialect) {
+  const std::vector<Token> tokens = Tokenize(text);
+  return ParseBody({tokens, text, dialect});
+}
+
 // Adds the size of their trees to `tree_tokens`.
 std::vector<Statement> ParseAll(std::string_view text, Dialect dialect, size_t& tree_tokens) {
   const std::vector<Token> tokens = Tokenize(text);
@@ -129,7 +135,8 @@ std::vector<Statement> ParseAll(std::string_view text, Dialect dialect, size_t& 
       const std::string_view own(rest.front().text.begin(), closed ? rest[count].text.begin() : text.end());
       const TokenReader reader(rest.first(count), own, dialect);
       tree_tokens += CheckTreeSize(reader);
-      StatementBody body = ParseBody(reader);
+      const std::optional<std::string> respelled = WithPlainAtClauses(rest.first(count), own);
+      StatementBody body = respelled ? ParseRespelled(*respelled, dialect) : ParseBody(reader);
       statements.push_back({WithoutPassword(own, body), std::move(body), dialect});
       // The rest may be valid only in the new dialect. It is read again if the session has another by then.
       const auto* set = std::get_if<Set>(&statements.back().body);
@@ -218,7 +225,8 @@ std::vector<Statement> Parse(std::string_view text, Dialect dialect) {
   }
   const Query* query = statements.size() == 1 ? std::get_if<Query>(&statements[0].body) : nullptr;
   const size_t bytes = kBytesPerToken * tree_tokens + kCopiesOfText * text.size();
-  if (query && shape && query->parsed->shape) {
+  // The text of a query that was respelled is of no use to DuckDB's parser.
+  if (query && shape && query->parsed->shape && query->parsed->text == statements[0].text) {
     shapes.Insert(shape_key, std::make_shared<ParsedQuery>(FactsOf(*query->parsed)),
                   sizeof(ParsedQuery) + 2 * shape_key.size());
   } else if (query && bytes <= kLargestRemembered) {

@@ -219,6 +219,9 @@ std::optional<std::vector<std::shared_ptr<const Table>>> TableReads::TablesIn(ca
   for (const auto& [time, meant] : times_) {
     if (snapshot.VersionAt(time) != meant) return std::nullopt;
   }
+  for (const auto& [tag, meant] : tags_) {
+    if (snapshot.VersionOfTag(tag) != meant) return std::nullopt;
+  }
   std::vector<std::shared_ptr<const Table>> tables;
   for (const Lookup& lookup : lookups_) {
     const auto& table = tables.emplace_back(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now())));
@@ -233,6 +236,12 @@ std::optional<std::vector<std::shared_ptr<const Table>>> TableReads::TablesIn(ca
 catalog::Version RecordingSnapshot::VersionAt(Timestamp time) {
   const catalog::Version version = snapshot_->VersionAt(time);
   if (*reads_) (*reads_)->times_.emplace_back(time, version);
+  return version;
+}
+
+catalog::Version RecordingSnapshot::VersionOfTag(const std::string& name) {
+  const catalog::Version version = snapshot_->VersionOfTag(name);
+  if (*reads_) (*reads_)->tags_.emplace_back(name, version);
   return version;
 }
 

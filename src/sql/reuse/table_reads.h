@@ -73,6 +73,7 @@ class TableReads {
   };
 
   std::vector<std::pair<Timestamp, catalog::Version>> times_;
+  std::vector<std::pair<std::string, catalog::Version>> tags_;
   std::vector<Lookup> lookups_;
 };
 
@@ -93,6 +94,7 @@ class RecordingSnapshot : public catalog::Snapshot {
   catalog::Version now() const override { return snapshot_->now(); }
   std::shared_ptr<const catalog::Table> FindTable(const catalog::TableName& name, catalog::Version at) override;
   catalog::Version VersionAt(Timestamp time) override;
+  catalog::Version VersionOfTag(const std::string& name) override;
   // Their sizes only decide where a plan's parts run.
   std::vector<catalog::pb::Warehouse> Warehouses() override { return snapshot_->Warehouses(); }
   // They never change while a view needs them.
@@ -113,6 +115,7 @@ class RecordingSnapshot : public catalog::Snapshot {
     return Unrecorded().ListObjects(at);
   }
   std::shared_ptr<const catalog::Users> users() override { return Unrecorded().users(); }
+  std::shared_ptr<const catalog::Tags> tags() override { return Unrecorded().tags(); }
   std::optional<catalog::Fate> FateOf(catalog::TableId id, catalog::Version newest) override {
     return Unrecorded().FateOf(id, newest);
   }

@@ -1,0 +1,101 @@
+#include "sql/parse/past_spellings.h"
+
+#include <duckdb/parser/keyword_helper.hpp>
+
+#include <fmt/format.h>
+
+#include "base/text.h"
+#include "sql/parse/grammar.h"
+
+namespace varve::sql {
+namespace {
+
+using Kind = Token::Kind;
+
+void SkipRestOfType(TokenReader& reader) {
+  if (reader.At({"("})) reader.Skip();
+  if (!reader.Accept({"with", "time", "zone"})) reader.Accept({"without", "time", "zone"});
+}
+
+// This is a constant, a parameter, a call or a group, with its casts.
+void SkipOperand(TokenReader& reader) {
+  reader.Accept({"-"});
+  if (reader.Accept({"interval"})) {
+    reader.Skip();
+    reader.AcceptAnyOf({"year", "years", "month", "months", "week", "weeks", "day", "days", "hour", "hours", "minute",
+                        "minutes", "second", "seconds"});
+  } else if (reader.At(Kind::kWord)) {
+    reader.Skip();
+    SkipRestOfType(reader);
+    if (reader.At(Kind::kString)) reader.Skip();
+  } else {
+    // The lexer gives the sign of a parameter apart from its number.
+    if (reader.AtAnyOf({",", ")"})) reader.Fail();
+    reader.Accept({"$"});
+    reader.Skip();
+  }
+  while (reader.Accept({"::"})) {
+    reader.Skip();
+    SkipRestOfType(reader);
+  }
+}
+
+std::string_view ReadValue(TokenReader& reader) {
+  const TokenReader start = reader;
+  do SkipOperand(reader);
+  while (reader.AcceptAnyOf({"+", "-", "*", "/", "||"}) || reader.Accept({"at", "time", "zone"}));
+  return TextBetween(start, reader);
+}
+
+bool AtBareAlias(TokenReader reader) {
+  if (!reader.At(Kind::kWord)) return reader.At(Kind::kQuotedName);
+  using enum duckdb::KeywordCategory;
+  const duckdb::KeywordCategory category = duckdb::KeywordHelper::KeywordCategoryType(Lowercase(reader.Name()));
+  return category != KEYWORD_RESERVED && category != KEYWORD_TYPE_FUNC;
+}
+
+// The standard puts the alias after the clause, and DuckDB before it.
+std::string_view ReadAlias(TokenReader& reader) {
+  const TokenReader start = reader;
+  if (!reader.Accept({"as"}) && !AtBareAlias(reader)) return "";
+  reader.Skip();
+  if (reader.At({"("})) reader.Skip();
+  return TextBetween(start, reader);
+}
+
+// Reads nothing unless such a clause is next.
+std::optional<std::string> Respell(TokenReader& reader) {
+  if (reader.Accept({"at", "(", "tag", "=>"})) {
+    const TokenReader start = reader;
+    do reader.Skip();
+    while (!reader.At({")"}));
+    return fmt::format("AT (VERSION => {}", TagExpression(TextBetween(start, reader)));
+  }
+  const bool by_time =
+      reader.Accept({"for", "timestamp", "as", "of"}) || reader.Accept({"for", "system_time", "as", "of"});
+  if (!by_time && !reader.Accept({"for", "version", "as", "of"})) return std::nullopt;
+  const std::string_view value = ReadValue(reader);
+  return fmt::format("{}\nAT ({} => {}\n) ", ReadAlias(reader), by_time ? "TIMESTAMP" : "VERSION", value);
+}
+
+}  // namespace
+
+std::string TagExpression(std::string_view name) { return fmt::format("{{'tag': CAST({}\n AS VARCHAR)}}", name); }
+
+std::optional<std::string> WithPlainAtClauses(std::span<const Token> tokens, std::string_view text) {
+  std::optional<std::string> plain;
+  const char* copied = text.data();
+  for (size_t i = 0; i < tokens.size(); ++i) {
+    if (tokens[i].kind != Kind::kWord || tokens[i].text.size() > 3 || tokens[i].text.data() < copied) continue;
+    TokenReader reader(tokens.subspan(i), text);
+    const std::optional<std::string> clause = Respell(reader);
+    if (!clause) continue;
+    if (!plain) plain.emplace();
+    plain->append(copied, tokens[i].text.data()).append(*clause);
+    copied = reader.Rest().data();
+  }
+  if (plain) plain->append(copied, text.data() + text.size());
+  return plain;
+}
+
+}  // namespace varve::sql
