@@ -233,7 +233,7 @@ Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
                                     options.advertised_host);
   state.temporary_schemas.set_incarnation(placement::UniqueIncarnation(state.self));
   state.file_names.Serve(*state.server, state.self.address());
-  state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::IsHurried, &state.upkeep));
+  state.compactor.emplace(state.services, options.name, std::bind_front(&Upkeep::HurryOf, &state.upkeep));
   state.upkeep.Start();
   state.checksum_recorder.emplace(state.meta, store);
   state.namer = NameDatabase(state.meta, store, std::bind_front(&QueryHistory::SetDatabase, &state.history));

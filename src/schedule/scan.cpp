@@ -41,6 +41,7 @@ Scan::Scan(ScanId id, ScanRequest request, std::optional<StageRun> stage, Worker
       is_long_(request.is_long || request.fragment.batch_time > 0s),
       is_light_(request.is_light),
       is_background_(request.fragment.is_background),
+      goes_first_(request.goes_first),
       writes_(request.fragment.batch_time > 0s),
       stage_(std::move(stage)),
       workers_(workers),
@@ -409,6 +410,7 @@ void Scan::SendAssignments(Assignments& assignments, Instant now) {
       message.mutable_assign()->set_is_long(is_long_);
       message.mutable_assign()->set_is_light(is_light_);
       message.mutable_assign()->set_is_background(is_background_);
+      message.mutable_assign()->set_goes_first(goes_first_);
       message.mutable_assign()->set_needs_room(needs_room_);
       if (stage_) *message.mutable_assign()->mutable_shuffle() = stage_->task;
       message.mutable_assign()->set_all_units(ledger_.files().unit_count());

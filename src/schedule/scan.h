@@ -42,6 +42,8 @@ struct ScanRequest {
   size_t buffer_bytes = size_t{256} << 20;
   bool is_long = false;
   bool is_light = false;  // By its shape.
+  // It is upkeep that makes the queries far cheaper. While a worker has it, all but their smallest scans are long.
+  bool goes_first = false;
   size_t units_per_worker = kUnitsPerWorker;
   std::shared_ptr<const ScanFiles> files;
   Duration waited_for_workers{};  // In the queue, which counts toward kWaitForWorkers.
@@ -193,6 +195,7 @@ class Scan {
   const bool is_long_;
   const bool is_light_;
   const bool is_background_;
+  const bool goes_first_;
   const bool writes_;
   std::optional<StageRun> stage_;
   Workers& workers_;

@@ -37,6 +37,7 @@ struct ScanQueue::Scan {
   bool is_light = false;
   bool is_on_trial = false;  // Of an unknown shape, beside light ones, and until its first turn ends.
   bool is_background = false;
+  bool goes_first = false;
   bool reads_partitions = false;
   bool had_long_unit = false;
   bool needs_room = false;
@@ -187,10 +188,12 @@ void ScanQueue::Assign(Key key, pb::ToWorker::Assign& assign, Instant now) {
                                     .is_light = assign.is_light(),
                                     .is_on_trial = !assign.is_light() && now - last_light_scan_ < kLightScansAround,
                                     .is_background = assign.is_background(),
+                                    .goes_first = assign.goes_first(),
                                     .reads_partitions = reads_partitions,
                                     .needs_room = assign.needs_room(),
                                     .queue = this,
                                     .last_served = now});
+    scans_going_first_ += assign.goes_first() ? 1 : 0;
   }
   if (!scans_.contains(key)) return;
   Scan& scan = *scans_.at(key);
@@ -336,6 +339,9 @@ std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {
       most_units = std::min<size_t>(turn.units_of_step * kLongestStep / (now - *began),
                                     scan.unstarted.size() / (scan.turns + 1));
   }
+  if (scans_going_first_ > 0 && !scan.is_background &&
+      scan.service + (now - turn.began - turn.waited) >= kServiceBesideUpkeep)
+    scan.lane = Lane::kLong;
   if (scan.unstarted.empty() || (!turn.units.empty() && ShouldMakeWay(turn, now))) return std::nullopt;
   auto first = scan.unstarted.begin();
   if (!turn.units.empty() && first->second.file_group != turn.group) return std::nullopt;
@@ -545,6 +551,7 @@ void ScanQueue::Adopted(LinkId link, uint64_t move, pb::Outputs copies) {
 void ScanQueue::Drop(Key key) {
   const auto entry = scans_.extract(key);
   if (entry.empty()) return;
+  scans_going_first_ -= entry.mapped()->goes_first ? 1 : 0;
   entry.mapped()->dropped = true;
   entry.mapped()->unstarted.clear();
   entry.mapped()->attachment->OnDropped();

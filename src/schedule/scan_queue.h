@@ -203,6 +203,7 @@ class ScanQueue {
   std::map<LinkId, Link> links_;
   std::map<Key, std::shared_ptr<Scan>> scans_;
   std::map<Lane, size_t> turns_ = {{Lane::kShort, 0}, {Lane::kLong, 0}};
+  size_t scans_going_first_ = 0;
   size_t stuck_turns_ = 0;
   size_t waiting_turns_ = 0;
   std::map<Lane, Duration> owed_;  // To the scans that younger ones have overtaken.

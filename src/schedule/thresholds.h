@@ -72,6 +72,8 @@ inline constexpr Duration kLongestSetback = 1s;
 inline constexpr int kOvertakingPerOwedTime = 3;
 // A scan that seemed short is long once it has run for this long, on however many threads: no dashboard does.
 inline constexpr Duration kLongService = 1s;
+// While upkeep goes first, a query's scan is long after this, which is more than one that derived files serve needs.
+inline constexpr Duration kServiceBesideUpkeep = 10ms;
 // One of a light shape must have computed for as long, or else have run for this: it may be waiting for cold data.
 inline constexpr Duration kLongHold = 5s;
 // So is one that has sent this much from one worker, which no dashboard's tile shows.

@@ -24,17 +24,19 @@ constexpr const char* kName = "compaction";
 // Past admission, which would have it compete with the users for their places.
 class BackgroundExchange : public sql::Exchange {
  public:
-  BackgroundExchange(Dispatcher& dispatcher, std::shared_ptr<const Cancellation> cancel)
-      : dispatcher_(dispatcher), cancel_(std::move(cancel)) {}
+  BackgroundExchange(Dispatcher& dispatcher, std::shared_ptr<const Cancellation> cancel, const bool& goes_first)
+      : dispatcher_(dispatcher), cancel_(std::move(cancel)), goes_first_(goes_first) {}
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
     fragment.is_background = true;
-    return dispatcher_.Start({std::move(fragment), catalog::kDefaultWarehouse}, cancel_);
+    return dispatcher_.Start(
+        {.fragment = std::move(fragment), .warehouse = catalog::kDefaultWarehouse, .goes_first = goes_first_}, cancel_);
   }
 
  private:
   Dispatcher& dispatcher_;
   const std::shared_ptr<const Cancellation> cancel_;
+  const bool& goes_first_;
 };
 
 // If so, queries gain by its merges, and chosen copies are built only after them. A merge that has begun behind
@@ -48,17 +50,17 @@ bool IsLaidOutForQueries(const catalog::Table& table, const catalog::DerivedFile
 }  // namespace
 
 Compactor::Compactor(const Services& services, std::string coordinator_name,
-                     std::function<bool(catalog::TableId)> is_hurried)
+                     std::function<Hurry(catalog::TableId)> hurry_of)
     : services_(services),
       name_(std::move(coordinator_name)),
-      is_hurried_(std::move(is_hurried)),
+      hurry_of_(std::move(hurry_of)),
       next_search_(Now() + kFirstSearch),
       next_period_(Now() + kPeriod),
       thread_(std::bind_front(&Compactor::Work, this)) {}
 
 void Compactor::Work(const std::stop_token& stop) {
   const std::stop_callback on_stop(stop, [&] { cancel_->Cancel(Error(sqlstate::kShutdown, "shutting down")); });
-  BackgroundExchange exchange(services_.dispatcher, cancel_);
+  BackgroundExchange exchange(services_.dispatcher, cancel_, goes_first_);
   std::optional<Merges> merges;
   while (!stop.stop_requested()) {
     try {
@@ -127,6 +129,7 @@ void Compactor::VisitTables(Merges& merges) {
   }
   const size_t workers = std::max<size_t>(1, ReadyWorkers(services_, catalog::kDefaultWarehouse).size());
   merges.SetLimits(kRewritesPerWorker * workers, workers);
+  goes_first_ = std::ranges::contains(changed | std::views::keys, Hurry::kBeforeQueries, hurry_of_);
   std::ranges::sort(changed, {},
                     [&](const auto& table) { return std::pair(table.first <= last_served_, table.first); });
   for (const auto& [id, name] : changed) {
@@ -163,7 +166,7 @@ void Compactor::Visit(Merges& merges, const std::shared_ptr<catalog::Snapshot>& 
   const bool is_awaited = serves_queries && IsBeingSorted(table);
   if (is_awaited)
     spdlog::info("the sort of {} hurries, since derived files wait for it", catalog::DisplayName(definition.name));
-  const bool is_hurried = is_awaited || is_hurried_(definition.id);
+  const bool is_hurried = is_awaited || hurry_of_(definition.id) != Hurry::kNone;
   if (!is_hurried && !unhurried_.MayBegin(services_, definition.id)) return;
   for (MergeTask& task : tasks) {
     task.plan.set_is_hurried(is_hurried || serves_queries);

@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 
+#include "coordinator/services/hurry.h"
 #include "coordinator/services/overload_pause.h"
 
 namespace varve::coordinator {
@@ -16,7 +17,7 @@ class Merges;
 // disagree about that, the catalog refuses the second one's commit. Its thread also drops abandoned temporary tables.
 class Compactor {
  public:
-  Compactor(const Services& services, std::string coordinator_name, std::function<bool(catalog::TableId)> is_hurried);
+  Compactor(const Services& services, std::string coordinator_name, std::function<Hurry(catalog::TableId)> hurry_of);
 
  private:
   void Work(const std::stop_token& stop);
@@ -31,7 +32,7 @@ class Compactor {
 
   const Services& services_;
   const std::string name_;
-  const std::function<bool(catalog::TableId)> is_hurried_;
+  const std::function<Hurry(catalog::TableId)> hurry_of_;
   const std::shared_ptr<Cancellation> cancel_ = std::make_shared<Cancellation>();
   std::map<catalog::TableId, catalog::Version> settled_;  // The last change of each table that had nothing to do.
   std::set<catalog::TableId> unchecked_;                  // Those that were found to have files without checksums.
@@ -40,6 +41,7 @@ class Compactor {
   Instant next_period_;
   catalog::TableId last_served_ = 0;  // The next visit begins after this table, so that all get their turn.
   OverloadPause unhurried_;
+  bool goes_first_ = false;  // The merges that start now do, for the sake of some table.
   std::jthread thread_;
 };
 

@@ -116,7 +116,8 @@ class DispatchingExchange : public sql::Exchange {
     if (is_users && !fragment.files.empty()) run_->Admit(SizeOf(fragment));
     schedule::ScanRequest request{std::move(fragment), warehouse_, stealing_};
     request.is_long = pace == Pace::kBehindQueries || (is_users && run_->ticket().is_long());
-    request.is_light = is_users ? run_->IsLight() : is_probe || pace == Pace::kHurried;
+    request.is_light = is_users ? run_->IsLight() : is_probe || pace >= Pace::kHurried;
+    request.goes_first = pace == Pace::kBeforeQueries;
     if (is_users) request.waited_for_workers = run_->ticket().TakeWaitForWorkers();
     request.buffer_bytes = services_.queries.ScanBufferBytes();
     if (!is_stage) return request;

@@ -16,10 +16,12 @@ void RequireWarehouse(catalog::Snapshot& snapshot, const std::string& name);
 std::shared_ptr<sql::Exchange> WarehouseExchange(const Services& services, std::shared_ptr<catalog::Snapshot> snapshot,
                                                  const Settings& settings, std::shared_ptr<QueryRun> run);
 
+// Each is more urgent than the one before.
 enum class Pace {
   kBehindQueries,
-  kAsQueries,  // Which give way once they prove long.
-  kHurried,    // It never gives way.
+  kAsQueries,      // Which give way once they prove long.
+  kHurried,        // It never gives way.
+  kBeforeQueries,  // Queries give way to it.
 };
 
 // For the cluster's own work, which does not compete with the users for their places.

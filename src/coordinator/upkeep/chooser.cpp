@@ -52,6 +52,8 @@ bool Chooser::Choose(Visit visit, const pb::PooledSamples& pooled) {
   if (order) {
     ordering.Stage({*order});
     visit.table = ordering.Find(visit.table->definition().name);
+    // The sort begins long before the weighing has told its gain, and keeps the pace that it begins with.
+    ConsiderHurry(visit, 1);
     ordering.Commit(kUpkeepName, {}, visit.cancel);
   }
   bool is_at_rest = false;

@@ -25,6 +25,8 @@ constexpr uint64_t kGuessedRowsOfCell = 8;
 // Pieces with far fewer cells would give small files, which the next steps would fold, and so write again.
 constexpr uint64_t kCellsOfJoinedPiece = kFewestCellsForWorkers - 1;
 constexpr size_t kMostJoinedPieces = 6;
+// A value of a cell is in a hash table or a sort, and in two shuffles.
+constexpr uint64_t kBytesOfHeldValue = 48;
 
 uint64_t CellsIn(const auto& files) {
   uint64_t cells = 0;
@@ -46,12 +48,12 @@ NewFiles WriteCells(const BuildTools& tools, const sql::pb::Summary& summary, co
     writing = WritingExchange::Into(context, std::move(keys),
                                     ReadyWorkers(tools.services, catalog::kDefaultWarehouse).size());
     writing->plan = PlanOf(layout, tools.ticket);
-    writing->plan->set_is_hurried(pace == Pace::kHurried);
+    writing->plan->set_is_hurried(pace >= Pace::kHurried);
   }
   const auto cells = sql::RunForCells(tools.services.engine, query, std::move(context));
   NewFiles files = tools.services.loader.WriteRows(
       *cells,
-      {.table = layout, .new_file_id = [&] { return tools.upload.NewFileId(); }, .is_hurried = pace == Pace::kHurried},
+      {.table = layout, .new_file_id = [&] { return tools.upload.NewFileId(); }, .is_hurried = pace >= Pace::kHurried},
       *tools.cancel);
   if (writing) {
     by_workers.Add(writing->files.size());
@@ -190,10 +192,11 @@ StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const cat
     steps.Add();
   });
   const bool builds_in_passing = !made && made.error() == Obstacle::kNeedsBuild && sql::IsOnePiece(*visit_.table);
-  return builds_in_passing ? Build(start.set, 1) : made;
+  load::Turns own;
+  return builds_in_passing ? Build(start.set, {own}) : made;
 }
 
-StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
+StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& room,
                                    std::span<const sql::pb::Summary* const> unbuilt) {
   static metrics::Counter builds("summary_builds_total", "States of summaries that were made from all rows");
   const sql::pb::Summary& summary = sql::SummaryOf(set);
@@ -210,8 +213,15 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
     if (!visit_.services.meta.PinDerived()->sets().contains(set.id))
       throw Error(sqlstate::kWriteConflict, "the summary was dropped meanwhile");
   };
+  const auto await_room = [&](uint64_t bytes) {
+    // The half keeps rounding from costing a turn.
+    const double least = 1 / (static_cast<double>(room.queries) + 0.5);
+    return load::Turns::Turn(room.turns, visit_.cancel,
+                             std::max(least, static_cast<double>(bytes) / static_cast<double>(room.bytes)));
+  };
   const auto run_jobs = [&](size_t count, const auto& job) {
-    InParallel(count, width, [&](size_t number, size_t) {
+    InParallel(count, room.queries, [&](size_t number, size_t) {
+      const auto turn = await_room(0);
       facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
     });
   };
@@ -226,6 +236,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
   std::vector<NewFiles> files(pieces.size());
   std::atomic<int64_t> cells_ms = 0;
   const auto build = [&](size_t piece, uint64_t expected_cells) {
+    const auto turn = await_room(expected_cells * (summary.keys_size() + summary.measures_size()) * kBytesOfHeldValue);
     stop_if_dropped();
     cells_ms += Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
                   files[piece] =
@@ -239,7 +250,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, size_t width,
   const uint64_t cells_of_first = CellsIn(files[0]);
   const size_t joined = std::clamp<uint64_t>(kCellsOfJoinedPiece / (cells_of_first + 1), 1, kMostJoinedPieces);
   pieces = sql::PiecesOfBuild(*visit_.table, summary, joined);
-  InParallel(pieces.size() - 1, width, [&](size_t piece, size_t) { build(piece + 1, joined * cells_of_first); });
+  InParallel(pieces.size() - 1, room.queries, [&](size_t piece, size_t) { build(piece + 1, joined * cells_of_first); });
   builds.Add();
   if (pieces.size() > 1) {
     spdlog::info("built {} with {} cells in {} ms: its cells took {} ms of CPU, and its facts {}",

@@ -4,6 +4,7 @@
 
 #include "coordinator/upkeep/summary_plan.h"
 #include "coordinator/upkeep/visit.h"
+#include "load/support/turns.h"
 #include "sql/engine/summary_spreads.h"
 
 namespace varve::coordinator {
@@ -24,14 +25,21 @@ class StateMaker {
     const catalog::DerivedPart& state;
   };
 
+  // All builds that share the `turns` together run so many queries at once, and hold about so much on the workers.
+  struct Room {
+    load::Turns& turns;
+    size_t queries = 1;
+    uint64_t bytes = UINT64_MAX;
+  };
+
   // The visit must have an upload. The references must outlive this. `starts` are all the summaries that may be
   // stepped, which share their questions, or those from which a build may take facts.
   StateMaker(const Visit& visit, Pace pace, sql::ClassMaps& class_maps, std::span<const Start> starts);
 
   // `held` may be an earlier version of the table that has the state's rows, and that the caller keeps pinned.
   Made Step(const Start& start, Folding folding, const catalog::Table* held = nullptr);
-  // Runs up to `width` queries at once. It also finds the facts of the `unbuilt` summaries, which may come next.
-  Made Build(const catalog::DerivedSet& set, size_t width, std::span<const sql::pb::Summary* const> unbuilt = {});
+  // It also finds the facts of the `unbuilt` summaries, which may come next.
+  Made Build(const catalog::DerivedSet& set, const Room& room, std::span<const sql::pb::Summary* const> unbuilt = {});
 
   // Returns the CPU time that all this has taken so far.
   Duration work() const { return Duration(work_.load()); }

@@ -23,8 +23,8 @@ constexpr Duration kLongestRest = 1s;
 constexpr int kRestForEachLook = 20;
 constexpr size_t kMostLanes = 8;
 constexpr size_t kMostStepsAtOnce = 12;
-// Each build has stretches in which it waits for one query, or for the store.
-constexpr size_t kMostBuildsAtOnce = 3;
+// Each build has stretches in which it waits for one query, or for the store. With many, the first would serve later.
+constexpr size_t kMostBuildsAtOnce = 4;
 // Later builds get a newer version, whose files are likelier to be cached, and may follow a newer choice.
 constexpr Duration kLongestRoundOfBuilds = 15s;
 // An OPTIMIZE folds a few million cells in each pass. It does not wait for writes that keep coming.
@@ -67,6 +67,44 @@ struct SummaryKeeper::Round {
   Visit visit;
 };
 
+// What the builds of one round share, above all their searches for spreads. `sets` are the round's, and not empty.
+struct SummaryKeeper::Builds {
+  Builds(SummaryKeeper& keeper, Round of_round, const std::vector<const DerivedSet*>& sets, bool minor)
+      : round(std::move(of_round)),
+        are_minor(minor),
+        pace(PaceOf(keeper.with_.pace, *sets.front())),
+        room{round.visit.is_complete ? own_turns : keeper.turns_of_builds_,
+             keeper.with_.pace.AllowanceFor(table(), round.visit.is_complete, !minor, round.visit.Threads(), Now())
+                 .summary_jobs,
+             round.visit.OperatorBytes() / 2},
+        maker(round.visit, pace, keeper.with_.class_maps, StatesWithFacts()) {
+    for (const DerivedSet* set : sets) unbuilt.push_back(&sql::SummaryOf(*set));
+  }
+
+  TableId table() const { return round.visit.table->definition().id; }
+  size_t at_once() const { return std::clamp<size_t>(room.queries / 2, 1, kMostBuildsAtOnce); }
+
+  // Queries that lack a chosen summary can take all cores, and would then keep it from being built.
+  Pace PaceOf(const UpkeepPlanner& planner, const DerivedSet& first) const {
+    if (round.visit.is_complete || round.IsDeclared(first)) return Pace::kAsQueries;
+    return !are_minor && planner.HurryOf(table(), Now()) == Hurry::kBeforeQueries ? Pace::kBeforeQueries
+                                                                                  : Pace::kHurried;
+  }
+
+  std::vector<StateMaker::Start> StatesWithFacts() const {
+    const auto is_of_use = [&](const auto& other) { return !round.visit.is_complete || !HasLocalSpreads(other.state); };
+    return round.Starts() | std::views::filter(is_of_use) | std::ranges::to<std::vector>();
+  }
+
+  const Round round;
+  const bool are_minor;
+  const Pace pace;
+  load::Turns own_turns;  // An OPTIMIZE may run on another warehouse.
+  const StateMaker::Room room;
+  StateMaker maker;
+  std::vector<const sql::pb::Summary*> unbuilt;
+};
+
 void SummaryKeeper::Start() {
   lanes_.emplace(kMostLanes);
   watcher_ = std::jthread(std::bind_front(&SummaryKeeper::Watch, this));
@@ -76,6 +114,7 @@ void SummaryKeeper::Stop() {
   stopping_.Cancel(Error(sqlstate::kShutdown, "shutting down"));
   watcher_ = {};
   lanes_.reset();
+  builds_.Stop();
 }
 
 void SummaryKeeper::SetTables(std::vector<TableId> tables) {
@@ -115,6 +154,7 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   std::set<DefinitionId> to_step;
   bool is_pressing = false;
   std::vector<DefinitionId> to_build;
+  const RunningBuilds::Keys running = builds_.KeysOf(id);
   catalog::pb::DerivedChange drops;
   for (const DerivedSet* set : catalog.state().derived->SetsFor(table->definition(), kSummary)) {
     const bool is_paused = with_.failures.IsPaused({set->id, BuildFailures::kWholeSet});
@@ -127,7 +167,8 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
     is_pressing |= need == Need::kStepNow;
     const bool may_build =
         !transition.retiring.contains(set->id) && (!transition.minor.contains(set->id) || with_.pace.HasCredit(Now()));
-    if (need == Need::kBuild && may_build) to_build.push_back(set->id);
+    if (need == Need::kBuild && may_build && !running.contains({set->id, BuildFailures::kWholeSet}))
+      to_build.push_back(set->id);
   }
   if (!to_step.empty() || drops.drop_parts_size() > 0) {
     Begin(id, Lane::kSteps, [=, this] {
@@ -145,21 +186,8 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   // Each minor one is charged before the next may begin.
   to_build.erase(std::ranges::find_if(to_build.begin() + 1, to_build.end(), is_minor), to_build.end());
   const bool are_minor = is_minor(to_build.front());
-  Begin(id, Lane::kBuilds, [=, this] {
-    // An OPTIMIZE is building the same.
-    if (services_.optimized_tables.AnyContains(id, services_.cluster)) return;
-    if (are_minor && !minor_builds_.MayBegin(services_, id)) return;
-    const Round round = BeginRound(id, catalog::kDefaultWarehouse, false, stopping_);
-    const std::vector<const DerivedSet*> claimed = round.Sets();
-    std::vector<const DerivedSet*> sets;
-    for (const DefinitionId wanted : to_build) {
-      const auto set = std::ranges::find(claimed, wanted, &DerivedSet::id);
-      if (set != claimed.end() && with_.planner.NeedOf(**set, *round.visit.table, LookedUpIn(*round.visit.snapshot),
-                                                       round.visit.snapshot->version(), Now()) == Need::kBuild)
-        sets.push_back(*set);
-    }
-    if (!sets.empty()) Build(round, sets);
-  });
+  if (are_minor && !running.empty()) return;
+  Begin(id, Lane::kBuilds, [=, this] { BeginBuilds(id, to_build, are_minor); });
 }
 
 void SummaryKeeper::Begin(TableId table, Lane lane, std::function<void()> work) {
@@ -197,34 +225,36 @@ void SummaryKeeper::Step(const Round& round, const std::set<DefinitionId>& summa
   });
 }
 
-void SummaryKeeper::Build(const Round& round, const std::vector<const DerivedSet*>& sets) {
-  const Visit& visit = round.visit;
-  const TableId table = visit.table->definition().id;
-  const Instant began = Now();
-  const bool is_minor = with_.pace.TransitionOf(table).minor.contains(sets.front()->id);
-  const size_t queries =
-      with_.pace.AllowanceFor(table, visit.is_complete, !is_minor, visit.Threads(), began).summary_jobs;
-  const size_t at_once = std::clamp<size_t>(queries / 2, 1, std::min(sets.size(), kMostBuildsAtOnce));
-  // Queries that lack a chosen summary can take all cores, and would then keep it from being built.
-  const Pace pace = visit.is_complete || round.IsDeclared(*sets.front()) ? Pace::kAsQueries : Pace::kHurried;
-  std::vector<StateMaker::Start> others;
-  for (const StateMaker::Start& other : round.Starts()) {
-    if (!visit.is_complete || !HasLocalSpreads(other.state)) others.push_back(other);
+void SummaryKeeper::BeginBuilds(TableId table, std::vector<DefinitionId> wanted, bool are_minor) {
+  // An OPTIMIZE is building the same.
+  if (services_.optimized_tables.AnyContains(table, services_.cluster)) return;
+  if (are_minor && !minor_builds_.MayBegin(services_, table)) return;
+  const RunningBuilds::Keys running = builds_.KeysOf(table);
+  std::erase_if(wanted, [&](DefinitionId set) { return running.contains({set, BuildFailures::kWholeSet}); });
+  Round round = BeginRound(table, catalog::kDefaultWarehouse, false, stopping_);
+  const std::vector<const DerivedSet*> claimed = round.Sets();
+  std::vector<const DerivedSet*> sets;
+  for (const DefinitionId id : wanted) {
+    const auto set = std::ranges::find(claimed, id, &DerivedSet::id);
+    if (set != claimed.end() && with_.planner.NeedOf(**set, *round.visit.table, LookedUpIn(*round.visit.snapshot),
+                                                     round.visit.snapshot->version(), Now()) == Need::kBuild)
+      sets.push_back(*set);
   }
-  std::vector<const sql::pb::Summary*> unbuilt;
-  unbuilt.reserve(sets.size());
-  for (const DerivedSet* set : sets) unbuilt.push_back(&sql::SummaryOf(*set));
-  StateMaker maker(visit, pace, with_.class_maps, others);
-  InParallel(sets.size(), at_once, [&](size_t number, size_t) {
-    const DerivedSet& set = *sets[number];
-    const auto is_overtaken = [&] {
-      return Now() > began + kLongestRoundOfBuilds || !services_.meta.PinDerived()->sets().contains(set.id);
-    };
-    if (!visit.is_complete && number >= at_once && is_overtaken()) return;
-    if (Attempt(round, set, 0, [&] { return maker.Build(set, std::max<size_t>(queries / at_once, 1), unbuilt); }))
-      CatchUp(round, set, pace);
-  });
-  if (is_minor) with_.pace.Charge(began, maker.work(), visit.Threads());
+  if (sets.empty()) return;
+  const auto builds = std::make_shared<Builds>(*this, std::move(round), sets, are_minor);
+  for (const Instant deadline = Now() + kLongestRoundOfBuilds; const DerivedSet* set : sets) {
+    if (!builds_.AwaitFewerThan(builds->at_once(), table, deadline, stopping_)) return;
+    if (!services_.meta.PinDerived()->sets().contains(set->id)) continue;
+    builds_.Begin(table, {{set->id, BuildFailures::kWholeSet}},
+                  [this, builds, set] { InBackground([&] { Build(*builds, *set); }); });
+  }
+}
+
+void SummaryKeeper::Build(Builds& builds, const DerivedSet& set) {
+  const Instant began = Now();
+  if (Attempt(builds.round, set, 0, [&] { return builds.maker.Build(set, builds.room, builds.unbuilt); }))
+    CatchUp(builds.round, set, builds.pace);
+  if (builds.are_minor) with_.pace.Charge(began, builds.maker.work(), builds.round.visit.Threads());
 }
 
 // A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
@@ -285,6 +315,8 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
     changed_.wait(lock, cancel.token(), [&] { return !taken_.contains(lane); });
     cancel.ThrowIfCanceled();
     taken_.insert(held.emplace_back(lane));
+    lock.unlock();
+    builds_.AwaitAllOf(table, cancel);
   }
 
   const auto next_round = [&] { return BeginRound(table, warehouse, true, cancel); };
@@ -310,7 +342,7 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
   }
   std::set<std::pair<DefinitionId, catalog::PartId>> replaced;
   const auto build_what_no_step_gives = [&] {
-    const Round round = next_round();
+    Round round = next_round();
     std::vector<const DerivedSet*> unbuilt = round.Sets();
     std::erase_if(unbuilt, [&](const DerivedSet* set) {
       const catalog::DerivedPart* start = round.StartOf(*set);
@@ -318,7 +350,9 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
       const bool is_due = !start || reviewed.erase(set->id) > 0 || with_.planner.IsDeadEnd(set->id, table, id);
       return !is_due || !replaced.emplace(set->id, id).second;
     });
-    if (!unbuilt.empty()) Build(round, unbuilt);
+    if (unbuilt.empty()) return;
+    Builds builds(*this, std::move(round), unbuilt, false);
+    InParallel(unbuilt.size(), builds.at_once(), [&](size_t number, size_t) { Build(builds, *unbuilt[number]); });
   };
   build_what_no_step_gives();
   // A summary whose state has stayed the same has failed, and is left alone.

@@ -9,14 +9,15 @@
 #include "coordinator/services/overload_pause.h"
 #include "coordinator/upkeep/build_failures.h"
 #include "coordinator/upkeep/damage_reports.h"
+#include "coordinator/upkeep/running_builds.h"
 #include "coordinator/upkeep/state_maker.h"
 #include "coordinator/upkeep/upkeep_planner.h"
 
 namespace varve::coordinator {
 
 // Keeps the summaries of this coordinator's tables at the newest version, by carrying out what SummaryPlanner says they
-// need. Each table has two lanes, so that a long build does not hold up the other summaries' steps. A state is true
-// whoever commits it and when, so two coordinators that work on one table only waste work. Thread-safe.
+// need. Each table has a lane for its steps, and one that begins its builds, of which several run at once. A state is
+// true whoever commits it and when, so two coordinators that work on one table only waste work. Thread-safe.
 class SummaryKeeper {
  public:
   struct Colleagues {
@@ -40,9 +41,12 @@ class SummaryKeeper {
   void Complete(catalog::TableId table, const std::string& warehouse, const Cancellation& cancel);
 
  private:
+  static constexpr size_t kMostBuilds = 12;  // Of all tables together.
+
   enum class Lane : uint8_t { kSteps, kBuilds };
   using Need = SummaryPlanner::Need;
   struct Round;
+  struct Builds;
 
   void Watch(const std::stop_token& stop);
   void Look(catalog::TableId table, const catalog::Catalog& catalog);
@@ -50,8 +54,10 @@ class SummaryKeeper {
   void Begin(catalog::TableId table, Lane lane, std::function<void()> work);
   Round BeginRound(catalog::TableId table, const std::string& warehouse, bool is_complete, const Cancellation& cancel);
   void Step(const Round& round, const std::set<catalog::DefinitionId>& summaries, Pace pace, Folding folding);
-  // Builds the summaries in this order, a few at once. Without `is_complete`, it begins none once the round has aged.
-  void Build(const Round& round, const std::vector<const catalog::DerivedSet*>& sets);
+  // Begins those of the builds that are still needed, in this order, as places become free and until its round has
+  // aged.
+  void BeginBuilds(catalog::TableId table, std::vector<catalog::DefinitionId> wanted, bool are_minor);
+  void Build(Builds& builds, const catalog::DerivedSet& set);
   // Leads a new state past the changes that have come since its round began.
   void CatchUp(const Round& round, const catalog::DerivedSet& set, Pace pace);
   // Calls `make`, and commits the state or notes why there is none. Returns whether it has committed one.
@@ -69,6 +75,8 @@ class SummaryKeeper {
   std::vector<catalog::TableId> tables_;
   std::set<std::pair<catalog::TableId, Lane>> taken_;
   std::condition_variable_any changed_;
+  load::Turns turns_of_builds_;
+  RunningBuilds builds_{kMostBuilds};
   std::optional<ThreadPool> lanes_;
   std::jthread watcher_;
 };

@@ -5,6 +5,7 @@
 
 #include "base/fallback.h"
 #include "base/in_parallel.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
 #include "sql/summary/definitions.h"
@@ -61,6 +62,12 @@ Coverage CoverageOf(const catalog::DerivedSet& set, const catalog::Table& table,
   return coverage;
 }
 
+RunningBuilds::Keys KeysOf(const BuildTask& task) {
+  RunningBuilds::Keys keys;
+  for (const DataFile& source : task.job.sources) keys.emplace(task.job.set->id, catalog::DataId(source));
+  return keys;
+}
+
 void Attempt(const std::function<void()>& step) {
   try {
     step();
@@ -83,15 +90,16 @@ void Upkeep::Start() {
 }
 
 void Upkeep::Stop() {
+  stopping_.Cancel(Error(sqlstate::kShutdown, "shutting down"));
   choosing_ = {};
   thread_ = {};
+  copy_builds_.Stop();
   summaries_.Stop();
   traffic_.Stop();
 }
 
 void Upkeep::Work(const std::stop_token& stop) {
-  Cancellation cancel;
-  const std::stop_callback on_stop(stop, [&] { cancel.Cancel(Error(sqlstate::kShutdown, "shutting down")); });
+  const Cancellation& cancel = stopping_;
   std::vector<catalog::TableId> tables;
   Instant next_search;
   for (bool has_built = false;;) {
@@ -113,8 +121,7 @@ void Upkeep::Work(const std::stop_token& stop) {
 }
 
 void Upkeep::Choose(const std::stop_token& stop) {
-  Cancellation cancel;
-  const std::stop_callback on_stop(stop, [&] { cancel.Cancel(Error(sqlstate::kShutdown, "shutting down")); });
+  const Cancellation& cancel = stopping_;
   for (Instant next_ending; !stop.stop_requested();) {
     traffic_.ChooseFromNews([&](catalog::TableId table, const pb::PooledSamples& pooled) {
       return chooser_.Choose(Visit::Of(services_, *store_, table, cancel), pooled);
@@ -186,6 +193,8 @@ Upkeep::Outcome Upkeep::Tend(const Visit& visit) {
     changed_.notify_all();
   };
 
+  if (visit.is_complete) copy_builds_.AwaitAllOf(table, visit.cancel);
+  const RunningBuilds::Keys running = copy_builds_.KeysOf(table);
   auto registry = services_.meta.PinDerived();
   // The registry has no versions, and may hold claims of a later definition than the visit's. Those must stay.
   if (const auto newest = NewestOf(services_.meta.CopyCatalog(), table)) {
@@ -194,8 +203,11 @@ Upkeep::Outcome Upkeep::Tend(const Visit& visit) {
     chooser_.Claim(newest->definition(), *registry, chosen, visit.cancel);
   }
   registry = services_.meta.PinDerived();
-  Outcome outcome = Outcome::kNothingToDo;
-  const std::vector<BuildTask> tasks = Plan(visit, *registry, outcome);
+  Outcome outcome = running.empty() ? Outcome::kNothingToDo : Outcome::kPutOff;
+  std::vector<BuildTask> tasks = Plan(visit, *registry, outcome);
+  std::erase_if(tasks, [&](const BuildTask& task) {
+    return std::ranges::any_of(KeysOf(task), [&](const auto& key) { return running.contains(key); });
+  });
   if (tasks.empty()) return outcome;
   // An OPTIMIZE would replace the sources, or is building the same parts.
   if (!visit.is_complete && services_.optimized_tables.AnyContains(table, services_.cluster)) return Outcome::kPutOff;
@@ -238,26 +250,44 @@ std::vector<BuildTask> Upkeep::Plan(const Visit& visit, const catalog::DerivedFi
 }
 
 Upkeep::Outcome Upkeep::BuildAll(const Visit& visit, const std::vector<BuildTask>& tasks) {
-  const UpkeepPlanner::Allowance allowance =
-      planner_.AllowanceFor(visit.table->definition().id, visit.is_complete,
-                            std::ranges::any_of(tasks, &BuildTask::is_urgent), visit.Threads(), Now());
+  const catalog::TableId table = visit.table->definition().id;
+  const UpkeepPlanner::Allowance allowance = planner_.AllowanceFor(
+      table, visit.is_complete, std::ranges::any_of(tasks, &BuildTask::is_urgent), visit.Threads(), Now());
   std::atomic<Outcome> outcome = Outcome::kPutOff;
-  const auto attempt = [&](const BuildTask& task) {
-    if (Now() > allowance.deadline || (!task.is_urgent && !planner_.HasCredit(Now()))) return;
-    try {
-      Build(visit, task);
-      outcome = Outcome::kBuilt;
-    } catch (...) {
-      NoteFailure(failures_, visit, *task.job.set, &task.job.sources.front(), task.is_declared, CurrentError());
-    }
-  };
-  InParallel(tasks.size(), allowance.copy_jobs, [&](size_t index, size_t) { attempt(tasks[index]); });
+  if (visit.is_complete) {
+    InParallel(tasks.size(), allowance.copy_jobs, [&](size_t index, size_t) {
+      if (TryToBuild(visit, tasks[index])) outcome = Outcome::kBuilt;
+    });
+    return outcome;
+  }
+  for (const BuildTask& task : tasks) {
+    const size_t at_once = std::max<size_t>(allowance.copy_jobs, 1);
+    if (Now() > allowance.deadline || !copy_builds_.AwaitFewerThan(at_once, {}, allowance.deadline, visit.cancel))
+      break;
+    const bool is_dropped = !services_.meta.PinDerived()->sets().contains(task.job.set->id);
+    if (is_dropped || (!task.is_urgent && !planner_.HasCredit(Now()))) continue;
+    copy_builds_.Begin(table, KeysOf(task), [this, visit, task] { Attempt([&] { TryToBuild(visit, task); }); });
+    outcome = Outcome::kBuilt;
+  }
   return outcome;
+}
+
+bool Upkeep::TryToBuild(const Visit& visit, const BuildTask& task) {
+  try {
+    Build(visit, task);
+    return true;
+  } catch (...) {
+    NoteFailure(failures_, visit, *task.job.set, &task.job.sources.front(), task.is_declared, CurrentError());
+    return false;
+  }
 }
 
 void Upkeep::Build(const Visit& visit, const BuildTask& task) {
   const Instant began = Now();
-  const Pace pace = task.job.is_hurried ? Pace::kHurried : task.is_urgent ? Pace::kAsQueries : Pace::kBehindQueries;
+  const bool goes_first = task.is_urgent && HurryOf(visit.table->definition().id) == Hurry::kBeforeQueries;
+  const Pace pace = task.job.is_hurried ? (goes_first ? Pace::kBeforeQueries : Pace::kHurried)
+                    : task.is_urgent    ? Pace::kAsQueries
+                                        : Pace::kBehindQueries;
   const Duration work = visit.WithTools(pace, [&](const BuildTools& tools) {
     catalog::pb::DerivedChange change;
     catalog::pb::DerivedPart& part = *change.add_add_parts();

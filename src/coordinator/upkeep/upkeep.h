@@ -10,6 +10,7 @@
 #include "coordinator/upkeep/chooser.h"
 #include "coordinator/upkeep/copy_builder.h"
 #include "coordinator/upkeep/damage_reports.h"
+#include "coordinator/upkeep/running_builds.h"
 #include "coordinator/upkeep/state_preparer.h"
 #include "coordinator/upkeep/summary_keeper.h"
 #include "coordinator/upkeep/table_plan.h"
@@ -24,6 +25,7 @@ namespace varve::coordinator {
 class Upkeep : public sql::DerivedHost {
  public:
   Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store);
+  ~Upkeep() override { Stop(); }
 
   // The work in the background runs between these two.
   void Start();
@@ -33,8 +35,7 @@ class Upkeep : public sql::DerivedHost {
   Traffic& traffic() { return traffic_; }
   StatePreparer& preparer() { return preparer_; }
 
-  // Whether its queries cost so much, for want of what was chosen, that sorting and building should not give way.
-  bool IsHurried(catalog::TableId table) const { return planner_.IsHurried(table, Now()); }
+  Hurry HurryOf(catalog::TableId table) const { return planner_.HurryOf(table, Now()); }
 
   // For OPTIMIZE: builds all that the table's present files lack, on that warehouse.
   void Complete(const catalog::TableName& table, const std::string& warehouse, const Cancellation& cancel);
@@ -53,12 +54,15 @@ class Upkeep : public sql::DerivedHost {
   // Choices have a thread of their own, since building a part of a copy can take a minute.
   void Choose(const std::stop_token& stop);
   std::vector<catalog::TableId> FindTables(const Cancellation& cancel);
-  // Returns whether it built anything.
+  // Returns whether it has begun to build anything.
   bool TendIfDue(catalog::TableId table, const Cancellation& cancel);
   Outcome Tend(const Visit& visit);
   // Commits the plan's drops, and returns its tasks. `outcome` becomes kPutOff if part of the plan must wait.
   std::vector<BuildTask> Plan(const Visit& visit, const catalog::DerivedFiles& registry, Outcome& outcome);
+  // It waits for the builds only if the visit is an OPTIMIZE's.
   Outcome BuildAll(const Visit& visit, const std::vector<BuildTask>& tasks);
+  // Returns false if it has noted a failure.
+  bool TryToBuild(const Visit& visit, const BuildTask& task);
   void Build(const Visit& visit, const BuildTask& task);
   void ForgetPassedFailures();
 
@@ -80,6 +84,8 @@ class Upkeep : public sql::DerivedHost {
   std::mutex mutex_;  // It guards `tended_`.
   std::condition_variable_any changed_;
   std::set<catalog::TableId> tended_;  // Some thread is visiting each of these just now.
+  Cancellation stopping_;
+  RunningBuilds copy_builds_{UpkeepPlanner::kMostCopyJobs};
   std::jthread thread_;
   std::jthread choosing_;
 };

@@ -20,15 +20,19 @@ constexpr Duration kLongestRest = 10s;
 constexpr Duration kLongestVisit = 5s;
 constexpr Duration kLongestHurriedVisit = 20s;
 constexpr size_t kThreadsForEachJob = 4;
-constexpr size_t kMostJobsAtOnce = 512;
-// Each job of a summary uses all workers, and may bring some hundred thousand cells to the coordinator.
-constexpr size_t kFewSummaryJobs = 6;
+// Each job of a summary uses all workers, and may bring some hundred thousand cells to the coordinator. A larger
+// warehouse has larger jobs, which leave it idle for less of their time.
+constexpr size_t kFewSummaryJobs = 8;
+constexpr size_t kThreadsForFurtherSummaryJob = 24;
 constexpr double kShareOfCores = 0.1;
 constexpr Duration kMostCredit = 30s;
 
 // Upkeep hurries for a choice that spares so much of queries that want so many of the cores.
 constexpr double kGainToHurry = 0.6;
 constexpr double kBusyShareOfCores = 0.1;
+// Queries that want fewer cores leave enough of them to upkeep anyway.
+constexpr double kShareOfCoresToGoFirst = 0.5;
+constexpr double kGainToGoFirst = 0.3;
 // With less to gain, a hurry soon ends, and new files are then not urgent.
 constexpr double kMajorGain = 0.08;
 constexpr Duration kHurry = 5min;
@@ -78,11 +82,12 @@ UpkeepPlanner::Allowance UpkeepPlanner::AllowanceFor(TableId table, bool is_comp
   const size_t jobs = is_complete || is_hurried ? (threads + 1) / 2 : is_urgent ? threads / kThreadsForEachJob : 1;
   // A job also waits for its rows and for the store, so a hurry runs twice as many. And one worker does all of a part
   // of a copy, so any urgent ones are enough for all workers.
-  return {.summary_jobs = std::min(is_hurried ? 2 * jobs : jobs, kFewSummaryJobs + (threads / 8)),
+  return {.summary_jobs = std::clamp<size_t>(is_hurried ? 2 * jobs : jobs, 1,
+                                             kFewSummaryJobs + (threads / kThreadsForFurtherSummaryJob)),
           .copy_jobs = std::min(is_hurried  ? threads
                                 : is_urgent ? (threads + 1) / 2
                                             : jobs,
-                                kMostJobsAtOnce),
+                                kMostCopyJobs),
           .deadline = is_complete ? Instant::max() : now + (is_hurried ? kLongestHurriedVisit : kLongestVisit)};
 }
 
@@ -97,10 +102,11 @@ void UpkeepPlanner::Charge(Instant began, Duration work, size_t threads) {
   paid_until_ = std::max(paid_until_, began - kMostCredit) + std::chrono::duration_cast<Duration>(work / cores);
 }
 
-bool UpkeepPlanner::IsHurried(TableId table, Instant now) const {
+Hurry UpkeepPlanner::HurryOf(TableId table, Instant now) const {
   const std::lock_guard lock(mutex_);
   const auto transition = transitions_.find(table);
-  return transition != transitions_.end() && now < transition->second.hurry_until;
+  if (transition == transitions_.end() || now >= transition->second.hurry_until) return Hurry::kNone;
+  return transition->second.goes_first ? Hurry::kBeforeQueries : Hurry::kBesideQueries;
 }
 
 bool UpkeepPlanner::ConsiderHurry(TableId table, double gain, double busy_share, uint64_t unsorted_rows, Instant now) {
@@ -108,6 +114,7 @@ bool UpkeepPlanner::ConsiderHurry(TableId table, double gain, double busy_share,
   Transition& transition = transitions_[table];
   const bool was_hurried = now < transition.hurry_until;
   const bool pays = was_hurried ? gain >= kMajorGain : gain >= kGainToHurry && busy_share >= kBusyShareOfCores;
+  transition.goes_first = gain >= kGainToGoFirst && busy_share >= kShareOfCoresToGoFirst;
   // Queries get few cores during a hurry. One that waits for a sort must end if that makes no progress.
   const bool is_stuck = transition.unsorted_rows != 0 && unsorted_rows >= transition.unsorted_rows;
   if (!pays || is_stuck) return false;

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "catalog/derived/derived_files.h"
+#include "coordinator/services/hurry.h"
 
 namespace varve::coordinator {
 
@@ -15,6 +16,7 @@ namespace varve::coordinator {
 struct Transition {
   // Until then, sorting and building do not give way to queries, because those cost so much without the chosen files.
   Instant hurry_until;
+  bool goes_first = false;  // Queries even give way to them, as Hurry::kBeforeQueries says.
   // The table had so many unsorted rows when the hurry was last renewed.
   uint64_t unsorted_rows = 0;
   // These gain too little to be built urgently.
@@ -31,6 +33,8 @@ struct Transition {
 // out. Nothing here can affect an answer, and all of it is forgotten at a restart. Thread-safe.
 class UpkeepPlanner {
  public:
+  static constexpr size_t kMostCopyJobs = 512;
+
   // All that a table's plan rests on. While it stays the same, looking at the table again would find the same work.
   struct Basis {
     catalog::Version version = 0;  // The database's, since a summary also rests on the tables that it looks up.
@@ -42,7 +46,7 @@ class UpkeepPlanner {
 
   enum class Outcome : uint8_t {
     kNothingToDo,
-    kBuilt,
+    kBuilt,   // Or a build has begun.
     kPutOff,  // There is work, but it has failed, must wait for its share of the cores, or is another thread's.
   };
 
@@ -76,7 +80,8 @@ class UpkeepPlanner {
   bool HasCredit(Instant now) const;
   void Charge(Instant began, Duration work, size_t threads);
 
-  bool IsHurried(catalog::TableId table, Instant now) const;
+  Hurry HurryOf(catalog::TableId table, Instant now) const;
+  bool IsHurried(catalog::TableId table, Instant now) const { return HurryOf(table, now) != Hurry::kNone; }
   // Starts or renews a hurry if the choice gains enough, and the table's queries want `busy_share` of the threads.
   // `unsorted_rows` is 0 unless the table is being sorted. Returns whether a hurry has started.
   bool ConsiderHurry(catalog::TableId table, double gain, double busy_share, uint64_t unsorted_rows, Instant now);

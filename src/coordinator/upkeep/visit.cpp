@@ -10,6 +10,17 @@
 #include "sql/derived/derived_use.h"
 
 namespace varve::coordinator {
+namespace {
+
+uint64_t SumOfWorkers(const Visit& visit, auto figure) {
+  uint64_t sum = 0;
+  for (const auto roster = visit.services.cluster.roster(); const placement::pb::Member& member : roster->members) {
+    if (member.warehouse() == visit.warehouse) sum += std::invoke(figure, member);
+  }
+  return std::max<uint64_t>(sum, 1);
+}
+
+}  // namespace
 
 Visit Visit::Of(const Services& services, store::ObjectStore& store, catalog::TableId table,
                 const Cancellation& cancel) {
@@ -41,13 +52,9 @@ Duration Visit::WithTools(Pace pace, const std::function<void(const BuildTools&)
   return cpu;
 }
 
-size_t Visit::Threads() const {
-  size_t threads = 0;
-  for (const auto roster = services.cluster.roster(); const placement::pb::Member& member : roster->members) {
-    if (member.warehouse() == warehouse) threads += member.threads();
-  }
-  return std::max<size_t>(threads, 1);
-}
+uint64_t Visit::OperatorBytes() const { return SumOfWorkers(*this, &placement::pb::Member::operator_bytes); }
+
+size_t Visit::Threads() const { return SumOfWorkers(*this, &placement::pb::Member::threads); }
 
 void NoteFailure(BuildFailures& failures, const Visit& visit, const catalog::DerivedSet& set,
                  const catalog::pb::DataFile* source, bool is_declared, const Error& error) {

@@ -22,6 +22,8 @@ struct Visit {
   // Calls `use` as one job, with a memory account of its own. Returns the CPU time that it took here and
   // on the workers.
   Duration WithTools(Pace pace, const std::function<void(const BuildTools&)>& use) const;
+  // Returns the memory that the warehouse's workers have for hash tables and sorts, and at least 1.
+  uint64_t OperatorBytes() const;
   // Returns the threads of the warehouse's workers, and at least 1.
   size_t Threads() const;
 

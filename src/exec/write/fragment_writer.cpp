@@ -108,7 +108,10 @@ class FragmentWriter::OneTask : public OpenFragment {
   }
 
   std::string SortPeriods() {
-    return RewritePeriods(writer_.database_, writer_.scanner_, plan_, reads_, writer_.loader(), writer_.TargetOf(plan_))
+    load::WriteTarget target = writer_.TargetOf(plan_);
+    // The whole period may have too many rows for a sort by columns.
+    if (plan_.has_slice()) target.most_rows = MostRowsOfSlice(writer_.scanner_, plan_, reads_);
+    return RewritePeriods(writer_.database_, writer_.scanner_, plan_, reads_, writer_.loader(), target)
         .SerializeAsString();
   }
 

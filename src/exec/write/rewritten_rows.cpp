@@ -4,8 +4,12 @@
 #include <duckdb/planner/filter/constant_filter.hpp>
 #include <duckdb/planner/filter/null_filter.hpp>
 
+#include "base/in_parallel.h"
+#include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
 #include "load/periods.h"
+#include "scan/file_bytes.h"
+#include "scan/footer.h"
 #include "scan/masks.h"
 #include "sql/hidden_columns.h"
 
@@ -17,6 +21,7 @@ using duckdb::idx_t;
 using duckdb::LogicalType;
 
 constexpr uint32_t kPrefetchedUnits = 8;
+constexpr size_t kFootersAtOnce = 16;
 
 enum : uint8_t { kRow, kAction, kFirstValue };
 
@@ -81,6 +86,25 @@ void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
     const auto* actions = FlatVector::GetData<int32_t>(changes.data[kAction]);
     for (idx_t i = 0; i < changes.size(); ++i) visit(numbers[i], plan.shape().actions(actions[i]));
   }
+}
+
+uint64_t MostRowsOfSlice(scan::FileScanner& scanner, const pb::WritePlan& plan,
+                         const std::shared_ptr<cache::ReadContext>& reads) {
+  const duckdb::TableFilterSet key_range = FiltersOfSlice(plan);
+  scan::ScanRequest request{.columns = {plan.columns().begin(), plan.columns().end()}, .filters = &key_range};
+  request.Seal();
+  std::atomic<uint64_t> rows = 0;
+  InParallel(plan.inputs_size(), kFootersAtOnce, [&](size_t input, size_t) {
+    const catalog::pb::DataFile file = catalog::Unmasked(plan.inputs(static_cast<int>(input)).file());
+    scan::FileBytes bytes = scanner.BytesOf(file, reads);
+    const std::shared_ptr<const scan::Footer> footer = scanner.FooterOf(bytes);
+    std::vector<columns::Unit> units;
+    units.reserve(file.row_groups());
+    for (uint32_t row_group = 0; row_group < file.row_groups(); ++row_group) units.push_back({file, row_group});
+    for (const auto [group, is_empty] : std::views::zip(footer->row_groups, scanner.FindEmpty(request, units)))
+      rows += is_empty != 0 ? 0 : group.rows;
+  });
+  return rows;
 }
 
 RewrittenRows::RewrittenRows(duckdb::DatabaseInstance& database, scan::FileScanner& scanner, const pb::WritePlan& plan,

@@ -19,6 +19,10 @@ duckdb::vector<duckdb::LogicalType> TypesOf(const pb::WritePlan& plan);
 void ForEachChange(const pb::WritePlan& plan, const pb::RewriteInput& input,
                    const std::function<void(uint64_t row, const sql::pb::ChangeShape::Action&)>& visit);
 
+// Returns at least the rows that the plan's slice has, by its inputs' footers.
+uint64_t MostRowsOfSlice(scan::FileScanner& scanner, const pb::WritePlan& plan,
+                         const std::shared_ptr<cache::ReadContext>& reads);
+
 // The rows of a plan's inputs, in order and with their changes made. For one thread at a time.
 class RewrittenRows {
  public:

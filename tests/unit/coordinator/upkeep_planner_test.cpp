@@ -49,6 +49,19 @@ TEST(UpkeepPlanner, AHurryNeedsBusyQueriesAndASortThatAdvances) {
   EXPECT_FALSE(planner.IsHurried(kTable, kStart + 10min));
 }
 
+TEST(UpkeepPlanner, UpkeepGoesFirstOnlyWhileQueriesWantMostCoresAndMuchIsToBeGained) {
+  UpkeepPlanner planner;
+  const auto hurry_for = [&](double gain, double busy_share) {
+    planner.ConsiderHurry(kTable, gain, busy_share, 0, kStart);
+    return planner.HurryOf(kTable, kStart);
+  };
+  EXPECT_EQ(hurry_for(0.5, 1), Hurry::kNone);
+  EXPECT_EQ(hurry_for(0.9, 0.2), Hurry::kBesideQueries);
+  EXPECT_EQ(hurry_for(0.2, 1), Hurry::kBesideQueries);
+  EXPECT_EQ(hurry_for(0.5, 1), Hurry::kBeforeQueries);
+  EXPECT_EQ(planner.HurryOf(kTable, kStart + 10min), Hurry::kNone);
+}
+
 TEST(UpkeepPlanner, WhatRetiresMakesRoomForItsSuccessor) {
   const Transition transition{.retiring = {1, 2, 3}};
   EXPECT_EQ(UpkeepPlanner::ToEvict(transition, {{1, 0.01}, {2, 0.3}, {3, 0.1}, {4, 0.05}}, 0.5), Ids{});

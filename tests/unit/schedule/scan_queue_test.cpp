@@ -323,6 +323,27 @@ TEST_F(ScanQueueTest, HurriedUpkeepKeepsItsPriority) {
   EXPECT_EQ(turn.lane, Lane::kShort);
 }
 
+TEST_F(ScanQueueTest, QueriesSoonBecomeLongOnlyWhileUpkeepGoesFirst) {
+  pb::ToWorker upkeep;
+  upkeep.set_scan(1);
+  upkeep.mutable_assign()->set_plan("");
+  upkeep.mutable_assign()->set_is_background(true);
+  upkeep.mutable_assign()->set_goes_first(true);
+  queue.Receive(kLink, upkeep, now);
+  Assign(2, 1000, false, /*is_light=*/true);
+  const Instant began = now;
+  RunTurn();
+  EXPECT_EQ(now - began, kServiceBesideUpkeep);
+  EXPECT_TRUE(queue.has_runnable(Lane::kLong));
+  EXPECT_FALSE(queue.has_runnable(Lane::kShort));
+
+  upkeep.mutable_stop();
+  queue.Receive(kLink, upkeep, now);
+  Assign(3, 1000, false, /*is_light=*/true);
+  RunTurn();
+  EXPECT_TRUE(queue.has_runnable(Lane::kShort));
+}
+
 TEST_F(ScanQueueTest, ScansThatRanOutOfMemoryStartOneAtATimeWhenThereIsRoomOrTheyHaveWaitedLong) {
   const auto starts_after = [&](Duration time) {
     queue.Heartbeat(now += time);
