@@ -8,7 +8,28 @@
 
 namespace varve::sql {
 
-// A *step* leads from one state of a summary to the state for other rows. This is what lies between the two.
+// How a summary stays valid.
+//
+// Its files are never brought up to date in place, and no query checks them against data. A *state* is a fixed list of
+// files of cells, with a name that says which rows they sum (catalog/derived/state_name.h). A query uses a state only
+// if that name fits the versions that the query reads, and otherwise reads rows. So a step that is late, fails or never
+// runs costs time, and no answer depends on it.
+//
+//   A compaction or a sort    The state still serves, since it names rows and not files.
+//   A load                    It still serves, and queries read the new rows beside it, as its *tail*.
+//   Any other write to the    It serves only the earlier versions. The writer brings the next state in its own commit
+//   table or a looked-up one  (coordinator/upkeep/state_preparer.h), or else SummaryKeeper adds it afterwards.
+//
+// A *step* computes that next state from an earlier one, so that it need not be built from all rows. The new state
+// shares the old files, with masks over the cells that no longer hold, and has a further file with their successors.
+// StateMaker::Step begins each step with a StepBasis, and then takes the first of these ways that can do it:
+//
+//   SmallStep     It subtracts and adds a few rows. This is the usual way: see summary_small_step.h.
+//   SummaryStep   It computes the touched cells again from all their rows: see below.
+//   A build       It starts from nothing.
+
+// What lies between a state and the rows that the next one is to stand for: its tail, the rows that have changed, and
+// the members that look-ups now put into another class.
 struct StepBasis {
   using Among = std::function<bool(const StepBasis&, const pb::Summary&)>;
 

@@ -46,17 +46,9 @@ struct Joins {
     } else if (key.grain() != 0) {
       parts = {fmt::format("date_trunc('{}', {})", UnitOfGrain(key.grain()), column)};
     }
-    // Numbered first, so that each fact takes one join, and is grouped by one small integer.
-    for (const SummaryLookUp& look_up : key.look_ups()) {
-      Joins own{table_text};
-      Texts found;
-      own.Add(look_up, "", found);
-      from += fmt::format(
-          " LEFT JOIN (SELECT d0.{0} AS member, (dense_rank() OVER (ORDER BY {1}))::INTEGER AS number FROM {2}) AS "
-          "d{3} ON {4} = d{3}.member",
-          QuotedName(look_up.key()), fmt::join(found, ", "), own.from, tables, column);
-      parts.push_back(fmt::format("d{}.number", tables++));
-    }
+    // These must stay plain joins, which workers look up in place. A subquery that numbers the classes would end on the
+    // coordinator, and one that is too large to send back would draw all of the facts there.
+    for (const SummaryLookUp& look_up : key.look_ups()) Add(look_up, column, parts);
     return parts;
   }
 

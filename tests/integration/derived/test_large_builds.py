@@ -40,3 +40,17 @@ def test_pieces_with_few_cells_are_joined_and_have_each_row_once(make_cluster):
         db.execute("OPTIMIZE clicks")
         assert checked(db, "SELECT day, count(*) FROM clicks GROUP BY day") == {"daily"}
         assert db.execute("SELECT file_count FROM sys.derived").fetchall() == [(2,)]
+
+
+def test_the_workers_group_the_facts_however_large_a_looked_up_table_is(make_cluster):
+    """They can write cells only if they have computed them. The items are too many to travel inside a plan."""
+    cluster = make_cluster(workers=3, dialect="duckdb")
+    query = "SELECT day, aisle, sum(amount) FROM sales LEFT JOIN items USING (item) GROUP BY ALL"
+    with cluster.connect(options="-c result_reuse=off") as db:
+        db.execute(f"""CREATE TABLE items AS SELECT n AS item, 'aisle ' || n % 3000 AS aisle FROM range(800000) r(n);
+            CREATE TABLE sales AS SELECT {DAY.format("(n // 45000)")} AS day, (hash(n) % 810000)::bigint AS item,
+              n % 9 AS amount FROM range(4500000) r(n);
+            CREATE SUMMARY by_aisle AS {query}""")
+        db.execute("OPTIMIZE sales")
+        assert count(cluster, "summary_files_of_workers") > 0
+        assert checked(db, f"SELECT count(*), sum(hash(c)) FROM ({query}) c") == {"by_aisle"}
