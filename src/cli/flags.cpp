@@ -156,6 +156,12 @@ CLI::App* AddCoordinatorTuning(CLI::App& command, coordinator::NodeOptions& opti
            "Each one's memory [default: they share a quarter of the host's]");
   AddDuration(*group, "--idle-pin-limit", options.idle_pin_limit,
               "A client that leaves a transaction or result open for this long is disconnected");
+  AddParsed(*group, "--query-history", "How long sys.query_history keeps a statement",
+            [&options](const std::string& text) {
+              options.query_history = text == "off" ? 0s : AboveZero(ParseDuration(text));
+            })
+      ->type_name("DURATION|off")
+      ->default_str(FormatDuration(options.query_history));
   AddDuration(*group, "--drain-limit", options.drain_limit, "How long statements may go on after SIGTERM");
   AddParsed(*group, "--copy-from", "The folders in the object store that COPY may read [default: none]",
             [&options](const std::string& text) { options.copy_locations.allowed = ParseFolders(text); })

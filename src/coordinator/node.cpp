@@ -10,6 +10,7 @@
 #include "coordinator/services/retired_files.h"
 #include "coordinator/session/session.h"
 #include "coordinator/system/load_monitor.h"
+#include "coordinator/system/query_archive.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/checksum_recorder.h"
 #include "pgwire/limits.h"
@@ -17,6 +18,7 @@
 #include "pgwire/server.h"
 #include "placement/cut_off.h"
 #include "placement/new_member.h"
+#include "store/database_id.h"
 #include "store/store_watch.h"
 #include "worker/handover/owner_warmer.h"
 
@@ -56,16 +58,20 @@ struct Node::State : pgwire::Backend {
                store),
         dispatcher(loop, options.secret, &spool_folders, options.memory_bytes / 8),
         history(options.dir),
+        // A store that was emptied for a restore must stay so.
+        archive(store, {options.name, options.query_history,
+                        [this, store] { return !meta.IsStoreFull() && store::HasDatabaseId(*store); }}),
         queries(admission,
                 {StatementThreads(options.memory_bytes) / kThreadsPerReserved * (kThreadsPerReserved - 1),
                  options.memory_bytes / 4, kOwnPartOfCores * static_cast<double>(UsableCpus())},
-                &history),
+                &history, &archive),
         cluster(options.name, options.secret, queries, meta),
         services{meta,
                  engine,
                  loader,
                  dispatcher,
                  queries,
+                 archive,
                  cluster,
                  signals,
                  file_names,
@@ -184,6 +190,7 @@ struct Node::State : pgwire::Backend {
   load::Loader loader;
   Dispatcher dispatcher;
   QueryHistory history;
+  QueryArchive archive;
   QueryLog queries;
   ClusterView cluster;
   Signals signals{cluster};

@@ -28,6 +28,7 @@ struct NodeOptions {
   size_t load_threads = 1;
   Duration idle_pin_limit = 1h;
   Duration drain_limit = 25s;
+  Duration query_history = 30 * 24h;  // With 0, none is kept.
   CopyLocations copy_locations;
 };
 

@@ -106,6 +106,7 @@ struct Login {
   std::map<std::string, std::string> settings;  // From the start-up packet and its "options", with lowercase names.
   int32_t process_id = 0;
   std::string verifier;  // That the password matched.
+  std::string client_address;
 };
 
 inline Error WrongPassword(const std::string& user) {

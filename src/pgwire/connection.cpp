@@ -220,6 +220,7 @@ void Connection::OpenSession(Login login) {
   }
   handshake_.reset();  // From here on, Close gives the slot back.
   login.process_id = key_.process_id;
+  login.client_address = socket_.PeerHost();
   auto session = commons_.backend.OpenSession(login);
   const uint64_t user_id = session->user_id();
   auto conversation = std::make_unique<Conversation>(

@@ -71,10 +71,20 @@ Instant Socket::LastArrival() const {
   return Now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
-bool Socket::IsFromLoopback() const {
+static std::optional<boost::asio::ip::address> PeerOf(int descriptor) {
   boost::asio::ip::tcp::endpoint peer;
   socklen_t size = peer.capacity();
-  return getpeername(descriptor(), peer.data(), &size) == 0 && peer.address().is_loopback();
+  return getpeername(descriptor, peer.data(), &size) == 0 ? std::optional(peer.address()) : std::nullopt;
+}
+
+bool Socket::IsFromLoopback() const {
+  const auto peer = PeerOf(descriptor());
+  return peer && peer->is_loopback();
+}
+
+std::string Socket::PeerHost() const {
+  const auto peer = PeerOf(descriptor());
+  return peer ? peer->to_string() : "";
 }
 
 std::optional<bool> Socket::NextIsTls() const {

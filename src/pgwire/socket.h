@@ -39,6 +39,8 @@ class Socket {
   explicit Socket(Descriptor descriptor);
 
   bool IsFromLoopback() const;
+  // It is empty if the client has gone.
+  std::string PeerHost() const;
   // When the last bytes reached this host, whether or not we were running. From any thread.
   Instant LastArrival() const;
   // From here on, the calls also carry out the TLS handshake. SIGPIPE must be ignored.

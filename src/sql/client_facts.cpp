@@ -13,8 +13,8 @@ ClientFacts::ClientFacts(std::string user, int32_t process_id)
 void ClientFacts::TakeFrom(SettingValues& settings) {
   for (const char* name :
        {kUserSetting, "application_name", "default_transaction_isolation", "default_transaction_read_only",
-        "idle_in_transaction_session_timeout", "max_statement_timeout", "max_statements", "statement_timeout",
-        "transaction_isolation", "transaction_read_only"}) {
+        "idle_in_transaction_session_timeout", "max_statement_timeout", "max_statements", "query_tag",
+        "statement_timeout", "transaction_isolation", "transaction_read_only"}) {
     settings_.insert(settings.extract(name));
   }
 }

@@ -18,6 +18,7 @@ namespace varve::sql {
 
 inline constexpr const char* kDatabaseName = "varve";
 inline constexpr const char* kSystemSchema = "sys";
+inline constexpr const char* kQueryHistoryTable = "query_history";
 
 // Lowercase names with their values as text, in the order written. An empty value resets the option.
 using OptionList = std::vector<std::pair<std::string, std::optional<std::string>>>;
@@ -64,6 +65,11 @@ struct Change {
   catalog::TableName table;
   Query rows;                // Evaluates to its changes, as StatementContext::change describes.
   bool deletes_all = false;  // Whatever rows the table has.
+};
+
+// DELETE FROM sys.query_history
+struct DeleteHistory {
+  Query statements;  // It gives the ID of each, and the microseconds from 1970 at which it began.
 };
 
 struct Optimize {
@@ -173,7 +179,8 @@ struct Statement {
   std::string text;
   std::variant<Query, Explain, CreateTable, DropTable, Truncate, Insert, Change, Optimize, SetTableOptions, CopyIn,
                CopyOut, WarehouseChange, Set, SetTransaction, Show, Begin, Commit, Rollback, Savepoint, Unlisten,
-               DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, DiscardPart, Definition, Vacuum>
+               DeclareCursor, Fetch, CloseCursor, Deallocate, DiscardAll, DiscardPart, Definition, Vacuum,
+               DeleteHistory>
       body;
   Dialect dialect = Dialect::kDuckDb;
 };

@@ -12,6 +12,7 @@
 #include "catalog/state/family_loads.h"
 #include "catalog/state/overdue_round.h"
 #include "catalog/state/state.h"
+#include "catalog/state/tables_looked_up.h"
 #include "catalog/tables/column_trail.h"
 
 namespace varve::catalog {
@@ -303,7 +304,9 @@ class PinRegistry::PinnedSnapshot final : public Snapshot {
   }
 
   std::shared_ptr<const Table> Pinned(std::shared_ptr<const Table> table, Version at) {
-    if (table) reader_->pins.emplace(table->definition().id, at);
+    if (!table) return nullptr;
+    reader_->pins.emplace(table->definition().id, at);
+    TablesLookedUp::Note(table->definition());
     return table;
   }
 

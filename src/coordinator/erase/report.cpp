@@ -55,7 +55,9 @@ class Reporter {
     AddMappings();
     AddPins();
     Remains("log", "", "file bounds and conditions stay in the catalog until a later checkpoint");
-    Remains("other copies", "", "backups, exports, loaded files, rejects, query texts and tables made by queries");
+    Remains("other copies", "",
+            "sys.query_history may quote erased values; backups, exports, loaded files, rejects and tables made by "
+            "queries");
     done_.append_range(remains_);
     return std::move(done_);
   }

@@ -29,6 +29,7 @@ struct Services {
   load::Loader& loader;
   Dispatcher& dispatcher;
   QueryLog& queries;
+  QueryArchive& archive;
   ClusterView& cluster;
   Signals& signals;
   FileNames& file_names;

@@ -414,6 +414,10 @@ Outcome Session::Run(const sql::Vacuum& vacuum, const Call& call) {
   return {"VACUUM", pgtypes::TextRows(ReportColumns(), writes_.Vacuum(vacuum, call))};
 }
 
+Outcome Session::Run(const sql::DeleteHistory& removal, const Call& call) {
+  return {fmt::format("DELETE {}", writes_.DeleteHistory(removal, call))};
+}
+
 sql::StatementContext Session::ContextOfQuery(const Call& call) {
   const auto* plain = std::get_if<sql::Query>(&call.statement.body);
   state_.guard().AdmitQuery(/*may_scan=*/!plain || plain->may_scan);
@@ -454,7 +458,7 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
 
 std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
   return services_.queries.Begin(state_.user().name, state_.process_id(), settings().warehouse(), sql, state_.user().id,
-                                 settings().Show("application_name"));
+                                 {settings().Show("application_name"), client_address_, settings().Show("query_tag")});
 }
 
 void Session::Complete(const std::shared_ptr<QueryRun>& run, const std::function<void()>& work) {

@@ -20,7 +20,8 @@ namespace varve::coordinator {
 // The protocol owes it a Fail for every error that the client is sent, since only that rolls the statement back.
 class Session : public pgwire::Session {
  public:
-  Session(const Services& services, const pgwire::Login& login) : services_(services), state_(services, login) {}
+  Session(const Services& services, const pgwire::Login& login)
+      : services_(services), client_address_(login.client_address), state_(services, login) {}
 
   pgtypes::Description Describe(const sql::Statement& statement,
                                 std::span<const pgtypes::TypeOid> parameter_types) override;
@@ -68,6 +69,7 @@ class Session : public pgwire::Session {
   pgwire::Outcome Run(const sql::DiscardPart& discard, const Call& call);
   pgwire::Outcome Run(const sql::Optimize& optimize, const Call& call);
   pgwire::Outcome Run(const sql::Vacuum& vacuum, const Call& call);
+  pgwire::Outcome Run(const sql::DeleteHistory& removal, const Call& call);
 
   // Every statement that gives the client rows of tables gets its context here.
   sql::StatementContext ContextOfQuery(const Call& call);
@@ -80,6 +82,7 @@ class Session : public pgwire::Session {
   SessionTransaction& transaction() { return state_.transaction(); }
 
   const Services& services_;
+  const std::string client_address_;
   SessionState state_;
   std::vector<std::string> notices_;  // These belong to the running statement.
   WriteRunner writes_{services_, state_, notices_};

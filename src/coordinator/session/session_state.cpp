@@ -221,7 +221,7 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
   return {.snapshot = snapshot,
           .as_of = as_of,
           .system_tables = SystemTables({services_.cluster, snapshot, as_of.value_or(snapshot->now()), warehouse,
-                                         only_user, user_.id, &services_.upkeep}),
+                                         only_user, user_.id, &services_.upkeep, &services_.archive}),
           .exchange = WarehouseExchange(services_, snapshot, settings(), run),
           .cancel = run->cancel(),
           .client = std::move(client),

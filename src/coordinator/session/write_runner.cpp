@@ -6,6 +6,7 @@
 #include "coordinator/erase/vacuum.h"
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
+#include "coordinator/system/query_tables.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/early_load.h"
 #include "coordinator/write/writes.h"
@@ -270,6 +271,15 @@ std::vector<std::vector<std::string>> WriteRunner::Vacuum(const sql::Vacuum& vac
   auto [report, version] = RunVacuum(tools, vacuum, candidates);
   state_.NoteVersion(version, *call.run);
   return std::move(report);
+}
+
+uint64_t WriteRunner::DeleteHistory(const sql::DeleteHistory& removal, const Call& call) {
+  RefuseIfReadOnly();
+  RefuseInsideTransaction("DELETE FROM sys.query_history");
+  sql::StatementContext context = state_.Context(call.run);
+  catalog::Rights(context.snapshot->users(), state_.user()).RequireAdmin("delete from the query history");
+  const auto statements = services_.engine.Execute(removal.statements, call.parameters, std::move(context));
+  return DeleteFromArchive(services_.archive, *statements);
 }
 
 catalog::Version WriteRunner::Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run) {

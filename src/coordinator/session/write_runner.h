@@ -25,6 +25,8 @@ class WriteRunner {
   void Optimize(const sql::Optimize& optimize, const Call& call);
   // Gives the rows of its report.
   std::vector<std::vector<std::string>> Vacuum(const sql::Vacuum& vacuum, const Call& call);
+  // Gives the number of statements that it has deleted.
+  uint64_t DeleteHistory(const sql::DeleteHistory& removal, const Call& call);
   // Gives the store's folders as the user may use them now, also if the transaction has begun before a REVOKE.
   CopyLocations LocationsOfUser(QueryRun& run);
   // Both end the transaction if they succeed. The second is for an implicit one, and may amend its last write's tag

@@ -123,6 +123,7 @@ const std::map<std::string, Definition>& Definitions() {
       {"default_transaction_read_only", {"off", Switch}},
       {kReadOnlySetting, {"off", Switch}},
       {"application_name", {"", AnyText}},
+      {"query_tag", {"", AnyText}},
       {"client_min_messages", {"notice", Name}},
       {"extra_float_digits", {"1", FloatDigits}},
       {kClientEncodingSetting, {"UTF8", Encoding}},

@@ -39,7 +39,7 @@ bool BecomesReady(const std::future<std::string>& call, const std::function<bool
 
 }  // namespace
 
-ClusterView::ClusterView(std::string name, const std::string& secret, const QueryLog& log, const meta::Client& meta)
+ClusterView::ClusterView(std::string name, const std::string& secret, QueryLog& log, const meta::Client& meta)
     : name_(std::move(name)), log_(log), meta_(meta), caller_(secret) {}
 
 void ClusterView::Serve(net::Server& server) {
@@ -76,6 +76,10 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
   activity.set_coordinator(name_);
   if (topic == "queries") {
     log_.Report(activity);
+    return activity;
+  }
+  if (topic == "query_history") {
+    log_.SaveEnded();
     return activity;
   }
   for (const meta::PinInfo& pin : meta_.Pins()) {

@@ -24,7 +24,7 @@ class ClusterView {
     std::optional<uint64_t> cache_bytes;
   };
 
-  ClusterView(std::string name, const std::string& secret, const QueryLog& log, const meta::Client& meta);
+  ClusterView(std::string name, const std::string& secret, QueryLog& log, const meta::Client& meta);
 
   // Lets the other coordinators ask this one.
   void Serve(net::Server& server);
@@ -41,13 +41,15 @@ class ClusterView {
   // Of every coordinator in the roster. Throws 57P03 if one stays there and is silent, or is busy for a minute.
   std::vector<pb::Activity> Queries() { return AskCoordinators("queries"); }
   std::vector<pb::Activity> Pins() { return AskCoordinators("pins"); }
+  // Has each coordinator put its ended statements into the store. It throws as those two do.
+  void SaveQueryHistory() { AskCoordinators("query_history"); }
 
  private:
   pb::Activity OwnActivity(const std::string& topic) const;
   std::vector<pb::Activity> AskCoordinators(const std::string& topic);
 
   const std::string name_;
-  const QueryLog& log_;
+  QueryLog& log_;
   const meta::Client& meta_;
   net::Caller caller_;
   mutable std::mutex mutex_;

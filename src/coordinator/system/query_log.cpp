@@ -7,6 +7,8 @@
 #include "base/memory/budget.h"
 #include "base/paced_slices.h"
 #include "base/utf8.h"
+#include "catalog/state/tables_looked_up.h"
+#include "coordinator/system/query_archive.h"
 #include "sql/savings.h"
 
 namespace varve::coordinator {
@@ -20,6 +22,7 @@ constexpr uint64_t kLargestScanBuffer = 256 << 20;
 constexpr int kMostMergingPerScanning = 4;
 // On a busy host, a free thread can take this long to wake. That is no queue.
 constexpr Duration kLongestWaking = 100ms;
+constexpr int kMostTablesNamed = 100;
 constexpr uint64_t kNoScan = 0;  // Scans are numbered from 1.
 
 }  // namespace
@@ -77,10 +80,16 @@ void QueryRun::Paced(const std::function<void()>& work) {
            IsPacedSlice(/*is_runaway=*/cpu > kMostMergingPerScanning * Duration(workers_cpu_us_));
   });
   sql::Savings savings;
+  catalog::TablesLookedUp tables;
   const absl::Cleanup count = [&] {
     own_cpu_us_ += paced.cpu().count();
     const std::lock_guard lock(mutex_);
     record_.set_savings(record_.savings() | savings.bits());
+    const memory::WorkingFor history(memory::kNobody);
+    for (const std::string& name : tables.names() | std::views::values | std::views::take(kMostTablesNamed)) {
+      if (record_.tables_size() < kMostTablesNamed && !std::ranges::contains(record_.tables(), name))
+        record_.add_tables(name);
+    }
   };
   work();
   // Workers may share this host, so a statement counts as if it had all of it.
@@ -256,12 +265,14 @@ pb::QueryRecord QueryRun::Record() const {
 }
 
 std::shared_ptr<QueryRun> QueryLog::Begin(const std::string& user, int32_t pid, const std::string& warehouse,
-                                          std::string_view sql, uint64_t user_id, std::string_view application) {
+                                          std::string_view sql, uint64_t user_id, const ClientLabels& client) {
   pb::QueryRecord record;
   record.set_query_id(fmt::format("{:08x}-{}", process_tag_, ++last_number_));
   record.set_user_name(user);
   record.set_user_id(user_id);
-  record.set_application_name(application);
+  record.set_application_name(CutAtCharacter(client.application, kKeptSqlBytes));
+  record.set_client_address(client.address);
+  record.set_query_tag(CutAtCharacter(client.query_tag, kKeptSqlBytes));
   record.set_pid(pid);
   record.set_warehouse(warehouse);
   record.set_sql(CutAtCharacter(sql, kKeptSqlBytes));
@@ -321,21 +332,40 @@ std::vector<int32_t> QueryLog::Sweep() {
   std::vector<int32_t> stuck;
   const std::lock_guard lock(mutex_);
   AdoptBegun();
-  std::erase_if(running_, [&](const std::shared_ptr<QueryRun>& run) {
+  for (const std::shared_ptr<QueryRun>& run : running_) {
     run->EnforceDeadlines(now);
     run->NoteIfOverdue(now);
     if (const std::optional<int32_t> pid = run->TakeIfStuck(now)) stuck.push_back(*pid);
-    const bool ended = run->ended();
-    run->ticket().SetAway(ended || !run->working());
-    if (!ended || run->id().empty()) return ended;
+    run->ticket().SetAway(run->ended() || !run->working());
+  }
+  RetireEnded();
+  BoundUnreadOutput();
+  return stuck;
+}
+
+void QueryLog::RetireEnded() {
+  std::erase_if(running_, [&](const std::shared_ptr<QueryRun>& run) {
+    if (!run->ended()) return false;
+    run->ticket().SetAway(true);
+    if (run->id().empty()) return true;
     pb::QueryRecord record = ended_.emplace_back(run)->Record();
     metrics_.Add(record);
+    if (archive_ != nullptr) archive_->Add(record);
     if (history_ != nullptr) history_->Add(std::move(record));
     return true;
   });
   while (ended_.size() > QueryHistory::kKeptQueries) ended_.pop_front();
-  BoundUnreadOutput();
-  return stuck;
+}
+
+void QueryLog::SaveEnded() {
+  if (archive_ == nullptr) return;
+  {
+    const memory::WorkingFor history(memory::kNobody);
+    const std::lock_guard lock(mutex_);
+    AdoptBegun();
+    RetireEnded();
+  }
+  archive_->Save();
 }
 
 // Refusing new statements instead would let stalled clients hold back everyone else.

@@ -48,6 +48,14 @@ inline constexpr auto kScanCounters = std::to_array<NamedCounter>({
     {"units_redone", &sql::ScanCounters::units_redone},
 });
 
+// These tell where a statement came from.
+struct ClientLabels {
+  std::string_view application;
+  std::string_view address;
+  std::string_view query_tag;
+};
+
+class QueryArchive;
 class QueryLog;
 
 // One run of one statement: its entry in sys.queries, its place at its warehouse, its cancellation and its timeout.
@@ -155,11 +163,11 @@ class QueryLog {
     double cores = 1;           // Of which heavy statements get a share, while light ones wait.
   };
 
-  QueryLog(Admission& admission, Limits limits, QueryHistory* history = nullptr)
-      : admission_(admission), limits_(limits), pacer_(limits.cores), history_(history) {}
+  QueryLog(Admission& admission, Limits limits, QueryHistory* history = nullptr, QueryArchive* archive = nullptr)
+      : admission_(admission), limits_(limits), pacer_(limits.cores), history_(history), archive_(archive) {}
 
   std::shared_ptr<QueryRun> Begin(const std::string& user, int32_t pid, const std::string& warehouse,
-                                  std::string_view sql, uint64_t user_id = 0, std::string_view application = {});
+                                  std::string_view sql, uint64_t user_id = 0, const ClientLabels& client = {});
   // The run gets 53000 if its user already has so many that count and have not ended. One that `may_be_a_look` counts
   // only once it scans, or has taken kLongestInReserve.
   void CountAgainst(uint64_t most, QueryRun& run, bool may_be_a_look = false);
@@ -179,19 +187,23 @@ class QueryLog {
   // Ends the statements that scan on a warehouse, or wait to.
   void OnWarehouseDropped(const std::string& warehouse);
   void Report(pb::Activity& activity) const;
+  // Has the archive save every statement that has ended.
+  void SaveEnded();
 
  private:
   friend class QueryRun;
 
   std::shared_ptr<QueryRun> Add(pb::QueryRecord record, std::string_view sql = {});
-  // This needs `mutex_`.
+  // These need `mutex_`.
   void AdoptBegun();
+  void RetireEnded();
   void BoundUnreadOutput();
 
   Admission& admission_;
   const Limits limits_;
   CpuPacer pacer_;
   QueryHistory* const history_;
+  QueryArchive* const archive_;
   std::atomic<size_t> working_ = 0;
   std::atomic<uint64_t> unread_bytes_ = 0;
   const uint32_t process_tag_ = RandomId();

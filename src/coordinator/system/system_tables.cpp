@@ -16,39 +16,25 @@
 #include "catalog/tables/lineage.h"
 #include "catalog/tables/sort_order.h"
 #include "catalog/tables/tags.h"
+#include "coordinator/system/cells.h"
+#include "coordinator/system/query_tables.h"
 #include "placement/rendezvous.h"
-#include "sql/savings.h"
+#include "sql/statement.h"
 
 namespace varve::coordinator {
 namespace {
 
 using placement::pb::Member;
 using Rows = std::vector<sql::TextRow>;
-using Cell = std::optional<std::string>;
 
 // Each takes about 600 bytes while the statement runs.
 constexpr size_t kMaxListedFiles = 1'000'000;
 
-Cell ToCell(const auto& value) { return fmt::to_string(value); }
-Cell ToCell(const Timestamp& time) { return fmt::format("{:%F %T}+00", time); }
-template <typename T>
-Cell ToCell(const std::optional<T>& value) {
-  return value ? ToCell(*value) : std::nullopt;
-}
 sql::TextRow Row(const auto&... values) { return {ToCell(values)...}; }
-
-Cell NullIfEmpty(const std::string& text) { return text.empty() ? std::nullopt : Cell(text); }
 
 bool MaySee(const SystemScope& scope, const std::string& user) { return scope.only_user.value_or(user) == user; }
 
 bool HidesRows(const catalog::Table& table) { return table.definition().options.has_row_rule(); }
-
-bool IsBoundByPolicies(const SystemScope& scope) {
-  if (!scope.only_user) return false;
-  const catalog::Rights rights(scope.snapshot->users(), {*scope.only_user, scope.user_id});
-  return std::ranges::any_of(scope.snapshot->ListTables(scope.snapshot->now()),
-                             [&](const auto& table) { return catalog::RuleFor(rights, table).has_value(); });
-}
 
 Rows History(const SystemScope& scope) {
   Rows rows;
@@ -160,42 +146,9 @@ Rows Workers(const SystemScope& scope) {
   return rows;
 }
 
-std::string NamesOfSavings(uint32_t bits) {
-  std::string names;
-  for (size_t i = 0; i < sql::kSavingNames.size(); ++i) {
-    if ((bits >> i) % 2 == 1) names.append(names.empty() ? "" : ", ").append(sql::kSavingNames[i]);
-  }
-  return names;
-}
-
-Rows Queries(const SystemScope& scope) {
-  const bool is_bound = IsBoundByPolicies(scope);
-  Rows rows;
-  for (const pb::Activity& activity : scope.cluster.Queries()) {
-    for (const pb::QueryRecord& query : activity.queries()) {
-      if (scope.only_user && (query.user_id() != scope.user_id || query.user_name() != *scope.only_user)) continue;
-      rows.push_back(Row(query.query_id(), query.user_name(), query.warehouse(), query.sql(),
-                         query.has_version() ? ToCell(query.version()) : Cell(), query.state(),
-                         static_cast<double>(query.elapsed_us()) / 1e3, activity.coordinator(),
-                         Timestamp(Duration(query.started_at_us())), NullIfEmpty(query.sqlstate()), query.pid(),
-                         static_cast<double>(query.queued_us()) / 1e3));
-      sql::TextRow work;
-      for (const uint64_t counter : query.counters()) work.push_back(ToCell(counter));
-      work.append_range(Row(static_cast<double>(query.worker_cpu_us()) / 1e3,
-                            static_cast<double>(query.coordinator_cpu_us()) / 1e3, NullIfEmpty(query.served_by()),
-                            NamesOfSavings(query.savings())));
-      // Work tells of all rows. The record's own mark hides it even once the table or the grant is gone.
-      if (is_bound || (scope.only_user && !query.is_free_of_policies())) std::ranges::fill(work, Cell());
-      rows.back().append_range(work);
-      rows.back().append_range(Row(query.application_name()));
-    }
-  }
-  return rows;
-}
-
 Rows Pins(const SystemScope& scope) {
   std::set<Cell> own_queries;
-  for (const sql::TextRow& query : scope.only_user ? Queries(scope) : Rows()) own_queries.insert(query.front());
+  for (const sql::TextRow& query : scope.only_user ? RecentQueries(scope) : Rows()) own_queries.insert(query.front());
   Rows rows;
   for (const pb::Activity& activity : scope.cluster.Pins()) {
     for (const auto& pin : activity.pins()) {
@@ -291,15 +244,8 @@ std::vector<Definition> Definitions() {
   constexpr const char* kNumber = "BIGINT";
   constexpr const char* kTime = "TIMESTAMP WITH TIME ZONE";
   // clang-format off
-  Definition queries = {"queries", Queries,
-      {{"query_id", kText}, {"user_name", kText}, {"warehouse", kText}, {"sql", kText}, {"version", kNumber},
-       {"state", kText}, {"elapsed_ms", "DOUBLE"}, {"coordinator", kText}, {"started_at", kTime}, {"sqlstate", kText},
-       {"pid", "INTEGER"}, {"queued_ms", "DOUBLE"}}};
-  for (const NamedCounter& counter : kScanCounters) queries.columns.emplace_back(counter.name, kNumber);
-  for (const char* name : {"worker_cpu_ms", "coordinator_cpu_ms"}) queries.columns.emplace_back(name, "DOUBLE");
-  for (const char* name : {"served_by", "savings", "application_name"}) queries.columns.emplace_back(name, kText);
   return {
-      queries,
+      {"queries", RecentQueries, ColumnsOfQueries()},
       {"history", History,
        {{"version", kNumber}, {"committed_at", kTime}, {"table_name", kText}, {"operation", kText},
         {"user_name", kText}, {"request_id", kText}, {"rows_added", kNumber}, {"rows_removed", kNumber},
@@ -335,7 +281,7 @@ sql::SystemTables SystemTables(SystemScope scope) {
   return sql::SystemTables([shared = std::make_shared<const SystemScope>(std::move(scope))] {
     static const std::vector<Definition> definitions = Definitions();
     std::vector<sql::SystemTable> tables;
-    tables.reserve(definitions.size());
+    tables.reserve(definitions.size() + 1);
     for (const Definition& table : definitions) {
       tables.push_back({table.name, table.columns, [shared, rows = table.rows] { return rows(*shared); }});
       // A policy means the same for every reader, so it sees all users, as it does in pg_roles.
@@ -346,6 +292,8 @@ sql::SystemTables SystemTables(SystemScope scope) {
         return Users(whole);
       };
     }
+    tables.push_back(
+        {.name = sql::kQueryHistoryTable, .columns = ColumnsOfQueries(), .stored = ArchivedQueries(shared)});
     return tables;
   });
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/system/cluster_view.h"
+#include "coordinator/system/query_archive.h"
 #include "sql/derived/derived_use.h"
 #include "sql/statement_context.h"
 
@@ -20,6 +21,7 @@ struct SystemScope {
   std::optional<std::string> only_user;  // Whose activity may be seen; empty for an administrator.
   uint64_t user_id = 0;
   sql::DerivedHost* derived = nullptr;
+  const QueryArchive* archive = nullptr;
 };
 
 sql::SystemTables SystemTables(SystemScope scope);

@@ -1,9 +1,6 @@
 #include "sql/bind/table_entries.h"
 
 #include <duckdb/catalog/catalog_entry/table_catalog_entry.hpp>
-#include <duckdb/common/serializer/deserializer.hpp>
-#include <duckdb/common/serializer/serializer.hpp>
-#include <duckdb/common/vector_operations/vector_operations.hpp>
 #include <duckdb/parser/constraints/not_null_constraint.hpp>
 #include <duckdb/parser/parsed_data/create_table_info.hpp>
 #include <duckdb/storage/table_storage_info.hpp>
@@ -14,6 +11,7 @@
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/order_key.h"
+#include "sql/bind/system_scan.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -29,8 +27,6 @@ using duckdb::TableFunction;
 using duckdb::unique_ptr;
 
 constexpr duckdb::idx_t kFirstSystemOid = 900'000'000;
-
-constexpr duckdb::field_id_t kIndexField = 100;
 
 class ReadOnlyEntry : public duckdb::TableCatalogEntry {
  public:
@@ -104,54 +100,19 @@ class TableEntry : public ReadOnlyEntry {
   catalog::Version version_;
 };
 
-struct SystemScanData : duckdb::TableFunctionData {
-  explicit SystemScanData(size_t table_index) : index(table_index) {}
-  unique_ptr<FunctionData> Copy() const override { return duckdb::make_uniq<SystemScanData>(index); }
-
-  size_t index;
-};
-
-struct SystemScanState : duckdb::GlobalTableFunctionState {
-  std::vector<TextRow> rows;
-  size_t next = 0;
-};
-
 class SystemEntry : public ReadOnlyEntry {
  public:
   SystemEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info, size_t index)
       : ReadOnlyEntry(parent, info, kFirstSystemOid + index), index_(index) {}
 
   TableFunction GetScanFunction(ClientContext&, unique_ptr<FunctionData>& bind_data) override {
-    bind_data = duckdb::make_uniq<SystemScanData>(index_);
+    bind_data = BindSystemScan(index_);
     return SystemScanFunction();
   }
 
  private:
   size_t index_;
 };
-
-unique_ptr<duckdb::GlobalTableFunctionState> FetchSystemRows(ClientContext& connection,
-                                                             duckdb::TableFunctionInitInput& input) {
-  const auto& tables = StatementState::Find(connection)->context.system_tables();
-  auto state = duckdb::make_uniq<SystemScanState>();
-  state->rows = embedded::FromDuckDb(tables.at(input.bind_data->Cast<SystemScanData>().index).rows);
-  return state;
-}
-
-void ScanSystemRows(ClientContext& connection, duckdb::TableFunctionInput& input, duckdb::DataChunk& out) {
-  auto& state = input.global_state->Cast<SystemScanState>();
-  const size_t count = std::min<size_t>(state.rows.size() - state.next, STANDARD_VECTOR_SIZE);
-  for (size_t column = 0; column < out.ColumnCount() && count > 0; ++column) {
-    duckdb::Vector text(duckdb::LogicalType::VARCHAR);
-    for (size_t row = 0; row < count; ++row) {
-      const std::optional<std::string>& cell = state.rows[state.next + row].at(column);
-      text.SetValue(row, cell ? duckdb::Value(*cell) : duckdb::Value(duckdb::LogicalType::VARCHAR));
-    }
-    duckdb::VectorOperations::Cast(connection, text, out.data[column], count);
-  }
-  state.next += count;
-  out.SetCardinality(count);
-}
 
 std::shared_ptr<const catalog::Table> WrittenTable(ClientContext& connection, const duckdb::TableCatalogEntry& table) {
   catalog::Snapshot& snapshot = *StatementState::Find(connection)->context.snapshot;
@@ -193,18 +154,6 @@ std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry
   duckdb::CreateTableInfo info(schema, table.name);
   for (const auto& [name, type] : table.columns) info.columns.AddColumn({name, embedded::ParseType(type)});
   return std::make_unique<SystemEntry>(schema, info, index);
-}
-
-TableFunction SystemScanFunction() {
-  TableFunction function("varve_system_scan", {}, ScanSystemRows, nullptr, FetchSystemRows);
-  function.serialize = [](duckdb::Serializer& serializer, const duckdb::optional_ptr<FunctionData> data,
-                          const TableFunction&) {
-    serializer.WriteProperty<uint64_t>(kIndexField, "index", data->Cast<SystemScanData>().index);
-  };
-  function.deserialize = [](duckdb::Deserializer& deserializer, TableFunction&) -> unique_ptr<FunctionData> {
-    return duckdb::make_uniq<SystemScanData>(deserializer.ReadProperty<uint64_t>(kIndexField, "index"));
-  };
-  return function;
 }
 
 }  // namespace varve::sql

@@ -22,9 +22,6 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
 std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,
                                                       size_t index);
 
-// Must be registered for DuckDB to copy plans that read system tables.
-duckdb::TableFunction SystemScanFunction();
-
 // Their positions in a table that the statement writes to. See catalog/stored_places.h.
 std::vector<size_t> ColumnsKeepingPlaces(duckdb::ClientContext& connection, const duckdb::TableCatalogEntry& table);
 // Among the columns of such a table's files.

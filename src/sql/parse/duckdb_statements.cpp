@@ -5,6 +5,7 @@
 #include <duckdb/parser/parsed_data/create_type_info.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/postgres_spellings.hpp>
+#include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/create_statement.hpp>
 #include <duckdb/parser/statement/delete_statement.hpp>
 #include <duckdb/parser/statement/insert_statement.hpp>
@@ -126,6 +127,26 @@ Change ToChange(const char* verb, duckdb::unique_ptr<duckdb::TableRef> Parsed::*
   return {verb, std::move(table), Share(std::move(query)), deletes_all};
 }
 
+bool IsQueryHistory(const duckdb::TableRef& target) {
+  const auto& named = target.Cast<duckdb::BaseTableRef>();
+  return (named.catalog_name.empty() || Lowercase(named.catalog_name) == kDatabaseName) &&
+         Lowercase(named.schema_name) == kSystemSchema && Lowercase(named.table_name) == kQueryHistoryTable;
+}
+
+DeleteHistory ToDeleteHistory(ParsedQuery query) {
+  auto& removal = query.statement->Cast<duckdb::DeleteStatement>();
+  if (!removal.returning_list.empty()) Unsupported("RETURNING");
+  if (!removal.using_clauses.empty()) Unsupported("USING in a DELETE from the query history");
+  auto select = dialect::ParseOne("SELECT query_id, epoch_us(started_at)", Dialect::kDuckDb);
+  auto& node = select->Cast<duckdb::SelectStatement>().node->Cast<duckdb::SelectNode>();
+  node.from_table = std::move(removal.table);
+  node.where_clause = std::move(removal.condition);
+  node.cte_map = std::move(removal.cte_map);
+  select->named_param_map = std::move(removal.named_param_map);
+  query.statement = std::move(select);
+  return {Share(std::move(query))};
+}
+
 duckdb::Value ConstantOf(const duckdb::ParsedExpression& expression) {
   if (expression.GetExpressionClass() == duckdb::ExpressionClass::CONSTANT)
     return expression.Cast<duckdb::ConstantExpression>().value;
@@ -234,6 +255,8 @@ StatementBody ParseByDuckDb(std::string_view text, Dialect dialect) {
     case StatementType::INSERT_STATEMENT:
       return ToInsert(std::move(query));
     case StatementType::DELETE_STATEMENT:
+      if (IsQueryHistory(*query.statement->Cast<duckdb::DeleteStatement>().table))
+        return ToDeleteHistory(std::move(query));
       return ToChange("DELETE", &duckdb::DeleteStatement::table, std::move(query));
     case StatementType::UPDATE_STATEMENT:
       return ToChange("UPDATE", &duckdb::UpdateStatement::table, std::move(query));

@@ -20,6 +20,7 @@ const Query* QueryOf(const Statement& statement) {
                  [](const DeclareCursor& declare) { return &declare.query; },
                  [](const CopyOut& copy) { return &copy.query; }, [](const Insert& insert) { return &insert.rows; },
                  [](const Change& change) { return &change.rows; },
+                 [](const DeleteHistory& removal) { return &removal.statements; },
                  [](const CreateTable& create) { return create.as ? &*create.as : nullptr; },
                  [](const Definition& definition) { return definition.query(); }, [](const auto&) { return nullptr; }},
       statement.body);

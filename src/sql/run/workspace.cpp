@@ -15,6 +15,7 @@
 #include "sql/bind/guard.h"
 #include "sql/bind/session_functions.h"
 #include "sql/bind/snapshot_catalog.h"
+#include "sql/bind/system_scan.h"
 #include "sql/bind/table_changes.h"
 #include "sql/bind/table_entries.h"
 #include "sql/dialect/reading.h"

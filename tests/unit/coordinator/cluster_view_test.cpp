@@ -36,7 +36,7 @@ class BusyCoordinator : public ::testing::Test {
   const testing::MetaCluster replicas_;
   const std::shared_ptr<meta::Client> meta_ = replicas_.NewClient();
   Admission admission_;
-  const QueryLog log_{admission_, {}};
+  QueryLog log_{admission_, {}};
   ClusterView view_{"own", "test", log_, *meta_};
   std::function<void()> before_reporting_;
   std::atomic<int> calls_ = 0;
