@@ -94,6 +94,7 @@ class EmptySchemas : public catalog::DraftBase {
     return {};
   }
   bool is_commit() const override { return true; }
+  std::shared_ptr<const catalog::Tags> tags() const override { return nullptr; }
   std::shared_ptr<const catalog::ObjectRecord> ObjectsOf(const catalog::TableDefinition&) const override { return {}; }
   std::vector<catalog::pb::Warehouse> Warehouses() const override { return {}; }
   std::shared_ptr<const catalog::Users> users() const override { return std::make_shared<catalog::Users>(); }
