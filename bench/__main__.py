@@ -10,7 +10,7 @@ WORKLOADS = {
     "dashboards": ("dashboards", "eight shapes on a sorted table, beside DuckDB and ClickHouse"),
     "tiers": ("retail.tiers", "the retail portal with more hot data than memory"),
     "analysts": ("analysts", "heavy queries and exports, also beside dashboards and larger than memory"),
-    "tpc": ("tpc", "TPC-H and TPC-DS"),
+    "tpc": ("tpc", "TPC-H, TPC-DS and a wide table of long texts, beside DuckDB and ClickHouse"),
     "loading": ("loading", "bulk loads, and many writers"),
     "repairs": ("loading.repairs", "changes to rows, under dashboards"),
     "surges": ("overload.surges", "traffic past capacity, and autoscaling"),

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import date
 from decimal import Decimal
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
 from bench.dashboards.sales import SORT_ORDER, Sales
@@ -32,6 +32,10 @@ TABLES = {
 SETTINGS = """SET max_threads = 1, prefer_column_name_to_alias = 1, query_plan_join_swap_table = 'false',
               query_plan_optimize_join_order_limit = 0, use_query_condition_cache = 0"""
 DECODERS: dict[str, Callable[[str], object]] = {"Int": int, "Decimal": Decimal, "Date": date.fromisoformat}
+
+
+class Refusal(RuntimeError):
+    """ClickHouse could not answer a statement."""
 
 
 @cache
@@ -66,15 +70,21 @@ class Connection:
         handle = library().chdb_connect(len(arguments), arguments)
         if not handle:
             raise RuntimeError(f"ClickHouse cannot open {folder}")
-        atexit.register(library().chdb_close_conn, handle)
+        self._close = partial(library().chdb_close_conn, handle)
+        atexit.register(self._close)
         self._handle = handle[0]
+
+    def close(self) -> None:
+        """A process can have only one folder open at a time."""
+        atexit.unregister(self._close)
+        self._close()
 
     def run(self, sql: str) -> Rows:
         chdb = library()
         result = chdb.chdb_query(self._handle, sql.encode(), b"TabSeparatedWithNamesAndTypes")
         try:
             if error := chdb.chdb_result_error(result):
-                raise RuntimeError(error.decode())
+                raise Refusal(error.decode())
             return decode(ctypes.string_at(chdb.chdb_result_buffer(result), chdb.chdb_result_length(result)).decode())
         finally:
             chdb.chdb_destroy_query_result(result)

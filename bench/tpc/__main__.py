@@ -1,64 +1,80 @@
-"""TPC-H or TPC-DS on a cluster, beside DuckDB on the same cores. Every answer is checked against DuckDB's."""
+"""TPC-H, TPC-DS and a wide table of long texts on a cluster, beside its peers on the same cores.
+
+Every answer is checked against DuckDB's. Each suite prints a table of its queries, and the end sums them up.
+"""
 
 import argparse
 import contextlib
+import math
 import os
+import shutil
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
-import duckdb
-
+from bench.harness import clickhouse
+from bench.harness.portal.costs import markdown
+from bench.tpc import wide
+from bench.tpc.peers import PEERS, Engine
 from tests.support import tpc
-from tests.support.s3 import signed_request
 from tests.support.tpc import Rows
 from tools.local_cluster import Cluster
 
-VARVE = "Varve"
-ON_PARQUET = "DuckDB, Parquet"
-ON_NATIVE = "DuckDB, own storage"
+# Shorter queries are left out of the worst ratio.
+LONG_MS = 100
+
+
+class Times(NamedTuple):
+    """These are one query's milliseconds. The lists have Varve's first, and infinity for a peer that refused it."""
+
+    first: list[float]
+    warm: list[float]
+    cpu: float
+    coordinator_cpu: float
+
+    @property
+    def faster_peer(self) -> float:
+        return min(self.warm[1:], default=math.nan)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--suite", default="tpch-10", help="a folder that tools/tpc_data.py made in .deps/tpc-data")
-    parser.add_argument("--queries", type=int, nargs="+", help="by default all")
-    parser.add_argument("--workers", type=int, default=8)
-    parser.add_argument("--cores", type=int, default=12, help="the last of this process's, for Varve and for DuckDB")
-    parser.add_argument("--worker-threads", type=int, default=2)
-    parser.add_argument("--repeats", type=int, default=3, help="timed runs, after one that warms up and is checked")
-    parser.add_argument("--set", nargs="+", default=[], metavar="NAME=VALUE", help="settings of Varve's session")
-    parser.add_argument("--peers", nargs="*", choices=["parquet", "native"], default=["parquet", "native"])
-    parser.add_argument("--dir", type=Path, help="keeps the loaded tables for later runs")
+    add = parser.add_argument
+    suites = ["tpch-10", "tpcds-10", "wide-20"]
+    add("--suites", nargs="+", default=suites, help="each with its scale; that of `wide` is millions of rows")
+    add("--data", type=Path, default=tpc.DATA, help="keeps the suites' files; the missing ones are made")
+    add("--queries", type=int, nargs="+", help="by default all")
+    add("--workers", type=int, default=8)
+    add("--cores", type=int, default=12, help="the last of this process's, for Varve and for its peers")
+    add("--worker-threads", type=int, default=2)
+    add("--worker-memory", default="1500MB")
+    add("--repeats", type=int, default=3, help="timed runs, after a first one that is checked")
+    add("--set", nargs="+", default=[], metavar="NAME=VALUE", help="settings of Varve's session")
+    peers = list(PEERS) if clickhouse.LIBRARY.exists() else ["DuckDB"]
+    add("--peers", nargs="*", choices=PEERS, default=peers, help="`make bench` installs ClickHouse")
+    add("--dir", type=Path, help="keeps the loaded tables for later runs")
     return parser.parse_args()
 
 
-def open_duckdb(files: dict[str, str], threads: int, database: Path | None = None) -> duckdb.DuckDBPyConnection:
-    """Over the files themselves, or over copies in `database`."""
-    connection = duckdb.connect(database or ":memory:", config={"threads": threads})
-    connection.execute("SET parquet_metadata_cache = true")
-    for table, source in files.items():
-        connection.execute(f"CREATE {'TABLE' if database else 'VIEW'} IF NOT EXISTS {table} AS FROM {source}")
-    connection.execute("CHECKPOINT")
-    return connection
-
-
-def copy_stored_files(cluster: Cluster, folder: Path) -> dict[str, str]:
-    """Gives DuckDB the very files that Varve reads."""
-    keys = dict(line.split("=", 1) for line in (cluster.dir / "secrets/store-keys").read_text().splitlines())
-    endpoint = f"http://{cluster.node('store').address}"
-    sources = {}
-    for table, number, key in cluster.sql("SELECT table_name, file_id, object_key FROM sys.files"):
-        file = folder / table / f"{number:020}.parquet"
-        file.parent.mkdir(parents=True, exist_ok=True)
-        if not file.exists():
-            file.write_bytes(signed_request("GET", endpoint, f"/varve/db/{key}", keys))
-        sources[table] = f"read_parquet('{file.parent}/*.parquet')"
-    return sources
+def provide(data: Path, suite: str) -> str:
+    """Gives the suite's folder."""
+    folder = data.resolve() / suite
+    if not folder.exists():
+        kind, scale = suite.split("-")
+        if kind == "wide":
+            unfinished = folder.with_name(f"{suite}.unfinished")
+            shutil.rmtree(unfinished, ignore_errors=True)
+            unfinished.mkdir(parents=True)
+            wide.generate(float(scale), unfinished)
+            unfinished.rename(folder)
+        else:
+            subprocess.run([".deps/tpc/bin/python", "tools/tpc_data.py", data, kind, scale], check=True)
+    return str(folder)
 
 
 def cpu_by_role(cluster: Cluster) -> Counter[str]:
@@ -69,13 +85,12 @@ def cpu_by_role(cluster: Cluster) -> Counter[str]:
     return used
 
 
-def median_ms(run: Callable[[str], Rows], query: str, repeats: int) -> float:
-    times = []
-    for _ in range(repeats):
-        start = time.perf_counter()
-        run(query)
-        times.append(1000 * (time.perf_counter() - start))
-    return statistics.median(times)
+def timed(run: Engine, query: str) -> tuple[Rows, float]:
+    start = time.perf_counter()
+    try:
+        return run(query), 1000 * (time.perf_counter() - start)
+    except clickhouse.Refusal:
+        return [], math.inf
 
 
 def with_floats_of(theirs: Rows, ours: Rows) -> Rows:
@@ -87,52 +102,77 @@ def with_floats_of(theirs: Rows, ours: Rows) -> Rows:
     ]
 
 
-def compare(options: argparse.Namespace, cluster: Cluster, engines: dict[str, Callable[[str], Rows]]) -> None:
-    numbers = options.queries or sorted(int(file.stem) for file in (tpc.DATA / options.suite).glob("*.sql"))
-    print(f"| Query | {' | '.join(engines)} | Varve's CPU | Coordinator's |\n|---|{'--:|' * (len(engines) + 2)}")
-    totals = [0.0] * (len(engines) + 2)
-    for number in numbers:
-        query = tpc.query(options.suite, number)
-        answer, *expected = (run(query) for run in engines.values())
-        for rows in expected:
-            tpc.assert_same_rows(tpc.in_any_order(with_floats_of(rows, answer)), tpc.in_any_order(rows))
-        if options.repeats == 0:
-            print(f"| {number} | agrees |")
-            continue
-        before = cpu_by_role(cluster)
-        row = [median_ms(run, query, options.repeats) for run in engines.values()]
-        cpu = cpu_by_role(cluster) - before
-        row += [cpu.total() / options.repeats, cpu["coordinator"] / options.repeats]
-        totals = [total + value for total, value in zip(totals, row, strict=True)]
-        print(f"| {number} | {' | '.join(f'{value:,.0f}' for value in row)} |")
-    if options.repeats > 0:
-        print(f"| Sum | {' | '.join(f'{value:,.0f}' for value in totals)} |")
-        print(f"\nIn milliseconds. The coordinator did {totals[-1] / totals[-2]:.1%} of Varve's work.")
+def measure(query: str, repeats: int, cluster: Cluster, engines: dict[str, Engine]) -> Times:
+    first = {name: timed(run, query) for name, run in engines.items()}
+    if "DuckDB" in first:
+        ours, theirs = first["Varve"][0], first["DuckDB"][0]
+        tpc.assert_same_rows(tpc.in_any_order(with_floats_of(theirs, ours)), tpc.in_any_order(theirs))
+    before = cpu_by_role(cluster)
+    warm = [
+        math.inf if math.isinf(first[name][1]) else statistics.median(timed(run, query)[1] for _ in range(repeats))
+        for name, run in engines.items()
+    ]
+    cpu = cpu_by_role(cluster) - before
+    return Times([ms for _, ms in first.values()], warm, cpu.total() / repeats, cpu["coordinator"] / repeats)
+
+
+def run_suite(options: argparse.Namespace, suite: str) -> dict[int, Times]:
+    source = provide(options.data, suite)
+    with contextlib.ExitStack() as stack:
+        folder = (options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="varve-tpc-")))) / suite
+        shape = {name: getattr(options, name) for name in ("workers", "worker_threads", "worker_memory")}
+        cluster = stack.enter_context(Cluster(folder / "cluster", port=0, **shape))
+        cluster.resize(options.workers)
+        if not cluster.sql("FROM sys.tables"):
+            tpc.load(cluster, source)
+        cluster.empty_caches()
+        session = stack.enter_context(cluster.connect(prepare_threshold=None))
+        for setting in ["result_reuse=off", *options.set]:
+            session.execute(f"SET {setting}".encode())
+        engines: dict[str, Engine] = {"Varve": lambda query: session.execute(query.encode()).fetchall()}
+        for peer in options.peers:
+            engines[peer] = stack.enter_context(PEERS[peer](tpc.tables(source), options.cores, folder))
+
+        heading = [*engines, "Varve's first run", "Its CPU", "Coordinator's"]
+        print(f"\n## {suite}, in milliseconds\n\n| Query | {' | '.join(heading)} |\n|---|{'--:|' * len(heading)}")
+        times = {}
+        for number in options.queries or sorted(int(file.stem) for file in Path(source).glob("*.sql")):
+            own = times[number] = measure(tpc.query(source, number), options.repeats, cluster, engines)
+            row = [*own.warm, own.first[0], own.cpu, own.coordinator_cpu]
+            print(f"| {number} | {' | '.join('refused' if math.isinf(ms) else f'{ms:,.0f}' for ms in row)} |")
+        return times
+
+
+def summary(times: dict[int, Times], peers: list[str]) -> dict[str, str]:
+    all_times = times.values()
+    ours, theirs = sum(one.warm[0] for one in all_times), sum(one.faster_peer for one in all_times)
+    long = {number: one.warm[0] / one.faster_peer for number, one in times.items() if one.warm[0] > LONG_MS}
+    worst = max(long, key=long.__getitem__, default=None)
+    first_runs = {
+        f"First runs of {name}": f"{sum(one.first[place] for one in all_times):,.0f}"
+        for place, name in enumerate(["Varve", *peers])
+        if name != "ClickHouse"
+    }
+    return {
+        "Varve": f"{ours:,.0f}",
+        "Each query's faster peer": f"{theirs:,.0f}",
+        "Ratio": f"{ours / theirs:.2f}",
+        f"Worst ratio over {LONG_MS} ms": "" if worst is None else f"{long[worst]:.2f}, of query {worst}",
+        **first_runs,
+        "Varve's CPU": f"{sum(one.cpu for one in all_times):,.0f}",
+        "Coordinator's": f"{sum(one.coordinator_cpu for one in all_times):,.0f}",
+    }
 
 
 def main() -> None:
     options = parse_arguments()
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
-    with contextlib.ExitStack() as stack:
-        folder = options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="varve-tpc-")))
-        cluster = stack.enter_context(
-            Cluster(folder / "cluster", port=0, workers=options.workers, worker_threads=options.worker_threads)
-        )
-        cluster.resize(options.workers)
-        if not cluster.sql("FROM sys.tables"):
-            tpc.load(cluster, options.suite)
-        session = stack.enter_context(cluster.connect(prepare_threshold=None))
-        for setting in ["result_reuse=off", *options.set]:
-            session.execute(f"SET {setting}".encode())
-
-        engines: dict[str, Callable[[str], Rows]] = {VARVE: lambda query: session.execute(query.encode()).fetchall()}
-        files = copy_stored_files(cluster, folder / "files")
-        for peer, name, database in (("parquet", ON_PARQUET, None), ("native", ON_NATIVE, folder / "native.duckdb")):
-            if peer in options.peers:
-                connection = stack.enter_context(open_duckdb(files, options.cores, database))
-                engines[name] = lambda query, on=connection: on.execute(query).fetchall()  # type: ignore[misc]
-        compare(options, cluster, engines)
+    options.cores = len(os.sched_getaffinity(0))
+    sums = {suite: summary(run_suite(options, suite), options.peers) for suite in options.suites}
+    rows = [[suite, *figures.values()] for suite, figures in sums.items()]
+    print(f"\n## Sums, with {options.workers} workers on {options.cores} cores\n")
+    print(markdown([["Suite", *sums[options.suites[0]]], *rows]))
 
 
 if __name__ == "__main__":
