@@ -34,6 +34,8 @@ constexpr double kMostGroupsForSets = 10'000;
 constexpr double kTooManyToShrink = 1'000'000;
 // Nor is it worth summing fewer rows than this for each group.
 constexpr double kFewestRowsPerGroup = 3;
+// A set or a list costs its sender and its reader about as much as this many plain rows would.
+constexpr double kFewestRowsPerSet = 6;
 // Summing by a join's keys may make this many times as many groups.
 constexpr double kMostGrowthByLateJoins = 4;
 // One thread merges this many rows sooner than many would if they had to be sent as text.
@@ -252,7 +254,9 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   if (!is_little && !(extra_groups ? GroupsOfEverySet(aggregate) : keys).empty()) {
     const bool hardly_shrinks =
         partial_rows >= kTooManyToShrink ||
-        (partial_rows >= kMostGroupsForSets && partial_rows * kFewestRowsPerGroup > RowsOf(*child));
+        (partial_rows >= kMostGroupsForSets &&
+         std::max(partial_rows * kFewestRowsPerGroup, collected_bytes > 0 ? sent_rows * kFewestRowsPerSet : 0) >
+             RowsOf(*child));
     const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
                                               keys.size() == aggregate.groups.size() && LieScattered(child, keys));
     const auto by_unit = sends_rows || !extra_groups->empty() ? std::nullopt : ExpectWholeGroups(aggregate);
