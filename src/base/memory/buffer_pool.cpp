@@ -15,6 +15,7 @@ constexpr size_t kMostAddresses = size_t{4} << 40;
 constexpr size_t kGrowthPages = 2048;
 // The system holds a lock of the whole process while it frees them.
 constexpr size_t kMostPagesReleasedAtOnce = 4096;
+constexpr size_t kMostPagesOfVector = 8;
 
 size_t RoundUp(size_t amount, size_t step) { return (amount + step - 1) / step * step; }
 void*& NextOf(void* buffer) { return *static_cast<void**>(buffer); }
@@ -95,7 +96,9 @@ void BufferPool::Free(void* buffer) {
   if (pages <= kMostShelvedPages) {
     Shelf& shelf = NearestShelf();
     const std::lock_guard lock(shelf.mutex);
-    if (shelf.pages + pages <= shelf_pages_.load(std::memory_order_relaxed)) {
+    // What caches evict has sizes that are seldom asked for again, and must leave room for the vectors of queries.
+    const size_t room = shelf_pages_.load(std::memory_order_relaxed) / (pages > kMostPagesOfVector ? 2 : 1);
+    if (shelf.pages + pages <= room) {
       NextOf(buffer) = std::exchange(shelf.by_pages[pages], buffer);
       shelf.pages += pages;
       return;

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <mimalloc.h>
 
 #include <algorithm>
 #include <cstddef>
-#include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 namespace varve::memory {
@@ -16,7 +16,8 @@ struct Extent {
   size_t pages = 0;
 };
 
-// Runs of free pages, each joined with its neighbours. It never calls operator new, which calls it.
+// Runs of free pages, each joined with its neighbours. It never calls operator new, which calls it. A full cache leaves
+// thousands of runs, and a binary tree of those would miss the processor's cache at each level.
 class Extents {
  public:
   size_t pages() const { return pages_; }
@@ -51,7 +52,7 @@ class Extents {
   }
 
  private:
-  using Places = std::map<size_t, size_t, std::less<>, mi_stl_allocator<std::pair<const size_t, size_t>>>;
+  using Places = absl::btree_map<size_t, size_t, std::less<>, mi_stl_allocator<std::pair<const size_t, size_t>>>;
   using Length = std::pair<size_t, size_t>;
 
   void Insert(Extent extent) {
@@ -67,7 +68,7 @@ class Extents {
   }
 
   Places by_place_;
-  std::set<Length, std::less<>, mi_stl_allocator<Length>> by_length_;
+  absl::btree_set<Length, std::less<>, mi_stl_allocator<Length>> by_length_;
   size_t pages_ = 0;
 };
 
