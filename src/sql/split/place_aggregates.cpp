@@ -252,11 +252,10 @@ Distribution Placer::PlaceAggregate(OperatorPtr& op) {
   const Keys keys = WithoutVolatile(GroupsOfEverySet(aggregate));
   // A volatile group can route the rows once a first half has computed it.
   if (!is_little && !(extra_groups ? GroupsOfEverySet(aggregate) : keys).empty()) {
-    const bool hardly_shrinks =
-        partial_rows >= kTooManyToShrink ||
-        (partial_rows >= kMostGroupsForSets &&
-         std::max(partial_rows * kFewestRowsPerGroup, collected_bytes > 0 ? sent_rows * kFewestRowsPerSet : 0) >
-             RowsOf(*child));
+    const bool hardly_shrinks = partial_rows >= kTooManyToShrink ||
+                                (partial_rows >= kMostGroupsForSets &&
+                                 std::max(partial_rows * kFewestRowsPerGroup,
+                                          collected_bytes > 0 ? sent_rows * kFewestRowsPerSet : 0) > RowsOf(*child));
     const bool sends_rows = !extra_groups || (hardly_shrinks && !may_be_whole &&
                                               keys.size() == aggregate.groups.size() && LieScattered(child, keys));
     const auto by_unit = sends_rows || !extra_groups->empty() ? std::nullopt : ExpectWholeGroups(aggregate);

@@ -75,8 +75,7 @@ def test_a_small_domain_takes_a_few_bytes_for_each_group_however_many_rows_it_ha
 
 
 def test_groups_that_have_few_rows_on_each_worker_travel_as_rows(cluster, peer):
-    query = """SELECT shops, count(*), sum(spent) FROM (SELECT basket, count(DISTINCT shop) AS shops,
-        sum(cents) AS spent FROM sold GROUP BY 1) GROUP BY 1"""
+    query = "SELECT item, shop % 10, count(DISTINCT basket), sum(cents) FROM sold GROUP BY 1, 2"
     with cluster.connect(options="-c result_reuse=off -c derived_files=off") as db:
         assert "count(DISTINCT" in plan_of(db, query)
         assert Counter(db.execute(query).fetchall()) == Counter(peer.execute(query).fetchall())
