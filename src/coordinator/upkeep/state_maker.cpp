@@ -4,6 +4,7 @@
 
 #include "base/in_parallel.h"
 #include "base/metrics.h"
+#include "base/thread_priority.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
@@ -259,6 +260,13 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
                  cells_ms.load(), facts_ms.load());
   }
   return StateOf(set, *std::move(name), facts, {std::from_range, files | std::views::join});
+}
+
+void ForEachStep(size_t count, size_t width, const std::function<void(size_t)>& step) {
+  InParallel(count, width, [&](size_t index, size_t thread) {
+    if (thread != 0) RunBehindQueries();
+    step(index);
+  });
 }
 
 }  // namespace varve::coordinator

@@ -56,4 +56,8 @@ class StateMaker {
   std::atomic<Duration::rep> work_ = 0;
 };
 
+// Calls `step` for each index below `count`, on up to `width` threads. They are many since steps mostly wait. Yet when
+// they all compute they must not crowd out the coordinator's queries, so only the caller's keeps its priority.
+void ForEachStep(size_t count, size_t width, const std::function<void(size_t)>& step);
+
 }  // namespace varve::coordinator

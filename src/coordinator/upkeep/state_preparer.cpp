@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/fallback.h"
-#include "base/in_parallel.h"
 #include "base/metrics.h"
 #include "catalog/access/all_rights.h"
 #include "catalog/files/table_files.h"
@@ -187,7 +186,7 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
                       .cancel = cancel,
                       .upload = &work.upload()};
     StateMaker maker(visit, Pace::kHurried, class_maps_, starts);
-    InParallel(starts.size(), kMostStepsAtOnce, [&](size_t index, size_t) {
+    ForEachStep(starts.size(), kMostStepsAtOnce, [&](size_t index) {
       try {
         StateMaker::Made made = maker.Step(starts[index], Folding::kTiny);
         const std::lock_guard lock(mutex);

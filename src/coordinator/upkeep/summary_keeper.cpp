@@ -219,7 +219,7 @@ void SummaryKeeper::Step(const Round& round, const std::set<DefinitionId>& summa
     if (summaries.contains(start.set.id)) starts.push_back(start);
   }
   StateMaker maker(round.visit, pace, with_.class_maps, starts);
-  InParallel(starts.size(), kMostStepsAtOnce, [&](size_t index, size_t) {
+  ForEachStep(starts.size(), kMostStepsAtOnce, [&](size_t index) {
     const StateMaker::Start& start = starts[index];
     Attempt(round, start.set, start.state.stored.id(), [&] { return maker.Step(start, folding); });
   });

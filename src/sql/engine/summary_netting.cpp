@@ -1,7 +1,5 @@
 #include "sql/engine/summary_netting.h"
 
-#include <duckdb/common/types/data_chunk.hpp>
-
 #include <fmt/ranges.h>
 
 #include "embedded/column_type.h"
@@ -9,15 +7,11 @@
 #include "sql/hidden_columns.h"
 #include "sql/summary/expression_text.h"
 #include "sql/summary/held_rows.h"
-#include "sql/summary/integer_text.h"
 
 namespace varve::sql {
 namespace {
 
 using Texts = std::vector<std::string>;
-
-// No hash of a class is negative.
-constexpr int64_t kClassOfNonMembers = -1;
 
 // A cell is made of up to three *shares*: its old pieces, its rows as they were, and its rows as they are.
 constexpr const char* kOld = "share = 0";
@@ -33,11 +27,6 @@ std::string Has(const std::string& column, const char* shares) {
   return fmt::format("({} > 0)", Over("count", column, shares));
 }
 
-int64_t ClassOf(const ClassMap& classes, int64_t code) {
-  const auto entry = std::ranges::lower_bound(classes.entries, code, {}, &ClassMap::Entry::member);
-  return entry != classes.entries.end() && entry->member == code ? entry->found : kClassOfNonMembers;
-}
-
 // The parts of the query, which grow with each key and measure.
 struct NettingTexts {
   // A cell stores the key of one of its own rows. It keeps the one that it has, unless a lost row may have been the
@@ -46,8 +35,8 @@ struct NettingTexts {
     const std::string value = ValueOf(key.column_id());
     const std::string least = fmt::format("least_{}", key.column_id());
     const std::string greatest = fmt::format("greatest_{}", key.column_id());
-    of_rows.push_back(fmt::format("min({}) FILTER (is_after OR role <= 0) AS {}", value, least));
-    of_rows.push_back(fmt::format("max({}) FILTER (role <= 0) AS {}", value, greatest));
+    of_rows.push_back(fmt::format("min({}) FILTER (is_after OR role = 0) AS {}", value, least));
+    of_rows.push_back(fmt::format("max({}) FILTER (role = 0) AS {}", value, greatest));
     of_cells.push_back(fmt::format("{} AS {}", value, least));
     const std::string old = Over("min", least, kOld);
     const std::string stays = fmt::format("({0} IS NOT NULL AND ({0} BETWEEN {1} AND {2}) IS NOT true)", old,
@@ -63,10 +52,10 @@ struct NettingTexts {
   void AddMeasure(const Measure& measure, bool is_doubted) {
     const std::string name = TextOfColumn(FieldOf(measure));
     const std::string counts = measure.kind() == Measure::DISTINCT_COUNT
-                                   ? fmt::format("role IN ({}, {})", measure.column_ids(0), Netting::kWholeRole)
+                                   ? fmt::format("role = {}", measure.column_ids(0))
                                : measure.kind() == Measure::DISTINCT_SET
-                                   ? fmt::format("role <= 0 OR (is_after AND role = {})", measure.column_ids(0))
-                                   : "role <= 0";
+                                   ? fmt::format("role = 0 OR (is_after AND role = {})", measure.column_ids(0))
+                                   : "role = 0";
     of_rows.push_back(fmt::format("({} FILTER ({}))::{} AS {}", CallOf(measure), counts, measure.type(), name));
     of_cells.push_back(name);
     results.push_back(fmt::format("({})::{} AS {}", ResultOf(measure, name, is_doubted), measure.type(), name));
@@ -116,64 +105,15 @@ struct NettingTexts {
   const std::string loses = fmt::format("({} IS true)", Over("bool_or", "is_measured", kBefore));
   const std::string has_rows_now = Has("share", kAfter);
 
-  Texts of_rows = {"1 + is_after::INTEGER AS share", "bool_or(role <= 0) AS is_measured"};
-  Texts of_cells = {"0 AS share", "true AS is_measured"};
-  Texts results = {"true AS " + TextOfColumn(kIsCellColumn)};
+  Texts of_rows = {"1 + is_after::INTEGER AS share", "bool_or(role = 0) AS is_measured", "min(own_code) AS own_code",
+                   "min(cell_id) AS cell_id"};
+  Texts of_cells = {"0 AS share", "true AS is_measured", "own_code", "cell_id"};
+  Texts results = {"true AS " + TextOfColumn(kIsCellColumn), "min(own_code) AS own_code", "min(cell_id) AS cell_id"};
   Texts proofs_of_rows = {has_rows_now};  // If any holds, the cell is not empty.
   Texts doubts = {"false"};               // They matter only if the cell loses a row.
 };
 
 }  // namespace
-
-std::string Netting::CodesText() const {
-  std::string text;
-  for (const auto& [number, look_up] : std::views::enumerate(look_ups_))
-    text += fmt::format(", {} AS code_{}", CodeText(ValueOf(look_up.column), target_.TypeOf(look_up.column)), number);
-  return text;
-}
-
-Held Netting::WithClasses(const FetchedRows& rows) const {
-  const auto place_of = [&](const std::string& name) {
-    return std::ranges::find(rows.names(), name) - rows.names().begin();
-  };
-  std::vector<std::string> names = rows.names();
-  duckdb::vector<duckdb::LogicalType> types = rows.rows().Types();
-  for (size_t number = 0; number < look_ups_.size(); ++number) {
-    names.push_back(fmt::format("class_{}", number));
-    types.push_back(duckdb::LogicalType::BIGINT);
-  }
-  const auto classed = std::make_shared<FetchedRows>(std::move(names), types);
-  duckdb::DataChunk wider;
-  wider.Initialize(duckdb::Allocator::DefaultAllocator(), types);
-  for (duckdb::DataChunk& chunk : rows.rows().Chunks()) {
-    for (const auto [to, from] : std::views::zip(wider.data, chunk.data)) to.Reference(from);
-    const bool* are_after = duckdb::FlatVector::GetData<bool>(chunk.data.at(place_of("is_after")));
-    for (const auto& [number, look_up] : std::views::enumerate(look_ups_)) {
-      // Classes that have only been renamed go by their new names on both sides.
-      const ClassMap& before = look_up.change.moved().empty() ? *look_up.after : *look_up.before;
-      const auto* codes = duckdb::FlatVector::GetData<int64_t>(chunk.data.at(place_of(fmt::format("code_{}", number))));
-      auto* classes = duckdb::FlatVector::GetData<int64_t>(wider.data[chunk.ColumnCount() + number]);
-      for (size_t row = 0; row < chunk.size(); ++row)
-        classes[row] = ClassOf(are_after[row] ? *look_up.after : before, codes[row]);
-    }
-    wider.SetCardinality(chunk);
-    classed->Append(wider);
-  }
-  return classed;
-}
-
-// The whole keys come first.
-std::vector<std::string> Netting::ClassTexts() const {
-  Texts whole;
-  Texts others;
-  for (SummaryKey key : summary_.keys()) {
-    key.clear_look_ups();
-    if (key.is_whole() || key.grain() != 0) (key.is_whole() ? whole : others).push_back(SpreadText(key));
-  }
-  whole.append_range(others);
-  for (size_t number = 0; number < look_ups_.size(); ++number) whole.push_back(fmt::format("class_{}", number));
-  return whole;
-}
 
 bool Netting::IsDoubted(const Measure& measure) const {
   if (measure.kind() == Measure::DISTINCT_SET) return doubted_sets_.contains(measure.column_ids(0));
@@ -182,11 +122,11 @@ bool Netting::IsDoubted(const Measure& measure) const {
   return !stats.has_null_count() || stats.null_count() > 0;
 }
 
-Probe Netting::Net(const FetchedRows& rows, const Held& cells) const {
+Probe Netting::Net(const Held& rows, const Held& cells) const {
   NettingTexts texts;
   Texts row_groups = {"is_after"};
   Texts parts;
-  for (const std::string& text : ClassTexts()) {
+  for (const std::string& text : ids_.PartTexts()) {
     const std::string& part = parts.emplace_back(fmt::format("part_{}", parts.size()));
     row_groups.push_back(text);
     texts.of_rows.push_back(fmt::format("{} AS {}", text, part));
@@ -201,12 +141,12 @@ Probe Netting::Net(const FetchedRows& rows, const Held& cells) const {
   }
   for (const Measure& measure : summary_.measures()) texts.AddMeasure(measure, IsDoubted(measure));
 
-  Probe query{.held = {WithClasses(rows)}};
+  Probe query{.held = {rows}};
   std::string shares = fmt::format("SELECT {} FROM {} GROUP BY {}", fmt::join(texts.of_rows, ", "),
                                    query.held.front()->Text(), fmt::join(row_groups, ", "));
   if (cells) {
     shares += fmt::format(" UNION ALL BY NAME SELECT {} FROM {}", fmt::join(texts.of_cells, ", "),
-                          query.held.emplace_back(WithClasses(*cells))->Text());
+                          query.held.emplace_back(cells)->Text());
   }
   query.text = fmt::format("SELECT {}, {} AS is_in_doubt FROM ({}) GROUP BY ({}) HAVING bool_or(is_measured)",
                            fmt::join(texts.results, ", "), texts.DoubtText(), shares, fmt::join(parts, ", "));

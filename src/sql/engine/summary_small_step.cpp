@@ -21,7 +21,8 @@ using Texts = std::vector<std::string>;
 constexpr size_t kMostRows = 1 << 16;
 constexpr size_t kMostRowsOfValues = 1 << 17;
 constexpr size_t kMostCells = 1 << 17;
-constexpr size_t kMostRowsInDoubt = 1 << 17;
+// Cells that only pass the condition are dropped as they come, which is still far cheaper than a large step.
+constexpr size_t kMostSievedCells = 1 << 23;
 
 // Lists the columns, each after a comma.
 std::string ListOf(const Columns& columns) {
@@ -43,15 +44,20 @@ StepBasis::Among Having(const Measure& measure) {
   return [&measure](const StepBasis&, const pb::Summary& summary) { return HasMeasure(summary, measure); };
 }
 
-// Gives those columns of the changed rows, and how many such rows the table has `gained`. So rows that differ only in
-// other columns cancel out.
-std::string GainsText(const SummaryTarget& target, const FetchedRows& changed, const Columns& columns) {
-  std::string compared = TextOfColumn(catalog::kLoadedVersionColumn) + ListOf(columns);
+// Lists what tells rows of those columns apart, each after a comma. Equal values may look different, as 0 and -0 do.
+std::string ComparedText(const SummaryTarget& target, const Columns& columns) {
+  std::string compared = ListOf(columns);
   for (const ColumnId column : columns) {
     if (kernels::HasLookalikes(target.TypeOf(column))) compared += fmt::format(", {}::VARCHAR", TextOfColumn(column));
   }
-  return fmt::format("SELECT sum(sign)::BIGINT AS gained{} FROM {} GROUP BY {}", ListOf(columns), changed.Text(),
-                     compared);
+  return compared;
+}
+
+// Gives those columns of the changed rows, and how many such rows the table has `gained`. So rows that differ only in
+// other columns cancel out.
+std::string GainsText(const SummaryTarget& target, const FetchedRows& changed, const Columns& columns) {
+  return fmt::format("SELECT sum(sign)::BIGINT AS gained{} FROM {} GROUP BY {}{}", ListOf(columns), changed.Text(),
+                     TextOfColumn(catalog::kLoadedVersionColumn), ComparedText(target, columns));
 }
 
 }  // namespace
@@ -76,26 +82,24 @@ bool SmallStep::FetchRows() {
       return !classes->entries.empty() && classes->entries.front().member == kNoInteger;
     });
   };
-  if (std::ranges::any_of(own, keeps_places) || std::ranges::any_of(basis_.look_ups, has_infinite_member) ||
-      (!basis_.changed.text.empty() && !basis_.moved.empty()))
-    return false;
+  if (std::ranges::any_of(own, keeps_places) || std::ranges::any_of(basis_.look_ups, has_infinite_member)) return false;
 
   if (!basis_.tail.empty()) {
     const Held tail = read_.emplace_back(ShareRows(basis_.tail, basis_.ColumnsOfRound()));
     if (!tail) return false;
     AddSource("true", Netting::kMeasuredRole, own, tail->Text());
   }
-  if (!basis_.moved.empty()) {
-    const std::string condition = fmt::format("{} AND NOT {}", basis_.moved, TailText(basis_.name()));
-    moved_ = read_.emplace_back(ShareRows(condition, basis_.ColumnsOfRound(&StepBasis::LooksUpMoved)));
-    if (!moved_) return false;
-    for (const char* is_after : {"false", "true"}) AddSource(is_after, Netting::kMeasuredRole, own, moved_->Text());
-  }
   if (!basis_.changed.text.empty()) {
     changed_ = read_.emplace_back(target_.Share(basis_.changed, kMostRows));
     if (!changed_) return false;
     AddSource("gained > 0", Netting::kMeasuredRole, own,
               fmt::format("(SELECT *, unnest(range(abs(gained))) FROM ({}))", GainsText(target_, *changed_, own)));
+  }
+  if (!basis_.moved.empty()) {
+    const std::string condition = fmt::format("{} AND NOT {}", basis_.moved, TailText(basis_.name()));
+    moved_ = read_.emplace_back(ShareRows(condition, basis_.ColumnsOfRound(&StepBasis::LooksUpMoved)));
+    if (!moved_) return false;
+    AddMovedRows(own);
   }
   if (sources_.empty()) return true;
   // A change of other columns must not cost this summary the search for its counted values.
@@ -111,14 +115,25 @@ bool SmallStep::FetchRows() {
   return true;
 }
 
+// Each leaves one class and enters another. But the state never had those that a change has brought.
+void SmallStep::AddMovedRows(const Columns& own) {
+  const std::string rows =
+      !changed_
+          ? moved_->Text()
+          : fmt::format(
+                "(SELECT *, unnest(range(times)) FROM (SELECT sum(weight)::BIGINT AS times{0} FROM ("
+                "SELECT 1 AS weight{0} FROM {1} UNION ALL SELECT -gained{0} FROM ({2}) WHERE gained > 0) GROUP BY "
+                "{3}))",
+                ListOf(own), moved_->Text(), GainsText(target_, *changed_, own), ComparedText(target_, own).substr(2));
+  for (const char* is_after : {"false", "true"}) AddSource(is_after, Netting::kMeasuredRole, own, rows);
+}
+
 void SmallStep::AddSource(const std::string& is_after, int64_t role, const Columns& columns, const std::string& from) {
   sources_.push_back(fmt::format("SELECT {}{} FROM {}", RoleText(is_after, role), ListOf(columns), from));
 }
 
 void SmallStep::HoldSources() {
-  rows_ = target_.Hold({.text = fmt::format("SELECT *{} FROM ({}) AS facts", netting_.CodesText(),
-                                            fmt::join(sources_, " UNION ALL BY NAME ")),
-                        .held = read_});
+  rows_ = ids_.Hold({.text = fmt::to_string(fmt::join(sources_, " UNION ALL BY NAME ")), .held = read_});
 }
 
 Held SmallStep::ShareRowsOfValues(const Measure& measure, const Probe& values) const {
@@ -154,40 +169,58 @@ bool SmallStep::AddRowsForCount(const Measure& count, const std::vector<Held>& m
 // A value stays in a cell's set if the cell has another row with it.
 void SmallStep::AddRowsForSet(const Measure& set) {
   const ColumnId column = set.column_ids(0);
-  // A changed row that keeps its keys and its value is such a row itself.
-  const std::string lost =
-      moved_ ? moved_->Text()
-             : fmt::format("({}) AS facts WHERE gained < 0",
-                           GainsText(target_, *changed_, With(basis_.KeysOfRound(Having(set)), column)));
-  const Held rows = ShareRowsOfValues(
-      set, {.text = fmt::format("SELECT {} FROM {}", ValueOf(column), lost), .held = {moved_ ? moved_ : changed_}});
+  Probe lost;
+  Texts sources;
+  if (moved_)
+    sources.push_back(fmt::format("SELECT {} FROM {}", ValueOf(column), lost.held.emplace_back(moved_)->Text()));
+  if (changed_) {
+    // A changed row that keeps its keys and its value is such a row itself.
+    const Columns compared = With(basis_.KeysOfRound(Having(set)), column);
+    sources.push_back(fmt::format("SELECT {} FROM ({}) AS facts WHERE gained < 0", ValueOf(column),
+                                  GainsText(target_, *lost.held.emplace_back(changed_), compared)));
+  }
+  lost.text = fmt::to_string(fmt::join(sources, " UNION ALL "));
+  const Held rows = ShareRowsOfValues(set, lost);
   if (!rows) return netting_.DoubtSetsOf(column);
   AddSource("true", column, With(KeysOf(summary_), column), read_.emplace_back(rows)->Text());
 }
 
-std::string SmallStep::CellsOf(const Held& rows, const char* condition) const {
+SmallStep::SomeCells SmallStep::CellsOf(const Held& rows, const char* condition) const {
+  const auto select = [&](const char* columns) {
+    return Probe{.text = fmt::format("SELECT {} FROM {} WHERE {}", columns, rows->Text(), condition), .held = {rows}};
+  };
+  SomeCells cells;
+  std::set<int64_t> own_codes;
+  for (const Integers pairs = target_.Fetch(select("cell_id, own_code"));
+       const auto pair : pairs | std::views::chunk(2)) {
+    cells.ids.insert(pair[0]);
+    own_codes.insert(pair[1]);
+  }
+  if (cells.ids.empty()) return cells;
   TouchingRows touching(target_, summary_);
-  touching.Add({.text = fmt::format("SELECT * FROM {} WHERE {}", rows->Text(), condition), .held = {rows}},
-               KeysOf(summary_));
-  return touching.empty() ? "" : TouchedText(target_, summary_, touching, basis_.look_ups).value_or("true");
+  touching.Add(select("*"), KeysOf(summary_));
+  cells.condition = TouchedText(target_, summary_, touching, basis_.look_ups).value_or("true");
+  if (const std::string test = ids_.AmongOwnCodes({std::from_range, own_codes}); !test.empty())
+    cells.condition = fmt::format("({} AND {})", cells.condition, test);
+  return cells;
 }
 
-Held SmallStep::FetchCells(const std::string& touched, const std::vector<DataFile>& kept,
+Held SmallStep::FetchCells(const SomeCells& touched, const std::vector<DataFile>& kept,
                            const std::vector<DataFile>& folded) const {
   std::vector<catalog::pb::Column> columns = LayoutOfCells(summary_, target_.definition()).columns;
   Probe query;
   Texts sources;
-  const auto add = [&](const std::vector<DataFile>& files, const std::string& condition) {
-    sources.push_back(fmt::format("SELECT * FROM (FROM varve_changed_files({})) AS facts({}) WHERE {}",
-                                  query.inputs.size(), NamesOf(columns), condition));
+  const auto add = [&](const std::vector<DataFile>& files, bool is_needed, const std::string& condition) {
+    sources.push_back(fmt::format(
+        "SELECT *, false AS is_after, {} AS is_needed FROM (FROM varve_changed_files({})) AS facts({}) WHERE {}",
+        is_needed, query.inputs.size(), NamesOf(columns), condition));
     query.inputs.push_back(ProbeInput(files, columns));
   };
-  if (!folded.empty()) add(folded, "true");
+  if (!folded.empty()) add(folded, true, "true");
   columns.append_range(std::array{HiddenColumn(kFileColumn), HiddenColumn(kRowColumn)});
-  if (!touched.empty() && !kept.empty()) add(kept, touched);
-  query.text = fmt::format("SELECT *, false AS is_after{} FROM ({}) AS facts", netting_.CodesText(),
-                           fmt::join(sources, " UNION ALL BY NAME "));
-  return target_.Hold(query, kMostCells);
+  if (!touched.ids.empty() && !kept.empty()) add(kept, false, touched.condition);
+  query.text = fmt::to_string(fmt::join(sources, " UNION ALL BY NAME "));
+  return ids_.Hold(query, &touched.ids, {.held = 2 * kMostCells, .read = kMostSievedCells});
 }
 
 Probe SmallStep::InLayout(Probe cells, const std::string& condition) const {
@@ -196,25 +229,23 @@ Probe SmallStep::InLayout(Probe cells, const std::string& condition) const {
   return cells;
 }
 
-std::optional<Probe> SmallStep::WithoutDoubts(const Probe& netted, const std::string& touched) const {
+Probe SmallStep::WithoutDoubts(const Probe& netted, const SomeCells& touched) const {
   static metrics::Counter doubts("summary_doubts_total", "Small steps that computed some cells again from their rows");
-  const Held cells = target_.Hold(netted);
+  const Held cells = target_.Hold(netted, {});
   const Probe all{.text = "SELECT * FROM " + cells->Text(), .held = {cells}};
-  const std::string in_doubt = CellsOf(cells, "is_in_doubt");
-  if (in_doubt.empty()) return InLayout(all, "true");
+  const SomeCells in_doubt = CellsOf(cells, "is_in_doubt");
+  if (in_doubt.ids.empty()) return InLayout(all, "true");
   doubts.Add();
   // Only the touched cells have had all their pieces taken out.
-  const std::string again = fmt::format("({} AND {})", touched, in_doubt);
-  const Held rows = target_.Hold(
-      {fmt::format("SELECT {}{}{} FROM {} WHERE {}", RoleText("true", Netting::kWholeRole), ListOf(ColumnsOf(summary_)),
-                   netting_.CodesText(), FactsText(target_.definition()), again)},
-      kMostRowsInDoubt);
-  if (!rows && touched == "true" && in_doubt == "true") return std::nullopt;
-  const Probe anew =
-      rows ? InLayout(netting_.Net(*rows, nullptr), "true") : Probe(CellsQuery(summary_, target_.definition(), again));
-  Probe query = InLayout(all, again + " IS NOT true");
-  query.text += " UNION ALL " + anew.text;
-  query.held.append_range(anew.held);
+  const std::string again = fmt::format("({} AND {})", touched.condition, in_doubt.condition);
+  const Held anew = ids_.Hold({fmt::format("SELECT *, true AS is_after, false AS is_needed FROM ({}) AS facts({})",
+                                           CellsQuery(summary_, target_.definition(), again),
+                                           NamesOf(LayoutOfCells(summary_, target_.definition()).columns))},
+                              &in_doubt.ids, {});
+  Probe query = InLayout(all, fmt::format("(cell_id IN (SELECT cell_id FROM {} WHERE is_in_doubt) AND {}) IS NOT true",
+                                          cells->Text(), again));
+  query.text += " UNION ALL " + InLayout({"SELECT * FROM " + anew->Text()}, "true").text;
+  query.held.push_back(anew);
   return query;
 }
 
@@ -224,8 +255,8 @@ std::optional<SmallStep::Cells> SmallStep::FindCells(const std::vector<DataFile>
       std::ranges::fold_left(folded | std::views::transform(&DataFile::row_count), uint64_t{0}, std::plus());
   if (!changes_cells() || folded_cells > kMostCells) return folded.empty() ? std::optional(Cells()) : std::nullopt;
   const bool may_lose = changed_ != nullptr || !basis_.moved.empty();
-  const std::string touched = may_lose ? CellsOf(rows_, "NOT is_after AND role = 0") : "";
-  const bool masks = !touched.empty() && !kept.empty();
+  const SomeCells touched = may_lose ? CellsOf(rows_, "NOT is_after AND role = 0") : SomeCells();
+  const bool masks = !touched.ids.empty() && !kept.empty();
   Held old;
   if (masks || !folded.empty()) {
     old = FetchCells(touched, kept, folded);
@@ -237,10 +268,8 @@ std::optional<SmallStep::Cells> SmallStep::FindCells(const std::vector<DataFile>
                                                         ValueOf(kFileColumn), ValueOf(kRowColumn), old->Text()),
                                     .held = {old}});
   }
-  const Probe netted = netting_.Net(*rows_, old);
-  std::optional<Probe> query = touched.empty() ? InLayout(netted, "true") : WithoutDoubts(netted, touched);
-  if (!query) return std::nullopt;
-  cells.query = *std::move(query);
+  const Probe netted = netting_.Net(rows_, old);
+  cells.query = touched.ids.empty() ? InLayout(netted, "true") : WithoutDoubts(netted, touched);
   return cells;
 }
 

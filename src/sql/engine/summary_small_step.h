@@ -30,25 +30,32 @@ class SmallStep {
                                  const std::vector<catalog::pb::DataFile>& folded) const;
 
  private:
+  // These are the cells that meet the condition and have one of the IDs. There are none if the condition is empty.
+  struct SomeCells {
+    std::string condition;
+    CellIds::Set ids;
+  };
+
   Held ShareRows(const std::string& condition, const Columns& columns) const;
   // Returns all rows that have one of the query's values, with `is_new` for those of the tail and the keys of the
   // round's summaries that have that measure. It is null if they are too many.
   Held ShareRowsOfValues(const Measure& measure, const Probe& values) const;
   bool AddRowsForCount(const Measure& count, const std::vector<Held>& measured);
   void AddRowsForSet(const Measure& set);
+  void AddMovedRows(const Columns& own);
   void AddSource(const std::string& is_after, int64_t role, const Columns& columns, const std::string& from);
   void HoldSources();
-  // Returns a condition for the cells that those rows are in, which is empty if there are none.
-  std::string CellsOf(const Held& rows, const char* condition) const;
-  Held FetchCells(const std::string& touched, const std::vector<catalog::pb::DataFile>& kept,
+  SomeCells CellsOf(const Held& rows, const char* condition) const;
+  Held FetchCells(const SomeCells& touched, const std::vector<catalog::pb::DataFile>& kept,
                   const std::vector<catalog::pb::DataFile>& folded) const;
-  std::optional<Probe> WithoutDoubts(const Probe& netted, const std::string& touched) const;
+  Probe WithoutDoubts(const Probe& netted, const SomeCells& touched) const;
   Probe InLayout(Probe cells, const std::string& condition) const;
 
   const StepBasis& basis_;
   const SummaryTarget& target_ = basis_.target;
   const pb::Summary& summary_ = basis_.from.summary;
-  Netting netting_{target_, summary_, basis_.look_ups};
+  const CellIds ids_{target_, summary_, basis_.look_ups};
+  Netting netting_{target_, summary_, ids_};
   pb::SummaryFacts facts_;
   Held changed_;
   Held moved_;

@@ -79,9 +79,10 @@ std::shared_ptr<const Integers> SummaryTarget::Ask(const Probe& query) const {
       answers_.Get("integers " + NameOf(query), [&] { return std::make_shared<const Integers>(Fetch(query)); }));
 }
 
-Held SummaryTarget::Hold(const Probe& query, std::optional<size_t> most) const {
+Held SummaryTarget::Hold(const Probe& query, const Limits& limits,
+                         const std::function<void(duckdb::DataChunk&)>& revise) const {
   // A LIMIT would keep the kernels from running the query.
-  const auto cursor = engine_.Execute(query, context_);
+  const auto cursor = RunForCells(engine_, query, context_);
   std::vector<std::string> names;
   duckdb::vector<duckdb::LogicalType> types;
   for (const catalog::pb::Column& column : cursor->TableColumns()) {
@@ -90,16 +91,23 @@ Held SummaryTarget::Hold(const Probe& query, std::optional<size_t> most) const {
   }
   duckdb::DataChunk* chunk = cursor->NextChunk();
   auto rows = std::make_shared<FetchedRows>(std::move(names), chunk ? chunk->GetTypes() : types);
-  for (; chunk != nullptr; chunk = cursor->NextChunk()) {
-    rows->Append(*chunk);
-    if (most && (rows->size() > *most || rows->rows().SizeInBytes() > kMostHeldBytes)) return nullptr;
+  duckdb::DataChunk own;
+  own.InitializeEmpty(rows->rows().Types());
+  for (size_t read = 0; chunk != nullptr; chunk = cursor->NextChunk()) {
+    read += chunk->size();
+    own.Reference(*chunk);
+    if (revise) revise(own);
+    rows->Append(own);
+    if (read > limits.read.value_or(SIZE_MAX) || rows->size() > limits.held.value_or(SIZE_MAX) ||
+        ((limits.read || limits.held) && rows->rows().SizeInBytes() > kMostHeldBytes))
+      return nullptr;
   }
   return rows;
 }
 
 Held SummaryTarget::Share(const Probe& query, size_t most) const {
   return std::static_pointer_cast<const FetchedRows>(
-      answers_.Get(fmt::format("rows {} {}", most, NameOf(query)), [&] { return Hold(query, most); }));
+      answers_.Get(fmt::format("rows {} {}", most, NameOf(query)), [&] { return Hold(query, {.held = most}); }));
 }
 
 std::shared_ptr<const catalog::Table> SummaryTarget::FindNow(const SummaryLookUp& look_up) const {

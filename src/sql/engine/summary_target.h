@@ -39,6 +39,12 @@ class SharedAnswers {
 // now. They may have uncommitted changes. This runs upkeep's queries over them. For one thread.
 class SummaryTarget {
  public:
+  // These bound the rows of a query. With either, their bytes are bounded too.
+  struct Limits {
+    std::optional<size_t> held;
+    std::optional<size_t> read;
+  };
+
   // The context must have an exchange and all rights. The references must outlive this, and all who share `answers`
   // must have the same snapshot.
   SummaryTarget(Engine& engine, StatementContext context, const catalog::Table& table, SharedAnswers& answers,
@@ -54,8 +60,8 @@ class SummaryTarget {
   Integers Fetch(const Probe& query) const;
   // The same, but it runs only once for all who share the answers.
   std::shared_ptr<const Integers> Ask(const Probe& query) const;
-  // Returns the rows of any query, or null if `most` is given and they are more, or take too many bytes.
-  Held Hold(const Probe& query, std::optional<size_t> most = std::nullopt) const;
+  // Returns the rows of any query, or null past the limits. `revise` may change each chunk, and drop rows from it.
+  Held Hold(const Probe& query, const Limits& limits, const std::function<void(duckdb::DataChunk&)>& revise = {}) const;
   // The same, but it runs only once for all who share the answers.
   Held Share(const Probe& query, size_t most) const;
 

@@ -101,3 +101,37 @@ def test_netted_cells_are_those_of_the_rows(make_cluster, seed):
         assert count(cluster, "summary_small_steps") > 0.8 * count(cluster, "summary_steps")
         assert 0 < count(cluster, "summary_doubts") < count(cluster, "summary_small_steps")
         assert not any("without a state" in node.log() for node in cluster.nodes("coordinator"))
+
+
+def test_rows_change_and_members_move_in_one_small_step(make_cluster):
+    cluster, rng = make_cluster(workers=2, dialect="duckdb"), random.Random(0)
+    with cluster.connect(options="-c result_reuse=off") as db:
+        set_up(db)
+        for item in range(10, 22):
+            with db.transaction():
+                db.execute(f"""UPDATE items SET aisle = (aisle + 5) % 12 WHERE item = {item};
+                    UPDATE sales SET price = price + 1 WHERE item = {item} AND line % 3 = 0;
+                    UPDATE sales SET line = -line WHERE item = {item} AND line % 4 = 0;
+                    DELETE FROM sales WHERE item = {item} AND line % 5 = 0;
+                    UPDATE sales SET item = {item} + (item = {item})::int WHERE line % 997 = {item} OR
+                      (item = {item} AND line % 7 = 0);
+                    INSERT INTO sales FROM sales WHERE item = {item} AND line % 11 = 0""")
+                db.execute(random_write(rng))
+            for query in queries(rng):
+                checked(db, query)
+        assert count(cluster, "summary_small_steps") > 0.9 * count(cluster, "summary_steps") > 50
+
+
+def test_a_member_leaves_a_huge_class_in_a_small_step(make_cluster):
+    """Neither its days nor that class's members narrow the cells down, but it has rows in only a few of them."""
+    cluster = make_cluster(workers=2, dialect="duckdb")
+    query = "SELECT day, aisle, sum(amount) FROM sales LEFT JOIN items USING (item) GROUP BY ALL"
+    with cluster.connect(options="-c result_reuse=off") as db:
+        db.execute(f"""CREATE TABLE items AS SELECT n AS item, if(n < 3000, n, -1) AS aisle FROM range(150000) r(n);
+            CREATE TABLE sales AS SELECT n // 12000 AS day, n % 4000 AS item, n % 9 AS amount FROM range(1200000) r(n);
+            CREATE SUMMARY by_aisle AS {query}""")
+        db.execute("OPTIMIZE sales")
+        before = count(cluster, "summary_small_steps")
+        db.execute("UPDATE items SET aisle = 7 WHERE item = 3000")
+        assert checked(db, f"SELECT count(*), sum(hash(c)) FROM ({query}) c") == {"by_aisle"}
+        assert count(cluster, "summary_small_steps") > before
