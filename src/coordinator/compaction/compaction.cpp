@@ -89,6 +89,7 @@ std::vector<MergeTask> PlanMerges(const catalog::TableDefinition& table, std::ve
     std::ranges::stable_sort(group.files, {}, [](const catalog::LiveFile& live) { return live.file.birth_version(); });
     MergeTask& task =
         tasks.emplace_back(std::move(group.files), plan, std::move(group.cuts), group.sorts_anew, group.pieces);
+    task.plan.set_is_interim(group.is_interim);
     exec::pb::PeriodCuts& cuts = *task.plan.mutable_period_cuts();
     cuts.set_fewest_rows(group.fewest_rows);
     cuts.set_fewest_joining(group.fewest_joining);

@@ -148,6 +148,7 @@ class Planner {
       AddMixed(pieces > 1 ? Live(step) : WithCarried(step));
       plan_.groups.back().sorts_anew = true;
       plan_.groups.back().pieces = pieces;
+      plan_.groups.back().is_interim = is_first_sort_ && IsWide(full_period_);
     }
   }
 

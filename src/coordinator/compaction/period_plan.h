@@ -29,6 +29,7 @@ struct PeriodGroup {
   bool sorts_anew = false;
   // If there are several, the group has one file. Each piece of it is sorted and committed by itself.
   size_t pieces = 1;
+  bool is_interim = false;  // A period takes several such groups, whose outputs are then merged.
 };
 
 struct PeriodPlan {

@@ -112,11 +112,13 @@ sql::pb::CopyFacts IndexCopy(duckdb::DatabaseInstance& database, scan::FileScann
                             lead.id() == sql::kFirstClassColumn ? kRowsPerMarkOfClasses : kMostRowsPerMarkOfValues));
 
   const duckdb::Connection connection(database);
-  const auto reader =
-      scanner.NewReader(*connection.context, {.columns = {lead}, .reads = std::move(reads), .is_last_read = true});
+  const scan::ScanRequest request{.columns = {lead}, .reads = std::move(reads), .is_last_read = true};
+  const auto reader = scanner.NewReader(*connection.context, request);
   duckdb::DataChunk chunk;
   chunk.Initialize(*connection.context, {embedded::ParseType(lead.type())});
   for (const catalog::pb::NewFile& written : files) {
+    for (uint32_t row_group = 0; row_group < written.file().row_groups(); ++row_group)
+      scanner.Prefetch(request, {written.file(), row_group});
     for (uint32_t row_group = 0; row_group < written.file().row_groups(); ++row_group) {
       uint32_t group_rows = 0;
       for (reader->Start({written.file(), row_group}); reader->Next(chunk); group_rows += chunk.size())

@@ -1,9 +1,11 @@
 #include "exec/write/fragment_writer.h"
 
 #include <future>
+#include <set>
 
 #include "base/cancel_scope.h"
 #include "base/thread_priority.h"
+#include "catalog/files/masked_file.h"
 #include "embedded/instance.h"
 #include "exec/write/copied_rows.h"
 #include "exec/write/period_rewrite.h"
@@ -17,6 +19,8 @@ namespace {
 // Of rows as they travel. Less goes to the coordinator, or a selective query would leave a tiny file for each thread.
 constexpr size_t kFewestBytesForFile = 2 << 20;
 constexpr size_t kMostGatheredBytes = 128 << 20;
+// Fewer are mostly recent loads, which their owners have.
+constexpr uint64_t kFewestRowsFromStore = 4'000'000;
 
 using NewFiles = std::vector<catalog::pb::NewFile>;
 
@@ -36,6 +40,17 @@ std::optional<uint64_t> MostRowsOf(const pb::WritePlan& plan) {
   uint64_t rows = 0;
   for (const pb::RewriteInput& input : plan.inputs()) rows += input.end_row() - input.begin_row();
   return rows;
+}
+
+// An owner would have to fetch most of a large rewrite's inputs itself, one chunk at a time, and pass them on. The
+// store gives whole row groups, and spares the workers two of three transfers.
+void ReadLargeInputsFromStore(const pb::WritePlan& plan, cache::ReadContext& reads) {
+  if (!reads.ask_peer || plan.has_shape() || MostRowsOf(plan) < kFewestRowsFromStore) return;
+  std::set<catalog::FileId> inputs;
+  for (const pb::RewriteInput& input : plan.inputs()) inputs.insert(catalog::DataId(input.file()));
+  reads.ask_peer = [inputs = std::move(inputs), ask = std::move(reads.ask_peer)](const cache::ChunkId& chunk) {
+    return inputs.contains(chunk.file) ? std::nullopt : ask(chunk);
+  };
 }
 
 // Remembers that its source has ended.
@@ -199,6 +214,7 @@ class FragmentWriter::Insertion : public OpenFragment {
 std::shared_ptr<OpenFragment> FragmentWriter::Open(pb::WritePlan plan, std::shared_ptr<OpenFragment> rows,
                                                    std::shared_ptr<cache::ReadContext> reads) {
   if (rows) return std::make_shared<Insertion>(*this, std::move(plan), std::move(rows), std::move(reads));
+  ReadLargeInputsFromStore(plan, *reads);
   return std::make_shared<OneTask>(*this, std::move(plan), std::move(reads));
 }
 
@@ -223,6 +239,7 @@ load::WriteTarget FragmentWriter::TargetOf(const pb::WritePlan& plan) const {
   return {.table = {.columns = {plan.columns().begin(), plan.columns().end()}, .options = plan.options()},
           .new_file_id = [this, namer = plan.namer()] { return options_.new_file_id(namer); },
           .warms_first = !plan.inputs().empty() && !plan.has_shape(),
+          .is_interim = plan.is_interim(),
           .is_hurried = plan.is_hurried() && !RunsBehindQueries(),
           .most_rows = MostRowsOf(plan)};
 }

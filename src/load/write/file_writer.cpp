@@ -126,7 +126,7 @@ void FileWriter::Show(const std::filesystem::path& path, const catalog::pb::Data
     return column.id() == sql::kIsCellColumn || column.id() == sql::kSourceColumn;
   });
   const bool warms_first = target_.warms_first || is_derived;
-  if (!on_file_ || (shown_bytes_ >= kMostShownBytes && !warms_first)) return;
+  if (!on_file_ || target_.is_interim || (shown_bytes_ >= kMostShownBytes && !warms_first)) return;
   shown_bytes_ += entry.bytes();
   File content(path, O_RDONLY);
   std::vector<store::ByteRange> chunks = scan::CachedRanges(entry, content);

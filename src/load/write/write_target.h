@@ -20,6 +20,8 @@ struct WriteTarget {
   std::function<catalog::FileId()> new_file_id;  // Thread-safe.
   // No user waits for these files, and they replace warm ones. So the write ends only once their owners have them.
   bool warms_first = false;
+  // These files will soon be merged again, so they are not worth sending to their owners.
+  bool is_interim = false;
   // Its threads do not run behind queries. Nor must the caller's, since they inherit its priority.
   bool is_hurried = false;
   // If the rows are known to be at most so many, they can be sorted far faster.

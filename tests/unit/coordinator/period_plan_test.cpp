@@ -75,6 +75,19 @@ class Model {
 
   PeriodPlan Plan(Effort effort) const { return PlanPeriods(Describe(), {}, effort, workers, &KeysAcross); }
 
+  void Rewrite(const PeriodGroup& group, const PeriodPlan& plan) {
+    std::vector<Sample> samples;
+    for (const catalog::LiveFile& live : group.files) {
+      samples.append_range(files.at(live.file.id()).samples);
+      files.erase(live.file.id());
+    }
+    const size_t count = samples.size();
+    for (size_t piece = 0; piece < group.pieces; ++piece) {
+      const size_t begin = count * piece / group.pieces;
+      Sort(std::span(samples).subspan(begin, (count * (piece + 1) / group.pieces) - begin), group, plan);
+    }
+  }
+
   size_t FilesThatMayHold(Sample wanted) const {
     return std::ranges::count_if(files | std::views::values, [&](const File& file) {
       const auto [first, last] = std::ranges::minmax(file.samples, {}, &Sample::period);
@@ -125,19 +138,6 @@ class Model {
       entry.set_bytes(file.samples.size() * load::kFileBytes / kFullSamples);
     }
     return described;
-  }
-
-  void Rewrite(const PeriodGroup& group, const PeriodPlan& plan) {
-    std::vector<Sample> samples;
-    for (const catalog::LiveFile& live : group.files) {
-      samples.append_range(files.at(live.file.id()).samples);
-      files.erase(live.file.id());
-    }
-    const size_t count = samples.size();
-    for (size_t piece = 0; piece < group.pieces; ++piece) {
-      const size_t begin = count * piece / group.pieces;
-      Sort(std::span(samples).subspan(begin, (count * (piece + 1) / group.pieces) - begin), group, plan);
-    }
   }
 
   void Sort(std::span<Sample> samples, const PeriodGroup& group, const PeriodPlan& plan) {
@@ -220,6 +220,19 @@ TEST(PeriodPlanTest, PeriodsOfManyFilesAreSortedInTwoPassesOfSmallSorts) {
       EXPECT_LT(model.rewrites_per_row(), 2.3);
       EXPECT_LT(model.largest_sort, 9 * Model::kFullSamples);
     }
+  }
+}
+
+TEST(PeriodPlanTest, OnlyTheFirstPassOverPeriodsOfManyFilesIsInterim) {
+  for (const size_t files_of_period : {1, 20}) {
+    Model model;
+    for (int file = 0; file < 40; ++file) model.Arrive(Model::kFullSamples, files_of_period * Model::kFullSamples, 0);
+    std::set<std::pair<bool, bool>> kinds;  // Whether a group has cuts, and whether it is interim.
+    for (PeriodPlan plan; !(plan = model.Plan(Effort::kWorthwhile)).groups.empty(); model.Rewrite(plan.groups[0], plan))
+      kinds.emplace(!plan.groups[0].cuts.empty(), plan.groups[0].is_interim);
+    EXPECT_EQ(kinds.contains({false, true}), files_of_period > 1);
+    EXPECT_EQ(kinds.contains({true, false}), files_of_period > 1);
+    EXPECT_FALSE(kinds.contains({true, true}));
   }
 }
 
