@@ -12,14 +12,15 @@ namespace varve::coordinator {
 class OverloadPause {
  public:
   // If it returns true, the work counts as begun.
-  bool MayBegin(const Services& services, catalog::TableId table) {
+  bool MayBegin(const Services& services, catalog::TableId table) { return MayBegin(services.queries, table, Now()); }
+  bool MayBegin(const QueryLog& queries, catalog::TableId table, Instant now) {
     const std::lock_guard lock(mutex_);
-    if (!services.queries.PausesUpkeep(catalog::kDefaultWarehouse, {})) {
+    if (!queries.PausesUpkeep(catalog::kDefaultWarehouse, {})) {
       waiting_since_.clear();
       return true;
     }
-    const Instant since = waiting_since_.try_emplace(table, Now()).first->second;
-    if (services.queries.PausesUpkeep(catalog::kDefaultWarehouse, Now() - since)) return false;
+    const Instant since = waiting_since_.try_emplace(table, now).first->second;
+    if (queries.PausesUpkeep(catalog::kDefaultWarehouse, now - since)) return false;
     waiting_since_.erase(table);
     return true;
   }

@@ -6,12 +6,6 @@
 namespace varve::worker {
 namespace {
 
-// One thread takes in about 500 MB/s. With two, one batch is on its way while another is written.
-constexpr size_t kFewestThreads = 2;
-constexpr size_t kMostThreads = 8;
-// About a twentieth of a core at either end.
-constexpr uint64_t kStandbyBytesPerThreadSecond = 32 << 20;
-
 // What the threads of one pull share.
 class Transfer {
  public:
@@ -98,7 +92,7 @@ class Transfer {
 uint64_t Pull(Shelf& shelf, net::Caller& caller, std::vector<Move> moves, const PullOptions& options) {
   if (moves.empty()) return 0;
   Transfer transfer(shelf, caller, std::move(moves), options);
-  const size_t threads = options.are_standbys ? 1 : std::clamp(options.threads, kFewestThreads, kMostThreads);
+  const size_t threads = options.are_standbys ? 1 : std::clamp(options.threads, kFewestPullThreads, kMostPullThreads);
   // If the system refuses a thread, std::async leaves its work to this one.
   std::vector<std::future<void>> helpers(threads - 1);
   for (std::future<void>& helper : helpers) helper = std::async(&Transfer::Work, &transfer);

@@ -8,6 +8,12 @@
 
 namespace varve::worker {
 
+// One thread takes in about 500 MB/s. With two, one batch is on its way while another is written.
+inline constexpr size_t kFewestPullThreads = 2;
+inline constexpr size_t kMostPullThreads = 8;
+// About a twentieth of a core at either end.
+inline constexpr uint64_t kStandbyBytesPerThreadSecond = 32 << 20;
+
 struct PullOptions {
   size_t threads = 1;
   std::stop_token stop;

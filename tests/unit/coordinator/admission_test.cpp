@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/services/overload_pause.h"
 #include "coordinator/system/query_log.h"
 #include "coordinator/system/signals.h"
 #include "schedule/admission_queue.h"
@@ -539,6 +540,27 @@ TEST_F(QueryLogTest, UpkeepPausesWhileQueriesWaitButNotForEver) {
   EXPECT_TRUE(log.PausesUpkeep("main", 1s));
   EXPECT_FALSE(log.PausesUpkeep("main", Admission::kLongestPauseOfUpkeep));
   EXPECT_FALSE(log.PausesUpkeep("other", 1s));
+}
+
+TEST_F(QueryLogTest, EachTablesUpkeepGetsThroughAnOverloadNowAndThen) {
+  constexpr Duration kPause = Admission::kLongestPauseOfUpkeep;
+  const auto gate = admission.GateOf(catalog::kDefaultWarehouse);
+  const Instant start = Now();
+  OverloadPause pause;
+  EXPECT_TRUE(pause.MayBegin(log, 1, start));
+  gate->state = pgwire::Gate::State::kBusy;
+  EXPECT_FALSE(pause.MayBegin(log, 1, start));
+  EXPECT_FALSE(pause.MayBegin(log, 2, start + kPause / 2));
+  EXPECT_TRUE(pause.MayBegin(log, 1, start + kPause));
+  EXPECT_FALSE(pause.MayBegin(log, 1, start + kPause));
+  EXPECT_FALSE(pause.MayBegin(log, 2, start + kPause));
+
+  // What a table has waited in one overload does not count in the next.
+  gate->state = pgwire::Gate::State::kOpen;
+  EXPECT_TRUE(pause.MayBegin(log, 1, start + kPause));
+  gate->state = pgwire::Gate::State::kFull;
+  EXPECT_FALSE(pause.MayBegin(log, 2, start + 2 * kPause));
+  EXPECT_TRUE(pause.MayBegin(log, 2, start + 3 * kPause));
 }
 
 TEST_F(QueryLogTest, TheReserveOfThreadsIsForShortWork) {
