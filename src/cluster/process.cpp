@@ -42,6 +42,12 @@ std::string StatusField(pid_t pid, std::string_view label) {
   return {};
 }
 
+bool LeadsDetachedSession() {
+  const int terminal = open("/dev/tty", O_RDONLY | O_CLOEXEC);
+  if (terminal >= 0) close(terminal);
+  return terminal < 0 && getsid(0) == getpid();
+}
+
 }  // namespace
 
 std::vector<std::string> ArgumentsOf(pid_t pid) {
@@ -79,7 +85,7 @@ void PrepareProcess() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
-pid_t SpawnSelf(const std::vector<std::string>& arguments, const fs::path& output) {
+pid_t SpawnSelf(const std::vector<std::string>& arguments, const fs::path& output, Session session) {
   // The link gains this ending when an upgrade replaces the program.
   constexpr std::string_view kReplaced = " (deleted)";
   std::string program = fs::read_symlink("/proc/self/exe");
@@ -97,7 +103,8 @@ pid_t SpawnSelf(const std::vector<std::string>& arguments, const fs::path& outpu
   posix_spawnattr_init(&attributes);
   const sigset_t none = SignalSet({});
   posix_spawnattr_setsigmask(&attributes, &none);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  const bool stays = session == Session::kShared && LeadsDetachedSession();
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | (stays ? 0 : POSIX_SPAWN_SETSID));
 
   pid_t pid = 0;
   const int failure = posix_spawn(&pid, program.c_str(), &files, &attributes, argv.data(), environ);

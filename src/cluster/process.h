@@ -15,8 +15,17 @@ namespace varve::cluster {
 // and keeps OpenSSL from the configuration file of the place where it was built.
 void PrepareProcess();
 
-// Runs this program again, in a session of its own, with its output appended to `output`.
-pid_t SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& output);
+// Linux shares the cores between sessions first, and weighs priorities only within one.
+enum class Session {
+  kOwn,
+  // The child stays in this process's session, if this one leads it and it has no terminal. So no signal of a terminal
+  // or of another program's group reaches the child, and this process may end without it.
+  kShared,
+};
+
+// Runs this program again, with its output appended to `output`.
+pid_t SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& output, Session session);
+
 struct EndedChild {
   pid_t pid = 0;
   std::string cause;  // "status 1" or "signal 9".

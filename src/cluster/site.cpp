@@ -42,7 +42,9 @@ pid_t Site::Spawn(const std::string& name, const std::string& role, const std::v
   if (fs::exists(output) && fs::file_size(output) > kMaxOutputBytes) fs::remove(output);
   std::vector<std::string> arguments = {role, "--dir", DirOf(name), kLockFlag, LockOf(name), "--quiet"};
   arguments.append_range(flags);
-  return SpawnSelf(arguments, output);
+  // One worker's long scans then give way to another's tiles, and eight busy workers do not leave their coordinator a
+  // ninth of the host. See journal/holding-a-rate.md.
+  return SpawnSelf(arguments, output, role == "worker" ? Session::kShared : Session::kOwn);
 }
 
 std::string Site::LastWords(const std::string& name) const {
