@@ -114,13 +114,18 @@ size_t WaitingRoom::RoomIn(Line& line, Instant now) {
     line.rush_began = excused;
     line.stands = false;
   }
+  const size_t timely = schedule::RoomInStandingQueue(starts.size());
+  if (!line.stands && line.waiting <= timely) {
+    line.rush_began = now;
+    line.longest_in_rush = 0;
+  }
   line.longest_in_rush = std::max(line.longest_in_rush, line.waiting);
   if (!line.stands && now - line.rush_began >= kLongestRush) {
     const auto longest = static_cast<double>(std::exchange(line.longest_in_rush, line.waiting));
     line.stands = static_cast<double>(line.waiting) > longest * (1 - kLeastDrainedPart);
     line.rush_began = now;
   }
-  return line.stands ? schedule::RoomInStandingQueue(starts.size()) : SIZE_MAX;
+  return line.stands ? timely : SIZE_MAX;
 }
 
 void WaitingRoom::Refuse(Id id, Error reason, std::vector<Refusal>& refusals) {

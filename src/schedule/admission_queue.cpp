@@ -44,7 +44,7 @@ constexpr auto kByTimeAndSize = [](auto entry) { return entry->second.since + en
 }  // namespace
 
 bool AdmissionQueue::HasRoomFor(User user, bool is_light, Instant now) {
-  NoteIfEmpty(now);
+  NoteLength(now);
   std::vector<User> backlog;
   backlog.reserve(entries_.size());
   for (const Entry& entry : entries_ | std::views::values) {
@@ -69,7 +69,7 @@ bool AdmissionQueue::Approach(Id id, User user, Instant now, bool is_light) {
 }
 
 void AdmissionQueue::Arrive(Id id, ScanSize size, Instant now, User user) {
-  NoteIfEmpty(now);
+  NoteLength(now);
   if (entries_.erase(id) == 0 && !HasPlaceFor(user, size.is_write)) return verdicts_.push_back({id, false});
   const auto [entry, is_new] = entries_.emplace(
       id,
@@ -146,12 +146,15 @@ void AdmissionQueue::Decide(Instant now) {
   Shed(now);
 }
 
-void AdmissionQueue::NoteIfEmpty(Instant now) {
+void AdmissionQueue::NoteLength(Instant now) {
   size_t planning = 0;
+  size_t waiting = 0;
   for (const Entry& entry : entries_ | std::views::values) {
-    if (entry.stage == Stage::kShortWaiting || (entry.stage == Stage::kPlanning && ++planning == kAlwaysQueued)) return;
+    planning += entry.stage == Stage::kPlanning ? 1 : 0;
+    waiting += entry.stage == Stage::kShortWaiting ? 1 : 0;
   }
-  last_empty_ = now;
+  if (waiting == 0 && planning < kAlwaysQueued) last_empty_ = now;
+  if (!Stands(now) && planning + waiting < RoomInStandingQueue(recent_starts_.size())) last_timely_ = now;
 }
 
 void AdmissionQueue::MoveOverdueAside(Instant now) {
@@ -323,8 +326,7 @@ std::vector<AdmissionQueue::Entries::iterator> AdmissionQueue::In(Stage stage) {
 }
 
 size_t AdmissionQueue::Room(Instant now) const {
-  if (now - last_empty_ < kLongestRush) return SIZE_MAX;
-  return RoomInStandingQueue(recent_starts_.size());
+  return Stands(now) ? RoomInStandingQueue(recent_starts_.size()) : SIZE_MAX;
 }
 
 size_t AdmissionQueue::MostYoungAndLight() const {

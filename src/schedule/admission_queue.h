@@ -112,7 +112,7 @@ class AdmissionQueue {
   bool HasPlaceFor(User user, bool is_write) const;
   void Enqueue(Entries::iterator entry, Instant now);
   void Decide(Instant now);
-  void NoteIfEmpty(Instant now);
+  void NoteLength(Instant now);
   void MoveOverdueAside(Instant now);
   void StartWrites(Instant now);
   void StartShort(Instant now);
@@ -124,6 +124,7 @@ class AdmissionQueue {
   // In order of arrival.
   std::vector<Entries::iterator> In(Stage stage);
   uint64_t MostShortRows() const { return std::max(capacity_.threads * kLongRowsPerThread, kAlwaysShortRows); }
+  bool Stands(Instant now) const { return now - std::max(last_empty_, last_timely_) >= kLongestRush; }
   size_t Room(Instant now) const;
   size_t MostYoungAndLight() const;
   double Width(Stage stage) const;
@@ -133,6 +134,7 @@ class AdmissionQueue {
   Entries entries_;
   std::vector<Verdict> verdicts_;
   Instant last_empty_;
+  Instant last_timely_;  // While it did not stand.
   Instant last_excused_;
   Instant last_long_start_;
   std::deque<Instant> recent_starts_;  // Within kLongestRush.

@@ -11,10 +11,11 @@
 // limits and give these errors.
 namespace varve::schedule {
 
-// A queue that has not emptied for this long is not a burst: it stands.
-inline constexpr Duration kLongestRush = 3s;
-// It is then cut to what starts within this time.
+// A queue is timely while all that waits in it can start within this time.
 inline constexpr Duration kStandingWait = 500ms;
+// One that has not been timely for this long is not a burst: it stands, and is cut to what is timely until it empties.
+// A busy warehouse's queue seldom empties, so that alone says nothing.
+inline constexpr Duration kLongestRush = 3s;
 // So many may wait however few start, and each for so long.
 inline constexpr size_t kAlwaysQueued = 16;
 inline constexpr Duration kLongestWait = 60s;

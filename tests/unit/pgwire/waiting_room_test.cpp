@@ -75,6 +75,15 @@ TEST_F(WaitingRoomTest, AStandingLineIsCutToWhatStartsInTimeAndRecoversAtOnce) {
   EXPECT_EQ(gate_->waiting, 0U);
 }
 
+TEST_F(WaitingRoomTest, ALineThatSeldomEmptiesStillTakesABurst) {
+  Add(kAda, 10);
+  Flow(10s, 1000, 1000);
+  Flow(900ms, 800, 0);
+  Flow(5s, 800, 1000);
+  EXPECT_TRUE(refused_.empty());
+  EXPECT_EQ(room_.waiting(), 0U);
+}
+
 TEST_F(WaitingRoomTest, ALineThatFormedBehindColdCachesMayDrain) {
   Flow(10s, 700, 100, /*is_excused=*/true);
   ASSERT_EQ(room_.waiting(), 6000U);
