@@ -1,11 +1,20 @@
 #include "schedule/balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "schedule/thresholds.h"
 
 namespace varve::schedule {
+namespace {
+
+// A group has all columns of its keys, so each copy takes the cache from other hot data, and lasts as long as it is
+// used. Any worker is above kUnevenness every few seconds by chance, which would soon put each group on most workers.
+constexpr double kUnevennessToCopyGroup = 1.2;
+constexpr Duration kUnevennessMemory = 8s;
+
+}  // namespace
 
 void Balancer::NoteWork(WorkerId worker, placement::Key key, Duration time) {
   auto& heat = accounts_[worker].heat;
@@ -77,6 +86,11 @@ void Balancer::PlanWarehouse(std::vector<Load> loads, Instant now, std::vector<O
   std::ranges::stable_sort(loads, std::greater(), &Load::utilization);
   double mean = 0;
   for (const Load& load : loads) mean += load.utilization / static_cast<double>(loads.size());
+  if (mean == 0) return;
+  for (const Load& load : loads) {
+    double& lasting = accounts_[load.id].lasting_unevenness;
+    lasting = std::lerp(lasting, load.utilization / mean, 1.0 * kBalancingPeriod / kUnevennessMemory);
+  }
 
   for (const Load& busy : loads) {
     if (busy.utilization < std::max(kLeastUtilizationToCopy, kUnevenness * mean)) return;
@@ -93,6 +107,7 @@ void Balancer::PlanWarehouse(std::vector<Load> loads, Instant now, std::vector<O
     const Load taker = std::ranges::max(takers | std::views::drop(takers.size() / 2), {},
                                         [&](const Load& load) { return placement::Score(key, load.worker->seed); });
     accounts_[taker.id].ask_after = settling_until_[key] = now + kTimeToSettle;
+    if (placement::IsGroup(key)) accounts_[busy.id].lasting_unevenness = 1;
     orders.push_back({key, busy.id, taker.id});
   }
 }
@@ -105,6 +120,7 @@ placement::Key Balancer::KeyToCopy(const Account& account) const {
     total += heat;
     hottest = std::max(hottest, {heat, key});
   }
+  if (placement::IsGroup(hottest.second) && account.lasting_unevenness < kUnevennessToCopyGroup) return 0;
   return hottest.first * kLeastShareDivisor < total ? 0 : hottest.second;
 }
 

@@ -45,6 +45,7 @@ class Balancer {
     absl::flat_hash_map<placement::Key, Duration> heat;  // Older work counts for less.
     pb::Copies copies;
     Instant ask_after;
+    double lasting_unevenness = 1;  // A running mean of its load over its warehouse's, since it last gave a group.
   };
   struct Load {
     double utilization = 0;

@@ -18,11 +18,12 @@ class BalancerTest : public ::testing::Test {
       workers[id] = {.name = std::to_string(id), .busy_threads = load, .last_status = now};
       ++id;
     }
-    balancer.NoteWork(1, kHot, 100ms);
+    balancer.NoteWork(1, hottest, 100ms);
     balancer.NoteWork(1, kHot + 1, 10ms);
     return balancer.Plan(workers, now);
   }
 
+  placement::Key hottest = kHot;
   Workers workers;
   Balancer balancer;
   Instant now{1h};
@@ -53,6 +54,16 @@ TEST_F(BalancerTest, CopiesTheHottestFileToAQuietWorkerAndWaitsForTheEffect) {
   EXPECT_EQ(Plan({1, 0.1, 0.1}).at(0).to, 2);
   balancer.Forget(3);
   EXPECT_TRUE(balancer.HoldersOf(kHot).empty());
+}
+
+TEST_F(BalancerTest, CopiesAGroupOnlyFromAWorkerThatStaysTheBusiest) {
+  hottest = placement::GroupOf(1, {}, 1);
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_TRUE(Plan({0.9, 0.3, 0.3}).empty());
+    EXPECT_TRUE(Plan({0.2, 0.65, 0.65}).empty());
+  }
+  const Instant began = now;
+  while (Plan({0.9, 0.3, 0.3}).empty()) ASSERT_LT(now - began, 3s);
 }
 
 TEST_F(BalancerTest, TasksGoWhereTheFewestAreForEachThread) {
