@@ -171,6 +171,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The lock of a worker's queue](the-queue-lock.md)
 - [Placement groups: a tile asks one worker](placement-groups.md)
 - [Overload: a fair queue for threads, and a short one at the warehouse](overload.md)
+- [Holding a rate: sessions, bursts and copies of groups](holding-a-rate.md)
 
 ## The workers' caches
 
