@@ -1,5 +1,6 @@
 #include "sim/meta_clients.h"
 
+#include "catalog/tables/tags.h"
 #include "support/table_writes.h"
 
 namespace varve::sim {
@@ -9,6 +10,7 @@ using catalog::Version;
 
 constexpr int kMaxAttempts = 4;
 const std::array<std::string, 2> kTables = {"sales", "returns"};
+const std::array<std::string, 2> kTags = {"q3", "q4"};
 
 }  // namespace
 
@@ -17,6 +19,11 @@ Clients::Clients(Surroundings& surroundings, size_t writers, size_t readers, siz
   for (size_t i = 0; i < writers + readers; ++i)
     users_.emplace_back().Start(i < writers ? KeepWriting() : KeepReading());
   for (size_t i = 0; i < repairers; ++i) users_.emplace_back().Start(KeepRepairing());
+}
+
+void Clients::AddAuditor() {
+  users_.emplace_back().Start(KeepTagging());
+  for (int i = 0; i < 2; ++i) users_.emplace_back().Start(KeepReadingTags());
 }
 
 void Clients::ConnectTo(const Deployment& deployment) {
@@ -127,6 +134,57 @@ catalog::pb::Write Clients::DrawRepair(Coordinator& coordinator, const Query& qu
   }
   write.mutable_operations()->rbegin()->set_label(source_name);  // The oracle knows tables by name only.
   return write;
+}
+
+meta::Task Clients::KeepTagging() {
+  while (!stopping_) {
+    co_await Sleep(s_.world, random_.Between(1ms, 1500ms));
+    co_await Tag(*random_.Among(coordinators_));
+  }
+}
+
+meta::Task Clients::Tag(Coordinator& coordinator) {
+  auto query = co_await coordinator.Pin();
+  if (!query || !coordinator.IsRunning(*query)) co_return;
+  const std::string& name = random_.Among(kTags);
+  catalog::pb::Write write;
+  catalog::pb::Operation& operation = *write.add_operations();
+  if (query->snapshot->tags()->Find(name)) {
+    operation.set_drop_tag(name);
+  } else {
+    const Version now = query->snapshot->version();
+    catalog::pb::Operation::CreateTag& create = *operation.mutable_create_tag();
+    create.mutable_tag()->set_name(name);
+    create.mutable_tag()->set_version(now - random_.Below(std::min<Version>(now, 8) + 1));
+    for (const std::string& table_name : kTables) {
+      const auto table = coordinator.Find(*query, table_name, create.tag().version());
+      if (!table) co_return;
+      if (*table) create.add_table_ids((*table)->definition().id);
+    }
+  }
+  // As for a repair, nothing may keep the version until the commit.
+  if (random_.Chance(0.5)) query->snapshot.reset();
+  co_await Dawdle();
+  if (coordinator.IsRunning(*query)) co_await coordinator.Commit(std::move(write));
+}
+
+meta::Task Clients::KeepReadingTags() {
+  while (!stopping_) {
+    co_await Sleep(s_.world, random_.Between(1ms, 100ms));
+    co_await ReadTag(*random_.Among(coordinators_));
+  }
+}
+
+meta::Task Clients::ReadTag(Coordinator& coordinator) {
+  const auto query = co_await coordinator.Pin();
+  if (!query || !coordinator.IsRunning(*query)) co_return;
+  const catalog::pb::Tag* tag = query->snapshot->tags()->Find(random_.Among(kTags));
+  if (!tag) co_return;
+  const auto table = coordinator.Find(*query, random_.Among(kTables), tag->version());
+  if (!table) s_.oracle.RefusedTag(tag->name(), query->snapshot->version());
+  if (!table || !*table) co_return;
+  co_await Dawdle();
+  coordinator.Scan(*query, **table, tag->version());
 }
 
 meta::Task Clients::KeepReading() {

@@ -14,6 +14,9 @@ class Clients {
  public:
   Clients(Surroundings& surroundings, size_t writers, size_t readers, size_t repairers = 0);
 
+  // She makes, reads and drops tags.
+  void AddAuditor();
+
   // Each request goes to one of these.
   void ConnectTo(const Deployment& deployment);
   void Disconnect() { coordinators_.clear(); }
@@ -26,6 +29,10 @@ class Clients {
   meta::Task KeepWriting();
   meta::Task KeepReading();
   meta::Task KeepRepairing();
+  meta::Task KeepTagging();
+  meta::Task KeepReadingTags();
+  meta::Task Tag(Coordinator& coordinator);
+  meta::Task ReadTag(Coordinator& coordinator);
   // Sets `unknown` if the write may or may not have committed.
   meta::Task Write(Coordinator& coordinator, std::string request_id, bool& unknown);
   meta::Task Read(Coordinator& coordinator);

@@ -84,8 +84,12 @@ void Oracle::Committed(const catalog::pb::Write& write, Version version) {
     throw Breach("exactly once: {} committed twice", write.request_id());
   }
 
-  State next{.tables = versions_.back().tables, .decided = world_.now()};
+  State next{.tables = versions_.back().tables, .tags = versions_.back().tags, .decided = world_.now()};
   for (const catalog::pb::Operation& operation : write.operations()) {
+    if (operation.has_create_tag())
+      next.tags[operation.create_tag().tag().name()] = operation.create_tag().tag().version();
+    if (operation.has_drop_tag()) next.tags.erase(operation.drop_tag());
+    if (!operation.has_table()) continue;
     Files& files = next.tables[operation.table().name()];
     for (const catalog::pb::NewFile& added : catalog::NewFilesOf(operation)) files.push_back(added.file().id());
     for (const auto& removed : operation.rewrite().removed()) {
@@ -107,6 +111,21 @@ void Oracle::Committed(const catalog::pb::Write& write, Version version) {
     last_version_with_[file] = version;
   }
   versions_.push_back(std::move(next));
+  for (const catalog::FileId file : TaggedFiles()) {
+    if (witnesses_.contains(file)) throw Breach("tag: version {} tags file {}, which was condemned", version, file);
+  }
+}
+
+Files Oracle::TaggedFiles() const {
+  Files files;
+  for (const Version version : versions_.back().tags | std::views::values)
+    files.append_range(versions_[version].tables | std::views::values | std::views::join);
+  return files;
+}
+
+void Oracle::RefusedTag(const std::string& name, Version seen_at) const {
+  const auto has_it = [&](const State& state) { return state.tags.contains(name); };
+  if (std::ranges::all_of(versions_ | std::views::drop(seen_at), has_it)) throw Breach("tag: {} was refused", name);
 }
 
 void Oracle::NoteCondemned(const std::map<catalog::LeaseId, std::string>& leases_before) {
@@ -123,6 +142,8 @@ bool Oracle::HasLeftRetention(Version version) const {
 }
 
 void Oracle::Deleted(const std::string& key) const {
+  if (std::ranges::contains(TaggedFiles(), catalog::ParseDataKey(key).value_or(0)))
+    throw Breach("tag: {} was deleted while a tag kept it", key);
   const auto last = last_version_with_.find(catalog::ParseDataKey(key).value_or(0));
   if (last != last_version_with_.end() && !HasLeftRetention(last->second)) {
     throw Breach("promise 4: {} was deleted while version {} was in retention", key, last->second);
@@ -193,6 +214,7 @@ void Oracle::Scanned(const std::string& holder, Version at, const Files& files) 
 bool Oracle::StoreHoldsOnlyCurrentFiles() const {
   auto needed = versions_.back().tables | std::views::values | std::views::join |
                 std::views::transform(catalog::DataKey) | std::ranges::to<std::vector>();
+  needed.append_range(TaggedFiles() | std::views::transform(catalog::DataKey));
   std::ranges::sort(needed);
   needed.erase(std::ranges::unique(needed).begin(), needed.end());
   return store_.Keys(catalog::kDataPrefix) == needed;

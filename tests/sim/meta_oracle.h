@@ -44,6 +44,8 @@ class Oracle {
   // `files` is empty if there was no such table.
   void Found(const std::string& table, catalog::Version at, std::optional<Files> files, Instant pinned);
   void Expired(catalog::Version at) const;
+  // The tag was there at that version, but its own version could not be read.
+  void RefusedTag(const std::string& name, catalog::Version seen_at) const;
   void Scanned(const std::string& holder, catalog::Version at, const Files& files) const;
   void Resolved(Timestamp time, catalog::Version version) { resolved_times_.emplace_back(time, version); }
 
@@ -57,6 +59,7 @@ class Oracle {
  private:
   struct State {
     std::map<std::string, Files> tables;
+    std::map<std::string, catalog::Version> tags;
     Instant decided;
   };
 
@@ -66,6 +69,7 @@ class Oracle {
   void Deleted(const std::string& key) const;
   void NoteCondemned(const std::map<catalog::LeaseId, std::string>& leases_before);
   std::optional<Files> FilesAt(const std::string& table, catalog::Version at) const;
+  Files TaggedFiles() const;
   bool HasLeftRetention(catalog::Version version) const;
 
   World& world_;

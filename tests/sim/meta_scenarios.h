@@ -11,6 +11,8 @@ namespace varve::sim {
 void RunChaos(World& world);
 // The same, while tables are also restored, cloned and undropped, and so share files.
 void RunRepairs(World& world);
+// It has the same repairs, and tags that are made and dropped as their versions expire.
+void RunTags(World& world);
 // Anything happens to one replica of three: no request may fail, and no read be slow.
 void RunOneReplicaDown(World& world);
 // The store comes and goes: no read may fail or be slow, and no lease close.

@@ -25,6 +25,7 @@ TEST_P(MetaChaos, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, MetaChaos, ::testing::Range(0, 8));
 
 TEST(MetaScenario, RepairsNameNoCondemnedFile) { ExpectPasses("meta-repairs", 1, 1000); }
+TEST(MetaScenario, TagsKeepJustTheirFiles) { ExpectPasses("meta-tags", 1, 500); }
 TEST(MetaScenario, OneReplicaDownFailsNoRequest) { ExpectPasses("meta-one-replica-down", 1, 300); }
 TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 1, 200); }
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
@@ -113,6 +114,9 @@ const std::vector<Sabotage> kSabotages = {
     {"sweep-again", "the store kept"},
     {"shared-files", "promise 4", RunRepairs},
     {"removed-is-live", "conflict", RunRepairs},
+    {"tags-spare", "tag:", RunTags},
+    {"tag-is-retained", "tag:", RunTags},
+    {"tag-end-seen", "promise 1", RunTags},
     // Time.
     {"age-from-replacement", "promise 4"},
     {"monotonic-rounds", "promise 4"},

@@ -168,8 +168,9 @@ class CloneOrigins::Follower {
       return;
     throw Error("55000",
                 "table \"{0}\" and its clone have both changed since the clone was made, so putting the clone in its "
-                "place would take back the changes of \"{0}\"; nothing was committed. Repair \"{0}\" itself, or a new "
-                "clone. To give those changes up, TRUNCATE it first in the same transaction (after UNDROP, if it is "
+                "place would take back the changes of \"{0}\"; nothing was committed. Keep both with ALTER TABLE ... "
+                "PUBLISH, or repair \"{0}\" itself. "
+                "To give those changes up, TRUNCATE it first in the same transaction (after UNDROP, if it is "
                 "dropped), or make it with CREATE OR REPLACE TABLE ... AS SELECT",
                 spelling);
   }

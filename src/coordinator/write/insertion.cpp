@@ -72,10 +72,7 @@ void WritingExchange::Restart() {
 Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sql::Query& query,
                      std::shared_ptr<const catalog::Table> target, std::vector<std::string> cluster_by)
     : tools_(tools), upload_(transaction.upload()), ticket_(tools.services.file_names, upload_) {
-  sql::StatementContext context = tools.new_context();
-  cancel_ = context.cancel;
-  exchange_ =
-      WritingExchange::Into(context, std::move(cluster_by), ReadyWorkers(tools.services, tools.warehouse).size());
+  sql::StatementContext context = WritingContext(std::move(cluster_by));
   const auto scan = context.change = target ? std::make_shared<sql::ChangeScan>(std::move(target)) : nullptr;
   rows_ = tools.services.engine.Execute(query, tools.parameters, std::move(context));
   if (scan) {
@@ -83,6 +80,20 @@ Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sq
   } else {
     transaction.NoteReads(rows_->TablesRead());
   }
+}
+
+Insertion::Insertion(const WriteTools& tools, Transaction& transaction, const sql::Probe& query,
+                     std::vector<std::string> cluster_by)
+    : tools_(tools), upload_(transaction.upload()), ticket_(tools.services.file_names, upload_) {
+  rows_ = tools.services.engine.Execute(query, WritingContext(std::move(cluster_by)));
+}
+
+sql::StatementContext Insertion::WritingContext(std::vector<std::string> cluster_by) {
+  sql::StatementContext context = tools_.new_context();
+  cancel_ = context.cancel;
+  exchange_ =
+      WritingExchange::Into(context, std::move(cluster_by), ReadyWorkers(tools_.services, tools_.warehouse).size());
+  return context;
 }
 
 Insertion::~Insertion() = default;

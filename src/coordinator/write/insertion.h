@@ -6,6 +6,7 @@
 #include "coordinator/transaction/transaction.h"
 #include "coordinator/write/rewrites.h"
 #include "coordinator/write/write_tools.h"
+#include "sql/summary/probe.h"
 
 namespace varve::coordinator {
 
@@ -38,6 +39,9 @@ class Insertion {
   // `target` is null for a new table.
   Insertion(const WriteTools& tools, Transaction& transaction, const sql::Query& query,
             std::shared_ptr<const catalog::Table> target, std::vector<std::string> cluster_by);
+  // This writes the rows of given files, and so reads no table.
+  Insertion(const WriteTools& tools, Transaction& transaction, const sql::Probe& query,
+            std::vector<std::string> cluster_by);
   ~Insertion();
 
   std::vector<catalog::pb::Column> columns() const { return rows_->TableColumns(); }
@@ -45,6 +49,8 @@ class Insertion {
   NewFiles Write(const catalog::TableDefinition& table);
 
  private:
+  sql::StatementContext WritingContext(std::vector<std::string> cluster_by);
+
   const WriteTools& tools_;
   meta::Upload& upload_;
   const FileNames::Ticket ticket_;

@@ -20,6 +20,7 @@
 #include "coordinator/write/load_notices.h"
 #include "coordinator/write/masking.h"
 #include "coordinator/write/policy_changes.h"
+#include "coordinator/write/publication.h"
 #include "coordinator/write/removals.h"
 #include "coordinator/write/table_options.h"
 #include "sql/engine/clock_defaults.h"
@@ -293,6 +294,10 @@ uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
 }
 
 uint64_t StatementWriter::Stage(const sql::Definition& statement) {
+  if (const auto* publish = std::get_if<sql::PublishClone>(&statement.action)) {
+    StagePublication(transaction_, tools_, *publish);
+    return 0;
+  }
   if (const auto* alter = std::get_if<sql::AlterColumns>(&statement.action))
     FoldMasksOverNulls(tools_, transaction_, *alter);
   DefinitionWriter(transaction_, tools_).Stage(statement);

@@ -79,20 +79,6 @@ bool AreAlike(const Reading& before, const Reading& after) {
   });
 }
 
-// Where `others` has the same data file, only the rows that it has masked differ.
-std::vector<catalog::LiveFile> WithoutSharedRows(std::vector<catalog::LiveFile> files,
-                                                 const std::vector<catalog::LiveFile>& others) {
-  std::map<catalog::FileId, const catalog::pb::DataFile*> by_data;
-  for (const catalog::LiveFile& other : others) by_data[catalog::DataId(other.file)] = &other.file;
-  for (catalog::LiveFile& live : files) {
-    if (const auto other = by_data.find(catalog::DataId(live.file)); other != by_data.end())
-      *live.file.mutable_except() = *other->second;
-  }
-  std::erase_if(files,
-                [](const catalog::LiveFile& live) { return live.file.has_except() && !live.file.except().has_mask(); });
-  return files;
-}
-
 class Groups {
  public:
   explicit Groups(const TableDefinition& last) : last_(last) {}
@@ -132,6 +118,19 @@ class Groups {
 };
 
 }  // namespace
+
+std::vector<catalog::LiveFile> WithoutSharedRows(std::vector<catalog::LiveFile> files,
+                                                 const std::vector<catalog::LiveFile>& others) {
+  std::map<catalog::FileId, const catalog::pb::DataFile*> by_data;
+  for (const catalog::LiveFile& other : others) by_data[catalog::DataId(other.file)] = &other.file;
+  for (catalog::LiveFile& live : files) {
+    if (const auto other = by_data.find(catalog::DataId(live.file)); other != by_data.end())
+      *live.file.mutable_except() = *other->second;
+  }
+  std::erase_if(files,
+                [](const catalog::LiveFile& live) { return live.file.has_except() && !live.file.except().has_mask(); });
+  return files;
+}
 
 std::vector<ChangedFiles> GroupChangedFiles(const TableDefinition& last,
                                             const std::vector<catalog::VersionChange>& changes) {

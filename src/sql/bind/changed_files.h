@@ -14,6 +14,10 @@ struct ChangedFiles {
   std::vector<catalog::pb::DataFile> files;  // Each with its `change`.
 };
 
+// Where `others` has the same data file, only the rows that it has masked differ.
+std::vector<catalog::LiveFile> WithoutSharedRows(std::vector<catalog::LiveFile> files,
+                                                 const std::vector<catalog::LiveFile>& others);
+
 // Reads each file by its own version's definition, and so by no column that this lacks. At least one group rewrites,
 // and one does not. Throws 0A000 if a column had another type than it has in `last`.
 std::vector<ChangedFiles> GroupChangedFiles(const catalog::TableDefinition& last,

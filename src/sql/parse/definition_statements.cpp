@@ -132,6 +132,10 @@ Definition ParseAlter(TokenReader& reader, ObjectKind kind) {
   const char* tag = kind == catalog::pb::VIEW ? "ALTER VIEW" : "ALTER TABLE";
   if (reader.Accept({"rename", "to"})) return {tag, Rename{name, kind, if_exists, {"", reader.Name()}}};
   if (reader.Accept({"set", "schema"})) return {tag, Rename{name, kind, if_exists, TargetName("", reader.Name(), "")}};
+  if (kind == catalog::pb::TABLE && reader.Accept({"publish"})) {
+    if (if_exists) Unsupported("IF EXISTS with PUBLISH");
+    return {tag, PublishClone{name, ReadTableName(reader)}};
+  }
   if (kind == catalog::pb::VIEW && !reader.AtEnd()) Unsupported("ALTER VIEW other than RENAME TO and SET SCHEMA");
   AlterColumns alter{name, if_exists};
   do {

@@ -28,6 +28,7 @@
 #include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
 #include "sql/run/run_probes.h"
+#include "sql/run/shared_rows.h"
 #include "sql/split/early_look_ups.h"
 #include "sql/split/result_reader.h"
 #include "sql/split/splitter.h"
@@ -151,6 +152,7 @@ void Execution::ChooseFiles() {
   ApplyRowRules(workspace_.connection(), query_.plan);
   const memory::ShortLived parts_of_plan;
   if (query_.before_pruning) query_.before_pruning(query_);
+  if (options_.pruning) LeaveOutSharedRows(workspace_.connection(), *query_.plan);
   ApplyKeySets(workspace_.connection(), query_.plan);
   Probes probes_of_joins = ProbesFor(workspace_, kPatienceForProbes);
   options_.narrowed_joins = CarryFiltersToPartners(workspace_.connection(), probes_of_joins, *query_.plan);

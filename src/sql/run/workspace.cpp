@@ -21,6 +21,7 @@
 #include "sql/dialect/reading.h"
 #include "sql/dialect/rewrite.h"
 #include "sql/logical/open_conditions.h"
+#include "sql/net_changes.h"
 #include "sql/pg_catalog/pg_catalog.h"
 #include "sql/search_path.h"
 #include "sql/split/splitter.h"
@@ -125,6 +126,7 @@ Workspace::Workspace(std::shared_ptr<PlanningDatabase> database, StatementContex
   state_->context = std::move(context);
   state_->text = std::move(text);
   const StatementContext& session = state_->context;
+  if (session.net_changes) state_->changed_files = {session.net_changes->scan};
   connection().registered_state->Insert(StatementState::kKey, state_);
   if (const auto zone = session.settings.find(kTimeZoneSetting); zone != session.settings.end()) {
     connection().config.set_variables[kTimeZoneSetting] = zone->second;

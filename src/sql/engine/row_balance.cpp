@@ -1,0 +1,145 @@
+#include "sql/engine/row_balance.h"
+
+#include <duckdb/common/types/data_chunk.hpp>
+#include <duckdb/parser/keyword_helper.hpp>
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "base/utf8.h"
+#include "catalog/stored_places.h"
+#include "embedded/column_type.h"
+#include "embedded/instance.h"
+#include "embedded/order_key.h"
+#include "sql/bind/changed_files.h"
+#include "sql/hidden_columns.h"
+#include "sql/kernels/pipeline.h"
+
+namespace varve::sql {
+namespace {
+
+constexpr size_t kColumnsDescribed = 6;
+constexpr size_t kBytesOfDescribedValue = 40;
+
+std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
+
+std::vector<std::string> Aliases(size_t count) {
+  return std::views::iota(size_t{0}, count) | std::views::transform([](size_t i) { return fmt::format("c{}", i); }) |
+         std::ranges::to<std::vector>();
+}
+
+// The constant of such a value means the same under any settings.
+bool MayBound(const duckdb::LogicalType& type) {
+  using enum duckdb::LogicalTypeId;
+  return type.IsIntegral() || std::ranges::contains(std::array{DATE, TIMESTAMP, TIMESTAMP_TZ}, type.id());
+}
+
+std::vector<duckdb::Value> FirstRow(Engine& engine, const Probe& query, StatementContext context) {
+  const std::unique_ptr<Cursor> rows = engine.Execute(query, std::move(context));
+  const duckdb::DataChunk* chunk = rows->NextChunk();
+  VARVE_CHECK(chunk != nullptr);
+  std::vector<duckdb::Value> values;
+  for (const duckdb::Vector& column : chunk->data) values.push_back(column.GetValue(0));
+  return values;
+}
+
+}  // namespace
+
+RowBalance::RowBalance(const catalog::TableDefinition& table) : written_(table) {
+  written_.columns.push_back(HiddenColumn(catalog::kLoadedVersionColumn));
+  scan_.set_table_name(table.name.name);
+  // Values are passed on as they are stored, and earlier rows need not meet today's constraints.
+  for (const catalog::pb::Column& stored : catalog::AsStored(written_).columns) {
+    catalog::pb::Column& column = *scan_.add_columns();
+    column.set_id(stored.id());
+    column.set_name(stored.name());
+    column.set_type(stored.type());
+    if (stored.has_absent_value()) column.set_absent_value(stored.absent_value());
+  }
+  *scan_.add_columns() = HiddenColumn(kChangeColumn);
+}
+
+void RowBalance::Add(const catalog::Table& before, const catalog::Table& after) {
+  const catalog::FileDiff diff = catalog::DiffFiles(&before, &after);
+  const auto add = [&](const std::vector<catalog::LiveFile>& files, int sign) {
+    for (const catalog::LiveFile& live : files) {
+      (*scan_.add_files() = live.file).set_change(sign);
+      scan_.set_estimated_rows(scan_.estimated_rows() + live.file.row_count());
+      has_removals_ |= sign < 0;
+    }
+  };
+  add(WithoutSharedRows(diff.removed, diff.added), -1);
+  add(WithoutSharedRows(diff.added, diff.removed), 1);
+  net_rows_ += static_cast<int64_t>(after.row_count()) - static_cast<int64_t>(before.row_count());
+}
+
+std::string RowBalance::Balances(std::string_view condition) const {
+  std::vector<std::string> compared = Aliases(scan_.columns_size() - 1);
+  for (int i = 0; i + 1 < scan_.columns_size(); ++i) {
+    if (kernels::HasLookalikes(embedded::ParseType(scan_.columns(i).type())))
+      compared.push_back(fmt::format("c{}::VARCHAR", i));
+  }
+  return fmt::format("(SELECT {}, sum(change)::BIGINT AS net FROM varve_changed_files(0) WHERE {} GROUP BY ALL)",
+                     fmt::join(compared, ", "), condition);
+}
+
+std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext context,
+                                          catalog::Version last_loaded) const {
+  if (!has_removals_) return std::nullopt;
+  return embedded::IntoDuckDb([&]() -> std::optional<Change> {
+    const std::string gone =
+        fmt::format("(FROM {} WHERE net < 0)", Balances(fmt::format("c{} <= {}", loaded_place(), last_loaded)));
+    std::vector<std::string> conditions;
+    std::vector<std::string> bounded;
+    std::vector<std::string> aggregates = {"count(*)"};
+    for (const auto [place, column] : written_.columns | std::views::enumerate) {
+      const duckdb::LogicalType type = embedded::ParseType(column.type());
+      if (!embedded::HasOrderKeys(type) || column.is_padded()) continue;
+      const std::string own = "own." + Quoted(column.name());
+      conditions.push_back(fmt::format("{} IS NOT DISTINCT FROM gone.c{}", own, place));
+      if (!MayBound(type)) continue;
+      bounded.push_back(own);
+      aggregates.push_back(fmt::format("count(c{0}) = count(*), min(c{0}), max(c{0})", place));
+    }
+    // The bounds skip files however many rows go, and keep the DELETE from conflicting with later loads.
+    const std::vector<duckdb::Value> found = FirstRow(
+        engine, {fmt::format("SELECT {} FROM {}", fmt::join(aggregates, ", "), gone), {scan_}}, std::move(context));
+    if (found[0].GetValue<int64_t>() == 0) return std::nullopt;
+    for (const auto& [own, bounds] : std::views::zip(bounded, found | std::views::drop(1) | std::views::chunk(3))) {
+      if (!bounds[0].GetValue<bool>()) continue;
+      conditions.push_back(fmt::format("{0} BETWEEN '{1}'::{3} AND '{2}'::{3}", own, bounds[1].ToString(),
+                                       bounds[2].ToString(), bounds[1].type().ToString()));
+    }
+    const std::string text =
+        fmt::format("DELETE FROM {}.{} AS own USING {} AS gone WHERE {}", Quoted(written_.name.schema),
+                    Quoted(written_.name.name), gone, fmt::join(conditions, " AND "));
+    return std::get<Change>(Parse(text).at(0).body);
+  });
+}
+
+Probe RowBalance::Additions() const {
+  const std::vector<std::string> aliases = Aliases(scan_.columns_size() - 1);
+  std::vector<std::string> named;
+  for (const auto& [alias, column] : std::views::zip(aliases, scan_.columns()))
+    named.push_back(fmt::format("{} AS {}", alias, Quoted(column.name())));
+  const std::string rows = has_removals_ ? fmt::format("(SELECT {}, unnest(range(net)) FROM {} WHERE net > 0)",
+                                                       fmt::join(aliases, ", "), Balances())
+                                         : "varve_changed_files(0)";
+  return {fmt::format("SELECT {} FROM {}", fmt::join(named, ", "), rows), {scan_}};
+}
+
+std::string RowBalance::DescribeRemoved(Engine& engine, StatementContext context) const {
+  return embedded::IntoDuckDb([&] {
+    const size_t count = std::min(kColumnsDescribed, loaded_place());
+    const std::string text = fmt::format("SELECT {} FROM {} WHERE net < 0 ORDER BY ALL LIMIT 1",
+                                         fmt::join(Aliases(count), ", "), Balances());
+    const std::vector<duckdb::Value> row = FirstRow(engine, {text, {scan_}}, std::move(context));
+    std::vector<std::string> parts;
+    for (const auto& [column, value] : std::views::zip(written_.columns, row))
+      parts.push_back(fmt::format("{} = {}", column.name(), CutAtCharacter(value.ToString(), kBytesOfDescribedValue)));
+    return fmt::to_string(fmt::join(parts, ", "));
+  });
+}
+
+}  // namespace varve::sql

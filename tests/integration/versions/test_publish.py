@@ -1,0 +1,236 @@
+"""ALTER TABLE ... PUBLISH does to a table what has been done to its clone, and keeps what the table has gained."""
+
+import itertools
+import random
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import psycopg
+import pytest
+
+from tests.support.s3 import put_object
+from tests.support.sessions import answer, commit, rows, sqlstate, version
+from tests.support.summaries import checked
+
+CLUSTER_OPTIONS = {"copy_from": "s3://lake"}
+PUBLISH = "ALTER TABLE sales PUBLISH fix"
+numbers = itertools.count()
+
+
+@pytest.fixture
+def schema(cluster):
+    name = f"s{next(numbers)}"
+    cluster.sql(f"CREATE SCHEMA {name}")
+    return name
+
+
+@pytest.fixture
+def connect(cluster, schema):
+    return lambda **login: cluster.connect(options=f"-c search_path={schema}", **login)
+
+
+@pytest.fixture
+def db(connect):
+    with connect() as session:
+        session.execute("CREATE TABLE sales (id INT, amount INT) WITH (auto_compact = false)")
+        session.execute("INSERT INTO sales VALUES (1, 10), (2, 20), (3, NULL)")
+        session.execute("CREATE TABLE fix CLONE sales")
+        yield session
+
+
+def play(db, steps):
+    for step in steps.split(" | "):
+        db.execute(step)
+
+
+def content(db, table):
+    """Texts tell values apart that compare as equal."""
+    return Counter(answer(db, f"SELECT COLUMNS(*)::VARCHAR, _loaded_version FROM {table}"))
+
+
+@pytest.mark.parametrize("dialect", ["duckdb", "postgres"])
+def test_it_is_one_commit_that_keeps_later_loads(db, schema, dialect):
+    play(db, "UPDATE fix SET amount = 11 WHERE id = 1 | DELETE FROM fix WHERE id = 3 | INSERT INTO fix VALUES (4, 40)")
+    play(db, "INSERT INTO sales VALUES (3, NULL) | UPDATE sales SET amount = 22 WHERE id = 2 | OPTIMIZE sales")
+    loaded = dict(answer(db, "SELECT id, _loaded_version FROM fix"))
+    db.execute(f"SET dialect = {dialect}")
+    before = version(db)
+    assert commit(db, PUBLISH) == before + 1
+    assert answer(db, "SELECT * FROM sales ORDER BY id") == [(1, 11), (2, 22), (3, None), (4, 40)]
+    assert dict(answer(db, "SELECT id, _loaded_version FROM sales WHERE id <> 3")) == loaded
+    history = f"SELECT operation, rows_added, rows_removed, statement FROM sys.history WHERE version = {before + 1}"
+    assert answer(db, f"{history} AND table_name = '{schema}.sales'") == [("PUBLISH", 2, 2, PUBLISH)]
+    assert sqlstate(db, PUBLISH) == "55000"
+
+
+def test_a_conflict_names_a_row_and_changes_nothing(db):
+    play(db, "UPDATE fix SET amount = 0 | UPDATE sales SET amount = 21 WHERE id = 2")
+    before = version(db)
+    with pytest.raises(psycopg.errors.SerializationFailure, match=r"1 of the same rows.* id = 2, amount = 20;"):
+        db.execute(PUBLISH)
+    assert (rows(db, "sales"), version(db)) == ([(1, 10), (2, 21), (3, None)], before)
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        (
+            "ALTER TABLE fix RENAME TO other | DELETE FROM other WHERE id > 1 | ALTER TABLE other RENAME TO fix",
+            [(1, 10)],
+        ),
+        ("TRUNCATE fix | INSERT INTO sales VALUES (4, 40)", [(4, 40)]),
+        ("DROP TABLE fix | BEGIN | CREATE TABLE fix CLONE sales; DELETE FROM fix WHERE id > 1 | COMMIT", [(1, 10)]),
+        ("DELETE FROM fix WHERE id > 1 | BEGIN | INSERT INTO sales VALUES (2, 20)", [(1, 10), (2, 20)]),
+        ("DELETE FROM fix WHERE id > 1 | ALTER TABLE sales ADD z INT DEFAULT 7, ALTER id TYPE BIGINT", [(1, 10, 7)]),
+        ("UPDATE fix SET amount = 0 | DELETE FROM fix WHERE id > 1 | ALTER TABLE sales DROP amount", [(1,)]),
+        (
+            "ALTER TABLE fix ADD z INT DEFAULT 7 | UPDATE fix SET z = 8, amount = 30 WHERE id = 3"
+            " | ALTER TABLE fix ALTER amount SET NOT NULL | INSERT INTO sales VALUES (4, 40)",
+            [(1, 10, 7), (2, 20, 7), (3, 30, 8), (4, 40, 7)],
+        ),
+        ("ALTER TABLE fix DROP amount | DELETE FROM fix WHERE id > 1 | INSERT INTO sales VALUES (4, 4)", [(1,), (4,)]),
+        ("ALTER TABLE fix ADD y INT | ALTER TABLE sales ADD z INT", "40001"),
+        (
+            "ALTER TABLE fix ADD y INT | UPDATE fix SET y = 1 | ALTER TABLE fix DROP y | ALTER TABLE sales ADD z INT",
+            "40001",
+        ),
+        ("DELETE FROM fix WHERE id = 1 | DELETE FROM sales WHERE id = 1 | INSERT INTO sales VALUES (1, 10)", "40001"),
+        ("INSERT INTO fix VALUES (NULL, 1) | ALTER TABLE sales ALTER id SET NOT NULL", "23502"),
+        ("CREATE OR REPLACE TABLE sales AS FROM sales", "55000"),
+        ("CREATE OR REPLACE TABLE fix AS FROM sales", "55000"),
+        ("DROP TABLE fix | UNDROP TABLE fix", "55000"),
+        ("ALTER TABLE fix DROP amount | RESTORE fix TO VERSION {cloned}", "55000"),
+        ("DELETE FROM fix WHERE id = 1 | VACUUM fix RETAIN 0 HOURS", "72000"),
+        ("BEGIN | DELETE FROM fix WHERE id = 1", "25001"),
+        ("DROP TABLE fix", "42P01"),
+        ("DROP TABLE fix | CREATE VIEW fix AS FROM sales", "42809"),
+    ],
+)
+@pytest.mark.parametrize("masks", ["always", "never"])
+def test_histories(db, steps, expected, masks):
+    play(db, f"SET masks = {masks} | " + steps.format(cloned=version(db)))
+    if isinstance(expected, str):
+        assert sqlstate(db, PUBLISH) == expected
+    else:
+        play(db, f"{PUBLISH} | COMMIT")
+        assert rows(db, "sales") == expected
+
+
+def test_values_that_look_alike_arrive_as_they_are(db):
+    db.execute("SET dialect = postgres")
+    db.execute("CREATE TABLE odd (id int, n numeric, f float8, i interval, c char(4), j jsonb, a text[])")
+    db.execute("""INSERT INTO odd SELECT k, 1.5, 0, '1 day', 'a', '{"k": 1}', '{x}' FROM generate_series(1, 7) k""")
+    db.execute("CREATE TABLE mended CLONE odd")
+    changes = ["n = 1.500", "f = '-0'", "i = '24 hours'", "c = 'b'", "j = '[]'", "a = '{\"x \"}'"]
+    for number, change in enumerate(changes, 1):
+        db.execute(f"UPDATE mended SET {change} WHERE id = {number}")
+    db.execute("ALTER TABLE odd PUBLISH mended")
+    texts = "SELECT n::text, f::text, i::text, c, j::text, a::text FROM {} ORDER BY id"
+    assert answer(db, texts.format("odd")) == answer(db, texts.format("mended"))
+    assert len(set(answer(db, texts.format("odd")))) == 7
+
+
+def test_the_clones_objects_join_the_record(cluster, db, schema):
+    load = f"COPY {{}} FROM 's3://lake/{schema}/{{}}*' (FORMAT csv, ONLY_NEW)"
+    for name, line in [("a", b"4,40\n"), ("b", b"5,50\n"), ("c", b"6,60\n")]:
+        put_object(cluster, f"lake/{schema}/{name}.csv", line)
+    db.execute("CREATE TABLE twice CLONE sales")
+    for table, name in [("fix", "a"), ("sales", "b"), ("twice", "b")]:
+        db.execute(load.format(table, name))
+    with pytest.raises(psycopg.errors.SerializationFailure, match="both loaded the same object"):
+        db.execute("ALTER TABLE sales PUBLISH twice")
+    db.execute(PUBLISH)
+    assert db.execute(load.format("sales", "")).rowcount == 1
+    assert answer(db, "SELECT id FROM sales WHERE id > 3 ORDER BY id") == [(4,), (5,), (6,)]
+
+
+def test_it_needs_rights_to_all_rows_and_keeps_grants_and_policies(connect, db, schema):
+    db.execute(f"CREATE USER {schema} PASSWORD 'p'; GRANT READ ON sales TO {schema}; GRANT WRITE ON fix TO {schema}")
+    db.execute("UPDATE fix SET amount = 0")
+    with connect(user=schema, password="p") as user:
+        for step in [f"GRANT WRITE ON sales TO {schema}", f"GRANT ADMIN ON fix TO {schema}"]:
+            assert sqlstate(user, PUBLISH) == "42501"
+            db.execute(step)
+        db.execute("ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY one ON sales USING (id = 1)")
+        assert sqlstate(user, PUBLISH) == "42501"
+        db.execute(PUBLISH)
+        assert rows(user, "sales") == [(1, 0)]
+    play(db, "CREATE OR REPLACE TABLE fix CLONE sales | DROP POLICY one ON fix | ALTER TABLE fix DROP id")
+    assert sqlstate(db, PUBLISH) == "2BP01"
+
+
+def test_a_clone_is_published_once_and_whole(connect, db):
+    db.execute("INSERT INTO fix VALUES (4, 40)")
+    with connect() as other:
+        for rival in ["INSERT INTO fix VALUES (5, 50)", PUBLISH]:
+            other.execute(f"BEGIN; {PUBLISH}")
+            db.execute(rival)
+            assert sqlstate(other, "COMMIT") == "40001"
+    assert rows(db, "sales") == rows(db, "fix")
+
+
+def test_it_commits_beside_a_feed(connect, db):
+    db.execute("ALTER TABLE sales SET (auto_compact = true); UPDATE fix SET amount = -1")
+    has_begun, is_done = Event(), Event()
+
+    def feed():
+        with connect() as session:
+            for count in itertools.count(1):
+                session.execute("INSERT INTO sales VALUES (1, 10)")
+                has_begun.set()
+                if is_done.is_set():
+                    return count
+
+    with ThreadPoolExecutor() as pool:
+        fed = pool.submit(feed)
+        try:
+            assert has_begun.wait(60)
+            db.execute(PUBLISH)
+        finally:
+            is_done.set()
+    assert Counter(rows(db, "sales")) == {(1, -1): 1, (2, -1): 1, (3, -1): 1, (1, 10): fed.result()}
+
+
+def random_change(choose, table):
+    few = f"id % 40 = {choose.randrange(40)}"
+    return choose.choice(
+        [
+            f"INSERT INTO {table} SELECT i % 300, i % 7, 1, NULL FROM range({choose.randrange(1, 400)}) t(i)",
+            f"UPDATE {table} SET amount = amount + 1 WHERE {few}",
+            f"UPDATE {table} SET shop = (shop + 1) % 7, note = 'moved' WHERE {few}",
+            f"UPDATE {table} SET id = id + 40 WHERE {few}",  # Rows come to equal others.
+            f"UPDATE {table} SET amount = amount WHERE shop = 1",
+            f"DELETE FROM {table} WHERE {few}",
+            f"OPTIMIZE {table}",
+        ]
+    )
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_histories_agree_with_a_model(db, seed):
+    choose = random.Random(seed)
+    db.execute(
+        "CREATE OR REPLACE TABLE sales WITH (cluster_by = 'shop', file_rows = 500, auto_compact = false)"
+        " AS SELECT i % 300 AS id, i % 5 AS shop, 1 AS amount, NULL::TEXT AS note FROM range(2000) t(i)"
+    )
+    by_shop = "SELECT shop, sum(amount), count(*) FROM sales GROUP BY shop"
+    db.execute(f"CREATE SUMMARY by_shop AS {by_shop}; CREATE SORTED COPY by_id AS SELECT * FROM sales ORDER BY id")
+    outcomes = Counter()
+    for _ in range(12):
+        play(db, "OPTIMIZE sales | DROP TABLE fix | CREATE TABLE fix CLONE sales")
+        base = content(db, "sales")
+        for _ in range(choose.randrange(2, 10)):
+            db.execute(f"SET masks = {choose.choice(['always', 'never'])}")
+            db.execute(random_change(choose, choose.choice(["sales", "fix"])))
+        table, clone = content(db, "sales"), content(db, "fix")
+        if base - clone <= table:
+            db.execute(PUBLISH)
+            table = table - (base - clone) + (clone - base)
+            outcomes["published"] += 1
+        else:
+            assert sqlstate(db, PUBLISH) == "40001"
+        assert (content(db, "sales"), content(db, "fix")) == (table, clone)
+        outcomes.update(checked(db, by_shop) | checked(db, "SELECT id, amount FROM sales WHERE id = 7"))
+    assert outcomes["published"] > 0
+    assert outcomes["by_shop"] > 0
