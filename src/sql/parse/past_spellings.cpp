@@ -84,17 +84,18 @@ std::string TagExpression(std::string_view name) { return fmt::format("{{'tag': 
 
 std::optional<std::string> WithPlainAtClauses(std::span<const Token> tokens, std::string_view text) {
   std::optional<std::string> plain;
-  const char* copied = text.data();
+  size_t copied = 0;
   for (size_t i = 0; i < tokens.size(); ++i) {
-    if (tokens[i].kind != Kind::kWord || tokens[i].text.size() > 3 || tokens[i].text.data() < copied) continue;
+    const size_t start = tokens[i].text.begin() - text.begin();
+    if (tokens[i].kind != Kind::kWord || start < copied) continue;
     TokenReader reader(tokens.subspan(i), text);
     const std::optional<std::string> clause = Respell(reader);
     if (!clause) continue;
     if (!plain) plain.emplace();
-    plain->append(copied, tokens[i].text.data()).append(*clause);
-    copied = reader.Rest().data();
+    plain->append(text.substr(copied, start - copied)).append(*clause);
+    copied = text.size() - reader.Rest().size();
   }
-  if (plain) plain->append(copied, text.data() + text.size());
+  if (plain) plain->append(text.substr(copied));
   return plain;
 }
 
