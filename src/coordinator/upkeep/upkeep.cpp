@@ -85,6 +85,7 @@ Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> sto
 void Upkeep::Start() {
   traffic_.Start();
   summaries_.Start();
+  errands_.Start();
   thread_ = std::jthread(std::bind_front(&Upkeep::Work, this));
   choosing_ = std::jthread(std::bind_front(&Upkeep::Choose, this));
 }
@@ -94,6 +95,7 @@ void Upkeep::Stop() {
   choosing_ = {};
   thread_ = {};
   copy_builds_.Stop();
+  errands_.Stop();
   summaries_.Stop();
   traffic_.Stop();
 }

@@ -11,6 +11,7 @@
 #include "coordinator/upkeep/copy_builder.h"
 #include "coordinator/upkeep/damage_reports.h"
 #include "coordinator/upkeep/running_builds.h"
+#include "coordinator/upkeep/errands.h"
 #include "coordinator/upkeep/state_preparer.h"
 #include "coordinator/upkeep/summary_keeper.h"
 #include "coordinator/upkeep/table_plan.h"
@@ -43,6 +44,9 @@ class Upkeep : public sql::DerivedHost {
   std::string ReadAttachment(const catalog::pb::DataFile& attachment) override { return attachments_.Read(attachment); }
   void DropDamaged(const Error& error) override { damage_.Note(error); }
   void NoteWanted(catalog::DefinitionId summary) override { summary_planner_.NoteWanted(summary, Now()); }
+  void RunLater(catalog::TableId table, std::string warehouse, Errands::Work work) override {
+    errands_.Add({table, std::move(warehouse), std::move(work)});
+  }
   std::vector<sql::DerivedState> List(const catalog::Table& table) override;
 
  private:
@@ -80,6 +84,7 @@ class Upkeep : public sql::DerivedHost {
   sql::ClassMaps class_maps_{kBytesOfClassMaps};
   SummaryKeeper summaries_{services_, *store_, {summary_planner_, planner_, failures_, damage_, class_maps_}};
   StatePreparer preparer_{services_, *store_, summary_planner_, class_maps_};
+  Errands errands_{services_, *store_};
 
   std::mutex mutex_;  // It guards `tended_`.
   std::condition_variable_any changed_;

@@ -13,6 +13,8 @@
 
 namespace varve::sql {
 
+struct StatementContext;
+
 // A row of sys.derived.
 struct DerivedState {
   std::string name;
@@ -46,6 +48,8 @@ class DerivedHost {
   virtual void DropDamaged(const Error& error) = 0;
   // A query has just needed this summary, so writes should bring its next state with them.
   virtual void NoteWanted(catalog::DefinitionId summary) = 0;
+  // Has a thread of its own call `work`, with a context for queries on that warehouse, unless too much is waiting.
+  virtual void RunLater(catalog::TableId table, std::string warehouse, std::function<void(StatementContext)> work) = 0;
   virtual std::vector<DerivedState> List(const catalog::Table& table) = 0;
 };
 

@@ -37,7 +37,7 @@ struct Agreement {
 
 bool AgreesByDistance(const duckdb::LogicalType& type);
 
-// Returns what is proven of each pair for those files. It may first run probes, of about a million rows together.
+// Returns what is proven of each pair for those files. It may first run short probes, and leave long ones to an errand.
 std::vector<std::optional<Agreement>> ProveAgreements(Probes& probes, catalog::Snapshot& snapshot,
                                                       std::array<JoinedFiles, 2> sides, std::vector<ColumnPair> pairs);
 

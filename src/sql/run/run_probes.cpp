@@ -9,6 +9,8 @@
 namespace varve::sql {
 namespace {
 
+constexpr Duration kPatienceOfErrand = 1h;
+
 // The asker's exchange may keep partials by the asker's tables, or write the asker's result to files. It must do
 // neither with a probe's fragments.
 class ProbeExchange : public Exchange {
@@ -50,6 +52,20 @@ ProbeAnswer Run(Workspace& asker, const Probe& probe) try {
   throw;
 }
 
+void Leave(Workspace& asker, catalog::TableId table, Probes::Errand errand) {
+  const StatementContext& context = asker.state().context;
+  if (!context.derived) return;
+  auto run = [database = asker.database(), errand = std::move(errand)](StatementContext own) {
+    Workspace workspace(database, std::move(own));
+    Probes probes(
+        database->probe_answers(), std::bind_front(Run, std::ref(workspace)), [](auto&&...) {},
+        workspace.state().context.cancel.get(), kPatienceOfErrand);
+    workspace.Run([&] { errand(probes, *workspace.state().context.snapshot); });
+  };
+  context.derived->host().RunLater(table, context.Setting("warehouse").value_or(catalog::kDefaultWarehouse),
+                                   std::move(run));
+}
+
 }  // namespace
 
 StatementContext ContextBeside(const StatementContext& outer) {
@@ -77,7 +93,7 @@ std::unique_ptr<Execution> PlanProbe(Workspace& workspace, const Probe& probe) {
 
 Probes ProbesFor(Workspace& workspace, Duration patience) {
   return {workspace.database()->probe_answers(), std::bind_front(Run, std::ref(workspace)),
-          workspace.state().context.cancel.get(), patience};
+          std::bind_front(Leave, std::ref(workspace)), workspace.state().context.cancel.get(), patience};
 }
 
 }  // namespace varve::sql

@@ -38,9 +38,15 @@ class ProbeAnswers {
 // fails, or would begin once the patience has run out; the summary is then not used. For one thread.
 class Probes {
  public:
-  Probes(ProbeAnswers& answers, std::function<ProbeAnswer(const Probe&)> run, const Cancellation* cancel,
-         Duration patience)
-      : answers_(answers), run_(std::move(run)), cancel_(cancel), patience_(patience) {}
+  // Probes that are too long for a statement to wait for. They run later, at the newest version and with all rights.
+  using Errand = std::function<void(Probes&, catalog::Snapshot&)>;
+
+  Probes(ProbeAnswers& answers, std::function<ProbeAnswer(const Probe&)> run,
+         std::function<void(catalog::TableId, Errand)> leave, const Cancellation* cancel, Duration patience)
+      : answers_(answers), run_(std::move(run)), leave_(std::move(leave)), cancel_(cancel), patience_(patience) {}
+
+  // The errand is about that table, and must hold nothing of the statement. It may be dropped without having run.
+  void Leave(catalog::TableId table, Errand errand) const { leave_(table, std::move(errand)); }
 
   void RaisePatience(Duration patience) { patience_ = std::max(patience_, patience); }
 
@@ -78,6 +84,7 @@ class Probes {
 
   ProbeAnswers& answers_;
   const std::function<ProbeAnswer(const Probe&)> run_;
+  const std::function<void(catalog::TableId, Errand)> leave_;
   const Cancellation* const cancel_;  // May be null.
   const Instant began_ = Now();
   Duration patience_;
