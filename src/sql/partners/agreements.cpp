@@ -298,7 +298,8 @@ std::vector<std::optional<Agreement>> ProveAgreements(Probes& probes, catalog::S
   for (auto [pair, agreement] : std::views::zip(pairs, agreements)) {
     const Finding* finding = proof->FindingOf(pair);
     if (finding != nullptr && finding->holds) agreement = finding->agreement;
-    if (agreement && is_turned) agreement = Agreement{-agreement->most, -agreement->least};
+    if (agreement && is_turned)
+      std::tie(agreement->least, agreement->most) = std::pair(-agreement->most, -agreement->least);
   }
   return agreements;
 }

@@ -33,6 +33,8 @@ using ColumnPair = std::array<catalog::pb::Column, 2>;
 struct Agreement {
   int64_t least = 0;
   int64_t most = 0;
+  // It says nothing of the rows that have one of these values, since some of their partners have another.
+  std::vector<duckdb::Value> strays;
 };
 
 bool AgreesByDistance(const duckdb::LogicalType& type);

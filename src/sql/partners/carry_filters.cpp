@@ -1,5 +1,6 @@
 #include "sql/partners/carry_filters.h"
 
+#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
 #include <duckdb/planner/filter/in_filter.hpp>
@@ -84,6 +85,23 @@ std::vector<FilterPtr*> CarriedParts(LogicalGet& scan, duckdb::idx_t position) {
   return parts;
 }
 
+// Whether a part of the column's filter that would be carried drops all these values, and NULL.
+bool DropsAll(duckdb::ClientContext& connection, LogicalGet& scan, duckdb::idx_t position,
+              std::span<const duckdb::Value> values) {
+  if (values.empty()) return true;
+  duckdb::DataChunk chunk;
+  chunk.Initialize(connection, {scan.returned_types[position]}, values.size() + 1);
+  for (const auto [row, value] : std::views::enumerate(values)) chunk.SetValue(0, row, value);
+  chunk.SetValue(0, values.size(), duckdb::Value(scan.returned_types[position]));
+  chunk.SetCardinality(values.size() + 1);
+  duckdb::SelectionVector passing(chunk.size());
+  return std::ranges::any_of(CarriedParts(scan, position), [&](FilterPtr* part) {
+    const ExpressionPtr test =
+        (*part)->ToExpression(duckdb::BoundReferenceExpression(scan.returned_types[position], 0));
+    return duckdb::ExpressionExecutor(connection, *test).SelectExpression(chunk, passing) == 0;
+  });
+}
+
 // Returns the target's column that may agree with this one of the source, or null. A time without a namesake is tried
 // against the time by which the target's files are laid out.
 const Column* CounterpartOf(const LargeJoin& join, duckdb::idx_t position) {
@@ -153,7 +171,7 @@ class Carrier {
   }
 
   // The source's filter must have been required. Returns whether it has given the target a list of values.
-  bool Carry(duckdb::idx_t position, const Column& counterpart, Agreement agreement) const {
+  bool Carry(duckdb::idx_t position, const Column& counterpart, const Agreement& agreement) const {
     const duckdb::LogicalType type = join_.source->returned_types[position];
     const duckdb::idx_t place = ReadForFilter(*join_.target, counterpart, type);
     bool lists_values = false;
@@ -184,7 +202,7 @@ class Carrier {
     return true;
   }
 
-  void AddRange(duckdb::idx_t place, const embedded::IntegerSet& passing, Agreement agreement) const {
+  void AddRange(duckdb::idx_t place, const embedded::IntegerSet& passing, const Agreement& agreement) const {
     // Any real time lies well within these, and the rest could be infinite or overflow.
     const duckdb::LogicalType& type = join_.target->returned_types[place];
     const int64_t limit = type == duckdb::LogicalType::DATE ? int64_t{1} << 30 : int64_t{1} << 62;
@@ -220,7 +238,7 @@ bool AreOfLikeSize(const LargeJoin& join) {
 }
 
 // Returns whether both sides now pick the same values of some column.
-bool CarryOver(Probes& probes, catalog::Snapshot& snapshot, const LargeJoin& join) {
+bool CarryOver(duckdb::ClientContext& connection, Probes& probes, catalog::Snapshot& snapshot, const LargeJoin& join) {
   static metrics::Counter carried("filters_carried_total",
                                   "Filters that a scan got from the table that it is joined to");
   std::vector<duckdb::idx_t> positions;
@@ -241,7 +259,7 @@ bool CarryOver(Probes& probes, catalog::Snapshot& snapshot, const LargeJoin& joi
       pairs);
   bool picks_same_values = false;
   for (const auto& [position, pair, agreement] : std::views::zip(positions, pairs, agreements)) {
-    if (!agreement) continue;
+    if (!agreement || !DropsAll(connection, *join.source, position, agreement->strays)) continue;
     picks_same_values |= Carrier(join).Carry(position, pair[1], *agreement);
     carried.Add();
     Savings::Note(Saving::kCarriedFilter);
@@ -259,7 +277,8 @@ std::vector<const duckdb::LogicalOperator*> CarryFiltersToPartners(duckdb::Clien
   const auto snapshot = catalog::Unrecorded(StatementState::Find(connection)->context.snapshot);
   for (const LargeJoin& join : joins) {
     const auto is_alike = [&](const LargeJoin& way) { return way.join != join.join || FiltersOnlyKeys(way); };
-    const bool picks_same_values = CarryOver(probes, *snapshot, join) || std::ranges::all_of(joins, is_alike);
+    const bool picks_same_values =
+        CarryOver(connection, probes, *snapshot, join) || std::ranges::all_of(joins, is_alike);
     if (picks_same_values && AreOfLikeSize(join)) narrowed.push_back(join.join);
   }
   return narrowed;

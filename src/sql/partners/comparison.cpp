@@ -10,6 +10,7 @@
 #include "catalog/files/masked_file.h"
 #include "embedded/column_type.h"
 #include "sql/content_names.h"
+#include "sql/keys/passing_keys.h"
 #include "sql/summary/integer_text.h"
 #include "sql/watched_table.h"
 
@@ -26,6 +27,9 @@ constexpr int64_t kMostUngroupedRepeats = 16;
 // Against at most this multiple of their rows, added rows are joined by a hash of their keys, which is cheaper to move.
 // Against more they keep their keys, by which those rows are sieved.
 constexpr uint64_t kMostRowsPerHashedRow = 8;
+// Real data has a few rows that disagree. Where there are more, the columns do not mean the same.
+constexpr int64_t kMostExceptedBreaks = 1000;
+constexpr size_t kMostStrays = 256;
 constexpr Duration kPatienceOnceBegun = 10s;
 // Times that lie further apart narrow too little to repay their proof.
 constexpr int64_t kWidestDays = 400;
@@ -136,26 +140,59 @@ struct Comparison {
     if (!answer) return false;
     for (auto next = answer->begin(); Finding& finding : findings) {
       if (!finding.holds) continue;
-      Note(finding, side, next[0], next[1], next[2]);
+      const auto breaks = next[0].GetValue<int64_t>();
+      const bool are_excepted = breaks > 0 && breaks <= kMostExceptedBreaks && AddStrays(finding, side, added, others);
+      Note(finding, side, breaks == 0 || are_excepted, next[1], next[2]);
       next += 3;
     }
     return true;
   }
 
+  // Gives the finding both values of all partners that disagree. False if that cannot save it.
+  bool AddStrays(Finding& finding, size_t side, const DataFiles& added, const DataFiles& others) const {
+    const duckdb::LogicalType type = embedded::ParseType(finding.pair[0].type());
+    if (!type.IsIntegral() && !SuitsKeyList(type)) return false;
+    std::array<std::vector<Column>, 2> read;
+    for (const size_t input : {0, 1}) {
+      read[input] = sides[side ^ input].keys;
+      if (std::ranges::contains(read[input], finding.pair[side ^ input].id(), &Column::id)) return false;
+      read[input].push_back(finding.pair[side ^ input]);
+    }
+    const auto found =
+        probes.Ask({fmt::format("SELECT DISTINCT * FROM (SELECT unnest([own, other]) AS stray "
+                                "FROM (SELECT * RENAME (c{0} AS other) FROM varve_changed_files(1)) "
+                                "NATURAL JOIN (SELECT DISTINCT * RENAME (c{0} AS own) FROM varve_changed_files(0)) "
+                                "WHERE own IS DISTINCT FROM other) WHERE stray IS NOT NULL LIMIT {1}",
+                                sides[side].keys.size(), kMostStrays + 1),
+                    {ProbeInput(added, read[0]), ProbeInput(others, read[1])}});
+    if (!found) return false;
+    if (!finding.agreement) finding.agreement.emplace();
+    std::vector<duckdb::Value>& strays = finding.agreement->strays;
+    for (const duckdb::Value& stray : *found) {
+      // A copy of a text would share its memory with the statement's.
+      const memory::WorkingFor shared(memory::kNobody);
+      if (std::ranges::contains(strays, stray)) continue;
+      const bool is_text = stray.type() == duckdb::LogicalType::VARCHAR;
+      strays.push_back(is_text ? duckdb::Value(std::string(duckdb::StringValue::Get(stray))) : stray);
+    }
+    return strays.size() <= kMostStrays;
+  }
+
   // The distances are those of the other side's values from the values of `side`.
-  static void Note(Finding& finding, size_t side, const duckdb::Value& breaks, const duckdb::Value& least,
+  static void Note(Finding& finding, size_t side, bool is_unbroken, const duckdb::Value& least,
                    const duckdb::Value& most) {
     if (least.IsNull()) return;
     const int64_t widest = kWidestDays * (IsTimestamp(embedded::ParseType(finding.pair[0].type())) ? kMicrosOfDay : 1);
     const auto is_near = [&](const duckdb::Value& distance) {
       return duckdb::HugeIntValue::Get(distance) >= -widest && duckdb::HugeIntValue::Get(distance) <= widest;
     };
-    finding.holds = duckdb::HugeIntValue::Get(breaks) == 0 && is_near(least) && is_near(most);
+    finding.holds = is_unbroken && is_near(least) && is_near(most);
     if (!finding.holds) return;
     Agreement seen{least.GetValue<int64_t>(), most.GetValue<int64_t>()};
     if (side == 1) seen = {-seen.most, -seen.least};
-    const Agreement before = finding.agreement.value_or(seen);
-    finding.agreement = {std::min(before.least, seen.least), std::max(before.most, seen.most)};
+    if (!finding.agreement) finding.agreement = seen;
+    finding.agreement->least = std::min(finding.agreement->least, seen.least);
+    finding.agreement->most = std::max(finding.agreement->most, seen.most);
   }
 
   Probes& probes;

@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from tools.local_cluster import wait_until
+
 CLUSTER_OPTIONS = {"workers": 2}
 ORDERS = 280_000
 SHOP = "md5(({})::text)::uuid"
@@ -113,6 +115,28 @@ def test_one_row_that_disagrees_is_found_also_past_a_kept_result(session, query,
         assert session.execute(query).fetchall() != before
     session.execute("SET result_reuse = off")
     assert is_carried(session, query) == is_still_carried
+
+
+def test_a_few_rows_that_disagree_cost_only_the_queries_of_their_values(session):
+    of_shop = {shop: LINES_OF_SHOP.replace(SHOP.format(7), SHOP.format(shop)) for shop in (7, 8, 9, 10)}
+    repeat(session, LINES_OF_SHOP)
+    session.execute(f"INSERT INTO lines VALUES ({ORDER_OF_SHOP}, {SHOP.format(8)}, 1000)")
+    session.execute("INSERT INTO lines VALUES (md5('order9')::uuid, NULL, 1)")
+    assert [shop for shop, query in of_shop.items() if is_carried(session, query)] == [10]
+    assert not is_carried(session, LINES_OF_BRAND)
+    assert is_carried(session, LINES_OF_BRAND.replace("brand 1", "brand 2"))
+    session.execute(f"INSERT INTO lines SELECT id, {SHOP.format(0)}, 1 FROM lines WHERE units = 1 LIMIT 2000")
+    assert not is_carried(session, of_shop[10])
+
+
+def test_large_files_are_proved_beside_the_queries(session):
+    for table in ("orders", "lines"):
+        session.execute(f"INSERT INTO {table} {rows_of(table, ORDERS, 2 * ORDERS)}")
+    repeat(session, LINES_OF_SHOP)
+    repeat(session, LINES_OF_SHOP)
+    wait_until(lambda: is_carried(session, LINES_OF_SHOP), "the errand has proved the files")
+    session.execute(f"INSERT INTO lines VALUES ({ORDER_OF_SHOP}, {SHOP.format(8)}, 1000)")
+    assert not is_carried(session, LINES_OF_SHOP)
 
 
 def test_a_proof_passes_to_the_files_that_a_compaction_makes(session):
