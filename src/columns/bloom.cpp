@@ -40,7 +40,8 @@ bool SuitsBloom(const Column& column) {
 }
 
 cache::Chunk MakeBloom(const Column& column) {
-  const std::vector<int64_t> keys = KeysOf(column);
+  std::vector<int64_t> keys = KeysOf(column);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());  // The lines of an order lie side by side.
   const auto blocks = std::make_shared<std::vector<Block>>(keys.size() / kKeysPerBlock + 1);
   for (const int64_t key : keys) {
     Block& block = (*blocks)[BlockOf(MixBits(key), blocks->size())];

@@ -6,8 +6,9 @@
 #include "cache/chunk.h"
 #include "columns/column.h"
 
-// A Bloom filter knows of about 799 in 800 values that a column lacks them, and takes two bytes for each row or
-// dictionary entry. So it still turns away most row groups when a hundred values are sought. Values are KeyMap's keys.
+// A Bloom filter knows of nearly all values that a column lacks them, and takes four bytes for each run of equal rows
+// or dictionary entry. So it still turns away most row groups when a hundred values are sought. Values are KeyMap's
+// keys.
 namespace varve::columns {
 
 // Whether the column holds values so many and so scattered that neither zones nor runs find one.

@@ -12,8 +12,9 @@ namespace varve::scan {
 namespace {
 
 constexpr uint64_t kMostNeedles = 4096;
-// Making a filter costs about as much as so many searches.
+// Making a filter costs about as much as so many searches in memory, and less than one that must read the column.
 constexpr int kSearchesBeforeBloom = 3;
+constexpr cache::Heat kHeatOfBloom{.uses = cache::Heat::kHotUses};
 // In place of an order's ID, which is 0 or odd.
 constexpr uint64_t kAnyOrder = 2;
 
@@ -97,6 +98,17 @@ std::optional<columns::CodeSet> CodesOfNeedles(const ScanColumn& column, const c
   return codes;
 }
 
+void RecallBloom(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
+                 const ColumnPlan& step) {
+  const memory::WorkingFor shared(memory::kNobody);
+  const std::string name = NameOf(column, unit);
+  const std::optional<cache::Chunk> bloom = cache.Get(name);
+  if (!bloom) return;
+  cache.KeepInMemory(name, *bloom, kHeatOfBloom);
+  if (cache.TierOf(name) != cache::DiskCache::Tier::kMemory) return;
+  if (const auto kept = cache.Get(name)) footer.resident->Remember(ResidentKey(column, unit, step), *kept, Now());
+}
+
 bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
                     ColumnPlan& step) {
   const Instant now = Now();
@@ -114,11 +126,11 @@ void CountSearch(const ScanColumn& column, const Footer& footer, const columns::
   // Other plain values are sought as integers.
   const bool has_keys = HasHashedKeys(column.type) || values.encoding == columns::Encoding::kOffsets;
   if (!has_keys || !columns::SuitsBloom(values)) return;
-  if (footer.resident->CountSearch(unit.row_group) % kSearchesBeforeBloom != 0) return;
+  if (step.form && footer.resident->CountSearch(unit.row_group) % kSearchesBeforeBloom != 0) return;
   const memory::WorkingFor shared(memory::kNobody);
   const std::string name = NameOf(column, unit);
-  if (!cache.Contains(name)) cache.KeepInMemory(name, columns::MakeBloom(values), {.uses = cache::Heat::kHotUses});
-  if (const auto kept = cache.Get(name)) footer.resident->Remember(ResidentKey(column, unit, step), *kept, Now());
+  if (!cache.Contains(name)) cache.Put(name, columns::MakeBloom(values), kHeatOfBloom);
+  RecallBloom(column, footer, unit, cache, step);
 }
 
 }  // namespace varve::scan

@@ -346,8 +346,10 @@ std::optional<UnitPlan> PlanUnit(const std::vector<ScanColumn>& columns, const F
     step.source = source;
     if (unit.copy) continue;
     if (!column.needles.empty() && !MayHaveNeedles(column, footer, unit, bytes.cache(), step)) return std::nullopt;
-    if (step.lacks_bloom && SeldomHasNeedles(column, group.chunks[source->first_leaf], bounds, rows))
-      plan.searched_in_vain = i;
+    if (!step.lacks_bloom || !SeldomHasNeedles(column, group.chunks[source->first_leaf], bounds, rows)) continue;
+    RecallBloom(column, footer, unit, bytes.cache(), step);
+    if (!MayHaveNeedles(column, footer, unit, bytes.cache(), step)) return std::nullopt;
+    if (step.lacks_bloom) plan.searched_in_vain = i;
   }
   ChooseOrder(columns, footer, unit, bytes.cache(),
               options.any_order && !unit.copy && rows >= kLeastRowsToReorder && !bytes.is_one_chunk(), plan);
