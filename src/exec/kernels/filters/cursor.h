@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "catalog/files/masked_file.h"
 #include "columns/column_source.h"
 #include "exec/kernels/filters/selector.h"
-#include "sql/content_names.h"
 
 namespace varve::exec::kernels {
 
@@ -29,7 +29,7 @@ class Cursor {
     ++scan_.unit;
     scan_.rows = unit && source_ ? source_->Start(*unit) : 0;
     if (scan_.rows != 0 && !is_wanted(*source_)) scan_.rows = 0;
-    if (scan_.rows != 0) origin_ = {sql::ContentName(unit->file), unit->row_group, source_->part()};
+    if (scan_.rows != 0) origin_ = {catalog::DataId(unit->file), unit->row_group, source_->part()};
     scan_.origin = &origin_;
     selector_.Start(scan_.rows != 0 ? source_.get() : nullptr);
     if (scan_.rows != 0) selector_.ReportSieves(*source_);

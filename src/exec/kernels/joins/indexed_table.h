@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/cancel.h"
+#include "catalog/ids.h"
 #include "columns/column_source.h"
 #include "exec/kernels/joins/equal_rows.h"
 #include "exec/kernels/joins/key_index.h"
@@ -25,7 +26,7 @@ struct EntryRows {
 
 // Names some rows of one row group for good.
 struct UnitOrigin {
-  std::string file;  // Its ContentName.
+  catalog::FileId file = 0;  // Its DataId, since the columns also hold the rows that a mask or a region leaves out.
   uint32_t row_group = 0;
   columns::UnitPart part;
 };
