@@ -23,7 +23,7 @@ using FileIds = absl::flat_hash_set<catalog::FileId>;
 
 // Comparing a row with its partners costs about as much as sieving so many rows by a join's keys. A file is compared
 // once the queries that lacked it have sieved that many rows for each of its own, so a rare join pays for no proof.
-constexpr double kSievedRowsPerComparedRow = 120;
+constexpr double kSievedRowsPerComparedRow = 12;
 // Each further pair makes every probe read two more columns.
 constexpr size_t kMostPairs = 6;
 // A query proves all files of two tables that have at most so many rows together. Of larger ones it proves only those
