@@ -82,6 +82,16 @@ void Scale(LogicalOperator& op, double factor) {
   op.SetEstimatedCardinality(std::max<duckdb::idx_t>(static_cast<duckdb::idx_t>(rows), 1));
 }
 
+// Groups are no more than their rows. Returns the factor by which that has changed their estimate.
+double CapGroups(LogicalOperator& op) {
+  const LogicalOperator& rows = *op.children[0];
+  if (!op.has_estimated_cardinality || !rows.has_estimated_cardinality || op.estimated_cardinality <= rows.estimated_cardinality)
+    return 1;
+  const double factor = static_cast<double>(rows.estimated_cardinality) / static_cast<double>(op.estimated_cardinality);
+  Scale(op, factor);
+  return factor;
+}
+
 class Filler {
  public:
   Filler(duckdb::ClientContext& connection, std::span<const OpenUse> uses, std::span<const ConditionForm> forms)
@@ -93,6 +103,9 @@ class Filler {
     duckdb::LogicalOperatorVisitor::EnumerateExpressions(*op, [&](ExpressionPtr* root) { Fill(*root); });
     double factor = 1;
     for (OperatorPtr& child : op->children) factor *= Fill(child);
+    if (op->type == LogicalOperatorType::LOGICAL_DISTINCT ||
+        op->type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY)
+      return factor < 1 ? CapGroups(*op) : 1;
     const bool shrinks_alike = op->type == LogicalOperatorType::LOGICAL_PROJECTION ||
                                op->type == LogicalOperatorType::LOGICAL_FILTER ||
                                op->type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN;

@@ -99,6 +99,8 @@ std::optional<BoundQuery> KeptPlan::CopyFor(Workspace& workspace) const {
     TableScanData* data = AsTableScan(op);
     if (data == nullptr) return;
     data->table = tables->at(slots_.at(data->slot).lookup);
+    // Or a table that has grown would seem to be filtered.
+    if (op.estimated_cardinality == data->scan.estimated_rows()) op.estimated_cardinality = data->table->row_count();
     data->scan.set_estimated_rows(data->table->row_count());
   });
   state.stability.reads_today |= today_.has_value();
