@@ -85,7 +85,8 @@ void Scale(LogicalOperator& op, double factor) {
 // Groups are no more than their rows. Returns the factor by which that has changed their estimate.
 double CapGroups(LogicalOperator& op) {
   const LogicalOperator& rows = *op.children[0];
-  if (!op.has_estimated_cardinality || !rows.has_estimated_cardinality || op.estimated_cardinality <= rows.estimated_cardinality)
+  if (!op.has_estimated_cardinality || !rows.has_estimated_cardinality ||
+      op.estimated_cardinality <= rows.estimated_cardinality)
     return 1;
   const double factor = static_cast<double>(rows.estimated_cardinality) / static_cast<double>(op.estimated_cardinality);
   Scale(op, factor);

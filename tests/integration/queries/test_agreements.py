@@ -139,6 +139,18 @@ def test_large_files_are_proved_beside_the_queries(session):
     assert not is_carried(session, LINES_OF_SHOP)
 
 
+def test_a_kept_plan_joins_few_keys_to_a_grown_table_without_shuffling_that(session):
+    query = """SELECT units, sum(o.total) FROM (SELECT DISTINCT l.units, o.id FROM orders o LEFT JOIN lines l USING (id)
+        WHERE o.shop = '8f14e45f-ceea-167a-5a36-dedd4bea2543') k LEFT JOIN orders o USING (id) GROUP BY 1"""
+    assert session.execute(query).fetchall()
+    session.execute(f"INSERT INTO orders {rows_of('orders', ORDERS, ORDERS + 400)}")
+    session.execute(query)
+    assert session.execute(
+        """SELECT savings LIKE '%kept plan%', shuffled_bytes < 1000000 FROM sys.queries
+           WHERE pid = pg_backend_pid() AND state <> 'running' ORDER BY started_at DESC LIMIT 1"""
+    ).fetchone() == (True, True)
+
+
 def test_a_proof_passes_to_the_files_that_a_compaction_makes(session):
     repeat(session, LINES_OF_SHOP)
     session.execute("ALTER TABLE lines SET (cluster_by = 'units')")

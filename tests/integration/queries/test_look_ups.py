@@ -44,3 +44,21 @@ def test_a_filter_that_statistics_prove_reads_nothing(cluster):
     assert cluster.sql(query) == [((ROWS - 1000) / 2,)]
     [(fetched,)] = cluster.sql("SELECT bytes_from_store FROM sys.queries WHERE sql = %s", [query])
     assert 0 < fetched < size / 3
+
+
+def test_bloom_filters_come_back_from_the_disk(make_cluster):
+    cluster = make_cluster(workers=1)
+    cluster.sql("CREATE TABLE orders AS SELECT md5(i::text)::uuid AS id, i FROM range(1000000) r(i)")
+
+    def bytes_to_find(number):
+        with cluster.connect() as db:
+            assert db.execute(f"SELECT i FROM orders WHERE id = md5('{number}')::uuid").fetchall() == [(number,)]
+            return db.execute("""SELECT bytes_from_cache + bytes_from_store FROM sys.queries
+                WHERE pid = pg_backend_pid() AND state <> 'running'""").fetchone()[0]
+
+    whole, *_ = [bytes_to_find(number) for number in range(7)]
+    worker = cluster.nodes("worker")[0]
+    cluster.stop_node(worker.name)
+    cluster.start_node(worker.name)
+    cluster.wait_for_workers(1)
+    assert bytes_to_find(765_432) < whole / 3

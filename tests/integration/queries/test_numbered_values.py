@@ -1,5 +1,6 @@
 """Distinct UUIDs and texts are counted by their positions in another table's file, which changes no answer."""
 
+import random
 import shutil
 
 import pytest
@@ -82,3 +83,18 @@ def test_a_lost_list_fails_no_query_of_another_table(make_cluster):
         db.execute("SELECT sum(total) FROM sales")
         assert counted_by_position(cluster, db, COUNTS[0])
         assert db.execute(COUNTS[0]).fetchall() == answer
+
+
+def test_positions_that_were_kept_for_parts_of_row_groups_serve_other_windows_and_masks(cluster):
+    with cluster.connect() as db:
+        create(db, "uuid")
+        db.execute("""
+            CREATE OR REPLACE TABLE sales AS SELECT md5(nullif(i * 7919 % 30000, 5)::text)::uuid AS buyer_id, i
+            FROM range(600000) r(i) ORDER BY i""")
+        rng = random.Random(1)
+        for step in range(16):
+            if step == 10:
+                db.execute("DELETE FROM sales WHERE i % 1000 = 3")
+            first = rng.randrange(250_000)
+            query = f"SELECT count(DISTINCT buyer_id) FROM sales WHERE i BETWEEN {first} AND {first + 45_000}"
+            assert counted_by_position(cluster, db, query)

@@ -92,7 +92,9 @@ bool IsRepaid(Kept& kept, const std::string& name, size_t wanted, size_t rows) {
   if (wanted * kRowsPerWantedRow >= rows) return true;
   auto tally = kept.Find<WantedRows>(name);
   if (!tally) tally = IfRoom([&] { return kept.Insert(name, WantedRows()); });
-  if (!tally || (*tally->count += wanted) * kRowsPerWantedRow < rows) return false;
+  if (!tally) return false;
+  const size_t so_far = *tally->count += wanted;
+  if (so_far * kRowsPerWantedRow < rows) return false;
   *tally->count = 0;
   return true;
 }
