@@ -143,7 +143,8 @@ void Scan::OnFailure(WorkerId from, const Error& error, Instant now) {
     health.NoteSuspicion(now);
   }
   ran_out_of_memory_ |= error.code() == sqlstate::kOutOfMemory;
-  needs_room_ |= !is_light_ && ran_out_of_memory_;
+  // A build that goes first counts as light. But sorts run beside it, and it gains nothing by failing before they end.
+  needs_room_ |= (!is_light_ || goes_first_) && ran_out_of_memory_;
   if (ledger_.HoldsAny(from) && ++failures_ >= kFewestFailures) {
     if (GivesUp(error, now)) {
       // On a crowded warehouse a write may just miss also where few others are, and the last to fail may be sick.

@@ -150,6 +150,24 @@ std::optional<Stepped> TakeStep(const BuildTools& tools, const sql::StepBasis& b
                  }));
 }
 
+// Runs a query of a build, which should hold about so many bytes. If that was too hopeful, it runs again without any
+// other, since its failure would waste all pieces so far.
+Duration RunInTurn(const StateMaker::Room& room, uint64_t bytes, const Cancellation& cancel,
+                   const std::function<Duration()>& query) {
+  // The half keeps rounding from costing a turn.
+  const double least = 1 / (static_cast<double>(room.queries) + 0.5);
+  const double share = std::max(least, static_cast<double>(bytes) / static_cast<double>(room.bytes));
+  try {
+    const load::Turns::Turn turn(room.turns, cancel, share);
+    return query();
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kOutOfMemory || room.queries == 1) throw;
+    spdlog::info("a query of a build runs again alone: {}", error.what());
+  }
+  const load::Turns::Turn alone(room.turns, cancel);
+  return query();
+}
+
 catalog::pb::DerivedPart StateOf(const catalog::DerivedSet& set, catalog::pb::StateName name,
                                  const sql::pb::SummaryFacts& facts, const NewFiles& files) {
   catalog::pb::DerivedPart state;
@@ -210,20 +228,17 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
   sql::pb::SummaryFacts facts;
   const Instant began = Now();
   std::atomic<int64_t> facts_ms = 0;
-  const auto stop_if_dropped = [&] {
-    if (!visit_.services.meta.PinDerived()->sets().contains(set.id))
-      throw Error(sqlstate::kWriteConflict, "the summary was dropped meanwhile");
-  };
-  const auto await_room = [&](uint64_t bytes) {
-    // The half keeps rounding from costing a turn.
-    const double least = 1 / (static_cast<double>(room.queries) + 0.5);
-    return load::Turns::Turn(room.turns, visit_.cancel,
-                             std::max(least, static_cast<double>(bytes) / static_cast<double>(room.bytes)));
+  const auto run_in_turn = [&](uint64_t bytes, const auto& job) {
+    return RunInTurn(room, bytes, visit_.cancel, [&] {
+      if (!visit_.services.meta.PinDerived()->sets().contains(set.id))
+        throw Error(sqlstate::kWriteConflict, "the summary was dropped meanwhile");
+      return Run(job);
+    });
   };
   const auto run_jobs = [&](size_t count, const auto& job) {
     InParallel(count, room.queries, [&](size_t number, size_t) {
-      const auto turn = await_room(0);
-      facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
+      facts_ms +=
+          run_in_turn(0, [&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
     });
   };
   facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) {
@@ -237,14 +252,12 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
   std::vector<NewFiles> files(pieces.size());
   std::atomic<int64_t> cells_ms = 0;
   const auto build = [&](size_t piece, uint64_t expected_cells) {
-    const auto turn = await_room(expected_cells * (summary.keys_size() + summary.measures_size()) * kBytesOfHeldValue);
-    stop_if_dropped();
-    cells_ms += Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
-                  files[piece] =
-                      WriteCells(tools, summary, {sql::CellsQuery(summary, target.definition(), pieces[piece])},
-                                 expected_cells, pace_);
-                }) /
-                1ms;
+    const auto write = [&](const BuildTools& tools, const sql::SummaryTarget& target) {
+      files[piece] = WriteCells(tools, summary, {sql::CellsQuery(summary, target.definition(), pieces[piece])},
+                                expected_cells, pace_);
+    };
+    cells_ms +=
+        run_in_turn(expected_cells * (summary.keys_size() + summary.measures_size()) * kBytesOfHeldValue, write) / 1ms;
   };
   // The first piece shows how many cells the others will have.
   build(0, visit_.table->row_count() / pieces.size() / kGuessedRowsOfCell);

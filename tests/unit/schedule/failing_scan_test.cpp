@@ -10,9 +10,10 @@ namespace {
 // A scan of one unit.
 class FailingScan : public testing::Test, ScanEffects {
  protected:
-  void Start(size_t count, Duration batch_time) {
+  void Start(size_t count, Duration batch_time, ScanRequest request = {}) {
     for (WorkerId id = 1; id <= count; ++id) workers_.emplace(id, Worker{.name = std::to_string(id), .warehouse = "w"});
-    ScanRequest request{.fragment = {.batch_time = batch_time}, .warehouse = "w"};
+    request.fragment.batch_time = batch_time;
+    request.warehouse = "w";
     request.fragment.files.emplace_back().set_row_groups(1);
     request.NumberUnits();
     scan_.emplace(1, std::move(request), std::nullopt, workers_, balancer_, static_cast<ScanEffects&>(*this), now_);
@@ -51,6 +52,14 @@ TEST_F(FailingScan, AWriteThatOthersCrowdOutWaitsForRoomButNotForEver) {
   EXPECT_GT(TriesUntilItFails(true), kPatienceOfWrites / kPauseForFailingWorker);
   EXPECT_TRUE(needs_room_);
   EXPECT_EQ(error_->code(), sqlstate::kOutOfMemory);
+}
+
+TEST_F(FailingScan, OfLightScansOnlyOneThatGoesFirstWaitsForRoom) {
+  for (const bool goes_first : {false, true}) {
+    Start(3, 0s, {.is_light = true, .goes_first = goes_first});
+    RunOutOfMemory(true);
+    EXPECT_EQ(needs_room_, goes_first);
+  }
 }
 
 TEST_F(FailingScan, AWriteThatWasCrowdedOutOnceOutlastsMissesOnEveryWorker) {
