@@ -335,7 +335,9 @@ Distribution Placer::MergeOnWorkers(LogicalAggregate& aggregate, const Partition
   OperatorPtr& child = aggregate.children[0];
   // A whole scan chooses among its own groups, and sends the texts of only a few.
   const bool chooses = whole_scan && (whole_scan->leaders() != 0 || !whole_scan->having().empty());
-  LateJoins late(binder_, aggregate, !distincts ? HUGE_VAL : chooses ? 0 : kMostGrowthByLateJoins);
+  // A summary's cells are grouped by several columns and flags of each side, whose estimate hides the growth.
+  const bool makes_cells = options_.most_groups != UINT64_MAX;
+  LateJoins late(binder_, aggregate, !distincts ? HUGE_VAL : chooses || makes_cells ? 0 : kMostGrowthByLateJoins);
   const bool has_routes = !late.empty() && late.EstimateRoutes() >= kTooFewToSpread;
   const double rows = distincts ? sent_rows * late.growth() : RowsOf(*child);
   // Many senders' groups are few enough for one thread once all workers have merged them by the joins' keys.
