@@ -191,6 +191,7 @@ bool Connection::Greet() {
       }
       if (const auto* key = std::get_if<CancelKey>(&*result)) {
         commons_.cancel({.process_id = key->process_id, .secret = key->secret, .given_at = socket_.LastArrival()});
+        socket_.SayGoodbye();
         return false;
       }
       OpenSession(std::get<Login>(std::move(*result)));

@@ -120,6 +120,12 @@ size_t Socket::Write(std::string_view bytes) {
   return WouldBlock(tls_.get()) ? 0 : throw ClientGone();
 }
 
+void Socket::SayGoodbye() {
+  if (!tls_) return;
+  SSL_shutdown(tls_.get());
+  ERR_clear_error();
+}
+
 Listener::Listener(net::Address address) : address_(std::move(address)), descriptor_(Listen(address_)) {}
 
 void Listener::Stop() { shutdown(descriptor(), SHUT_RDWR); }

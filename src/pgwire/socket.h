@@ -52,6 +52,8 @@ class Socket {
   // Short of filling `buffer`, it gives all that has arrived.
   size_t Read(std::span<char> buffer);
   size_t Write(std::string_view bytes);
+  // Tells a client with TLS that nothing more will come. Otherwise it takes the connection's end for a fault.
+  void SayGoodbye();
   int descriptor() const { return descriptor_.number(); }
 
  private:

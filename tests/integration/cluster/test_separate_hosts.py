@@ -76,6 +76,8 @@ def test_clients_can_verify_the_operators_certificate(hosts):
     text = secrets.token_hex(2_000_000)  # Many records each way, and more than the sockets' buffers.
     assert hosts.sql(f"SELECT '{text}' FROM range(5)", channel_binding="require", **verified) == [(text,)] * 5
     assert hosts.sql("SELECT 1", channel_binding="disable", **verified) == [(1,)]
+    with hosts.connect(**verified) as db:
+        db.pgconn.cancel_conn().blocking()  # This raises unless the server ends its side of TLS in good order.
     with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):
         hosts.sql("SELECT 1", sslmode="verify-full", sslrootcert=other)
 
