@@ -17,6 +17,11 @@ constexpr uint64_t kRowsPerGroup = 12'000'000;
 // A smaller table can afford that, and its busy keys should not all meet on one worker.
 constexpr uint64_t kFewestGroups = 8;
 constexpr uint64_t kMostGroups = 2048;
+// A copy's part has more row groups than a small table's period, so the copy can have more groups. But a part stops
+// growing with its table, and with more groups than it has row groups, many workers would cache each of those.
+constexpr uint64_t kGroupsOfCopyPerGroup = 4;
+constexpr uint64_t kRowGroupsOfUsualPart = 128;
+constexpr uint64_t kRowGroupsOfLargestPart = 512;
 // A few neighbouring keys, such as an area's stores, go to the group of the middle one.
 constexpr double kWidestInGroups = 2;
 constexpr uint64_t kRowsOfRowGroup = 122'880;
@@ -61,6 +66,12 @@ Key GroupOf(uint64_t lineage, KeyRange range, uint64_t groups) {
 
 uint64_t CountGroups(uint64_t table_rows) {
   return std::bit_floor(std::clamp(table_rows / kRowsPerGroup, kFewestGroups, kMostGroups));
+}
+
+uint64_t CountGroupsOfCopy(uint64_t table_rows) {
+  const uint64_t of_table = CountGroups(table_rows);
+  return std::min(kGroupsOfCopyPerGroup * of_table,
+                  std::clamp(of_table, kRowGroupsOfUsualPart, kRowGroupsOfLargestPart));
 }
 
 std::vector<Key> KeysOfScan(std::span<const DataFile* const> files, const ScanPlace& place) {

@@ -28,6 +28,7 @@ struct KeyRange {
 Key GroupOf(uint64_t lineage, KeyRange range, uint64_t groups);
 // Gives the number of groups of a table with so many rows.
 uint64_t CountGroups(uint64_t table_rows);
+uint64_t CountGroupsOfCopy(uint64_t table_rows);
 
 // What the planner knows of a scan beyond its files.
 struct ScanPlace {

@@ -38,8 +38,6 @@ constexpr double kGuessedShare = 0.1;
 constexpr size_t kMostWideSets = 4096;
 constexpr size_t kRangesWorthRemembering = 256;
 constexpr size_t kMostRangesOfFewClasses = 1024;
-// A part has far more row groups than a table's period, so a copy can have more placement groups than its table.
-constexpr uint64_t kGroupsPerGroupOfTable = 4;
 constexpr double kWidestGatheredShare = 0.25;
 
 bool Restricts(const Predicate& condition, catalog::ColumnId column) {
@@ -175,9 +173,8 @@ class Chooser {
     }
     if (!std::ranges::contains(is_replaced, true)) return false;
     // A key lies at about the same place in every part, and the largest part tells that best.
-    data_.placement_group =
-        placement::GroupOf(largest->set->id, largest->range,
-                           kGroupsPerGroupOfTable * placement::CountGroups(Unwatched(data_.table)->row_count()));
+    data_.placement_group = placement::GroupOf(largest->set->id, largest->range,
+                                               placement::CountGroupsOfCopy(Unwatched(data_.table)->row_count()));
     for (auto [file, replaced] : std::views::zip(*data_.scan.mutable_files(), is_replaced)) {
       if (!replaced) files.Add(std::move(file));
     }

@@ -55,6 +55,9 @@ TEST(ScanKeys, TheLowerHalfOfASplitGroupKeepsItsName) {
   EXPECT_NE(GroupOf(7, {0.36, 0.36}, 16), GroupOf(7, {0.36, 0.36}, 8));
   EXPECT_EQ(CountGroups(200'000'000), 16);
   EXPECT_EQ(CountGroups(20'000'000'000), 1024);
+  EXPECT_EQ(CountGroupsOfCopy(200'000'000), 64);
+  EXPECT_EQ(CountGroupsOfCopy(2'000'000'000), 128);
+  EXPECT_EQ(CountGroupsOfCopy(20'000'000'000), 512);
 }
 
 }  // namespace
