@@ -7,6 +7,7 @@
 #include <valarray>
 
 #include "coordinator/upkeep/copy_columns.h"
+#include "coordinator/upkeep/copy_orders.h"
 #include "sql/derived/copy_order.h"
 
 namespace varve::coordinator {
@@ -32,9 +33,13 @@ constexpr double kMostMisses = 0.3;
 // Of the rows that a query spans: the cost of opening their files. A summary has fewer.
 constexpr double kShareOfFiles = 0.004;
 constexpr double kShareOfFilesOfCells = 0.002;
-// A row or cell that passes is joined and aggregated. Counting its distinct values costs more again.
-constexpr double kCostOfPassing = 5;
-constexpr double kCostOfDistinctCount = 3;
+// A row that passes is joined and aggregated. A cell has more and wider measures.
+constexpr double kCostOfPassing = 3;
+constexpr double kCostOfPassingCell = 5;
+// Its other columns come from memory or the disk with those of so many neighbours, at this cost for each of them. So a
+// filter that passes a few scattered rows in a hundred spares little.
+constexpr double kRowsFetchedTogether = 64;
+constexpr double kCostOfFetching = 2;
 // Cells are read by the row group too, and the latest rows beside them.
 constexpr double kRowsOfSummary = 60'000;
 constexpr double kShareLeftByIndex = 0.05;
@@ -43,14 +48,15 @@ constexpr double kShareLeftByIndex = 0.05;
 constexpr double kShareOfPlainInPrices = 0.006;
 // As Burden::upkeep.
 constexpr double kUpkeepOfCopy = 2.5;
+constexpr double kUpkeepOfCopyingAll = 50;  // For as many bytes as the table has.
 // Other copies in the place of built ones must leave at most the first share of the cost. The second holds while those
 // are not built yet, and keeps each choice from beginning them again.
 constexpr double kCostToStartAnew = 0.85;
 constexpr double kCostToChangePlans = 0.96;
-// A copy must make so many samples so much cheaper.
+// A copy must make so many samples so much cheaper than the summaries do. So none is built only for their misses.
 constexpr size_t kFewestSamplesServed = 5;
 constexpr double kLeastSpeedUp = 1.5;
-constexpr double kBytesOfPosition = 1.5;
+constexpr double kBytesOfPosition = 2.2;
 constexpr size_t kMostDemands = 800;
 
 struct Option {
@@ -63,28 +69,6 @@ struct Option {
 Costs Least(Costs costs, const Costs& others) {
   for (size_t i = 0; i < costs.size(); ++i) costs[i] = std::min(costs[i], others[i]);
   return costs;
-}
-
-// Whether rows that agree in `key` agree in `attribute`.
-bool Determines(const Attribute& key, const Attribute& attribute) {
-  const auto bytes = &Attribute::LookUp::SerializeAsString;
-  return key.column_id() == attribute.column_id() &&
-         std::ranges::equal(key.look_ups(), attribute.look_ups() | std::views::take(key.look_ups_size()), {}, bytes,
-                            bytes);
-}
-
-// Of rows that are sorted by `key`, the share that the scan reads.
-double ShareRead(const sql::ScanNeed& scan, const Attribute& key) {
-  double share = 1;
-  for (const auto& filter : scan.filters) {
-    if (!Determines(key, filter.attribute)) continue;
-    // The keys that pass lie apart, so each further one costs a piece of every part.
-    constexpr double kShareOfPiece = 0.001;
-    const auto depth = static_cast<size_t>(key.look_ups_size());
-    const double keys = depth < filter.keys.size() ? filter.share * static_cast<double>(filter.keys[depth]) : 1;
-    share = std::min(share, filter.share + kShareOfPiece * std::max(0.0, keys - 1));
-  }
-  return share;
 }
 
 // Of the rows that the scan spans, the share that passes its filters. Pruning has applied those on the time.
@@ -104,17 +88,19 @@ class Chooser {
       : situation_(situation), rules_(rules), samples_(situation.samples), plain_(samples_.size()) {
     Attribute own_order;
     if (!situation.table.options.cluster_by().empty()) own_order.set_column_id(situation.table.options.cluster_by(0));
+    own_shares_ = orders_.SharesRead({own_order});
     std::map<std::string, size_t> numbers;
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double rows = sample.weight * static_cast<double>(sample.scan.rows);
       const double passing = rows * SharePassing(sample.scan, situation.table.options.period().column_id());
-      const double share = own_shares_.emplace_back(ShareRead(sample.scan, own_order));
-      const bool counts = sample.summary && rules.CountsDistinct(*sample.summary);
-      costs_of_passing_.push_back(passing * (kCostOfPassing + (counts ? kCostOfDistinctCount : 0)));
+      const double share = own_shares_[index];
+      passing_rows_.push_back(passing);
+      costs_of_passing_.push_back(passing *
+                                  (kCostOfPassing + (sample.summary ? rules.CostOfCounting(*sample.summary) : 0)));
       plain_[index] = Cost(index, share);
       Demand& demand = demands_.emplace_back(sample.summary ? rules.WaysFor(sample) : std::vector<Wish>(), 1);
       demand.least_cost = (sample.weight * (kFixedRows + kRowsOfSummary)) + (rows * kShareOfFilesOfCells);
-      demand.cost_of_cells = (rows * share) + (passing * kCostOfPassing);
+      demand.cost_of_cells = (rows * share) + (passing * kCostOfPassingCell);
       demand.read_rows = rows * share;
       demand.passing_rows = passing;
       const auto bytes = std::as_bytes(std::span(demand.ways));
@@ -137,6 +123,12 @@ class Chooser {
     columns_.emplace(samples_, [&](catalog::ColumnId id) { return bytes_for_each_guessed_ * GuessedBytesOf(id); });
     fixed_ = PlanOf(situation.fixed);
     with_fixed_ = CostsOf(fixed_);
+    proposed_ = orders_.Propose(situation.can_sort_by, [&](std::span<const double> shares) {
+      double gain = 0;
+      for (const auto& [sample, share] : std::views::enumerate(shares))
+        gain += std::max(0.0, with_fixed_[sample] - Cost(sample, ShareWithCopy(sample, share)));
+      return gain;
+    });
   }
 
   Choice Choose() const {
@@ -182,6 +174,11 @@ class Chooser {
     Definitions all = choice.definitions;
     all.append_range(situation_.fixed);
     choice.balances = BalancesOf(all);
+    for (const Option& copy : best.copies) {
+      const catalog::DefinitionId id = catalog::IdOf(copy.definition);
+      const double spared = choice.balances[id].spares * Least(CostsOf(best), with_fixed_).sum();
+      choice.gains[id] = spared / (IndexOf(copy.definition) ? copy.upkeep : kUpkeepOfCopyingAll * copy.size);
+    }
     return choice;
   }
 
@@ -194,8 +191,14 @@ class Chooser {
   // If it reads this share of the rows that it spans.
   double Cost(size_t sample, double share) const {
     const Sample& one = samples_[sample];
-    return (one.weight * (kFixedRows + static_cast<double>(one.scan.rows) * (share + kShareOfFiles))) +
+    const double spanned = one.weight * static_cast<double>(one.scan.rows);
+    const double fetched = std::min(spanned * share, kRowsFetchedTogether * passing_rows_[sample]);
+    return (one.weight * kFixedRows) + (spanned * (share + kShareOfFiles)) + (kCostOfFetching * fetched) +
            costs_of_passing_[sample];
+  }
+  // UseCopies reads a copy only if that halves the rows.
+  double ShareWithCopy(size_t sample, double share) const {
+    return 2 * share < own_shares_[sample] ? share : own_shares_[sample];
   }
   double SizeOf(double bytes) const { return bytes / situation_.bytes_for_each_row; }
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
@@ -284,14 +287,11 @@ class Chooser {
 
   // With a copy of all its columns.
   Costs CostsWithCopy(const sql::pb::CopySpec& spec) const {
-    const auto [shares, is_new] = shares_read_.try_emplace(spec.order(0).SerializeAsString());
-    for (size_t sample = 0; is_new && sample < samples_.size(); ++sample)
-      shares->second.push_back(ShareRead(samples_[sample].scan, spec.order(0)));
+    const std::vector<double> shares = orders_.SharesRead({std::from_range, spec.order()});
     Costs costs(samples_.size());
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double covered = sample.shares_in_latest[std::min(spec.halvings(), kMostHalvings)];
-      costs[index] =
-          std::min(plain_[index], Cost(index, std::lerp(own_shares_[index], shares->second[index], covered)));
+      costs[index] = std::lerp(plain_[index], Cost(index, ShareWithCopy(index, shares[index])), covered);
     }
     return costs;
   }
@@ -418,9 +418,11 @@ class Chooser {
       const double room = RoomBeside(copies);
       std::vector<Option> offers = Copies(gains_of, room - kRoomForSummaries, price_of_room);
       for (const Situation::Index& index : situation_.indexes) offers.push_back(OptionOf(index));
+      const Costs with_all = Least(now, with_summaries);
       std::pair<double, const Option*> best;
       for (const Option& offer : offers) {
-        if (offer.size > room || Costs(now[kLeastSpeedUp * offer.costs < now]).size() < kFewestSamplesServed) continue;
+        const size_t served = Costs(now[kLeastSpeedUp * offer.costs < with_all]).size();
+        if (offer.size > room || served < kFewestSamplesServed) continue;
         const double worth = gains_of(offer.costs).sum() - PriceOf(offer) - (price_of_room * offer.size);
         if (worth > best.first) best = {worth, &offer};
       }
@@ -460,29 +462,16 @@ class Chooser {
     }
   }
 
-  // Each attribute that is filtered, and each on the way to it.
-  std::vector<Attribute> KeysOfCopies() const {
-    std::map<std::string, Attribute> keys;
-    for (const Sample& sample : samples_) {
-      for (const auto& filter : sample.scan.filters) {
-        if (!filter.keys.empty() && filter.keys[0] > sql::kMostLookedUpRows) continue;
-        for (Attribute key = filter.attribute; filter.values > 0; key.mutable_look_ups()->RemoveLast()) {
-          if (!keys.try_emplace(key.SerializeAsString(), key).second || key.look_ups().empty()) break;
-        }
-      }
-    }
-    return {std::from_range, keys | std::views::values | std::views::filter(situation_.can_sort_by)};
-  }
-
-  // One for each key and each share of the table, with the columns that repay their bytes. `gains_of` tells what the
+  // One for each order and each share of the table, with the columns that repay their bytes. `gains_of` tells what the
   // samples would gain if they had the given costs.
   std::vector<Option> Copies(const auto& gains_of, double room, double price_of_room) const {
     const double price = price_of_room + PriceOf(1) - PriceOf(0);
     std::vector<Option> options;
-    for (const auto& [key, halvings] : std::views::cartesian_product(keys_, std::views::iota(0U, kMostHalvings + 1))) {
+    for (const auto& [order, halvings] :
+         std::views::cartesian_product(proposed_, std::views::iota(0U, kMostHalvings + 1))) {
       if (situation_.shares_in_latest[halvings] >= 2 * kEvenShares[halvings]) continue;
       sql::pb::CopySpec spec;
-      *spec.add_order() = key;
+      spec.mutable_order()->Assign(order.begin(), order.end());
       spec.set_halvings(halvings);
       const Costs gains = gains_of(CostsWithCopy(spec));
       if (gains.sum() <= PriceOf(0)) continue;
@@ -490,7 +479,7 @@ class Chooser {
       std::set<catalog::ColumnId> columns =
           columns_->Best({&gains[0], gains.size()}, price * size_of_byte, (room / size_of_byte) - kBytesOfPosition);
       if (columns.empty()) continue;
-      columns.insert(key.column_id());
+      columns.insert_range(order | std::views::transform(&Attribute::column_id));
       options.push_back(OptionOf(
           catalog::DefineDerived(Definition::SORTED_COPY, situation_.table, columns, spec.SerializeAsString())));
     }
@@ -500,16 +489,17 @@ class Chooser {
   const Situation& situation_;
   SummaryRules& rules_;
   const std::span<const Sample> samples_;
-  const std::vector<Attribute> keys_ = KeysOfCopies();
+  const CopyOrders orders_{samples_};
+  std::vector<CopyOrders::Order> proposed_;
   double bytes_for_each_guessed_ = situation_.bytes_for_each_row / GuessedBytesOf(situation_.table.columns);
-  // These five are for each sample.
+  // These six are for each sample.
   Costs plain_;                     // With the table alone.
   std::vector<double> own_shares_;  // That the table's order leaves it to read.
+  std::vector<double> passing_rows_;
   std::vector<double> costs_of_passing_;
   std::vector<Demand> demands_;  // Without their `cost`.
   std::vector<size_t> kinds_;    // Those with the same ways have the same.
   SummaryMarket market_{.rules = rules_, .bytes_for_each_row = situation_.bytes_for_each_row};
-  mutable std::map<std::string, std::vector<double>> shares_read_;  // By the bytes of a copy's key.
   std::optional<CopyColumns> columns_;
   Plan fixed_;
   Costs with_fixed_;

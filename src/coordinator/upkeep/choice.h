@@ -50,7 +50,7 @@ using Balances = std::map<catalog::DefinitionId, Balance>;
 struct Choice {
   Definitions definitions;
   double gain = 0;  // The share of the samples' present cost that sorting and building the rest spares.
-  // What each summary spares for the work of building it, after those that spare more.
+  // What each spares for the work of building it, after those that spare more.
   std::map<catalog::DefinitionId, double> gains;
   // The share of what summaries could spare that is in samples which are the only ones of their kind. About as much of
   // the traffic is of kinds that no sample shows.

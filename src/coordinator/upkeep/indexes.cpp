@@ -13,9 +13,9 @@ using Definition = catalog::pb::DerivedDefinition;
 
 // The rows of a commoner value are likely to lie all over the table.
 constexpr double kMostRowsOfValue = 200;
-// The estimate of distinct values may be far too low.
-constexpr double kFewestCellsForEachRow = 0.1;
-constexpr double kBytesOfNumbersCell = 2;
+// A value that comes back, as a customer does, has a cell in each piece of the index.
+constexpr double kFewestCellsForEachRow = 0.25;
+constexpr double kBytesOfNumbersCell = 5;
 constexpr double kBytesOfTextsCell = 12;
 
 bool Locates(const Definition& definition, catalog::ColumnId sought) {

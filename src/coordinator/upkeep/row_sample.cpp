@@ -91,6 +91,12 @@ RowSample::Key RowSample::AddCoarser(Key fine, std::span<const int64_t> codes) {
   return keys_.size() - 1;
 }
 
+void RowSample::Limit(Key key, double classes) {
+  keys_[key].most = std::min(keys_[key].most, std::max(classes, static_cast<double>(keys_[key].codes.size())));
+  for (Classes& each : keys_) each.cells_with.clear();
+  cells_.clear();
+}
+
 double RowSample::Cells(const std::vector<Key>& keys) {
   if (keys.empty()) return 1;
   if (const auto known = cells_.find(keys); known != cells_.end()) return known->second;
@@ -106,11 +112,9 @@ double RowSample::Cells(const std::vector<Key>& keys) {
   }
   const Frequencies seen = FrequenciesOf(hashes);
   double cells = std::clamp(seen.all + UnseenClasses(seen, (1 / chance_) - 1), 1.0, rows_of_lot());
-  if (keys.size() > 1) {
-    double product = 1;
-    for (const Key key : keys) product *= CellsOfPair(key, key);
-    cells = std::min(cells, product);
-  }
+  double product = 1;
+  for (const Key key : keys) product *= keys.size() > 1 ? CellsOfPair(key, key) : std::max(1.0, keys_[key].most);
+  cells = std::min(cells, product);
   if (cells_.size() >= kMostKnownCombinations) cells_.clear();
   return cells_[keys] = cells;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -25,6 +26,9 @@ class RowSample {
   std::span<const int64_t> CodesOf(Key key) const { return keys_[key].codes; }
   // Adds a key that unites classes of `fine`. `codes` has a value for each of those.
   Key AddCoarser(Key fine, std::span<const int64_t> codes);
+  // The lot is known to have at most so many of the key's classes. Where most of them occur once in the sample, as a
+  // large shop's products do, the sample alone would suggest several times as many.
+  void Limit(Key key, double classes);
 
   // The combinations of classes that the lot has. The keys must ascend.
   double Cells(const std::vector<Key>& keys);
@@ -37,6 +41,7 @@ class RowSample {
   struct Classes {
     std::vector<uint32_t> of_rows;
     std::vector<int64_t> codes;
+    double most = HUGE_VAL;
     std::vector<double> cells_with;  // Each other key or itself, or 0 while that is not known.
   };
 

@@ -18,8 +18,8 @@ constexpr uint64_t kUsualNews = 250;
 // Slow queries give few samples, and need a choice the most. So fewer will do once they have taken this long in all.
 constexpr Duration kLongestWait = 30s;
 constexpr uint64_t kFewestNews = 40;
-constexpr uint64_t kSamplesOfYouth = 1400;
-constexpr Duration kYouth = 50s;
+constexpr uint64_t kSamplesOfYouth = 1000;
+constexpr Duration kYouth = 30s;
 
 std::string Encoded(const Sample& sample) {
   pb::Sample stored;

@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "base/fallback.h"
+#include "base/in_parallel.h"
 #include "base/memory/budget.h"
+#include "coordinator/upkeep/visit.h"
 #include "sql/engine/summary_pieces.h"
 #include "sql/engine/summary_target.h"
 
@@ -18,6 +20,9 @@ constexpr double kFewestDrawnValues = 2e6;
 constexpr double kMostDrawnValues = 12e6;
 constexpr double kMostDrawnRows = 1e6;
 constexpr double kLeastFilling = 0.2;
+// Each further key leaves room for fewer rows.
+constexpr size_t kMostLikelyKeys = 32;
+constexpr size_t kMostLookUpsAtOnce = 4;
 constexpr Duration kLongestUse = 1h;
 constexpr Duration kLongestIdleness = 10min;
 constexpr size_t kMostSoundedTables = 6;
@@ -44,20 +49,34 @@ sql::SummaryKey WholeKey(catalog::ColumnId column) {
 }
 
 std::vector<std::optional<RowSample::Key>> Sounding::Prepare(std::span<const sql::SummaryKey> keys,
+                                                             std::span<const sql::SummaryKey> likely,
                                                              const BuildTools& tools) {
   std::map<std::string, sql::SummaryKey> plain;
-  for (const sql::SummaryKey& key : keys | std::views::transform(WithoutLookUps)) plain[key.SerializeAsString()] = key;
+  const auto add = [&](const sql::SummaryKey& key) { plain[key.SerializeAsString()] = key; };
+  std::ranges::for_each(keys, add, WithoutLookUps);
   const uint64_t rows = tools.table->row_count();
   const bool is_old = Now() > drawn_ + kLongestUse || rows > 2 * rows_of_table_ || 2 * rows < rows_of_table_;
   const auto is_drawn = [&](const auto& entry) { return keys_.contains(entry.first); };
-  if (!plain.empty() && (is_old || !std::ranges::all_of(plain, is_drawn))) Draw(plain, tools);
-  std::vector<std::optional<RowSample::Key>> found;
-  for (const sql::SummaryKey& key : keys) {
-    // A look-up that fails is tried again by the next choice, since its table may have been mended or come back.
-    const std::string name = key.SerializeAsString();
-    const auto known = keys_.contains(name) ? keys_.at(name) : LookUp(key, tools);
-    if (found.emplace_back(known)) keys_[name] = *known;
+  if (!plain.empty() && (is_old || !std::ranges::all_of(plain, is_drawn))) {
+    const auto has_room = [&](const auto&) { return plain.size() < kMostLikelyKeys; };
+    std::ranges::for_each(likely | std::views::take_while(has_room), add, WithoutLookUps);
+    Draw(plain, tools);
   }
+  // A look-up that fails is tried again by the next choice, since its table may have been mended or come back.
+  const auto is_missing = [&](const sql::SummaryKey& key) { return !keys_.contains(key.SerializeAsString()); };
+  const std::vector<sql::SummaryKey> missing(std::from_range, keys | std::views::filter(is_missing));
+  std::vector<std::optional<Found>> answers(missing.size());
+  // Each mostly waits for its turn among the queries that make the choice urgent.
+  const Visit visit{tools.services, tools.store, tools.snapshot, tools.table, *tools.cancel};
+  InParallel(missing.size(), kMostLookUpsAtOnce, [&](size_t number, size_t) {
+    visit.WithTools(Pace::kHurried, [&](const BuildTools& own) { answers[number] = LookUp(missing[number], own); });
+  });
+  for (const auto& [key, own] : std::views::zip(missing, answers)) {
+    if (own) keys_[key.SerializeAsString()] = AddLookUp(MembersOf(key), *own);
+  }
+  std::vector<std::optional<RowSample::Key>> found;
+  for (const sql::SummaryKey& key : keys)
+    found.push_back(is_missing(key) ? std::nullopt : std::optional(keys_.at(key.SerializeAsString())));
   return found;
 }
 
@@ -89,8 +108,21 @@ void Sounding::Draw(const std::map<std::string, sql::SummaryKey>& keys, const Bu
   *this = std::move(fresh);
 }
 
-std::optional<RowSample::Key> Sounding::LookUp(const sql::SummaryKey& key, const BuildTools& tools) {
-  const RowSample::Key members = keys_.at(WholeKey(key.column_id()).SerializeAsString());
+RowSample::Key Sounding::MembersOf(const sql::SummaryKey& key) const {
+  return keys_.at(WholeKey(key.column_id()).SerializeAsString());
+}
+
+RowSample::Key Sounding::AddLookUp(RowSample::Key members, const Found& found) {
+  const RowSample::Key key = sample_.AddCoarser(members, found.codes);
+  sample_.Limit(key, static_cast<double>(found.classes + 1));
+  // Values that it does not find are taken to be as common in the table as in the sample.
+  const auto hits = std::ssize(found.codes) - std::ranges::count(found.codes, kNotFound);
+  if (hits > 0)
+    sample_.Limit(members, static_cast<double>(found.members * found.codes.size()) / static_cast<double>(hits));
+  return key;
+}
+
+std::optional<Sounding::Found> Sounding::LookUp(const sql::SummaryKey& key, const BuildTools& tools) const {
   std::shared_ptr<const sql::ClassMap> classes;
   try {
     classes = Ask(tools, [&](const sql::SummaryTarget& target) { return target.ClassesNow(key, key.look_ups(0)); });
@@ -101,11 +133,13 @@ std::optional<RowSample::Key> Sounding::LookUp(const sql::SummaryKey& key, const
   }
   if (!classes || !classes->IsUnique()) return std::nullopt;
   std::vector<int64_t> codes;
-  for (const int64_t member : sample_.CodesOf(members)) {
+  for (const int64_t member : sample_.CodesOf(MembersOf(key))) {
     const auto entry = std::ranges::lower_bound(classes->entries, member, {}, &sql::ClassMap::Entry::member);
     codes.push_back(entry != classes->entries.end() && entry->member == member ? entry->found : kNotFound);
   }
-  return sample_.AddCoarser(members, codes);
+  std::vector<int64_t> all(std::from_range, classes->entries | std::views::transform(&sql::ClassMap::Entry::found));
+  std::ranges::sort(all);
+  return Found{std::move(codes), all.size(), all.size() - std::ranges::unique(all).size()};
 }
 
 void Soundings::ForgetIdle() {

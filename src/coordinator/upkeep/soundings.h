@@ -17,14 +17,25 @@ class Sounding {
  public:
   // Returns the sample's key for each of these, which must be a whole column, a grain, or one look-up. It is empty for
   // a look-up that no summary could be built with. The rows are drawn anew if they lack a column, or are old. If that
-  // fails it throws, since a choice without them would drop every summary.
-  std::vector<std::optional<RowSample::Key>> Prepare(std::span<const sql::SummaryKey> keys, const BuildTools& tools);
+  // fails it throws, since a choice without them would drop every summary. They then also get the columns of the
+  // `likely` keys, which the next choice may ask for.
+  std::vector<std::optional<RowSample::Key>> Prepare(std::span<const sql::SummaryKey> keys,
+                                                     std::span<const sql::SummaryKey> likely, const BuildTools& tools);
   // Prepare must have been called.
   RowSample& sample() { return sample_; }
 
  private:
+  // What a look-up finds.
+  struct Found {
+    std::vector<int64_t> codes;  // For each of its column's classes in the sample.
+    size_t members = 0;          // These two are of its whole table.
+    size_t classes = 0;
+  };
+
   void Draw(const std::map<std::string, sql::SummaryKey>& keys, const BuildTools& tools);
-  std::optional<RowSample::Key> LookUp(const sql::SummaryKey& key, const BuildTools& tools);
+  std::optional<Found> LookUp(const sql::SummaryKey& key, const BuildTools& tools) const;
+  RowSample::Key AddLookUp(RowSample::Key members, const Found& found);
+  RowSample::Key MembersOf(const sql::SummaryKey& key) const;
 
   RowSample sample_{0, 1};
   std::map<std::string, RowSample::Key> keys_;  // By their bytes.

@@ -22,15 +22,19 @@ constexpr double kBytesOfKey = 0.4;
 constexpr double kBytesOfMeasure = 1.6;
 constexpr double kBytesOfMember = 2.4;
 constexpr double kBytesOfBitmap = 3;
+constexpr double kCostOfCountingNumber = 4;
+constexpr double kCostOfCountingText = 16;
 // These are for a Wish.
 constexpr double kCostOfValueAsKey = 4;
-constexpr double kCostOfSet = 15;
-constexpr double kCostOfMember = 1.2;
+constexpr double kCostOfSet = 35;
+constexpr double kCostOfMember = 2.5;
 // What each of these adds to Burden::upkeep.
 constexpr double kUpkeepOfMeasure = 0.03;
 constexpr double kUpkeepOfDistinctCount = 0.6;
 constexpr double kUpkeepOfSet = 0.4;
 constexpr double kUpkeepOfLookUp = 0.2;
+// Each build and step joins the looked-up table, and each change of that classifies its members again.
+constexpr double kUpkeepOfMember = 2e-6;
 // A member that moves, as a store does to another area, has the rows of both its classes aggregated again.
 constexpr double kClassesOfMove = 2;
 constexpr double kUpkeepOfMovingAll = 6;
@@ -132,6 +136,18 @@ std::vector<Summary> UsualTraits(const Situation& situation) {
   return keys;
 }
 
+// Returns the keys that any sample has asked for, and the columns that any has counted.
+std::vector<sql::SummaryKey> LikelyKeys(const Situation& situation) {
+  std::vector<sql::SummaryKey> keys;
+  for (const Sample& sample : situation.samples | std::views::take(kSamplesForEachUse)) {
+    if (!sample.summary) continue;
+    for (const Summary& asked : Split(sql::SummaryOf(*sample.summary))) {
+      for (const Summary& trait : WithStandIns(asked, situation.table)) keys.append_range(trait.keys());
+    }
+  }
+  return keys;
+}
+
 class SoundedRules : public SummaryRules {
  public:
   SoundedRules(const Situation& situation, const BuildTools& tools, Sounding& sounding)
@@ -153,7 +169,7 @@ class SoundedRules : public SummaryRules {
         if (measure.kind() == Measure::DISTINCT_SET) sets_.emplace_back(number, measure.column_ids(0));
       }
     }
-    in_sample_ = sounding.Prepare(keys, tools);
+    in_sample_ = sounding.Prepare(keys, LikelyKeys(situation), tools);
     first_twins_.resize(keys.size());
     determined_.resize(keys.size() * keys.size());
   }
@@ -161,7 +177,15 @@ class SoundedRules : public SummaryRules {
   Traits Keys() override { return keys_; }
   Traits TraitsOf(const Definition& summary) override { return CoveredBy(sql::SummaryOf(summary)); }
 
-  bool CountsDistinct(const Definition& need) override { return !sql::CountedColumns(sql::SummaryOf(need)).empty(); }
+  double CostOfCounting(const Definition& need) override {
+    double cost = 0;
+    for (const Summary needed = sql::SummaryOf(need); const Measure& measure : needed.measures()) {
+      if (!IsDistinct(measure)) continue;
+      const bool is_number = sql::CanCountBySets(catalog::ColumnWithId(table_.columns, measure.column_ids(0)));
+      cost += is_number ? kCostOfCountingNumber : kCostOfCountingText;
+    }
+    return cost;
+  }
 
   std::vector<Wish> WaysFor(const Sample& sample) override {
     const Summary needed = sql::SummaryOf(sample.summary.value());
@@ -201,9 +225,8 @@ class SoundedRules : public SummaryRules {
       if (!measures[number]) continue;
       measures &= ~implied_[number];
       const Traits members = KeysOf(counted);
-      const double values = CellsOf(members, Care::kEstimate).burden.cells * sample_.rows_of_lot();
       burden.bytes += std::min(kBytesOfMember * CellsOf(keys | members, care).burden.cells,
-                               burden.cells * (kBytesOfBitmap + (values / 8)));
+                               burden.cells * (kBytesOfBitmap + (ValuesOf(members) / 8)));
       burden.upkeep += kUpkeepOfSet;
     }
     const auto count = static_cast<double>(measures.count());
@@ -212,6 +235,11 @@ class SoundedRules : public SummaryRules {
         (kUpkeepOfMeasure * count) + (kUpkeepOfDistinctCount * static_cast<double>((measures & counts_).count()));
     if (count > kMostMeasures) burden.upkeep = HUGE_VAL;
     return burden;
+  }
+
+  double MembersOf(const Traits& keys, const Traits& members, Care care) override {
+    return std::min(CellsOf((keys | members) & keys_, care).burden.cells,
+                    CellsOf(keys & keys_, care).burden.cells * (1 + (ValuesOf(members) / 64)));
   }
 
   std::vector<Traits> WholeColumnsOf(const Traits& keys) override {
@@ -250,6 +278,8 @@ class SoundedRules : public SummaryRules {
     Burden burden{.cells = 1};  // That of keys which the sample lacks is too high for any summary.
     Traits implied;
   };
+
+  double ValuesOf(const Traits& keys) { return CellsOf(keys, Care::kEstimate).burden.cells * sample_.rows_of_lot(); }
 
   std::vector<size_t> EachKey(const Traits& traits) const {
     return std::views::iota(size_t{0}, in_sample_.size()) | std::views::filter([&](size_t i) { return traits[i]; }) |
@@ -328,7 +358,8 @@ class SoundedRules : public SummaryRules {
       cells.burden.bytes += kBytesOfKey * cells.burden.cells;
       if ((held & looking_up_).none()) continue;
       const double share_of_move = IsTime(column) ? 0 : kClassesOfMove / Count(held, Care::kEstimate);
-      cells.burden.upkeep += kUpkeepOfLookUp + std::min(kUpkeepOfMovingAll * share_of_move, kMostUpkeepOfMoves);
+      cells.burden.upkeep += kUpkeepOfLookUp + std::min(kUpkeepOfMovingAll * share_of_move, kMostUpkeepOfMoves) +
+                             (kUpkeepOfMember * ValuesOf(own));
     }
     return cells;
   }

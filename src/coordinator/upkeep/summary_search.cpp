@@ -156,7 +156,7 @@ class Search {
       for (const auto& [way, number] : std::views::zip(demand.ways, numbers)) {
         if ((way.needed & lacking).any() || (way.spoilers & keys).any()) continue;
         const auto [known, is_new] = members.try_emplace(way.members);
-        if (is_new) known->second = market_.BurdenOf(keys | way.members, care).cells;
+        if (is_new) known->second = rules_.MembersOf(keys, way.members, care);
         best = std::min(best, {demand.CostAt(way, cells, known->second), number});
       }
       const double gain = std::max(0.0, cost - best.first);
@@ -322,7 +322,7 @@ double SummaryMarket::PriceOf(const SummaryPick& pick) const {
 double SummaryMarket::CostWith(const Demand& demand, const SummaryPick& pick) const {
   const auto way = std::ranges::find_if(demand.ways, [&](const Wish& each) { return each.IsMetBy(pick.traits); });
   if (way == demand.ways.end()) return HUGE_VAL;
-  const double members = way->members.any() ? rules.BurdenOf(pick.traits | way->members, Care::kEstimate).cells : 0;
+  const double members = way->members.any() ? rules.MembersOf(pick.traits, way->members, Care::kEstimate) : 0;
   return demand.CostAt(*way, pick.burden.cells, members);
 }
 

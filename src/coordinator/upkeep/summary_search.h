@@ -46,11 +46,14 @@ class SummaryRules {
   // The traits that are no measures.
   virtual Traits Keys() = 0;
   virtual Traits TraitsOf(const Definition& summary) = 0;
-  virtual bool CountsDistinct(const Definition& need) = 0;
+  // What its distinct counts take for each row, in rows that are read.
+  virtual double CostOfCounting(const Definition& need) = 0;
   // A summary serves the sample by the first of these that it meets.
   virtual std::vector<Wish> WaysFor(const Sample& sample) = 0;
   // A guess is quick, and of use only beside other guesses.
   virtual Burden BurdenOf(const Traits& traits, Care care) = 0;
+  // What the sets of those `members` hold for each row, in a summary with these keys. A word of a bitmap counts as one.
+  virtual double MembersOf(const Traits& /*keys*/, const Traits& /*members*/, Care /*care*/) { return 0; }
   // The whole columns of which these keys have coarser classes.
   virtual std::vector<Traits> WholeColumnsOf(const Traits& /*keys*/) { return {}; }
   // Further keys that make the same classes, as a date, its integer key and a timestamp's day do.

@@ -1,6 +1,7 @@
 #include "coordinator/upkeep/table_plan.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <cmath>
 
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
@@ -129,8 +130,10 @@ void TablePlan::AddTasks(const catalog::DerivedFiles::Claim& claim, std::vector<
 
 std::vector<BuildTask> TablePlan::TakeTasks() {
   // Refreshes never end, so they follow the rows that have no part at all.
-  std::ranges::stable_sort(tasks_, std::greater(), [](const BuildTask& task) {
-    return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(), task.job.set->parts.empty(),
+  std::ranges::stable_sort(tasks_, std::greater(), [&](const BuildTask& task) {
+    const auto gain = task.is_urgent ? transition_.gains.find(task.job.set->id) : transition_.gains.end();
+    return std::tuple(task.is_urgent, task.is_urgent && task.job.replaced.empty(),
+                      gain == transition_.gains.end() ? HUGE_VAL : gain->second, task.job.set->parts.empty(),
                       task.is_urgent && task.serves_nothing, task.is_urgent ? 0 : task.unserved_rows);
   });
   return std::move(tasks_);

@@ -24,7 +24,7 @@ constexpr size_t kKeptSpendings = 100;
 constexpr Duration kShortestPause = 10ms;
 // The pause after a sample, in multiples of the CPU time that it took. It grows with the table's samples so far, since
 // the first choices need them soon, and the first ones date from before the order and copies that change what is dear.
-constexpr int kFirstPauseForEachWork = 3;
+constexpr int kFirstPauseForEachWork = 1;
 constexpr int kPauseForEachWork = 60;
 constexpr uint64_t kSamplesForEachPause = 300;
 // However short its life, a coordinator takes only about an eighth of its samples with it.

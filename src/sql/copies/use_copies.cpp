@@ -103,7 +103,9 @@ class Chooser {
     const pb::Attribute& lead = LeadOfCopy(set);
     const bool looks_up = !lead.look_ups().empty();
     const auto keys = looks_up ? KeysOf(lead.column_id()) : nullptr;
-    if (looks_up ? !keys : !Restricts(*data_.conditions, lead.column_id())) {
+    const bool limits_lead = looks_up ? keys != nullptr : Restricts(*data_.conditions, lead.column_id());
+    const double share_of_later = limits_lead ? 1 : ShareLeftByLaterKeys(set);
+    if (!limits_lead && share_of_later == 1) {
       return derived_.NoteUnused(table_, set, "no condition limits what it is sorted by");
     }
     if (const std::optional<std::string> lacking = ColumnLackingIn(set.definition->stored)) {
@@ -118,17 +120,18 @@ class Chooser {
     };
     std::map<catalog::PartId, Offer> offers = FilesByPart(set);
     derived_.NoteUnused(table_, set, offers.empty() ? "it is not built for these files" : "it would save too little");
-    awaits_copy_ |= offers.empty() && (!looks_up || keys->ranges.size() <= kMostRangesOfFewClasses);
+    awaits_copy_ |= offers.empty() && (!keys || keys->ranges.size() <= kMostRangesOfFewClasses);
     for (Offer& offer : offers | std::views::values) {
       const catalog::pb::DerivedPart& part = offer.part->stored;
       const pb::CopyFacts& facts = FactsOfCopy(*offer.part);
-      const std::vector<CopyRows> rows = looks_up
+      const std::vector<CopyRows> rows = !limits_lead ? FindCopyRows(facts, 0, {.kind = Predicate::Kind::kOpaque})
+                                         : looks_up
                                              ? FindCopyRows(facts, kFirstClassColumn, on_classes(part.attachments(0)))
                                              : FindCopyRows(facts, lead.column_id(), *data_.conditions);
       offer.readings = ReadingsOf(part, facts, rows);
       offer.range = RangeOf(rows, facts);
       for (const pb::CopyReading& reading : offer.readings)
-        offer.cost += static_cast<double>(RowsOf(reading)) + kCostOfRowGroup * reading.pieces_size();
+        offer.cost += share_of_later * static_cast<double>(RowsOf(reading)) + kCostOfRowGroup * reading.pieces_size();
       offers_.push_back(std::move(offer));
     }
   }
@@ -224,7 +227,23 @@ class Chooser {
   // Of a table file's rows, those that a scan cannot skip.
   double ShareLeftByOwnOrder() const {
     if (table_.options.cluster_by().empty()) return 1;
-    const catalog::ColumnId column = table_.options.cluster_by(0);
+    // Without periods, each file has a range of keys to itself, and pruning has already taken that gain.
+    const double pruned =
+        table_.options.has_period() ? 1 : static_cast<double>(data_.table->file_count()) / data_.scan.files_size();
+    return SharePassing(table_.options.cluster_by(0), pruned);
+  }
+
+  // Only the leading key has marks. Workers skip by the zones of later ones, if those are columns of the table.
+  double ShareLeftByLaterKeys(const catalog::DerivedSet& set) const {
+    double least = 1;
+    for (const pb::Attribute& key : set.definition->Decoded(SpecOfCopy).order() | std::views::drop(1)) {
+      if (key.look_ups().empty()) least = std::min(least, SharePassing(key.column_id()));
+    }
+    return least;
+  }
+
+  // Of the column's values, if pruning has left one in `pruned` of them.
+  double SharePassing(catalog::ColumnId column, double pruned = 1) const {
     if (!Restricts(*data_.conditions, column)) return 1;
     const catalog::pb::ColumnStats all = Unwatched(data_.table)->Summarize(column);
     const auto keys = KeysOf(column);
@@ -239,9 +258,6 @@ class Chooser {
       passing +=
           std::max(0.0, std::min(static_cast<double>(high) + 1, end) - std::max(static_cast<double>(low), first));
     }
-    // Without periods, each file has a range of keys to itself, and pruning has already taken that gain.
-    const double pruned =
-        table_.options.has_period() ? 1 : static_cast<double>(data_.table->file_count()) / data_.scan.files_size();
     return std::min(1.0, pruned * passing / std::max(end - first, 1.0));
   }
 

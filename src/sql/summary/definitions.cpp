@@ -182,6 +182,13 @@ bool Refines(const SummaryKeys& keys, const SummaryKey& coarse) {
                              [&](const auto& look_up) { return HasLookUp(fine->look_ups(), look_up); });
 }
 
+SummaryKeys PinnedOrGrouped(const pb::SummaryNeeds& needs) {
+  SummaryKeys keys = needs.pinned();
+  keys.MergeFrom(needs.grouped());
+  Normalize(keys);
+  return keys;
+}
+
 bool HasMeasure(const pb::Summary& summary, const Measure& measure) {
   return std::ranges::contains(summary.measures(), NameOf(measure), NameOf);
 }

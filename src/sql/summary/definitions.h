@@ -24,6 +24,8 @@ void Normalize(pb::Summary& summary);
 const SummaryKey* FindKey(const SummaryKeys& keys, catalog::ColumnId column);
 // Whether they tell apart all values that `coarse` does.
 bool Refines(const SummaryKeys& keys, const SummaryKey& coarse);
+// Returns that in which all rows of a group agree, once the needs' `grouped` look-ups are known to find no NULL.
+SummaryKeys PinnedOrGrouped(const pb::SummaryNeeds& needs);
 bool HasMeasure(const pb::Summary& summary, const Measure& measure);
 bool CanCountBySets(const catalog::pb::Column& column);
 // Returns the measure that holds the values which a DISTINCT_COUNT counts. Its column must pass CanCountBySets.

@@ -16,6 +16,7 @@
 #include "sql/summary/expression_text.h"
 #include "sql/summary/sign_grain.h"
 #include "sql/summary/time_grain.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -101,10 +102,25 @@ void KeyNeeds::NoteRead(const Expression& expression) {
   NoteResolved(*star_.Resolved(expression));
 }
 
-// A NULL that is looked up may come from several classes: one for each table that can lack the row.
 void KeyNeeds::NoteGroupOfEverySet(const Expression& group) {
-  auto key = KeyNamedBy(*star_.Inlined(group));
-  if (key && key->look_ups().empty()) pinned_.Add(*std::move(key));
+  if (auto key = KeyNamedBy(*star_.Inlined(group)); key && key->look_ups().empty()) {
+    pinned_.Add(*std::move(key));
+    return;
+  }
+  const ExpressionPtr resolved = star_.Resolved(group);
+  const auto column = BindingOf(WithoutWidening(*resolved));
+  const Star::Side* side = column ? star_.SideOf(*column) : nullptr;
+  auto key = side != nullptr && JoinsOnlyByKeys() ? KeyNamedBy(*resolved) : std::nullopt;
+  // The proof would fail for a column with NULLs, so no summary should be chosen in the hope of it.
+  if (key &&
+      Unwatched(AsTableScan(*side->table)->table)->Summarize(ListedColumn(*side->table, *column)->id()).null_count() ==
+          0)
+    grouped_.Add(*std::move(key));
+}
+
+bool KeyNeeds::JoinsOnlyByKeys() const {
+  return std::ranges::all_of(star_.conditions(), &Star::Condition::always_holds) &&
+         std::ranges::adjacent_find(star_.sides(), {}, &Star::Side::branch) == star_.sides().end();
 }
 
 void KeyNeeds::NoteResolved(const Expression& resolved) {
@@ -234,6 +250,7 @@ std::optional<pb::SummaryNeeds> KeyNeeds::With(const std::vector<Measure>& measu
 
   // A join that repeated a cell would add its distinct count again.
   const bool adds_counts = std::ranges::contains(summary.measures(), Measure::DISTINCT_COUNT, &Measure::kind);
+  if (adds_counts) Normalize(*needs.mutable_grouped() = grouped_);
   if (adds_counts && !AddUniqueJoins(needs)) return std::nullopt;
   for (const Star::Side& side : star_.sides()) {
     if (!side.from) continue;

@@ -28,6 +28,8 @@ class KeyNeeds {
   SummaryKey KeyThrough(const Star::Side& side, SummaryLookUp found) const;
   void NoteResolved(const duckdb::Expression& resolved);
   void NoteMatch(const Star::Side& side);
+  // Whether a side's columns are NULL only where they are stored so, or where a table on the way to them lacks the row.
+  bool JoinsOnlyByKeys() const;
   bool NeedsSets(catalog::ColumnId counted) const;
   // False if a side that is not looked up may repeat facts, whatever its table holds.
   bool AddUniqueJoins(pb::SummaryNeeds& needs) const;
@@ -36,6 +38,7 @@ class KeyNeeds {
   const Star& star_;
   SummaryKeys read_;
   SummaryKeys pinned_;
+  SummaryKeys grouped_;
   std::set<size_t> noted_branches_;
   bool is_possible_ = true;
 };

@@ -208,8 +208,8 @@ std::vector<WantedSummary> SummariesFor(duckdb::Binder& binder, OperatorPtr& pla
     const auto& needs = aggregate.needs();
     if (!needs || !std::ranges::all_of(needs->summary().keys(), is_seen)) return;
     WantedSummary& added = wanted.emplace_back(table, DefineSummary(needs->summary(), table->definition()));
-    for (const SummaryKey& key : needs->summary().keys()) {
-      if (!Refines(needs->pinned(), key)) added.open_keys.insert(key.column_id());
+    for (const SummaryKeys pinned = PinnedOrGrouped(*needs); const SummaryKey& key : needs->summary().keys()) {
+      if (!Refines(pinned, key)) added.open_keys.insert(key.column_id());
     }
   });
   return wanted;

@@ -63,8 +63,18 @@ std::optional<std::string> Probes::NameOfVersion(const catalog::Table& table) {
 
 bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool with_columns) {
   const std::string key = with_columns ? "(member, class)" : "member";
+  return Holds("is_unique " + key, look_up, find, [&](const TableText& text) {
+    return fmt::format("SELECT count(*) = count(DISTINCT {}) FROM ({})", key, ClassesQuery(look_up, text));
+  });
+}
+
+bool Probes::FindsNoNull(const SummaryLookUp& look_up, const FindTable& find) {
+  return Holds("finds_no_null", look_up, find, [&](const TableText& text) { return NoNullQuery(look_up, text); });
+}
+
+bool Probes::Holds(std::string subject, const SummaryLookUp& look_up, const FindTable& find,
+                   const std::function<std::string(const TableText&)>& query) {
   // Keeping the finding by the tables' versions spares listing their files.
-  std::string subject = "is_unique " + key;
   const auto add_versions = [&](this const auto& self, const SummaryLookUp& one) -> bool {
     const auto table = find(one);
     const std::optional<std::string> version = table ? NameOfVersion(*table) : std::nullopt;
@@ -76,14 +86,12 @@ bool Probes::IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool 
   if (const auto known = has_versions ? Find<bool>(subject) : nullptr) return *known;
   const LookedUpTables tables(look_up, find);
   if (!tables.are_whole()) return false;
-  const auto answer = Ask(tables.ProbeOf([&](const TableText& text) {
-    return fmt::format("SELECT count(*) = count(DISTINCT {}) FROM ({})", key, ClassesQuery(look_up, text));
-  }));
+  const auto answer = Ask(tables.ProbeOf(query));
   if (!answer) return false;
-  const bool is_unique = answer->at(0).GetValue<bool>();
+  const bool holds = answer->at(0).GetValue<bool>();
   const memory::WorkingFor shared(memory::kNobody);
-  if (has_versions) Keep(subject, std::make_shared<const bool>(is_unique), 1);
-  return is_unique;
+  if (has_versions) Keep(subject, std::make_shared<const bool>(holds), 1);
+  return holds;
 }
 
 std::shared_ptr<const Probes::BoundsByDataFile> Probes::BoundsOf(const catalog::Table& table,

@@ -53,6 +53,8 @@ class Probes {
   // Whether the look-up finds at most one row for each value. False if `find` gives null, or a table lacks a column.
   // `with_columns`, rows may share a key if they differ in the columns that it reads.
   bool IsUnique(const SummaryLookUp& look_up, const FindTable& find, bool with_columns = false);
+  // Whether each row of its first table leads to a value in each of its columns.
+  bool FindsNoNull(const SummaryLookUp& look_up, const FindTable& find);
   using BoundsByDataFile = absl::flat_hash_map<catalog::FileId, catalog::Bounds>;
   std::shared_ptr<const BoundsByDataFile> BoundsOf(const catalog::Table& table, catalog::ColumnId column);
 
@@ -79,6 +81,9 @@ class Probes {
   }
 
  private:
+  // Gives the truth that the query finds in the look-up's tables. `subject` names that query.
+  bool Holds(std::string subject, const SummaryLookUp& look_up, const FindTable& find,
+             const std::function<std::string(const TableText&)>& query);
   // Empty if it has changes that are not committed.
   static std::optional<std::string> NameOfVersion(const catalog::Table& table);
 

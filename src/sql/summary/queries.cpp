@@ -168,6 +168,14 @@ std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnI
                      stretch);
 }
 
+std::string NoNullQuery(const SummaryLookUp& look_up, const TableText& table_text) {
+  Joins joins{table_text};
+  Texts found;
+  joins.Add(look_up, "", found);
+  return fmt::format("SELECT count(*) = 0 FROM {} WHERE d0.{} IS NOT NULL AND ({} IS NULL)", joins.from,
+                     QuotedName(look_up.key()), fmt::join(found, " IS NULL OR "));
+}
+
 std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text) {
   Joins joins{table_text};
   Texts found;

@@ -38,6 +38,8 @@ std::string SpreadText(const SummaryKey& key);
 std::string SpreadsQuery(const catalog::TableDefinition& table, catalog::ColumnId counted,
                          const std::vector<std::string>& texts, catalog::ColumnId enclosing,
                          const std::string& condition, const std::string& from = "");
+// Gives whether the look-up finds a value in each of its columns, for each row of its first table that has a key.
+std::string NoNullQuery(const SummaryLookUp& look_up, const TableText& table_text);
 // Gives each `member` for which the look-up finds a row, with a text for its `class`.
 std::string ClassesQuery(const SummaryLookUp& look_up, const TableText& table_text);
 

@@ -1,6 +1,7 @@
 #include "sql/summary/use_summaries.h"
 
 #include <algorithm>
+#include <cmath>
 #include <expected>
 
 #include "base/metrics.h"
@@ -107,38 +108,46 @@ class Chooser {
     for (const DerivedSet* set : derived_.SetsFor(table_->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
       if (!Covers(SummaryOf(*set), needs_.summary()) || !CanRead(SummaryOf(*set))) continue;
       derived_.host().NoteWanted(set->id);
-      const DerivedPart* state = catalog::ServingState(*set, *table_, std::bind_front(&Chooser::FindLookedUp, this));
+      const DerivedPart* state = catalog::ServingState(
+          *set, *table_, [&](const auto& named) { return FindLookedUp(named.schema(), named.name()); });
       if (state == nullptr) {
         derived_.NoteUnused(table_->definition(), *set, WhyNoStateServes(*set));
         continue;
       }
       Offer& offer = offers.emplace_back(set, state, CellFilesOf(*state, data_.conditions.value()));
       for (const DataFile* file : offer.cell_files) offer.cells += file->row_count();
-      offer.members = EstimateMembers(SummaryOf(*set), *state);
+      offer.members = EstimateMembers(SummaryOf(*set), *state, offer.cells);
     }
     std::ranges::stable_sort(offers, {}, &Offer::cost);
     return offers;
   }
 
   // Only the sets of cells that pass are united, and those are taken to have the scan's share of the table.
-  uint64_t EstimateMembers(const pb::Summary& held, const DerivedPart& state) const {
-    auto read = held.measures() | std::views::filter([&](const Measure& measure) {
-                  return measure.kind() == Measure::DISTINCT_SET && Reads(measure);
-                });
-    if (read.empty()) return 0;
+  uint64_t EstimateMembers(const pb::Summary& held, const DerivedPart& state, uint64_t cells) const {
+    double words_of_cell = 0;
+    for (const Measure& measure : held.measures()) {
+      if (measure.kind() == Measure::DISTINCT_SET && Reads(measure)) words_of_cell += 1 + (SpanOf(measure) / 64);
+    }
+    if (words_of_cell == 0) return 0;
     // A byte may hold hundreds of members, each of which then takes a place in a hash set.
-    if (!std::ranges::all_of(read, std::bind_front(&Chooser::FitsBitmap, this))) return rows_;
+    if (words_of_cell == HUGE_VAL) return rows_;
     double bytes = 0;
     for (const catalog::pb::NewFile& file : state.stored.files()) bytes += static_cast<double>(file.file().bytes());
-    return static_cast<uint64_t>(bytes * static_cast<double>(rows_) / static_cast<double>(table_->row_count() + 1));
+    // The sets of a small domain, such as stores, are united a word at a time.
+    return static_cast<uint64_t>(
+        std::min(bytes * static_cast<double>(rows_) / static_cast<double>(table_->row_count() + 1),
+                 words_of_cell * static_cast<double>(cells)));
   }
 
-  bool FitsBitmap(const Measure& set) const {
+  // Returns the distance between the extremes of its column, which is infinite unless a bitmap can hold that.
+  double SpanOf(const Measure& set) const {
     const catalog::pb::ColumnStats stats = table_->Summarize(set.column_ids(0));
-    if (!stats.has_min() || !stats.has_max()) return false;
+    if (!stats.has_min() || !stats.has_max()) return HUGE_VAL;
     const auto least = embedded::FromOrderKey(stats.min(), duckdb::LogicalType::BIGINT);
     const auto greatest = embedded::FromOrderKey(stats.max(), duckdb::LogicalType::BIGINT);
-    return least && greatest && __int128{greatest->GetValue<int64_t>()} - least->GetValue<int64_t>() < UINT32_MAX;
+    if (!least || !greatest) return HUGE_VAL;
+    const __int128 span = __int128{greatest->GetValue<int64_t>()} - least->GetValue<int64_t>();
+    return span < UINT32_MAX ? static_cast<double>(span) : HUGE_VAL;
   }
 
   bool Reads(const Measure& measure) const {
@@ -237,7 +246,8 @@ class Chooser {
       // Otherwise its values are read from the cells' keys or sets.
       if (!std::ranges::contains(CountedColumns(SummaryOf(*offer.set)), counted)) continue;
       for (const SummaryKey& key : keys) {
-        if (!Refines(needs_.pinned(), key) && !include(SpreadOf(FactsOf(*offer.state), counted, key.column_id())))
+        const IntegerSet spread = SpreadOf(FactsOf(*offer.state), counted, key.column_id());
+        if (!spread.ranges.empty() && !IsPinned(key) && !include(spread))
           return std::unexpected("its distinct counts do not add up across a key that the query leaves open");
       }
       if (!ReadsTail(offer)) continue;
@@ -246,6 +256,15 @@ class Chooser {
       if (!continued || !include(*continued)) return std::unexpected("later loads may have values that it counts");
     }
     return ranges;
+  }
+
+  // Whether all rows of any one group lie in one of the key's classes.
+  bool IsPinned(const SummaryKey& key) {
+    if (Refines(needs_.pinned(), key)) return true;
+    const SummaryKey* grouped = FindKey(needs_.grouped(), key.column_id());
+    const auto find = [&](const SummaryLookUp& look_up) { return FindLookedUp(look_up.schema(), look_up.table()); };
+    return grouped != nullptr && Refines(PinnedOrGrouped(needs_), key) &&
+           std::ranges::all_of(grouped->look_ups(), [&](const auto& one) { return probes_.FindsNoNull(one, find); });
   }
 
   bool ReadsTail(const Offer& offer) {
@@ -274,17 +293,17 @@ class Chooser {
   }
 
   // Returns the table as the query has it, or null if the query has it in two versions.
-  std::shared_ptr<const catalog::Table> FindLookedUp(const catalog::pb::StateName::LookedUp& name) const {
+  std::shared_ptr<const catalog::Table> FindLookedUp(const std::string& schema, const std::string& name) const {
     std::shared_ptr<const catalog::Table> found;
     for (const pb::SummaryNeeds::Join& join : needs_.joins()) {
-      if (join.schema() != name.schema() || join.table() != name.name()) continue;
+      if (join.schema() != schema || join.table() != name) continue;
       auto table = TableOf(join);
       if (!table || (found && found->last_change() != table->last_change())) return nullptr;
       found = std::move(table);
     }
     if (found) return found;
     try {
-      return Unwatched(state_.context.snapshot->FindTable({name.schema(), name.name()}, state_.default_version()));
+      return Unwatched(state_.context.snapshot->FindTable({schema, name}, state_.default_version()));
     } catch (const Error&) {
       return nullptr;  // The query does not read it, so neither grants nor retention may fail the query.
     }

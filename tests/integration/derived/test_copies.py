@@ -119,6 +119,17 @@ def test_an_order_through_a_snowflake(shop):
     assert shop.check(query)
 
 
+def test_later_keys_of_an_order_serve_their_filters(shop):
+    joined = "facts LEFT JOIN items USING (item) LEFT JOIN makers USING (maker)"
+    query = f"SELECT day, sum(amount), sum(id) FROM {joined} WHERE {{}} GROUP BY 1 ORDER BY 1".format
+    copy = f"CREATE SORTED COPY by_all AS SELECT id, day, amount FROM {joined} ORDER BY land, items.maker, shop"
+    shop.declare(copy, query("land = 'Land 3'"))
+    for condition in ("maker = 7", "shop = 3", "shop IN (0, 12) AND day > '2025-01-09'", "shop = 3 AND maker = 7"):
+        assert shop.check(query(condition)), shop.plan(query(condition))
+    assert not shop.check(query("shop > 2"))
+    assert not shop.check(query("shop = 3 OR id = 4"))
+
+
 LONG = "x" * 62
 
 

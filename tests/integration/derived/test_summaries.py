@@ -110,6 +110,27 @@ def test_it_serves_what_it_can_and_nothing_else(db):
     assert [query for query in NOT_SERVED if checked(db, query)] == []
 
 
+def test_counts_add_up_by_a_looked_up_group_while_only_one_class_is_null(db):
+    query = f"SELECT aisle, week, count(DISTINCT basket) FROM {STAR} GROUP BY 1, 2"
+    db.execute("UPDATE kinds SET aisle = 'aisle 2' WHERE aisle IS NULL")
+    db.execute("OPTIMIZE sales")
+    assert not checked(db, query), "items of an unlisted kind, and unlisted items, both have no aisle"
+    db.execute("INSERT INTO kinds VALUES (5, 'aisle 0')")
+    db.execute("OPTIMIZE sales")
+    assert checked(db, query) == {"by_aisle"}
+    assert checked(db, query.replace("LEFT JOIN", "JOIN")) == {"by_aisle"}
+    assert not checked(db, query.replace("k.id = kind", "k.id = kind AND aisle <> 'aisle 1'"))
+    assert not checked(db, query.replace("k.id = kind", "k.id = kind AND outlet < 5"))
+    assert not checked(db, query.replace("1, 2", "ROLLUP (1), 2"))
+    assert not checked(db, query.replace("SELECT aisle", "SELECT nullif(aisle, 'aisle 1')"))
+    branch = (
+        "sales LEFT JOIN (items i JOIN kinds k ON k.id = kind CROSS JOIN outlets o) ON i.id = item AND o.id = outlet"
+    )
+    assert not checked(db, f"SELECT aisle, count(DISTINCT basket) FROM {branch} GROUP BY 1")
+    db.execute("UPDATE kinds SET aisle = NULL WHERE id = 1")
+    assert not checked(db, query)
+
+
 def test_a_correction_costs_only_its_cells(cluster, db):
     query = f"SELECT day, outlet, {SUMS}, count(DISTINCT basket) FROM sales GROUP BY 1, 2"
     before = version(db)

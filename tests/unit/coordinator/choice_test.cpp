@@ -25,7 +25,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
     return traits;
   }
   Traits Keys() override { return ~Traits(); }
-  bool CountsDistinct(const Definition&) override { return false; }
+  double CostOfCounting(const Definition&) override { return 0; }
   std::vector<Wish> WaysFor(const Sample& sample) override {
     const Traits traits = TraitsOf(*sample.summary);
     return {{traits, Traits().set('s', traits['d'] && !traits['s'])}};
@@ -53,7 +53,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
   }
 
   sql::ScanNeed::Filter& Filter(size_t times, catalog::ColumnId column, std::set<catalog::ColumnId> columns,
-                                double share = 0.01) {
+                                double share = 0.001) {
     sql::ScanNeed scan{std::move(columns), {{.values = 1, .share = share}}, 100'000'000};
     scan.filters[0].attribute.set_column_id(column);
     samples.insert(samples.end(), times, {scan});
@@ -72,10 +72,13 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
       const Density of_copy{1, 1.5 + 5 * each.columns_size()};
       situation.built.try_emplace(catalog::IdOf(each), each.kind() == Definition::SUMMARY ? of_summary : of_copy);
       sql::pb::CopySpec spec;
+      const auto name_of = [](const sql::pb::Attribute& key) {
+        return fmt::to_string(key.column_id()) + std::string(key.look_ups_size(), '>');
+      };
       names.insert(each.kind() == Definition::SUMMARY || !spec.ParseFromString(each.spec())
                        ? each.spec()
-                       : fmt::format("{} by {}{}{}", each.columns() | std::views::transform(&catalog::pb::Column::id),
-                                     spec.order(0).column_id(), std::string(spec.order(0).look_ups_size(), '>'),
+                       : fmt::format("{} by {}{}", each.columns() | std::views::transform(&catalog::pb::Column::id),
+                                     fmt::join(spec.order() | std::views::transform(name_of), ", "),
                                      std::string(spec.halvings(), '/')));
     }
     return names;
@@ -101,11 +104,27 @@ TEST_F(ChoiceTest, OneCopyServesAnAttributeAndWhatThatLooksUp) {
   for (int sample = 0; sample < 100; ++sample) {
     auto& filter = Filter(1, 2, {2, 3});
     filter.attribute.add_look_ups()->set_table("items");
-    filter.keys = {50'000, 100};
+    filter.keys = {50'000, 1000};
     if (sample % 2 == 0) filter.attribute.add_look_ups()->set_table("makers");
     filter.keys.resize(filter.attribute.look_ups_size());
   }
   EXPECT_EQ(Choose(), Names{"[2, 3] by 2>"});
+}
+
+TEST_F(ChoiceTest, OneCopyServesTwoKeysIfTheFirstHasFewValues) {
+  Filter(100, 1, {1, 2, 3, 4, 5, 6}, 0.0001);
+  Filter(100, 2, {1, 2, 3, 4, 5, 6}, 0.05);
+  EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 2, 1"});
+}
+
+TEST_F(ChoiceTest, NoLookUpFollowsAnotherColumnInACopysOrder) {
+  for (int sample = 0; sample < 400; ++sample) {
+    auto& filter = Filter(1, 1, {1, 2, 3, 4, 5, 6}, 0.0001);
+    filter.attribute.add_look_ups()->set_table("items");
+    filter.keys = {1'000'000};
+  }
+  Filter(100, 2, {1, 2, 3, 4, 5, 6}, 0.05);
+  EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 1>"});
 }
 
 TEST_F(ChoiceTest, TheBudgetGoesToAnotherCopyOnlyIfThatIsFarBetter) {
@@ -227,6 +246,25 @@ TEST(RowSampleTest, ItTellsTheCellsOfKeysThatDependOnEachOther) {
   EXPECT_TRUE(sample.Determines(item, seller));
   EXPECT_FALSE(sample.Determines(seller, item));
   EXPECT_FALSE(sample.Determines(item, flag));
+}
+
+// The sample is a thousandth of a lot with a million skewed items, each of which is sold on each of four days.
+TEST(RowSampleTest, ATinyShareNeedsToBeToldHowManyItemsThereAre) {
+  constexpr double kItems = 1e6;
+  std::mt19937_64 random(1);
+  std::vector<int64_t> days;
+  std::vector<int64_t> items;
+  for (int row = 0; row < 100'000; ++row) {
+    days.push_back(static_cast<int64_t>(random() % 4));
+    items.push_back(static_cast<int64_t>(kItems * std::pow(std::uniform_real_distribution()(random), 3)));
+  }
+  RowSample sample(days.size(), 0.001);
+  const RowSample::Key day = sample.Add(days);
+  const RowSample::Key item = sample.Add(items);
+  EXPECT_GT(sample.Cells({day, item}), 2 * 4 * kItems);
+  sample.Limit(item, kItems);
+  EXPECT_NEAR(sample.Cells({day, item}) / (4 * kItems), 1, 0.01);
+  EXPECT_LE(sample.GuessCells({day, item}), 4 * kItems);
 }
 
 }  // namespace

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "coordinator/upkeep/sample.h"
+
+namespace varve::coordinator {
+
+// Tells how much of some sorted rows each sample must read, and proposes the orders of sorted copies.
+//
+// An order may have several keys, so that one copy serves several kinds of user. Sorted by 12 departments and then by
+// supplier, a department's rows are one piece of each part, and a supplier's are at most 12.
+class CopyOrders {
+ public:
+  using Order = std::vector<sql::pb::Attribute>;
+
+  explicit CopyOrders(std::span<const Sample> samples) : samples_(samples) {}
+
+  // For each sample, the share that it reads of the rows that it spans.
+  std::vector<double> SharesRead(const Order& order) const;
+  // Each attribute that is filtered or lies on the way to one, and the longer orders that spare clearly more than their
+  // parts. `gain_of` tells what the samples gain if they read these shares.
+  std::vector<Order> Propose(const std::function<bool(const sql::pb::Attribute&)>& can_sort_by,
+                             const std::function<double(std::span<const double>)>& gain_of) const;
+
+ private:
+  // What one sample's filters leave of one key.
+  struct Passing {
+    double share = 1;
+    double values = 0;
+  };
+  const std::vector<Passing>& PassingOf(const sql::pb::Attribute& key) const;
+
+  const std::span<const Sample> samples_;
+  mutable std::map<std::string, std::vector<Passing>> passing_;  // By the key's bytes.
+};
+
+}  // namespace varve::coordinator
