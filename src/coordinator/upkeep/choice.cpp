@@ -6,8 +6,8 @@
 #include <ranges>
 #include <valarray>
 
-#include "coordinator/upkeep/copy_columns.h"
-#include "coordinator/upkeep/copy_orders.h"
+#include "coordinator/choice/copy_columns.h"
+#include "coordinator/choice/copy_orders.h"
 #include "sql/derived/copy_order.h"
 
 namespace varve::coordinator {

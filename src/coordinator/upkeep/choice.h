@@ -5,10 +5,10 @@
 #include <set>
 #include <span>
 
+#include "coordinator/choice/sample.h"
+#include "coordinator/choice/summary_search.h"
 #include "coordinator/upkeep/build_plan.h"
 #include "coordinator/upkeep/claims.h"
-#include "coordinator/upkeep/sample.h"
-#include "coordinator/upkeep/summary_search.h"
 
 namespace varve::coordinator {
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/time.h"
-#include "coordinator/upkeep/sample.h"
+#include "coordinator/choice/sample.h"
 #include "coordinator/upkeep/sample.pb.h"
 #include "meta/client.h"
 #include "store/object_store.h"

@@ -4,8 +4,8 @@
 #include <optional>
 #include <set>
 
+#include "coordinator/choice/row_sample.h"
 #include "coordinator/upkeep/builder.h"
-#include "coordinator/upkeep/row_sample.h"
 #include "sql/summary/definitions.h"
 
 namespace varve::coordinator {

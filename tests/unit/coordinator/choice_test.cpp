@@ -7,7 +7,7 @@
 #include <random>
 #include <ranges>
 
-#include "coordinator/upkeep/row_sample.h"
+#include "coordinator/choice/row_sample.h"
 
 namespace varve::coordinator {
 namespace {

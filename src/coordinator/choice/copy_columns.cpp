@@ -1,4 +1,4 @@
-#include "coordinator/upkeep/copy_columns.h"
+#include "coordinator/choice/copy_columns.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "coordinator/upkeep/summary_search.h"
+#include "coordinator/choice/summary_search.h"
 
 #include <algorithm>
 #include <array>

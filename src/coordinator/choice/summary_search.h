@@ -6,7 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "coordinator/upkeep/sample.h"
+#include "coordinator/choice/sample.h"
 
 namespace varve::coordinator {
 

@@ -1,4 +1,4 @@
-#include "coordinator/upkeep/row_sample.h"
+#include "coordinator/choice/row_sample.h"
 
 #include <absl/container/flat_hash_map.h>
 

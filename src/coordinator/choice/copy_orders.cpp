@@ -1,4 +1,4 @@
-#include "coordinator/upkeep/copy_orders.h"
+#include "coordinator/choice/copy_orders.h"
 
 #include <algorithm>
 #include <cmath>

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "coordinator/upkeep/sample.h"
+#include "coordinator/choice/sample.h"
 
 namespace varve::coordinator {
 
