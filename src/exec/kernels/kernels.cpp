@@ -275,7 +275,9 @@ class Fragment : public OpenFragment {
         continue;
       const sql::kernels::Slot slot = sql::kernels::Slot::Of(*relation.probe_keys[0]);
       const duckdb::LogicalType& type = relation.probe_keys[0]->return_type;
-      if (slot.relation != 0 || !(type.IsIntegral() || type == duckdb::LogicalType::DATE)) continue;
+      using enum duckdb::LogicalTypeId;
+      const bool is_time = std::ranges::contains(std::array{DATE, TIMESTAMP, TIMESTAMP_TZ}, type.id());
+      if (slot.relation != 0 || !(type.IsIntegral() || is_time)) continue;
       const simd::Bounds limits = LimitsOf(type);
       for (const auto& [comparison, bound] :
            {std::pair(duckdb::ExpressionType::COMPARE_GREATERTHANOREQUALTO, side.keys()->low),

@@ -7,6 +7,7 @@
 #include "exec/kernels/filters/selector.h"
 #include "exec/kernels/joins/computed_side.h"
 #include "exec/kernels/joins/key_bits_side.h"
+#include "exec/kernels/joins/prints_side.h"
 #include "sql/logical/clock.h"
 
 namespace varve::exec::kernels {
@@ -27,8 +28,14 @@ class Joining {
   // Null if the kernels cannot hold it.
   std::shared_ptr<const JoinSide> NewSide(uint32_t number) {
     Relation& relation = pipeline_.relations[number];
+    if (auto prints = StreamPrints(relation)) return prints;
     const auto rows = relation.scan == nullptr ? ComputeSide(connection_, relation, setup_.reads->cancel) : nullptr;
     if (auto bits = rows ? SideOfKeyBits(pipeline_, relation, *rows) : nullptr) return bits;
+    if (rows && PrintsSideMaker::Suits(relation, rows->Count())) {
+      PrintsSideMaker maker(relation, rows->Count());
+      for (duckdb::DataChunk& chunk : rows->Chunks()) maker.Add(chunk);
+      return std::move(maker).Finish();
+    }
     IndexedTable table =
         rows ? dimensions_.Index(relation, *rows) : dimensions_.Load(*connection_.context, relation, setup_.reads);
     const auto filter = [&] { return Filter(number, table); };
@@ -44,6 +51,16 @@ class Joining {
   }
 
  private:
+  // Integers are collected first, since a bit for each is better if they lie close together.
+  std::shared_ptr<const JoinSide> StreamPrints(Relation& relation) const {
+    const uint64_t keys = relation.subplan != nullptr ? (*relation.subplan)->estimated_cardinality : 0;
+    if (!PrintsSideMaker::Suits(relation, keys) || !KeyPrints::Suits(relation.probe_keys[0]->return_type))
+      return nullptr;
+    PrintsSideMaker maker(relation, keys);
+    StreamSide(connection_, relation, setup_.reads->cancel, [&](duckdb::DataChunk& chunk) { maker.Add(chunk); });
+    return std::move(maker).Finish();
+  }
+
   Scan ScanOf(uint32_t number, const IndexedTable& table) const {
     return {.context = *connection_.context,
             .pipeline = pipeline_,

@@ -224,6 +224,15 @@ LogicalKeyFilter::LogicalKeyFilter(OperatorPtr scan, ExpressionPtr column, Expre
   ResolveOperatorTypes();
 }
 
+LogicalKeyFilter::LogicalKeyFilter(duckdb::LogicalComparisonJoin& arrived)
+    : LogicalComparisonJoin(duckdb::JoinType::SEMI) {
+  conditions = std::move(arrived.conditions);
+  children = std::move(arrived.children);
+  left_projection_map = std::move(arrived.left_projection_map);
+  types = std::move(arrived.types);
+  SetEstimatedCardinality(arrived.estimated_cardinality);
+}
+
 void ImplementKeyFilter(OperatorPtr& join) { join = duckdb::make_uniq<RunnableKeyFilter>(std::move(join)); }
 
 }  // namespace varve::sql

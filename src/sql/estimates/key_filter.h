@@ -12,6 +12,8 @@ class LogicalKeyFilter : public duckdb::LogicalComparisonJoin {
  public:
   // `comparison` is = or IS NOT DISTINCT FROM.
   LogicalKeyFilter(OperatorPtr scan, ExpressionPtr column, duckdb::ExpressionType comparison, OperatorPtr keys);
+  // On a worker, it takes the place of the plain semi join as which it arrived.
+  explicit LogicalKeyFilter(duckdb::LogicalComparisonJoin& arrived);
 
   std::string GetName() const override { return "KEY_FILTER"; }
 };

@@ -227,7 +227,11 @@ OperatorPtr DecodePlan(ClientContext& context, const pb::FragmentPlan& plan, con
     ExportAggregate(partial.expressions[i]->Cast<duckdb::BoundAggregateExpression>(), plan.exports(i));
   }
   MarkFallibleCalls(*root);
-  if (join_filters == JoinFilters::kNone) return root;
+  if (join_filters == JoinFilters::kNone) {
+    for (OperatorPtr* join : notes.key_filters)
+      *join = duckdb::make_uniq<LogicalKeyFilter>((*join)->Cast<duckdb::LogicalComparisonJoin>());
+    return root;
+  }
   PushJoinFiltersDown(*duckdb::Binder::CreateBinder(context), *root);
   for (OperatorPtr* join : notes.key_filters) ImplementKeyFilter(*join);
   return root;

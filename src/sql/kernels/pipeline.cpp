@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "sql/estimates/estimates.h"
+#include "sql/estimates/key_filter.h"
 #include "sql/hidden_columns.h"
 #include "sql/logical/join_sides.h"
 #include "sql/logical/plain_types.h"
@@ -301,14 +302,17 @@ class Analysis {
 
     Rows rows = Walk(*op.children[0]);
     std::optional<Rows> table = TryTableSide(*op.children[1], type, keys);
-    const bool tests_integer = keys.size() == 1 && OnlyTestsInteger(type, keys[0]->right->return_type);
-    if (!table && op.children[1]->estimated_cardinality > (tests_integer ? kMaxTestedRows : kMaxComputedRows)) {
+    const bool is_key_filter = !table && keys.size() == 1 && SievesDrivingTable(op, *keys[0], rows);
+    const bool needs_no_index =
+        is_key_filter || (keys.size() == 1 && OnlyTestsInteger(type, keys[0]->right->return_type));
+    if (!table && op.children[1]->estimated_cardinality > (needs_no_index ? kMaxTestedRows : kMaxComputedRows)) {
       throw Unsupported{"a join's side is large"};
     }
     Rows side = table ? std::move(*table) : ComputedSide(op.children[1], keys);
     Relation& relation = relations()[side.relation];
     relation.join = type;
     relation.must_be_unique = must_be_unique;
+    relation.is_key_filter = is_key_filter;
     for (const duckdb::JoinCondition* key : keys) {
       relation.matches_nulls |= key->comparison == ExpressionType::COMPARE_NOT_DISTINCT_FROM;
       StripWidening(relation.probe_keys.emplace_back(Inline(*key->left, rows)));
@@ -341,6 +345,14 @@ class Analysis {
     }
     rows.columns.merge(side.columns);
     return rows;
+  }
+
+  bool SievesDrivingTable(LogicalOperator& join, const duckdb::JoinCondition& key, const Rows& rows) {
+    const LogicalType& type = key.left->return_type;
+    const bool has_prints = IsNarrowInteger(type) || type.InternalType() == duckdb::PhysicalType::VARCHAR ||
+                            type.InternalType() == duckdb::PhysicalType::INT128;
+    return dynamic_cast<LogicalKeyFilter*>(&join) != nullptr && key.comparison == ExpressionType::COMPARE_EQUAL &&
+           has_prints && !takes_any_input_ && rows.relation == 0 && IsColumnOf(*Inline(*key.left, rows), 0);
   }
 
   // Moves to the side's relation those `conditions` that put one value of `rows` between ends of the side's own table.

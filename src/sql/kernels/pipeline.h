@@ -83,6 +83,8 @@ struct Relation {
   bool matches_nulls = false;
   // As a scalar subquery's. Otherwise the general path must find out whether that is an error.
   bool must_be_unique = false;
+  // It only sieves one column of the driving table for a later join, so rows without a partner may pass too.
+  bool is_key_filter = false;
   // In the plan's order. Those of a joined relation choose among its rows, and only name later relations.
   std::vector<Step> steps;
 };

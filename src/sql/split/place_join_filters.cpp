@@ -9,6 +9,7 @@
 #include <duckdb/planner/filter/optional_filter.hpp>
 
 #include <algorithm>
+#include <map>
 
 #include "sql/estimates/cardinality.h"
 #include "sql/estimates/estimates.h"
@@ -35,6 +36,8 @@ using duckdb::LogicalOperator;
 constexpr uint64_t kMaxFilterKeys = 8'000'000;
 // A filter that is expected to keep more of the rows is not worth its time.
 constexpr double kMaxKeptShare = 0.6;
+// Each worker reads all the keys, and so many of them take as long as a row that is shuffled in vain.
+constexpr double kKeysPerShuffledRow = 6;
 // The coordinator reads the keys to prune files.
 constexpr uint64_t kMaxPruningKeys = 20'000;
 constexpr std::array kOrderings = {ExpressionType::COMPARE_LESSTHAN, ExpressionType::COMPARE_LESSTHANOREQUALTO,
@@ -185,6 +188,8 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
   FilterByOnlyRow(context_, join, side);
   LogicalOperator& rows = *join.children[side];
   const bool on_workers = dynamic_cast<LogicalShuffled*>(&rows) != nullptr;
+  // The second part of a key faces only the rows that the first has left.
+  std::map<const duckdb::LogicalGet*, double> shares_left;
   ForEachTarget(join, side, [&](const duckdb::Expression& key, ExpressionType comparison, const KeySource& target) {
     if (key.IsVolatile()) return;
     if (steps_.runs() && rows.estimated_cardinality <= kMaxPruningKeys &&
@@ -196,9 +201,13 @@ void Placer::FilterByKeys(LogicalOperator& join, size_t side) {
     const uint64_t scanned = RowsInFiles(*AsTableScan(*target.scan));
     const BoundColumnRefExpression column(key.return_type, target.column);
     const double share = EstimateMatchingShare(context_, *target.scan, column, rows, key);
-    const bool pays =
-        scanned >= options_.filtered_rows && scanned > rows.estimated_cardinality && share <= kMaxKeptShare;
+    double& share_left = shares_left.try_emplace(target.scan, 1).first->second;
+    const double keys_read = static_cast<double>(rows.estimated_cardinality) * CountSenders(*target.scan);
+    const bool pays = scanned >= options_.filtered_rows && scanned > rows.estimated_cardinality &&
+                      share <= kMaxKeptShare &&
+                      static_cast<double>(scanned) * share_left * kKeysPerShuffledRow > keys_read;
     if (!pays && options_.filtered_rows > 0) return;
+    share_left *= share;
     OperatorPtr& filtered = *target.filtered;
     filtered = duckdb::make_uniq<LogicalKeyFilter>(std::move(filtered), column.Copy(), comparison,
                                                    ReadKeys(binder_, rows, key, true));

@@ -223,6 +223,16 @@ void Sieve::KeepByPrints(RowMask& mask, size_t rows) {
   cost_ = kCostOfWideValues;
 }
 
+bool Sieve::KeepByPrintsAlone(RowMask& mask) {
+  if (step_.kind != Step::Kind::kMatch || !scan_.sides[step_.relation]->has_only_prints()) return false;
+  const Column& column = scan_.column(column_.value());
+  mask.KeepValid(column);
+  if (values_ != nullptr && column.encoding == Encoding::kOffsets) mask.Keep(column, *ChooseValues(*values_, column));
+  scan_.sides[step_.relation]->PrintsOf(0).Keep(column, mask);
+  cost_ = kCostOfWideValues;
+  return true;
+}
+
 bool Sieve::KeepWideValue(const Column& column, RowMask& mask) {
   if (!step_.filter || step_.filter->GetExpressionType() != ExpressionType::COMPARE_EQUAL) return false;
   const auto& sides = step_.filter->Cast<duckdb::BoundComparisonExpression>();
@@ -241,7 +251,8 @@ bool Sieve::KeepWideValue(const Column& column, RowMask& mask) {
 }
 
 bool Sieve::Apply(RowMask& mask, size_t& rows) {
-  const bool applies = (column_ && KeepByColumn(mask, rows)) || KeepByPartners(mask, rows) || KeepAlternatives(mask);
+  const bool applies = KeepByPrintsAlone(mask) || (column_ && KeepByColumn(mask, rows)) || KeepByPartners(mask, rows) ||
+                       KeepAlternatives(mask);
   if (!applies) KeepKeyed(mask);
   if (!applies) KeepByPrints(mask, rows);
   const size_t before = std::exchange(rows, mask.Count());

@@ -52,6 +52,8 @@ class Sieve {
   // UUID or text has no partner.
   void KeepKeyed(RowMask& mask) const;
   void KeepByPrints(RowMask& mask, size_t rows);
+  // For a key filter whose side has nothing but prints. The step is then done with.
+  bool KeepByPrintsAlone(RowMask& mask);
   // Speeds up a test that was made from `values_`.
   void AddFlags(const columns::Column& column, size_t rows, simd::CodeTest& test);
   // The entries of a dictionary that have a partner, if their rows in the joined table are known.

@@ -16,17 +16,10 @@ constexpr duckdb::idx_t kUnusedTableIndex = UINT32_MAX;
 
 }  // namespace
 
-std::unique_ptr<duckdb::ColumnDataCollection> ComputeSide(duckdb::Connection& connection,
-                                                          sql::kernels::Relation& relation,
-                                                          const Cancellation& cancel) {
+void StreamSide(duckdb::Connection& connection, sql::kernels::Relation& relation, const Cancellation& cancel,
+                absl::FunctionRef<void(duckdb::DataChunk&)> take) {
   duckdb::ClientContext& context = *connection.context;
-  auto rows = std::make_unique<duckdb::ColumnDataCollection>(duckdb::BufferAllocator::Get(context), relation.types);
   sql::OperatorPtr plan = std::move(*relation.subplan);
-  if (plan->type == duckdb::LogicalOperatorType::LOGICAL_CHUNK_GET && plan->types.size() == relation.types.size()) {
-    // The values of a long IN list.
-    rows->Combine(*plan->Cast<duckdb::LogicalColumnDataGet>().collection);
-    return rows;
-  }
   sql::PutAbove(plan, duckdb::make_uniq<duckdb::LogicalProjection>(kUnusedTableIndex, std::move(relation.computed)));
   const auto statement =
       duckdb::make_shared_ptr<duckdb::PreparedStatementData>(duckdb::StatementType::SELECT_STATEMENT);
@@ -43,9 +36,23 @@ std::unique_ptr<duckdb::ColumnDataCollection> ComputeSide(duckdb::Connection& co
   // Only now, because starting a query forgets earlier interrupts.
   const std::stop_callback interrupt(cancel.token(), [&] { context.Interrupt(); });
   const auto result = pending->Execute();
-  while (const auto chunk = result->HasError() ? nullptr : result->Fetch()) rows->Append(*chunk);
+  while (const auto chunk = result->HasError() ? nullptr : result->Fetch()) take(*chunk);
   cancel.ThrowIfCanceled();
   if (result->HasError()) throw embedded::ToError(result->GetErrorObject());
+}
+
+std::unique_ptr<duckdb::ColumnDataCollection> ComputeSide(duckdb::Connection& connection,
+                                                          sql::kernels::Relation& relation,
+                                                          const Cancellation& cancel) {
+  auto rows =
+      std::make_unique<duckdb::ColumnDataCollection>(duckdb::BufferAllocator::Get(*connection.context), relation.types);
+  duckdb::LogicalOperator& plan = **relation.subplan;
+  if (plan.type == duckdb::LogicalOperatorType::LOGICAL_CHUNK_GET && plan.types.size() == relation.types.size()) {
+    // The values of a long IN list.
+    rows->Combine(*plan.Cast<duckdb::LogicalColumnDataGet>().collection);
+  } else {
+    StreamSide(connection, relation, cancel, [&](duckdb::DataChunk& chunk) { rows->Append(chunk); });
+  }
   return rows;
 }
 

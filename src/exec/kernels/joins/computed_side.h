@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <duckdb.hpp>
 
 #include <memory>
@@ -13,5 +14,9 @@ namespace varve::exec::kernels {
 // ScanEnvironment.
 std::unique_ptr<duckdb::ColumnDataCollection> ComputeSide(duckdb::Connection& connection,
                                                           sql::kernels::Relation& relation, const Cancellation& cancel);
+
+// The same, but it hands each chunk of the rows to `take`, and keeps none.
+void StreamSide(duckdb::Connection& connection, sql::kernels::Relation& relation, const Cancellation& cancel,
+                absl::FunctionRef<void(duckdb::DataChunk&)> take);
 
 }  // namespace varve::exec::kernels

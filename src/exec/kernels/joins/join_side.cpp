@@ -10,6 +10,23 @@ constexpr uint32_t kMaxReindexedRows = 1 << 15;
 constexpr uint64_t kAlwaysBits = 1 << 24;
 constexpr uint64_t kMaxBits = 1 << 28;
 
+IndexedTable TableOfOneRow(const sql::kernels::Relation& relation) {
+  IndexedTable table{.rows = 1, .index = std::make_shared<KeyIndex>(0, 1)};
+  table.columns.resize(relation.types.size());
+  return table;
+}
+
+// The one row stands for all the keys, so it is not unique.
+std::shared_ptr<const PassingRows> StandIn(const IndexedTable& table, const sql::kernels::Relation& relation,
+                                           bool has_keys, std::optional<IntegerBits> range) {
+  RowMask row;
+  row.Reset(1, has_keys);
+  auto passing = std::make_shared<PassingRows>(table, relation, std::move(row));
+  passing->unique = false;
+  passing->keys = range;
+  return passing;
+}
+
 }  // namespace
 
 PassingRows::PassingRows(const IndexedTable& table, const sql::kernels::Relation& relation, RowMask rows)
@@ -69,6 +86,15 @@ size_t PassingRows::bytes() const {
   return (mask.words().size() + key_bits.size()) * sizeof(uint64_t) + 2 * next_rows.size() * sizeof(int32_t);
 }
 
+JoinSide::JoinSide(const sql::kernels::Relation& relation, KeyPrints prints, bool has_keys,
+                   std::optional<IntegerBits> range)
+    : table_(TableOfOneRow(relation)),
+      relation_(relation),
+      passing_(StandIn(table_, relation, has_keys, range)),
+      has_only_prints_(true) {
+  std::call_once(printing_, [&] { prints_.emplace(std::move(prints)); });
+}
+
 const KeyIndex* JoinSide::SmallIndex() const {
   const KeyIndex& whole = *table_.index;
   if (whole.is_dense() || !whole.is_unique() ||
@@ -85,6 +111,7 @@ const KeyPrints& JoinSide::PrintsOf(size_t part) const {
 }
 
 bool JoinSide::Find(std::span<const Keys> key, size_t count, bool matched, Buffer& scratch, int64_t* rows) const {
+  VARVE_CHECK(!has_only_prints_);
   if (const KeyIndex* small = SmallIndex()) return small->Find(key, count, scratch, rows);
   const bool missing = table_.index->Find(key, count, scratch, rows);
   return Filter(count, matched, rows) || missing;

@@ -41,6 +41,8 @@ class JoinSide {
   JoinSide(IndexedTable table, const sql::kernels::Relation& relation, std::shared_ptr<const PassingRows> passing,
            std::optional<Bands> bands = std::nullopt)
       : table_(std::move(table)), relation_(relation), passing_(std::move(passing)), bands_(std::move(bands)) {}
+  // Of a key filter that has only the prints of its keys, and their `range` if they are integers. It can find no row.
+  JoinSide(const sql::kernels::Relation& relation, KeyPrints prints, bool has_keys, std::optional<IntegerBits> range);
 
   // Gives each key's first partner, or -1. Says whether it may have given -1. If the keys are known to be `matched`,
   // it need not look at the filters.
@@ -64,6 +66,7 @@ class JoinSide {
   const std::optional<IntegerBits>& keys() const { return passing_->keys; }
   // If the relation is joined by ranges.
   const std::optional<Bands>& bands() const { return bands_; }
+  bool has_only_prints() const { return has_only_prints_; }
   // Of the passing rows' values in one part of the key. All callers must name the same part.
   const KeyPrints& PrintsOf(size_t part) const;
 
@@ -75,6 +78,7 @@ class JoinSide {
   const sql::kernels::Relation& relation_;
   const std::shared_ptr<const PassingRows> passing_;
   const std::optional<Bands> bands_;
+  const bool has_only_prints_ = false;
   mutable std::once_flag printing_;
   mutable std::optional<KeyPrints> prints_;
   mutable std::once_flag indexing_;

@@ -49,7 +49,7 @@ std::shared_ptr<const JoinSide> SideOfKeyBits(const sql::kernels::Pipeline& pipe
   const uint64_t scanned = scan != nullptr ? sql::AsTableScan(*scan)->scan.estimated_rows() : 0;
   const uint64_t last = static_cast<uint64_t>(max) - static_cast<uint64_t>(min);
   if (last >= std::min(kBitsPerKey * rows.Count() + kBitsPerScannedRow * scanned, kMostBits)) {
-    if (rows.Count() <= sql::kernels::kMaxComputedRows) return nullptr;
+    if (rows.Count() <= sql::kernels::kMaxComputedRows || relation.is_key_filter) return nullptr;
     throw Error(sqlstate::kOutOfMemory, "a join's side has too many rows to index");
   }
 

@@ -7,23 +7,33 @@
 
 namespace varve::exec::kernels {
 
-// A bit for the hash of each of some UUIDs or texts. Where two facts are joined by such a key, few of the scanned rows
-// have a partner, and this turns the others away for a tenth of what a look-up costs. Immutable, so threads share it.
+// A Bloom filter of some keys, each of which has its two bits in one word. Where two facts are joined, few of the
+// scanned rows have a partner, and this turns the others away for a tenth of what a look-up costs. It takes a tenth of
+// an index's time to make, too. Once it is filled, threads share it.
 class KeyPrints {
  public:
+  // Whether a look-up by a key of this type is so dear that prints are worth making beside its index.
   static bool Suits(const duckdb::LogicalType& type);
 
-  // Of the `chosen` rows of `keys`, whose type suits.
+  // The type suits, or is a narrow integer. More keys than expected only let more rows pass.
+  KeyPrints(duckdb::LogicalType type, size_t expected_keys);
+  // It has the `chosen` rows of `keys`.
   KeyPrints(const KeyColumn& keys, const RowMask& chosen);
 
-  // Keeps the rows that have one of the keys, and about one in fifty of the others. `column` has no codes, as is
-  // usual for keys that rarely repeat.
+  // There are at most kBatchRows. A NULL adds the print of any value.
+  void Add(const Keys& keys, size_t count);
+
+  // Keeps the rows that have one of the keys, about one in a hundred of the others, and perhaps NULLs.
   void Keep(const columns::Column& column, RowMask& mask) const;
 
  private:
-  bool is_text_;
-  int shift_;  // It leaves of a hash the number of a bit.
-  std::vector<uint64_t> bits_;
+  uint64_t& WordOf(uint64_t hash) { return words_[hash >> shift_]; }
+  void Hash(const Keys& keys, size_t count, uint64_t* hashes) const;
+  void KeepByBatches(const columns::Column& column, RowMask& mask) const;
+
+  const duckdb::LogicalType type_;
+  const int shift_;  // It leaves of a hash the number of a word.
+  std::vector<uint64_t> words_;
 };
 
 }  // namespace varve::exec::kernels

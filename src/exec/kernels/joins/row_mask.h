@@ -54,6 +54,7 @@ class RowMask {
   void KeepBetween(uint64_t begin, uint64_t end);
   void Remove(const RowMask& other) { Remove(other.words_); }
   void Remove(std::span<const uint64_t> words);
+  void RemoveIf(uint32_t row, bool removes) { words_[row / 64] &= ~(uint64_t{removes} << (row % 64)); }
   void Add(uint32_t row) { words_[row / 64] |= uint64_t{1} << (row % 64); }
 
   bool Has(uint32_t row) const { return (words_[row / 64] >> (row % 64) & 1) != 0; }

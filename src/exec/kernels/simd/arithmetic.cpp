@@ -32,6 +32,16 @@ void ShiftDown(const int64_t* values, int bits, size_t count, int64_t* out) {
     hn::StoreU(hn::ShiftRightSame(hn::LoadU(kWide, values + i), bits), kWide, out + i);
 }
 
+void Hash(const int64_t* values, uint64_t mask, size_t count, int64_t* out) {
+  constexpr hn::RebindToUnsigned<Wide> kNaturals;
+  const auto factor = hn::Set(kNaturals, 0xd6e8feb86659fd93);
+  const auto fold = [](auto bits) HWY_ATTR { return hn::Xor(bits, hn::ShiftRight<32>(bits)); };
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto bits = hn::And(hn::BitCast(kNaturals, hn::LoadU(kWide, values + i)), hn::Set(kNaturals, mask));
+    hn::StoreU(hn::BitCast(kWide, fold(hn::Mul(fold(hn::Mul(fold(bits), factor)), factor))), kWide, out + i);
+  }
+}
+
 void Apply(Operation operation, const int64_t* left, const int64_t* right, size_t count, int64_t* out) {
   const auto loop = [&](const auto& combine) HWY_ATTR {
     for (size_t i = 0; i < count; i += kLanes) {
@@ -232,6 +242,7 @@ HWY_EXPORT(Fill);
 HWY_EXPORT(Scale);
 HWY_EXPORT(ShiftDown);
 HWY_EXPORT(Divide);
+HWY_EXPORT(Hash);
 HWY_EXPORT(Offsets);
 HWY_EXPORT(Choose);
 HWY_EXPORT(FindBounds);
@@ -252,6 +263,9 @@ void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, 
 }
 void ShiftDown(const int64_t* values, int bits, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(ShiftDown)(values, bits, count, out);
+}
+void Hash(const int64_t* values, uint64_t mask, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(Hash)(values, mask, count, out);
 }
 void Divide(const int64_t* values, int64_t origin, int64_t divisor, int64_t first, size_t count, int64_t* out) {
   HWY_DYNAMIC_DISPATCH(Divide)(values, origin, divisor, first, count, out);

@@ -106,6 +106,8 @@ void Apply(Operation operation, const int64_t* left, const int64_t* right, size_
 void Fill(int64_t value, size_t count, int64_t* out);
 // out = values * factor + offset
 void Scale(const int64_t* values, int64_t factor, int64_t offset, size_t count, int64_t* out);
+// out = DuckDB's hash of the word `values & mask`
+void Hash(const int64_t* values, uint64_t mask, size_t count, int64_t* out);
 // out = values >> bits
 void ShiftDown(const int64_t* values, int bits, size_t count, int64_t* out);
 // out = first + floor((values - origin) / divisor), where those differences lie in [0, 2^52).

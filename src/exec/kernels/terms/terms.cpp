@@ -342,6 +342,43 @@ class LengthTerm : public MemoTerm {
   Buffer lengths_;
 };
 
+// hash(hash(integer)) is the route of most shuffled rows. It must agree with DuckDB's, which routes a join's other side
+// if that runs on the general path.
+class RouteTerm : public Term {
+ public:
+  // Null unless the expression is such a route.
+  static const Expression* KeyOf(const Expression& expression) {
+    const Expression* key = &expression;
+    for (int depth = 0; depth < 2; ++depth) {
+      const duckdb::BoundFunctionExpression* call = AsCall(*key);
+      if (call == nullptr || call->function.name != "hash" || call->children.size() != 1) return nullptr;
+      key = call->children[0].get();
+    }
+    return sql::kernels::IsNarrowInteger(key->return_type) ? key : nullptr;
+  }
+
+  RouteTerm(Terms& terms, const Expression& expression)
+      : Term(terms, expression),
+        key_(terms.Get(*KeyOf(expression))),
+        hashed_bits_(KeyOf(expression)->return_type.InternalType() == duckdb::PhysicalType::INT64 ? UINT64_MAX
+                                                                                                  : UINT32_MAX) {}
+
+ private:
+  Vector* ComputeVector(const Batch& batch) override {
+    const Integers& keys = *key_.AsIntegers(batch);
+    if (keys.nulls != nullptr) return nullptr;
+    int64_t* hashes = hashes_.get();
+    simd::Hash(keys.values, hashed_bits_, batch.size, hashes);
+    simd::Hash(hashes, UINT64_MAX, batch.size, hashes);
+    return &shown_.emplace(type(), duckdb::data_ptr_cast(hashes));
+  }
+
+  Term& key_;
+  const uint64_t hashed_bits_;
+  Buffer hashes_;
+  std::optional<Vector> shown_;
+};
+
 // As the routes of shuffles mostly are.
 bool IsHashOfNumbers(const Expression& expression) {
   const duckdb::BoundFunctionExpression* call = AsCall(expression);
@@ -376,6 +413,7 @@ std::unique_ptr<Term> NewTerm(Terms& terms, const Expression& expression) {
   if (auto part = TextPart::For(expression)) return std::make_unique<PartTerm>(terms, expression, std::move(*part));
   if (auto capture = TextCapture::For(expression))
     return std::make_unique<CaptureTerm>(terms, expression, std::move(*capture));
+  if (RouteTerm::KeyOf(expression) != nullptr) return std::make_unique<RouteTerm>(terms, expression);
   if (LengthTerm::Suits(expression)) return std::make_unique<LengthTerm>(terms, expression);
   const bool remembers = terms.memoizes() && IsWorthRemembering(expression);
   if (!remembers || !ReadsOneTimeCoarsely(terms.scan(), expression)) {
