@@ -90,13 +90,15 @@ struct Setup {
 // Each chunk is a unit.
 class Groups {
  public:
-  Groups(duckdb::ClientContext& context, const Setup& setup)
-      : memory_(duckdb::BufferManager::GetBufferManager(context)),
+  Groups(duckdb::ClientContext& context, const Setup& setup, SizeNotes& sizes)
+      : sizes_(sizes),
+        memory_(duckdb::BufferManager::GetBufferManager(context)),
         columns_(setup.pipeline.relations[0].types.size()),
         scan_{context, setup.pipeline, setup.sides, 0,
               [this](uint32_t i) -> const auto& { return columns_[i].Show(input_.data[i], scan_.rows, scan_.unit); }},
         selector_(terms_, setup.cancel) {
     input_.InitializeEmpty(setup.pipeline.relations[0].types);
+    aggregation_.TradeSizes(sizes_);
   }
   Groups(const Groups&) = delete;
   ~Groups() { memory_.FreeReservedMemory(reserved_); }
@@ -115,12 +117,15 @@ class Groups {
   }
 
   bool Next(DataChunk& out) {
-    if (!std::exchange(is_closed_, true))
+    if (!std::exchange(is_closed_, true)) {
+      aggregation_.TradeSizes(sizes_);
       aggregation_.Close(std::ranges::none_of(scan_.pipeline.aggregates, IsExported));
+    }
     return aggregation_.Next(out);
   }
 
  private:
+  SizeNotes& sizes_;
   duckdb::BufferManager& memory_;
   size_t reserved_ = 0;
   DataChunk input_;
@@ -152,7 +157,7 @@ class PhysicalGroups : public PhysicalOperator {
 
   duckdb::unique_ptr<duckdb::GlobalSinkState> GetGlobalSinkState(duckdb::ClientContext& context) const override {
     auto state = duckdb::make_uniq<GroupsState>();
-    embedded::FromDuckDb([&] { state->groups.emplace(context, setup_); });
+    embedded::FromDuckDb([&] { state->groups.emplace(context, setup_, sizes_); });
     return state;
   }
 
@@ -177,6 +182,7 @@ class PhysicalGroups : public PhysicalOperator {
 
  private:
   const Setup setup_;
+  mutable SizeNotes sizes_;  // One thread runs a plan, for one partition after another.
 };
 
 class LogicalGroups : public sql::LogicalStandIn {

@@ -81,9 +81,13 @@ void ValueIds::Reserve(size_t more) {
   }
 }
 
-void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids) {
-  if (keys.integers == nullptr && WideIds::Suit(*keys.vector)) return wide_.Assign(*keys.vector, count, ids);
-  Reserve(count);
+void ValueIds::Assign(const Keys& keys, size_t count, int64_t* ids, size_t expected) {
+  const size_t more = count + (size() == 0 ? expected : 0);
+  if (keys.integers == nullptr && WideIds::Suit(*keys.vector)) {
+    wide_.Reserve(more);
+    return wide_.Assign(*keys.vector, count, ids);
+  }
+  Reserve(more);
   if (keys.integers != nullptr) {
     AssignIntegers(*keys.integers, count, ids);
   } else {

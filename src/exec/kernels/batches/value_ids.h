@@ -15,8 +15,8 @@ class ValueIds {
  public:
   // Makes room for `more` values.
   void Reserve(size_t more);
-  // NULL gets an ID too.
-  void Assign(const Keys& keys, size_t count, int64_t* ids);
+  // NULL gets an ID too. It makes room for the values that are `expected` in the end.
+  void Assign(const Keys& keys, size_t count, int64_t* ids, size_t expected = 0);
   // Gives -1 for NULL and for an unknown value. Several threads may call it at once.
   void Find(const Keys& keys, size_t count, int64_t* ids) const;
 

@@ -74,7 +74,6 @@ void WideIds::Reserve(size_t more) {
 }
 
 void WideIds::Assign(duckdb::Vector& keys, size_t count, int64_t* ids) {
-  Reserve(count);
   Slot* const slots = slots_.data();
   Value* const values = values_.data();
   auto size = static_cast<uint32_t>(size_);

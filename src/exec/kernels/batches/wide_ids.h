@@ -16,6 +16,8 @@ class WideIds {
     return duckdb::TypeIsConstantSize(type) && duckdb::GetTypeIdSize(type) == sizeof(Value);
   }
 
+  void Reserve(size_t more);
+  // It must have room for all the keys.
   void Assign(duckdb::Vector& keys, size_t count, int64_t* ids);
   void Find(duckdb::Vector& keys, size_t count, int64_t* ids) const;
   void Decode(const int64_t* ids, size_t count, duckdb::Vector& out) const;
@@ -33,7 +35,6 @@ class WideIds {
     uint32_t number = 0;  // The ID plus one.
   };
 
-  void Reserve(size_t more);
   // Calls `visit` with each row's position and, unless it is NULL, its value, tag, and slot or the empty one for it.
   void Probe(duckdb::Vector& keys, size_t count, int64_t* tags, const auto& visit) const;
 

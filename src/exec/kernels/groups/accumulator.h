@@ -17,8 +17,7 @@ class Accumulator {
   // Whether it holds only a few words for each group, so that groups without rows cost little.
   virtual bool is_plain() const { return false; }
 
-  // Before and after the Sums have seen the batch.
-  virtual void Prepare(const Batch&, const Integers& /*groups*/) {}
+  // The Sums have seen the batch by then.
   virtual void Add(const Batch& batch, const simd::Groups& groups) = 0;
 
   // `other` is for the same call in another run, and is of no use afterwards. `groups` has the number here of each of

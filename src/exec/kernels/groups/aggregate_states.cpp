@@ -90,77 +90,6 @@ bool ReadsNestedColumn(const BoundAggregateExpression& call) {
 
 }  // namespace
 
-// A filter that passes the first row in which a group has its arguments, among those that pass the aggregate's own.
-class AggregateStates::Distinct : public Term {
- public:
-  Distinct(Terms& terms, const BoundAggregateExpression& call)
-      : Term(terms, terms.Keep(duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::BOOLEAN(true)))),
-        filter_(call.filter ? &terms.Get(*call.filter) : nullptr) {
-    for (const duckdb::Expression* part : sql::kernels::DistinctParts(call)) keys_.emplace_back(terms, *part);
-    table_.emplace(keys_.size() + (filter_ != nullptr ? 2 : 1));
-  }
-
-  void Prepare(const Batch& batch, const Integers& groups) {
-    tuples_.assign({groups});
-    for (GroupKey& key : keys_) tuples_.push_back(key.Get(batch));
-    const int64_t* passing = filter_ != nullptr ? filter_->Truth(batch) : Repeated<1>();
-    if (filter_ != nullptr) tuples_.push_back({passing, nullptr, 0, 1});
-    if (tuples_.size() == 2) return PrepareOneKey(batch.size);
-    table_->Assign(tuples_, batch.size);
-    int64_t* firsts = firsts_.Fill(0, batch.size);
-    for (const int64_t row : table_->new_rows()) firsts[row] = passing[row];
-  }
-
-  size_t bytes() const {
-    size_t total = table_->bytes() + first_values_.capacity() * sizeof(int64_t) + has_value_.capacity();
-    for (const GroupKey& key : keys_) total += key.bytes();
-    return total;
-  }
-
- private:
-  std::optional<Integers> ComputeIntegers(const Batch&) override { return Integers{firsts_.get(), nullptr, 0, 1}; }
-
-  // Where groups are many, most have only one value. So a group's first one stays out of the table.
-  void PrepareOneKey(size_t count) {
-    const auto [groups, key] = std::pair(tuples_[0], tuples_[1]);
-    first_values_.resize(groups.max + 1);
-    has_value_.resize(groups.max + 1);
-    int64_t* __restrict known = first_values_.data();
-    uint8_t* __restrict has_value = has_value_.data();
-    int64_t* firsts = firsts_.get();
-    int64_t* others = others_.get();
-    const int64_t* nulls = key.nulls != nullptr ? key.nulls : Repeated<0>();
-    size_t left = 0;
-    for (size_t i = 0; i < count; ++i) {
-      const int64_t group = groups.values[i];
-      const int64_t is_first = (has_value[group] | nulls[i]) ^ 1;
-      known[group] ^= (known[group] ^ key.values[i]) & -is_first;
-      has_value[group] |= is_first;
-      firsts[i] = is_first;
-      others[left] = static_cast<int64_t>(i);
-      left += nulls[i] | (known[group] != key.values[i] ? 1 : 0);
-    }
-    if (left == 0) return;
-    for (size_t i = 0; i < tuples_.size(); ++i) {
-      Integers& part = tuples_[i];
-      simd::Take(std::exchange(part.values, rooms_[i].values.get()), others, left, rooms_[i].values.get());
-      if (part.nulls != nullptr)
-        simd::Take(std::exchange(part.nulls, rooms_[i].nulls.get()), others, left, rooms_[i].nulls.get());
-    }
-    table_->Assign(tuples_, left);
-    for (const int64_t row : table_->new_rows()) firsts[others[row]] = 1;
-  }
-
-  Term* const filter_;
-  std::deque<GroupKey> keys_;
-  std::optional<KeyTable> table_;
-  std::vector<Integers> tuples_;
-  std::vector<int64_t> first_values_;  // By group.
-  std::vector<uint8_t> has_value_;
-  std::array<IntegerRoom, 2> rooms_;
-  Buffer firsts_, others_;
-};
-
 std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggregateExpression& call) {
   const std::string& name = call.function.name;
   if (ReadsNestedColumn(call)) return std::nullopt;
@@ -188,7 +117,8 @@ std::optional<AggregateStates::Kernel> AggregateStates::KernelOf(const BoundAggr
 }
 
 AggregateStates::AggregateStates(Terms& terms, const BoundAggregateExpression& call, Sums& sums,
-                                 duckdb::ArenaAllocator& arena, const duckdb::DataChunk* input)
+                                 DistinctRows& distinct_rows, duckdb::ArenaAllocator& arena,
+                                 const duckdb::DataChunk* input)
     : call_(call),
       terms_(terms),
       sums_(sums),
@@ -196,10 +126,9 @@ AggregateStates::AggregateStates(Terms& terms, const BoundAggregateExpression& c
       input_(call.bind_info.get(), arena),
       state_bytes_(duckdb::AlignValue(call.function.state_size(call.function))),
       kernel_(KernelOf(call)) {
-  if (call.IsDistinct()) distinct_ = std::make_unique<Distinct>(terms, call);
-  filter_ = distinct_ ? distinct_.get() : call.filter ? &terms.Get(*call.filter) : nullptr;
+  filter_ = call.IsDistinct() ? &distinct_rows.FilterFor(call) : call.filter ? &terms.Get(*call.filter) : nullptr;
   // A row value is never NULL.
-  if (!ReadsNestedColumn(call) && !(distinct_ && CountsRowValues(call))) {
+  if (!ReadsNestedColumn(call) && !(call.IsDistinct() && CountsRowValues(call))) {
     for (const sql::ExpressionPtr& argument : call.children) arguments_.push_back(&terms.Get(*argument));
   }
   if (IgnoresRepeatedText(call)) first_rows_.emplace(terms, *call.children[0]);
@@ -215,10 +144,6 @@ AggregateStates::~AggregateStates() {
     for (size_t i = 0; i < count; ++i) duckdb::FlatVector::GetData<data_ptr_t>(pointers_)[i] = At(first + i);
     call_.function.destructor(pointers_, input_, count);
   }
-}
-
-void AggregateStates::Prepare(const Batch& batch, const Integers& groups) {
-  if (distinct_) distinct_->Prepare(batch, groups);
 }
 
 void AggregateStates::Add(const Batch& batch, const simd::Groups& groups) {
@@ -311,9 +236,7 @@ std::optional<Integers> AggregateStates::Totals(const int64_t* groups, size_t co
   return Integers{room_.values.get(), room_.nulls.get()};
 }
 
-size_t AggregateStates::bytes() const {
-  return reduced_.capacity() * sizeof(int64_t) + (distinct_ ? distinct_->bytes() : 0);
-}
+size_t AggregateStates::bytes() const { return reduced_.capacity() * sizeof(int64_t); }
 
 bool AggregateStates::OrdersReals() const {
   return kernel_->add_totals == nullptr && call_.children[0]->return_type.IsFloating();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "exec/kernels/groups/best_rows.h"
+#include "exec/kernels/groups/distinct_rows.h"
 #include "exec/kernels/groups/first_rows.h"
 #include "exec/kernels/groups/group_key.h"
 #include "exec/kernels/groups/sums.h"
@@ -17,14 +18,13 @@ namespace varve::exec::kernels {
 class AggregateStates : public Accumulator {
  public:
   // `input` shows the current unit, if that is rows from DuckDB. It supplies a nested argument.
-  AggregateStates(Terms& terms, const duckdb::BoundAggregateExpression& call, Sums& sums, duckdb::ArenaAllocator& arena,
-                  const duckdb::DataChunk* input);
+  AggregateStates(Terms& terms, const duckdb::BoundAggregateExpression& call, Sums& sums, DistinctRows& distinct_rows,
+                  duckdb::ArenaAllocator& arena, const duckdb::DataChunk* input);
   ~AggregateStates() override;
 
-  bool is_plain() const override { return kernel_ && !distinct_; }
-  void Prepare(const Batch& batch, const Integers& groups) override;
+  bool is_plain() const override { return kernel_ && !call_.IsDistinct(); }
   void Add(const Batch& batch, const simd::Groups& groups) override;
-  bool CanAbsorb(const Accumulator&) const override { return !distinct_; }
+  bool CanAbsorb(const Accumulator&) const override { return !call_.IsDistinct(); }
   void Absorb(Accumulator& other, std::span<const int64_t> groups) override;
   void Close(size_t groups, bool is_whole) override;
   void Finalize(const int64_t* groups, size_t count, duckdb::Vector& out) override;
@@ -33,7 +33,6 @@ class AggregateStates : public Accumulator {
   size_t bytes() const override;
 
  private:
-  class Distinct;
   using AddTotals = void (*)(const duckdb::data_ptr_t* states, const int64_t* counts, const int64_t* sums, size_t size);
   // How an aggregate follows from a count of its rows, and either an exact sum or another reduction.
   struct Kernel {
@@ -61,7 +60,6 @@ class AggregateStates : public Accumulator {
   const size_t state_bytes_;
   const std::optional<Kernel> kernel_;
   std::vector<Term*> arguments_;
-  std::unique_ptr<Distinct> distinct_;
   Term* filter_ = nullptr;
   std::optional<FirstRows> first_rows_;
   std::optional<BestRows> best_rows_;

@@ -2,7 +2,6 @@
 
 #include <duckdb/storage/buffer_manager.hpp>
 
-#include <bit>
 #include <ranges>
 
 #include "exec/kernels/groups/aggregate_states.h"
@@ -14,7 +13,7 @@
 namespace varve::exec::kernels {
 
 Aggregation::Aggregation(Terms& terms, const Numberings* numberings, const duckdb::DataChunk* input)
-    : scan_(terms.scan()), grouping_(terms, scan_.pipeline.outputs, numberings) {
+    : scan_(terms.scan()), grouping_(terms, scan_.pipeline.outputs, numberings), distinct_rows_(terms) {
   auto& arena =
       *arenas_.emplace_back(std::make_unique<duckdb::ArenaAllocator>(duckdb::BufferAllocator::Get(scan_.context)));
   for (const sql::ExpressionPtr& expression : scan_.pipeline.aggregates) {
@@ -25,7 +24,7 @@ Aggregation::Aggregation(Terms& terms, const Numberings* numberings, const duckd
     } else if (std::unique_ptr<Accumulator> moments = NewMoments(terms, call, arena)) {
       accumulators_.push_back(std::move(moments));
     } else {
-      accumulators_.push_back(std::make_unique<AggregateStates>(terms, call, sums_, arena, input));
+      accumulators_.push_back(std::make_unique<AggregateStates>(terms, call, sums_, distinct_rows_, arena, input));
     }
   }
 }
@@ -34,6 +33,13 @@ void Aggregation::Expect(uint64_t groups, uint64_t most_direct) {
   const bool is_plain = std::ranges::all_of(accumulators_, &Accumulator::is_plain);
   grouping_.Expect(groups, is_plain ? most_direct : 0);
   if (is_plain) sums_.Declare(nullptr, nullptr, false);  // So that it counts the rows even without aggregates.
+}
+
+void Aggregation::TradeSizes(SizeNotes& notes) {
+  notes.Rewind();
+  sums_.Reserve(notes.Trade(grouping_.size()));
+  grouping_.TradeSizes(notes);
+  distinct_rows_.TradeSizes(notes);
 }
 
 std::vector<int64_t> Aggregation::GroupsWithRows() const {
@@ -54,8 +60,7 @@ simd::Groups Aggregation::Assign(const Batch& batch) {
 
 void Aggregation::Add(const Batch& batch) {
   const simd::Groups groups = Assign(batch);
-  const Integers numbers{groups.ids, nullptr, 0, static_cast<int64_t>(std::bit_ceil(grouping_.size()) - 1)};
-  for (const auto& accumulator : accumulators_) accumulator->Prepare(batch, numbers);
+  distinct_rows_.Prepare(batch, groups, grouping_.size());
   sums_.Add(batch, groups, grouping_.size());
   for (const auto& accumulator : accumulators_) accumulator->Add(batch, groups);
 }
@@ -112,7 +117,7 @@ bool Aggregation::Next(duckdb::DataChunk& out) {
 }
 
 size_t Aggregation::bytes() const {
-  size_t total = grouping_.bytes() + sums_.bytes();
+  size_t total = grouping_.bytes() + sums_.bytes() + distinct_rows_.bytes();
   for (const auto& accumulator : accumulators_) total += accumulator->bytes();
   return total;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "exec/kernels/groups/accumulator.h"
+#include "exec/kernels/groups/distinct_rows.h"
 #include "exec/kernels/groups/grouping.h"
 #include "exec/kernels/groups/sums.h"
 #include "exec/kernels/terms/uniformity.h"
@@ -19,6 +20,8 @@ class Aggregation {
 
   // As for a Grouping.
   void Expect(uint64_t groups, uint64_t most_direct);
+  // Before the first batch it takes the sizes from the notes, and after the last it leaves its own there.
+  void TradeSizes(SizeNotes& notes);
   void Add(const Batch& batch);
   // Takes over the rows of another of the same pipeline and sides, which is of no use afterwards. If it cannot, it
   // gives false and changes neither.
@@ -52,6 +55,7 @@ class Aggregation {
   Buffer one_group_;
   int64_t repeated_group_ = -1;  // All through `one_group_`.
   Sums sums_;
+  DistinctRows distinct_rows_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
 
   std::vector<int64_t> chosen_;

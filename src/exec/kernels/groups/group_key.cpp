@@ -73,7 +73,7 @@ Integers GroupKey::FirstEqualRows(const Batch& batch) {
 
 void GroupKey::Number(const Keys& keys, size_t count, int64_t* out) {
   if (keys.integers == nullptr) {
-    texts_.Assign(keys, count, out);
+    texts_.Assign(keys, count, out, expected_numbers_);
   } else {
     std::copy_n(integers_.Assign({keys.integers, 1}, count), count, out);
   }
@@ -134,7 +134,7 @@ Integers GroupKey::Get(const Batch& batch) {
 }
 
 Integers GroupKey::Numbers(const int64_t* items) const {
-  return {items, nullptr, 0, static_cast<int64_t>(std::bit_ceil(numbers()) - 1)};
+  return {items, nullptr, 0, static_cast<int64_t>(std::bit_ceil(std::max(numbers(), expected_numbers_)) - 1)};
 }
 
 Integers GroupKey::NumbersOf(const Integers& values, size_t count) {
@@ -161,6 +161,11 @@ std::vector<int64_t> GroupKey::Absorb(GroupKey& other) {
     own.append_range(std::span(found.get(), count));
   }
   return own;
+}
+
+void GroupKey::TradeSizes(SizeNotes& notes) {
+  expected_numbers_ = notes.Trade(numbers());
+  integers_.TradeSizes(notes);
 }
 
 size_t GroupKey::bytes() const {

@@ -52,6 +52,7 @@ class GroupKey {
   Integers NumbersOf(const Integers& values, size_t count);
   // Unless NULLs are flagged, or there was none.
   std::optional<int64_t> number_of_null() const { return number_of_null_; }
+  void TradeSizes(SizeNotes& notes);
   size_t bytes() const;
 
  private:
@@ -73,6 +74,7 @@ class GroupKey {
   std::optional<ColumnMemo> by_column_;
   KeyTable integers_{1};
   ValueIds texts_;
+  size_t expected_numbers_ = 0;
   std::optional<int64_t> number_of_null_;
   IntegerRoom room_, rows_;
   Buffer found_;

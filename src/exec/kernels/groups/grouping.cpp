@@ -91,6 +91,11 @@ void Grouping::Expect(uint64_t groups, uint64_t most_direct) {
   if (!deciding_) table_->AllowDirect(most_direct);
 }
 
+void Grouping::TradeSizes(SizeNotes& notes) {
+  for (GroupKey& key : keys_) key.TradeSizes(notes);
+  if (table_) table_->TradeSizes(notes);
+}
+
 std::optional<uint32_t> Grouping::FindDecidingTable() const {
   std::optional<uint32_t> table;
   for (const size_t position : positions_) {

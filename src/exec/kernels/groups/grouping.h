@@ -16,6 +16,7 @@ class Grouping {
 
   // Before the first batch. With `most_direct`, as in KeyTable::AllowDirect, there may be groups without rows.
   void Expect(uint64_t groups, uint64_t most_direct);
+  void TradeSizes(SizeNotes& notes);
   bool may_have_empty_groups() const { return table_ && table_->is_direct(); }
   // Each row's group.
   const int64_t* Assign(const Batch& batch);

@@ -68,8 +68,8 @@ void KeyTable::CountWords() {
 
 KeyTable::Layout KeyTable::ChooseLayout() const {
   if (words_ > UINT32_MAX) return Layout::kCompared;
-  const uint64_t most = std::max(
-      {kAlwaysArrayWords, kArrayWordsPerTuple * size_, std::min(kArrayWordsPerRow * rows_seen_, kMaxSparseArrayWords)});
+  const uint64_t most = std::max({kAlwaysArrayWords, kArrayWordsPerTuple * std::max(size_, expected_),
+                                  std::min(kArrayWordsPerRow * rows_seen_, kMaxSparseArrayWords)});
   return words_ <= most ? Layout::kArray : Layout::kPacked;
 }
 
@@ -77,7 +77,7 @@ void KeyTable::Rebuild(Layout layout) {
   layout_ = layout;
   slots_ = std::vector<Slot>();
   array_ = std::vector<int32_t>(layout == Layout::kArray ? words_ + simd::kPadding : 0, -1);
-  if (layout != Layout::kArray) ReserveSlots(size_ + kBatchRows);
+  if (layout != Layout::kArray) ReserveSlots(std::max(size_, expected_) + kBatchRows);
   std::vector<Integers> keys(columns_.size());
   for (size_t first = 0; first < size_; first += kBatchRows) {
     const size_t count = std::min(kBatchRows, size_ - first);
@@ -226,6 +226,7 @@ void KeyTable::AppendNewRows(std::span<const Integers> keys) {
   const size_t added = new_count_;
   if (added == 0) return;
   for (auto [column, key] : std::views::zip(columns_, keys)) {
+    if (size_ == 0) column.values.reserve(expected_ + expected_ / 8);
     column.values.resize(size_ + added + simd::kPadding);
     if (column.has_nulls) column.nulls.resize(column.values.size());
     int64_t* values = &column.values[size_];

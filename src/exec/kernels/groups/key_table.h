@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "exec/kernels/batches/values.h"
+#include "exec/kernels/groups/size_notes.h"
 
 namespace varve::exec::kernels {
 
@@ -30,6 +31,7 @@ class KeyTable {
 
   // The more rows it has seen or expects, the larger an array they repay.
   void Expect(uint64_t rows) { rows_seen_ += rows; }
+  void TradeSizes(SizeNotes& notes) { expected_ = notes.Trade(size_); }
   uint64_t rows_seen() const { return rows_seen_; }
   size_t size() const { return is_direct() ? words_ + outside_->size() : size_; }
   size_t bytes() const;
@@ -77,6 +79,7 @@ class KeyTable {
 
   std::vector<Column> columns_;
   size_t size_ = 0;
+  size_t expected_ = 0;  // So many tuples are likely to come.
   uint64_t rows_seen_ = 0;
 
   Layout layout_ = Layout::kNone;

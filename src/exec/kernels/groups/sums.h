@@ -13,6 +13,8 @@ class Sums {
   // Gives the number of a total over the rows where `filter` is true and `value` is not NULL. Either may be null.
   size_t Declare(Term* value, Term* filter, bool needs_sum);
 
+  // It will have about so many groups.
+  void Reserve(size_t groups) { cells_.reserve((groups + groups / 8) * stride_); }
   void Grow(size_t groups);
   // There are `all_groups` by now.
   void Add(const Batch& batch, const simd::Groups& groups, size_t all_groups);

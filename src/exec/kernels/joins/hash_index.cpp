@@ -17,6 +17,7 @@ using columns::Column;
 // A table this small stays in the cache, and is kept nearly empty so that a probe's branch is predictable.
 constexpr size_t kCachedSlots = 1 << 15;
 constexpr size_t kCachedSlotsPerRow = 8;
+constexpr size_t kCachedKeys = 1 << 13;
 constexpr size_t kPrefetchedRows = 32;
 
 // It can be undone, so different values give different results.
@@ -42,12 +43,41 @@ void ForEachValue(duckdb::Vector& vector, size_t count, const auto& visit) {
   }
 }
 
-bool HasBytes(const Column& column, uint32_t row, std::string_view bytes) {
-  if (column.strings.count != 0) return column.strings[column.has_codes() ? column.StoredCode(row) : row] == bytes;
-  if (!column.has_codes())
-    return std::memcmp(column.data_as<char>() + row * bytes.size(), bytes.data(), bytes.size()) == 0;
+// Most keys are UUIDs or short codes, for which calling memcmp would cost more than the rest of a look-up.
+[[gnu::always_inline]] inline bool AreSame(const char* left, std::string_view right) {
+  const auto differ_at_ends = [&]<typename Word>(Word) {
+    const auto at = [&](size_t place) {
+      return duckdb::Load<Word>(duckdb::const_data_ptr_cast(left + place)) ^
+             duckdb::Load<Word>(duckdb::const_data_ptr_cast(right.data() + place));
+    };
+    return (at(0) | at(right.size() - sizeof(Word))) != 0;
+  };
+  if (right.size() >= 8 && right.size() <= 16) return !differ_at_ends(uint64_t{});
+  if (right.size() >= 4 && right.size() < 8) return !differ_at_ends(uint32_t{});
+  return std::memcmp(left, right.data(), right.size()) == 0;
+}
+
+[[gnu::always_inline]] inline bool HasBytes(const Column& column, uint32_t row, std::string_view bytes) {
+  if (column.strings.count != 0) {
+    const std::string_view text = column.strings[column.has_codes() ? column.StoredCode(row) : row];
+    return text.size() == bytes.size() && AreSame(text.data(), bytes);
+  }
+  if (!column.has_codes()) return AreSame(column.data_as<char>() + row * bytes.size(), bytes);
   const columns::Int128 value = column.ValueOf(column.StoredCode(row));
   return std::memcmp(&value, bytes.data(), bytes.size()) == 0;
+}
+
+// Each pass asks for what the next one reads.
+void PrefetchKeys(const Column& column, std::span<const int64_t> rows) {
+  const auto prefetch = [&](const auto& address_of) {
+    for (const int64_t row : rows) __builtin_prefetch(address_of(std::max<int64_t>(row, 0)), 0, 2);
+  };
+  if (column.width != 0) prefetch([&](int64_t row) { return column.data_as<char>() + row * column.width; });
+  const columns::Strings& strings = column.strings;
+  if (strings.count == 0) return;
+  const auto entry_of = [&](int64_t row) { return column.has_codes() ? column.StoredCode(row) : row; };
+  prefetch([&](int64_t row) { return strings.offsets + entry_of(row); });
+  prefetch([&](int64_t row) { return strings.bytes + strings.offsets[entry_of(row)]; });
 }
 
 }  // namespace
@@ -97,12 +127,7 @@ void HashIndex::Compare(std::span<const Keys> key, size_t count, int64_t* rows) 
             column.ValueOf(column.StoredCode(std::max<int64_t>(rows[i], 0))) == part.integers->values[i] ? 0 : -1;
       }
     } else {
-      if (column.strings.count > kCachedSlots && !column.has_codes()) {
-        const columns::Strings& strings = column.strings;
-        for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.offsets + rows[i]);
-        for (size_t i = 0; i < count; ++i)
-          __builtin_prefetch(strings.bytes + strings.offsets[std::max<int64_t>(rows[i], 0)]);
-      }
+      if (column.rows > kCachedKeys) PrefetchKeys(column, {rows, count});
       ForEachValue(*part.vector, count, [&](size_t i, std::string_view bytes) {
         if (rows[i] >= 0 && !HasBytes(column, rows[i], bytes)) rows[i] = -1;
       });
