@@ -564,6 +564,38 @@ TEST_F(FusedTest, TheBestTextsAgreeWithDuckDb) {
   }
 }
 
+TEST_F(FusedTest, AKeyFilterLosesNoRowByItsPrints) {
+  engine_ = warehouse_.NewEngine({.repeated_bytes = 0, .filtered_rows = 0});
+  for (const char* key : {"large", "extreme", "old", "stamp", "zoned", "big_price", "note", "code"}) {
+    for (const char* kept : {"a.id % 101 = 7", "a.id % 101 = 200"}) {
+      const std::string text = fmt::format(
+          "SELECT count(*), sum(a.id), sum(b.id) FROM f a JOIN f b ON a.{0} = b.{0} AND a.tiny = b.tiny WHERE {1}", key,
+          kept);
+      const std::string plan = Explain(text);
+      EXPECT_TRUE(plan.contains("KEY_FILTER") && plan.contains("Path: fused\n")) << plan;
+      EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+    }
+  }
+}
+
+TEST_F(FusedTest, ARouteIsDuckDbsHash) {
+  for (const char* key : {"id", "tiny", "run", "wide - 9000", "item", "coalesce(extreme, 3)", "day", "rate", "id > 9",
+                          "wide::UINTEGER * 60000", "zoned"}) {
+    const std::string text = fmt::format("SELECT id, hash(hash({})) FROM f WHERE id % 7 = 1", key);
+    EXPECT_TRUE(Explain(text).contains("Path: fused\n")) << Explain(text);
+    EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+  }
+}
+
+TEST_F(FusedTest, DistinctCallsShareTheirArgumentsButNotTheirFilters) {
+  engine_ = warehouse_.NewEngine({.gathered_rows = 0});
+  const std::string text = R"(SELECT item, sum(DISTINCT extreme), count(DISTINCT extreme), count(DISTINCT code),
+      count(DISTINCT (extreme, code)), count(DISTINCT (code, extreme)), sum(DISTINCT extreme) FILTER (flag)
+      FROM f GROUP BY 1)";
+  EXPECT_TRUE(Explain(text).contains("with fused groups")) << Explain(text);
+  EXPECT_TRUE(Agree(Run(text, true), Plain(text)));
+}
+
 TEST_F(FusedTest, ATruncatedNullIsNull) {
   const std::vector<Row> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
   for (const bool fused : {true, false}) {

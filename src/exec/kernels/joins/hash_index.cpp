@@ -44,25 +44,24 @@ void ForEachValue(duckdb::Vector& vector, size_t count, const auto& visit) {
 }
 
 // Most keys are UUIDs or short codes, for which calling memcmp would cost more than the rest of a look-up.
-[[gnu::always_inline]] inline bool AreSame(const char* left, std::string_view right) {
+[[gnu::always_inline]] inline bool AreSame(std::string_view left, std::string_view right) {
   const auto differ_at_ends = [&]<typename Word>(Word) {
     const auto at = [&](size_t place) {
-      return duckdb::Load<Word>(duckdb::const_data_ptr_cast(left + place)) ^
-             duckdb::Load<Word>(duckdb::const_data_ptr_cast(right.data() + place));
+      return duckdb::Load<Word>(duckdb::const_data_ptr_cast(&left[place])) ^
+             duckdb::Load<Word>(duckdb::const_data_ptr_cast(&right[place]));
     };
     return (at(0) | at(right.size() - sizeof(Word))) != 0;
   };
+  if (left.size() != right.size()) return false;
   if (right.size() >= 8 && right.size() <= 16) return !differ_at_ends(uint64_t{});
   if (right.size() >= 4 && right.size() < 8) return !differ_at_ends(uint32_t{});
-  return std::memcmp(left, right.data(), right.size()) == 0;
+  return left == right;
 }
 
 [[gnu::always_inline]] inline bool HasBytes(const Column& column, uint32_t row, std::string_view bytes) {
-  if (column.strings.count != 0) {
-    const std::string_view text = column.strings[column.has_codes() ? column.StoredCode(row) : row];
-    return text.size() == bytes.size() && AreSame(text.data(), bytes);
-  }
-  if (!column.has_codes()) return AreSame(column.data_as<char>() + row * bytes.size(), bytes);
+  if (column.strings.count != 0)
+    return AreSame(column.strings[column.has_codes() ? column.StoredCode(row) : row], bytes);
+  if (!column.has_codes()) return AreSame({column.data_as<char>() + row * bytes.size(), bytes.size()}, bytes);
   const columns::Int128 value = column.ValueOf(column.StoredCode(row));
   return std::memcmp(&value, bytes.data(), bytes.size()) == 0;
 }
