@@ -183,7 +183,7 @@ class Publication {
 
   void StageRows(const std::vector<std::pair<TablePtr, TablePtr>>& steps) {
     const TablePtr before = transaction_.Find(table_.name);
-    sql::RowBalance balance(before->definition());
+    sql::RowBalance balance(*before);
     for (const auto& [earlier, later] : steps) balance.Add(*earlier, *later);
     StageRemoval(balance);
     // What the removal has done is owed no more. If it took too many copies of a row, the others are owed back.

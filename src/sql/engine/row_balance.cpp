@@ -19,6 +19,8 @@
 namespace varve::sql {
 namespace {
 
+// Each key of a join costs a filter of the scan.
+constexpr size_t kKeysWithMostValues = 2;
 constexpr size_t kColumnsDescribed = 6;
 constexpr size_t kBytesOfDescribedValue = 40;
 
@@ -35,6 +37,17 @@ bool MayBound(const duckdb::LogicalType& type) {
   return type.IsIntegral() || std::ranges::contains(std::array{DATE, TIMESTAMP, TIMESTAMP_TZ}, type.id());
 }
 
+// These are the columns by which files are sorted, and those with the most values.
+std::set<catalog::ColumnId> KeysOf(const catalog::Table& table) {
+  std::vector<catalog::ColumnId> ids;
+  for (const catalog::pb::Column& column : table.definition().columns) ids.push_back(column.id());
+  std::ranges::stable_sort(ids, std::greater(), [&](auto id) { return table.Summarize(id).distinct_count(); });
+  std::set<catalog::ColumnId> keys = {catalog::kLoadedVersionColumn};
+  keys.insert_range(ids | std::views::take(kKeysWithMostValues));
+  keys.insert_range(table.definition().options.cluster_by());
+  return keys;
+}
+
 std::vector<duckdb::Value> FirstRow(Engine& engine, const Probe& query, StatementContext context) {
   const std::unique_ptr<Cursor> rows = engine.Execute(query, std::move(context));
   const duckdb::DataChunk* chunk = rows->NextChunk();
@@ -46,9 +59,9 @@ std::vector<duckdb::Value> FirstRow(Engine& engine, const Probe& query, Statemen
 
 }  // namespace
 
-RowBalance::RowBalance(const catalog::TableDefinition& table) : written_(table) {
+RowBalance::RowBalance(const catalog::Table& table) : written_(table.definition()), keys_(KeysOf(table)) {
   written_.columns.push_back(HiddenColumn(catalog::kLoadedVersionColumn));
-  scan_.set_table_name(table.name.name);
+  scan_.set_table_name(written_.name.name);
   // Values are passed on as they are stored, and earlier rows need not meet today's constraints.
   for (const catalog::pb::Column& stored : catalog::AsStored(written_).columns) {
     catalog::pb::Column& column = *scan_.add_columns();
@@ -92,16 +105,22 @@ std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext conte
         fmt::format("(FROM {} WHERE net < 0)", Balances(fmt::format("c{} <= {}", loaded_place(), last_loaded)));
     std::vector<std::string> conditions;
     std::vector<std::string> bounded;
+    std::vector<std::string> hashed_own;
+    std::vector<std::string> hashed_gone;
     std::vector<std::string> aggregates = {"count(*)"};
     for (const auto [place, column] : written_.columns | std::views::enumerate) {
       const duckdb::LogicalType type = embedded::ParseType(column.type());
       if (!embedded::HasOrderKeys(type) || column.is_padded()) continue;
       const std::string own = "own." + Quoted(column.name());
-      conditions.push_back(fmt::format("{} IS NOT DISTINCT FROM gone.c{}", own, place));
+      hashed_own.push_back(own);
+      hashed_gone.push_back(fmt::format("gone.c{}", place));
+      if (keys_.contains(column.id()))
+        conditions.push_back(fmt::format("{} IS NOT DISTINCT FROM gone.c{}", own, place));
       if (!MayBound(type)) continue;
       bounded.push_back(own);
       aggregates.push_back(fmt::format("count(c{0}) = count(*), min(c{0}), max(c{0})", place));
     }
+    conditions.push_back(fmt::format("hash({}) = hash({})", fmt::join(hashed_own, ", "), fmt::join(hashed_gone, ", ")));
     // The bounds skip files however many rows go, and keep the DELETE from conflicting with later loads.
     const std::vector<duckdb::Value> found = FirstRow(
         engine, {fmt::format("SELECT {} FROM {}", fmt::join(aggregates, ", "), gone), {scan_}}, std::move(context));

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,8 @@ namespace varve::sql {
 // merged or masked. Its queries read only the files that the changes touched.
 class RowBalance {
  public:
-  // It reads every file by these columns, whose IDs all the tables must share.
-  explicit RowBalance(const catalog::TableDefinition& table);
+  // It reads every file by this table's columns, whose IDs all the others must share.
+  explicit RowBalance(const catalog::Table& table);
 
   void Add(const catalog::Table& before, const catalog::Table& after);
   // This is how many more rows were added than removed.
@@ -43,6 +44,7 @@ class RowBalance {
 
   catalog::TableDefinition written_;
   pb::TableScan scan_;
+  std::set<catalog::ColumnId> keys_;  // A removal finds its rows by these, and tells them apart by a hash of the rest.
   int64_t net_rows_ = 0;
   bool has_removals_ = false;
 };

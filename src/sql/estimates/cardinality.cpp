@@ -152,10 +152,12 @@ class Estimator {
   }
 
   Spread OfColumn(LogicalOperator& op, ColumnBinding column) const {
+    const std::tuple key(&op, column.table_index, column.column_index);
+    if (const auto known = traced_.find(key); known != traced_.end()) return known->second;
     Spread spread = Trace(op, column);
     spread.values = std::clamp(spread.values, 1.0, RowsOf(op));
     for (Decider& decider : spread.deciders) decider.rows = std::min(decider.rows, RowsOf(op));
-    return spread;
+    return traced_[key] = spread;
   }
 
   Spread Trace(LogicalOperator& op, ColumnBinding column) const {
@@ -237,6 +239,8 @@ class Estimator {
 
   duckdb::ClientContext& context_;
   const bool combines_;
+  // A join asks its input about two columns, so without these a chain of joins would take exponential time.
+  mutable std::map<std::tuple<const LogicalOperator*, duckdb::idx_t, duckdb::idx_t>, Spread> traced_;
 };
 
 bool ReadsEarlierResult(LogicalOperator& plan) {

@@ -234,3 +234,16 @@ def test_random_histories_agree_with_a_model(db, seed):
         outcomes.update(checked(db, by_shop) | checked(db, "SELECT id, amount FROM sales WHERE id = 7"))
     assert outcomes["published"] > 0
     assert outcomes["by_shop"] > 0
+
+
+def test_a_join_on_all_columns_of_a_wide_table_is_planned(db):
+    """Each key adds a filter to the scan, and estimating the rows above those took exponential time."""
+    names = [f"c{n}" for n in range(48)]
+    columns = ", ".join(f"(i * 7 + {n}) % {100_000 - n} AS {name}" for n, name in enumerate(names))
+    db.execute(f"CREATE OR REPLACE TABLE sales AS SELECT {columns} FROM range(250_000) t(i)")
+    play(db, "DROP TABLE fix | CREATE TABLE fix CLONE sales | UPDATE fix SET c1 = -1 WHERE c0 < 10 | " + PUBLISH)
+    db.execute("SET statement_timeout = '120s'")
+    few = f"(SELECT {', '.join(names)} FROM fix WHERE c1 = -1 GROUP BY ALL)"
+    same = " AND ".join(f"sales.{name} IS NOT DISTINCT FROM few.{name}" for name in names)
+    changed = answer(db, "SELECT count(*) FROM fix WHERE c1 = -1")[0][0]
+    assert db.execute(f"DELETE FROM sales USING {few} AS few WHERE {same}").rowcount == changed > 0
