@@ -203,7 +203,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--questions", required=True, metavar="URL", help=f"of the runs' {QUESTIONS}, by http: or file:")
     add("--number", type=int, required=True, help="of this share, from 0")
     add("--of", type=int, required=True, help="the number of shares")
-    add("--to", type=Path, required=True, help="the archive to write; its disk needs 20 bytes for each of the lines")
+    add("--to", type=Path, required=True, help="the archive to write; its disk needs 30 bytes for each line")
     add("--most-rows", type=int, default=3_100_000, help="of a partial result; larger ones are not checked")
     add("--memory", default="4GB")
 

@@ -27,6 +27,9 @@ class Oracle:
         for table, [file] in retailer.dimension_files().items():
             self._db.read_parquet(str(file)).create(table)
         self._create_facts()
+        self._create_sales()
+
+    def _create_sales(self) -> None:
         self._db.execute(f"""
             CREATE TABLE loaded AS FROM first_sales LIMIT 0;
             CREATE TABLE corrected AS FROM loaded;

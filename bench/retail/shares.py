@@ -20,10 +20,12 @@ from bench.harness.portal.checks import require_equal
 from bench.harness.portal.traffic import Reply
 from bench.harness.portal.writes import Write
 from bench.retail import partials
-from bench.retail.data import BASKETS_A_FILE, Retailer
+from bench.retail.data import BASKETS_A_FILE, WIDE_VIEW, Retailer
 from bench.retail.oracle import AUDITED_VERSION, Oracle, audit_reading
 
-JOINED_COLUMNS = "line_id is_keyed_by_hand sale_date store_id product_id"
+JOINED_COLUMNS = "sale_date store_id product_id"
+# Such a query makes its few lines anew. Keeping the columns that only these read would double the cost of a share.
+LOOK_UP = re.compile(r'(basket|customer)_id"? = \d')
 LEFT_OUT = "left-out.json"
 
 
@@ -64,31 +66,39 @@ class Share(Oracle):
     def __init__(self, folder: Path, questions: Questions, number: int, count: int, memory: str) -> None:
         self._folder, self._questions, self._number, self._count = folder, questions, number, count
         super().__init__(Retailer(folder, questions["lines"], questions["seed"]), memory)
-        self._db.execute("CREATE OR REPLACE VIEW sales AS FROM first_sales")
+
+    def _stretches(self) -> list[str]:
+        baskets = self._retailer.baskets
+        step = min(BASKETS_A_FILE, baskets // self._count // 4 + 1)
+        firsts = range(self._number * step, baskets, self._count * step)
+        return [f"FROM range({first}, {min(first + step, baskets)})" for first in firsts]
+
+    def _lines_of(self, numbers: str) -> str:
+        return f"({self._retailer.sales_query(f'(FROM ({numbers}) r(b) ANTI JOIN left_out USING (b))')})"
 
     def _create_facts(self) -> None:
-        retailer, db = self._retailer, self._db
+        db, returns_of = self._db, self._retailer.returns_query
         _list_baskets(db, self._questions["left_out"])
-        words = set(re.findall(r"\w+", " ".join([JOINED_COLUMNS, *(sql for _, sql in self._questions["queries"])])))
-        none = retailer.sales_query("range(0)")
-        columns = ", ".join(name for name in db.sql(none).columns if name in words)
+        texts = [JOINED_COLUMNS, *(sql for _, sql in self._questions["queries"] if not LOOK_UP.search(sql))]
+        words, none = set(re.findall(r"\w+", " ".join(texts))), self._lines_of("FROM range(0)")
+        columns = ", ".join(name for name in db.sql(f"FROM {none}").columns if name in words)
         db.execute(f"""
             SET temp_directory = '{self._folder}/spilled'; SET preserve_insertion_order = false;
             ATTACH '{self._folder}/share.duckdb' AS disk;
-            CREATE TABLE disk.lines AS SELECT {columns} FROM ({none});
-            CREATE VIEW first_sales AS FROM disk.lines;
-            CREATE TABLE returns AS {retailer.returns_query(f"({none})")}""")
-        step = min(BASKETS_A_FILE, retailer.baskets // self._count // 4 + 1)
+            CREATE TABLE disk.lines AS SELECT {columns} FROM {none};
+            CREATE TABLE returns AS {returns_of(none)}""")
 
-        def add(first: int) -> None:
-            numbers = f"range({first}, {min(first + step, retailer.baskets)}) r(b) ANTI JOIN left_out USING (b)"
-            lines = retailer.sales_query(f"(FROM {numbers})")
+        def add(numbers: str) -> None:
             with db.cursor() as own:
-                own.execute(f"INSERT INTO disk.lines SELECT {columns} FROM ({lines})")
-                own.execute(f"INSERT INTO returns {retailer.returns_query(f'({lines})')}")
+                own.execute(f"INSERT INTO disk.lines SELECT {columns} FROM {self._lines_of(numbers)}")
+                own.execute(f"INSERT INTO returns {returns_of(self._lines_of(numbers))}")
 
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(add, range(self._number * step, retailer.baskets, self._count * step)))
+            list(pool.map(add, self._stretches()))
+
+    def _create_sales(self, *, anew: bool = False) -> None:
+        lines = self._lines_of(" UNION ALL ".join(self._stretches())) if anew else "disk.lines"
+        self._db.execute(f"CREATE OR REPLACE VIEW sales AS FROM {lines}; {WIDE_VIEW}")
 
     def write_partials(self, archive: Path, most_rows: int) -> None:
         """A query is left out if one of its partial results has over `most_rows` rows."""
@@ -99,6 +109,7 @@ class Share(Oracle):
             for version, sql in self._questions["queries"]:
                 while changes and changes[0][0] <= version:
                     self._db.execute(changes.pop(0)[1])
+                self._create_sales(anew=bool(LOOK_UP.search(sql)))
                 texts = partials.split(self._db, audit_reading("sales", sql)).partials
                 files = [self._folder / f"{_name(version, sql)}-{n}.parquet" for n in range(len(texts))]
                 rows = [self._write(text, file, most_rows + 1) for text, file in zip(texts, files, strict=True)]
