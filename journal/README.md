@@ -128,6 +128,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The SQL that BI tools write](sql-of-tools.md)
 - [Filters carried across a join of two large tables](agreements.md)
 - [UUIDs and texts as keys](uuid-keys.md)
+- [The `tools` portal at full size](tools-at-full-size.md)
 
 ## Running a query on the workers
 
