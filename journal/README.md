@@ -101,6 +101,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The pace and quality of the choice](pace-of-the-choice.md)
 - [Sampling queries by their work](sampling-by-work.md)
 - [Choosing derived files by one price](choice-by-price.md)
+- [Copies with several keys, and more distinct counts](copies-with-several-keys.md)
 - [Sorting in pieces, without rounds](sorting-in-pieces.md)
 - [Settling: from a load to full speed](settling.md)
 - [Summaries as states: what was built](summaries-as-states.md)
