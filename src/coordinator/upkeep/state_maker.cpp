@@ -8,6 +8,7 @@
 #include "catalog/files/masked_file.h"
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
+#include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/bulk_load.h"
 #include "coordinator/write/insertion.h"
 #include "load/write/mask_writer.h"
@@ -188,7 +189,10 @@ StateMaker::StateMaker(const Visit& visit, Pace pace, sql::ClassMaps& class_maps
 
 Duration StateMaker::Run(const std::function<void(const BuildTools&, const sql::SummaryTarget&)>& job) {
   const Duration work = visit_.WithTools(pace_, [&](const BuildTools& tools) {
-    job(tools, sql::SummaryTarget(tools.services.engine, tools.Context(), *tools.table, answers_, class_maps_));
+    sql::StatementContext context = tools.Context();
+    context.derived =
+        std::make_shared<sql::DerivedUse>(tools.services.upkeep, tools.services.meta.PinDerived(), nullptr);
+    job(tools, sql::SummaryTarget(tools.services.engine, std::move(context), *tools.table, answers_, class_maps_));
   });
   work_ += work.count();
   return work;
@@ -199,7 +203,7 @@ StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const cat
   const sql::pb::Summary& summary = sql::SummaryOf(start.set);
   Made made = std::unexpected(Obstacle::kBlocked);
   Run([&](const BuildTools& tools, const sql::SummaryTarget& target) {
-    auto name = target.NameFor(summary);
+    auto name = target.NameFor(summary, &start.state.stored.state());
     if (!name) return;
     made = std::unexpected(Obstacle::kNeedsBuild);
     const auto basis = sql::StepBasis::Of(target, {summary, start.state}, round_, held);

@@ -16,6 +16,8 @@ using catalog::DerivedSet;
 
 // So few cells are written again sooner than they are masked, or opened as a further file.
 constexpr uint64_t kTinyCells = 1 << 14;
+// A writer waits for its step, and the next tail's will fold what it leaves.
+constexpr uint64_t kTinyCellsForWriter = 1 << 11;
 // Files with fewer cells are merged once there are many of them, as after a build in pieces.
 constexpr uint64_t kSmallCells = sql::kCellsOfFile / 4;
 constexpr size_t kMostSmallFiles = 6;
@@ -88,9 +90,10 @@ std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding fold
   if (!has_new_cells && folded.empty()) return {};
   // Each file that stays is over twice as large as the new one, so a cell is written only a few times.
   std::ranges::stable_sort(all, {}, cells);
-  const uint64_t most = folding == Folding::kTiny ? 4 * kTinyCells : sql::kCellsOfFile;
+  const uint64_t most = folding == Folding::kTiny ? 4 * kTinyCellsForWriter : sql::kCellsOfFile;
   for (const int position : all) {
-    if (cells(position) <= std::max(kTinyCells, folding == Folding::kTiny ? 0 : 2 * sum)) fold(position, most);
+    if (cells(position) <= (folding == Folding::kTiny ? kTinyCellsForWriter : std::max(kTinyCells, 2 * sum)))
+      fold(position, most);
   }
   return {folded.begin(), folded.end()};
 }

@@ -74,7 +74,7 @@ Held CellIds::Hold(Probe query, const Set* wanted, const SummaryTarget::Limits& 
     const std::span ids = replace(kCellId, kOwnCode);
     for (const auto& [number, look_up] : std::views::enumerate(look_ups_)) {
       // Classes that have only been renamed go by their new names on both sides.
-      const ClassMap& before = look_up.change.moved().empty() ? *look_up.after : *look_up.before;
+      const ClassMap& before = look_up.change->moved().empty() ? *look_up.after : *look_up.before;
       for (auto [row, code] : std::views::enumerate(replace(kFirstClass + number, kFirstClass + number))) {
         code = ClassOf(are_after[row] ? *look_up.after : before, code);
         ids[row] = static_cast<int64_t>(absl::HashOf(ids[row], code));

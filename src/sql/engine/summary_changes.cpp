@@ -7,6 +7,7 @@
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
+#include "sql/engine/summary_difference.h"
 #include "sql/engine/summary_pieces.h"
 #include "sql/hidden_columns.h"
 #include "sql/kernels/pipeline.h"
@@ -20,31 +21,6 @@ using catalog::pb::StateName;
 using TablePtr = std::shared_ptr<const catalog::Table>;
 
 constexpr size_t kMostChanges = 1000;
-
-// The entries whose rows have gone and come. Most rows may be in both.
-struct Difference {
-  void Add(const catalog::Table& before, const catalog::Table& after) {
-    catalog::FileDiff files = catalog::DiffFiles(&before, &after);
-    std::map<catalog::FileId, DataFile> removed;
-    for (catalog::LiveFile& live : files.removed) removed[catalog::DataId(live.file)] = std::move(live.file);
-    for (catalog::LiveFile& live : files.added) {
-      const auto same_data = removed.extract(catalog::DataId(live.file));
-      if (!same_data) {
-        rows += come.emplace_back(std::move(live.file)).row_count();
-        continue;
-      }
-      // Only the mask differs. A restore may also have brought rows back.
-      const DataFile& old = same_data.mapped();
-      if (live.file.has_mask()) *gone.emplace_back(old).mutable_except() = live.file;
-      if (old.has_mask()) *come.emplace_back(live.file).mutable_except() = old;
-    }
-    for (DataFile& file : removed | std::views::values) rows += gone.emplace_back(std::move(file)).row_count();
-  }
-
-  std::vector<DataFile> gone;
-  std::vector<DataFile> come;
-  uint64_t rows = 0;  // The entries that are read whole have so many.
-};
 
 // Returns null if the table did not exist at that version, or it has left retention.
 TablePtr TableAt(catalog::Snapshot& snapshot, catalog::TableId table, catalog::Version at) try {

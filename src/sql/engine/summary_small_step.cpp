@@ -41,7 +41,7 @@ Columns With(Columns columns, ColumnId more) {
 }
 
 StepBasis::Among Having(const Measure& measure) {
-  return [&measure](const StepBasis&, const pb::Summary& summary) { return HasMeasure(summary, measure); };
+  return [&measure](const StepBasis&, const SummaryAndState& other) { return HasMeasure(other.summary, measure); };
 }
 
 // Lists what tells rows of those columns apart, each after a comma. Equal values may look different, as 0 and -0 do.
@@ -62,10 +62,9 @@ std::string GainsText(const SummaryTarget& target, const FetchedRows& changed, c
 
 }  // namespace
 
-Held SmallStep::ShareRows(const std::string& condition, const Columns& columns) const {
-  return target_.Share({fmt::format("SELECT true AS is_row{} FROM {} WHERE {}", ListOf(columns),
-                                    FactsText(target_.definition()), condition)},
-                       kMostRows);
+Probe SmallStep::RowsWhere(const std::string& condition, const Columns& columns) const {
+  return {fmt::format("SELECT true AS is_row{} FROM {} WHERE {}", ListOf(columns), FactsText(target_.definition()),
+                      condition)};
 }
 
 bool SmallStep::changes_cells() const { return rows_ != nullptr && rows_->size() > 0; }
@@ -85,9 +84,9 @@ bool SmallStep::FetchRows() {
   if (std::ranges::any_of(own, keeps_places) || std::ranges::any_of(basis_.look_ups, has_infinite_member)) return false;
 
   if (!basis_.tail.empty()) {
-    const Held tail = read_.emplace_back(ShareRows(basis_.tail, basis_.ColumnsOfRound()));
-    if (!tail) return false;
-    AddSource("true", Netting::kMeasuredRole, own, tail->Text());
+    tail_ = read_.emplace_back(target_.Share(RowsWhere(basis_.tail, basis_.ColumnsOfRound()), kMostRows));
+    if (!tail_) return false;
+    AddSource("true", Netting::kMeasuredRole, own, tail_->Text());
   }
   if (!basis_.changed.text.empty()) {
     changed_ = read_.emplace_back(target_.Share(basis_.changed, kMostRows));
@@ -96,8 +95,9 @@ bool SmallStep::FetchRows() {
               fmt::format("(SELECT *, unnest(range(abs(gained))) FROM ({}))", GainsText(target_, *changed_, own)));
   }
   if (!basis_.moved.empty()) {
-    const std::string condition = fmt::format("{} AND NOT {}", basis_.moved, TailText(basis_.name()));
-    moved_ = read_.emplace_back(ShareRows(condition, basis_.ColumnsOfRound(&StepBasis::LooksUpMoved)));
+    // This takes the tail's rows too, since a sorted copy does not know when its rows were loaded.
+    moved_ = read_.emplace_back(
+        target_.ShareSought(RowsWhere(basis_.moved, basis_.ColumnsOfRound(&StepBasis::HasMoved)), kMostRows));
     if (!moved_) return false;
     AddMovedRows(own);
   }
@@ -115,16 +115,17 @@ bool SmallStep::FetchRows() {
   return true;
 }
 
-// Each leaves one class and enters another. But the state never had those that a change has brought.
+// Each leaves one class and enters another. But the state never had those that a load or a change has brought.
 void SmallStep::AddMovedRows(const Columns& own) {
+  std::string weighted = fmt::format("SELECT 1 AS weight{} FROM {}", ListOf(own), moved_->Text());
+  if (tail_) weighted += fmt::format(" UNION ALL SELECT -1{} FROM {}", ListOf(own), tail_->Text());
+  if (changed_) {
+    weighted += fmt::format(" UNION ALL SELECT -gained{} FROM ({}) WHERE gained > 0", ListOf(own),
+                            GainsText(target_, *changed_, own));
+  }
   const std::string rows =
-      !changed_
-          ? moved_->Text()
-          : fmt::format(
-                "(SELECT *, unnest(range(times)) FROM (SELECT sum(weight)::BIGINT AS times{0} FROM ("
-                "SELECT 1 AS weight{0} FROM {1} UNION ALL SELECT -gained{0} FROM ({2}) WHERE gained > 0) GROUP BY "
-                "{3}))",
-                ListOf(own), moved_->Text(), GainsText(target_, *changed_, own), ComparedText(target_, own).substr(2));
+      fmt::format("(SELECT *, unnest(range(times)) FROM (SELECT sum(weight)::BIGINT AS times{} FROM ({}) GROUP BY {}))",
+                  ListOf(own), weighted, ComparedText(target_, own).substr(2));
   for (const char* is_after : {"false", "true"}) AddSource(is_after, Netting::kMeasuredRole, own, rows);
 }
 
@@ -138,7 +139,12 @@ void SmallStep::HoldSources() {
 
 Held SmallStep::ShareRowsOfValues(const Measure& measure, const Probe& values) const {
   const ColumnId column = measure.column_ids(0);
-  Probe query = SpreadSearch(target_, column, 0).HasValueAmong(values);
+  // A plan that reads held rows takes all of their columns to the workers.
+  const Held distinct = target_.Share(
+      {.text = fmt::format("SELECT DISTINCT * FROM ({})", values.text), .held = values.held}, kMostRowsOfValues);
+  if (!distinct) return nullptr;
+  Probe query =
+      SpreadSearch(target_, column, 0).HasValueAmong({.text = "SELECT * FROM " + distinct->Text(), .held = {distinct}});
   query.text = fmt::format("SELECT {} AS is_new{} FROM {} WHERE {}", TailText(basis_.name()),
                            ListOf(With(basis_.KeysOfRound(Having(measure)), column)), FactsText(target_.definition()),
                            query.text.empty() ? "false" : query.text);
@@ -229,12 +235,16 @@ Probe SmallStep::InLayout(Probe cells, const std::string& condition) const {
   return cells;
 }
 
-Probe SmallStep::WithoutDoubts(const Probe& netted, const SomeCells& touched) const {
+std::optional<Probe> SmallStep::WithoutDoubts(const Probe& netted, const SomeCells& touched) const {
   static metrics::Counter doubts("summary_doubts_total", "Small steps that computed some cells again from their rows");
   const Held cells = target_.Hold(netted, {});
   const Probe all{.text = "SELECT * FROM " + cells->Text(), .held = {cells}};
   const SomeCells in_doubt = CellsOf(cells, "is_in_doubt");
   if (in_doubt.ids.empty()) return InLayout(all, "true");
+  // A sure cell that shares its ID with one in doubt might be computed again as well, and then be there twice.
+  const Integers sure = target_.Fetch(
+      {.text = fmt::format("SELECT cell_id FROM {} WHERE NOT is_in_doubt", cells->Text()), .held = {cells}});
+  if (std::ranges::any_of(sure, [&](int64_t id) { return in_doubt.ids.contains(id); })) return std::nullopt;
   doubts.Add();
   // Only the touched cells have had all their pieces taken out.
   const std::string again = fmt::format("({} AND {})", touched.condition, in_doubt.condition);
@@ -242,8 +252,7 @@ Probe SmallStep::WithoutDoubts(const Probe& netted, const SomeCells& touched) co
                                            CellsQuery(summary_, target_.definition(), again),
                                            NamesOf(LayoutOfCells(summary_, target_.definition()).columns))},
                               &in_doubt.ids, {});
-  Probe query = InLayout(all, fmt::format("(cell_id IN (SELECT cell_id FROM {} WHERE is_in_doubt) AND {}) IS NOT true",
-                                          cells->Text(), again));
+  Probe query = InLayout(all, "NOT is_in_doubt");
   query.text += " UNION ALL " + InLayout({"SELECT * FROM " + anew->Text()}, "true").text;
   query.held.push_back(anew);
   return query;
@@ -269,7 +278,9 @@ std::optional<SmallStep::Cells> SmallStep::FindCells(const std::vector<DataFile>
                                     .held = {old}});
   }
   const Probe netted = netting_.Net(rows_, old);
-  cells.query = touched.ids.empty() ? InLayout(netted, "true") : WithoutDoubts(netted, touched);
+  std::optional<Probe> query = touched.ids.empty() ? InLayout(netted, "true") : WithoutDoubts(netted, touched);
+  if (!query) return std::nullopt;
+  cells.query = *std::move(query);
   return cells;
 }
 

@@ -36,7 +36,7 @@ class SmallStep {
     CellIds::Set ids;
   };
 
-  Held ShareRows(const std::string& condition, const Columns& columns) const;
+  Probe RowsWhere(const std::string& condition, const Columns& columns) const;
   // Returns all rows that have one of the query's values, with `is_new` for those of the tail and the keys of the
   // round's summaries that have that measure. It is null if they are too many.
   Held ShareRowsOfValues(const Measure& measure, const Probe& values) const;
@@ -48,7 +48,7 @@ class SmallStep {
   SomeCells CellsOf(const Held& rows, const char* condition) const;
   Held FetchCells(const SomeCells& touched, const std::vector<catalog::pb::DataFile>& kept,
                   const std::vector<catalog::pb::DataFile>& folded) const;
-  Probe WithoutDoubts(const Probe& netted, const SomeCells& touched) const;
+  std::optional<Probe> WithoutDoubts(const Probe& netted, const SomeCells& touched) const;
   Probe InLayout(Probe cells, const std::string& condition) const;
 
   const StepBasis& basis_;
@@ -57,6 +57,7 @@ class SmallStep {
   const CellIds ids_{target_, summary_, basis_.look_ups};
   Netting netting_{target_, summary_, ids_};
   pb::SummaryFacts facts_;
+  Held tail_;
   Held changed_;
   Held moved_;
   std::vector<std::string> sources_;  // These queries give `rows_` together, and read `read_`.

@@ -21,12 +21,13 @@ bool AddLookUps(StepBasis& basis) {
   Texts moved_rows;
   for (const SummaryKey& key : basis.from.summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
-      auto before = basis.target.ClassesOf(key, look_up, basis.name());
-      auto after = basis.target.ClassesNow(key, look_up);
+      const auto before = basis.target.ClassesOf(key, look_up, basis.name());
+      const auto after = basis.target.ClassesNow(key, look_up);
       if (!before || !after) return false;
       const ColumnId column = key.column_id();
       const auto& moved =
-          basis.look_ups.emplace_back(column, look_up, std::move(before), std::move(after)).change.moved();
+          basis.look_ups.emplace_back(column, look_up, before, after, basis.target.Compare(before, after))
+              .change->moved();
       if (moved.empty()) continue;
       if (moved.size() > kMostListedValues || moved.front() == kNoInteger) return false;
       moved_rows.push_back(AmongText(ValueOf(column), basis.target.TypeOf(column), moved));
@@ -37,9 +38,9 @@ bool AddLookUps(StepBasis& basis) {
 }
 
 Columns Gather(const StepBasis& basis, const StepBasis::Among& among, Columns (*columns_of)(const pb::Summary&)) {
-  Columns columns;
+  Columns columns = columns_of(basis.from.summary);
   for (const SummaryAndState& each : basis.round) {
-    if (!among || among(basis, each.summary)) columns.insert_range(columns_of(each.summary));
+    if (!among || among(basis, each)) columns.insert_range(columns_of(each.summary));
   }
   return columns;
 }
@@ -51,7 +52,7 @@ class StepFinder {
 
   std::optional<SummaryStep> Find() && {
     if (!basis_.changed.text.empty()) touching_.Add(basis_.changed, basis_.KeysOfRound());
-    if (!basis_.moved.empty()) touching_.Add(RowsWhere(basis_.moved), basis_.KeysOfRound(&StepBasis::LooksUpMoved));
+    if (!basis_.moved.empty()) touching_.Add(RowsWhere(basis_.moved), basis_.KeysOfRound(&StepBasis::HasMoved));
     for (const ColumnId counted : CountedColumns(summary_)) AddCountedValues(counted, basis_.changed);
     if (touching_.empty()) return std::move(step_);
     std::optional<std::string> touched = TouchedText(target_, summary_, touching_, basis_.look_ups);
@@ -115,11 +116,16 @@ std::optional<StepBasis> StepBasis::Of(const SummaryTarget& target, const Summar
   return basis;
 }
 
-bool StepBasis::LooksUpMoved(const pb::Summary& summary) const {
-  return std::ranges::any_of(look_ups, [&](const LookUpChange& look_up) {
-    const SummaryKey* key = FindKey(summary.keys(), look_up.column);
-    return !look_up.change.moved().empty() && key != nullptr && !key->look_ups().empty();
-  });
+bool StepBasis::HasMoved(const SummaryAndState& other) const {
+  const catalog::pb::StateName& earlier = other.state.stored.state();
+  for (const SummaryKey& key : other.summary.keys()) {
+    for (const SummaryLookUp& look_up : key.look_ups()) {
+      const auto before = target.ClassesOf(key, look_up, earlier);
+      const auto after = target.ClassesNow(key, look_up, &earlier);
+      if (before && after && !target.Compare(before, after)->moved().empty()) return true;
+    }
+  }
+  return false;
 }
 
 Columns StepBasis::ColumnsOfRound(const Among& among) const { return Gather(*this, among, ColumnsOf); }

@@ -31,7 +31,7 @@ namespace varve::sql {
 // What lies between a state and the rows that the next one is to stand for: its tail, the rows that have changed, and
 // the members that look-ups now put into another class.
 struct StepBasis {
-  using Among = std::function<bool(const StepBasis&, const pb::Summary&)>;
+  using Among = std::function<bool(const StepBasis&, const SummaryAndState&)>;
 
   // Returns nothing if the summary must be built anew, because what has changed can no longer be told. `round` has all
   // the summaries that are being led to this target. For `held`, see ChangedRows. The references must outlive the
@@ -40,8 +40,8 @@ struct StepBasis {
                                      std::span<const SummaryAndState> round, const catalog::Table* held);
 
   const catalog::pb::StateName& name() const { return from.state.stored.state(); }
-  // Whether the summary looks up a column of which members have moved here.
-  bool LooksUpMoved(const pb::Summary& summary) const;
+  // Whether members of one of that summary's look-ups have moved since its state.
+  bool HasMoved(const SummaryAndState& other) const;
 
   // Summaries share a query if they ask it alike. So each asks for what all the round's need, or those `among` them.
   Columns ColumnsOfRound(const Among& among = {}) const;

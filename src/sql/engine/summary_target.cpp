@@ -4,10 +4,13 @@
 
 #include <duckdb/common/types/data_chunk.hpp>
 
+#include "base/metrics.h"
 #include "catalog/derived/state_name.h"
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
 #include "embedded/column_type.h"
+#include "sql/content_names.h"
+#include "sql/engine/summary_difference.h"
 #include "sql/split/options.h"
 #include "sql/summary/held_rows.h"
 #include "sql/summary/integer_text.h"
@@ -33,6 +36,36 @@ bool AppendVersions(const StateName& state, const SummaryLookUp& look_up, std::s
   if (name == nullptr || name->version() == catalog::kStaged) return false;
   text += fmt::format("{}@{} ", name->table_id(), name->version());
   return std::ranges::all_of(look_up.further(), [&](const auto& next) { return AppendVersions(state, next, text); });
+}
+
+// Gives the code of each member, and a hash of its class. It is empty if the look-up cannot be made.
+std::optional<Probe> ProbeOfClasses(const SummaryLookUp& look_up, const duckdb::LogicalType& type,
+                                    const FindTable& find) {
+  const LookedUpTables tables(look_up, find);
+  if (!tables.are_whole() || !tables.CanClassify(type)) return std::nullopt;
+  return tables.ProbeOf([&](const TableText& text) {
+    return fmt::format(
+        "SELECT {}, (hash(class) >> 1)::BIGINT FROM (SELECT TRY_CAST(member AS {}) AS value, class FROM ({})) "
+        "WHERE value IS NOT NULL",
+        CodeText("value", type), type.ToString(), ClassesQuery(look_up, text));
+  });
+}
+
+// Unlike NameOf, this stays the same when the files are committed. So the probe must read no hidden column.
+std::string NameByFiles(const Probe& probe) {
+  std::string name = probe.text;
+  for (const pb::TableScan& input : probe.inputs) {
+    name += ';';
+    for (const catalog::pb::Column& column : input.columns()) name += ContentName(column);
+    for (const catalog::pb::DataFile& file : input.files()) name += fmt::format("|{}", file.id());
+  }
+  return name;
+}
+
+// Returns the probe with those files in place of its first input's.
+Probe WithFirstFiles(Probe probe, const std::vector<catalog::pb::DataFile>& files) {
+  probe.inputs.front() = ProbeInput(files, {std::from_range, probe.inputs.front().columns()});
+  return probe;
 }
 
 }  // namespace
@@ -110,6 +143,12 @@ Held SummaryTarget::Share(const Probe& query, size_t most) const {
       answers_.Get(fmt::format("rows {} {}", most, NameOf(query)), [&] { return Hold(query, {.held = most}); }));
 }
 
+Held SummaryTarget::ShareSought(const Probe& query, size_t most) const {
+  SummaryTarget seeker(engine_, context_, table_, answers_, class_maps_);
+  seeker.context_.derived = derived_;
+  return seeker.Share(query, most);
+}
+
 std::shared_ptr<const catalog::Table> SummaryTarget::FindNow(const SummaryLookUp& look_up) const {
   return snapshot().FindTable({look_up.schema(), look_up.table()}, snapshot().now());
 }
@@ -125,7 +164,7 @@ void SummaryTarget::AddNames(const SummaryLookUp& look_up, StateName& state) con
   for (const SummaryLookUp& next : look_up.further()) AddNames(next, state);
 }
 
-std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary) const {
+std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary, const StateName* earlier) const {
   const catalog::TableFiles& files = table_.files();
   StateName state;
   state.set_table_id(definition().id);
@@ -134,7 +173,7 @@ std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary) cons
   state.set_rows(table_.row_count());
   for (const SummaryKey& key : summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
-      const auto classes = ClassesNow(key, look_up);
+      const auto classes = ClassesNow(key, look_up, earlier);
       if (!classes || !classes->IsUnique()) return std::nullopt;
       AddNames(look_up, state);
     }
@@ -165,42 +204,102 @@ std::shared_ptr<const catalog::Table> SummaryTarget::FindEarlier(const StateName
   return nullptr;
 }
 
-std::shared_ptr<const ClassMap> SummaryTarget::ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up) const {
+FindTable SummaryTarget::TablesOf(const StateName& earlier) const {
+  return [this, &earlier](const SummaryLookUp& look_up) {
+    const StateName::LookedUp* name = FindName(earlier, look_up);
+    return name ? FindEarlier(*name) : nullptr;
+  };
+}
+
+std::shared_ptr<const ClassMap> SummaryTarget::ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up,
+                                                          const StateName* earlier) const {
   StateName versions;
   AddNames(look_up, versions);
-  return Classes(key, look_up, versions, std::bind_front(&SummaryTarget::FindNow, this));
+  return Classes(key, look_up, versions, std::bind_front(&SummaryTarget::FindNow, this), earlier);
 }
 
 std::shared_ptr<const ClassMap> SummaryTarget::ClassesOf(const SummaryKey& key, const SummaryLookUp& look_up,
                                                          const StateName& earlier) const {
-  return Classes(key, look_up, earlier, [&](const SummaryLookUp& one) {
-    const StateName::LookedUp* name = FindName(earlier, one);
-    return name ? FindEarlier(*name) : nullptr;
-  });
+  return Classes(key, look_up, earlier, TablesOf(earlier), nullptr);
 }
 
 std::shared_ptr<const ClassMap> SummaryTarget::Classes(const SummaryKey& key, const SummaryLookUp& look_up,
-                                                       const StateName& versions, const FindTable& find) const {
+                                                       const StateName& versions, const FindTable& find,
+                                                       const StateName* earlier) const {
   const duckdb::LogicalType type = TypeOf(key.column_id());
   std::string subject = type.ToString() + ' ';
   const bool is_lasting = AppendVersions(versions, look_up, subject);
   subject += look_up.SerializeAsString();
-  if (auto known = is_lasting ? class_maps_.Find(subject) : nullptr) return known;
-  const LookedUpTables tables(look_up, find);
-  if (!tables.are_whole() || !tables.CanClassify(type)) return nullptr;
-  const auto pairs = Ask(tables.ProbeOf([&](const TableText& text) {
-    return fmt::format(
-        "SELECT {}, (hash(class) >> 1)::BIGINT FROM (SELECT TRY_CAST(member AS {}) AS value, class FROM ({})) "
-        "WHERE value IS NOT NULL",
-        CodeText("value", type), type.ToString(), ClassesQuery(look_up, text));
-  }));
+  if (const auto files = is_lasting ? class_maps_.files_of_versions.Find(subject) : nullptr) {
+    if (auto known = class_maps_.by_files.Find(*files)) return known;
+  }
+  const std::optional<Probe> probe = ProbeOfClasses(look_up, type, find);
+  if (!probe) return nullptr;
+  const std::string files = NameByFiles(*probe);
+  const auto classes = answers_.Get("classes " + files, [&] {
+    if (auto known = class_maps_.by_files.Find(files)) return known;
+    std::optional<ClassMap> made = earlier ? RevisedClasses(key, look_up, *probe, *earlier) : std::nullopt;
+    if (!made) made.emplace(FetchEntries(*probe));
+    const memory::WorkingFor shared(memory::kNobody);
+    const auto kept = std::make_shared<const ClassMap>(*made);
+    class_maps_.by_files.Insert(files, kept, std::span(kept->entries).size_bytes() + files.size());
+    return kept;
+  });
   const memory::WorkingFor shared(memory::kNobody);
-  auto classes = std::make_shared<ClassMap>();
-  classes->entries.reserve(pairs->size() / 2);
-  for (const auto pair : *pairs | std::views::chunk(2)) classes->entries.emplace_back(pair[0], pair[1]);
-  std::ranges::sort(classes->entries);
-  if (is_lasting) class_maps_.Insert(subject, classes, std::span(classes->entries).size_bytes() + subject.size());
+  if (is_lasting)
+    class_maps_.files_of_versions.Insert(subject, std::make_shared<std::string>(files), subject.size() + files.size());
+  return std::static_pointer_cast<const ClassMap>(classes);
+}
+
+std::vector<ClassMap::Entry> SummaryTarget::FetchEntries(const Probe& query) const {
+  std::vector<ClassMap::Entry> entries;
+  if (query.inputs.front().files().empty()) return entries;
+  const Integers pairs = Fetch(query);
+  entries.reserve(pairs.size() / 2);
+  for (const auto pair : pairs | std::views::chunk(2)) entries.emplace_back(pair[0], pair[1]);
+  std::ranges::sort(entries);
+  return entries;
+}
+
+std::optional<ClassMap> SummaryTarget::RevisedClasses(const SummaryKey& key, const SummaryLookUp& look_up,
+                                                      const Probe& now, const StateName& earlier) const {
+  const FindTable find = TablesOf(earlier);
+  const std::optional<Probe> then = ProbeOfClasses(look_up, TypeOf(key.column_id()), find);
+  // With equal files, ClassesOf would wait for the very answer that is being found.
+  if (!then || NameByFiles(*then) == NameByFiles(now) ||
+      NameByFiles(WithFirstFiles(*then, {})) != NameByFiles(WithFirstFiles(now, {})))
+    return std::nullopt;
+  const auto table_then = find(look_up);
+  const auto table_now = FindNow(look_up);
+  if (!table_then) return std::nullopt;
+  Difference difference;
+  difference.Add(*table_then, *table_now);
+  const auto before = difference.rows < table_now->row_count() / 2 ? ClassesOf(key, look_up, earlier) : nullptr;
+  if (!before) return std::nullopt;
+  static metrics::Counter revised("summary_revised_classes_total",
+                                  "Maps of classes that were made from changed rows alone");
+  revised.Add();
+  ClassMap classes;
+  classes.entries.reserve(table_now->row_count());
+  std::ranges::set_difference(before->entries, FetchEntries(WithFirstFiles(now, difference.gone)),
+                              std::back_inserter(classes.entries));
+  const auto come =
+      classes.entries.insert_range(classes.entries.end(), FetchEntries(WithFirstFiles(now, difference.come)));
+  std::ranges::inplace_merge(classes.entries, come);
   return classes;
+}
+
+std::shared_ptr<const ClassChange> SummaryTarget::Compare(std::shared_ptr<const ClassMap> before,
+                                                          std::shared_ptr<const ClassMap> after) const {
+  struct Compared {
+    std::shared_ptr<const ClassMap> before;
+    std::shared_ptr<const ClassMap> after;
+    ClassChange change{*before, *after};
+  };
+  const auto compared = std::static_pointer_cast<const Compared>(
+      answers_.Get(fmt::format("change {} {}", fmt::ptr(before.get()), fmt::ptr(after.get())),
+                   [&] { return std::make_shared<const Compared>(before, after); }));
+  return {compared, &compared->change};
 }
 
 Integers DrawClasses(const SummaryTarget& target, std::span<const SummaryKey> keys, const std::string& condition,

@@ -13,8 +13,15 @@ namespace varve::sql {
 // These are the values of a query's rows, one row after the other.
 using Integers = std::vector<int64_t>;
 
-// A coordinator keeps these by the versions of the looked-up tables, so that a step seldom reads the earlier version.
-using ClassMaps = BoundedMap<std::string, ClassMap>;
+// The maps of classes that a coordinator keeps from step to step. Thread-safe.
+struct ClassMaps {
+  explicit ClassMaps(size_t bytes) : by_files(bytes), files_of_versions(bytes / 64) {}
+
+  // A map that was made for a writer's uncommitted files is found again once they are committed.
+  BoundedMap<std::string, ClassMap> by_files;
+  // These are keys of the above, so that a step seldom needs the earlier version of a table.
+  BoundedMap<std::string, std::string> files_of_versions;
+};
 
 // The answers that the summaries of one table share while they are led to one version. Most of a step's questions are
 // the same for all of them, such as which rows have changed. Thread-safe.
@@ -46,10 +53,15 @@ class SummaryTarget {
   };
 
   // The context must have an exchange and all rights. The references must outlive this, and all who share `answers`
-  // must have the same snapshot.
+  // must have the same snapshot. Only ShareSought uses the context's derived files.
   SummaryTarget(Engine& engine, StatementContext context, const catalog::Table& table, SharedAnswers& answers,
                 ClassMaps& class_maps)
-      : engine_(engine), context_(std::move(context)), table_(table), answers_(answers), class_maps_(class_maps) {}
+      : engine_(engine),
+        derived_(std::move(context.derived)),
+        context_(std::move(context)),
+        table_(table),
+        answers_(answers),
+        class_maps_(class_maps) {}
 
   const catalog::Table& table() const { return table_; }
   const catalog::TableDefinition& definition() const { return table_.definition(); }
@@ -64,25 +76,40 @@ class SummaryTarget {
   Held Hold(const Probe& query, const Limits& limits, const std::function<void(duckdb::DataChunk&)>& revise = {}) const;
   // The same, but it runs only once for all who share the answers.
   Held Share(const Probe& query, size_t most) const;
+  // The same for a query that only seeks rows, which a sorted copy or an index may then find.
+  Held ShareSought(const Probe& query, size_t most) const;
 
   // Returns the name of a state for these rows. It is empty if there can be none, because a look-up lacks its table or
-  // a column, or can find several rows.
-  std::optional<catalog::pb::StateName> NameFor(const pb::Summary& summary) const;
-  // Returns what the look-up finds for the key's values now, or null if it cannot be made.
-  std::shared_ptr<const ClassMap> ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up) const;
+  // a column, or can find several rows. For `earlier`, see ClassesNow.
+  std::optional<catalog::pb::StateName> NameFor(const pb::Summary& summary,
+                                                const catalog::pb::StateName* earlier = nullptr) const;
+  // Returns what the look-up finds for the key's values now, or null if it cannot be made. With an `earlier` state, it
+  // may read only the rows that have changed since.
+  std::shared_ptr<const ClassMap> ClassesNow(const SummaryKey& key, const SummaryLookUp& look_up,
+                                             const catalog::pb::StateName* earlier = nullptr) const;
   // The same for the versions that an earlier state names. It is also null once those have left retention.
   std::shared_ptr<const ClassMap> ClassesOf(const SummaryKey& key, const SummaryLookUp& look_up,
                                             const catalog::pb::StateName& earlier) const;
+  // All who share the answers compare two maps only once. The result keeps both.
+  std::shared_ptr<const ClassChange> Compare(std::shared_ptr<const ClassMap> before,
+                                             std::shared_ptr<const ClassMap> after) const;
 
  private:
   std::shared_ptr<const catalog::Table> FindNow(const SummaryLookUp& look_up) const;
   std::shared_ptr<const catalog::Table> FindEarlier(const catalog::pb::StateName::LookedUp& name) const;
   void AddNames(const SummaryLookUp& look_up, catalog::pb::StateName& state) const;
   std::shared_ptr<const ClassMap> Classes(const SummaryKey& key, const SummaryLookUp& look_up,
-                                          const catalog::pb::StateName& versions, const FindTable& find) const;
+                                          const catalog::pb::StateName& versions, const FindTable& find,
+                                          const catalog::pb::StateName* earlier) const;
+  // Returns nothing unless only a few rows of the look-up's first table differ from the earlier state's.
+  std::optional<ClassMap> RevisedClasses(const SummaryKey& key, const SummaryLookUp& look_up, const Probe& now,
+                                         const catalog::pb::StateName& earlier) const;
+  std::vector<ClassMap::Entry> FetchEntries(const Probe& query) const;
+  FindTable TablesOf(const catalog::pb::StateName& earlier) const;
 
   Engine& engine_;
-  const StatementContext context_;
+  const std::shared_ptr<DerivedUse> derived_;
+  StatementContext context_;
   const catalog::Table& table_;
   SharedAnswers& answers_;
   ClassMaps& class_maps_;

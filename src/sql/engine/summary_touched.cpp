@@ -128,8 +128,8 @@ class Tests {
   void AddOfClasses(const LookUpChange& look_up, const Integers& codes) {
     const LogicalType type = target_.TypeOf(look_up.column);
     // A hash could be that of a value which is no member. Only those of moved members are known not to be.
-    if (!IsIntegerOrDate(type) && !std::ranges::includes(look_up.change.moved(), codes)) return;
-    const auto members = look_up.change.WholeClassesOf(codes);
+    if (!IsIntegerOrDate(type) && !std::ranges::includes(look_up.change->moved(), codes)) return;
+    const auto members = look_up.change->WholeClassesOf(codes);
     if (!members || members->size() > kMostListedValues || members->front() == kNoInteger ||
         !IsNarrow(look_up.column, members->size()))
       return;
@@ -156,7 +156,7 @@ class Tests {
       return axis;
     }
     const auto unmoved = std::ranges::find_if(look_ups_, [&](const LookUpChange& look_up) {
-      return look_up.column == key.column_id() && look_up.change.moved().empty();
+      return look_up.column == key.column_id() && look_up.change->moved().empty();
     });
     if (unmoved == look_ups_.end() || !IsIntegerOrDate(type)) return std::nullopt;
     const std::vector<ClassMap::Entry>& entries = unmoved->after->entries;

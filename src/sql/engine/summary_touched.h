@@ -12,7 +12,7 @@ struct LookUpChange {
   const SummaryLookUp& look_up;
   std::shared_ptr<const ClassMap> before;
   std::shared_ptr<const ClassMap> after;
-  ClassChange change{*before, *after};
+  std::shared_ptr<const ClassChange> change;
 };
 
 // Returns the condition for SummaryStep::touched, or nothing if no test of the keys would spare enough cells. There

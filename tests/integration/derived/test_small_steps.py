@@ -135,3 +135,22 @@ def test_a_member_leaves_a_huge_class_in_a_small_step(make_cluster):
         db.execute("UPDATE items SET aisle = 7 WHERE item = 3000")
         assert checked(db, f"SELECT count(*), sum(hash(c)) FROM ({query}) c") == {"by_aisle"}
         assert count(cluster, "summary_small_steps") > before
+
+
+def test_a_move_reads_only_the_changed_members_and_finds_their_rows_in_a_copy(make_cluster):
+    cluster, rng = make_cluster(workers=2, dialect="duckdb"), random.Random(0)
+    with cluster.connect(options="-c result_reuse=off") as db:
+        set_up(db)
+        db.execute("CREATE SORTED COPY by_item AS SELECT * FROM sales ORDER BY item")
+        db.execute("OPTIMIZE sales")
+        db.execute("SET masks = always")
+        for item in range(8):
+            db.execute(f"INSERT INTO sales FROM sales WHERE item = {item} AND line % 2 = 0")
+            db.execute(rng.choice([
+                f"UPDATE items SET aisle = {rng.randrange(12)} WHERE item = {item}",
+                f"UPDATE items SET item = item + 500 WHERE item = {item}",
+                f"DELETE FROM items WHERE item = {item}",
+            ]))  # fmt: skip
+            served = set().union(*(checked(db, query) for query in queries(rng)))
+            assert "baskets" in served
+        assert count(cluster, "summary_revised_classes") >= 6
