@@ -66,8 +66,8 @@ NewFiles WriteCells(const BuildTools& tools, const sql::pb::Summary& summary, co
 
 // A state's files, as a step divides them.
 struct DividedFiles {
-  DividedFiles(const catalog::pb::DerivedPart& state, Folding folding, bool has_new_cells) {
-    const std::vector<int> to_fold = FilesToFold(state, folding, has_new_cells);
+  DividedFiles(const catalog::pb::DerivedPart& state, Folding folding, uint64_t new_cells) {
+    const std::vector<int> to_fold = FilesToFold(state, folding, new_cells);
     for (const auto& [position, file] : std::views::enumerate(state.files()))
       (std::ranges::binary_search(to_fold, position) ? folded : kept).push_back(file);
   }
@@ -119,7 +119,7 @@ std::optional<Stepped> TakeSmallStep(const BuildTools& tools, const sql::StepBas
   static metrics::Counter steps("summary_small_steps_total", "Steps of summaries that subtracted and added few rows");
   sql::SmallStep step(basis);
   if (!step.FetchRows()) return std::nullopt;
-  const DividedFiles files(basis.from.state.stored, folding, step.changes_cells());
+  const DividedFiles files(basis.from.state.stored, folding, step.rows());
   const auto cells = step.FindCells(EntriesOf(files.kept), EntriesOf(files.folded));
   if (!cells) return std::nullopt;
   steps.Add();
@@ -135,7 +135,7 @@ std::optional<Stepped> TakeStep(const BuildTools& tools, const sql::StepBasis& b
   const sql::SummaryTarget& target = basis.target;
   const sql::pb::Summary& summary = basis.from.summary;
   const catalog::pb::DerivedPart& from = basis.from.state.stored;
-  const DividedFiles files(from, folding, !step->touched.empty() || !step->tail.empty());
+  const DividedFiles files(from, folding, step->touched.empty() && step->tail.empty() ? 0 : sql::kCellsOfFile);
   const sql::Integers places = step->touched.empty() || files.kept.empty()
                                    ? sql::Integers()
                                    : target.Fetch(sql::TouchedCells(target, summary, *step, EntriesOf(files.kept)));

@@ -358,7 +358,7 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
   // A summary whose state has stayed the same has failed, and is left alone.
   std::set<catalog::PartId> tried;
   const auto needs_folding = [&](const StateMaker::Start& start) {
-    return !FilesToFold(start.state.stored, Folding::kAllMasks, false).empty() &&
+    return !FilesToFold(start.state.stored, Folding::kAllMasks, 0).empty() &&
            tried.insert(start.state.stored.id()).second;
   };
   for (int pass = 0; pass < kMostPasses && step_if(next_round(), needs_folding); ++pass) build_what_no_step_gives();

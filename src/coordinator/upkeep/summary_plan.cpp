@@ -16,7 +16,7 @@ using catalog::DerivedSet;
 
 // So few cells are written again sooner than they are masked, or opened as a further file.
 constexpr uint64_t kTinyCells = 1 << 14;
-// A writer waits for its step, and the next tail's will fold what it leaves.
+// A writer waits for its step, so it folds only so many, or as many as it writes. A tail's step will fold the rest.
 constexpr uint64_t kTinyCellsForWriter = 1 << 11;
 // Files with fewer cells are merged once there are many of them, as after a build in pieces.
 constexpr uint64_t kSmallCells = sql::kCellsOfFile / 4;
@@ -59,7 +59,7 @@ bool HasOwnPast(const catalog::pb::StateName& earlier, const catalog::pb::StateN
 
 }  // namespace
 
-std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, bool has_new_cells) {
+std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, uint64_t new_cells) {
   const auto file = [&](int position) -> const catalog::pb::DataFile& { return state.files(position).file(); };
   const auto cells = [&](int position) { return file(position).row_count(); };
   std::vector<int> all(std::from_range, std::views::iota(0, state.files_size()));
@@ -87,12 +87,13 @@ std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding fold
   if (has_many_small && !has_masks) {
     for (const int position : small) fold(position, sql::kCellsOfFile);
   }
-  if (!has_new_cells && folded.empty()) return {};
+  if (new_cells == 0 && folded.empty()) return {};
   // Each file that stays is over twice as large as the new one, so a cell is written only a few times.
   std::ranges::stable_sort(all, {}, cells);
-  const uint64_t most = folding == Folding::kTiny ? 4 * kTinyCellsForWriter : sql::kCellsOfFile;
+  const uint64_t tiny_for_writer = std::clamp(new_cells, kTinyCellsForWriter, kTinyCells);
+  const uint64_t most = folding == Folding::kTiny ? 4 * tiny_for_writer : sql::kCellsOfFile;
   for (const int position : all) {
-    if (cells(position) <= (folding == Folding::kTiny ? kTinyCellsForWriter : std::max(kTinyCells, 2 * sum)))
+    if (cells(position) <= (folding == Folding::kTiny ? tiny_for_writer : std::max(kTinyCells, 2 * sum)))
       fold(position, most);
   }
   return {folded.begin(), folded.end()};
@@ -195,7 +196,7 @@ SummaryPlanner::Need SummaryPlanner::NeedOf(const DerivedSet& set, const catalog
   if (tail_rows == 0) notes.tail_since.reset();
   if (tail_rows > 0 && !notes.tail_since) notes.tail_since = now;
   const bool is_tail_due = tail_rows >= kMostTailRows || (notes.tail_since && now >= *notes.tail_since + kLongestTail);
-  return is_tail_due || !FilesToFold(from->stored, Folding::kUsual, false).empty() ? Need::kStepSoon : Need::kNothing;
+  return is_tail_due || !FilesToFold(from->stored, Folding::kUsual, 0).empty() ? Need::kStepSoon : Need::kNothing;
 }
 
 void SummaryPlanner::NoteWanted(catalog::DefinitionId summary, Instant now) {

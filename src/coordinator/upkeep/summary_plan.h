@@ -20,8 +20,8 @@ enum class Folding : uint8_t {
 };
 
 // Returns the positions of the files to fold, ascending. Stepping and asking again comes to an end, unless rows keep
-// arriving: `has_new_cells` says that the step writes a file in any case.
-std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, bool has_new_cells);
+// arriving: `new_cells` is about how many the step writes in any case, and 0 only for none.
+std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, uint64_t new_cells);
 
 // Returns the state from which a step to the table is shortest, or null if the summary has none at all. A clone starts
 // from a state of its source.

@@ -67,7 +67,7 @@ Probe SmallStep::RowsWhere(const std::string& condition, const Columns& columns)
                       condition)};
 }
 
-bool SmallStep::changes_cells() const { return rows_ != nullptr && rows_->size() > 0; }
+size_t SmallStep::rows() const { return rows_ ? rows_->size() : 0; }
 
 bool SmallStep::FetchRows() {
   const Columns own = ColumnsOf(summary_);
@@ -104,7 +104,7 @@ bool SmallStep::FetchRows() {
   if (sources_.empty()) return true;
   // A change of other columns must not cost this summary the search for its counted values.
   if (changed_ && basis_.tail.empty()) HoldSources();
-  if (rows_ && !changes_cells()) return true;
+  if (rows_ && rows() == 0) return true;
 
   const std::vector<Held> measured = read_;
   for (const Measure& measure : summary_.measures()) {
@@ -137,17 +137,17 @@ void SmallStep::HoldSources() {
   rows_ = ids_.Hold({.text = fmt::to_string(fmt::join(sources_, " UNION ALL BY NAME ")), .held = read_});
 }
 
-Held SmallStep::ShareRowsOfValues(const Measure& measure, const Probe& values) const {
-  const ColumnId column = measure.column_ids(0);
+Held SmallStep::ShareRowsOfValues(const Probe& values, ColumnId column, const Columns& keys,
+                                  const std::string& condition) const {
   // A plan that reads held rows takes all of their columns to the workers.
   const Held distinct = target_.Share(
       {.text = fmt::format("SELECT DISTINCT * FROM ({})", values.text), .held = values.held}, kMostRowsOfValues);
   if (!distinct) return nullptr;
   Probe query =
       SpreadSearch(target_, column, 0).HasValueAmong({.text = "SELECT * FROM " + distinct->Text(), .held = {distinct}});
-  query.text = fmt::format("SELECT {} AS is_new{} FROM {} WHERE {}", TailText(basis_.name()),
-                           ListOf(With(basis_.KeysOfRound(Having(measure)), column)), FactsText(target_.definition()),
-                           query.text.empty() ? "false" : query.text);
+  query.text =
+      fmt::format("SELECT {} AS is_new{} FROM {} WHERE {} AND {}", TailText(basis_.name()), ListOf(With(keys, column)),
+                  FactsText(target_.definition()), condition, query.text.empty() ? "false" : query.text);
   return target_.Share(query, kMostRowsOfValues);
 }
 
@@ -156,8 +156,9 @@ bool SmallStep::AddRowsForCount(const Measure& count, const std::vector<Held>& m
   const auto values = measured | std::views::transform([&](const Held& rows) {
                         return fmt::format("SELECT {} FROM {}", ValueOf(counted), rows->Text());
                       });
-  const Held rows = read_.emplace_back(
-      ShareRowsOfValues(count, {.text = fmt::to_string(fmt::join(values, " UNION ALL ")), .held = measured}));
+  const Held rows =
+      read_.emplace_back(ShareRowsOfValues({.text = fmt::to_string(fmt::join(values, " UNION ALL ")), .held = measured},
+                                           counted, basis_.KeysOfRound(Having(count)), "true"));
   if (!rows) return false;
   SpreadSearch search(target_, counted, facts_.enclosing_id());
   search.SearchIn(basis_.OpenSpreadTexts(counted), rows);
@@ -175,20 +176,31 @@ bool SmallStep::AddRowsForCount(const Measure& count, const std::vector<Held>& m
 // A value stays in a cell's set if the cell has another row with it.
 void SmallStep::AddRowsForSet(const Measure& set) {
   const ColumnId column = set.column_ids(0);
+  const Columns own = With(KeysOf(summary_), column);
+  const std::string list = ListOf(own).substr(2);
   Probe lost;
   Texts sources;
-  if (moved_)
-    sources.push_back(fmt::format("SELECT {} FROM {}", ValueOf(column), lost.held.emplace_back(moved_)->Text()));
+  if (moved_) sources.push_back(fmt::format("SELECT {} FROM {}", list, lost.held.emplace_back(moved_)->Text()));
   if (changed_) {
     // A changed row that keeps its keys and its value is such a row itself.
-    const Columns compared = With(basis_.KeysOfRound(Having(set)), column);
-    sources.push_back(fmt::format("SELECT {} FROM ({}) AS facts WHERE gained < 0", ValueOf(column),
-                                  GainsText(target_, *lost.held.emplace_back(changed_), compared)));
+    sources.push_back(fmt::format("SELECT {} FROM ({}) WHERE gained < 0", list,
+                                  GainsText(target_, *lost.held.emplace_back(changed_), own)));
   }
-  lost.text = fmt::to_string(fmt::join(sources, " UNION ALL "));
-  const Held rows = ShareRowsOfValues(set, lost);
+  lost.text =
+      fmt::format("SELECT * FROM ({}) WHERE {} IS NOT NULL", fmt::join(sources, " UNION ALL "), TextOfColumn(column));
+  const std::string cells = Enclosing(lost);
+  if (cells.empty()) return;
+  lost.text = fmt::format("SELECT {} FROM ({})", TextOfColumn(column), lost.text);
+  const Held rows = ShareRowsOfValues(lost, column, own, cells);
   if (!rows) return netting_.DoubtSetsOf(column);
-  AddSource("true", column, With(KeysOf(summary_), column), read_.emplace_back(rows)->Text());
+  AddSource("true", column, own, read_.emplace_back(rows)->Text());
+}
+
+std::string SmallStep::Enclosing(const Probe& rows) const {
+  TouchingRows touching(target_, summary_);
+  touching.Add(rows, KeysOf(summary_));
+  if (touching.empty()) return "";
+  return TouchedText(target_, summary_, touching, basis_.look_ups, TouchedFor::kSieving).value_or("true");
 }
 
 SmallStep::SomeCells SmallStep::CellsOf(const Held& rows, const char* condition) const {
@@ -203,9 +215,7 @@ SmallStep::SomeCells SmallStep::CellsOf(const Held& rows, const char* condition)
     own_codes.insert(pair[1]);
   }
   if (cells.ids.empty()) return cells;
-  TouchingRows touching(target_, summary_);
-  touching.Add(select("*"), KeysOf(summary_));
-  cells.condition = TouchedText(target_, summary_, touching, basis_.look_ups).value_or("true");
+  cells.condition = Enclosing(select("*"));
   if (const std::string test = ids_.AmongOwnCodes({std::from_range, own_codes}); !test.empty())
     cells.condition = fmt::format("({} AND {})", cells.condition, test);
   return cells;
@@ -262,7 +272,7 @@ std::optional<SmallStep::Cells> SmallStep::FindCells(const std::vector<DataFile>
                                                      const std::vector<DataFile>& folded) const {
   const uint64_t folded_cells =
       std::ranges::fold_left(folded | std::views::transform(&DataFile::row_count), uint64_t{0}, std::plus());
-  if (!changes_cells() || folded_cells > kMostCells) return folded.empty() ? std::optional(Cells()) : std::nullopt;
+  if (rows() == 0 || folded_cells > kMostCells) return folded.empty() ? std::optional(Cells()) : std::nullopt;
   const bool may_lose = changed_ != nullptr || !basis_.moved.empty();
   const SomeCells touched = may_lose ? CellsOf(rows_, "NOT is_after AND role = 0") : SomeCells();
   const bool masks = !touched.ids.empty() && !kept.empty();

@@ -23,7 +23,7 @@ class SmallStep {
   // Returns false if the rows are too many, or of a kind that only FindStep can take.
   bool FetchRows();
   // The calls below need those rows.
-  bool changes_cells() const;
+  size_t rows() const;
   const pb::SummaryFacts& facts() const { return facts_; }
   // The new cells include all that stay of the `folded` files. Returns nothing if the cells are too many.
   std::optional<Cells> FindCells(const std::vector<catalog::pb::DataFile>& kept,
@@ -37,9 +37,12 @@ class SmallStep {
   };
 
   Probe RowsWhere(const std::string& condition, const Columns& columns) const;
-  // Returns all rows that have one of the query's values, with `is_new` for those of the tail and the keys of the
-  // round's summaries that have that measure. It is null if they are too many.
-  Held ShareRowsOfValues(const Measure& measure, const Probe& values) const;
+  // Returns the rows that meet the condition and have one of the query's values, with `is_new` for those of the tail.
+  // It is null if they are too many.
+  Held ShareRowsOfValues(const Probe& values, catalog::ColumnId column, const Columns& keys,
+                         const std::string& condition) const;
+  // Returns a condition that encloses the cells of the query's rows. It is empty if there are none.
+  std::string Enclosing(const Probe& rows) const;
   bool AddRowsForCount(const Measure& count, const std::vector<Held>& measured);
   void AddRowsForSet(const Measure& set);
   void AddMovedRows(const Columns& own);

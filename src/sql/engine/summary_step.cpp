@@ -55,7 +55,8 @@ class StepFinder {
     if (!basis_.moved.empty()) touching_.Add(RowsWhere(basis_.moved), basis_.KeysOfRound(&StepBasis::HasMoved));
     for (const ColumnId counted : CountedColumns(summary_)) AddCountedValues(counted, basis_.changed);
     if (touching_.empty()) return std::move(step_);
-    std::optional<std::string> touched = TouchedText(target_, summary_, touching_, basis_.look_ups);
+    const TouchedFor purpose = CountedColumns(summary_).empty() ? TouchedFor::kFormerCells : TouchedFor::kWholeCells;
+    std::optional<std::string> touched = TouchedText(target_, summary_, touching_, basis_.look_ups, purpose);
     if (!touched) return std::nullopt;
     step_.touched = *std::move(touched);
     return std::move(step_);

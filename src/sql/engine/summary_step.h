@@ -64,10 +64,12 @@ struct StepBasis {
 // floats, extremes and distinct counts. For few rows, a SmallStep costs far less.
 //
 // Say that a summary is by day, store and category, and a scone sold in store 4 on two days moves from dairy to bakery.
-// Then `touched` is "the day is one of those two, the store is 4, and the product is in dairy or bakery".
+// Then `touched` is "the day is one of those two, the store is 4, and the product was in dairy". If the summary counts
+// distinct values, it takes bakery too.
 struct SummaryStep {
   // This is a condition on the keys' columns of `facts`. It holds for every row that has changed or moved, and for all
-  // rows of a cell or none, both before and after. It is empty if no cell is touched.
+  // rows of an old cell or none. With distinct counts, that is so for the new cells too. It is empty if no cell is
+  // touched.
   std::string touched;
   // This is the condition for the state's tail. It is empty if the tail has no rows.
   std::string tail;

@@ -20,6 +20,8 @@ constexpr int64_t kMostDays = 10'000'000;
 // pairs.
 constexpr double kMostShareOfBox = 0.5;
 constexpr double kSmallestBox = 64;
+// This lets a row have each day of its week.
+constexpr size_t kMostSievingPairsOfRow = 8;
 
 // Whether no class of that key of timestamps has times of two days.
 bool KeepsDaysApart(const SummaryKey& key) { return key.is_whole() || (key.grain() != 0 && key.grain() < kSignGrain); }
@@ -72,8 +74,9 @@ struct Pairing {
 // Each test holds for all touching rows, and for all of a cell or none of it. Leaving one out only touches more cells.
 class Tests {
  public:
-  Tests(const SummaryTarget& target, const TouchingRows& touching, const std::deque<LookUpChange>& look_ups)
-      : target_(target), touching_(touching), look_ups_(look_ups) {}
+  Tests(const SummaryTarget& target, const TouchingRows& touching, const std::deque<LookUpChange>& look_ups,
+        TouchedFor purpose)
+      : target_(target), touching_(touching), look_ups_(look_ups), purpose_(purpose) {}
 
   void AddOfKey(const SummaryKey& key) {
     const ColumnId column = key.column_id();
@@ -103,7 +106,10 @@ class Tests {
       for (size_t j = 0; j < i; ++j) {
         Pairing pairing(axes[j], axes[i]);
         const double most_share = best ? best->share() : kMostShareOfBox;
-        if (pairing.size <= kMostListedValues && pairing.box() >= kSmallestBox && pairing.share() < most_share)
+        const size_t most_pairs =
+            purpose_ == TouchedFor::kSieving ? kMostSievingPairsOfRow * axes[i].classes.size() : SIZE_MAX;
+        if (pairing.size <= std::min(most_pairs, kMostListedValues) && pairing.box() >= kSmallestBox &&
+            pairing.share() < most_share)
           best = std::move(pairing);
       }
     }
@@ -129,7 +135,7 @@ class Tests {
     const LogicalType type = target_.TypeOf(look_up.column);
     // A hash could be that of a value which is no member. Only those of moved members are known not to be.
     if (!IsIntegerOrDate(type) && !std::ranges::includes(look_up.change->moved(), codes)) return;
-    const auto members = look_up.change->WholeClassesOf(codes);
+    const auto members = look_up.change->WholeClassesOf(codes, purpose_ == TouchedFor::kFormerCells);
     if (!members || members->size() > kMostListedValues || members->front() == kNoInteger ||
         !IsNarrow(look_up.column, members->size()))
       return;
@@ -178,14 +184,16 @@ class Tests {
   const SummaryTarget& target_;
   const TouchingRows& touching_;
   const std::deque<LookUpChange>& look_ups_;
+  const TouchedFor purpose_;
   std::vector<std::string> texts_;
 };
 
 }  // namespace
 
 std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Summary& summary,
-                                       const TouchingRows& touching, const std::deque<LookUpChange>& look_ups) {
-  Tests tests(target, touching, look_ups);
+                                       const TouchingRows& touching, const std::deque<LookUpChange>& look_ups,
+                                       TouchedFor purpose) {
+  Tests tests(target, touching, look_ups, purpose);
   for (const SummaryKey& key : summary.keys()) tests.AddOfKey(key);
   tests.AddOfBestPair(summary.keys());
   if (tests.texts().empty()) return std::nullopt;

@@ -37,20 +37,21 @@ ClassChange::ClassChange(const ClassMap& before, const ClassMap& after)
   }
 }
 
-std::optional<std::vector<int64_t>> ClassChange::WholeClassesOf(std::span<const int64_t> members) const {
+std::optional<std::vector<int64_t>> ClassChange::WholeClassesOf(std::span<const int64_t> members,
+                                                                bool only_former) const {
   absl::flat_hash_set<int64_t> classes;
   for (const ClassMap* map : {&before_, &after_}) {
     for (const std::span<const int64_t> some : {members, std::span<const int64_t>(moved_)}) {
       for (const int64_t member : some) {
         const auto entry = std::ranges::lower_bound(map->entries, member, {}, &Entry::member);
         if (entry == map->entries.end() || entry->member != member) return std::nullopt;
-        classes.insert(entry->found);
+        if (!only_former || map == &before_) classes.insert(entry->found);
       }
     }
   }
-  // Every moved member is in one of those classes in both versions, so one version lists them all.
+  // Every moved member is in one of those classes in the earlier version, so that lists them all.
   std::vector<int64_t> whole;
-  for (const Entry& entry : after_.entries) {
+  for (const Entry& entry : before_.entries) {
     if (classes.contains(entry.found)) whole.push_back(entry.member);
   }
   return whole;

@@ -34,8 +34,9 @@ class ClassChange {
 
   // Returns all members of the classes that these or the moved members have had or got, ascending. So the result is
   // made of whole classes in both versions. It is empty if one of them is no member in one version: it then shares a
-  // class with every value that the look-up does not find, and those cannot be listed.
-  std::optional<std::vector<int64_t>> WholeClassesOf(std::span<const int64_t> members) const;
+  // class with every value that the look-up does not find, and those cannot be listed. With `only_former`, it takes
+  // only the classes that they have had, as those were.
+  std::optional<std::vector<int64_t>> WholeClassesOf(std::span<const int64_t> members, bool only_former = false) const;
 
  private:
   const ClassMap& before_;

@@ -55,3 +55,30 @@ def test_masks_pile_up_and_each_cell_stays_right(make_cluster, seed):
             masked += db.execute("SELECT count(*) FROM sys.derived WHERE len(object_keys) > file_count").fetchone()[0]
         assert masked > 20
         assert count(cluster, "summary_builds") == builds
+
+
+def test_a_best_seller_moves_by_large_steps(make_cluster):
+    """Its new aisle gets further pieces of sums and sets, but its counts of baskets must be computed again."""
+    cluster = make_cluster(workers=2, dialect="duckdb")
+    cells = "SELECT day, aisle, {} FROM sales LEFT JOIN items USING (item) GROUP BY ALL"
+    measures = {"sums": "sum(amount), min(line), distinct_set(shop)", "baskets": "count(DISTINCT basket)"}
+    with cluster.connect(options="-c result_reuse=off") as db:
+        db.execute(f"""CREATE TABLE sales AS SELECT * REPLACE (if(line % 4 = 0, line % 8, item) AS item)
+              FROM ({lines(0, 600_000)});
+            CREATE TABLE items AS SELECT n::int AS item, n % 10 AS aisle FROM range(3000) r(n)""")
+        for name, measure in measures.items():
+            db.execute(f"CREATE SUMMARY {name} AS {cells.format(measure)}")
+        db.execute("OPTIMIZE sales")
+        builds = count(cluster, "summary_builds")
+        for write in [
+            "UPDATE items SET aisle = 1 WHERE item = 0",
+            "UPDATE items SET aisle = 5 - aisle WHERE item IN (0, 4)",
+            "UPDATE items SET aisle = 2 WHERE item = 4; UPDATE sales SET item = 4, line = -1 WHERE line = 7",
+        ]:
+            db.execute(write)
+            for name, measure in measures.items():
+                query = cells.format(measure.replace("distinct_set(", "count(DISTINCT "))
+                for aisle in range(6):
+                    assert checked(db, query.replace("GROUP", f"WHERE aisle = {aisle} GROUP")) == {name}, write
+        assert count(cluster, "summary_builds") == builds
+        assert count(cluster, "summary_steps") - count(cluster, "summary_small_steps") >= 6

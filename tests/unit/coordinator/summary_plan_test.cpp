@@ -18,7 +18,7 @@ void AddFile(catalog::pb::DerivedPart& state, uint64_t cells, uint64_t masked = 
 // Does to the state what a step would, and returns the number of cells that it writes.
 uint64_t Step(catalog::pb::DerivedPart& state, Folding folding, uint64_t new_cells) {
   uint64_t written = new_cells;
-  for (const int position : FilesToFold(state, folding, new_cells > 0) | std::views::reverse) {
+  for (const int position : FilesToFold(state, folding, new_cells) | std::views::reverse) {
     written += state.files(position).file().row_count();
     state.mutable_files()->DeleteSubrange(position, 1);
   }
@@ -30,16 +30,16 @@ TEST(SummaryPlanTest, AWriterFoldsOnlyTinyFiles) {
   catalog::pb::DerivedPart state;
   AddFile(state, 500'000, 500'000);
   AddFile(state, 100);
-  EXPECT_EQ(FilesToFold(state, Folding::kTiny, true), Positions({1}));
-  EXPECT_EQ(FilesToFold(state, Folding::kTiny, false), Positions());
+  EXPECT_EQ(FilesToFold(state, Folding::kTiny, 1), Positions({1}));
+  EXPECT_EQ(FilesToFold(state, Folding::kTiny, 0), Positions());
 }
 
 TEST(SummaryPlanTest, AFewMaskedCellsStayUnlessAllMustGo) {
   catalog::pb::DerivedPart state;
   AddFile(state, 900'000, 10);
   AddFile(state, 100'000, 800'000);
-  EXPECT_EQ(FilesToFold(state, Folding::kUsual, false), Positions({1}));
-  EXPECT_EQ(FilesToFold(state, Folding::kAllMasks, false), Positions({0, 1}));
+  EXPECT_EQ(FilesToFold(state, Folding::kUsual, 0), Positions({1}));
+  EXPECT_EQ(FilesToFold(state, Folding::kAllMasks, 0), Positions({0, 1}));
 }
 
 TEST(SummaryPlanTest, ATrickleIsWrittenAFewTimesIntoFewFiles) {

@@ -37,6 +37,7 @@ TEST(ClassMapTest, AMoveTouchesTheClassesOnBothSides) {
   const ClassChange change(before, after);
   EXPECT_EQ(change.moved(), Members({3}));
   EXPECT_EQ(change.WholeClassesOf({}), Members({1, 2, 3, 4, 5}));
+  EXPECT_EQ(change.WholeClassesOf({}, /*only_former=*/true), Members({1, 2, 3}));
 }
 
 TEST(ClassMapTest, TheClassOfUnlistedValuesCannotBeListed) {
