@@ -38,7 +38,10 @@ TableSort::TableSort(const WriteTarget& target, const Shape& shape, Tools tools)
     : target_(target), tools_(std::move(tools)), column_count_(shape.types.size()) {
   const Cancellation& cancel = tools_.session.cancel();
   if (ColumnSorter::Suits(shape.types, shape.key_columns, shape.most_rows, tools_.memory_bytes)) {
-    by_columns_.emplace(shape.types, shape.key_columns, shape.shares, tools_.scratch_dir, cancel);
+    // Rows with equal keys keep the order of their arrival there.
+    std::vector<size_t> keys(shape.key_columns.begin(),
+                             shape.key_columns.end() - static_cast<ptrdiff_t>(target.keys_in_order));
+    by_columns_.emplace(shape.types, std::move(keys), shape.shares, tools_.scratch_dir, cancel);
   } else {
     by_rows_.emplace(shape.types, shape.key_columns, tools_.limits, tools_.resources.EncodersFor(target),
                      tools_.scratch_dir, cancel);

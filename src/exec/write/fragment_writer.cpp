@@ -12,6 +12,7 @@
 #include "exec/write/rewritten_rows.h"
 #include "exec/write/spliced_row_groups.h"
 #include "exec/write/store_input.h"
+#include "sql/copies/copy_columns.h"
 
 namespace varve::exec {
 namespace {
@@ -150,8 +151,13 @@ class FragmentWriter::OneTask : public OpenFragment {
 
   std::string Copy() {
     CopiedRows rows(writer_.database_, writer_.scanner_, plan_, reads_);
-    const NewFiles files =
-        writer_.loader().WriteRows([&] { return rows.Next(); }, writer_.TargetOf(plan_), reads_->cancel);
+    load::WriteTarget target = writer_.TargetOf(plan_);
+    const auto tells_origin = [](catalog::ColumnId key) {
+      return key == sql::kSourceColumn || key == sql::kPositionColumn;
+    };
+    target.keys_in_order = std::ranges::distance(plan_.options().cluster_by() | std::views::reverse |
+                                                 std::views::take_while(tells_origin));
+    const NewFiles files = writer_.loader().WriteRows([&] { return rows.Next(); }, target, reads_->cancel);
     pb::Written written;
     *written.mutable_copy_facts() = IndexCopy(writer_.database_, writer_.scanner_, plan_, files, reads_);
     return ListFiles(files, std::move(written));

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <type_traits>
+#include <utility>
 
 #include "base/packed_bits.h"
 
@@ -25,9 +26,9 @@ T Take(const char*& in) {
   return value;
 }
 
-// `values` is not empty.
+// `values` is not empty. Returns the least and the greatest.
 template <typename T>
-void PackIntegers(std::span<const T> values, std::string& out) {
+std::pair<T, T> PackIntegers(std::span<const T> values, std::string& out) {
   T least = values[0];
   T greatest = least;
   for (const T value : values) {
@@ -44,6 +45,7 @@ void PackIntegers(std::span<const T> values, std::string& out) {
     PackBits(values.size(), bits, bytes + start, [&](size_t i) { return distance(values[i]); });
     return end;
   });
+  return {least, greatest};
 }
 
 template <typename T>

@@ -3,6 +3,7 @@
 #include <duckdb/storage/arena_allocator.hpp>
 
 #include <array>
+#include <bit>
 #include <deque>
 
 #include "base/error.h"
@@ -46,9 +47,10 @@ struct Window {
   uint32_t rows = 0;
 };
 
-template <typename T>
-void Scatter(const T* values, const uint32_t* places, size_t count, Window window, T* slots) {
-  for (size_t i = 0; i < count; ++i) slots[window.SlotOf(places[i])] = values[i];
+// A narrower slot gets the lowest bits.
+template <typename T, typename Slot>
+void Scatter(const T* values, const uint32_t* places, size_t count, Window window, Slot* slots) {
+  for (size_t i = 0; i < count; ++i) slots[window.SlotOf(places[i])] = static_cast<Slot>(values[i]);
 }
 
 // Keeps the records and their NULLs, and leaves the values to a subclass.
@@ -106,6 +108,8 @@ class Spool : public SpooledColumn {
     ScratchBlocks blocks;
     std::string pending;
     bool has_nulls = false;
+    int64_t least = INT64_MAX;  // These two are for values of up to 64 bits.
+    int64_t greatest = INT64_MIN;
     size_t longest_text = 0;
     uint64_t entry_bytes = 0;  // Each record lists its distinct texts. They take so much when they are unpacked.
   };
@@ -249,7 +253,11 @@ class FixedSpool final : public Spool {
     if constexpr (kIsWide) {
       share.pending.append(reinterpret_cast<const char*>(data), values.rows * sizeof(T));
     } else {
-      WithWideInstructions([&] { PackIntegers(std::span(data, values.rows), share.pending); });
+      WithWideInstructions([&] {
+        const auto [least, greatest] = PackIntegers(std::span(data, values.rows), share.pending);
+        share.least = std::min<int64_t>(share.least, least);
+        share.greatest = std::max<int64_t>(share.greatest, greatest);
+      });
     }
   }
 
@@ -262,11 +270,33 @@ class FixedSpool final : public Spool {
     }
   }
 
-  uint64_t BytesOfAll(size_t rows) const override { return rows * (sizeof(T) + 1); }
+  uint64_t Least() const { return std::ranges::min(shares_ | std::views::transform(&Share::least)); }
+
+  // Rows are put in order by as few of their lowest bytes as tell the column's values apart. Most of the time goes to
+  // misses of the processor's cache there.
+  size_t BytesOfSlot() const {
+    if (kIsWide) return sizeof(T);
+    const uint64_t range =
+        static_cast<uint64_t>(std::ranges::max(shares_ | std::views::transform(&Share::greatest))) - Least();
+    return std::bit_ceil<size_t>((std::bit_width(range | 1) + 7) / 8);
+  }
+
+  uint64_t BytesOfAll(size_t rows) const override { return rows * (BytesOfSlot() + 1); }
   uint64_t MostBytesOf(const SortedGroup& group) const override { return BytesOfAll(group.rows); }
 
   void ReadWindow(std::span<const uint32_t> places, Window window, const VisitGroup& visit) const override {
-    const auto slots = std::make_unique_for_overwrite<T[]>(window.rows + 1);
+    if constexpr (!kIsWide && sizeof(T) > 1) {
+      const size_t bytes = BytesOfSlot();
+      if (bytes == 1) return ReadWindowBy<uint8_t>(places, window, visit);
+      if (bytes == 2 && sizeof(T) > 2) return ReadWindowBy<uint16_t>(places, window, visit);
+      if (bytes == 4 && sizeof(T) > 4) return ReadWindowBy<uint32_t>(places, window, visit);
+    }
+    ReadWindowBy<T>(places, window, visit);
+  }
+
+  template <typename Slot>
+  void ReadWindowBy(std::span<const uint32_t> places, Window window, const VisitGroup& visit) const {
+    const auto slots = std::make_unique_for_overwrite<Slot[]>(window.rows + 1);
     Nulls nulls(*this, window);
     ChunkOf<T> values{};
     ForEachRecord([&](Record& record) {
@@ -274,8 +304,19 @@ class FixedSpool final : public Spool {
       Scatter(values.data(), &places[record.first], record.rows, window, slots.get());
       nulls.Add(record, places);
     });
+    std::vector<T> widened;
     for (const SortedGroup& group : window.groups) {
-      duckdb::Vector sorted(type_, duckdb::data_ptr_cast(&slots[group.first - window.first]));
+      Slot* const own = &slots[group.first - window.first];
+      duckdb::data_ptr_t data = duckdb::data_ptr_cast(own);
+      if constexpr (!std::is_same_v<Slot, T>) {
+        widened.resize(group.rows);
+        const auto widen = [least = Least()](Slot low) {
+          return static_cast<T>(least + static_cast<Slot>(low - least));
+        };
+        WithWideInstructions([&] { std::transform(own, own + group.rows, widened.begin(), widen); });
+        data = duckdb::data_ptr_cast(widened.data());
+      }
+      duckdb::Vector sorted(type_, data);
       nulls.Mark(group, sorted);
       visit(sorted, group.rows);
     }

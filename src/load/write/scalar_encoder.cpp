@@ -61,7 +61,7 @@ class ChunkEncoder {
     const Encoding::type encoding = dictionary ? AppendCodes(*dictionary, page) : AppendValues(page);
     AddDataPage(page, encoding);
 
-    EncodedColumn column{.summary = Summarize(dictionary ? dictionary->entries : values_)};
+    EncodedColumn column{.summary = Summarize(dictionary ? std::span<const T>(dictionary->entries) : values_)};
     Describe(column.summary);
     const auto bytes = std::make_shared<const std::string>(std::move(bytes_));
     EncodedColumn::Leaf& leaf = column.leaves.emplace_back();
@@ -79,8 +79,16 @@ class ChunkEncoder {
 
   void Gather(std::span<const ColumnPiece> pieces) {
     for (const ColumnPiece& piece : pieces) rows_ += piece.rows;
-    values_.resize(rows_);
-    T* end = values_.data();
+    if constexpr (std::is_same_v<Held, T> || (std::is_integral_v<Held> && sizeof(Held) >= sizeof(uint32_t))) {
+      // A sort gives a whole chunk as one piece, whose values then need no copy.
+      duckdb::Vector& only = pieces.front().values;
+      if (pieces.size() == 1 && duckdb::FlatVector::Validity(only).CheckAllValid(rows_)) {
+        values_ = {reinterpret_cast<const T*>(duckdb::FlatVector::GetData<Held>(only)), rows_};
+        return;
+      }
+    }
+    gathered_ = std::make_unique_for_overwrite<T[]>(rows_);
+    T* end = gathered_.get();
     for (size_t first = 0; const auto& [vector, rows] : pieces) {
       const Held* const held = duckdb::FlatVector::GetData<Held>(vector);
       const duckdb::ValidityMask& validity = duckdb::FlatVector::Validity(vector);
@@ -99,7 +107,7 @@ class ChunkEncoder {
       }
       first += rows;
     }
-    values_.resize(end - values_.data());
+    values_ = {gathered_.get(), end};
   }
 
   std::optional<Dictionary> MakeDictionary() const {
@@ -235,7 +243,7 @@ class ChunkEncoder {
   }
 
   // `distinct` has each of the values at least once.
-  ColumnSummary Summarize(const std::vector<T>& distinct) const {
+  ColumnSummary Summarize(std::span<const T> distinct) const {
     const auto of = [&](const auto& held) {
       duckdb::Vector values(type_, const_cast<duckdb::data_ptr_t>(duckdb::const_data_ptr_cast(held.data())));
       return ColumnSummary(rows_, rows_ - values_.size(), values, held.size());
@@ -287,7 +295,8 @@ class ChunkEncoder {
 
   const duckdb::LogicalType& type_;
   size_t rows_ = 0;
-  std::vector<T> values_;             // NULLs are left out.
+  std::unique_ptr<T[]> gathered_;
+  std::span<const T> values_;         // NULLs are left out.
   std::vector<uint16_t> is_present_;  // It is empty if no row is NULL.
   duckdb_parquet::ColumnMetaData metadata_;
   std::string bytes_;

@@ -26,6 +26,8 @@ struct WriteTarget {
   bool is_hurried = false;
   // If the rows are known to be at most so many, they can be sorted far faster.
   std::optional<uint64_t> most_rows;
+  // The rows arrive in the order of so many of the last columns of cluster_by.
+  size_t keys_in_order = 0;
 };
 
 // Gives rows that are valid until its next call, and null at the end.

@@ -55,6 +55,15 @@ TEST_F(ColumnSortTest, SortsByAnyKeysAndKeepsTiesInOrder) {
   }
 }
 
+TEST_F(ColumnSortTest, IntegersComeBackWhateverBytesTheirRangeNeeds) {
+  for (const char* least : {"0", "-200", "-9223372036854775808", "9223372032559808511"}) {
+    std::string query = "SELECT hash(i) % 99";
+    for (const uint64_t range : {255UL, 256UL, 65'535UL, 65'536UL, 4'294'967'295UL, 4'294'967'296UL})
+      query += fmt::format(", if(i < 2500, NULL, '{}'::BIGINT + {} * (i % 3) // 2)", least, range);
+    ExpectSorted(query + ", i FROM range(7000) r(i)", {0}, 0);
+  }
+}
+
 TEST_F(ColumnSortTest, ValuesOfEveryScalarTypeReachTheirFiles) {
   std::vector<std::string> scalars;
   const auto all = Query("FROM test_all_types()");
