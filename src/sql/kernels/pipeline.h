@@ -98,6 +98,7 @@ struct Shortlist {
   bool descends = false;
   bool nulls_first = false;
   uint64_t leaders = 0;
+  bool has_one_key = false;  // Then any of the groups that tie will do.
 };
 
 // It points into the plan that it was made from.

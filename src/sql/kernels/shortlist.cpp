@@ -68,6 +68,7 @@ Shortlist FindShortlist(std::span<duckdb::LogicalOperator* const> path) {
       shortlist.rank = Inline(*first.expression, columns);
       shortlist.descends = first.type == duckdb::OrderType::DESCENDING;
       shortlist.nulls_first = first.null_order == duckdb::OrderByNullType::NULLS_FIRST;
+      shortlist.has_one_key = op->Cast<duckdb::LogicalTopN>().orders.size() == 1;
       shortlist.leaders = RowsUpToLimit(*op).value_or(0);
       break;
     }

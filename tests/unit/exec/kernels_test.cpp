@@ -596,6 +596,18 @@ TEST_F(FusedTest, DistinctCallsShareTheirArgumentsButNotTheirFilters) {
   EXPECT_TRUE(Agree(Run(text, true), Plain(text)));
 }
 
+TEST_F(FusedTest, ATopNByOneKeyNeedsOnlySomeOfTheGroupsThatTie) {
+  engine_ = warehouse_.NewEngine({.gathered_rows = 0});
+  for (const char* rank : {"count(*)", "sum(tiny)", "max(extreme)", "sum(big_price)", "avg(weight)"}) {
+    for (const char* order : {"", "DESC", "DESC NULLS FIRST"}) {
+      const std::string text = fmt::format(
+          "SELECT r FROM (SELECT wide, {} AS r FROM f GROUP BY 1 ORDER BY 2 {} LIMIT 300 OFFSET 9)", rank, order);
+      EXPECT_TRUE(Explain(text).contains("with fused groups")) << Explain(text);
+      EXPECT_TRUE(Agree(Run(text, true), Plain(text))) << text;
+    }
+  }
+}
+
 TEST_F(FusedTest, ATruncatedNullIsNull) {
   const std::vector<Row> expected = Run("SELECT count(*) FROM f WHERE old IS NULL", false).value();
   for (const bool fused : {true, false}) {

@@ -129,16 +129,19 @@ template <typename Visit>
 void ValueIds::ProbeBytes(duckdb::Vector& keys, size_t count, int64_t* scratch, const Visit& visit) const {
   const Bytes values(keys, count);
   for (size_t i = 0; i < count; ++i) {
+    if (const size_t near = i + kPrefetchedRows / 4; near < count && !values.IsNull(near)) PrefetchText(values[near]);
     scratch[i] = values.IsNull(i) ? 0 : static_cast<int64_t>(XXH3_64bits(values[i].data(), values[i].size()));
   }
+  const auto likely_id = [&](size_t row) {
+    const Slot& home = slots_[HomeOf(scratch[row])];
+    return home.value == scratch[row] ? home.id : -1;
+  };
   for (size_t i = 0; i < count; ++i) {
     PrefetchAhead(scratch, i, count);
     // A likely match takes two more dependent reads: where its bytes are, and those.
     if (slot_bits_ > kCachedSlotBits && i + kPrefetchedRows / 2 < count) {
-      const int64_t far = slots_[HomeOf(scratch[i + kPrefetchedRows / 2])].id;
-      const int64_t near = slots_[HomeOf(scratch[i + kPrefetchedRows / 4])].id;
-      if (far >= 0) __builtin_prefetch(&bytes_[far]);
-      if (near >= 0) __builtin_prefetch(bytes_[near].data());
+      __builtin_prefetch(bytes_.data() + std::max<int64_t>(likely_id(i + kPrefetchedRows / 2), 0));
+      if (const int64_t near = likely_id(i + kPrefetchedRows / 4); near >= 0) PrefetchText(bytes_[near]);
     }
     if (values.IsNull(i)) {
       visit(i, std::nullopt, 0, 0);

@@ -60,7 +60,7 @@ void PrefetchStrings(const columns::Strings& strings, const int64_t* indexes, si
   if (strings.count <= kCachedStrings || count == 0 || std::cmp_equal(indexes[count - 1] - indexes[0] + 1, count))
     return;
   for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.offsets + indexes[i]);
-  for (size_t i = 0; i < count; ++i) __builtin_prefetch(strings.bytes + strings.offsets[indexes[i]]);
+  for (size_t i = 0; i < count; ++i) PrefetchText(strings[indexes[i]]);
 }
 
 void SetNulls(const int64_t* nulls, size_t count, Vector& out) {

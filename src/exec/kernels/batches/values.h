@@ -43,6 +43,12 @@ const int64_t* ReadDistances(const columns::Column& column, int64_t from, const 
 void ReadVector(const columns::Column& column, const Integers& rows, size_t count, IntegerRoom& scratch,
                 duckdb::Vector& out);
 
+// A text of a hundred bytes lies in two or three lines of the cache. The processor foresees those of a longer one.
+inline void PrefetchText(std::string_view text) {
+  __builtin_prefetch(text.data(), 0, 2);
+  __builtin_prefetch(text.data() + text.size() / 2, 0, 2);
+  __builtin_prefetch(text.data() + text.size(), 0, 2);
+}
 // Lets the misses of the cache overlap.
 void PrefetchStrings(const columns::Strings& strings, const int64_t* indexes, size_t count);
 

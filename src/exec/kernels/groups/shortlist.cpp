@@ -15,10 +15,10 @@ namespace {
 
 constexpr int64_t kLeastSqueezed = int64_t{1} << 62;
 
-// Keeps the groups whose rank is among the highest so far, with all that tie.
+// Keeps the groups whose rank is among the highest so far. Unless it `drops_ties`, it keeps all that tie.
 class Leaders {
  public:
-  explicit Leaders(size_t wanted) : wanted_(wanted) {}
+  Leaders(size_t wanted, bool drops_ties) : wanted_(wanted), drops_ties_(drops_ties) {}
 
   void Add(const int64_t* groups, const int64_t* ranks, size_t count) {
     if (simd::FindBounds(ranks, count).max < bar_) return;
@@ -38,11 +38,18 @@ class Leaders {
     if (ranked_.size() <= wanted_) return;
     std::ranges::nth_element(ranked_, ranked_.begin() + static_cast<ptrdiff_t>(wanted_ - 1), std::greater());
     bar_ = ranked_[wanted_ - 1].first;
-    std::erase_if(ranked_, [&](const auto& group) { return group.first < bar_; });
+    // Greater ranks may stand for several values each, or for NULL.
+    if (drops_ties_ && bar_ > -kLeastSqueezed && bar_ < kLeastSqueezed - 1) {
+      ranked_.resize(wanted_);
+      ++bar_;
+    } else {
+      std::erase_if(ranked_, [&](const auto& group) { return group.first < bar_; });
+    }
     kept_ = ranked_.size();
   }
 
   const size_t wanted_;
+  const bool drops_ties_;
   std::vector<std::pair<int64_t, int64_t>> ranked_;
   int64_t bar_ = INT64_MIN;
   size_t kept_ = 0;
@@ -147,7 +154,7 @@ void ApplyShortlist(duckdb::ClientContext& context, const sql::kernels::Pipeline
                      (ComparesAsInteger(shortlist.rank->return_type) || shortlist.rank->return_type.IsFloating());
   if (!shortlist.having && !ranks) return;
   Judge judge(context, pipeline, states);
-  Leaders leaders(shortlist.leaders);
+  Leaders leaders(shortlist.leaders, shortlist.has_one_key);
   std::vector<int64_t> unranked;
   Buffer some;
   for (size_t first = 0; first < groups.size(); first += kBatchRows) {

@@ -136,6 +136,8 @@ inline int64_t RealOfOrder(int64_t order) { return order < 0 ? order ^ INT64_MAX
 // offsets[i] up to offsets[i + 1], and 64 more are readable after the last. Says whether it set any.
 bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle,
                    bool ignores_ascii_case, int64_t* out);
+// Gives the number of UTF-8 characters in each of those `strings`, which are laid out likewise.
+void CountCharacters(const char* bytes, const uint32_t* offsets, const int64_t* strings, size_t count, int64_t* out);
 
 // Each row's group. If those lie close together, they are reduced in registers.
 struct Groups {

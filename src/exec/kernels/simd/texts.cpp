@@ -34,6 +34,7 @@ bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std
   bool any = false;
   size_t string = 0;
   for (size_t at = offsets[0]; at + needle.size() <= offsets[count]; at += hn::Lanes(tag)) {
+    PrefetchAhead(bytes + at);
     const auto fits = hn::And(hn::Eq(load(at), first), hn::Eq(load(at + needle.size() - 1), last));
     for (uint64_t places = hn::BitsFromMask(tag, fits); places != 0; places &= places - 1) {
       const size_t place = at + std::countr_zero(places);
@@ -48,6 +49,20 @@ bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std
   return any;
 }
 
+void CountCharacters(const char* bytes, const uint32_t* offsets, const int64_t* strings, size_t count, int64_t* out) {
+  const hn::ScalableTag<int8_t> tag;
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t end = offsets[strings[i] + 1];
+    size_t characters = 0;
+    for (size_t at = offsets[strings[i]]; at < end; at += hn::Lanes(tag)) {
+      // The bytes that continue a character are the lowest ones, if taken as signed.
+      const auto starts = hn::Ge(hn::LoadU(tag, reinterpret_cast<const int8_t*>(bytes) + at), hn::Set(tag, -64));
+      characters += hn::CountTrue(tag, hn::And(starts, hn::FirstN(tag, std::min(end - at, hn::Lanes(tag)))));
+    }
+    out[i] = static_cast<int64_t>(characters);
+  }
+}
+
 }  // namespace
 }  // namespace varve::exec::kernels::simd::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -56,6 +71,11 @@ HWY_AFTER_NAMESPACE();
 namespace varve::exec::kernels::simd {
 
 HWY_EXPORT(FindInStrings);
+HWY_EXPORT(CountCharacters);
+
+void CountCharacters(const char* bytes, const uint32_t* offsets, const int64_t* strings, size_t count, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(CountCharacters)(bytes, offsets, strings, count, out);
+}
 
 bool FindInStrings(const char* bytes, const uint32_t* offsets, size_t count, std::string_view needle,
                    bool ignores_ascii_case, int64_t* out) {

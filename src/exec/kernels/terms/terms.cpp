@@ -3,7 +3,6 @@
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
-#include "base/wide_instructions.h"
 #include "exec/kernels/terms/calculator.h"
 #include "exec/kernels/terms/column_memo.h"
 #include "exec/kernels/terms/granule.h"
@@ -286,7 +285,7 @@ class CaptureTerm : public MemoTerm {
   Buffer positions_;
 };
 
-// A text's bytes follow from its offsets, and so do its characters where the texts around it are all ASCII.
+// A text's bytes follow from its offsets, and its characters are counted a vector at a time.
 class LengthTerm : public MemoTerm {
  public:
   static bool Suits(const Expression& expression) {
@@ -302,37 +301,17 @@ class LengthTerm : public MemoTerm {
         counts_bytes_(AsCall(expression)->function.name == "strlen") {}
 
  private:
-  static size_t CountContinuations(std::string_view bytes) {
-    return WithWideInstructions([bytes] {
-      uint32_t count = 0;
-      for (const char byte : bytes) count += (byte & 0xc0) == 0x80 ? 1 : 0;
-      return count;
-    });
-  }
-
-  static bool IsAscii(std::string_view bytes) {
-    return WithWideInstructions([bytes] {
-      uint8_t all = 0;
-      for (const char byte : bytes) all |= byte;
-      return all < 0x80;
-    });
-  }
-
   std::optional<Integers> ComputeIntegers(const Batch& batch) override {
-    constexpr size_t kMaxStringsPerRow = 4;
     if (auto remembered = counts_bytes_ ? std::nullopt : MemoTerm::ComputeIntegers(batch)) return remembered;
     const Column& column = terms_.scan().ColumnAt(slot_);
     const columns::Strings& all = column.strings;
     const Integers strings = StringsOf(column, terms_.RowsOf(slot_.relation, batch), batch.size, room_);
-    const auto [first, last] = simd::FindBounds(strings.values, batch.size);
-    const bool has_only_bytes =
-        counts_bytes_ || (std::cmp_less(last - first, kMaxStringsPerRow * batch.size) &&
-                          IsAscii({all.bytes + all.offsets[first], all.bytes + all.offsets[last + 1]}));
     int64_t* lengths = lengths_.get();
-    if (!has_only_bytes) PrefetchStrings(all, strings.values, batch.size);
-    for (size_t i = 0; i < batch.size; ++i) {
-      const std::string_view text = all[strings.values[i]];
-      lengths[i] = static_cast<int64_t>(text.size() - (has_only_bytes ? 0 : CountContinuations(text)));
+    if (counts_bytes_) {
+      for (size_t i = 0; i < batch.size; ++i) lengths[i] = std::ssize(all[strings.values[i]]);
+    } else {
+      PrefetchStrings(all, strings.values, batch.size);
+      simd::CountCharacters(all.bytes, all.offsets, strings.values, batch.size, lengths);
     }
     return Integers{lengths, strings.nulls, 0, simd::FindBounds(lengths, batch.size).max};
   }
