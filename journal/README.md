@@ -67,6 +67,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Families of names](families-of-names.md)
 - [Erasing rows with `VACUUM`](erasing.md)
 - [Trying the new rights and VACUUM](trying-the-new-rights.md)
+- [Where the query history is kept](query-history.md)
 
 ## Loading and changing rows
 

@@ -38,6 +38,9 @@ Half of the runs of e42b18f6 were of d06598be, which differs in nothing that the
 on `marketplace`, while the machine's host took about 90 s from its cores. That commit was still warming when it was measured, since its later loop without
 reuse is the faster. So part of the gain of b1ab9857 on `retail` is quicker warming. The runs do not tell the changes' gains apart.
 
+`tools` was run at 221945f3 alone: 294, 182 and 266 a second, with 35 to 59 ms of the workers and 2.9 to 3.6 of the coordinator. Its minutes of settling were 58, 134,
+125, 285, 337 and 271. Three joins of two facts took about half of the queries' CPU.
+
 ## No rate held
 
 | Portal | Open loops of b1ab9857 |
