@@ -19,7 +19,7 @@ using Record = pb::QueryRecord;
 constexpr const char* kText = "VARCHAR";
 constexpr const char* kNumber = "BIGINT";
 constexpr const char* kMillis = "DOUBLE";
-constexpr std::string_view kTimeColumn = "started_at";
+constexpr const char* kTimeColumn = "started_at";
 
 enum class Secrecy : uint8_t {
   kNone,
@@ -62,7 +62,7 @@ std::vector<Column> MakeColumns() {
       {"state", kText, [](const Record& q) { return q.state(); }},
       {"elapsed_ms", kMillis, [](const Record& q) { return Millis(q.elapsed_us()); }},
       {"coordinator", kText, nullptr},
-      {kTimeColumn.data(), "TIMESTAMP WITH TIME ZONE",
+      {kTimeColumn, "TIMESTAMP WITH TIME ZONE",
        [](const Record& q) { return ToCell(Timestamp(Duration(q.started_at_us()))); }},
       {"sqlstate", kText, [](const Record& q) { return NullIfEmpty(q.sqlstate()); }},
       {"pid", "INTEGER", [](const Record& q) { return ToCell(q.pid()); }},
@@ -127,7 +127,7 @@ class Archived final : public sql::StoredRows {
   explicit Archived(std::shared_ptr<const SystemScope> scope) : scope_(std::move(scope)) {}
 
   size_t time_column() const override {
-    return std::ranges::find(Columns(), kTimeColumn, &Column::name) - Columns().begin();
+    return std::ranges::find(Columns(), std::string_view(kTimeColumn), &Column::name) - Columns().begin();
   }
 
   Reader Read(Request request) const override {

@@ -715,14 +715,30 @@ def test_a_drop_frees_a_store_after_many_drops_that_free_nothing(lake, make_clus
     wait_until(lambda: not large & files(lake), "room")
 
 
+class FullAtALargeSlot(Quota):
+    """Once armed, it is full from the first slot of a megabyte on. If it filled earlier, a round of collection could
+    find that out first, and the store would be known to be full."""
+
+    is_armed = False
+
+    def __call__(self, request):
+        if self.is_armed and "/meta/log/" in request.path and len(request.body) > 1 << 20:
+            self.is_armed = False
+            self.fill()
+        return super().__call__(request)
+
+
 @pytest.mark.parametrize("is_known_full", [True, False])
 def test_a_drop_frees_a_store_after_a_commit_that_is_larger_than_the_reserve(lake, make_cluster, is_known_full):
-    cluster, quota, _ = start_with_a_large_table(lake, make_cluster)
+    cluster, quota, _ = start_with_a_large_table(lake, make_cluster, kind=FullAtALargeSlot)
     large, writer = files(lake), cluster.connect()
     writer.execute("BEGIN; CREATE TABLE late AS SELECT 1")
     for number in range(12):
         writer.execute(f"CREATE VIEW long_{number} AS SELECT '{os.urandom(300_000).hex()}' AS a")
-    fill(cluster, quota) if is_known_full else quota.fill()
+    if is_known_full:
+        fill(cluster, quota)
+    else:
+        quota.is_armed = True
     assert outcome(writer, "COMMIT") == ("53100" if is_known_full else "40003")
     try:
         if not is_known_full:  # Its slot holds up all later ones, which is a limit of the reserve.
