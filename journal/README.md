@@ -105,6 +105,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Copies with several keys, and more distinct counts](copies-with-several-keys.md)
 - [Sorting in pieces, without rounds](sorting-in-pieces.md)
 - [Settling: from a load to full speed](settling.md)
+- [Building first, and without rounds](building-first.md)
 - [Summaries as states: what was built](summaries-as-states.md)
 - [Sets in summaries, and cheaper proofs](sets-in-summaries.md)
 - [Trying the states](trying-the-states.md)
