@@ -17,6 +17,7 @@ constexpr Duration kPause = 500ms;
 // A cluster that has just been upgraded first fills its caches. Later, only clones and restores bring old files back.
 constexpr Duration kFirstSearch = 1min;
 constexpr Duration kSearchPeriod = 10min;
+constexpr uint64_t kFewestRowsToGoFirst = 1 << 20;
 constexpr size_t kRewritesPerWorker = 3;
 constexpr size_t kMostChecksumRewrites = 8;
 constexpr const char* kName = "compaction";
@@ -29,8 +30,12 @@ class BackgroundExchange : public sql::Exchange {
 
   std::unique_ptr<sql::BatchStream> Start(sql::Fragment fragment) override {
     fragment.is_background = true;
-    return dispatcher_.Start(
-        {.fragment = std::move(fragment), .warehouse = catalog::kDefaultWarehouse, .goes_first = goes_first_}, cancel_);
+    // The merges of recent loads never end, and spare the queries little.
+    const bool is_large = fragment.files.at(0).row_count() >= kFewestRowsToGoFirst;
+    return dispatcher_.Start({.fragment = std::move(fragment),
+                              .warehouse = catalog::kDefaultWarehouse,
+                              .goes_first = goes_first_ && is_large},
+                             cancel_);
   }
 
  private:

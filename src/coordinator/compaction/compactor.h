@@ -41,7 +41,7 @@ class Compactor {
   Instant next_period_;
   catalog::TableId last_served_ = 0;  // The next visit begins after this table, so that all get their turn.
   OverloadPause unhurried_;
-  bool goes_first_ = false;  // The merges that start now do, for the sake of some table.
+  bool goes_first_ = false;  // The large merges that start now do, for the sake of some table.
   std::jthread thread_;
 };
 
