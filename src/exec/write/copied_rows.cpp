@@ -81,6 +81,9 @@ CopiedRows::CopiedRows(duckdb::DatabaseInstance& database, scan::FileScanner& sc
 duckdb::DataChunk* CopiedRows::Next() {
   duckdb::DataChunk* read = rows_.Next();
   if (!read) return nullptr;
+  // The sort takes it that the rows come in the order of their origins.
+  const std::pair first_origin(rows_.input(), rows_.positions().front());
+  VARVE_CHECK(std::exchange(last_origin_, {rows_.input(), rows_.positions().back()}) < first_origin);
   const auto values_of = [&](catalog::ColumnId column) -> duckdb::Vector& {
     return read->data.at(PlaceOf(reading_, column));
   };

@@ -26,6 +26,7 @@ class CopiedRows {
   RewrittenRows rows_;
   std::vector<sql::KeyClasses> mappings_;
   duckdb::DataChunk result_;
+  std::pair<int, int64_t> last_origin_{-1, 0};  // The input and the position of the last row so far.
 };
 
 // Reads the leading sort column of the files that were written for `plan`.

@@ -242,6 +242,7 @@ class FixedSpool final : public Spool {
 
  private:
   static constexpr bool kIsWide = std::is_same_v<T, hugeint_t>;
+  static_assert(kIsWide || std::is_signed_v<T>, "a share's least and greatest value are signed");
 
   void PackValues(Share& share, const Values& values, int32_t*) override {
     const T* data = static_cast<const T*>(values.data);
