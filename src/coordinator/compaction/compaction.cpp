@@ -37,6 +37,13 @@ PeriodPlan PlanOfBackground(const catalog::Table& table) {
   return PlanPeriodsOf(definition, FilesToPlan(table, Effort::kWorthwhile), Effort::kWorthwhile, 1, {});
 }
 
+uint64_t RowsAwaitingSort(const catalog::Table& table, const PeriodPlan& plan) {
+  uint64_t rows = 0;
+  for (const catalog::LiveFile& live : table.Prune({}))
+    rows += plan.awaiting_sort.contains(live.file.id()) ? live.file.row_count() : 0;
+  return rows;
+}
+
 }  // namespace
 
 std::set<catalog::FileId> FilesAboutToBeReplaced(const catalog::Table& table) {
@@ -49,15 +56,14 @@ std::set<catalog::FileId> FilesAboutToBeReplaced(const catalog::Table& table) {
   return std::move(plan.awaiting_sort);
 }
 
-uint64_t UnsortedRows(const catalog::Table& table) {
-  uint64_t rows = 0;
-  for (const auto unsorted = PlanOfBackground(table).awaiting_sort; const catalog::LiveFile& live : table.Prune({}))
-    rows += unsorted.contains(live.file.id()) ? live.file.row_count() : 0;
-  return rows;
+uint64_t SortingLeft(const catalog::Table& table) {
+  const PeriodPlan plan = PlanOfBackground(table);
+  return RowsAwaitingSort(table, plan) + plan.rows_never_sorted;
 }
 
 double ShareSorted(const catalog::Table& table) {
-  return 1 - static_cast<double>(UnsortedRows(table)) / static_cast<double>(table.row_count() + 1);
+  const uint64_t rows = RowsAwaitingSort(table, PlanOfBackground(table));
+  return 1 - static_cast<double>(rows) / static_cast<double>(table.row_count() + 1);
 }
 
 bool IsBeingSorted(const catalog::Table& table) { return ShareSorted(table) < 1 - kUnsortedShare; }

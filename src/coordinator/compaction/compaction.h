@@ -12,7 +12,8 @@ namespace varve::coordinator {
 
 // Those that the background is about to replace, so that nothing is worth deriving from them.
 std::set<catalog::FileId> FilesAboutToBeReplaced(const catalog::Table& table);
-uint64_t UnsortedRows(const catalog::Table& table);
+// Returns a figure that falls as the table's sort advances, also in the first of two passes.
+uint64_t SortingLeft(const catalog::Table& table);
 double ShareSorted(const catalog::Table& table);
 // Whether more awaits the sort than the loads that keep arriving.
 bool IsBeingSorted(const catalog::Table& table);

@@ -140,7 +140,8 @@ class Planner {
       plan_.awaiting_sort.insert(file.keyed.live.file.id());
       unsorted_times_.push_back(file.times);
     }
-    is_first_sort_ = RowsOf(large) * kFirstSortShare >= table_rows_;
+    plan_.rows_never_sorted = RowsOf(large);
+    is_first_sort_ = plan_.rows_never_sorted * kFirstSortShare >= table_rows_;
     for (auto* files : {&unsorted_, &large}) std::erase_if(*files, std::mem_fn(&DatedFile::is_busy));
     std::ranges::stable_sort(large, {}, NewestTime);
     for (const Step step : FirstSteps(CutIntoSteps(large))) {

@@ -37,6 +37,7 @@ struct PeriodPlan {
   uint64_t file_rows = 0;
   std::vector<int64_t> settled;
   std::set<catalog::FileId> awaiting_sort;  // These are to be sorted anew, by this plan or a later one.
+  uint64_t rows_never_sorted = 0;           // Of those files.
 };
 
 // Such a file is sorted at once, if it is not yet.

@@ -81,7 +81,7 @@ void Chooser::ConsiderHurry(const Visit& visit, double gain) {
       std::ranges::count(roster->members, placement::pb::Member::COORDINATOR, &placement::pb::Member::role);
   const double busy_share =
       traffic_.ThreadsWantedBy(table.id) * static_cast<double>(coordinators) / static_cast<double>(visit.Threads());
-  const uint64_t unsorted_rows = IsBeingSorted(*visit.table) ? UnsortedRows(*visit.table) : 0;
+  const uint64_t unsorted_rows = IsBeingSorted(*visit.table) ? SortingLeft(*visit.table) : 0;
   if (planner_.ConsiderHurry(table.id, gain, busy_share, unsorted_rows, Now()))
     spdlog::info("the upkeep of {} hurries", catalog::DisplayName(table.name));
 }

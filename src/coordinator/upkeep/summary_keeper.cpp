@@ -6,6 +6,7 @@
 #include "base/fallback.h"
 #include "base/in_parallel.h"
 #include "catalog/state/state.h"
+#include "coordinator/compaction/compaction.h"
 #include "coordinator/upkeep/table_plan.h"
 
 namespace varve::coordinator {
@@ -27,6 +28,7 @@ constexpr size_t kMostStepsAtOnce = 12;
 constexpr size_t kMostBuildsAtOnce = 4;
 // Later builds get a newer version, whose files are likelier to be cached, and may follow a newer choice.
 constexpr Duration kLongestRoundOfBuilds = 15s;
+constexpr Duration kRestBesideSort = 3s;
 // An OPTIMIZE folds a few million cells in each pass. It does not wait for writes that keep coming.
 constexpr int kMostPasses = 64;
 
@@ -165,8 +167,8 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
     const Need need = with_.planner.NeedOf(*set, *table, NewestLookedUp(catalog), catalog.version(), Now());
     if (need == Need::kStepNow || need == Need::kStepSoon) to_step.insert(set->id);
     is_pressing |= need == Need::kStepNow;
-    const bool may_build =
-        !transition.retiring.contains(set->id) && (!transition.minor.contains(set->id) || with_.pace.HasCredit(Now()));
+    const bool may_build = with_.pace.MayBuild(id, set->id, Now()) && !transition.retiring.contains(set->id) &&
+                           (!transition.minor.contains(set->id) || with_.pace.HasCredit(Now()));
     if (need == Need::kBuild && may_build && !running.contains({set->id, BuildFailures::kWholeSet}))
       to_build.push_back(set->id);
   }
@@ -240,6 +242,13 @@ void SummaryKeeper::BeginBuilds(TableId table, std::vector<DefinitionId> wanted,
                                                      round.visit.snapshot->version(), Now()) == Need::kBuild)
       sets.push_back(*set);
   }
+  const catalog::Table& rows = *round.visit.table;
+  if (with_.pace.DoSummariesAwaitSort(table, rows.row_count(), round.visit.Threads(), Now()) && IsBeingSorted(rows)) {
+    std::erase_if(sets, [&](const DerivedSet* set) { return !round.IsDeclared(*set); });
+    // Asking reads the entries of all files.
+    std::unique_lock lock(mutex_);
+    if (sets.empty()) changed_.wait_for(lock, stopping_.token(), kRestBesideSort, [] { return false; });
+  }
   if (sets.empty()) return;
   const auto builds = std::make_shared<Builds>(*this, std::move(round), sets, are_minor);
   for (const Instant deadline = Now() + kLongestRoundOfBuilds; const DerivedSet* set : sets) {
@@ -252,8 +261,10 @@ void SummaryKeeper::BeginBuilds(TableId table, std::vector<DefinitionId> wanted,
 
 void SummaryKeeper::Build(Builds& builds, const DerivedSet& set) {
   const Instant began = Now();
-  if (Attempt(builds.round, set, 0, [&] { return builds.maker.Build(set, builds.room, builds.unbuilt); }))
+  if (Attempt(builds.round, set, 0, [&] { return builds.maker.Build(set, builds.room, builds.unbuilt); })) {
+    with_.pace.NoteBuild(builds.table(), set.id, began, Now());
     CatchUp(builds.round, set, builds.pace);
+  }
   if (builds.are_minor) with_.pace.Charge(began, builds.maker.work(), builds.round.visit.Threads());
 }
 

@@ -39,6 +39,13 @@ constexpr Duration kHurry = 5min;
 constexpr Duration kEndOfHurry = 45s;
 constexpr double kCoveredEnough = 0.95;
 constexpr Duration kLongestRetirement = 10min;
+// These take a thread over a minute. Beside a shorter sort, summaries fill the time that it leaves.
+constexpr uint64_t kRowsOfLongSortForEachThread = 40'000'000;
+
+constexpr Duration kLongBuild = 1min;
+constexpr int kLongestPauseForEachBuild = 7;
+// A state whose steps fail is given up once the changes since have left retention.
+constexpr Duration kTimeToFail = 10min;
 
 double CoveredBy(const UpkeepPlanner::Verdict& verdict, DefinitionId definition) {
   const auto found = verdict.covered.find(definition);
@@ -100,6 +107,26 @@ void UpkeepPlanner::Charge(Instant began, Duration work, size_t threads) {
   const double cores = kShareOfCores * static_cast<double>(threads);
   const std::lock_guard lock(mutex_);
   paid_until_ = std::max(paid_until_, began - kMostCredit) + std::chrono::duration_cast<Duration>(work / cores);
+}
+
+bool UpkeepPlanner::DoSummariesAwaitSort(TableId table, uint64_t rows, size_t threads, Instant now) const {
+  return rows > kRowsOfLongSortForEachThread * threads && IsHurried(table, now);
+}
+
+void UpkeepPlanner::NoteBuild(TableId table, DefinitionId summary, Instant began, Instant ended) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(long_builds_, [&](const auto& entry) {
+    return began > entry.second.ended + (kLongestPauseForEachBuild + 1) * entry.second.time + kTimeToFail;
+  });
+  if (ended - began < kLongBuild) return;
+  const auto [last, is_first] = long_builds_.try_emplace({table, summary});
+  last->second = {ended, ended - began, is_first ? 0 : std::min(2 * last->second.pause + 1, kLongestPauseForEachBuild)};
+}
+
+bool UpkeepPlanner::MayBuild(TableId table, DefinitionId summary, Instant now) const {
+  const std::lock_guard lock(mutex_);
+  const auto last = long_builds_.find({table, summary});
+  return last == long_builds_.end() || now >= last->second.ended + last->second.pause * last->second.time;
 }
 
 Hurry UpkeepPlanner::HurryOf(TableId table, Instant now) const {

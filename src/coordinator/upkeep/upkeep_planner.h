@@ -17,7 +17,7 @@ struct Transition {
   // Until then, sorting and building do not give way to queries, because those cost so much without the chosen files.
   Instant hurry_until;
   bool goes_first = false;  // Queries even give way to them, as Hurry::kBeforeQueries says.
-  // The table had so many unsorted rows when the hurry was last renewed.
+  // The table's sort had so many rows left to write when the hurry was last renewed.
   uint64_t unsorted_rows = 0;
   // These gain too little to be built urgently.
   std::set<catalog::DefinitionId> minor;
@@ -80,6 +80,14 @@ class UpkeepPlanner {
   bool HasCredit(Instant now) const;
   void Charge(Instant began, Duration work, size_t threads);
 
+  // Whether the table's chosen summaries should be built only after its sort. A long build would keep all the files
+  // that the sort replaces meanwhile.
+  bool DoSummariesAwaitSort(catalog::TableId table, uint64_t rows, size_t threads, Instant now) const;
+  // A summary whose steps keep failing is built again and again. So long builds that follow each other closely get
+  // growing pauses.
+  void NoteBuild(catalog::TableId table, catalog::DefinitionId summary, Instant began, Instant ended);
+  bool MayBuild(catalog::TableId table, catalog::DefinitionId summary, Instant now) const;
+
   Hurry HurryOf(catalog::TableId table, Instant now) const;
   bool IsHurried(catalog::TableId table, Instant now) const { return HurryOf(table, now) != Hurry::kNone; }
   // Starts or renews a hurry if the choice gains enough, and the table's queries want `busy_share` of the threads.
@@ -108,9 +116,16 @@ class UpkeepPlanner {
     Instant due_again;  // It is due from then on, whatever its basis.
   };
 
+  struct LongBuild {
+    Instant ended;
+    Duration time{};
+    int pause = 0;  // As a multiple of that time.
+  };
+
   mutable std::mutex mutex_;  // It guards all that follows.
   std::map<catalog::TableId, LastVisit> visits_;
   std::map<catalog::TableId, Transition> transitions_;
+  std::map<std::pair<catalog::TableId, catalog::DefinitionId>, LongBuild> long_builds_;
   Instant paid_until_;
 };
 

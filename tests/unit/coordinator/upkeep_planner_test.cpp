@@ -62,6 +62,30 @@ TEST(UpkeepPlanner, UpkeepGoesFirstOnlyWhileQueriesWantMostCoresAndMuchIsToBeGai
   EXPECT_EQ(planner.HurryOf(kTable, kStart + 10min), Hurry::kNone);
 }
 
+TEST(UpkeepPlanner, SummariesAwaitOnlyALongSortThatHurries) {
+  UpkeepPlanner planner;
+  planner.ConsiderHurry(kTable, 0.9, 1, 0, kStart);
+  EXPECT_TRUE(planner.DoSummariesAwaitSort(kTable, 20'000'000'000, 256, kStart));
+  EXPECT_FALSE(planner.DoSummariesAwaitSort(kTable, 200'000'000, 12, kStart));
+  EXPECT_FALSE(planner.DoSummariesAwaitSort(kTable, 20'000'000'000, 256, kStart + 10min));
+}
+
+TEST(UpkeepPlanner, LongBuildsOfOneSummaryGetGrowingPausesWhileTheyFollowEachOther) {
+  UpkeepPlanner planner;
+  Instant now = kStart;
+  const auto pause_after = [&](Duration build) {
+    planner.NoteBuild(kTable, 1, now, now + build);
+    const Instant ended = now += build;
+    EXPECT_TRUE(planner.MayBuild(kTable, 2, now));
+    while (!planner.MayBuild(kTable, 1, now)) now += 1min;
+    return now - ended;
+  };
+  for (int build = 0; build < 3; ++build) EXPECT_EQ(pause_after(10s), 0min);
+  for (const Duration pause : {0min, 2min, 6min, 14min, 14min}) EXPECT_EQ(pause_after(2min), pause);
+  now += 1h;
+  EXPECT_EQ(pause_after(2min), 0min);
+}
+
 TEST(UpkeepPlanner, WhatRetiresMakesRoomForItsSuccessor) {
   const Transition transition{.retiring = {1, 2, 3}};
   EXPECT_EQ(UpkeepPlanner::ToEvict(transition, {{1, 0.01}, {2, 0.3}, {3, 0.1}, {4, 0.05}}, 0.5), Ids{});
