@@ -4,6 +4,7 @@
 #include <cstring>
 #include <ranges>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -55,12 +56,29 @@ class PackedQueue {
   void Push(const Message& item) {
     tail_.push_back(item.SerializeAsString());
     if (tail_.size() < kChunk) return;
-    std::string chunk(sizeof(Offsets), '\0');
-    Offsets offsets{sizeof(Offsets)};
-    for (size_t i = 0; i < kChunk; ++i) offsets[i + 1] = chunk.append(tail_[i]).size();
-    std::memcpy(chunk.data(), offsets.data(), sizeof offsets);
-    bytes_ += chunks_.emplace_back(MakeBlob(chunk))->size();
+    bytes_ += chunks_.emplace_back(Packed(tail_))->size();
     tail_.clear();
+  }
+
+  // Call it after each Push, and it changes every item once, when over `newer_bytes` have come after its chunk.
+  template <typename Change>
+  void ChangeOnceBehind(size_t newer_bytes, Change change) {
+    if (!tail_.empty() || bytes_ <= newer_bytes) return;
+    const size_t last = chunks_.back()->size();
+    size_t after = 0;
+    for (Blob& chunk : chunks_ | std::views::reverse) {
+      if (after > newer_bytes + last) return;
+      if (std::exchange(after, after + chunk->size()) <= newer_bytes) continue;
+      std::vector<std::string> changed;
+      for (size_t place = 0; place < kChunk; ++place) {
+        Message item;
+        VARVE_CHECK(item.ParseFromString(ItemOf(*chunk, place)));
+        change(item);
+        changed.push_back(item.SerializeAsString());
+      }
+      bytes_ -= chunk->size();
+      bytes_ += (chunk = Packed(changed))->size();
+    }
   }
 
   void Pop(size_t count) {
@@ -74,6 +92,14 @@ class PackedQueue {
   static constexpr size_t kChunk = 256;
   // A chunk begins with where each item does, and where the last one ends.
   using Offsets = std::array<uint32_t, kChunk + 1>;
+
+  static Blob Packed(const std::vector<std::string>& items) {
+    std::string chunk(sizeof(Offsets), '\0');
+    Offsets offsets{sizeof(Offsets)};
+    for (size_t i = 0; i < kChunk; ++i) offsets[i + 1] = chunk.append(items[i]).size();
+    std::memcpy(chunk.data(), offsets.data(), sizeof offsets);
+    return MakeBlob(chunk);
+  }
 
   static std::string_view ItemOf(std::string_view chunk, size_t place) {
     std::array<uint32_t, 2> ends{};

@@ -20,6 +20,9 @@
 namespace varve::catalog {
 namespace {
 
+// Every node has the history in memory, so only its newest rows keep their statements.
+constexpr size_t kHistoryBytesWithStatements = 32 << 20;
+
 pb::Outcome Success(Version version, bool repeated) {
   pb::Outcome outcome;
   outcome.set_version(version);
@@ -239,6 +242,7 @@ void AddHistory(State& state, const pb::Write& write, const std::vector<std::str
   if (row.statement().size() > kMaxHistoryStatementBytes)
     row.set_statement(fmt::format("{}...", CutAtCharacter(row.statement(), kMaxHistoryStatementBytes)));
   state.history.Push(row);
+  state.history.ChangeOnceBehind(kHistoryBytesWithStatements, [](pb::HistoryRecord& old) { old.clear_statement(); });
   if (state.history.size() > kMaxHistoryRows) state.history.Pop(1);
   while (write.most_history_bytes() > 0 && state.history.bytes() > write.most_history_bytes()) state.history.Pop(1);
 }
