@@ -87,6 +87,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Changing rows in immutable files](row-changes.md)
 - [A change is pruned by its join's keys](keys-of-a-change.md)
 - [Masks](masks.md)
+- [Tags, publishing a clone, and comparing versions](tags-and-publishing.md)
 - [`ONLY_NEW` refuses lapsed objects, and guesses nothing](lapsed-objects.md)
 
 ## Sort orders, sorted copies and summaries

@@ -26,6 +26,8 @@ using TablePtr = std::shared_ptr<const catalog::Table>;
 
 constexpr const char* kLabel = "PUBLISH";
 constexpr const char* kNotPublishable = "55000";
+// A mask tells which rows a removal took, while a rewritten file must be compared whole. Compaction folds it later.
+constexpr uint64_t kLeastRowsToMask = 1'000'000;
 
 const Column* FindColumn(const TableDefinition& table, catalog::ColumnId id) {
   const auto column = std::ranges::find(table.columns, id, &Column::id);
@@ -185,7 +187,11 @@ class Publication {
     const TablePtr before = transaction_.Find(table_.name);
     sql::RowBalance balance(*before);
     for (const auto& [earlier, later] : steps) balance.Add(*earlier, *later);
-    StageRemoval(balance);
+    if (balance.has_removals()) {
+      // No commit names these files, so they are given up with the transaction.
+      balance.Condense(Insertion(tools_, transaction_, balance.Condensation(), {}).Write(balance.condensed()));
+      StageRemoval(balance, before->row_count());
+    }
     // What the removal has done is owed no more. If it took too many copies of a row, the others are owed back.
     balance.Add(*transaction_.Find(table_.name), *before);
     const NewFiles files = Insertion(tools_, transaction_, balance.Additions(), ClusterKeys(before->definition()))
@@ -203,14 +209,16 @@ class Publication {
     transaction_.Stage({RewriteOperation(table_, kLabel, {}, files)});
   }
 
-  void StageRemoval(const sql::RowBalance& balance) {
-    auto removal = balance.Removal(tools_.services.engine, tools_.new_context(), origin().version());
+  void StageRemoval(const sql::RowBalance& balance, uint64_t table_rows) {
+    auto removal = balance.Removal(tools_.services.engine, tools_.new_context());
     if (!removal) return;
     removal->verb = kLabel;
     WriteTools tools = tools_;
     tools.new_context = [&] {
       sql::StatementContext context = tools_.new_context();
       context.settings[sql::kDialectSetting] = NameOf(sql::Dialect::kDuckDb);
+      if (std::string& masks = context.settings[kMasksSetting]; masks == "auto" && table_rows >= kLeastRowsToMask)
+        masks = "always";
       context.net_changes = balance.files();
       return context;
     };

@@ -19,6 +19,8 @@
 namespace varve::sql {
 namespace {
 
+// No table has this column, so each row of its own files counts once.
+constexpr catalog::ColumnId kCountColumn = catalog::kFirstPlacesColumn - 1;
 // Each key of a join costs a filter of the scan.
 constexpr size_t kKeysWithMostValues = 2;
 constexpr size_t kColumnsDescribed = 6;
@@ -26,9 +28,11 @@ constexpr size_t kBytesOfDescribedValue = 40;
 
 std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteQuoted(name, '"'); }
 
-std::vector<std::string> Aliases(size_t count) {
-  return std::views::iota(size_t{0}, count) | std::views::transform([](size_t i) { return fmt::format("c{}", i); }) |
-         std::ranges::to<std::vector>();
+std::vector<std::string> Aliases(std::ranges::range auto&& places) {
+  std::vector<std::string> aliases;
+  aliases.reserve(std::ranges::size(places));
+  for (const size_t place : places) aliases.push_back(fmt::format("c{}", place));
+  return aliases;
 }
 
 // The constant of such a value means the same under any settings.
@@ -62,8 +66,11 @@ std::vector<duckdb::Value> FirstRow(Engine& engine, const Probe& query, Statemen
 RowBalance::RowBalance(const catalog::Table& table) : written_(table.definition()), keys_(KeysOf(table)) {
   written_.columns.push_back(HiddenColumn(catalog::kLoadedVersionColumn));
   scan_.set_table_name(written_.name.name);
+  condensed_ = {.name = written_.name, .columns = written_.columns};
+  condensed_.columns.emplace_back(HiddenColumn(kCountColumn)).set_absent_value("1");
+  for (catalog::pb::Column& column : condensed_.columns) column.clear_not_null();
   // Values are passed on as they are stored, and earlier rows need not meet today's constraints.
-  for (const catalog::pb::Column& stored : catalog::AsStored(written_).columns) {
+  for (const catalog::pb::Column& stored : catalog::AsStored(condensed_).columns) {
     catalog::pb::Column& column = *scan_.add_columns();
     column.set_id(stored.id());
     column.set_name(stored.name());
@@ -87,22 +94,40 @@ void RowBalance::Add(const catalog::Table& before, const catalog::Table& after) 
   net_rows_ += static_cast<int64_t>(after.row_count()) - static_cast<int64_t>(before.row_count());
 }
 
-std::string RowBalance::Balances(std::string_view condition) const {
-  std::vector<std::string> compared = Aliases(scan_.columns_size() - 1);
-  for (int i = 0; i + 1 < scan_.columns_size(); ++i) {
-    if (kernels::HasLookalikes(embedded::ParseType(scan_.columns(i).type())))
-      compared.push_back(fmt::format("c{}::VARCHAR", i));
-  }
-  return fmt::format("(SELECT {}, sum(change)::BIGINT AS net FROM varve_changed_files(0) WHERE {} GROUP BY ALL)",
-                     fmt::join(compared, ", "), condition);
+std::vector<size_t> RowBalance::ValuePlaces() const {
+  std::vector<size_t> places(std::from_range, std::views::iota(0, scan_.columns_size() - 1));
+  std::erase(places, count_place());
+  return places;
 }
 
-std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext context,
-                                          catalog::Version last_loaded) const {
-  if (!has_removals_) return std::nullopt;
+std::string RowBalance::Balances() const {
+  std::vector<std::string> compared = Aliases(ValuePlaces());
+  for (const size_t place : ValuePlaces()) {
+    if (kernels::HasLookalikes(embedded::ParseType(scan_.columns(static_cast<int>(place)).type())))
+      compared.push_back(fmt::format("c{}::VARCHAR", place));
+  }
+  return fmt::format("(SELECT {}, sum(change * c{})::BIGINT AS net FROM varve_changed_files(0) GROUP BY ALL)",
+                     fmt::join(compared, ", "), count_place());
+}
+
+Probe RowBalance::Condensation() const {
+  std::vector<std::string> columns = Aliases(std::views::iota(0, scan_.columns_size() - 1));
+  columns[count_place()] = "net";
+  return {fmt::format("SELECT {} FROM {} WHERE net <> 0", fmt::join(columns, ", "), Balances()), {scan_}};
+}
+
+void RowBalance::Condense(const std::vector<catalog::pb::NewFile>& files) {
+  scan_.clear_files();
+  scan_.set_estimated_rows(0);
+  for (const catalog::pb::NewFile& written : files) {
+    (*scan_.add_files() = written.file()).set_change(1);
+    scan_.set_estimated_rows(scan_.estimated_rows() + written.file().row_count());
+  }
+}
+
+std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext context) const {
   return embedded::IntoDuckDb([&]() -> std::optional<Change> {
-    const std::string gone =
-        fmt::format("(FROM {} WHERE net < 0)", Balances(fmt::format("c{} <= {}", loaded_place(), last_loaded)));
+    const std::string gone = fmt::format("(FROM varve_changed_files(0) WHERE change * c{} < 0)", count_place());
     std::vector<std::string> conditions;
     std::vector<std::string> bounded;
     std::vector<std::string> hashed_own;
@@ -138,10 +163,10 @@ std::optional<Change> RowBalance::Removal(Engine& engine, StatementContext conte
 }
 
 Probe RowBalance::Additions() const {
-  const std::vector<std::string> aliases = Aliases(scan_.columns_size() - 1);
+  const std::vector<std::string> aliases = Aliases(ValuePlaces());
   std::vector<std::string> named;
-  for (const auto& [alias, column] : std::views::zip(aliases, scan_.columns()))
-    named.push_back(fmt::format("{} AS {}", alias, Quoted(column.name())));
+  for (const size_t place : ValuePlaces())
+    named.push_back(fmt::format("c{} AS {}", place, Quoted(scan_.columns(static_cast<int>(place)).name())));
   const std::string rows = has_removals_ ? fmt::format("(SELECT {}, unnest(range(net)) FROM {} WHERE net > 0)",
                                                        fmt::join(aliases, ", "), Balances())
                                          : "varve_changed_files(0)";
@@ -152,7 +177,7 @@ std::string RowBalance::DescribeRemoved(Engine& engine, StatementContext context
   return embedded::IntoDuckDb([&] {
     const size_t count = std::min(kColumnsDescribed, loaded_place());
     const std::string text = fmt::format("SELECT {} FROM {} WHERE net < 0 ORDER BY ALL LIMIT 1",
-                                         fmt::join(Aliases(count), ", "), Balances());
+                                         fmt::join(Aliases(std::views::iota(size_t{0}, count)), ", "), Balances());
     const std::vector<duckdb::Value> row = FirstRow(engine, {text, {scan_}}, std::move(context));
     std::vector<std::string> parts;
     for (const auto& [column, value] : std::views::zip(written_.columns, row))

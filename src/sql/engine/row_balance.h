@@ -24,9 +24,16 @@ class RowBalance {
   // This is how many more rows were added than removed.
   int64_t net_rows() const { return net_rows_; }
 
+  // Files that were rewritten have many rows that cancel out. To read those only once, write the result of Condensation
+  // as files of `condensed()`, and pass them to Condense, which puts them in the place of all earlier files.
+  bool has_removals() const { return has_removals_; }
+  Probe Condensation() const;
+  const catalog::TableDefinition& condensed() const { return condensed_; }
+  void Condense(const std::vector<catalog::pb::NewFile>& files);
+
   // Gives a DELETE of the table that takes at least every copy of each row with a negative balance, or nothing if there
-  // is no such row. None of them was loaded after `last_loaded`. The DELETE needs `files()` in its context.
-  std::optional<Change> Removal(Engine& engine, StatementContext context, catalog::Version last_loaded) const;
+  // is no such row. Call it after Condense. The DELETE needs `files()` in its context.
+  std::optional<Change> Removal(Engine& engine, StatementContext context) const;
   std::shared_ptr<const NetChanges> files() const { return std::make_shared<NetChanges>(scan_); }
 
   // Gives each row with a positive balance that many times, with the columns that files of `written()` have.
@@ -38,11 +45,15 @@ class RowBalance {
   std::string DescribeRemoved(Engine& engine, StatementContext context) const;
 
  private:
-  // Gives the SQL for the rows that meet the condition, as c0, c1 and so on, with their balance as `net`.
-  std::string Balances(std::string_view condition = "true") const;
+  // Gives the SQL for the distinct rows, as c0, c1 and so on, with their balance as `net`.
+  std::string Balances() const;
+  // Gives the places of the scan's columns that make up a row.
+  std::vector<size_t> ValuePlaces() const;
+  size_t count_place() const { return written_.columns.size(); }
   size_t loaded_place() const { return written_.columns.size() - 1; }
 
   catalog::TableDefinition written_;
+  catalog::TableDefinition condensed_;  // It has a further column, which says how often each row counts.
   pb::TableScan scan_;
   std::set<catalog::ColumnId> keys_;  // A removal finds its rows by these, and tells them apart by a hash of the rest.
   int64_t net_rows_ = 0;
