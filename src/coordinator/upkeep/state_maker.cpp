@@ -265,7 +265,8 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
   };
   // The first piece shows how many cells the others will have.
   build(0, visit_.table->row_count() / pieces.size() / kGuessedRowsOfCell);
-  const uint64_t cells_of_first = CellsIn(files[0]);
+  uint64_t cells_of_first = 0;
+  for (const catalog::pb::NewFile& file : files[0]) cells_of_first += WeightInCells(file.file());
   const size_t joined = std::clamp<uint64_t>(kCellsOfJoinedPiece / (cells_of_first + 1), 1, kMostJoinedPieces);
   pieces = sql::PiecesOfBuild(*visit_.table, summary, joined);
   InParallel(pieces.size() - 1, room.queries, [&](size_t piece, size_t) { build(piece + 1, joined * cells_of_first); });

@@ -24,6 +24,10 @@ constexpr size_t kMostSmallFiles = 6;
 // A file is folded once this share of its cells is masked.
 constexpr uint64_t kCellsForEachMasked = 4;
 constexpr uint64_t kMostFoldedCells = 2 * sql::kCellsOfFile;
+// A smaller file may be mostly its footer. Without a set, no cell is as large as the second.
+constexpr uint64_t kFewestWeighedBytes = 256 << 10;
+constexpr uint64_t kBytesOfLargeCell = 256;
+constexpr uint64_t kBytesOfUsualCell = 16;
 
 // A step takes the tail in once it has so many rows, or is so old.
 constexpr uint64_t kMostTailRows = 1 << 17;
@@ -59,9 +63,15 @@ bool HasOwnPast(const catalog::pb::StateName& earlier, const catalog::pb::StateN
 
 }  // namespace
 
+uint64_t WeightInCells(const catalog::pb::DataFile& file) {
+  const uint64_t bytes_of_cell = file.bytes() / std::max<uint64_t>(catalog::StoredRows(file), 1);
+  const bool has_large_cells = file.bytes() >= kFewestWeighedBytes && bytes_of_cell >= kBytesOfLargeCell;
+  return file.row_count() * (has_large_cells ? bytes_of_cell / kBytesOfUsualCell : 1);
+}
+
 std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, uint64_t new_cells) {
   const auto file = [&](int position) -> const catalog::pb::DataFile& { return state.files(position).file(); };
-  const auto cells = [&](int position) { return file(position).row_count(); };
+  const auto cells = [&](int position) { return WeightInCells(file(position)); };
   std::vector<int> all(std::from_range, std::views::iota(0, state.files_size()));
   std::set<int> folded;
   uint64_t sum = 0;

@@ -19,6 +19,10 @@ enum class Folding : uint8_t {
   kAllMasks,  // It also folds each file that has a mask, so that no deleted value is left.
 };
 
+// Returns the live cells of a state's file. A cell with a set of distinct values can take as much room as thousands of
+// others, and then counts as those.
+uint64_t WeightInCells(const catalog::pb::DataFile& file);
+
 // Returns the positions of the files to fold, ascending. Stepping and asking again comes to an end, unless rows keep
 // arriving: `new_cells` is about how many the step writes in any case, and 0 only for none.
 std::vector<int> FilesToFold(const catalog::pb::DerivedPart& state, Folding folding, uint64_t new_cells);

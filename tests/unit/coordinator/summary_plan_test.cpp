@@ -34,6 +34,18 @@ TEST(SummaryPlanTest, AWriterFoldsOnlyTinyFiles) {
   EXPECT_EQ(FilesToFold(state, Folding::kTiny, 0), Positions());
 }
 
+TEST(SummaryPlanTest, FewCellsWithLargeSetsAreNoTinyFile) {
+  catalog::pb::DerivedPart state;
+  for (int week = 0; week < 70; ++week) {
+    AddFile(state, 224);
+    state.mutable_files(week)->mutable_file()->set_bytes(9'000'000);
+  }
+  AddFile(state, 30);
+  state.mutable_files(70)->mutable_file()->set_bytes(20'000);
+  for (const Folding folding : {Folding::kTiny, Folding::kUsual})
+    EXPECT_EQ(FilesToFold(state, folding, 30), Positions({70}));
+}
+
 TEST(SummaryPlanTest, AFewMaskedCellsStayUnlessAllMustGo) {
   catalog::pb::DerivedPart state;
   AddFile(state, 900'000, 10);
