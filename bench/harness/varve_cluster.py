@@ -3,6 +3,7 @@
 import subprocess
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -115,6 +116,7 @@ class Usage:
     peak_memory_bytes: int = 0
     store_bytes_read: int = 0
     cores_used: dict[str, float] = field(default_factory=dict)
+    bytes_scanned: Counter[str] = field(default_factory=Counter)  # By where the workers found them.
     core_states: dict[str, float] = field(default_factory=dict)  # The share of the cores' time that each state took.
 
 

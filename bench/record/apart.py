@@ -16,6 +16,7 @@ import threading
 import time
 import urllib.request
 import zipfile
+import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -64,6 +65,7 @@ def retailer_of(options: argparse.Namespace) -> Retailer:
 
 def fill(options: argparse.Namespace) -> None:
     """Has the workers make the tables. It goes on from where an earlier call was stopped."""
+    allow_many_connections()
     if (options.dir / NOTES).exists():
         raise SystemExit("This folder's database is filled already.")
     (options.dir / "rows").mkdir(parents=True, exist_ok=True)
@@ -75,7 +77,10 @@ def unchecked_replies(folder: Path) -> list[Reply]:
 
 
 def kind_to_check(query: Query) -> str | None:
-    return f"{query.shape}, {query.scope}" if partials.can_split(query.sql) else None
+    """A query over the whole chain costs the shares several times as much, so those of all shapes count as 8 kinds."""
+    if not partials.can_split(query.sql):
+        return None
+    return str(zlib.crc32(query.shape.encode()) % 8) if query.scope == "chain" else f"{query.shape}, {query.scope}"
 
 
 def send(cluster: RemoteCluster, saved: Saved, options: argparse.Namespace) -> Traffic:
@@ -119,6 +124,7 @@ def run(options: argparse.Namespace) -> None:
     (options.dir / QUESTIONS).write_text(json.dumps(questions))
 
     column, stretches = motion.report(traffic, {})
+    scanned = traffic.usage.bytes_scanned
     analysts = [reply for reply in traffic.measured if reply.query.shape in ANALYSTS_SHAPES]
     column = {
         "Seed": str(options.seed),
@@ -127,6 +133,7 @@ def run(options: argparse.Namespace) -> None:
         "p50 / p99, ms": " / ".join(f"{1000 * latency(traffic.measured, share):.0f}" for share in (0.5, 0.99)),
         "Analysts' p99, s": f"{latency(analysts, 0.99):.1f}",
         **column,
+        "Scanned GB: from the cache + peers + the store": " + ".join(f"{size / 1e9:.1f}" for size in scanned.values()),
         **figures.of_storage(cluster),
     }
     errors = Counter(reply.outcome.error[:120].strip() for reply in traffic.measured if reply.outcome.error)

@@ -20,8 +20,10 @@ from tools.local_cluster import Cluster, Connection
 DAYS_OF_RETURNS_AN_INSERT = 28
 # Files are placed by hash, so it takes several for each worker to reach them all.
 MOST_LANES_A_WORKER = 16
-# An insert that has made its rows waits for the earlier ones to commit, and must not leave its worker idle.
-INSERTS_A_THREAD = 3
+# A transaction that has made its rows waits for the earlier ones to commit, and must not leave its lane idle.
+TRANSACTIONS_A_LANE = 2
+# Commits in turn take a quarter of a second each, which keeps up with so many lanes. More lanes share each commit.
+LANES_A_COMMIT = 32
 # A lane must fit in one row group, since each row group's baskets become a file of their own.
 BASKETS_A_NUMBER = 5
 
@@ -39,25 +41,27 @@ def append_in_order[T](
     pieces: Iterable[T],
     at_once: int,
     query_of: Callable[[T], contextlib.AbstractContextManager[str]],
+    pieces_a_commit: int = 1,
 ) -> None:
-    """The inserts run side by side but commit in turn, so whatever stops them leaves a prefix of the rows."""
+    """The transactions run side by side but commit in turn, so whatever stops them leaves a prefix of the rows."""
 
-    def insert(number: int, piece: T, previous: Future[None] | None) -> None:
+    def insert(number: int, batch: tuple[T, ...], previous: Future[None] | None) -> None:
         with connect_as_duckdb(cluster, number) as db, db.transaction():
-            with query_of(piece) as query:
-                db.execute(f"INSERT INTO {table} {query}".encode())
+            for piece in batch:
+                with query_of(piece) as query:
+                    db.execute(f"INSERT INTO {table} {query}".encode())
             if previous:
                 previous.result()
 
     pool = ThreadPoolExecutor(at_once)
     try:
         inserts: list[Future[None]] = []
-        for number, piece in enumerate(pieces):
-            inserts.append(pool.submit(insert, number, piece, inserts[-1] if inserts else None))
+        for number, batch in enumerate(itertools.batched(pieces, pieces_a_commit)):
+            inserts.append(pool.submit(insert, number, batch, inserts[-1] if inserts else None))
         for done, one in enumerate(inserts, 1):
             one.result()
             if done % 100 == 0:
-                print(f"{time.strftime('%X')} {table}: {done} of {len(inserts)} inserts", flush=True)
+                print(f"{time.strftime('%X')} {table}: {done} of {len(inserts)} commits", flush=True)
     finally:
         pool.shutdown(cancel_futures=True)
 
@@ -75,11 +79,19 @@ def make_lanes(cluster: Cluster, step: int) -> list[int]:
         raise SystemExit("The warehouse main has no workers to make the rows.")
     cluster.sql("CREATE OR REPLACE TABLE basket_numbers (lane INTEGER, n BIGINT)")
     cluster.sql("ALTER TABLE basket_numbers SET (auto_compact = false)")
+
+    def add(lane: int) -> int:
+        with connect_as_duckdb(cluster, lane) as db:
+            numbers = f"SELECT {lane}, range FROM range(0, {step}, {BASKETS_A_NUMBER})"
+            db.execute(f"INSERT INTO basket_numbers {numbers}".encode())
+            return int(db.info.parameter_status("varve.version") or "")
+
+    lane_added_by: dict[int, int] = {}
     for more in itertools.batched(range(MOST_LANES_A_WORKER * len(threads)), len(threads)):
-        numbers = (f"SELECT {lane}, range FROM range(0, {step}, {BASKETS_A_NUMBER})" for lane in more)
-        append_in_order(cluster, "basket_numbers", numbers, len(cluster.dsns), contextlib.nullcontext)
-        files = cluster.sql("SELECT owner FROM sys.files WHERE table_name = 'basket_numbers' ORDER BY added_version")
-        lane_of = {owner: lane for lane, (owner,) in enumerate(files) if owner in threads}
+        with ThreadPoolExecutor(LANES_A_COMMIT) as pool:
+            lane_added_by.update(zip(pool.map(add, more), more, strict=True))
+        files = cluster.sql("SELECT owner, added_version FROM sys.files WHERE table_name = 'basket_numbers'")
+        lane_of = {owner: lane_added_by[version] for owner, version in files if owner in threads}
         if len(lane_of) == len(threads):
             break
     turns = sorted((turn, lane) for owner, lane in lane_of.items() for turn in range(threads[owner] + 1))
@@ -106,8 +118,9 @@ def fill_sales(cluster: Cluster, retailer: Retailer, step: int = BASKETS_A_FILE)
         finally:
             free_lanes.put(lane)
 
-    firsts = range(made, retailer.baskets, step)
-    append_in_order(cluster, "sales", firsts, INSERTS_A_THREAD * free_lanes.qsize(), on_free_lane)
+    firsts, lanes = range(made, retailer.baskets, step), free_lanes.qsize()
+    at_once, pieces_a_commit = TRANSACTIONS_A_LANE * lanes, max(lanes // LANES_A_COMMIT, 1)
+    append_in_order(cluster, "sales", firsts, at_once, on_free_lane, pieces_a_commit)
     cluster.sql("DROP TABLE basket_numbers")
 
 
@@ -120,7 +133,7 @@ def fill_returns(cluster: Cluster, retailer: Retailer) -> None:
         sales = f"(FROM sales WHERE sale_date BETWEEN '{first - timedelta(MOST_DAYS_TO_RETURN)}' AND '{last}')"
         queries.append(retailer.returns_query(sales, f"return_date BETWEEN '{first}' AND '{last}'"))
         first = last + timedelta(1)
-    append_in_order(cluster, "returns", queries, len(cluster.dsns), contextlib.nullcontext)
+    append_in_order(cluster, "returns", queries, 2 * len(cluster.dsns), contextlib.nullcontext)
 
 
 def claim(cluster: Cluster, retailer: Retailer) -> None:
@@ -163,3 +176,5 @@ def watch_usage(meters: Meters) -> Iterator[Usage]:
         cores = node.growth["cpu_seconds_total"] / (time.monotonic() - began)
         usage.cores_used[node.role] = usage.cores_used.get(node.role, 0) + cores
         usage.store_bytes_read += int(node.growth["store_received_bytes_total"])
+        for source in ("cache", "peers", "store"):
+            usage.bytes_scanned[source] += int(node.growth[f"scan_bytes_from_{source}_total"])
