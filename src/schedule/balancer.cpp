@@ -86,7 +86,7 @@ void Balancer::PlanWarehouse(std::vector<Load> loads, Instant now, std::vector<O
   std::ranges::stable_sort(loads, std::greater(), &Load::utilization);
   double mean = 0;
   for (const Load& load : loads) mean += load.utilization / static_cast<double>(loads.size());
-  if (mean == 0) return;
+  if (loads.front().utilization < kLeastUtilizationToCopy) return;  // One query would make any worker seem uneven.
   for (const Load& load : loads) {
     double& lasting = accounts_[load.id].lasting_unevenness;
     lasting = std::lerp(lasting, load.utilization / mean, 1.0 * kBalancingPeriod / kUnevennessMemory);

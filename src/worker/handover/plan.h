@@ -75,11 +75,13 @@ class HeatCensus {
 };
 
 // Which entries a cache keeps for others: those that are far hotter than what they push out, and in any case the
-// hottest, in a small part of it.
+// hottest, in a small part of it. A cache that `thrashes` gives only that part, since queries would miss whatever else
+// made way, all the time, for a loss that may never come.
 class StandbyRoom {
  public:
-  explicit StandbyRoom(uint64_t capacity_bytes)
-      : all_(capacity_bytes / 10 * schedule::kMostHotTenths), standbys_(capacity_bytes / kLeastShareDivisor) {}
+  explicit StandbyRoom(uint64_t capacity_bytes, bool thrashes = false)
+      : all_(thrashes ? 0 : capacity_bytes / 10 * schedule::kMostHotTenths),
+        standbys_(capacity_bytes / kLeastShareDivisor) {}
 
   void AddOwn(uint32_t uses, uint64_t bytes) { all_.Add(uses, bytes); }
   // `uses` are those at its owner. Ask for the hottest first.

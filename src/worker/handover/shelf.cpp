@@ -140,7 +140,7 @@ void Shelf::RenewStandbys() {
 }
 
 void Shelf::CountStandbyRoom() {
-  StandbyRoom& room = standby_room_.emplace(cache_.capacity_bytes());
+  StandbyRoom& room = standby_room_.emplace(cache_.capacity_bytes(), cache_.IsThrashing(Now()));
   cache_.ForEach([&](std::string_view name, cache::DiskCache::Size size, cache::Heat heat) {
     if (heat.hot() && !standbys_.contains(name)) room.AddOwn(heat.uses, size.disk_bytes);
   });

@@ -100,6 +100,13 @@ TEST(HandoverPlan, AFullCacheTakesTheHottestStandbys) {
   EXPECT_FALSE(thrashing.Take(1000, 1));
 }
 
+TEST(HandoverPlan, ACacheThatMissesWhatItEvictedKeepsOnlyATenthForOthers) {
+  StandbyRoom room(1000, /*thrashes=*/true);
+  room.AddOwn(4, 1000);
+  EXPECT_TRUE(room.Take(64, 100));
+  EXPECT_FALSE(room.Take(64, 1));
+}
+
 TEST(HandoverPlan, AKeyIsWarmWithItsLastMove) {
   const auto move = [](catalog::FileId file, placement::Key key) {
     Move one = MoveOf("a", cache::EntryName(cache::EntryKind::kColumn, file, ""), 10, 5);
