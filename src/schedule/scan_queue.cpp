@@ -16,11 +16,6 @@ namespace {
 // A tile's units take microseconds, so a turn takes as many at once as it can scan in this time.
 constexpr Duration kLongestStep = 1ms;
 constexpr size_t kMostReservedUnits = 32;
-// Hurried upkeep keeps half of the threads. If it went before all else, the two dozen steps of one write would keep a
-// tile waiting for a second after each of its slices.
-constexpr int kOvertakingPerHurriedTime = 1;
-// For each kind of claimants, the time of others that earns them a unit of their own.
-constexpr std::array kTimePerOwedTime = {kOvertakingPerOwedTime, kOvertakingPerHurriedTime};
 
 }  // namespace
 
@@ -98,15 +93,13 @@ struct ScanQueue::Scan {
     const bool changed_lanes = stuck_turns > 0 || output_bytes >= kLongOutputBytes;
     return !unstarted.empty() && credit_bytes > 0 && !needs_room && (!changed_lanes || turns < threads);
   }
-  // Upkeep is light only if queries suffer until it ends. Then it stays so, and has a share of its own.
+  // Upkeep is light only if queries suffer until it ends. Then it stays so, and none overtakes it.
   bool is_hurried() const { return is_background && is_light; }
-  Claimants claimants() const { return is_hurried() ? kHurriedUpkeep : kOtherScans; }
   // Until then it keeps its place, however many batches it sends. Afterwards it is owed a share if it is overtaken.
   bool had_a_slice() const { return service >= kShortestSlice; }
   // The scan that has had least goes next, however many others have waited longer.
   std::pair<Duration, Instant> due() const {
-    const Duration setback =
-        had_a_slice() && !(is_hurried() && goes_first) ? std::min(service, kLongestSetback) : Duration();
+    const Duration setback = had_a_slice() && !is_hurried() ? std::min(service, kLongestSetback) : Duration();
     return {setback + turns * kLongestSlice, last_served};
   }
 
@@ -300,40 +293,36 @@ size_t ScanQueue::CountRunnable(Lane lane) const {
 
 std::optional<ScanQueue::Turn> ScanQueue::BeginTurn(Lane lane, Instant now) {
   std::shared_ptr<Scan> next;
-  std::array<std::shared_ptr<Scan>, kKindsOfClaimants> overtaken;
+  std::shared_ptr<Scan> overtaken;
   for (const auto& [key, scan] : scans_) {
     if (scan->lane != lane || !scan->runnable()) continue;
     if (!next || scan->due() < next->due()) next = scan;
-    std::shared_ptr<Scan>& oldest = overtaken[scan->claimants()];
-    if (scan->had_a_slice() && (!oldest || scan->last_begun < oldest->last_begun)) oldest = scan;
+    if (scan->had_a_slice() && (!overtaken || scan->last_begun < overtaken->last_begun)) overtaken = scan;
   }
   if (!next) return std::nullopt;
-  Turn turn{.lane = lane, .began = now};
-  for (const Claimants kind : {kOtherScans, kHurriedUpkeep}) {
-    if (turn.owed_to || !overtaken[kind] || overtaken[kind] == next || owed_[lane][kind] < kShortestSlice) continue;
-    next = overtaken[kind];
-    turn.owed_to = kind;
-    owed_[lane][kind] -= kShortestSlice;
+  const bool is_owed = overtaken && overtaken != next && owed_[lane] >= kShortestSlice;
+  if (is_owed) {
+    next = overtaken;
+    owed_[lane] -= kShortestSlice;
   }
-  turn.overtakes[kOtherScans] = overtaken[kOtherScans] && overtaken[kOtherScans] != next;
-  turn.overtakes[kHurriedUpkeep] = overtaken[kHurriedUpkeep] && !next->is_hurried();
   next->idle_heartbeats = 0;
   next->last_begun = now;
   ++next->turns;
   ++turns_[lane];
-  turn.attachment = next->attachment;
-  turn.scan = std::move(next);
-  return turn;
+  return Turn{.scan = next,
+              .attachment = next->attachment,
+              .lane = lane,
+              .began = now,
+              .is_owed = is_owed,
+              .overtakes = overtaken && overtaken != next};
 }
 
 void ScanQueue::SettleShare(const Turn& turn, Duration time) {
+  Duration& owed = owed_[turn.lane];
+  if (turn.overtakes) owed += time / kOvertakingPerOwedTime;
+  if (turn.is_owed) owed -= time - kShortestSlice;
   const Duration bound = static_cast<int64_t>(threads_) * kLongestSlice;
-  for (const Claimants kind : {kOtherScans, kHurriedUpkeep}) {
-    Duration& owed = owed_[turn.lane][kind];
-    if (turn.overtakes[kind]) owed += time / kTimePerOwedTime[kind];
-    if (turn.owed_to == kind) owed -= time - kShortestSlice;
-    owed = std::clamp(owed, -bound, bound / std::max(kTimePerOwedTime[kind], 2));
-  }
+  owed = std::clamp(owed, -bound, bound / kOvertakingPerOwedTime);
 }
 
 std::optional<ScanQueue::Step> ScanQueue::NextUnit(Turn& turn, Instant now) {

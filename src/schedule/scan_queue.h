@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -77,19 +76,15 @@ class ScanQueue {
 
   struct Scan;
 
-  // Scans that have had a slice go behind newer ones, but each of these kinds is owed a share of the threads.
-  enum Claimants : uint8_t { kOtherScans, kHurriedUpkeep };
-  static constexpr size_t kKindsOfClaimants = 2;
-
   // One thread's work towards one batch.
   struct Turn {
     std::shared_ptr<Scan> scan;
     std::shared_ptr<Attachment> attachment;
     Lane lane = Lane::kShort;
     Instant began;
-    std::optional<Claimants> owed_to;                 // It comes out of their share.
-    std::array<bool, kKindsOfClaimants> overtakes{};  // It adds to their shares.
-    Duration setup{};                                 // Until it took its first unit.
+    bool is_owed = false;    // It comes out of the share of overtaken scans.
+    bool overtakes = false;  // It adds to that share.
+    Duration setup{};        // Until it took its first unit.
     Duration waited{};
     Instant waits_since;
     std::optional<Instant> unit_began;
@@ -211,7 +206,7 @@ class ScanQueue {
   size_t scans_going_first_ = 0;
   size_t stuck_turns_ = 0;
   size_t waiting_turns_ = 0;
-  std::map<Lane, std::array<Duration, kKindsOfClaimants>> owed_;
+  std::map<Lane, Duration> owed_;  // To the scans that younger ones have overtaken.
   Instant link_free_at_;
   Instant last_batch_;
   Instant last_light_scan_;

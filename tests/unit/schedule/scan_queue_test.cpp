@@ -323,27 +323,6 @@ TEST_F(ScanQueueTest, HurriedUpkeepKeepsItsPriority) {
   EXPECT_EQ(turn.lane, Lane::kShort);
 }
 
-TEST_F(ScanQueueTest, ManyHurriedStepsHoldUpNoTileAndKeepHalfOfASaturatedWorker) {
-  constexpr uint64_t kSteps = 24;
-  for (uint64_t step = 1; step <= kSteps; ++step) Assign(step, 1000, false, true, false, /*is_background=*/true);
-  for (const Instant end = now + 4s; now < end;) RunTurn();
-  int of_steps = 0;
-  const Instant began = now;
-  for (uint64_t tile = 100; tile < 150; ++tile) {
-    const Instant asked = now;
-    Assign(tile, 10, false, true);
-    for (int left = 10; left > 0;) {
-      if (RunTurn() == tile) {
-        left -= sent.back().batch().units_size();
-      } else {
-        of_steps += sent.back().batch().units_size();
-      }
-    }
-    EXPECT_LT(now - asked, 500ms);
-  }
-  EXPECT_NEAR(1.0 * of_steps * 10ms / (now - began), 0.5, 0.1);
-}
-
 TEST_F(ScanQueueTest, QueriesSoonBecomeLongOnlyWhileUpkeepGoesFirst) {
   pb::ToWorker upkeep;
   upkeep.set_scan(1);
