@@ -68,7 +68,35 @@ One open loop ran at 60% of the closed one, with 7 GB of memory and 11 of cache,
 | **A product's change of subcategory** | 15.7 s | 5.5 s |
 
 That change missed its 15 s, and so did every later correction. Their steps were thrown away and taken again by upkeep, and the cores stayed full. A lost disk, a pause and
-a restart of all workers then fell into that overload, so they tell only that it did not end for two minutes: tiles waited 10 s, and 1,699 were refused. **These events do not hold.**
+a restart of all workers then fell into that overload, so they tell only that it did not end for two minutes: tiles waited 10 s, and 1,699 were refused. **That run did not hold.**
+
+A later run had quicker steps, and fewer standbys in a cache that thrashes, whose gain was not measured apart. It sent 112 a second, again 60%, with writes at the pace of
+twelve cores. Nothing was refused.
+
+| Event | Took | Tiles' worst p99 in 2 s |
+|---|--:|---|
+| A worker is killed and loses its disk | 1.3 s | 0.4 s in the next 16 s |
+| A worker is paused for 20 s | | 0.7 s |
+| All are killed, and keep their disks | 5.4 s | 12 s, and over 1 s for 15 s |
+
+`--churn` and a start from empty caches were not run.
+
+## A share for hurried steps lost
+
+Most late tiles had 3 to 100 ms of work, and had waited at their workers during a write. Hurried steps go before every scan that has had a slice, so the guess was that
+two dozen of them starve such tiles. In a unit test they do. The commit "Try a share of half for hurried upkeep, in place of precedence" ranks them like other scans.
+It was switched within one open loop at 150 a second, which was 80% of the closed one, with writes at the pace of twelve cores. Each stretch is about a minute.
+
+| Hurried steps have | Precedence | Half | Half | Precedence |
+|---|--:|--:|--:|--:|
+| Tiles' p50 and p99, s | 0.03, 0.38 | 0.03, 1.04 | 0.11, 1.95 | 0.02, 0.38 |
+| Tiles over 1 s, of about 9,000 | 2 | 100 | 637 | 10 |
+| The slowest correction, s | 2.7 | 5.3 | 8.6 | 2.7 |
+
+The machine was busier in the middle, so the share may be less bad than that. But **the guess was wrong:** where a scan waited long, its worker had two or three hurried ones,
+not two dozen. Its turns had taken ten times their CPU, so the threads themselves lacked cores. What a write does outside the workers' queues is the next thing to trace.
+
+So the present rules kept p99 at 0.4 s for those two minutes, and refused nothing in all four. That is no held rate: it takes five minutes, on twelve quiet cores.
 
 ## The fixed cost
 
