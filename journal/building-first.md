@@ -102,6 +102,9 @@ A hurried scan counts as light, and a light one does not wait for room. So it co
 A build that goes first now waits as heavy queries do, and a piece that still fails runs once more alone. The failures on `marketplace` with workers of 1.5 GB were all of summaries that had
 been built before, so they were probably steps.
 
+**I could not make the failure happen, so the cause is not proved, and no run or test has reached the second try.** Four declared summaries and two copies of 24 million rows were built
+on workers of 500 MB before the change. After it, `retail` settled with 16 million lines on four workers of 550 MB, with no lack of memory.
+
 ## Not built
 
 - **One scan for many summaries, and coarse ones from fine ones.** The cheapest summaries take 30 to 50 ns a row, which bounds what that could spare each. It would matter for a table that its caches cannot hold. Builds
