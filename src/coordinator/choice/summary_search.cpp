@@ -25,6 +25,11 @@ constexpr double kErrorsOfDoubt = 1.5;
 constexpr double kWorthOfTwin = 0.005;
 // A measure that many queries use will also be asked for with keys that no sample has combined it with.
 constexpr double kHopeForServed = 0.01;
+// Users set any filter on any tile, but samples show few of those pairs. So a summary of at most so many cells for each
+// row takes a usual filter's key, in the hope of this share of what it would gain if filters and tiles were
+// independent.
+constexpr double kMostCellsForHope = 0.01;
+constexpr double kHopeForFilter = 0.5;
 constexpr size_t kMostSummaries = 32;
 // In each round, new bytes cost so much more: this multiple of the demands' present cost for the table's size. So the
 // room goes first to what spares the most for each byte.
@@ -234,7 +239,19 @@ class Search {
       std::optional<Offer> twinned = OfferWith((grown->pick.traits | twin) & keys_, now, room);
       if (twinned && twinned->worth > grown->worth - (kWorthOfTwin * market_.unit_of_price)) grown = std::move(twinned);
     }
-    return grown;
+    return WithUsualFilters(*std::move(grown), now, room);
+  }
+
+  Offer WithUsualFilters(Offer offer, const Costs& now, double room) const {
+    for (const auto& [filter, share] : usual_filters_) {
+      const Traits keys = (offer.pick.traits | filter) & keys_;
+      if (keys == (offer.pick.traits & keys_) || offer.pick.burden.cells > kMostCellsForHope ||
+          market_.BurdenOf(keys, Care::kEstimate).cells > kMostCellsForHope)
+        continue;
+      std::optional<Offer> wider = OfferWith(keys, now, room);
+      if (wider && wider->worth > offer.worth - (kHopeForFilter * share * offer.gain)) offer = *std::move(wider);
+    }
+    return offer;
   }
 
   // Puts a summary that grows from these keys in the place of those, if that surely gains.
@@ -288,6 +305,7 @@ class Search {
   const SummaryMarket& market_;
   SummaryRules& rules_;
   const Traits keys_;
+  const std::vector<std::pair<Traits, double>> usual_filters_ = rules_.UsualFilters();
   std::vector<Traits> measures_;                       // Each list of measures that some way needs.
   std::vector<std::vector<size_t>> measures_of_ways_;  // For each demand, by their places in that.
   std::vector<Offer> held_;

@@ -58,6 +58,8 @@ class SummaryRules {
   virtual std::vector<Traits> WholeColumnsOf(const Traits& /*keys*/) { return {}; }
   // Further keys that make the same classes, as a date, its integer key and a timestamp's day do.
   virtual std::vector<Traits> TwinsOf(const Traits& /*keys*/) { return {}; }
+  // The keys by which many queries filter, each with the share of those, the commonest first.
+  virtual std::vector<std::pair<Traits, double>> UsualFilters() { return {}; }
   virtual Definition Define(const Traits& traits) = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <unordered_map>
 
+#include "base/text.h"
 #include "catalog/find_column.h"
 #include "sql/summary/sign_grain.h"
 
@@ -17,6 +18,7 @@ constexpr size_t kSamplesForEachUse = 1500;
 constexpr size_t kMostKeys = 96;
 constexpr size_t kMostMeasures = 32;
 constexpr size_t kMostWays = 9;
+constexpr double kLeastShareOfUsualFilter = 0.04;
 // Bytes of a cell, and of one value in a set.
 constexpr double kBytesOfKey = 0.4;
 constexpr double kBytesOfMeasure = 1.6;
@@ -148,6 +150,21 @@ std::vector<sql::SummaryKey> LikelyKeys(const Situation& situation) {
   return keys;
 }
 
+// The key has one column, or one way to a looked-up column. A flag counts wherever it is read.
+bool IsFilteredBy(const Sample& sample, const sql::SummaryKey& key, const catalog::TableDefinition& table) {
+  const sql::SummaryLookUp* last = key.look_ups().empty() ? nullptr : &key.look_ups(0);
+  while (last != nullptr && !last->further().empty()) last = &last->further(0);
+  const auto tests_it = [&](const sql::ScanNeed::Filter& filter) {
+    const auto& steps = filter.attribute.look_ups();
+    if (filter.values == 0 || filter.attribute.column_id() != key.column_id()) return false;
+    return last == nullptr ? key.is_whole() && steps.empty()
+                           : !steps.empty() && Lowercase(steps.rbegin()->table()) == last->table() &&
+                                 std::ranges::contains(last->columns(), Lowercase(steps.rbegin()->column()));
+  };
+  return std::ranges::any_of(sample.scan.filters, tests_it) ||
+         catalog::ColumnWithId(table.columns, key.column_id()).type() == "BOOLEAN";
+}
+
 class SoundedRules : public SummaryRules {
  public:
   SoundedRules(const Situation& situation, const BuildTools& tools, Sounding& sounding)
@@ -172,6 +189,7 @@ class SoundedRules : public SummaryRules {
     in_sample_ = sounding.Prepare(keys, LikelyKeys(situation), tools);
     first_twins_.resize(keys.size());
     determined_.resize(keys.size() * keys.size());
+    FindUsualFilters(situation.samples);
   }
 
   Traits Keys() override { return keys_; }
@@ -264,6 +282,8 @@ class SoundedRules : public SummaryRules {
     return twins;
   }
 
+  std::vector<std::pair<Traits, double>> UsualFilters() override { return usual_filters_; }
+
   Definition Define(const Traits& traits) override {
     Summary all;
     for (size_t number = 0; number < traits_.size(); ++number) {
@@ -278,6 +298,22 @@ class SoundedRules : public SummaryRules {
     Burden burden{.cells = 1};  // That of keys which the sample lacks is too high for any summary.
     Traits implied;
   };
+
+  void FindUsualFilters(std::span<const Sample> samples) {
+    std::map<size_t, double> queries;
+    double all = 0;
+    for (const Sample& sample : samples) {
+      all += sample.weight;
+      for (const Summary& trait : sample.summary ? Split(sql::SummaryOf(*sample.summary)) : std::vector<Summary>()) {
+        const auto number = trait.keys().empty() ? std::nullopt : NumberOf(trait);
+        if (number && IsFilteredBy(sample, trait.keys(0), table_)) queries[*number] += sample.weight;
+      }
+    }
+    for (const auto [number, own] : queries) {
+      if (own >= kLeastShareOfUsualFilter * all) usual_filters_.emplace_back(implied_[number], own / all);
+    }
+    std::ranges::stable_sort(usual_filters_, std::greater(), &std::pair<Traits, double>::second);
+  }
 
   double ValuesOf(const Traits& keys) { return CellsOf(keys, Care::kEstimate).burden.cells * sample_.rows_of_lot(); }
 
@@ -404,6 +440,7 @@ class SoundedRules : public SummaryRules {
   Traits counts_;
   std::vector<std::pair<size_t, catalog::ColumnId>> sets_;
   std::map<catalog::ColumnId, Traits> of_column_;
+  std::vector<std::pair<Traits, double>> usual_filters_;
   std::vector<std::optional<bool>> determined_;             // For each pair of keys.
   std::vector<size_t> first_twins_;                         // For each key, as far as that has been sought.
   std::array<std::unordered_map<Traits, Cells>, 2> cells_;  // By Care.

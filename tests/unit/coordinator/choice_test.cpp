@@ -34,6 +34,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
     const double cells = std::min(1.0, std::pow(10, traits.count()) / 1e6);
     return {cells, 10 * cells};
   }
+  std::vector<std::pair<Traits, double>> UsualFilters() override { return usual_filters; }
   Definition Define(const Traits& traits) override {
     return Summary(
         {std::from_range, std::views::iota('a', '{') | std::views::filter([&](char key) { return traits[key]; })});
@@ -88,6 +89,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
   std::vector<Sample> samples;
   Situation situation{table, 100};
   double gain = 0;
+  std::vector<std::pair<Traits, double>> usual_filters;
 };
 
 TEST_F(ChoiceTest, ACopyLeavesOutRareColumnsAndTheTablesOwnOrder) {
@@ -148,6 +150,13 @@ TEST_F(ChoiceTest, NeedsShareASummaryWhileItStaysSmall) {
   for (const char* keys : {"ab", "ac", "bc", "wxyz", "abcdefg"}) Group(100, keys);
   Group(1, "klmn");
   EXPECT_EQ(Choose(), (Names{"abc", "wxyz"}));
+}
+
+TEST_F(ChoiceTest, ASmallSummaryTakesUsualFiltersThatNoSampleCombinedWithIt) {
+  for (const char key : {'s', 'f', 'g'}) usual_filters.emplace_back(Traits().set(key), 0.2);
+  for (const char* keys : {"abd", "vwxyz"}) Group(100, keys);
+  EXPECT_EQ(Choose(), (Names{"abdf", "vwxyz"}));
+  EXPECT_EQ(Choose(), (Names{"abdf", "vwxyz"}));
 }
 
 TEST_F(ChoiceTest, WhatIsUnusedDeclaredOrMeasuredTooLargeIsDropped) {
