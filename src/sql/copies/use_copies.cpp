@@ -94,6 +94,18 @@ placement::KeyRange RangeOf(std::span<const CopyRows> rows, const pb::CopyFacts&
   return is_one_stretch ? placement::KeyRange{range.first, range.first} : range;
 }
 
+// A limited sort key other than the first. It has no marks, but workers skip by its zones.
+struct LaterKey {
+  // Up to a step of rows at each mark may belong to many small values of the first key, and are then read whole.
+  double CostIn(const pb::CopyFacts& facts, double cost_of_all) const {
+    return (share * cost_of_all) +
+           (facts.mark_rows_size() * (static_cast<double>(facts.step()) + (pieces * kCostOfRowGroup)));
+  }
+
+  double share = 1;   // Of the rows that pass.
+  double pieces = 1;  // In which they lie, for each value of the first key.
+};
+
 class Chooser {
  public:
   Chooser(DerivedUse& derived, duckdb::LogicalGet& get)
@@ -104,8 +116,8 @@ class Chooser {
     const bool looks_up = !lead.look_ups().empty();
     const auto keys = looks_up ? KeysOf(lead.column_id()) : nullptr;
     const bool limits_lead = looks_up ? keys != nullptr : Restricts(*data_.conditions, lead.column_id());
-    const double share_of_later = limits_lead ? 1 : ShareLeftByLaterKeys(set);
-    if (!limits_lead && share_of_later == 1) {
+    const std::optional<LaterKey> later = limits_lead ? std::nullopt : FindLaterKey(set);
+    if (!limits_lead && !later) {
       return derived_.NoteUnused(table_, set, "no condition limits what it is sorted by");
     }
     if (const std::optional<std::string> lacking = ColumnLackingIn(set.definition->stored)) {
@@ -124,14 +136,15 @@ class Chooser {
     for (Offer& offer : offers | std::views::values) {
       const catalog::pb::DerivedPart& part = offer.part->stored;
       const pb::CopyFacts& facts = FactsOfCopy(*offer.part);
-      const std::vector<CopyRows> rows = !limits_lead ? FindCopyRows(facts, 0, {.kind = Predicate::Kind::kOpaque})
+      const std::vector<CopyRows> rows = later ? FindCopyRows(facts, 0, {.kind = Predicate::Kind::kOpaque})
                                          : looks_up
                                              ? FindCopyRows(facts, kFirstClassColumn, on_classes(part.attachments(0)))
                                              : FindCopyRows(facts, lead.column_id(), *data_.conditions);
       offer.readings = ReadingsOf(part, facts, rows);
       offer.range = RangeOf(rows, facts);
       for (const pb::CopyReading& reading : offer.readings)
-        offer.cost += share_of_later * static_cast<double>(RowsOf(reading)) + kCostOfRowGroup * reading.pieces_size();
+        offer.cost += static_cast<double>(RowsOf(reading)) + kCostOfRowGroup * reading.pieces_size();
+      if (later) offer.cost = later->CostIn(facts, offer.cost);
       offers_.push_back(std::move(offer));
     }
   }
@@ -233,13 +246,17 @@ class Chooser {
     return SharePassing(table_.options.cluster_by(0), pruned);
   }
 
-  // Only the leading key has marks. Workers skip by the zones of later ones, if those are columns of the table.
-  double ShareLeftByLaterKeys(const catalog::DerivedSet& set) const {
-    double least = 1;
-    for (const pb::Attribute& key : set.definition->Decoded(SpecOfCopy).order() | std::views::drop(1)) {
-      if (key.look_ups().empty()) least = std::min(least, SharePassing(key.column_id()));
+  // Returns the first of the later keys that is a column of the table and is limited.
+  std::optional<LaterKey> FindLaterKey(const catalog::DerivedSet& set) const {
+    const auto& order = set.definition->Decoded(SpecOfCopy).order();
+    double pieces = 1;
+    for (const pb::Attribute& key : order | std::views::drop(1)) {
+      if (!key.look_ups().empty() && key.column_id() == order[0].column_id()) continue;
+      const double share = key.look_ups().empty() ? SharePassing(key.column_id()) : 1;
+      if (share < 1) return LaterKey{share, pieces};
+      pieces *= static_cast<double>(Unwatched(data_.table)->Summarize(key.column_id()).distinct_count() + 1);
     }
-    return least;
+    return std::nullopt;
   }
 
   // Of the column's values, if pruning has left one in `pruned` of them.

@@ -119,15 +119,21 @@ def test_an_order_through_a_snowflake(shop):
     assert shop.check(query)
 
 
-def test_later_keys_of_an_order_serve_their_filters(shop):
+@pytest.mark.parametrize(
+    ("order", "served", "not_served"),
+    [
+        ("land, items.maker, shop", ["maker = 7", "shop = 3 AND maker = 7"], ["shop = 3"]),
+        ("shop, note, item", ["shop = 3"], ["item = 7"]),
+        ("shop, item", ["item = 7", "maker = 7", "item < 50 AND id % 2 = 0"], ["item > 50", "item = 7 OR id = 4"]),
+    ],
+)
+def test_later_keys_of_an_order_serve_filters_that_leave_few_pieces(shop, order, served, not_served):
     joined = "facts LEFT JOIN items USING (item) LEFT JOIN makers USING (maker)"
     query = f"SELECT day, sum(amount), sum(id) FROM {joined} WHERE {{}} GROUP BY 1 ORDER BY 1".format
-    copy = f"CREATE SORTED COPY by_all AS SELECT id, day, amount FROM {joined} ORDER BY land, items.maker, shop"
-    shop.declare(copy, query("land = 'Land 3'"))
-    for condition in ("maker = 7", "shop = 3", "shop IN (0, 12) AND day > '2025-01-09'", "shop = 3 AND maker = 7"):
-        assert shop.check(query(condition)), shop.plan(query(condition))
-    assert not shop.check(query("shop > 2"))
-    assert not shop.check(query("shop = 3 OR id = 4"))
+    shop.declare(
+        f"CREATE SORTED COPY by_all AS SELECT id, day, amount FROM {joined} ORDER BY {order}", query(served[0])
+    )
+    assert [condition for condition in served + not_served if shop.check(query(condition))] == served
 
 
 LONG = "x" * 62
