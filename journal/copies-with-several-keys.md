@@ -88,6 +88,9 @@ Samples come twice as fast at first, and a pool is adult at 1,000 or after 30 s.
 ## What failed, and what was not built
 
 - **Dearer scattered rows bought copies as mere insurance** against queries that might miss their summary. A test caught it. A copy must now beat the summaries on five samples.
+- **A review found a wrong answer in the new counts.** A row policy that reads no column, such as one of `current_user` alone, hides a dimension's rows without being a condition
+  of the plan. All classes then fall into the NULL group, while the probe reads the raw files. No table with a policy may now be joined.
+- The reader first took any later key to be cheap. A declared copy that ends in a date would have been read whole for a filter on days. It now counts the pieces.
 - The first design led with the vertical to serve brands too. A brand's short windows then cost about the same, but its copy fell from a half to a quarter.
 - Months as a grain would spare about 0.15 ms on `marketplace`, and summaries' own orders little, since a summary that is worth having is small. Neither was built.
 - Prices still ignore how often a table is written. A look-up now costs by its number of members.

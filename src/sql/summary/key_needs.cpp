@@ -119,7 +119,12 @@ void KeyNeeds::NoteGroupOfEverySet(const Expression& group) {
 }
 
 bool KeyNeeds::JoinsOnlyByKeys() const {
-  return std::ranges::all_of(star_.conditions(), &Star::Condition::always_holds) &&
+  // A row policy may hide a side's rows without reading any column, and so without being among the conditions.
+  const auto hides_rows = [](const Star::Side& side) {
+    return side.table && AsTableScan(*side.table)->scan.has_row_rule();
+  };
+  const auto pads = [](const Star::Condition& test) { return !test.always_holds && test.end_of_sides > 0; };
+  return std::ranges::none_of(star_.sides(), hides_rows) && std::ranges::none_of(star_.conditions(), pads) &&
          std::ranges::adjacent_find(star_.sides(), {}, &Star::Side::branch) == star_.sides().end();
 }
 

@@ -131,6 +131,20 @@ def test_counts_add_up_by_a_looked_up_group_while_only_one_class_is_null(db):
     assert not checked(db, query)
 
 
+@pytest.mark.parametrize(
+    ("table", "test"),
+    [("kinds", "false"), ("items", "current_user = 'nobody'"), ("kinds", "id < 3"), ("sales", "outlet < 5")],
+)
+def test_a_policy_of_a_looked_up_table_puts_many_classes_into_one_group(cluster, db, table, test):
+    db.execute("UPDATE kinds SET aisle = 'aisle 2' WHERE aisle IS NULL; INSERT INTO kinds VALUES (5, 'aisle 0')")
+    db.execute("OPTIMIZE sales")
+    db.execute("CREATE USER IF NOT EXISTS ann PASSWORD 'pw'; GRANT READ ON SCHEMA sums TO ann")
+    db.execute(f"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON {table} USING ({test})")
+    with cluster.connect(user="ann", password="pw", options="-c search_path=sums -c result_reuse=off") as ann:
+        served = checked(ann, f"SELECT aisle, count(DISTINCT basket) FROM {STAR} GROUP BY 1")
+    assert bool(served) == (table == "sales")
+
+
 def test_a_correction_costs_only_its_cells(cluster, db):
     query = f"SELECT day, outlet, {SUMS}, count(DISTINCT basket) FROM sales GROUP BY 1, 2"
     before = version(db)
