@@ -141,8 +141,10 @@ def test_a_policy_of_a_looked_up_table_puts_many_classes_into_one_group(cluster,
     db.execute("CREATE USER IF NOT EXISTS ann PASSWORD 'pw'; GRANT READ ON SCHEMA sums TO ann")
     db.execute(f"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON {table} USING ({test})")
     with cluster.connect(user="ann", password="pw", options="-c search_path=sums -c result_reuse=off") as ann:
-        served = checked(ann, f"SELECT aisle, count(DISTINCT basket) FROM {STAR} GROUP BY 1")
-    assert bool(served) == (table == "sales")
+        checked(ann, query := f"SELECT aisle, count(DISTINCT basket) FROM {STAR} GROUP BY 1")
+    # EXPLAIN names no summary to a user whom a policy binds.
+    latest = "SELECT served_by FROM sys.queries WHERE sql = %s ORDER BY started_at DESC LIMIT 1"
+    assert (cluster.sql(latest, [query]) == [("by_aisle",)]) == (table == "sales")
 
 
 def test_a_correction_costs_only_its_cells(cluster, db):

@@ -153,10 +153,10 @@ TEST_F(ChoiceTest, NeedsShareASummaryWhileItStaysSmall) {
 }
 
 TEST_F(ChoiceTest, ASmallSummaryTakesUsualFiltersThatNoSampleCombinedWithIt) {
-  for (const char key : {'s', 'f', 'g'}) usual_filters.emplace_back(Traits().set(key), 0.2);
-  for (const char* keys : {"abd", "vwxyz"}) Group(100, keys);
-  EXPECT_EQ(Choose(), (Names{"abdf", "vwxyz"}));
-  EXPECT_EQ(Choose(), (Names{"abdf", "vwxyz"}));
+  for (const char key : {'s', 'f'}) usual_filters.emplace_back(Traits().set(key), 0.2);
+  for (const char* keys : {"d", "vwxyz"}) Group(100, keys);
+  EXPECT_EQ(Choose(), (Names{"df", "vwxyz"}));
+  EXPECT_EQ(Choose(), (Names{"df", "vwxyz"}));
 }
 
 TEST_F(ChoiceTest, WhatIsUnusedDeclaredOrMeasuredTooLargeIsDropped) {
