@@ -66,6 +66,10 @@ Receipts by department fell from 246 ms to 7, and the product table from 77 to 4
 Finding the spreads of the text took 30 to 108 CPU-seconds for each summary, and was the slowest part.
 
 **Two queries took 22 of the 40 ms.** They count the chain's receipts of a year for two channels. A summary of 58,000 cells lacked only that key, since too few samples had asked for it with that tile.
+Users set any filter on any tile, so a summary of up to a cell for every hundred rows now takes the keys of the usual filters where that costs little. A second run from an empty pool then gave **23 ms**, with that key.
+Its samples differed too, and it did not choose the stores by product, so one run shows no more than that the key was found. The effect on `retail` and `marketplace` was not timed.
+
+What is left there is an area's or the chain's products with their stores, and the chain's customers from sets in cells that are too fine, at over 1 s for a year.
 
 ## Twenty billion lines
 
