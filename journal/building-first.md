@@ -88,13 +88,14 @@ The sort's profile is flat, and the machine's noise was larger than each gain. S
   from the store, and the first pass over wide periods warms nobody. By count, that makes two transfers of a row at the workers out of six in the first pass, and four out of five in the
   second. The store sends the table once more. **On one machine it made no measurable difference.**
 
-A run of five billion lines on 24 workers then sorted 12 million rows a second in each pass, and showed more. **These three changes came after it, and have only unit tests or none.**
+A run of five billion lines on 24 workers then sorted 12 million rows a second in each pass, and showed more. **These four changes came after it, and have only unit tests or none.**
 
 | Seen | Cause, by reading | Now |
 |---|---|---|
 | Two summaries were built during the sort, and kept 150 GB of replaced files for eight minutes | A build pins its version | Chosen summaries wait for a sort of over 40 million rows a thread |
 | The first pass took longer than a hurry's five minutes, so the hurry may have lapsed | A hurry is renewed only if the sort advances, and the first pass's outputs counted as unsorted | Rows that were never sorted count twice |
 | At two billion lines, one summary's steps failed, and its builds took half of the cores for good | Nothing limited builds | Long builds that follow each other get pauses of 1, 3 and 7 times their length |
+| **Only one of seven summaries served 28 minutes after the load,** and shuffles filled three workers' disks | Steps to the newest version, or the search for spreads, whose queries counted for no memory | The latter count by their slice's rows. The steps are not limited |
 
 ## Lack of memory
 

@@ -240,9 +240,11 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
     });
   };
   const auto run_jobs = [&](size_t count, const auto& job) {
+    // A search may shuffle all rows of its slice.
+    const uint64_t bytes = visit_.table->row_count() / std::max<size_t>(count, 1) * kBytesOfHeldValue;
     InParallel(count, room.queries, [&](size_t number, size_t) {
       facts_ms +=
-          run_in_turn(0, [&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
+          run_in_turn(bytes, [&](const BuildTools&, const sql::SummaryTarget& target) { job(target, number); }) / 1ms;
     });
   };
   facts_ms += Run([&](const BuildTools&, const sql::SummaryTarget& target) {
