@@ -111,6 +111,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Sets in summaries, and cheaper proofs](sets-in-summaries.md)
 - [Trying the states](trying-the-states.md)
 - [Small steps: writes that cost what they change](small-steps.md)
+- [Steps at full size](steps-at-full-size.md)
 
 ## Planning and reuse
 
