@@ -56,6 +56,23 @@ are under a twentieth of the 12 cores. So once builds have ended, **writes and t
 On `tools`, steps were a small part of its corrections' 1.4 to 7.6 core-seconds. Most went to finding 25 random keys, before
 [Bloom filters were kept on the disk](tools-at-full-size.md).
 
+## Places
+
+A move still scanned whole columns for its baskets, and once more for each summary with cells in doubt. On `retail` those were five scans of 0.7 to 1.5 GB.
+A condition in SQL cannot skip row groups there, since a product has about every day and every store. So each file now gets a region with the stores of its own days.
+
+**This was not measured on a portal at full size.** A table of 24 million rows had 600 shops, eight weeks and three summaries. One item with about 60 rows moved six times,
+alternately without and with places:
+
+| | Without | With |
+|---|--:|--:|
+| Cached MB that the step's queries read | 292, 302, 253 | 116, 70, 72 |
+| The workers' time for them, ms | 394, 749, 334 | 229, 252, 275 |
+| The coordinator's CPU, ms | 177, 146, 165 | 163, 188, 174 |
+
+At 200 million lines a product's rows are in most row groups, so little can be gained. At 20 billion they are in 4%. Two parts of a move still grow with the table: finding
+its rows where no sorted copy has their columns, and a cell without a store that loses an extreme or has no witness.
+
 ## What failed
 
 - **Pairs became harmful once cells were sieved.** One correction sent lists of up to 2.3 MB, at over 100 ms of the coordinator each. A small step now lists at most eight pairs for each row.

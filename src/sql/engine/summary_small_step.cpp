@@ -190,7 +190,7 @@ Held SmallStep::ShareRowsForCount(const Measure& count, std::vector<Held> measur
   if (!values) return nullptr;
   query->text = fmt::format("SELECT false AS is_new{} FROM {} WHERE {} IN (SELECT * FROM {})", ListOf(columns),
                             query->text, ValueOf(counted), values->Text());
-  const Held around = target_.Share(*query, kMostRowsOfValues);
+  Held around = target_.Share(*query, kMostRowsOfValues);
   if (!around || !touched) return around;
   return target_.Share(
       {.text = fmt::format("SELECT * FROM {} UNION ALL SELECT * FROM {}", touched->Text(), around->Text()),
@@ -288,7 +288,7 @@ Probe SmallStep::InLayout(Probe cells, const std::string& condition) const {
 }
 
 Probe SmallStep::RowsInDoubt(const Held& netted) const {
-  const Probe all{FactsText(target_.definition())};
+  Probe all{FactsText(target_.definition())};
   const SummaryKey* time = places_ ? FindKey(summary_.keys(), places_->time()) : nullptr;
   const SummaryKey* key = places_ ? FindKey(summary_.keys(), places_->key()) : nullptr;
   if (time == nullptr || key == nullptr) return all;
