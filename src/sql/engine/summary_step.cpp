@@ -22,7 +22,7 @@ bool AddLookUps(StepBasis& basis) {
   for (const SummaryKey& key : basis.from.summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
       const auto before = basis.target.ClassesOf(key, look_up, basis.name());
-      const auto after = basis.target.ClassesNow(key, look_up, &basis.name());
+      const auto after = basis.target.ClassesNow(key, look_up);
       if (!before || !after) return false;
       const ColumnId column = key.column_id();
       const auto& moved =
@@ -132,19 +132,6 @@ bool StepBasis::HasMoved(const SummaryAndState& other) const {
 Columns StepBasis::ColumnsOfRound(const Among& among) const { return Gather(*this, among, ColumnsOf); }
 
 Columns StepBasis::KeysOfRound(const Among& among) const { return Gather(*this, among, KeysOf); }
-
-bool StepBasis::Determines(ColumnId counted, ColumnId column) const {
-  const auto rows_of = [](const catalog::pb::StateName& one) {
-    return std::tuple(one.table_id(), one.as_of(), one.through());
-  };
-  return std::ranges::any_of(round, [&](const SummaryAndState& other) {
-    const SummaryKey* key = FindKey(other.summary.keys(), column);
-    return key != nullptr && (!key->look_ups().empty() || KeepsDaysApart(*key)) &&
-           rows_of(other.state.stored.state()) == rows_of(name()) &&
-           std::ranges::contains(CountedColumns(other.summary), counted) &&
-           SpreadOf(FactsOf(other.state), counted, column).ranges.empty();
-  });
-}
 
 std::set<std::string> StepBasis::OpenSpreadTexts(ColumnId counted) const {
   std::set<std::string> texts;

@@ -46,8 +46,6 @@ struct StepBasis {
   // Summaries share a query if they ask it alike. So each asks for what all the round's need, or those `among` them.
   Columns ColumnsOfRound(const Among& among = {}) const;
   Columns KeysOfRound(const Among& among = {}) const;
-  // Whether the facts prove that the state's rows with one value of `counted` all have the same CodeOfKey in `column`.
-  bool Determines(catalog::ColumnId counted, catalog::ColumnId column) const;
   // Returns the SpreadText of each key that the values of `counted` are not known to span everywhere.
   std::set<std::string> OpenSpreadTexts(catalog::ColumnId counted) const;
 
