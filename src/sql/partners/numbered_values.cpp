@@ -81,24 +81,17 @@ class Numberer {
         snapshot_(catalog::Unrecorded(context_.snapshot)) {}
 
   // `op` is the place of an aggregate in `plan`. Returns whether it has changed it.
-  bool Rewrite(OperatorPtr& op, OperatorPtr& plan, std::span<const size_t> unread_groups) {
+  bool Rewrite(OperatorPtr& op, OperatorPtr& plan) {
     auto& aggregate = op->Cast<duckdb::LogicalAggregate>();
     const Bindings before = aggregate.GetColumnBindings();
-    const size_t groups = aggregate.groups.size();
     Expressions results;
-    for (const size_t number : unread_groups) {
-      const std::optional<ColumnBinding> position = PositionOf(aggregate, *aggregate.groups[number]);
-      if (!position) continue;
-      if (results.empty()) results = ColumnsOf(aggregate);
-      SplitGroup(aggregate, number, *position);
-    }
     for (size_t i = 0, calls = aggregate.expressions.size(); i < calls; ++i) {
       const auto& call = aggregate.expressions[i]->Cast<BoundAggregateExpression>();
       if (call.function.name != "count" || !call.IsDistinct() || call.children.size() != 1) continue;
       const std::optional<ColumnBinding> position = PositionOf(aggregate, *call.children[0]);
       if (!position) continue;
       if (results.empty()) results = ColumnsOf(aggregate);
-      ExpressionPtr& result = results[groups + i];
+      ExpressionPtr& result = results[aggregate.groups.size() + i];
       Expressions counts = ListOf(std::move(result));
       counts.push_back(SplitCount(aggregate, i, *position));
       result = Call(binder_, "+", std::move(counts));
@@ -118,36 +111,20 @@ class Numberer {
     return make_uniq<duckdb::BoundColumnRefExpression>("#position", LogicalType::BIGINT, position);
   }
 
-  static ExpressionPtr Lacks(ColumnBinding position) {
-    auto lacks =
-        make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_IS_NULL, LogicalType::BOOLEAN);
-    lacks->children.push_back(Read(position));
-    return lacks;
-  }
-
-  static ExpressionPtr UnlessListed(ExpressionPtr value, ColumnBinding position) {
-    auto null = make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(value->return_type));
-    return make_uniq<duckdb::BoundCaseExpression>(Lacks(position), std::move(value), std::move(null));
-  }
-
-  // Leaves the group the values without a position, and adds one for the positions.
-  static void SplitGroup(duckdb::LogicalAggregate& aggregate, size_t number, ColumnBinding position) {
-    aggregate.groups[number] = UnlessListed(std::move(aggregate.groups[number]), position);
-    for (duckdb::GroupingSet& set : aggregate.grouping_sets) set.insert(aggregate.groups.size());
-    aggregate.groups.push_back(Read(position));
-    aggregate.group_stats.resize(aggregate.groups.size());
-    aggregate.group_stats[number] = nullptr;
-  }
-
   // Leaves the call the values without a position, adds one for the positions, and returns the result of that.
   ExpressionPtr SplitCount(duckdb::LogicalAggregate& aggregate, size_t number, ColumnBinding position) {
     auto& call = aggregate.expressions[number]->Cast<BoundAggregateExpression>();
     ExpressionPtr of_positions = duckdb::FunctionBinder(binder_).BindAggregateFunction(
         duckdb::CountFunctionBase::GetFunction(), ListOf(Read(position)), call.filter ? call.filter->Copy() : nullptr,
         duckdb::AggregateType::DISTINCT);
+    auto lacks =
+        make_uniq<duckdb::BoundOperatorExpression>(duckdb::ExpressionType::OPERATOR_IS_NULL, LogicalType::BOOLEAN);
+    lacks->children.push_back(Read(position));
     // The filter spares a batch in which all have one, and the CASE the hashing of those that have one in any other.
-    call.children[0] = UnlessListed(std::move(call.children[0]), position);
-    if (!call.filter) call.filter = Lacks(position);
+    auto null = make_uniq<duckdb::BoundConstantExpression>(duckdb::Value(call.children[0]->return_type));
+    call.children[0] =
+        make_uniq<duckdb::BoundCaseExpression>(lacks->Copy(), std::move(call.children[0]), std::move(null));
+    if (!call.filter) call.filter = std::move(lacks);
     aggregate.expressions.push_back(std::move(of_positions));
     return make_uniq<duckdb::BoundColumnRefExpression>(
         LogicalType::BIGINT, ColumnBinding(aggregate.aggregate_index, aggregate.expressions.size() - 1));
@@ -274,42 +251,24 @@ class Numberer {
   const std::shared_ptr<catalog::Snapshot> snapshot_;
 };
 
-// Returns the groups of UUIDs or texts that only tell rows apart, since `parent` makes columns of its own without them.
-std::vector<size_t> UnreadGroups(duckdb::LogicalAggregate& aggregate, LogicalOperator* parent) {
-  using enum duckdb::LogicalOperatorType;
-  std::vector<size_t> unread;
-  if (parent == nullptr || (parent->type != LOGICAL_PROJECTION && parent->type != LOGICAL_AGGREGATE_AND_GROUP_BY) ||
-      aggregate.grouping_sets.size() > 1 || !aggregate.grouping_functions.empty())
-    return unread;
-  for (size_t number = 0; number < aggregate.groups.size(); ++number) {
-    bool is_read = !SuitsKeyList(aggregate.groups[number]->return_type);
-    duckdb::LogicalOperatorVisitor::EnumerateExpressions(*parent, [&](ExpressionPtr* part) {
-      is_read = is_read || std::ranges::contains(ColumnsUsedBy(**part), ColumnBinding(aggregate.group_index, number));
-    });
-    if (!is_read) unread.push_back(number);
-  }
-  return unread;
-}
-
-bool Visit(duckdb::Binder& binder, Probes& probes, LogicalOperator* parent, OperatorPtr& op, OperatorPtr& plan) {
+bool Visit(duckdb::Binder& binder, Probes& probes, OperatorPtr& op, OperatorPtr& plan) {
   bool has_changed = false;
-  for (OperatorPtr& child : op->children) has_changed |= Visit(binder, probes, op.get(), child, plan);
-  if (op->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return has_changed;
+  for (OperatorPtr& child : op->children) has_changed |= Visit(binder, probes, child, plan);
   const auto is_distinct = [](const ExpressionPtr& call) {
     return call->Cast<BoundAggregateExpression>().IsDistinct();
   };
-  const std::vector<size_t> unread_groups = UnreadGroups(op->Cast<duckdb::LogicalAggregate>(), parent);
-  if ((unread_groups.empty() && std::ranges::none_of(op->expressions, is_distinct)) ||
-      !HoldsSmallTables(binder.context) || !kernels::IsAllowed(binder.context))
+  if (op->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY ||
+      std::ranges::none_of(op->expressions, is_distinct) || !HoldsSmallTables(binder.context) ||
+      !kernels::IsAllowed(binder.context))
     return has_changed;
   op->ResolveOperatorTypes();
-  return Numberer(binder, probes).Rewrite(op, plan, unread_groups) || has_changed;
+  return Numberer(binder, probes).Rewrite(op, plan) || has_changed;
 }
 
 }  // namespace
 
 bool NumberCountedValues(duckdb::Binder& binder, Probes& probes, OperatorPtr& plan) {
-  const bool has_changed = Visit(binder, probes, nullptr, plan, plan);
+  const bool has_changed = Visit(binder, probes, plan, plan);
   if (has_changed) plan->ResolveOperatorTypes();
   return has_changed;
 }

@@ -98,14 +98,3 @@ def test_positions_that_were_kept_for_parts_of_row_groups_serve_other_windows_an
             first = rng.randrange(250_000)
             query = f"SELECT count(DISTINCT buyer_id) FROM sales WHERE i BETWEEN {first} AND {first + 45_000}"
             assert counted_by_position(cluster, db, query)
-
-
-def test_groups_go_by_position_if_their_key_is_not_read(cluster):
-    of_buyers = "SELECT buyer_id, count(*) AS n, max(total) AS top FROM sales GROUP BY buyer_id, shop % 2"
-    with cluster.connect() as db:
-        create(db, "uuid")
-        assert counted_by_position(cluster, db, f"SELECT n, count(*), sum(top) FROM ({of_buyers}) b GROUP BY 1")
-        assert not counted_by_position(cluster, db, f"SELECT n, count(buyer_id) FROM ({of_buyers}) b GROUP BY 1")
-        assert not counted_by_position(
-            cluster, db, f"SELECT n FROM ({of_buyers} HAVING count(*) > 9) b JOIN buyers USING (buyer_id)"
-        )
