@@ -18,6 +18,7 @@
 #include "sql/reuse/reuse_key.h"
 #include "sql/run/execution.h"
 #include "sql/savings.h"
+#include "sql/split/small_sides.h"
 
 namespace varve::sql {
 namespace {
@@ -48,6 +49,18 @@ uint64_t FindJoinOfLargeTables(duckdb::LogicalOperator& op, bool& found) {
     largest = std::max(rows, largest);
   }
   return op.type == duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY ? 0 : largest;
+}
+
+// Two large tables have only one join, whose sides are chosen for each query by its own estimates.
+bool NeedsConstantsToOrderJoins(duckdb::LogicalOperator& plan) {
+  size_t large_scans = 0;
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    const TableScanData* data = AsTableScan(op);
+    large_scans += data != nullptr && data->table && !IsSmall(*data->table);
+  });
+  bool joins_large_tables = false;
+  if (large_scans > 2) FindJoinOfLargeTables(plan, joins_large_tables);
+  return joins_large_tables;
 }
 
 }  // namespace
@@ -139,9 +152,7 @@ class PlanCache::Planner {
     if (opener.misfits().any()) return {.misfits = opener.misfits()};
 
     const bool is_open = !opener.uses().empty();
-    bool joins_large_tables = false;
-    FindJoinOfLargeTables(*query.plan, joins_large_tables);
-    if (is_open && joins_large_tables) return {.misfits = ConditionSet().set()};
+    if (is_open && NeedsConstantsToOrderJoins(*query.plan)) return {.misfits = ConditionSet().set()};
     if (is_open) CarryOverJoins(*query.plan);
     Entry entry;
     is_typical_ &= snapshot->reads().has_value();

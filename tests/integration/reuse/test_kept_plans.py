@@ -245,3 +245,14 @@ def test_a_write_to_unread_columns_or_of_a_greater_text_keeps_the_plan(cluster, 
     before = count(cluster, "plans_reused")
     assert value(session, query.format(6)) == 6
     assert count(cluster, "plans_reused") == before + 1
+
+
+def test_an_inner_join_of_just_two_large_tables_keeps_its_plan(cluster):
+    query = "SELECT count(*) FROM heads JOIN items USING (k) WHERE heads.shop = {}"
+    with cluster.connect() as session:
+        for table in ("heads", "items"):
+            session.execute(f"CREATE TABLE {table} AS SELECT i AS k, i % 100 AS shop FROM range(1100000) r(i)")
+        assert value(session, query.format(1)) == 11000
+        before = count(cluster, "plans_reused")
+        assert value(session, query.format(100)) == 0
+        assert count(cluster, "plans_reused") > before
