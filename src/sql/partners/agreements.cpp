@@ -35,8 +35,10 @@ constexpr uint64_t kRowsOfErrand = 8'000'000;
 constexpr uint64_t kErrandsPerTable = 8;
 // So long a query waits for another that is making the proof grow.
 constexpr Duration kLongestWait = 300ms;
-// An errand that fails is not tried again at once.
+// Each errand that fails doubles the rest after it and halves the next one's rows, up to so many times. Each that
+// succeeds undoes one such step.
 constexpr Duration kRestAfterErrand = 1s;
+constexpr int kMostSetbacks = 11;
 // The rows that broke an agreement may have been corrected by then.
 constexpr Duration kLongestRefusal = 30min;
 constexpr size_t kBytesOfProof = 64 << 10;
@@ -73,6 +75,7 @@ struct KnownJoin {
 
   mutable std::atomic<std::shared_ptr<const Proof>> proof = std::make_shared<const Proof>();
   mutable std::atomic<Instant> next_errand;  // It is Instant::max() while one is waiting or running.
+  mutable std::atomic<int> setbacks = 0;     // Only the one errand changes it.
   mutable std::timed_mutex growing;
   // Under `growing`: the rows that queries have sieved for want of a file, for each of its rows.
   mutable std::array<absl::flat_hash_map<catalog::FileId, double>, 2> sieved;
@@ -107,10 +110,12 @@ class Growth {
     return probes_.BoundsOf(*TableOf(side), sides_[side].keys[0].id());
   }
 
-  void Add(size_t side, const DataFiles& added) {
-    if (added.empty() || std::ranges::none_of(proof_.findings, &Finding::holds)) return;
-    if (!CompareWithPartners(probes_, sides_, side, added, proof_.files[1 - side], proof_.findings)) return;
+  // False if a probe has failed.
+  bool Add(size_t side, const DataFiles& added) {
+    if (added.empty() || std::ranges::none_of(proof_.findings, &Finding::holds)) return true;
+    if (!CompareWithPartners(probes_, sides_, side, added, proof_.files[1 - side], proof_.findings)) return false;
     for (const DataFile& file : added) proof_.files[side].insert(file.id());
+    return true;
   }
 
  private:
@@ -192,8 +197,12 @@ struct BulkProof {
                     [&](const LiveFile& live) { return !files[side].contains(catalog::DataId(live.file)); });
     }
     if (NameOf(sides[0]) + NameOf(sides[1]) != name) return;
+    // It counts as a failure until it has ended, since it may throw.
+    const int setbacks = join->setbacks;
+    join->setbacks = std::min(setbacks + 1, kMostSetbacks);
     Growth growth(probes, snapshot, sides, *known);
-    for (const size_t side : {0, 1}) growth.Add(side, growth.Lacking(side));
+    if (growth.Add(0, growth.Lacking(0)) && growth.Add(1, growth.Lacking(1)))
+      join->setbacks = std::max(setbacks - 1, 0);
     // What the queries have added was not compared with these files, so they must add it again.
     const std::lock_guard turn(join->growing);
     if (join->proof.load()->began == known->began) join->Keep(growth.proof());
@@ -210,8 +219,9 @@ void LeaveToErrand(Probes& probes, const std::shared_ptr<const KnownJoin>& join,
                    std::array<DataFiles, 2> due) {
   if ((due[0].empty() && due[1].empty()) || Now() < join->next_errand.load()) return;
   const memory::WorkingFor shared(memory::kNobody);
-  BulkProof errand{{join.get(), [join](const KnownJoin*) { join->next_errand = Now() + kRestAfterErrand; }},
-                   NameOf(sides[0]) + NameOf(sides[1])};
+  BulkProof errand{
+      {join.get(), [join](const KnownJoin*) { join->next_errand = Now() + kRestAfterErrand * (1 << join->setbacks); }},
+      NameOf(sides[0]) + NameOf(sides[1])};
   join->next_errand = Instant::max();
   for (const size_t side : {0, 1}) {
     errand.tables[side] = sides[side].table->definition().id;
@@ -219,8 +229,8 @@ void LeaveToErrand(Probes& probes, const std::shared_ptr<const KnownJoin>& join,
     if (due[side].empty()) continue;
     std::ranges::stable_sort(due[side], std::greater(),
                              [&](const DataFile& file) { return join->sieved[side].at(file.id()); });
-    const uint64_t most_rows = std::max(
-        {kRowsOfErrand, Unwatched(sides[side].table)->row_count() / kErrandsPerTable, due[side][0].row_count()});
+    const uint64_t usual_rows = std::max(kRowsOfErrand, Unwatched(sides[side].table)->row_count() / kErrandsPerTable);
+    const uint64_t most_rows = std::max(usual_rows >> join->setbacks, due[side][0].row_count());
     for (const DataFile& file : TakeFirst(due[side], most_rows)) errand.files[side].insert(file.id());
   }
   const catalog::TableId table = errand.tables[0];
