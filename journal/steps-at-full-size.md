@@ -56,12 +56,15 @@ are under a twentieth of the 12 cores. So once builds have ended, **writes and t
 On `tools`, steps were a small part of its corrections' 1.4 to 7.6 core-seconds. Most went to finding 25 random keys, before
 [Bloom filters were kept on the disk](tools-at-full-size.md).
 
-## Places
+## Places, which were built and taken out again
 
-A move still scanned whole columns for its baskets, and once more for each summary with cells in doubt. On `retail` those were five scans of 0.7 to 1.5 GB.
-A condition in SQL cannot skip row groups there, since a product has about every day and every store. So each file now gets a region with the stores of its own days.
+A move still scans whole columns for its baskets, and once more for each summary with cells in doubt. On `retail` those are five scans of 0.7 to 1.5 GB.
+A condition in SQL cannot skip row groups there, since a product has about every day and every store. So 53ccd1bb gave each file a region with the stores of its own days.
+A *place* is one store's day. That commit reads only places for three things: the moved rows' baskets, if the facts prove that each has one place;
+a *witness* that a cell in doubt has another row; and the rows of a store's cell that stays in doubt.
 
-**This was not measured on a portal at full size.** A table of 24 million rows had 600 shops, eight weeks and three summaries. One item with about 60 rows moved six times,
+Its tests passed, but **it never ran on a portal with summaries,** whose oracle has caught what tests missed. So 471f8b40 took it out, and reverting that brings it back for such a run.
+A table of 24 million rows had 600 shops, eight weeks and three summaries. One item with about 60 rows moved six times,
 alternately without and with places:
 
 | | Without | With |
@@ -70,7 +73,7 @@ alternately without and with places:
 | The workers' time for them, ms | 394, 749, 334 | 229, 252, 275 |
 | The coordinator's CPU, ms | 177, 146, 165 | 163, 188, 174 |
 
-At 200 million lines a product's rows are in most row groups, so little can be gained. At 20 billion they are in 4%. Two parts of a move still grow with the table: finding
+At 200 million lines a product's rows are in most row groups, so little can be gained. At 20 billion they are in 4%. Even with places, two parts of a move grow with the table: finding
 its rows where no sorted copy has their columns, and a cell without a store that loses an extreme or has no witness.
 
 ## What failed
@@ -85,5 +88,7 @@ its rows where no sorted copy has their columns, and a cell without a store that
   has left would end those doubts. But the table's bounds would no longer hold for cells, and `VACUUM` would have to find such members.
 - **Dear queries do not wait for a missing step.** At this size no write misses its step any more. A waiting query would also count as backlog in its warehouse's queue, and
   have cheap ones refused, unless it first gave up its place. At two billion lines with small caches, most moves did miss the 15 s with only the first two changes, so the wait may still be needed there.
+- **A move's scans do not give way to tiles.** In one open loop of `retail` at 70% on a crowded machine, the tiles' p99 passed 1 s for about 8 s after a product changed its subcategory, and briefly after a store's move.
+  Running a writer's step at the pace of long queries may end that, but was not tried.
 - **A compaction still takes its files out of a sorted copy** until their part is built again. Corrections only mask, which copies serve, and indexes are states.
 - **A deleted row makes an index seek its key in the whole table,** since it may have been an extreme. Keeping the wider extent would be free, but would keep erased keys.
