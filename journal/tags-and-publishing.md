@@ -65,6 +65,7 @@ four throughout, so those times are upper bounds.
 | `UPDATE` of the clone | 0.35-0.54 | 0.44-0.65 | 1.4-2.9 |
 | `EXCEPT ALL` with the clone | 0.14-0.20 | 0.32-1.05 | 16-35 |
 | `PUBLISH`, before the change below | 0.47-0.54 | 5-17 | 43-75 |
+| `PUBLISH`, after it | 0.45-0.65 | 1.8-3.0 | 14-27 |
 | `DROP TAG` | 0.30-0.60 | 0.28-0.43 | 0.32-0.44 |
 
 So the cost follows the files that a change has touched, and not the table. That is still dear if the change has rewritten
@@ -73,8 +74,12 @@ large files, since all their rows are then compared on all columns.
 `PUBLISH` did that four times: for the bounds of its `DELETE`, for its keys, for the `DELETE`, and for the new rows. It now
 writes the balance to scratch files once, and its `DELETE` masks a large table's rows, so that no second rewritten file has to be
 compared. On a table of 1 million rows and 31 columns with a sixth of them changed, old and new alternately, that took 1.1, 1.6 and
-1.3 s in place of 3.1, 1.8 and 2.1, and 3.2, 4.8 and 3.5 core-seconds in place of 10.0, 6.2 and 6.7. A small repair pays for the
-extra write: 0.45-0.65 s in the first column. The change was not timed at 200 million lines.
+1.3 s in place of 3.1, 1.8 and 2.1, and 3.2, 4.8 and 3.5 core-seconds in place of 10.0, 6.2 and 6.7. The table's two rows
+for `PUBLISH` are from two runs, and its other rows from the first. In the second, `EXCEPT ALL` took 0.36-3.5 s and 16-56 s at 200
+million lines, and one `UPDATE` of a day took 21 s.
+
+The log shows some of that upkeep: Varve compacts the clone, and builds parts of its source's sorted copies for it. That is
+wasted on a clone that lives for a minute, and each of its merges gives `EXCEPT ALL` more files to read.
 
 The next step is to compare a rewritten file with its input by position. An `UPDATE` keeps the order of the rows and copies
 untouched column chunks as bytes, so only the changed columns would have to be read.
