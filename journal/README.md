@@ -156,6 +156,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Sets for many groups, and plans that survive their estimates](sets-for-many-groups.md)
 - [A top-N over many groups sends only its leaders](leaders-first.md)
 - [What the portals' ad hoc queries spend, and some analysts' queries](ad-hoc-queries.md)
+- [Rows on the workers: tiny sets, key filters, tables that grow, and huge pages](rows-on-workers.md)
 - [A write was charged for all the rows that it had handed over](rows-handed-over.md)
 
 ## Placement, scheduling and overload

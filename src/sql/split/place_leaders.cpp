@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "sql/aggregates/mobility.h"
 #include "sql/estimates/cardinality.h"
@@ -69,7 +70,11 @@ std::optional<pb::LeaderLists> Placer::ChooseLists(LogicalAggregate& aggregate, 
     return std::nullopt;
   const double sending =
       std::min(groups * senders, rows) * kCostOfSentGroup + CollectedBytes(aggregate, groups) * kCostOfCollectedByte;
-  const double sending_still = lists_all ? 0 : sending * ShareOfRows(static_cast<double>(ranking.winners) / groups);
+  // The second scan is filtered by only one of the keys.
+  const auto values_of = [&](const ExpressionPtr& key) { return EstimateGroups(context_, child, {key.get()}); };
+  const double values = lists_all ? 0 : std::ranges::max(aggregate.groups | std::views::transform(values_of));
+  const double sending_still =
+      lists_all ? 0 : sending * ShareOfRows(static_cast<double>(ranking.winners) / std::min(groups, values));
   if (listed * kCostOfListedGroup + rescanning * risk + sending_still >= sending) return std::nullopt;
   return lists;
 }
