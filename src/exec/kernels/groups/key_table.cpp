@@ -205,10 +205,7 @@ void KeyTable::AssignInSlots(const int64_t* tags, size_t count, const auto& pref
   for (size_t row = 0; row < std::min(count, kPrefetchedRows); ++row) __builtin_prefetch(&slots[tags[row] >> shift]);
   for (size_t row = 0; row < count; ++row) {
     if (row + kPrefetchedRows < count) __builtin_prefetch(&slots[tags[row + kPrefetchedRows] >> shift]);
-    if (const size_t near = row + kPrefetchedRows / 2; near < count) {
-      const Slot home = slots[tags[near] >> shift];
-      prefetch(home.tag == tags[near] ? home.number : 0);
-    }
+    if (row + kPrefetchedRows / 2 < count) prefetch(slots[tags[row + kPrefetchedRows / 2] >> shift]);
     const auto tag = static_cast<uint32_t>(tags[row]);
     size_t at = tag >> shift;
     // One branch for both an empty and a matching slot, between which no predictor could tell.
@@ -241,9 +238,8 @@ void KeyTable::AppendNewRows(std::span<const Integers> keys) {
 
 void KeyTable::AssignByComparing(std::span<const Integers> keys, size_t count) {
   const int64_t* new_rows = new_rows_.get();
-  const auto prefetch = [&](uint32_t number) {
-    const size_t id = std::max(number, 1U) - 1;
-    for (const Column& column : columns_) __builtin_prefetch(column.values.data() + id);
+  const auto prefetch = [&](Slot home) {
+    for (const Column& column : columns_) __builtin_prefetch(column.values.data() + home.number);
   };
   AssignInSlots(Tags(keys, count), count, prefetch, [&](uint32_t number, size_t row) {
     for (size_t i = 0; number != 0 && i < keys.size(); ++i) {
@@ -283,7 +279,7 @@ const int64_t* KeyTable::Assign(std::span<const Integers> keys, size_t count) {
   if (layout_ == Layout::kArray) {
     AssignInArray(Pack(keys, count), count);
   } else if (layout_ == Layout::kPacked) {
-    AssignInSlots(Tags(keys, count), count, [](uint32_t) {}, [](uint32_t, size_t) { return true; });
+    AssignInSlots(Tags(keys, count), count, [](Slot) {}, [](uint32_t, size_t) { return true; });
   } else {
     AssignByComparing(keys, count);
   }
