@@ -94,12 +94,6 @@ void AddTableFilter(const duckdb::TableFilter& filter, const Expression& column,
   }
 }
 
-bool RoutesByHash(const LogicalOperator& root) {
-  if (root.type != LogicalOperatorType::LOGICAL_PROJECTION) return false;
-  const auto* last = dynamic_cast<const duckdb::BoundFunctionExpression*>(root.expressions.back().get());
-  return last != nullptr && last->function.name == "hash";
-}
-
 bool AreEqualByBytes(const auto& expressions) {
   return std::ranges::all_of(expressions, [](const auto& part) { return EqualsByBytes(part->return_type); });
 }
@@ -138,7 +132,7 @@ class Analysis {
       AddAggregate(root.Cast<duckdb::LogicalAggregate>(), rows);
     } else {
       // The scanner applies the filters that were pushed into it as quickly.
-      if (relations().size() == 1 && std::ranges::all_of(rows.steps, &Step::pushed) && !RoutesByHash(root)) {
+      if (relations().size() == 1 && std::ranges::all_of(rows.steps, &Step::pushed)) {
         throw Unsupported{"it neither joins nor aggregates"};
       }
       for (const auto& binding : root.GetColumnBindings())
