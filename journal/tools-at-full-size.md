@@ -47,6 +47,18 @@ that differ by more than that show a gain, and the changes were not timed one by
 **The first 90 s became slower,** since proofs now come sooner. All proofs of the portal take an estimated 130 core-seconds after each start
 of a coordinator. The dip to 239 is one symmetric sum of the whole firm's year, which took 47 s of CPU.
 
+A third run, on a busier machine still, gave only 145 to 283 a second in its fifth to seventh half minute, and a later run of the benchmark
+gave 173 after a warm-up of 150 s. That one met its time limit before its answers were checked. So the portal's gain as a whole is not settled.
+
+## Two later changes
+
+Both were in that third run, in which unchanged shapes took about 1.5 times as long as in the second. The figures are medians.
+
+| Change | Shape | Second run, ms | Third run, ms | Verdict |
+|---|---|--:|--:|---|
+| An inner join of just two large tables keeps its plan | Ratings by lateness, on the coordinator | 3.2 | 2.2 | Kept |
+| Groups go by a UUID's position in its dimension (2877c054) | Ad hoc spans of customers, on the workers | 201 | 559 | Removed. It was not profiled |
+
 ## Wrong guesses
 
 - The first guess was that the proofs' slow pace caused the 3.2 s of Cube's shape. With errands and the lower price it was still 3.2 s
