@@ -41,7 +41,7 @@ reuse is the faster. So part of the gain of b1ab9857 on `retail` is quicker warm
 `tools` was run at 221945f3 alone: 294, 182 and 266 a second, with 35 to 59 ms of the workers and 2.9 to 3.6 of the coordinator. Its minutes of settling were 58, 134,
 125, 285, 337 and 271. Three joins of two facts took about half of the queries' CPU.
 
-## No rate held
+## No rate held at b1ab9857
 
 | Portal | Open loops of b1ab9857 |
 |---|---|
@@ -64,6 +64,33 @@ and was finished in the eighth minute. The guess is that steps, which now net th
 
 Derived files serve 79% of the queries of `retail`, and 35% of those of `marketplace`. The workers' CPU that belongs to no query fell from over half to about
 a quarter on `retail`, and is still over 40% on `marketplace`.
+
+## The first rates that held
+
+The guess about the coordinator was wrong: [a ranking drew all facts there](steps-at-full-size.md). Each of these commits again settled once, on a machine of its
+own, and **they were not run alternately.** Each run checked six answers.
+
+| | 2e2816da | afbcb204 |
+|---|---|---|
+| What it adds | Cells by plain joins, upkeep first while settling | Exact cells in steps, copies with several keys, one session for a host's workers, proofs in the background |
+| `retail`, answers a second | | 1,248, 1,003, 872 |
+| Its open loops | | **936 held for 300 s,** with the cores 36% idle. 702 held for 120 s |
+| `marketplace`, answers a second | 580, 587, 483 | 458, 414, 350 |
+| CPU of workers + coordinator, ms | 17 to 21 + 2.4 to 2.7 | 21 to 27 + 3.7 to 4.7 |
+| Each minute of settling | 34 41 147 395 325 380 404 381 | 73 28 67 307 434 435 446 |
+| Its open loops | Not tried | **344 held for 300 s.** 290 failed within 104 s, with a p99 of 1.1 s |
+| `tools`, answers a second | | 495, 516, 442 |
+
+The host kept the machine's cores waiting for 134 s during the second run of afbcb204, and for 34 s during the third. That does not touch `tools`.
+
+**`marketplace` may have become slower between the two commits.** Even the undisturbed run of the later one is below all three of the earlier, and its coordinator
+is dearer. But the earlier had its files in memory and the later on a disk, the earlier had the machine to itself, and the later settled to a higher rate. Only alternating runs
+can tell. Its derived files are 52% of the table, which is over the allowance of a half.
+
+Two corrections were refused in each run of `tools`, and their errors were not kept. In a later run, the one refusal was a `40001` for the transaction that deletes from
+two tables by UUIDs. Its keys lie within the bounds of every new file, and only a single statement catches up by itself. So beside a feed it can hardly ever commit.
+
+`tools` on 24e0f495 failed to settle again, and its log was not kept.
 
 ## What failed
 
