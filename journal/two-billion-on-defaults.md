@@ -39,3 +39,50 @@ A partial result of over `--most-rows` is not checked, which spares mostly the c
 
 **The load had a serial limit that two billion lines hid.** Inserts commit in turn, so that a stopped load can go on, and a commit takes 0.26 s. So 16 and 24 workers both loaded 11 million
 lines a second, and 20 billion would have taken half an hour. With several inserts in each commit, 24 workers loaded 19 million.
+
+## From the load to full speed
+
+Twelve clients and all writes ran from the end of the load. Retention was 20 s until the sort had ended, since the store had no room for more.
+
+| | 2 billion on 16 workers | 5 billion on 24 workers |
+|---|---|---|
+| Commit | dd1acb8d, and 5be8e52d from minute 15 | 7beeb264, with the pieces of builds weighed by bytes |
+| The order was chosen after | 30 s | 40 s |
+| Both passes of the sort had ended after | 10 minutes | 16 minutes, at 12 million rows a second in each pass |
+| The copy by supplier was whole after | 16 minutes | 21 minutes |
+| Summaries that served | 12 of 13 after 20 minutes | **1 of 7 after 28 minutes** |
+| Answers a second until then | 2 to 15 until the copy served, and then up to 200 | 1 to 20 |
+| Stored GB: the table, derived files, and the most that was seen in the store | 73, 35, 135 | 182 by proportion, 91, 340 |
+
+**Five billion lines did not settle under the writes.** A build took 3 to 9 minutes, and the step that must then catch up has some 20 corrections and 14 changed dimensions
+before it. The workers shuffled up to 1.2 GB a second, and three of them filled the 5 GB that their caches left. Which query did that was not traced. The short retention is
+part of the cause, since a state cannot step over expired changes. But raising it to 20 minutes did not help within the next ten.
+
+Summaries also began while the sort was under way. Those builds were wasted, and their pins kept replaced files in the store for eight minutes. And a copy that the choice
+later dropped was built before the one that spared most, in both runs.
+
+## What was wrong at two billion
+
+| Seen | Cause | Now |
+|---|---|---|
+| The idle cluster used 14 of its 24 cores, and tiles got `53200` | A summary with sets of customers has 224 cells a week, which looked like a tiny file. So builds joined six such pieces, and steps folded all files, on the coordinator | Files are weighed by their bytes too. The idle cluster uses 0.1 cores, and all 15 summaries stayed current under the writes |
+| A supplier's tile pulled 1.7 MB from peers, with all caches full | A copy had 512 groups and its parts 235 row groups, so three workers cached each of those. At 20 billion nine would | A copy has no more groups than a part has row groups. That was not measured by itself |
+| A cancel over TLS was reported as failed | The coordinator closed without TLS's last message | It sends that |
+| A third of a sorting host went to the network | Inputs came from their owners, and outputs went to theirs and to standbys | Large rewrites read the store. Standbys still took 110 to 270 MB a second during the sorts |
+
+A wrong guess: we first mended only the build of that summary, and took its return for a dead end. It was the fold, and perhaps also the short retention.
+
+## The runs
+
+**500 a second is far out of reach on these 32 cores.** All rows are beside writes and on eight workers, unless they say otherwise. Open loops had 4,000 connections.
+
+| Commit | Loop | Seconds | Answers a second | Tiles' worst p99, s | Refused | Workers' CPU a query, ms |
+|---|---|--:|--:|--:|--:|--:|
+| 5be8e52d, 16 workers | 24 clients | 60, 100 | 198, 237 | 1.3, 1.6 | 1, 1 | 126, 110 |
+| cf73b08b | 24 clients | 200 | 87 | 5.6 | 0 | 165 |
+| cf73b08b | 60 a second | 60 | 59 | 0.73 | 0 | 100 |
+| 7beeb264, just restarted | 24 clients | 150 | 63 | 8.1 | 1 | |
+| 7beeb264 | 70 a second | 180 | 70 | 4.2 | 4 | 214 |
+| 7beeb264, no changed dimensions | 24 clients | 90 | 102 | 1.7 | 4 | 144 |
+| 7beeb264, with events | 60 a second | 600 | 59 | 9.9 | 2 | 211 |
+| 7f655a0e, just restarted | 12 clients | 220 | 134 | 1.1 | 0 | 97 |
