@@ -52,11 +52,13 @@ Twelve clients and all writes ran from the end of the load. Retention was 20 s u
 | The copy by supplier was whole after | 16 minutes | 21 minutes |
 | Summaries that served | 12 of 13 after 20 minutes | **1 of 7 after 28 minutes** |
 | Answers a second until then | 2 to 15 until the copy served, and then up to 200 | 1 to 20 |
-| Stored GB: the table, derived files, and the most that was seen in the store | 73, 35, 135 | 182 by proportion, 91, 340 |
+| Stored GB: the table, derived files, and the most that was seen in the store | 73, 35, 135 | 185, 92, 340 |
 
 **Five billion lines did not settle under the writes.** A build took 3 to 9 minutes, and the step that must then catch up has some 20 corrections and 14 changed dimensions
 before it. The workers shuffled up to 1.2 GB a second, and three of them filled the 5 GB that their caches left. Which query did that was not traced. The short retention is
-part of the cause, since a state cannot step over expired changes. But raising it to 20 minutes did not help within the next ten.
+part of the cause, since a state cannot step over expired changes. But raising it to 20 minutes did not help within the next ten. With loads as the only
+writes, and restarted on 7f655a0e, all seven served within seven minutes. With all writes again, 48 clients then got 80 answers a second, with a worst p99 of 37 s, at 548 ms of the
+workers' CPU each. **No answer at five billion was computed anew,** so those figures only show the way.
 
 Summaries also began while the sort was under way. Those builds were wasted, and their pins kept replaced files in the store for eight minutes. And a copy that the choice
 later dropped was built before the one that spared most, in both runs.
@@ -86,3 +88,45 @@ A wrong guess: we first mended only the build of that summary, and took its retu
 | 7beeb264, no changed dimensions | 24 clients | 90 | 102 | 1.7 | 4 | 144 |
 | 7beeb264, with events | 60 a second | 600 | 59 | 9.9 | 2 | 211 |
 | 7f655a0e, just restarted | 12 clients | 220 | 134 | 1.1 | 0 | 97 |
+| 7f655a0e, with events | 80 a second | 600 | 74 | Refusals | 3,972 | 224 |
+
+The runs of 7beeb264 had the summary that never settled. Closed loops count as refused the queries that were canceled at their end. All answers
+were fresh. Of the runs of 5be8e52d, 179 answers were computed anew on 16 shares, 17 of them the chain's, and all were right. The other runs' checks had not ended when this was written.
+
+**The events** were growth to 12 workers, the way back to 8, and a destroyed host.
+
+| | At 60 a second | At 80 a second |
+|---|---|---|
+| Stretches of 10 s with a p99 over 1 s | 19 of 60 | 50 of 60. The first 80 s held |
+| Growth | Not done after 210 s. Each newcomer pulled 17 to 36 MB a second | 243 s. The newcomers got 59 GB, which is 36% of what was cached |
+| The store's reads in its first minutes | 9 to 12 MB a second | 16 MB a second |
+| The destroyed host | No refusal, and a p99 of 1.4 s, as at other times | It came when queries were already being refused |
+| Scanned bytes from the own cache, peers and the store | | 97.6%, 1.8%, 0.5% |
+
+At 80 a second the run fell into a state that it did not leave. Writes' steps missed their 15 s, so up to 8 of 18 summaries lagged or were not yet built. The chain's tiles then read rows, which took
+the cores that the steps needed. What began it was not traced. It coincided with the end of the growth, and with new summaries that the choice had added.
+
+## Where the time goes, and the next bottleneck
+
+A query is charged 58 to 77 ms of the workers' CPU. The typical one takes 7 to 13 ms, and the chain's queries, which are one in twenty, take about three quarters of the sum.
+
+| Query | Workers' CPU |
+|---|--:|
+| A store's or area's tile from a summary | 1 to 2 ms |
+| A supplier's tile from the copy | 12 ms |
+| A store's tile from the table | 18 ms |
+| An ad hoc query | 1.7 to 2.4 s, and 5.3 s at five billion |
+| The chain's top products, two in three from a summary of 34 million cells | 1.6 to 3.1 s |
+| The chain's distinct customers, from rows and from sets | 7 to 10 s, and 1.5 s |
+
+The workers' profile is flat: `memmove` has 4.6%, gathering 4.2%, unpacking from the disk 4%, filtering 3.5%, and Bloom filters and AES 2% each. A coordinator's is flat too, and both together
+used under two of their eight cores. At 500 a second, the 16 cores that the network leaves allow 32 ms a query, of which ad hoc queries alone take 20.
+
+The next bottlenecks, worst first:
+
+1. **A summary that lags does not catch up under load.** Its step grows with every write that it misses. A changed dimension took a median of 9 to 16 s, which is most of the wait for steps.
+2. **The choice keeps adding summaries** that spare 2 to 10%, at 80 to 270 CPU-seconds for each build, and each makes every write dearer.
+3. **The chain's top products and ad hoc queries** grow with the table.
+4. **A newcomer serves too late.** It idles for four minutes while its peers are busy.
+
+Power losses, partitions and stepped clocks were not tried on these hosts, and nor was a catalog of millions of files with derived ones.
