@@ -9,6 +9,7 @@ import json
 import os
 import re
 import tempfile
+import threading
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -141,6 +142,8 @@ class MergingOracle(Oracle):
 
     def __init__(self, retailer: Retailer, shares: list[Path], replies: list[Reply]) -> None:
         self._shares = shares
+        self._waiting_loads: list[str] = []
+        self._lock = threading.Lock()
         self._audited = sorted({int(found) for reply in replies for found in AUDITED_VERSION.findall(reply.query.sql)})
         super().__init__(retailer)
 
@@ -158,12 +161,26 @@ class MergingOracle(Oracle):
     def has_partials(self, reply: Reply) -> bool:
         return all(file.exists() for file in self._files(reply, 0))
 
+    def _take_loads(self) -> None:
+        """Opening a file by itself costs far more than its rows, and an hour has thousands of loads."""
+        with self._lock, self._db.cursor() as db:
+            if self._waiting_loads:
+                columns = dict.fromkeys(db.table("loaded").columns, "VARCHAR")
+                options = f"header = true, auto_detect = false, columns = {columns}, buffer_size = 4000000"
+                db.execute(f"INSERT INTO loaded FROM read_csv({self._waiting_loads}, {options})")
+                self._waiting_loads = []
+
     def apply(self, write: Write) -> None:
         while self._audited and self._audited[0] < (write.version or 0):
+            self._take_loads()
             self._db.execute(f"CREATE TABLE sales_at_{self._audited.pop(0)} AS FROM sales")
-        super().apply(write)
+        if write.kind == "load":
+            self._waiting_loads.append(str(write.rows["sales"]))
+        else:
+            super().apply(write)
 
     def check(self, reply: Reply) -> None:
+        self._take_loads()
         audited = AUDITED_VERSION.search(reply.query.sql)
         table = f"sales_at_{audited[1]}" if audited and int(audited[1]) not in self._audited else "sales"
         with self._db.cursor() as db:
