@@ -67,7 +67,7 @@ later dropped was built before the one that spared most, in both runs.
 
 | Seen | Cause | Now |
 |---|---|---|
-| The idle cluster used 14 of its 24 cores, and tiles got `53200` | A summary with sets of customers has 224 cells a week, which looked like a tiny file. So builds joined six such pieces, and steps folded all files, on the coordinator | Files are weighed by their bytes too. The idle cluster uses 0.1 cores, and all 15 summaries stayed current under the writes |
+| The idle cluster used 14 of its 24 cores, and tiles got `53200` | A summary with sets of customers has 224 cells a week, which looked like a tiny file. So builds joined six such pieces, and steps folded all files, on the coordinator | Files are weighed by their bytes too. The idle cluster uses 0.1 cores, and all 15 summaries served after 220 s of writes |
 | A supplier's tile pulled 1.7 MB from peers, with all caches full | A copy had 512 groups and its parts 235 row groups, so three workers cached each of those. At 20 billion nine would | A copy has no more groups than a part has row groups. That was not measured by itself |
 | A cancel over TLS was reported as failed | The coordinator closed without TLS's last message | It sends that |
 | A third of a sorting host went to the network | Inputs came from their owners, and outputs went to theirs and to standbys | Large rewrites read the store. Standbys still took 110 to 270 MB a second during the sorts |
@@ -91,7 +91,9 @@ A wrong guess: we first mended only the build of that summary, and took its retu
 | 7f655a0e, with events | 80 a second | 600 | 74 | Refusals | 3,972 | 224 |
 
 The runs of 7beeb264 had the summary that never settled. Closed loops count as refused the queries that were canceled at their end. All answers
-were fresh. Of the runs of 5be8e52d, 179 answers were computed anew on 16 shares, 17 of them the chain's, and all were right. The other runs' checks had not ended when this was written.
+were fresh. Of the runs of 5be8e52d, 179 answers were computed anew on 16 shares, 17 of them the chain's, and all were right. So were 80 of the two runs of cf73b08b,
+531 of the events at 60 a second, and 538 of those at 80. The last two had 126 and 54 of the chain's. The four other runs were not checked in that way. The last check took 7 minutes
+on 26 shares, and then 98 s to merge. All runs together took 273 core-hours.
 
 **The events** were growth to 12 workers, the way back to 8, and a destroyed host.
 
