@@ -15,7 +15,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 export CCACHE_SLOPPINESS := pch_defines,time_macros,include_file_mtime,include_file_ctime
 
-.PHONY: build bench demo package deps duckdb configure test unit tpc-data integration client-tools clients
+.PHONY: build bench demo package deps duckdb configure test unit tpc-data deploy-tools integration client-tools clients
 .PHONY: python-tests sanitize fuzz lint format clean
 
 # Stages that run side by side take turns in a build folder.
@@ -60,7 +60,11 @@ tpc-data: deps
 	@tools/conda-env.sh $(DEPS)/tpc tools/tpc-environment.txt
 	@$(DEPS)/tpc/bin/python tools/tpc_data.py $(DEPS)/tpc-data
 
-integration: build tpc-data
+deploy-tools: deps
+	@tools/conda-env.sh $(DEPS)/deploy tools/deploy-environment.txt
+	@tools/deb-unpack.sh $(DEPS)/deploy-linters systemd libsystemd-shared prometheus
+
+integration: build tpc-data deploy-tools
 	@$(RUN_SUITES) $(filter-out $(CLIENT_TESTS),$(patsubst %/,%,$(wildcard tests/*/)))
 
 client-tools: deps
@@ -79,7 +83,7 @@ clients: build client-tools
 	@$(RUN_SUITES) $(CLIENT_TESTS)
 
 # This runs the suites of `integration` and `clients` side by side.
-python-tests: build tpc-data client-tools
+python-tests: build tpc-data deploy-tools client-tools
 	@$(RUN_SUITES) tests
 
 sanitize: sanitize-address sanitize-thread

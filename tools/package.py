@@ -18,7 +18,7 @@ ROOT = Path(__file__).resolve().parents[1]
 ENVIRONMENT = Path(sys.prefix).resolve()
 # We build DuckDB ourselves, and take only its licence from libduckdb, whose release may be another.
 OWN_VERSIONS = {"libduckdb": (ROOT / "duckdb/release.txt").read_text().split()[0]}
-COMPILED_IN_PACKAGES = {"cli11", "libboost-headers", "libduckdb", "libhwy", "nlohmann_json"}
+COMPILED_IN_PACKAGES = {"cli11", "jwt-cpp", "libboost-headers", "libduckdb", "libhwy", "nlohmann_json"}
 INSTALL_SECTION = """## Install
 
 This folder runs in place, on x86-64 Linux with glibc 2.28 or newer. It does not include `psql`.
@@ -79,7 +79,7 @@ def copy_licences(packages: list[dict[str, Any]], target: Path) -> None:
 
 def copy_manual(target: Path) -> None:
     """With all that it links to. The archive has no source, so its README says how to install and not how to build."""
-    for folder in ("docs", "journal"):
+    for folder in ("deploy", "docs", "journal"):
         shutil.copytree(ROOT / folder, target / folder)
     shutil.copy(ROOT / "CHANGELOG.md", target)
     readme = (ROOT / "README.md").read_text(encoding="utf-8")

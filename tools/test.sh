@@ -48,7 +48,7 @@ fi
 
 # The stages of a pipeline run at once, and unlike those behind an &, all of them get a Ctrl-C.
 exec 3>&1
-quiet_stage build TARGET=all >&3 | quiet_stage tpc-data client-tools
+quiet_stage build TARGET=all >&3 | quiet_stage tpc-data deploy-tools client-tools
 quiet_stage unit >&3 | {
   on_idle_cores build-sanitize-address build-sanitize-thread
   on_idle_cores lint

@@ -184,9 +184,14 @@ class Snapshot {
   virtual Version version() const = 0;
   // What to find and list tables at when no version is named: version(), or kStaged.
   virtual Version now() const { return version(); }
-  // Null if no table, view or schema had the name at that version. Throws 72000 if the version has left retention, and
-  // 22023 if it is past version().
+  // Null if no table, view, function or schema had the name at that version. Throws 72000 if the version has left
+  // retention, and 22023 if it is past version().
   virtual std::shared_ptr<const Table> FindTable(const TableName& name, Version at) = 0;
+  // Finds it at now() for a view that lends the grants of `lender`. Those decide which columns are open, while row
+  // policies bind the snapshot's own user. An administrator needs no loan.
+  virtual std::shared_ptr<const Table> FindLent(const TableName& name, const pb::UserRef& /*lender*/) {
+    return FindTable(name, now());
+  }
   // Finds it whatever its name was then, and without uncommitted changes. It gives null if the table did not exist at
   // that version, also after its drop, and is otherwise as FindTable.
   virtual std::shared_ptr<const Table> FindTableById(TableId id, Version at) = 0;

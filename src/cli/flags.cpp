@@ -92,7 +92,9 @@ void AddClusterFlags(CLI::App& command, cluster::ClusterOptions& options) {
             [&options](const std::string& text) { options.replicas = ParseReplicas(text); })
       ->required()
       ->type_name("HOST:PORT,...");
-  command.add_option("--secret-file", options.secret_file, "Holds the cluster secret: 32 random characters or more")
+  command
+      .add_option("--secret-file", options.secret_file,
+                  "Holds the cluster secret: 32 random characters or more. A second line is accepted too")
       ->required()
       ->type_name("FILE");
   AddStoreFlags(command, options);
@@ -169,6 +171,13 @@ CLI::App* AddCoordinatorTuning(CLI::App& command, coordinator::NodeOptions& opti
   AddParsed(*group, "--copy-to", "The folders in the object store that COPY may write [default: none]",
             [&options](const std::string& text) { options.copy_locations.for_exports = ParseFolders(text); })
       ->type_name("s3://BUCKET/FOLDER,...|none");
+  coordinator::OidcOptions& oidc = options.oidc;
+  AddParsed(*group, "--oidc-issuer", "The OpenID Connect issuer whose tokens serve as passwords [default: none]",
+            [&oidc](const std::string& text) { oidc.issuer = text == "none" ? "" : text; })
+      ->type_name("URL|none");
+  group->add_option("--oidc-audience", oidc.audience, "What those tokens must be meant for, mostly a client ID");
+  group->add_option("--oidc-user-claim", oidc.user_claim, "The claim that names the user")->capture_default_str();
+  group->add_option("--oidc-groups-claim", oidc.groups_claim, "The claim that lists the groups")->capture_default_str();
   return group;
 }
 

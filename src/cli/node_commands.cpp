@@ -67,11 +67,11 @@ void AddCoordinator(CLI::App& program) {
   command.add_option("--admin-password-file", role.admin_password_file, "Holds the password of the user varve")
       ->required()
       ->type_name("FILE");
-  CLI::Option* certificate =
-      command
-          .add_option("--tls-cert-file", role.node.tls_certificate_file,
-                      "The certificate for clients, in PEM [default: none on loopback, and otherwise self-signed]")
-          ->type_name("FILE");
+  CLI::Option* certificate = command
+                                 .add_option("--tls-cert-file", role.tls_certificate_file,
+                                             "The certificate for clients, in PEM; it may be renewed [default: none on "
+                                             "loopback, and otherwise self-signed]")
+                                 ->type_name("FILE");
   certificate->needs(command.add_option("--tls-key-file", role.tls_key_file, "Its private key")
                          ->type_name("FILE")
                          ->needs(certificate));

@@ -123,7 +123,7 @@ Monitor::Monitor(const MonitorOptions& options, const fs::path& dir, HealthCheck
     : state_(std::make_unique<State>()) {
   state_->health = std::move(health);
   state_->nodes_dir = std::move(nodes_dir);
-  if (!options.token_file.empty()) state_->token = ReadClusterSecret(options.token_file);
+  if (!options.token_file.empty()) state_->token = ReadToken(options.token_file);
   if (!options.listen.IsLoopback()) {
     if (state_->token.empty()) {
       throw Error(sqlstate::kInvalidParameter, "--metrics-listen beyond loopback needs --metrics-token-file");

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/memory/keeper.h"
+#include "cluster/followed_certificate.h"
 #include "cluster/node_lock.h"
 #include "cluster/process.h"
 #include "cluster/secrets.h"
@@ -178,8 +179,12 @@ void Run(CoordinatorRole role) {
   coordinator::NodeOptions& options = role.node;
   Join(role.cluster, options);
   options.admin_password = ReadPassword(role.admin_password_file);
-  if (!role.tls_key_file.empty()) options.tls_key = ReadPassword(role.tls_key_file);
   NodeProcess process(role.process);
+  std::optional<FollowedCertificate> certificate;
+  if (!role.tls_key_file.empty()) {
+    certificate.emplace(role.tls_certificate_file, role.tls_key_file);
+    options.tls = [&certificate] { return certificate->Current(); };
+  }
   options.dir = process.DataDir();
   const HostResources host = MeasureHost(options.dir);
   SetIfZero(options.memory_bytes, DefaultCoordinatorMemory(host, role.coordinators_on_host));

@@ -55,6 +55,7 @@ struct CoordinatorRole {
   ClusterOptions cluster;
   coordinator::NodeOptions node;
   std::filesystem::path admin_password_file;
+  std::filesystem::path tls_certificate_file;
   std::filesystem::path tls_key_file;
   size_t coordinators_on_host = 1;
 };

@@ -1,6 +1,7 @@
 #include "cluster/secrets.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -13,6 +14,7 @@
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "net/handshake.h"
 #include "store/role_keys.h"
 
 namespace varve::cluster {
@@ -48,6 +50,12 @@ std::string ReadPrivateFile(const fs::path& file) {
     throw Error(sqlstate::kNotAllowed, "{0} is open to every user; run: chmod 600 {0}", file.string());
   }
   return content;
+}
+
+void RequireLong(std::string_view secret, const fs::path& file) {
+  if (secret.size() >= kMinSecretLength) return;
+  throw Error(sqlstate::kInvalidParameter, "the secret in {} needs {} characters or more; try: openssl rand -hex 32",
+              file.string(), kMinSecretLength);
 }
 
 std::string RoleLines(const Variables& variable) {
@@ -168,13 +176,19 @@ std::string ReadPassword(const fs::path& file) {
   return password;
 }
 
+std::string ReadToken(const fs::path& file) {
+  std::string token = ReadPassword(file);
+  RequireLong(token, file);
+  return token;
+}
+
 std::string ReadClusterSecret(const fs::path& file) {
-  std::string secret = ReadPassword(file);
-  if (secret.size() < kMinSecretLength) {
-    throw Error(sqlstate::kInvalidParameter, "the secret in {} needs {} characters or more; try: openssl rand -hex 32",
-                file.string(), kMinSecretLength);
+  const std::vector<std::string> secrets = absl::StrSplit(ReadPassword(file), '\n', absl::SkipEmpty());
+  if (secrets.empty() || secrets.size() > net::kMaxSecrets) {
+    throw Error(sqlstate::kInvalidParameter, "{} must have one or two secrets, each on its own line", file.string());
   }
-  return secret;
+  for (const std::string& secret : secrets) RequireLong(secret, file);
+  return absl::StrJoin(secrets, "\n");
 }
 
 std::string NewSecret() { return Hex(RandomBytes(kNewSecretBytes)); }

@@ -14,6 +14,8 @@ namespace varve::cluster {
 // The file's content without its final line break.
 std::string ReadPassword(const std::filesystem::path& file);
 // Also refuses one that is short enough to guess.
+std::string ReadToken(const std::filesystem::path& file);
+// Gives one or two such secrets, a line each.
 std::string ReadClusterSecret(const std::filesystem::path& file);
 std::string NewSecret();
 

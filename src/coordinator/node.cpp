@@ -6,6 +6,7 @@
 #include "coordinator/compaction/compactor.h"
 #include "coordinator/database_namer.h"
 #include "coordinator/dispatch/deletion_news.h"
+#include "coordinator/login/sign_on.h"
 #include "coordinator/scratch_watch.h"
 #include "coordinator/services/retired_files.h"
 #include "coordinator/session/session.h"
@@ -36,10 +37,9 @@ constexpr double kOwnPartOfCores = 0.5;  // Workers may share its host.
 size_t StatementThreads(uint64_t memory_bytes) { return std::clamp<uint64_t>(memory_bytes >> 20, 192, 2048); }
 constexpr uint64_t kMostReuseBytes = uint64_t{2} << 30;
 
-std::shared_ptr<const pgwire::TlsIdentity> TlsFor(const NodeOptions& options) {
-  if (!options.tls_key.empty())
-    return std::make_shared<pgwire::TlsIdentity>(options.tls_certificate_file, options.tls_key);
-  return options.sql_listen.IsLoopback() ? nullptr : std::make_shared<pgwire::TlsIdentity>();
+pgwire::TlsSource TlsFor(const NodeOptions& options) {
+  if (options.tls || (options.sql_listen.IsLoopback() && options.oidc.issuer.empty())) return options.tls;
+  return [own = std::make_shared<const pgwire::TlsIdentity>()] { return own; };
 }
 
 }  // namespace
@@ -135,6 +135,14 @@ struct Node::State : pgwire::Backend {
     return found->verifier();
   }
 
+  bool takes_tokens() const override { return tokens.has_value(); }
+
+  uint64_t AcceptToken(const std::string& user, const std::string& token) override {
+    const Identity identity = tokens.value().Check(token);
+    if (identity.user != user) throw RefusedToken(fmt::format("it is for the user \"{}\"", identity.user));
+    return SignOn(meta, identity);
+  }
+
   std::unique_ptr<pgwire::Session> OpenSession(pgwire::Login login) override {
     return std::make_unique<Session>(services, login);
   }
@@ -216,12 +224,14 @@ struct Node::State : pgwire::Backend {
   std::optional<Compactor> compactor;
   std::optional<ChecksumRecorder> checksum_recorder;
   std::jthread namer;
+  std::optional<TokenChecker> tokens;
   std::optional<pgwire::Server> clients;
 };
 
 Node::Node(NodeOptions options, std::shared_ptr<store::ObjectStore> store)
     : state_(std::make_unique<State>(options, store)) {
   State& state = *state_;
+  if (!options.oidc.issuer.empty()) state.tokens.emplace(options.oidc);
   state.server.emplace(state.loop, options.listen, options.secret);
   state.cluster.Serve(*state.server);
   state.signals.Serve(*state.server);

@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "base/time.h"
+#include "coordinator/login/oidc_options.h"
 #include "coordinator/services/copy_locations.h"
 #include "net/address.h"
+#include "pgwire/tls.h"
 #include "store/object_store.h"
 
 namespace varve::coordinator {
@@ -22,14 +24,14 @@ struct NodeOptions {
   std::vector<net::Address> replicas;
   std::string secret;
   std::string admin_password;
-  std::filesystem::path tls_certificate_file;  // Without one, a port beyond loopback signs its own.
-  std::string tls_key;
+  pgwire::TlsSource tls;  // Without one, a port that needs TLS signs its own certificate.
   uint64_t memory_bytes = 0;
   size_t load_threads = 1;
   Duration idle_pin_limit = 1h;
   Duration drain_limit = 25s;
   Duration query_history = 30 * 24h;  // With 0, none is kept.
   CopyLocations copy_locations;
+  OidcOptions oidc;
 };
 
 // A coordinator process's content. Serves from construction, whether or not other nodes are up yet.

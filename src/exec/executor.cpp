@@ -17,11 +17,13 @@
 #include "exec/batch_merger.h"
 #include "exec/fragment/runner.h"
 #include "exec/kernels/kernels.h"
+#include "exec/object_reader.h"
 #include "exec/write/fragment_writer.h"
 #include "scan/file_scanner.h"
 #include "sql/aggregates/set_functions.h"
 #include "sql/dialect/rewrite.h"
 #include "sql/fragment/fragment_plan.h"
+#include "sql/object_scan.h"
 #include "sql/wire/range_route.h"
 
 namespace varve::exec {
@@ -53,7 +55,7 @@ class Fragment : public OpenFragment {
   }
 
   void Prefetch(const columns::Unit& unit) override {
-    if (!builder_->driving_scan()) return;
+    if (!builder_->driving_scan() || builder_->driving_scan()->function.name == sql::kObjectScanName) return;
     const duckdb::PhysicalTableScan& scan = *builder_->driving_scan();
     std::unique_lock lock(mutex_);
     const duckdb::TableFilterSet* filters = join_filters_ ? join_filters_.get() : scan.table_filters.get();
@@ -130,6 +132,7 @@ struct Executor::State {
         writer(options.writes, *database.instance, scanner) {
     duckdb::ExtensionLoader loader(*database.instance, "varve");
     loader.RegisterFunction(TableReaderFunction());
+    loader.RegisterFunction(ObjectReaderFunction(writer));
     loader.RegisterFunction(sql::RangeRouteFunction());
     loader.RegisterFunction(embedded::KeySetFunction());
     loader.RegisterFunction(embedded::ZonedCallFunction());

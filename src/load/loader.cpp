@@ -1,8 +1,11 @@
 #include "load/loader.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <future>
 #include <optional>
+#include <ranges>
 
 #include "base/in_parallel.h"
 #include "base/scratch_pool.h"
@@ -218,6 +221,50 @@ struct Loader::State {
   VectorAllowance vectors{*database.instance, sort_limits.threads};
 };
 
+class Loader::Reading {
+ public:
+  Reading(State& state, const std::vector<InputFile>& files, const std::vector<catalog::pb::Column>& columns,
+          std::span<const uint64_t> wanted, const Cancellation& cancel, const InputOptions& options)
+      : dir_(state.folders),
+        session_(state.database, state.read_ahead_bytes / state.sort_limits.threads, cancel),
+        columns_(columns),
+        sources_(state.Open(session_, files, options, columns, dir_.path())),
+        room_(state.vectors, std::max(MostColumns(sources_), columns.size())) {
+    for (const std::vector<SourceFile>& group : ByLayout(sources_)) {
+      const std::vector<std::string> values = ValuesSql(group, columns);
+      const auto value_at = [&](uint64_t position) { return position < columns.size() ? values[position] : "true"; };
+      queries_.push_back(
+          fmt::format("SELECT {} FROM {}", fmt::join(wanted | std::views::transform(value_at), ", "), ScanSql(group)));
+    }
+  }
+
+  duckdb::DataChunk* Next() try {
+    return embedded::IntoDuckDb([&] {
+      while (!(chunk_ = rows_ ? rows_() : nullptr)) {
+        rows_ = nullptr;
+        if (next_query_ == queries_.size()) break;
+        rows_ = session_.Fetch(queries_[next_query_++]);
+      }
+      return chunk_.get();
+    });
+  } catch (const Error& error) {
+    rows_ = nullptr;
+    if (MayBeBadInput(error)) ThrowFirstBadRow(session_, sources_, columns_);
+    throw;
+  }
+
+ private:
+  const ScratchPool::Loan dir_;
+  LoadSession session_;
+  const std::vector<catalog::pb::Column> columns_;
+  const std::vector<SourceFile> sources_;
+  const VectorAllowance::Grant room_;
+  std::vector<std::string> queries_;
+  size_t next_query_ = 0;
+  ChunkSource rows_;
+  duckdb::unique_ptr<duckdb::DataChunk> chunk_;
+};
+
 Loader::Loader(LoaderOptions options, std::shared_ptr<store::ObjectStore> store)
     : state_(embedded::IntoDuckDb([&] { return std::make_unique<State>(WithinMemory(options), std::move(store)); })) {}
 
@@ -239,6 +286,12 @@ std::optional<Turns::Turn> Loader::AwaitRoomForArrays(const std::vector<catalog:
 
 Turns::Turn Loader::AwaitRoomForSort(const Cancellation& cancel) {
   return {state_->sort_readers, cancel, 1 / static_cast<double>(state_->sort_limits.threads)};
+}
+
+std::optional<Turns::Turn> Loader::AwaitRoomToRead(uint64_t bytes, const Cancellation& cancel) {
+  if (!IsLarge(bytes)) return std::nullopt;
+  return std::optional<Turns::Turn>(std::in_place, state_->large_loads, cancel,
+                                    1 / static_cast<double>(state_->sort_limits.threads));
 }
 
 std::shared_ptr<HeadStart> Loader::StartEarly(const catalog::TableDefinition& table, const InputOptions& options) {
@@ -310,6 +363,13 @@ std::vector<catalog::pb::NewFile> Loader::WriteFiles(const std::vector<InputFile
       throw;
     }
   });
+}
+
+RowSource Loader::ReadFiles(const std::vector<InputFile>& files, const std::vector<catalog::pb::Column>& columns,
+                            std::span<const uint64_t> wanted, const Cancellation& cancel, const InputOptions& options) {
+  const auto reading =
+      embedded::IntoDuckDb([&] { return std::make_shared<Reading>(*state_, files, columns, wanted, cancel, options); });
+  return [reading] { return reading->Next(); };
 }
 
 std::vector<catalog::pb::NewFile> Loader::WriteRows(const RowSource& rows, const WriteTarget& target,

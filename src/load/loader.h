@@ -58,6 +58,8 @@ class Loader {
                                                 const Cancellation& cancel);
   // To hold during a large WriteSorted, if several may come at once. There is memory for one with each thread.
   Turns::Turn AwaitRoomForSort(const Cancellation& cancel);
+  // To hold from before a ReadFiles of so much input until its rows are gone.
+  std::optional<Turns::Turn> AwaitRoomToRead(uint64_t bytes, const Cancellation& cancel);
   // For a large load. Null if it would not help. It is harmless if the table changes before WriteFiles.
   std::shared_ptr<HeadStart> StartEarly(const catalog::TableDefinition& table, const InputOptions& options);
 
@@ -67,6 +69,10 @@ class Loader {
   std::vector<catalog::pb::NewFile> WriteFiles(const std::vector<InputFile>& files, const WriteTarget& target,
                                                const Cancellation& cancel, const InputOptions& options = {},
                                                const Notify& notify = {});
+  // Gives the rows that WriteFiles would write to a table with these columns, but only the values of those at the
+  // positions `wanted`. A position beyond them stands for a BOOLEAN that nobody looks at.
+  RowSource ReadFiles(const std::vector<InputFile>& files, const std::vector<catalog::pb::Column>& columns,
+                      std::span<const uint64_t> wanted, const Cancellation& cancel, const InputOptions& options);
   // `rows` has the table's columns, in its order.
   std::vector<catalog::pb::NewFile> WriteRows(const RowSource& rows, const WriteTarget& target,
                                               const Cancellation& cancel);
@@ -89,6 +95,7 @@ class Loader {
 
  private:
   struct State;
+  class Reading;
   std::unique_ptr<State> state_;
 };
 

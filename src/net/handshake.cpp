@@ -1,5 +1,7 @@
 #include "net/handshake.h"
 
+#include <absl/strings/str_split.h>
+
 #include <array>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/endian/buffers.hpp>
@@ -43,7 +45,36 @@ Error Interrupted(const boost::system::system_error& error) {
   return {sqlstate::kConnectionFailure, "no handshake: {}", late ? "it took too long" : error.code().message()};
 }
 
-// Gives a key that belongs to this secret and these two hellos.
+// In both halves, `keys` has one for each of the node's secrets, and the answer is one that the other node has too. The
+// client shows a mark of each, and the server says which mark it knows. The proofs that follow expose a false answer.
+std::string MarkOf(const std::string& key) { return HmacSha256(key, "mark"); }
+
+asio::awaitable<std::string> OfferKeys(Channel& channel, std::vector<std::string> keys) {
+  keys.resize(kMaxSecrets, keys.front());
+  std::string marks;
+  for (const std::string& key : keys) marks += MarkOf(key);
+  co_await channel.Write(marks);
+  char chosen = 0;
+  co_await channel.Read({&chosen, 1});
+  if (static_cast<uint8_t>(chosen) >= kMaxSecrets) throw WrongSecret();
+  co_return keys[chosen];
+}
+
+asio::awaitable<std::string> ChooseKey(Channel& channel, std::vector<std::string> keys) {
+  std::string marks(kMaxSecrets * kProofBytes, '\0');
+  co_await channel.Read(marks);
+  for (size_t place = 0; place < kMaxSecrets; ++place) {
+    for (const std::string& key : keys) {
+      if (!SecretsEqual(marks.substr(place * kProofBytes, kProofBytes), MarkOf(key))) continue;
+      co_await channel.Write(std::string(1, static_cast<char>(place)));
+      co_return key;
+    }
+  }
+  co_await channel.Write(std::string(1, kWrongSecret));
+  throw WrongSecret();
+}
+
+// Gives a key that belongs to a shared secret and these two hellos.
 asio::awaitable<std::string> ExchangeHellos(Channel& channel, const Terms& terms, Side side) {
   Hello ours{.encrypt = terms.encrypt_on_loopback || !channel.RemoteAddress().IsLoopback()};
   ours.version = terms.version;
@@ -59,7 +90,11 @@ asio::awaitable<std::string> ExchangeHellos(Channel& channel, const Terms& terms
   }
 
   const auto& [client, server] = side == Side::kClient ? std::tie(ours, theirs) : std::tie(theirs, ours);
-  std::string key = HmacSha256(terms.secret, fmt::format("{}{}", client.view(), server.view()));
+  std::vector<std::string> keys;
+  for (const std::string_view secret : absl::StrSplit(terms.secret, '\n')) {
+    keys.push_back(HmacSha256(secret, fmt::format("{}{}", client.view(), server.view())));
+  }
+  std::string key = co_await (side == Side::kClient ? OfferKeys : ChooseKey)(channel, std::move(keys));
   if (ours.encrypt || theirs.encrypt) {
     try {
       co_await channel.Encrypt(side, HmacSha256(key, "tls"));

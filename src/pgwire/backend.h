@@ -107,6 +107,7 @@ struct Login {
   int32_t process_id = 0;
   std::string verifier;  // That the password matched.
   std::string client_address;
+  uint64_t user_of_token = 0;  // In place of a verifier, the ID that Backend::AcceptToken gave.
 };
 
 inline Error WrongPassword(const std::string& user) {
@@ -134,6 +135,10 @@ class Backend {
   virtual ~Backend() = default;
   // As made by MakeScramVerifier; empty for an unknown user.
   virtual std::optional<std::string> FindVerifier(const std::string& user) = 0;
+  // If so, an encrypted client whose user has no verifier is asked for a token.
+  virtual bool takes_tokens() const { return false; }
+  // Gives the user's ID, or throws.
+  virtual uint64_t AcceptToken(const std::string& user, const std::string& /*token*/) { throw WrongPassword(user); }
   virtual std::unique_ptr<Session> OpenSession(Login login) = 0;
   // Connections wait while it is 0, and end if it changes.
   virtual uint32_t pid_prefix() const { return 1; }

@@ -36,9 +36,10 @@ Commons::Commons(ServerOptions server_options, Backend& server_backend)
 Connection::Connection(Commons& commons, Socket socket, int32_t process_id)
     : commons_(commons),
       key_{process_id, static_cast<uint32_t>(RandomId())},
+      tls_(commons.options.tls ? commons.options.tls() : nullptr),
       socket_(std::move(socket)),
       handshake_(std::make_unique<Handshake>(commons.backend, commons.decoy_secret, RandomBytes(kSecretBytes),
-                                             EncryptionFor(socket_, commons.options.tls.get()))),
+                                             EncryptionFor(socket_, tls_.get()))),
       deadline_(Now() + commons.options.login_timeout) {}
 
 void Connection::OnReady(bool hung_up) {
@@ -186,7 +187,7 @@ bool Connection::Greet() {
       if (!result) continue;
       if (std::holds_alternative<Handshake::StartTls>(*result)) {
         if (!Flush()) throw ClientGone();  // One byte always fits a new socket's buffer.
-        socket_.StartTls(*commons_.options.tls);
+        socket_.StartTls(*tls_);
         continue;
       }
       if (const auto* key = std::get_if<CancelKey>(&*result)) {
@@ -203,12 +204,12 @@ bool Connection::Greet() {
 
 // Returns whether the first byte has come. No packet's length starts like TLS.
 bool Connection::SeeOpening() {
-  if (opening_ != Opening::kUnknown || !commons_.options.tls) return true;
+  if (opening_ != Opening::kUnknown || !tls_) return true;
   const std::optional<bool> is_tls = socket_.NextIsTls();
   if (!is_tls) return false;
   opening_ = *is_tls ? Opening::kTls : Opening::kPlain;
   if (*is_tls) {
-    socket_.StartTls(*commons_.options.tls);
+    socket_.StartTls(*tls_);
     handshake_->NoteEncrypted();
   }
   return true;

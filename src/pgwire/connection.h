@@ -84,6 +84,7 @@ class Connection : public StatementThreads::Client, public std::enable_shared_fr
 
   Commons& commons_;
   const CancelKey key_;
+  const std::shared_ptr<const TlsIdentity> tls_;
 
   // For the borrowed thread only, but any may shut the socket.
   Socket socket_;

@@ -94,8 +94,8 @@ std::optional<Handshake::Result> Handshake::Advance(Inbox& in, Outbox& out) {
   }
   while (const auto message = in.Take(kMaxLoginMessageBytes)) {
     if (message->type != 'p') throw Error(sqlstate::kProtocolViolation, "expected a SASL response");
-    if (scram_) {
-      OnSaslProof(message->body, out);
+    if (awaits_token_ || scram_) {
+      awaits_token_ ? OnToken(message->body, out) : OnSaslProof(message->body, out);
       return std::move(*login_);
     }
     OnSaslStart(message->body, out);
@@ -119,9 +119,23 @@ std::optional<Handshake::Result> Handshake::OnFirstPacket(std::string_view packe
     throw Error(sqlstate::kInvalidAuthorization, "connections from other hosts need TLS; set sslmode=require");
   }
   login_ = ReadStartup(code, reader, out);
+  // A token comes as it is, so whoever saw it could use it.
+  awaits_token_ = encrypted_ && backend_.takes_tokens() && !backend_.FindVerifier(login_->user);
+  if (awaits_token_) {
+    out.Authentication(AuthenticationStep::kPassword);
+    return std::nullopt;
+  }
   const std::string bound = end_point().empty() ? "" : std::string(kBoundScramMechanism) + '\0';
   out.Authentication(AuthenticationStep::kSasl, bound + std::string(kScramMechanism).append(2, '\0'));
   return std::nullopt;
+}
+
+void Handshake::OnToken(std::string_view body, Outbox& out) {
+  pgtypes::FieldReader reader(body);
+  const std::string token = reader.Text();
+  reader.ExpectEnd();
+  login_->user_of_token = backend_.AcceptToken(login_->user, token);
+  out.Authentication(AuthenticationStep::kOk);
 }
 
 void Handshake::OnSaslStart(std::string_view body, Outbox& out) {

@@ -40,6 +40,7 @@ class Handshake {
  private:
   std::optional<Result> OnFirstPacket(std::string_view packet, const Inbox& in, Outbox& out);
   std::string_view end_point() const { return encrypted_ ? encryption_.end_point : std::string_view(); }
+  void OnToken(std::string_view body, Outbox& out);
   void OnSaslStart(std::string_view body, Outbox& out);
   void OnSaslProof(std::string_view body, Outbox& out);
 
@@ -50,6 +51,7 @@ class Handshake {
   std::string random_bytes_;
   int encryption_requests_ = 0;
   std::optional<Login> login_;
+  bool awaits_token_ = false;
   std::optional<ScramExchange> scram_;
 };
 

@@ -29,7 +29,7 @@ enum class Signal : char {
   kPortalSuspended = 's',
 };
 
-enum class AuthenticationStep : int32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
+enum class AuthenticationStep : int32_t { kOk = 0, kPassword = 3, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
 
 // The bytes that wait to go to a client. Methods are named after the protocol's messages.
 class Outbox {

@@ -14,7 +14,7 @@ namespace varve::pgwire {
 struct ServerOptions {
   net::Address listen;
   // Offered to every client. One that is not on loopback is refused without it.
-  std::shared_ptr<const TlsIdentity> tls;
+  TlsSource tls;
   size_t max_connections = 10'000;
   // Each has a thread. Further statements wait their turn, and only a quarter of these may be COPY.
   size_t max_running_statements = 512;

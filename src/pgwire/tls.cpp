@@ -48,6 +48,7 @@ std::string EndPointOf(SSL_CTX* context) {
 
 [[noreturn]] void Refuse(std::string_view what) {
   const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
   throw Error(sqlstate::kInvalidParameter, "cannot use {}: {}", what, reason ? reason : "it cannot be read");
 }
 
@@ -87,6 +88,14 @@ TlsIdentity::TlsIdentity(const std::filesystem::path& certificate_file, const st
     Refuse("the TLS key");
   }
   end_point_ = EndPointOf(context_.get());
+}
+
+Duration TlsIdentity::TimeLeft() const {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())));
+  // A certificate may last until the year 9999, which no Duration could hold.
+  return std::min(days, kValidDays) * 24h + seconds * 1s;
 }
 
 TlsSession TlsIdentity::NewSession() const {

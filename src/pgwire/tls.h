@@ -3,8 +3,11 @@
 #include <openssl/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
+
+#include "base/time.h"
 
 namespace varve::pgwire {
 
@@ -26,10 +29,14 @@ class TlsIdentity {
   TlsSession Accept(int descriptor) const;
   // What SCRAM binds a login to (tls-server-end-point, RFC 5929); empty if the signature names no hash.
   const std::string& end_point() const { return end_point_; }
+  Duration TimeLeft() const;
 
  private:
   std::unique_ptr<SSL_CTX, TlsFree> context_;
   std::string end_point_;
 };
+
+// Gives the identity for a new connection, which keeps it. It must not block.
+using TlsSource = std::function<std::shared_ptr<const TlsIdentity>()>;
 
 }  // namespace varve::pgwire

@@ -1,4 +1,5 @@
 #include "sql/client_facts.h"
+#include "sql/setting_names.h"
 
 namespace varve::sql {
 namespace {
@@ -12,14 +13,19 @@ ClientFacts::ClientFacts(std::string user, int32_t process_id)
 
 void ClientFacts::TakeFrom(SettingValues& settings) {
   for (const char* name :
-       {kUserSetting, "application_name", "default_transaction_isolation", "default_transaction_read_only",
-        "idle_in_transaction_session_timeout", "max_statement_timeout", "max_statements", "query_tag",
-        "statement_timeout", "transaction_isolation", "transaction_read_only"}) {
+       {kUserSetting, kRoleSetting, kSecurityInvokerSetting, "application_name", "default_transaction_isolation",
+        "default_transaction_read_only", "idle_in_transaction_session_timeout", "max_statement_timeout",
+        "max_statements", "query_tag", "statement_timeout", "transaction_isolation", "transaction_read_only"}) {
     settings_.insert(settings.extract(name));
   }
 }
 
-std::string ClientFacts::user() const { return Setting(kUserSetting).value_or(""); }
+std::string ClientFacts::user() const {
+  const std::string role = Setting(kRoleSetting).value_or(kNoRole);
+  return role == kNoRole ? login() : role;
+}
+
+std::string ClientFacts::login() const { return Setting(kUserSetting).value_or(""); }
 
 int32_t ClientFacts::process_id() const {
   read_.try_emplace("process ID", std::to_string(process_id_));

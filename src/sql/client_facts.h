@@ -20,7 +20,9 @@ class ClientFacts {
   // Moves the settings that are such facts out of `settings`, so that nothing can read them unnoted.
   void TakeFrom(SettingValues& settings);
 
+  // SET ROLE changes the first, which is current_user, and not the second, which is session_user.
   std::string user() const;
+  std::string login() const;
   int32_t process_id() const;
   std::optional<std::string> Setting(const std::string& name) const;
   const SettingValues& AllSettings() const;

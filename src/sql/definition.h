@@ -29,6 +29,7 @@ struct DeclaredKey {
   catalog::TableName referenced;
   std::vector<std::string> referenced_columns;
   bool if_not_exists = false;
+  catalog::pb::Policy::Condition check;  // It has only its text and dialect.
 };
 
 struct ColumnChange {
@@ -122,6 +123,7 @@ struct CreateView {
   bool if_not_exists = false;
   bool or_replace = false;
   bool is_materialized = false;
+  std::optional<bool> security_invoker;  // If it is empty, the setting of that name decides.
 };
 
 struct DropView {
@@ -130,6 +132,22 @@ struct DropView {
   bool restricts = false;
   bool cascade = false;
   Dialect dialect = Dialect::kDuckDb;
+};
+
+struct CreateFunction {
+  catalog::TableName name;
+  bool or_replace = false;
+  Dialect dialect = Dialect::kDuckDb;
+  catalog::pb::Function function;
+  catalog::pb::Column result;  // It has only a type.
+  std::string body;
+};
+
+struct DropFunction {
+  bool if_exists = false;
+  catalog::TableName name;
+  std::optional<catalog::pb::Function> function;  // It has only the parameters, if those were written.
+  bool cascade = false;
 };
 
 struct CreateSchema {
@@ -148,6 +166,7 @@ struct ChangeUser {
   bool optional = false;  // IF EXISTS, or IF NOT EXISTS.
   catalog::pb::UserChange change;
   std::optional<std::string> password;
+  std::optional<std::string> valid_until;  // It is read in the time zone of the session.
 };
 
 struct ChangeGrants {
@@ -177,6 +196,7 @@ struct ChangePolicy {
   catalog::pb::Policy policy;      // Its conditions have only their text and dialect.
   std::vector<std::string> roles;  // An empty name is CURRENT_USER.
   std::string new_name;
+  bool is_for_login = false;  // SESSION_USER is among the roles too.
 };
 
 struct SetComment {
@@ -190,7 +210,7 @@ struct Definition {
   std::string tag;
   std::variant<AlterColumns, Rename, RestoreTable, CloneTable, UndropTable, CreateView, DropView, CreateSchema,
                DropSchema, ChangeUser, ChangeGrants, ChangeRoles, SetComment, DropIndex, Analyze, DeclareDerived,
-               ChangePolicy, PublishClone, CreateTag, DropTag>
+               ChangePolicy, PublishClone, CreateTag, DropTag, CreateFunction, DropFunction>
       action;
 
   // The query whose parameters are the statement's, if there is one.

@@ -24,6 +24,7 @@ inline constexpr const char* kDerivedFilesSetting = "derived_files";
 
 class DerivedUse;
 struct NetChanges;
+class ObjectLister;
 class SmallTables;
 class StoredRows;
 
@@ -86,6 +87,7 @@ struct StatementContext {
   std::shared_ptr<DerivedUse> derived;            // Null if it may read no sorted copy or summary.
   std::shared_ptr<SmallTables> small_tables;      // Null if none may be held.
   std::shared_ptr<const NetChanges> net_changes;  // Only the queries of PUBLISH have these.
+  std::shared_ptr<ObjectLister> objects;          // Null if it may read no objects in place.
 };
 
 }  // namespace varve::sql

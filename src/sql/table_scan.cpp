@@ -59,10 +59,12 @@ unique_ptr<BaseStatistics> Statistics(ClientContext&, const FunctionData* bind_d
 
   const catalog::pb::ColumnStats summary = embedded::FromDuckDb([&] { return data.table->Summarize(column.id()); });
   BaseStatistics statistics = BaseStatistics::CreateUnknown(type);
+  statistics.SetDistinctCount(std::min(summary.distinct_count(), data.table->row_count()));
+  // The optimiser leaves out what bounds prove idle, with the errors of it. Those would tell of what a view hides.
+  if (data.table->definition().options.is_lent()) return statistics.ToUnique();
   if (summary.has_null_count() && summary.null_count() == 0 && column.measure() == 0) {
     statistics.Set(duckdb::StatsInfo::CANNOT_HAVE_NULL_VALUES);
   }
-  statistics.SetDistinctCount(std::min(summary.distinct_count(), data.table->row_count()));
   if (summary.has_min() && summary.has_max() && !type.IsFloating()) {
     const auto min = embedded::FromOrderKey(summary.min(), type);
     const auto max = embedded::FromOrderKey(summary.max(), type);

@@ -1,8 +1,8 @@
 """Each statement of cases/*.sql gives the names and the text that PostgreSQL gives.
 
 A file has a session and a schema of its own. A statement ends a line with a semicolon. One that follows the line
-`-- refused CODE` is accepted by PostgreSQL, and must get that error here. One that follows the line `-- bug N` is
-expected to fail, as a test of its own.
+`-- refused CODE` is accepted by PostgreSQL, and must get that error here. One that follows `-- fails CODE` must get
+that error in both. One that follows the line `-- bug N` is expected to fail, as a test of its own.
 """
 
 import functools
@@ -46,8 +46,10 @@ def answer(connection, statement):
 def difference(postgres, varve, statement):
     """None if there is none. A statement that PostgreSQL refuses is a mistake in the file, even if it shows a bug."""
     expected, got = answer(postgres, statement), answer(varve, statement)
-    assert not isinstance(expected, str), f"{statement}\n  PostgreSQL: {expected}"
-    refusal = marked("refused", statement)
+    failure = marked("fails", statement)
+    is_valid = str(expected).startswith(f"ERROR {failure}") if failure else not isinstance(expected, str)
+    assert is_valid, f"{statement}\n  PostgreSQL: {expected}"
+    refusal = failure or marked("refused", statement)
     is_right = str(got).startswith(f"ERROR {refusal}") if refusal else got == expected
     return None if is_right else f"{statement}\n  PostgreSQL: {expected}\n  Varve:      {got}"
 

@@ -6,6 +6,7 @@ import pytest
 
 from tests.support.sessions import answer, rows, sqlstate
 
+DROP_UNDER_VIEWS = "SET dialect = duckdb; DROP TABLE t; SET dialect = postgres"
 SWAP = "ALTER TABLE s.t RENAME TO old; CREATE TABLE s.t AS SELECT 2 AS a"
 SWAP_COLUMNS = "ALTER TABLE s.t RENAME a TO c; ALTER TABLE s.t RENAME b TO a; ALTER TABLE s.t RENAME c TO b"
 
@@ -41,7 +42,8 @@ def test_it_follows_a_replacement_and_a_restore_and_has_its_past(db):
 
 
 def test_it_waits_for_its_dropped_table(db):
-    db.execute("DROP TABLE t")
+    assert sqlstate(db, "DROP TABLE t") == "2BP01"
+    db.execute(DROP_UNDER_VIEWS)
     db.execute("CREATE TABLE t AS SELECT 2 AS a")
     assert sqlstate(db, "FROM v") == "42P01"
     db.execute("ALTER TABLE t RENAME TO other")
@@ -112,7 +114,7 @@ def test_its_columns_outlast_restores_replacements_and_undrop(db):
     for _ in range(40):
         restore = f"RESTORE TABLE t TO VERSION {rng.choice(versions)}"
         steps = rng.choice(
-            [SWAP_COLUMNS, restore, "CREATE OR REPLACE TABLE t AS FROM t", "DROP TABLE t;UNDROP TABLE t"]
+            [SWAP_COLUMNS, restore, "CREATE OR REPLACE TABLE t AS FROM t", f"{DROP_UNDER_VIEWS};UNDROP TABLE t"]
         )
         for statement in steps.split(";"):
             db.execute(statement)

@@ -6,6 +6,7 @@ from pyiceberg.io import FileIO, InputFile, OutputFile
 from pyiceberg.table import StaticTable
 
 from tests.support.bucket import Bucket
+from tests.support.sessions import rows
 
 PROPERTIES = {"py-io-impl": "tests.iceberg.lake.Lake"}
 
@@ -65,6 +66,13 @@ def put(location, content):
 
 def open_table(metadata_file):
     return StaticTable.from_metadata(metadata_file, PROPERTIES)
+
+
+def rows_in_place(db, metadata_file):
+    """What iceberg_scan gives, in the columns of the table t."""
+    db.execute("CREATE OR REPLACE TEMP TABLE in_place (LIKE t INCLUDING DEFAULTS)")
+    db.execute(f"INSERT INTO in_place BY NAME FROM iceberg_scan('{metadata_file}')")
+    return rows(db, "in_place")
 
 
 def scanned(metadata_file, **options):

@@ -11,7 +11,7 @@ from pyiceberg.types import DecimalType, LongType, StringType, StructType
 
 from tests.iceberg import handmade
 from tests.iceberg.handmade import Handmade
-from tests.iceberg.lake import get, put, scanned
+from tests.iceberg.lake import get, put, rows_in_place, scanned
 from tests.support.sessions import answer, rows, sqlstate
 
 
@@ -21,6 +21,7 @@ def with_id(id, name, type):
 
 def loaded(db, columns, location):
     db.execute(f"CREATE OR REPLACE TABLE t ({columns}); COPY t FROM '{location}'")
+    assert rows_in_place(db, location) == rows(db, "t")
     return rows(db, "t")
 
 

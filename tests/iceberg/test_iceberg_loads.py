@@ -16,7 +16,7 @@ import pytest
 from pyiceberg.types import DecimalType, DoubleType, LongType, StringType
 
 from tests.iceberg.handmade import Handmade
-from tests.iceberg.lake import put, scanned
+from tests.iceberg.lake import put, rows_in_place, scanned
 from tests.support.sessions import answer, rows, sqlstate
 from tools.local_cluster import wait_until
 
@@ -68,6 +68,8 @@ def load(db, location, options=""):
     count = db.execute(f"COPY t FROM '{location}' {options}").rowcount
     loaded = rows(db, "t")
     assert count == len(loaded)
+    if not options:
+        assert rows_in_place(db, location) == loaded
     return loaded
 
 

@@ -37,6 +37,15 @@ class Hosts:
         path.write_text(text + "\n")
         return path
 
+    def make_certificate(self, name, host=20, days=30):
+        """Returns the files of a self-signed certificate and of its key."""
+        certificate, key = self.folder / f"{name}.crt", self.folder / f"{name}.key"
+        subject = ["-subj", "/CN=test", "-addext", f"subjectAltName=IP:{self.host(host)}", "-days", str(days)]
+        command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-out", certificate, "-keyout", key]
+        subprocess.run(command + subject, check=True, capture_output=True)
+        key.chmod(0o600)
+        return certificate, key
+
     def command(self, role, folder, **flags):
         shared = {} if role == "store" else self.cluster
         return [default_binary(), role, *to_flags({"dir": self.folder / folder, **shared, **flags})]

@@ -11,20 +11,29 @@ pb::Grant OnSchemaOrDefault(const std::string& schema) { return OnSchema(schema.
 
 bool RevokesAll(const pb::GrantChange& change) { return change.revoke() && change.grant().level() == pb::READ; }
 
+// A password ends a user's single sign-on, and with it the issuer's say in her roles.
+bool ChangesRights(const pb::UserChange& change, const Users& users) {
+  const pb::User* user = users.Find(change.name());
+  return change.verb() != pb::UserChange::ALTER || change.has_admin() || change.has_can_log_in() ||
+         change.has_sso_subject() || change.has_sso_group() ||
+         (change.has_verifier() && user != nullptr && user->has_sso_subject());
+}
+
 }  // namespace
 
 AccessDraft::AccessDraft(std::shared_ptr<const Users> users, const pb::Write& write, Version version, uint32_t rules)
     : before_(std::move(users)),
       writer_(write.user_name()),
-      rights_(before_, {writer_, write.user_id()}),
+      login_(WriterOf(write).login),
+      rights_(before_, WriterOf(write)),
       version_(version),
       rules_(rules) {}
 
 void AccessDraft::Authorize(const pb::Operation& operation) const {
   if (rights_.is_admin()) return;
   if (const pb::UserChange& change = operation.change_user(); operation.has_change_user()) {
-    const bool own_password = change.verb() == pb::UserChange::ALTER && change.name() == writer_ &&
-                              !change.has_admin() && !change.has_can_log_in();
+    const bool own_password =
+        change.name() == writer_ && !login_ && !ChangesRights(change, *before_) && !change.has_valid_until();
     if (!own_password) rights_.RequireAdmin("create, change or drop users");
     const auto is_own_limit = [&](const pb::SettingDefault& old) {
       return old.user() == writer_ && IsLimit(old.name());
@@ -72,8 +81,9 @@ void AccessDraft::NoteRightsChanged() {
 }
 
 void AccessDraft::ChangeUser(const pb::UserChange& change) {
+  const bool changes_rights = ChangesRights(change, current());
   users().Apply(change, rules_ > 3 ? version_ : 0);
-  if (change.verb() != pb::UserChange::ALTER || change.has_admin() || change.has_can_log_in()) NoteRightsChanged();
+  if (changes_rights) NoteRightsChanged();
 }
 
 void AccessDraft::ChangeRole(const pb::RoleChange& change) {
@@ -156,7 +166,7 @@ void AccessDraft::OnCreated(TableChange& table, const TableChange* replaced) {
   const auto users = std::make_shared<Users>(*with_own_schemas_);
   users->SetLevel(writer_, OnSchema(made.name.schema), pb::ADMIN);
   with_own_schemas_ = users;
-  rights_ = {users, {writer_, users->Require(writer_).id()}};
+  rights_ = {users, {writer_, users->Require(writer_).id(), login_}};
 }
 
 void AccessDraft::OnUndropped(TableChange& table, TableId holder, Version dropped) {

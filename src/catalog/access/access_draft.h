@@ -52,6 +52,7 @@ class AccessDraft {
   const std::shared_ptr<const Users> before_;
   const std::string writer_;
   std::shared_ptr<const Users> with_own_schemas_ = before_;
+  std::optional<pb::UserRef> login_;
   Rights rights_;
   const Version version_;
   const uint32_t rules_;

@@ -149,8 +149,10 @@ std::optional<pb::RowRule> RuleFor(const Rights& rights, const TableDefinition& 
       rule.set_refusal(fmt::format("policy \"{}\" of table \"{}\" restricts a role that was dropped; alter or drop it",
                                    policy.name(), table.name.name));
     }
-    if (std::ranges::none_of(policy.role_ids(), [&](uint64_t id) { return rights.HasRoleWithId(id); })) continue;
-    AddToRule(rule, policy, table);
+    const auto applies = [&](uint64_t id) {
+      return policy.is_restrictive() ? rights.IsRestrictedAs(id) : rights.HasRoleWithId(id);
+    };
+    if (std::ranges::any_of(policy.role_ids(), applies)) AddToRule(rule, policy, table);
   }
   return rule;
 }

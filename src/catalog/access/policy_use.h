@@ -12,7 +12,7 @@ namespace varve::catalog {
 // What row policies have had to do with one user's snapshot, and so with the transaction that holds it. Thread-safe.
 class PolicyUse {
  public:
-  // It has given a table whose rows policies may hide.
+  // It has given a table whose rows policies or a lending view may hide.
   std::atomic<bool> has_given_rule = false;
   // A policy's condition has asked about roles or grants, so its answer holds only while those stay as they are.
   std::atomic<bool> has_asked_rights = false;

@@ -10,6 +10,7 @@
 #include "catalog/access/visibility.h"
 #include "catalog/files/table_files.h"
 #include "catalog/tables/definition.h"
+#include "catalog/tables/functions.h"
 
 namespace varve::catalog {
 namespace {
@@ -60,6 +61,16 @@ class RestrictedSnapshot final : public Snapshot {
   std::shared_ptr<const Table> FindTable(const TableName& name, Version at) override {
     return Visible(base_->FindTable(name, at), at, Purpose::kRead);
   }
+  std::shared_ptr<const Table> FindLent(const TableName& name, const pb::UserRef& lender) override {
+    if (IsAdmin()) return FindTable(name, version());
+    auto table = base_->FindTable(name, version());
+    if (!table || !IsTableOrView(table->definition())) return table;
+    const TableDefinition& whole = table->definition();
+    const std::set<ColumnId> open = LentColumns(whole, lender);
+    const std::set<ColumnId> own = visibility_.OpenColumns(whole, version(), Purpose::kRead);
+    const bool is_lent = !std::ranges::includes(own, open) || RevokingVisibility(whole, version(), open);
+    return Limited(std::move(table), version(), open, is_lent);
+  }
   // Clones and restores come this way, and would take hidden columns along.
   std::shared_ptr<const Table> FindTableById(TableId id, Version at) override {
     return Whole(base_->FindTableById(id, at), at);
@@ -84,7 +95,7 @@ class RestrictedSnapshot final : public Snapshot {
     for (TableDefinition& object : base_->ListObjects(at)) {
       if (object.kind == pb::SCHEMA) {
         if (!Holds(OnSchema(object.name.schema))) object.options.clear_comments();
-      } else {
+      } else if (IsTableOrView(object)) {
         const std::set<ColumnId> open = visibility_.OpenColumns(object, at, Purpose::kRead);
         if (open.empty() || RevokingVisibility(object, at, open)) continue;
         KeepOnly(open, object);
@@ -102,7 +113,7 @@ class RestrictedSnapshot final : public Snapshot {
 
   std::vector<HistoryEntry> History() override {
     const std::shared_ptr<Visibility> newer = newer_visibility_;
-    const bool is_admin = visibility_.rights().is_admin() && (!newer || newer->rights().is_admin());
+    const bool is_admin = IsAdmin();
     std::vector<HistoryEntry> entries = base_->History();
     // An earlier user may have had the name.
     const auto is_own = [&, created = base_->users()->Require(user_.name).created()](const HistoryEntry& entry) {
@@ -134,6 +145,28 @@ class RestrictedSnapshot final : public Snapshot {
     }
   }
 
+  bool IsAdmin() const {
+    const std::shared_ptr<Visibility> newer = newer_visibility_;
+    return visibility_.rights().is_admin() && (!newer || newer->rights().is_admin());
+  }
+
+  // A revocation reaches a loan as soon as it reaches the lender herself.
+  std::set<ColumnId> LentColumns(const TableDefinition& table, const pb::UserRef& lender) try {
+    const Principal maker{lender.name(), lender.id()};
+    Visibility then = visibility_.Of(maker);
+    std::set<ColumnId> open = then.OpenColumns(table, version(), Purpose::kRead);
+    if (open.empty()) then.Refuse(table, version());
+    if (const std::shared_ptr<Visibility> newer = newer_visibility_) {
+      Visibility now = newer->Of(maker);
+      if (!std::ranges::includes(now.OpenColumns(table, version(), Purpose::kKeepReading), open))
+        now.Refuse(table, version());
+    }
+    return open;
+  } catch (const Error& error) {
+    if (error.code() != sqlstate::kNotAllowed && error.code() != sqlstate::kInvalidAuthorization) throw;
+    throw Error(sqlstate::kNotAllowed, "{}, and the query reads a view that lends this user's grants", error.what());
+  }
+
   bool Holds(const pb::Grant& object) const {
     const std::shared_ptr<Visibility> newer = newer_visibility_;
     return visibility_.rights().On(object) != pb::NONE && (!newer || newer->rights().On(object) != pb::NONE);
@@ -152,11 +185,18 @@ class RestrictedSnapshot final : public Snapshot {
   }
 
   std::shared_ptr<const Table> Visible(std::shared_ptr<const Table> table, Version at, Purpose purpose) {
-    if (!table || table->definition().kind == pb::SCHEMA) return table;
+    if (!table || !IsTableOrView(table->definition())) return table;
     const TableDefinition& whole = table->definition();
     const std::set<ColumnId> open = visibility_.OpenColumns(whole, at, purpose);
     if (open.empty()) visibility_.Refuse(whole, at);
     if (const auto newer = RevokingVisibility(whole, at, open)) newer->Refuse(whole, at);
+    return Limited(std::move(table), at, open, /*is_lent=*/false);
+  }
+
+  // Returns the table with just those columns, and with the policies that bind the user.
+  std::shared_ptr<const Table> Limited(std::shared_ptr<const Table> table, Version at, const std::set<ColumnId>& open,
+                                       bool is_lent) {
+    const TableDefinition& whole = table->definition();
     std::optional<pb::RowRule> rule = visibility_.RuleOf(whole, at);
     // A recent time can name such a version. Roles and the policies' subqueries would be older than its rows.
     if (at > version() && (rule || visibility_.HidesRowsOf(whole.id))) {
@@ -169,9 +209,10 @@ class RestrictedSnapshot final : public Snapshot {
       const std::optional<pb::RowRule> next = newer->RuleOf(whole, at);
       if (next && !(rule && AreSame(*rule, *next))) RefuseChangedPolicies(whole);
     }
-    if (open.size() == whole.columns.size() && !rule) return table;
+    if (open.size() == whole.columns.size() && !rule && !is_lent) return table;
     const auto definition = std::make_shared<TableDefinition>(whole);
-    if (rule) policy_use_->has_given_rule = true;
+    if (rule || is_lent) policy_use_->has_given_rule = true;
+    definition->options.set_is_lent(is_lent);
     if (rule) *definition->options.mutable_row_rule() = *std::move(rule);
     KeepOnly(open, *definition);
     return MakeTable(definition, table->files());

@@ -38,10 +38,23 @@ std::multimap<std::string, pb::Grant> NewGrantsOn(const TableDefinition& table) 
 Rights::Rights(std::shared_ptr<const Users> users, const Principal& principal) : users_(std::move(users)) {
   if (principal.id == 0) return;
   user_ = users_->Find(principal.name);
-  if (!user_ || user_->id() != principal.id) {
-    throw Error(sqlstate::kInvalidAuthorization, "user \"{}\" has been dropped", principal.name);
+  if (user_ && user_->id() != principal.id) user_ = nullptr;
+  if (user_) roles_ = users_->WithRoles(*user_);
+  if (principal.login) TakeRole(*principal.login, principal.name);
+  if (!user_) throw Error(sqlstate::kInvalidAuthorization, "user \"{}\" has been dropped", principal.name);
+}
+
+// A role gives its member nothing that she lacks without SET ROLE: neither its ADMIN flag, nor a longer past.
+void Rights::TakeRole(const pb::UserRef& login, const std::string& role) {
+  const Rights own = Of({login.name(), login.id()});
+  if (user_ && own.is_admin()) return;
+  const auto membership = std::ranges::find(own.roles_, user_, [](const auto& entry) { return entry.first; });
+  if (membership == own.roles_.end() || user_->admin()) {
+    throw Error(sqlstate::kNotAllowed, "permission denied: user \"{}\" may not act as the role \"{}\"", login.name(),
+                role);
   }
-  roles_ = users_->WithRoles(*user_);
+  for (Version& since : roles_ | std::views::values) since = std::max(since, membership->second);
+  for (const pb::User* other : own.roles_ | std::views::keys) roles_of_login_.insert(other->id());
 }
 
 pb::Level Rights::On(const pb::Grant& object) const {
@@ -134,6 +147,8 @@ bool Rights::HasRole(const std::string& name) const {
 bool Rights::HasRoleWithId(uint64_t id) const {
   return std::ranges::contains(roles_ | std::views::keys, id, &pb::User::id);
 }
+
+bool Rights::IsRestrictedAs(uint64_t id) const { return HasRoleWithId(id) || roles_of_login_.contains(id); }
 
 void Rights::Require(pb::Level level, const pb::Grant& object) const {
   if (On(object) < level) Refuse(level, Lowercase(pb::Grant::Scope_Name(object.scope())), object.name());

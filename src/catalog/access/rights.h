@@ -16,8 +16,9 @@ std::vector<std::string> NamesOfActions(uint32_t actions);
 // What one user may do. The Require methods throw 42501.
 class Rights {
  public:
-  // Throws 28000 if the user has been dropped.
+  // Throws 28000 if the user has been dropped, and 42501 for a role that its login may not take.
   Rights(std::shared_ptr<const Users> users, const Principal& principal);
+  Rights Of(const Principal& other) const { return {users_, other}; }
 
   bool is_admin() const { return !user_ || user_->admin(); }
   const std::string& user_name() const { return user_->name(); }
@@ -43,6 +44,8 @@ class Rights {
   bool HasRole(const std::string& name) const;
   // Of the user, a role of theirs, or everyone.
   bool HasRoleWithId(uint64_t id) const;
+  // The same, but the roles of the login count too, so that SET ROLE escapes no restrictive policy.
+  bool IsRestrictedAs(uint64_t id) const;
   const Users& users() const { return *users_; }
 
   // For a schema or a warehouse.
@@ -56,11 +59,13 @@ class Rights {
   void RequireAdmin(std::string_view action) const;
 
  private:
+  void TakeRole(const pb::UserRef& login, const std::string& role);
   [[noreturn]] void Refuse(pb::Level level, std::string_view kind, std::string_view name) const;
 
   std::shared_ptr<const Users> users_;
   const pb::User* user_ = nullptr;  // Null for ID 0.
   std::vector<std::pair<const pb::User*, Version>> roles_;
+  std::set<uint64_t> roles_of_login_;
 };
 
 // What the user's Visibility shows of `snapshot`: finding a closed version of a table throws 42501, one that is partly

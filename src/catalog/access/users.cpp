@@ -36,7 +36,30 @@ void CheckName(const std::string& name) {
   }
 }
 
+// A user has either a password or tokens.
+void ChangeSignOn(pb::User& user, const pb::UserChange& change) {
+  if (change.has_verifier()) user.clear_sso_subject();
+  if (change.has_sso_subject()) {
+    user.set_sso_subject(change.sso_subject());
+    user.clear_verifier();
+  }
+  if (change.has_sso_group()) user.set_sso_group(change.sso_group());
+  if (user.has_sso_subject() && !user.sso_group().empty())
+    throw Error(sqlstate::kInvalidParameter, "\"{}\" cannot both sign on and stand for a group", user.name());
+}
+
 }  // namespace
+
+Principal WriterOf(const pb::Write& write) {
+  return {write.user_name(), write.user_id(), write.has_login() ? std::optional(write.login()) : std::nullopt};
+}
+
+void SetWriter(pb::Write& write, const Principal& writer) {
+  write.set_user_name(writer.name);
+  write.set_user_id(writer.id);
+  write.clear_login();
+  if (writer.login) *write.mutable_login() = *writer.login;
+}
 
 pb::Grant OnTable(TableId table) {
   pb::Grant object;
@@ -235,6 +258,17 @@ void Users::Apply(const pb::UserChange& change, Version version) {
     user.set_id(++last_id_);
     user.set_created(version);
   }
+  // No later token would take back what the earlier group gave.
+  if (change.verb() == pb::UserChange::ALTER && change.has_sso_group() && change.sso_group() != user.sso_group()) {
+    for (const pb::User* member : Unordered()) {
+      if (!member->has_sso_subject()) continue;
+      pb::RoleChange leave;
+      leave.set_user(member->name());
+      leave.set_role(name);
+      leave.set_revoke(true);
+      Apply(leave, 0);
+    }
+  }
   if (change.verb() == pb::UserChange::DROP) {
     RemoveMembers(name);
     if (std::ranges::binary_search(*defaults_, name, {}, &pb::SettingDefault::user)) SetDefault(name, {});
@@ -247,6 +281,8 @@ void Users::Apply(const pb::UserChange& change, Version version) {
   if (version != 0) user.set_can_log_in(change.has_can_log_in() ? change.can_log_in() : CanLogIn(user));
   if (change.has_verifier()) user.set_verifier(change.verifier());
   if (change.has_admin()) user.set_admin(change.admin());
+  if (change.has_valid_until()) user.set_valid_until(change.valid_until());
+  ChangeSignOn(user, change);
   Put(name, change.verb() == pb::UserChange::DROP ? nullptr : std::make_shared<pb::User>(std::move(user)));
 }
 

@@ -13,6 +13,7 @@
 #include "catalog/access.pb.h"
 #include "catalog/containers/id_set.h"
 #include "catalog/ids.h"
+#include "catalog/write.pb.h"
 
 namespace varve::catalog {
 
@@ -25,7 +26,12 @@ inline constexpr const char* kEveryone = "public";
 struct Principal {
   std::string name;
   uint64_t id = 0;
+  // After SET ROLE, the principal is the role that this user has taken.
+  std::optional<pb::UserRef> login;
 };
+
+Principal WriterOf(const pb::Write& write);
+void SetWriter(pb::Write& write, const Principal& writer);
 
 // Without a level.
 pb::Grant OnTable(TableId table);

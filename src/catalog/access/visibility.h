@@ -24,6 +24,7 @@ class Visibility {
   Visibility(Snapshot& snapshot, Version today, Rights rights);
 
   const Rights& rights() const { return rights_; }
+  Visibility Of(const Principal& other) const { return {snapshot_, today_, rights_.Of(other)}; }
 
   // The columns that are open of `table`, which is as version `at` had it. Empty if it is closed.
   std::set<ColumnId> OpenColumns(const TableDefinition& table, Version at, Purpose purpose);

@@ -10,7 +10,7 @@ namespace varve::catalog {
 // Whether it stands for all live rows of its file, so that its ID names them and its row_count is exact.
 // tests/unit/catalog/scan_entry_test.cpp fails for a new field until this has been decided for it.
 inline bool IsWhole(const pb::DataFile& entry) {
-  return entry.copy_reading().empty() && entry.region().empty() && !entry.has_except();
+  return entry.copy_reading().empty() && entry.region().empty() && !entry.has_except() && entry.objects().empty();
 }
 
 }  // namespace varve::catalog

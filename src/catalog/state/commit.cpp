@@ -49,9 +49,10 @@ void CheckReads(const State& state, const pb::Write& write) {
     throw Error(sqlstate::kWriteConflict,
                 "a row policy asked about roles or grants, and some have changed meanwhile; nothing was committed");
   }
+  const Version checked_at = std::max(write.base_version(), write.reads_checked_at());
   for (const pb::Write::Read& read : write.reads()) {
     const TableHistory* table = state.tables.Find(read.table_id());
-    if (table && !table->MayHaveChanged(write.base_version(), ToPredicate(read.rows()), write.rules() > 0)) continue;
+    if (table && !table->MayHaveChanged(checked_at, ToPredicate(read.rows()), write.rules() > 0)) continue;
     const auto current = table ? table->At(state.timeline.version()) : nullptr;
     throw Error(sqlstate::kWriteConflict, "{} after version {}, which this write read; nothing was committed",
                 current ? fmt::format("table \"{}\" changed", current->definition().name.name) : "a table was dropped",
@@ -180,7 +181,7 @@ void CheckNewSchemas(const State& state, const pb::Write& write) {
   for (const pb::Operation& operation : write.operations()) {
     const std::string& schema = operation.table().schema();
     if (operation.create_table().kind() != pb::SCHEMA || IsTemporary(schema)) continue;
-    const Rights rights(state.users, {write.user_name(), write.user_id()});
+    const Rights rights(state.users, WriterOf(write));
     if (rights.is_admin()) return;
     Lineages lineages([&](TableId id) { return state.tables.FateOf(id, state.timeline.version()); });
     for (const auto& [id, table] : state.tables.all()) {
@@ -270,7 +271,7 @@ void PassBack(State& state, const pb::Write& write, const Draft& draft) {
   const Version version = state.timeline.version();
   Lineages lineages([&](TableId id) { return state.tables.FateOf(id, version - 1); });
   const auto administers = [&](TableId table) {
-    const Rights rights(state.users, {write.user_name(), write.user_id()});
+    const Rights rights(state.users, WriterOf(write));
     if (rights.is_admin()) return true;
     const Lineage* lineage = lineages.Of(table);
     return lineage && rights.OnTableIn(lineage->holder.fate.name.schema, lineage->holder.id) == pb::ADMIN;

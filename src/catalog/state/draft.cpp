@@ -12,6 +12,7 @@
 #include "catalog/state/expiry.h"
 #include "catalog/state/object_draft.h"
 #include "catalog/state/tie_draft.h"
+#include "catalog/tables/checks.h"
 #include "catalog/tables/column_origins.h"
 #include "catalog/tables/column_trail.h"
 #include "catalog/tables/definition.h"
@@ -125,6 +126,8 @@ class Drafter {
       Drop(change);
     } else if (operation.has_set_comment()) {
       SetComment(change, operation.set_comment());
+    } else if (operation.has_set_key() && change.definition.options.is_materialized()) {
+      SetKey(change, operation.set_key());
     } else if (operation.has_rename()) {
       Rename(change, NameOf(operation.rename().schema(), operation.rename().name()));
     } else {
@@ -272,6 +275,7 @@ class Drafter {
     const Version born = base_.is_commit() ? version_ : 0;
     if (operation.has_append() || operation.has_rewrite() || operation.has_set_columns())
       conflicts_.RequireSameColumns(change);
+    RequirePassedChecks(operation, change.definition);
     objects_.Record(change, operation);
     if (operation.has_append()) change.Append(operation.append().files(), born);
     change.fingerprints.append_range(operation.append().fingerprints());
@@ -350,7 +354,9 @@ class Drafter {
     definition.name = name;
     definition.columns_changed = 0;
     definition.options.clear_on_commit();
-    if (!clone.undrop()) definition.options.clear_keys();  // Their names are taken.
+    // The names of the others are taken.
+    auto& keys = *definition.options.mutable_keys();
+    if (!clone.undrop()) keys.erase(std::ranges::remove(keys, false, &pb::Key::has_check).begin(), keys.end());
     if (!clone.undrop()) definition.options.clear_derived();
     // The writer adds today's, which that version may lack.
     if (!clone.undrop()) definition.options.clear_row_security();

@@ -28,7 +28,7 @@ void ForgetStatements(State& state, const pb::Expiry& expiry) {
 }  // namespace
 
 void RequireToExpire(const State& state, const pb::Write& write) {
-  const Rights rights(state.users, {write.user_name(), write.user_id()});
+  const Rights rights(state.users, WriterOf(write));
   Lineages lineages([&](TableId id) { return state.tables.FateOf(id, state.timeline.version()); });
   for (const TableId id : write.expiry().table_ids()) {
     // Only the holder counts, since replicas may differ in the heirs that they guess for an earlier release's drops.

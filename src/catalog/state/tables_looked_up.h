@@ -6,6 +6,7 @@
 
 #include "catalog/names.h"
 #include "catalog/snapshot.h"
+#include "catalog/tables/functions.h"
 
 namespace varve::catalog {
 
@@ -18,7 +19,7 @@ class TablesLookedUp {
   ~TablesLookedUp() { innermost_ = outer_; }
 
   static void Note(const TableDefinition& found) {
-    if (innermost_ == nullptr || found.kind == pb::SCHEMA || innermost_->names_.contains(found.id)) return;
+    if (innermost_ == nullptr || !IsTableOrView(found) || innermost_->names_.contains(found.id)) return;
     innermost_->names_.emplace(found.id, DisplayName(found.name));
   }
 

@@ -26,7 +26,7 @@ void TieDraft::BeforeOperation(const pb::Operation& operation) {
 }
 
 void TieDraft::OnCreated(TableDefinition& object) {
-  if (object.kind == pb::VIEW) RequireSources(object);
+  if (object.kind == pb::VIEW || object.kind == pb::FUNCTION) RequireSources(object);
   if (base_.is_commit()) CheckSources(object);
 }
 

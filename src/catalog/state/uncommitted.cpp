@@ -121,6 +121,15 @@ class UncommittedSnapshot final : public Snapshot {
     return at == kStaged ? FindNow(name) : base_->FindTable(name, at);
   }
 
+  // What the transaction has changed, its user may read without a loan.
+  std::shared_ptr<const Table> FindLent(const TableName& name, const pb::UserRef& lender) override {
+    const auto changed = changed_.find(KeyOf(name));
+    if (changed == changed_.end()) return base_->FindLent(name, lender);
+    if (const auto& table = changed->second; table && table->definition().id != 0)
+      base_->FindLent(committed_names_.at(table->definition().id), lender);
+    return FindNow(name);
+  }
+
   std::shared_ptr<const ObjectRecord> ObjectsOf(const TableDefinition& table) override {
     const auto staged = objects_.find({table.id, KeyOf(table.name)});
     return staged == objects_.end() ? base_->ObjectsOf(table) : staged->second;

@@ -141,6 +141,7 @@ bool SameColumn(const pb::Column& a, const pb::Column& b) {
 
 const char* KindName(pb::ObjectKind kind) {
   if (kind == pb::TABLE) return "table";
+  if (kind == pb::FUNCTION) return "function";
   return kind == pb::VIEW ? "view" : "schema";
 }
 
@@ -198,7 +199,7 @@ void SetColumns(TableChange& change, const pb::Operation::SetColumns& set) {
 
 void SetKey(TableChange& change, const pb::Key& key) {
   auto& keys = *change.definition.options.mutable_keys();
-  if (!key.column_ids().empty()) {
+  if (!key.column_ids().empty() || key.has_check()) {
     *keys.Add() = key;
   } else if (const auto old = std::ranges::find(keys, key.name(), &pb::Key::name); old != keys.end()) {
     keys.erase(old);

@@ -270,7 +270,8 @@ Duration TableHistory::Retention(Duration by_default) const {
   const Duration longest_default = std::max(default_at_drop_.value_or(by_default), by_default);
   const Duration own = options.has_retention_us() ? Duration(options.retention_us()) : longest_default;
   // A view's is that of its tables, and only ever lengthens the default.
-  return states_.back().definition->kind == pb::VIEW ? std::max(own, by_default) : std::max(own, retention_of_heir_);
+  const pb::ObjectKind kind = states_.back().definition->kind;
+  return kind == pb::VIEW || kind == pb::FUNCTION ? std::max(own, by_default) : std::max(own, retention_of_heir_);
 }
 
 const google::protobuf::RepeatedPtrField<pb::TableRef>& TableHistory::Sources() const {

@@ -167,7 +167,7 @@ bool HaveSameSources(const TableDefinition& a, const TableDefinition& b) {
     return x.schema() == y.schema() && x.name() == y.name() && x.id() == y.id() &&
            std::ranges::equal(x.columns(), y.columns()) && x.lost_columns_size() == y.lost_columns_size();
   };
-  if (a.kind == pb::VIEW) return std::ranges::equal(a.options.sources(), b.options.sources(), are_same);
+  if (a.kind != pb::TABLE) return std::ranges::equal(a.options.sources(), b.options.sources(), are_same);
   if (!a.options.has_row_security() && !b.options.has_row_security()) return true;
   return std::ranges::equal(TiesOf(a), TiesOf(b), [&](const auto* x, const auto* y) { return are_same(*x, *y); });
 }

@@ -114,8 +114,7 @@ class Vacuum {
 
   void Expire(Version newest) {
     catalog::pb::Write write;
-    write.set_user_name(tools_.user.name);
-    write.set_user_id(tools_.user.id);
+    catalog::SetWriter(write, tools_.user);
     catalog::pb::Expiry& expiry = *write.mutable_expiry();
     expiry.mutable_table()->set_schema(erasure_.name.schema);
     expiry.mutable_table()->set_name(erasure_.name.name);

@@ -252,7 +252,7 @@ std::optional<Duration> Session::idle_limit() const {
 
 pgwire::Claim Session::ClaimFor(std::string_view text) {
   if (!transaction().is_implicit() || state_.work()) text = {};
-  pgwire::Claim claim = services_.queries.ClaimFor(text, settings().warehouse(), state_.user().id,
+  pgwire::Claim claim = services_.queries.ClaimFor(text, settings().warehouse(), state_.login().id,
                                                    settings().Show("result_reuse") != "off");
   claim.timeout = settings().statement_timeout();
   return claim;
@@ -309,7 +309,7 @@ Outcome Session::Run(const sql::CopyOut& copy, const Call& call) {
   // A repeat would otherwise stop at the files of its first try.
   const bool is_to_store = sql::CopyDestination(call.statement).has_value();
   if (is_to_store) state_.guard().AdmitQuery(/*may_scan=*/true);
-  const CopyLocations locations = is_to_store ? writes_.LocationsOfUser(*call.run) : CopyLocations();
+  const CopyLocations locations = is_to_store ? state_.Locations(*call.run) : CopyLocations();
   return Export(services_, locations, call.statement, [&] { return StartQuery(copy.query, call); }, notices_);
 }
 
@@ -457,7 +457,8 @@ std::unique_ptr<sql::Cursor> Session::StartQuery(const sql::Query& query, const 
 }
 
 std::shared_ptr<QueryRun> Session::NewRun(std::string_view sql) const {
-  return services_.queries.Begin(state_.user().name, state_.process_id(), settings().warehouse(), sql, state_.user().id,
+  return services_.queries.Begin(state_.login().name, state_.process_id(), settings().warehouse(), sql,
+                                 state_.login().id,
                                  {settings().Show("application_name"), client_address_, settings().Show("query_tag")});
 }
 

@@ -37,7 +37,7 @@ class Session : public pgwire::Session {
   size_t CountColumns(const sql::CopyIn& copy) override;
   void Sync(std::string* unsent_tag) override;
   void Fail(const Error& error) override;
-  uint64_t user_id() const override { return state_.user().id; }
+  uint64_t user_id() const override { return state_.login().id; }
   pgwire::TransactionStatus status() const override { return state_.transaction().status(); }
   sql::Dialect dialect() const override { return settings().dialect(); }
   std::string_view client_encoding() const override { return settings().all().at(kClientEncodingSetting); }

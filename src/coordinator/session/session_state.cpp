@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "catalog/names.h"
 #include "catalog/tables/tags.h"
+#include "coordinator/lake/objects_in_place.h"
 #include "coordinator/services/warehouse_exchange.h"
 #include "coordinator/session/statement_kinds.h"
 #include "coordinator/settings/option_values.h"
@@ -29,8 +30,19 @@ catalog::Principal Identify(meta::Client& meta, const pgwire::Login& login) {
   if (login.user == catalog::kAdminUser) return {login.user};
   const auto users = meta.Pin("login", meta::PinScope::kTablesRead, Cancellation())->users();
   const catalog::pb::User* user = users->Find(login.user);
-  if (!user || !catalog::CanLogIn(*user) || user->verifier() != login.verifier) throw pgwire::WrongPassword(login.user);
+  const bool is_proved =
+      user != nullptr && (user->has_sso_subject() ? user->id() == login.user_of_token
+                                                  : login.user_of_token == 0 && user->verifier() == login.verifier);
+  if (!is_proved || !catalog::CanLogIn(*user)) throw pgwire::WrongPassword(login.user);
+  if (user->valid_until() != 0 && WallNow() > Timestamp(Duration(user->valid_until())))
+    throw Error(sqlstate::kInvalidPassword, "the login of user \"{}\" has expired", login.user);
   return {login.user, user->id()};
+}
+
+CopyLocations LocationsOf(const Services& services, const catalog::Principal& user, const Cancellation& cancel) {
+  if (user.id == 0) return services.copy_locations;
+  const auto newest = services.meta.Pin("locations", meta::PinScope::kTablesRead, cancel);
+  return services.copy_locations.For({newest->users(), user});
 }
 
 }  // namespace
@@ -48,6 +60,12 @@ SessionState::SessionState(const Services& services, const pgwire::Login& login)
     if (name != kRequestIdSetting) initial.Set(name, Resolve(name, value, run));
   }
   settings_ = SessionSettings(initial);
+}
+
+const catalog::Principal& SessionState::user() const {
+  if (roles_.empty()) return user_;
+  const std::string role = settings().Show(sql::kRoleSetting);
+  return role == sql::kNoRole ? user_ : roles_.at(role);
 }
 
 void SessionState::EndTransaction(bool committed) {
@@ -73,6 +91,7 @@ void SessionState::Set(const sql::Set& set, const Call& call) {
     guard_.SetId(std::nullopt, /*local=*/false);
   } else {
     settings_.Set(set.name, Resolve(set.name, set.value, *call.run), set.local);
+    if (set.name == "session_authorization") settings_.Set(sql::kRoleSetting, sql::kNoRole, set.local);
   }
   // A default, or a RESET, is for later transactions.
   KeepAccessMode(was_read_only, set.name == kReadOnlySetting && set.value);
@@ -113,6 +132,7 @@ std::optional<std::string> SessionState::Resolve(const std::string& setting, con
                                                  QueryRun& run) {
   if (catalog::IsLimit(setting))
     throw Error(sqlstate::kNotAllowed, "{} is a limit, which an administrator sets with ALTER USER", setting);
+  if (value && setting == sql::kRoleSetting) return ResolveRole(*value, run);
   // SET is no query, so it does not take its transaction's snapshot.
   const auto newest = [&] { return work() ? work()->snapshot() : Pin(run, meta::PinScope::kTablesRead); };
   if (value && setting == "warehouse") RequireWarehouse(*newest(), Lowercase(*value));
@@ -129,6 +149,26 @@ std::optional<std::string> SessionState::Resolve(const std::string& setting, con
   return std::to_string(*version);
 }
 
+std::string SessionState::ResolveRole(const std::string& name, QueryRun& run) {
+  if (Lowercase(name) == sql::kNoRole) return sql::kNoRole;
+  catalog::Principal role = user_;
+  if (name != user_.name) {
+    const auto users = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel())->users();
+    const catalog::pb::User* found = users->Find(name);
+    if (!found && name != catalog::kAdminUser)
+      throw Error(sqlstate::kInvalidParameter, "role \"{}\" does not exist, or is not committed yet", name);
+    if (!found || found->id() == 0)
+      throw Error(sqlstate::kNotAllowed, "permission denied: nobody may act as \"{}\"", name);
+    role = {name, found->id(), catalog::pb::UserRef()};
+    role.login->set_name(user_.name);
+    role.login->set_id(user_.id);
+    // This throws unless she may take it, as it does for each later statement.
+    const catalog::Rights rights(users, role);
+  }
+  roles_.insert_or_assign(name, std::move(role));
+  return name;
+}
+
 std::map<std::string, std::string> SessionState::TakeChangedSettings() {
   auto changed = settings_.TakeChanged();
   if (reported_request_id_ != guard_.id()) reported_request_id_ = changed[kRequestIdSetting] = guard_.id();
@@ -143,7 +183,7 @@ void SessionState::NoteVersion(catalog::Version version, QueryRun& run) {
 }
 
 std::shared_ptr<catalog::Snapshot> SessionState::Pin(QueryRun& run, meta::PinScope scope) {
-  auto snapshot = catalog::SeenBy(user_, services_.meta.Pin(run.id(), scope, *run.cancel()));
+  auto snapshot = catalog::SeenBy(user(), services_.meta.Pin(run.id(), scope, *run.cancel()));
   run.Watch(snapshot->policy_use());
   auto& [schema, has_existed] = temporary_schema_;
   if (!schema) return snapshot;
@@ -169,10 +209,11 @@ std::shared_ptr<catalog::Snapshot> SessionState::Snapshot(QueryRun& run) {
 
 Transaction& SessionState::OpenWork(QueryRun& run, meta::PinScope scope) {
   if (!work()) {
-    transaction_->Open(services_.meta, Pin(run, scope), user_);
+    transaction_->Open(services_.meta, Pin(run, scope), user());
     // By the time that it changes rows, the inputs of a compaction that it must undo could be gone.
     if (scope == meta::PinScope::kAllTables && !settings().read_only()) work()->committed().ExpectRewrites();
   }
+  work()->ActAs(user());
   NoteVersion(work()->version(), run);
   run.Watch(work()->committed().policy_use());
   return *work();
@@ -192,12 +233,13 @@ void SessionState::JoinTransaction(const Call& call) {
 void SessionState::CatchUpBefore(const sql::Statement& statement, QueryRun& run) {
   is_demoted_ = false;
   if (!work()) return;
+  if (QueryOf(statement) || Writes(statement)) work()->ActAs(user());
   run.Watch(work()->committed().policy_use());
   if (sql::InsertsOnlyValues(statement)) return;
   // What only writes has its rights checked at the commit.
-  if (user_.id != 0 && (QueryOf(statement) || std::holds_alternative<sql::Definition>(statement.body))) {
+  if (user().id != 0 && (QueryOf(statement) || std::holds_alternative<sql::Definition>(statement.body))) {
     const auto newest = services_.meta.Pin(run.id(), meta::PinScope::kTablesRead, *run.cancel());
-    is_demoted_ = !catalog::Rights(newest->users(), user_).is_admin();
+    is_demoted_ = !catalog::Rights(newest->users(), user()).is_admin();
     work()->committed().HeedRevocations(*newest);
   }
   // Drivers send the other statements by themselves, and count on their success.
@@ -212,7 +254,7 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
   const auto snapshot = Snapshot(*run);
   const auto as_of = settings().as_of();
   const std::string warehouse = settings().warehouse();
-  const bool is_admin = !is_demoted_ && catalog::Rights(snapshot->users(), user_).is_admin();
+  const bool is_admin = !is_demoted_ && catalog::Rights(snapshot->users(), user()).is_admin();
   const auto only_user = is_admin ? std::nullopt : std::optional(user_.name);
   sql::SettingValues values = StatementSettings();
   sql::ClientFacts client(user_.name, process_id_);
@@ -244,7 +286,22 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
           .derived = settings().Show(sql::kDerivedFilesSetting) == "off"
                          ? nullptr
                          : std::make_shared<sql::DerivedUse>(services_.upkeep, services_.meta.PinDerived(),
-                                                             std::bind_front(&QueryRun::SetServedBy, run))};
+                                                             std::bind_front(&QueryRun::SetServedBy, run),
+                                                             services_.upkeep.step_waits().For(run, warehouse)),
+          .objects = ObjectsOf(*run)};
+}
+
+CopyLocations SessionState::Locations(QueryRun& run) const { return LocationsOf(services_, user(), *run.cancel()); }
+
+// A write may ask for several contexts, which must all see the same objects.
+std::shared_ptr<ObjectsInPlace> SessionState::ObjectsOf(const QueryRun& run) {
+  if (objects_ && objects_->cancel() == run.cancel()) return objects_;
+  const auto locations = [&services = services_, user = user(), cancel = run.cancel()] {
+    return LocationsOf(services, user, *cancel);
+  };
+  objects_ =
+      std::make_shared<ObjectsInPlace>(services_, locations, settings().Show(sql::kTimeZoneSetting), run.cancel());
+  return objects_;
 }
 
 std::map<std::string, std::string> SessionState::StatementSettings() const {
@@ -254,7 +311,7 @@ std::map<std::string, std::string> SessionState::StatementSettings() const {
 }
 
 std::vector<std::string> SessionState::SearchPath() const {
-  return sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user_.name));
+  return sql::SearchPathOf(StatementSettings(), sql::ClientFacts(user().name));
 }
 
 void SessionState::NameTemporarySchema() {
@@ -272,6 +329,7 @@ void SessionState::NoteTemporarySchemaCommitted() {
 
 void SessionState::DiscardAll(const Call& call) {
   Set(sql::Set{.name = "all"}, call);
+  Set(sql::Set{.name = sql::kRoleSetting}, call);
   settings_.Commit();  // A pool may send its next client's statement before the Sync, and that may fail.
   UseTemporarySchema({});
   discarded_schema_.reset();

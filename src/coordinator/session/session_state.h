@@ -8,6 +8,8 @@
 
 namespace varve::coordinator {
 
+class ObjectsInPlace;
+
 inline constexpr const char* kRequestIdSetting = "request_id";
 inline constexpr const char* kVersionParameter = "varve.version";
 
@@ -33,7 +35,10 @@ class SessionState {
   SessionState(const Services& services, const pgwire::Login& login);
   SessionState(const SessionState&) = delete;
 
-  const catalog::Principal& user() const { return user_; }
+  // The first has logged in, and owns the session's queries and limits. The rights of the second apply, who is another
+  // after SET ROLE.
+  const catalog::Principal& login() const { return user_; }
+  const catalog::Principal& user() const;
   int32_t process_id() const { return process_id_; }
   const Settings& settings() const { return settings_.current(); }
   RequestGuard& guard() { return guard_; }
@@ -68,6 +73,8 @@ class SessionState {
   RequestGuard::Found FindFirstCommit(catalog::Snapshot& snapshot) const;
 
   sql::StatementContext Context(const std::shared_ptr<QueryRun>& run);
+  // Gives the store's folders under the user's newest grants, whatever the transaction's snapshot says.
+  CopyLocations Locations(QueryRun& run) const;
   std::vector<std::string> SearchPath() const;
   // Later contexts add the tables that they read to it. It may be null.
   void set_tables_seen(std::shared_ptr<std::set<catalog::TableId>> tables) { tables_seen_ = std::move(tables); }
@@ -92,18 +99,22 @@ class SessionState {
   void UseTemporarySchema(TemporarySchema schema);
   std::optional<std::string> Resolve(const std::string& setting, const std::optional<std::string>& value,
                                      QueryRun& run);
+  std::string ResolveRole(const std::string& name, QueryRun& run);
   std::map<std::string, std::string> StatementSettings() const;
+  std::shared_ptr<ObjectsInPlace> ObjectsOf(const QueryRun& run);
 
   const Services& services_;
   const catalog::Principal user_;
   const int32_t process_id_;
   bool is_demoted_ = false;  // The user is no administrator now, whatever the open transaction's snapshot says.
+  std::map<std::string, catalog::Principal> roles_;  // The session has taken these, and a rollback may bring one back.
   SessionSettings settings_;
   RequestGuard guard_;
   TemporarySchema temporary_schema_;
   std::optional<TemporarySchema> discarded_schema_;  // It is kept until the transaction ends.
   std::optional<SessionTransaction> transaction_{std::in_place, settings_, guard_};
   std::shared_ptr<std::set<catalog::TableId>> tables_seen_;
+  std::shared_ptr<ObjectsInPlace> objects_;  // Those of the last statement.
   std::optional<std::string> reported_request_id_;
   std::optional<catalog::Version> unreported_version_;
 };

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "coordinator/settings/settings.h"
+#include "sql/setting_names.h"
 
 namespace varve::coordinator {
 
@@ -28,7 +29,13 @@ class SessionSettings {
     current_.Set(name, value || !initial_.all().contains(name) ? value : initial_.Show(name));
     if (!local && name != kReadOnlySetting && name != kIsolationSetting) on_commit_.Set(name, current_.Show(name));
   }
-  void ResetAll() { RollBackTo({initial_, initial_}); }
+  // As in PostgreSQL it keeps the role, or it would give rights back unasked.
+  void ResetAll() {
+    Mark reset{initial_, initial_};
+    reset.current.Set(sql::kRoleSetting, current_.Show(sql::kRoleSetting));
+    reset.on_commit.Set(sql::kRoleSetting, on_commit_.Show(sql::kRoleSetting));
+    RollBackTo(reset);
+  }
   void Commit() { Settle(on_commit_); }
   void Rollback() { Settle(committed_); }
   Mark mark() const { return {current_, on_commit_}; }

@@ -8,14 +8,15 @@
 #include "catalog/access/users.h"
 #include "catalog/state/catalog.h"
 #include "coordinator/settings/settings.h"
+#include "sql/setting_names.h"
 
 namespace varve::coordinator {
 namespace {
 
-constexpr auto kWithDefaults =
-    std::to_array<std::string_view>({"default_transaction_isolation", sql::kDerivedFilesSetting, sql::kDialectSetting,
-                                     "masks", catalog::kMaxTimeoutSetting, catalog::kMaxStatementsSetting,
-                                     "search_path", "statement_timeout", sql::kTimeZoneSetting, "warehouse"});
+constexpr auto kWithDefaults = std::to_array<std::string_view>(
+    {"default_transaction_isolation", sql::kDerivedFilesSetting, sql::kDialectSetting, "masks",
+     catalog::kMaxTimeoutSetting, catalog::kMaxStatementsSetting, "search_path", sql::kSecurityInvokerSetting,
+     "statement_timeout", sql::kTimeZoneSetting, "warehouse"});
 
 std::shared_ptr<const catalog::Users> NewestUsers(meta::Client& meta) {
   const auto snapshot = meta.PinEvenUnleased("login", meta::PinScope::kTablesRead, Cancellation());

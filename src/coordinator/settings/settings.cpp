@@ -12,6 +12,7 @@
 #include "coordinator/settings/option_values.h"
 #include "pgwire/client_encoding.h"
 #include "sql/search_path.h"
+#include "sql/setting_names.h"
 
 namespace varve::coordinator {
 namespace {
@@ -135,7 +136,8 @@ const std::map<std::string, Definition>& Definitions() {
       {kIsolationSetting, {"repeatable read", IsolationLevel}},
       {"default_transaction_isolation", {"repeatable read", IsolationLevel}},
       {"bytea_output", SpelledAs("hex", {"hex"})},
-      {"role", SpelledAs("none", {"none"})},
+      {sql::kRoleSetting, {sql::kNoRole, AnyText}},
+      {sql::kSecurityInvokerSetting, {"on", Switch}},
       // Hooks tune PostgreSQL with these. They change no answer there, and nothing here.
       {"enable_hashjoin", {"on", Switch}},
       {"enable_mergejoin", {"on", Switch}},

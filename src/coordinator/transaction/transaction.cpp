@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "base/utf8.h"
+#include "catalog/access/all_rights.h"
 #include "catalog/access/policy_use.h"
 #include "catalog/limits.h"
 #include "catalog/names.h"
@@ -41,6 +42,17 @@ bool IsOfChangedNames(const Error& error, const catalog::pb::Write& write, const
 
 Transaction::Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user)
     : meta_(meta), user_(std::move(user)), base_(std::move(base)), view_(base_) {}
+
+void Transaction::ActAs(const catalog::Principal& user) {
+  if (user.id == user_.id) return;
+  if (!operations().empty() || !held_rows_.empty()) {
+    throw Error(sqlstate::kNotSupported, "this transaction has written as \"{}\", so commit it before acting as \"{}\"",
+                user_.name, user.name);
+  }
+  view_ = base_ = catalog::SeenBy(user, catalog::WithAllRights(base_));
+  user_ = user;
+  staged_.reset();
+}
 
 std::vector<catalog::TableName> Transaction::Candidates(const catalog::TableName& name) const {
   if (name.schema == catalog::kTemporarySchema) {
@@ -189,8 +201,7 @@ void Transaction::NoteDependentsRead(catalog::TableId table) {
 
 void Transaction::NameWriter() {
   write_.set_base_version(version());
-  write_.set_user_name(user_.name);
-  write_.set_user_id(user_.id);
+  catalog::SetWriter(write_, user_);
 }
 
 void Transaction::set_statement(std::string_view text) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -43,6 +44,10 @@ class Transaction {
   Transaction(meta::Client& meta, std::shared_ptr<catalog::Snapshot> base, catalog::Principal user = {});
 
   catalog::Version version() const { return base_->version(); }
+  const catalog::Principal& user() const { return user_; }
+  // After SET ROLE it goes on at the same version. Throws 0A000 if another has written in it, since a commit has one
+  // writer.
+  void ActAs(const catalog::Principal& user);
   // With the staged changes.
   const std::shared_ptr<catalog::Snapshot>& snapshot() const { return view_; }
   const std::shared_ptr<catalog::Snapshot>& base() const { return base_; }
@@ -111,6 +116,12 @@ class Transaction {
   // The commit brings these states, which were prepared for its present operations at that version. After a Rebase it
   // does so only if its operations are the same again.
   void Bring(std::vector<catalog::pb::DerivedPart> states, catalog::Version prepared_at);
+
+  // What a commit that was refused has said of the rows that it read.
+  const auto& sent_reads() const { return write_.reads(); }
+  // It is known that none of those rows has come or gone up to this version.
+  catalog::Version reads_checked_at() const { return std::max(version(), write_.reads_checked_at()); }
+  void set_reads_checked_at(catalog::Version version) { write_.set_reads_checked_at(version); }
 
   // The version that holds the changes, or the pinned one if there were none and there is no request_id to record.
   meta::Committed Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel);

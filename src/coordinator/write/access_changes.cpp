@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "catalog/names.h"
 #include "catalog/tables/column_origins.h"
+#include "catalog/tables/functions.h"
 #include "catalog/tables/lineage.h"
 #include "coordinator/services/copy_locations.h"
 #include "coordinator/transaction/operations.h"
@@ -126,7 +127,7 @@ std::vector<catalog::TableName> ObjectsOf(const Transaction& transaction, const 
       transaction.rights().Require(catalog::pb::READ, catalog::OnSchema(schema.name));
   }
   for (const auto& object : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
-    if (IsInSchemasOf(statement, object.name) && object.kind != catalog::pb::SCHEMA) tables.push_back(object.name);
+    if (IsInSchemasOf(statement, object.name) && catalog::IsTableOrView(object)) tables.push_back(object.name);
   }
   return tables;
 }
@@ -170,7 +171,7 @@ std::map<std::string, std::string> GranteesOfTablesIn(const std::string& schema,
   std::map<std::string, std::string> grantees;
   std::map<catalog::TableId, std::string> tables;
   for (const catalog::TableDefinition& table : snapshot.ListObjects(snapshot.now())) {
-    if (Lowercase(table.name.schema) != schema || table.kind == catalog::pb::SCHEMA) continue;
+    if (Lowercase(table.name.schema) != schema || !catalog::IsTableOrView(table)) continue;
     const std::string name = catalog::DisplayName(table.name);
     if (table.id != 0) tables[table.id] = name;
     for (const auto& [user, grant] : catalog::NewGrantsOn(table)) grantees[user] = name;

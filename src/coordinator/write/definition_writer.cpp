@@ -7,11 +7,14 @@
 #include "catalog/access/policies.h"
 #include "catalog/names.h"
 #include "catalog/state/state.h"
+#include "catalog/tables/checks.h"
+#include "catalog/tables/functions.h"
 #include "catalog/tables/sort_order.h"
 #include "catalog/tables/view_ties.h"
 #include "coordinator/settings/setting_defaults.h"
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
+#include "coordinator/write/checks.h"
 #include "coordinator/write/column_changes.h"
 #include "coordinator/write/derived_changes.h"
 #include "coordinator/write/key_changes.h"
@@ -21,6 +24,7 @@
 #include "coordinator/write/writes.h"
 #include "sql/engine/clock_defaults.h"
 #include "sql/engine/constant_defaults.h"
+#include "sql/setting_names.h"
 #include "sql/syntax/quoted_name.h"
 
 namespace varve::coordinator {
@@ -32,6 +36,10 @@ bool LacksColumn(const std::function<void()>& bind) try {
 } catch (const Error& error) {
   if (!error.code().starts_with("42") && error.code() != sqlstate::kUndefinedSchema) throw;
   return error.code() == sqlstate::kUndefinedColumn;
+}
+
+bool HaveSameTypes(const catalog::pb::Function& a, const catalog::pb::Function& b) {
+  return std::ranges::equal(a.parameters(), b.parameters(), {}, &catalog::pb::Column::type, &catalog::pb::Column::type);
 }
 
 }  // namespace
@@ -81,7 +89,7 @@ void DefinitionWriter::Stage(const sql::AlterColumns& statement) {
     StageColumns(table, columns, last);
     StageWidenedSummaries(transaction_, table.name);
   }
-  for (const sql::DeclaredKey& key : statement.new_keys) StageNewKey(transaction_, statement.table, key);
+  for (const sql::DeclaredKey& key : statement.new_keys) StageNewKey(tools_, transaction_, statement.table, key);
 }
 
 void DefinitionWriter::StageColumns(const TableDefinition& table, const std::vector<catalog::pb::Column>& columns,
@@ -140,6 +148,7 @@ void DefinitionWriter::Stage(const sql::ChangePolicy& statement) {
   sql::ChangePolicy defined = statement;
   for (auto* condition : catalog::ConditionsOf(defined.policy)) engine_.DefineCondition(*condition, table, context_());
   std::ranges::replace(defined.roles, "", context_().client.user());
+  if (defined.is_for_login) defined.roles.push_back(context_().client.login());
   StagePolicyChange(transaction_, table, defined);
 }
 
@@ -184,7 +193,9 @@ void DefinitionWriter::Stage(const sql::RestoreTable& statement) {
   Operation operation = NewOperation(table, "RESTORE");
   operation.mutable_restore()->set_source_id(source->definition().id);
   operation.mutable_restore()->set_version(version);
+  operation.set_passed_checks(catalog::DigestOfChecks(table));
   transaction_.Stage({operation});
+  CheckAllRows(tools_, transaction_, table.name);
   StageFreeNames(transaction_, transaction_.Require(table.name), table.name.schema, "RESTORE");
   const bool is_own = source->definition().id == table.id;
   KeepPolicies(transaction_, table.name, &table,
@@ -339,7 +350,13 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
   if (existing && statement.if_not_exists) return;
   // Before the query is bound, so that a view cannot come to read itself.
   if (existing && statement.or_replace) transaction_.Stage({Drop(transaction_.Require(name, catalog::pb::VIEW))});
-  sql::ViewText view = engine_.DefineView(statement, context_());
+  sql::CreateView decided = statement;
+  if (!decided.security_invoker) decided.security_invoker = context_().Setting(sql::kSecurityInvokerSetting) != "off";
+  sql::ViewText view = engine_.DefineView(decided, context_());
+  if (decided.security_invoker == false) {
+    view.options.mutable_lender()->set_name(transaction_.user().name);
+    view.options.mutable_lender()->set_id(transaction_.user().id);
+  }
   // No other session could read it, so it is temporary too, as in PostgreSQL.
   if (!catalog::IsTemporary(name.schema) &&
       std::ranges::any_of(view.options.sources(), catalog::IsTemporary, &catalog::pb::TableRef::schema)) {
@@ -364,8 +381,46 @@ void DefinitionWriter::Stage(const sql::CreateView& statement) {
 void DefinitionWriter::Stage(const sql::DropView& statement) {
   if (statement.if_exists && !ExistsAsWritten(transaction_, statement.name, statement.dialect)) return;
   const TableDefinition view = transaction_.Require(statement.name, catalog::pb::VIEW);
-  if (statement.restricts) RequireUnread(transaction_, view);
+  if (!statement.cascade && statement.dialect == sql::Dialect::kPostgres)
+    RequireUnread(transaction_, view, /*only_tied_views=*/!statement.restricts);
   StageDrop(transaction_, view, statement.cascade);
+}
+
+void DefinitionWriter::Stage(const sql::CreateFunction& statement) {
+  const TableName name = transaction_.NewName(catalog::StoredNameOfFunction(statement.name));
+  const bool exists = transaction_.Find(name) != nullptr;
+  if (exists) {
+    const TableDefinition old = transaction_.Require(name, catalog::pb::FUNCTION);
+    if (!HaveSameTypes(old.options.function(), statement.function)) {
+      throw Error(sqlstate::kNotSupported,
+                  "{} has other parameters, and a name can have only one function; drop it first",
+                  catalog::DisplayName(name));
+    }
+    if (!statement.or_replace) throw Error("42723", "function {} already exists", catalog::DisplayName(name));
+    if (old.columns.at(0).type() != statement.result.type())
+      throw Error("42P13", "the result of {} cannot change its type; drop it first", catalog::DisplayName(name));
+    transaction_.Stage({Drop(old)});  // So its body cannot come to call itself.
+  }
+  sql::ViewText text = engine_.DefineFunction(statement, context_());
+  Operation create = Create({.name = name,
+                             .columns = std::move(text.columns),
+                             .options = std::move(text.options),
+                             .kind = catalog::pb::FUNCTION,
+                             .view_query = std::move(text.query)});
+  create.set_keeps_grants(exists);
+  transaction_.Stage({create});
+}
+
+void DefinitionWriter::Stage(const sql::DropFunction& statement) {
+  const auto found = transaction_.Find(catalog::StoredNameOfFunction(statement.name));
+  if (!found || found->definition().kind != catalog::pb::FUNCTION ||
+      (statement.function && !HaveSameTypes(found->definition().options.function(), *statement.function))) {
+    if (statement.if_exists) return;
+    throw Error(sqlstate::kUndefinedFunction, "function {} does not exist{}", statement.name.name,
+                found ? " with these parameters" : "");
+  }
+  if (!statement.cascade) RequireUnread(transaction_, found->definition(), /*only_tied_views=*/false);
+  StageDrop(transaction_, found->definition(), statement.cascade);
 }
 
 void DefinitionWriter::Stage(const sql::CreateSchema& statement) {
@@ -386,6 +441,12 @@ void DefinitionWriter::Stage(const sql::DropSchema& statement) {
 void DefinitionWriter::Stage(const sql::ChangeUser& statement) {
   sql::ChangeUser checked = statement;
   if (checked.change.has_setting()) CheckDefault(engine_, *checked.change.mutable_setting());
+  if (checked.valid_until) {
+    const Timestamp end = engine_.ParseTimestamp(*checked.valid_until, context_().settings);
+    // The catalog's 0 stands for no end, so the start of 1970 becomes the moment before it.
+    const int64_t micros = end.time_since_epoch().count();
+    checked.change.set_valid_until(end == Timestamp::max() ? 0 : micros == 0 ? -1 : micros);
+  }
   StageAccessChange(transaction_, checked);
 }
 

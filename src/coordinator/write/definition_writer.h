@@ -25,6 +25,8 @@ class DefinitionWriter {
   void Stage(const sql::UndropTable& statement);
   void Stage(const sql::CreateView& statement);
   void Stage(const sql::DropView& statement);
+  void Stage(const sql::CreateFunction& statement);
+  void Stage(const sql::DropFunction& statement);
   void Stage(const sql::CreateSchema& statement);
   void Stage(const sql::DropSchema& statement);
   void Stage(const sql::ChangeUser& statement);

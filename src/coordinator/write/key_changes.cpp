@@ -7,6 +7,7 @@
 #include "catalog/find_column.h"
 #include "catalog/names.h"
 #include "coordinator/transaction/operations.h"
+#include "coordinator/write/checks.h"
 #include "coordinator/write/column_changes.h"
 
 namespace varve::coordinator {
@@ -55,12 +56,12 @@ std::map<std::string, std::string> NewNames(const TableDefinition& table,
 
 // As PostgreSQL makes it up.
 std::string FreeName(const std::string& table, const sql::DeclaredKey& key, const auto& taken) {
-  static const std::map<Key::Kind, const char*> endings = {{Key::PRIMARY, "pkey"},
-                                                           {Key::UNIQUE, "key"},
-                                                           {Key::FOREIGN, "fkey"},
-                                                           {Key::INDEX, "idx"},
-                                                           {Key::UNIQUE_INDEX, "idx"}};
-  const std::string start = key.kind == Key::PRIMARY ? table : fmt::format("{}_{}", table, fmt::join(key.columns, "_"));
+  static const std::map<Key::Kind, const char*> endings = {{Key::PRIMARY, "pkey"}, {Key::UNIQUE, "key"},
+                                                           {Key::FOREIGN, "fkey"}, {Key::CHECK, "check"},
+                                                           {Key::INDEX, "idx"},    {Key::UNIQUE_INDEX, "idx"}};
+  const std::string start = key.kind == Key::PRIMARY || key.columns.empty()
+                                ? table
+                                : fmt::format("{}_{}", table, fmt::join(key.columns, "_"));
   return NumberedName(fmt::format("{:.58}_{}", start, endings.at(key.kind)),
                       {std::from_range, taken | std::views::keys});
 }
@@ -97,10 +98,33 @@ Operation ForbidNulls(const TableDefinition& table, const Key& key) {
   return operation;
 }
 
+TableDefinition RequireIndexed(const Transaction& transaction, const catalog::TableName& name) {
+  const auto found = transaction.Find(name);
+  return found && found->definition().options.is_materialized() ? found->definition() : transaction.Require(name);
+}
+
+void StageNewCheck(const WriteTools& tools, Transaction& transaction, const TableDefinition& table,
+                   sql::DeclaredKey declared) {
+  transaction.rights().Require(catalog::pb::ADMIN, table);
+  tools.services.engine.DefineCheck(declared.check, table, tools.new_context());
+  if (declared.check.columns_size() == 1) declared.columns = {declared.check.column_names(0)};
+  Key key;
+  key.set_name(declared.name.empty() ? FreeName(table.name.name, declared, KeysIn(transaction, table.name.schema))
+                                     : declared.name);
+  key.set_kind(Key::CHECK);
+  *key.mutable_column_ids() = declared.check.columns();
+  *key.mutable_check() = std::move(declared.check);
+  transaction.Stage({SetKey(table, key)});
+  CheckAllRows(tools, transaction, table.name, key.name());
+}
+
 }  // namespace
 
-void StageNewKey(Transaction& transaction, const catalog::TableName& table, const sql::DeclaredKey& declared) {
-  const TableDefinition owner = transaction.Require(table);
+void StageNewKey(const WriteTools& tools, Transaction& transaction, const catalog::TableName& table,
+                 const sql::DeclaredKey& declared) {
+  const bool is_index = declared.kind == Key::INDEX || declared.kind == Key::UNIQUE_INDEX;
+  const TableDefinition owner = is_index ? RequireIndexed(transaction, table) : transaction.Require(table);
+  if (declared.kind == Key::CHECK) return StageNewCheck(tools, transaction, owner, declared);
   const auto taken = KeysIn(transaction, owner.name.schema);
   if (taken.contains(Lowercase(declared.name))) {
     if (declared.if_not_exists) return;
@@ -150,8 +174,8 @@ void StageFreeNames(Transaction& transaction, const TableDefinition& table, cons
   };
   const auto of_keys = NewNames(table, neighbours, [](const TableOptions& options) -> auto& { return options.keys(); });
   for (const Key& key : table.options.keys()) {
-    // PostgreSQL lets the foreign keys of two tables share a name.
-    if (key.kind() != Key::FOREIGN) rename(key, of_keys, &Operation::mutable_set_key);
+    // PostgreSQL lets the foreign keys or checks of two tables share a name.
+    if (key.kind() != Key::FOREIGN && !key.has_check()) rename(key, of_keys, &Operation::mutable_set_key);
   }
   const auto of_derived =
       NewNames(table, neighbours, [](const TableOptions& options) -> auto& { return options.derived(); });
@@ -164,7 +188,10 @@ void StageIndexRemoval(Transaction& transaction, const sql::DropIndex& statement
   for (const catalog::TableName& name : transaction.Candidates(statement.name)) {
     const auto keys = KeysIn(transaction, name.schema);
     const auto found = keys.find(Lowercase(name.name));
-    if (found != keys.end() && StageKeyRemoval(transaction, transaction.Require(found->second), name.name)) return;
+    if (found == keys.end()) continue;
+    const TableDefinition table = RequireIndexed(transaction, found->second);
+    const auto is_check = [&](const Key& key) { return key.has_check() && Lowercase(key.name()) == found->first; };
+    if (std::ranges::none_of(table.options.keys(), is_check) && StageKeyRemoval(transaction, table, name.name)) return;
   }
   if (!statement.if_exists) throw Error(sqlstate::kUndefinedObject, "index \"{}\" does not exist", statement.name.name);
 }

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "catalog/files/masked_file.h"
+#include "coordinator/write/checks.h"
 #include "exec/write/worker_writes.h"
 
 namespace varve::coordinator {
@@ -116,6 +117,7 @@ void FoldMasksOverNulls(const WriteTools& tools, Transaction& transaction, const
   rewrites.Finish();
   catalog::pb::Operation operation = RewriteOperation(table->definition(), "ALTER TABLE", masked, added);
   operation.mutable_rewrite()->set_rows_carried(rows);
+  CheckNewFiles(tools, transaction, table->definition(), operation);
   transaction.Stage({operation});
 }
 

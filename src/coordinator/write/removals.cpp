@@ -1,5 +1,6 @@
 #include "coordinator/write/removals.h"
 
+#include "catalog/access/all_rights.h"
 #include "catalog/names.h"
 #include "catalog/tables/view_ties.h"
 #include "coordinator/transaction/operations.h"
@@ -55,14 +56,33 @@ void StageDrop(Transaction& transaction, const TableDefinition& object, bool cas
   transaction.Stage(std::move(drops));
 }
 
-void RequireUnread(Transaction& transaction, const TableDefinition& object) {
-  transaction.NoteDependentsRead(object.id);
+void RequireUnread(Transaction& transaction, const TableDefinition& object, bool only_tied_views) {
+  if (!catalog::IsTemporary(object.name.schema)) transaction.NoteDependentsRead(object.id);
+  const auto reads = [&](const TableDefinition& other, const catalog::TableName& name) {
+    // A source that is read only at a past version has no columns to follow, and outlasts the drop.
+    const auto is_object = [&](const catalog::pb::TableRef* source) {
+      return KeyOf(*source) == KeyOf(name) && !(only_tied_views && source->columns().empty());
+    };
+    return KeyOf(other.name) != KeyOf(name) && (!only_tied_views || catalog::IsTied(other)) &&
+           std::ranges::any_of(catalog::AllSourcesOf(other), is_object);
+  };
   for (const TableDefinition& other : transaction.snapshot()->ListObjects(transaction.snapshot()->now())) {
-    const std::vector<const catalog::pb::TableRef*> sources = catalog::AllSourcesOf(other);
-    const auto is_object = [&](const catalog::pb::TableRef* source) { return KeyOf(*source) == KeyOf(object.name); };
-    if (KeyOf(other.name) == KeyOf(object.name) || std::ranges::none_of(sources, is_object)) continue;
-    throw Error(sqlstate::kDependentObjects, "cannot drop \"{}\", because \"{}\" needs it", object.name.name,
+    if (!reads(other, object.name)) continue;
+    throw Error(sqlstate::kDependentObjects,
+                "cannot drop \"{}\", because \"{}\" needs it; drop that first, or add CASCADE", object.name.name,
                 catalog::DisplayName(other.name));
+  }
+  if (object.id == 0 || transaction.rights().is_admin()) return;
+  // The transaction cannot have changed what its user does not see, so that knows the object by its committed name.
+  std::set<catalog::TableId> seen;
+  for (const TableDefinition& other : transaction.committed().ListObjects(transaction.version())) seen.insert(other.id);
+  const auto all_rights = catalog::WithAllRights(transaction.base());
+  const catalog::TableName committed = all_rights->FateOf(object.id, transaction.version()).value().name;
+  transaction.rights().Require(catalog::pb::ADMIN, object);
+  for (const TableDefinition& other : all_rights->ListObjects(transaction.version())) {
+    if (seen.contains(other.id) || !reads(other, committed)) continue;
+    throw Error(sqlstate::kDependentObjects,
+                "cannot drop \"{}\", because a view or policy of another user needs it; add CASCADE", object.name.name);
   }
 }
 

@@ -12,8 +12,8 @@ bool ExistsAsWritten(const Transaction& transaction, const catalog::TableName& n
 // With `cascade`, also of what a schema holds and, with `reaches_views`, of the views that read any of it.
 void StageDrop(Transaction& transaction, const catalog::TableDefinition& object, bool cascade,
                bool reaches_views = true);
-// Throws 2BP01 if a view, or a policy of another table, reads it.
-void RequireUnread(Transaction& transaction, const catalog::TableDefinition& object);
+// Throws 2BP01 if a view, a function or a policy of another table reads it, even one that the user cannot see.
+void RequireUnread(Transaction& transaction, const catalog::TableDefinition& object, bool only_tied_views);
 // Throws 0A000 if another table has a foreign key to it. A key that is not enforced must not cost that table its rows.
 void RefuseCascadeToRows(const Transaction& transaction, const catalog::TableDefinition& table);
 

@@ -8,6 +8,8 @@
 #include "catalog/access/policies.h"
 #include "catalog/access/policy_use.h"
 #include "catalog/stored_places.h"
+#include "catalog/tables/checks.h"
+#include "coordinator/write/checks.h"
 #include "coordinator/write/masking.h"
 #include "sql/engine/row_buffer.h"
 
@@ -255,6 +257,11 @@ uint64_t RowChange::StagePieces(const Pass& pass) const {
   uint64_t removed_rows = 0;
   for (const LiveFile& live : removed) removed_rows += live.file.row_count();
   operation.mutable_rewrite()->set_rows_carried(removed_rows - changed_rows);
+  if (operation.label() == "DELETE") {
+    operation.set_passed_checks(catalog::DigestOfChecks(table));  // It only carries rows that the table had.
+  } else {
+    CheckNewFiles(tools_, pass.transaction, table, operation);
+  }
   pass.transaction.Stage({operation});
   NoteReadsOfWrite(pass.transaction, tables_read_, table.id, reads_);
   return affected_rows;

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "catalog/names.h"
 #include "catalog/stored_places.h"
+#include "catalog/tables/checks.h"
 #include "catalog/tables/family.h"
 #include "coordinator/copy/new_objects.h"
 #include "coordinator/copy/rejects_table.h"
@@ -14,6 +15,7 @@
 #include "coordinator/transaction/operations.h"
 #include "coordinator/write/access_changes.h"
 #include "coordinator/write/bulk_load.h"
+#include "coordinator/write/checks.h"
 #include "coordinator/write/definition_writer.h"
 #include "coordinator/write/insertion.h"
 #include "coordinator/write/key_changes.h"
@@ -45,6 +47,13 @@ load::WriteTarget Target(Transaction& transaction, const TableDefinition& table)
 Operation Append(const TableDefinition& table, const char* label, const std::vector<NewFile>& files) {
   Operation operation = NewOperation(table, label);
   operation.mutable_append()->mutable_files()->Assign(files.begin(), files.end());
+  return operation;
+}
+
+// The plan of an INSERT has tested its rows.
+Operation Inserted(const TableDefinition& table, const std::vector<NewFile>& files) {
+  Operation operation = Append(table, "INSERT", files);
+  operation.set_passed_checks(catalog::DigestOfChecks(table));
   return operation;
 }
 
@@ -124,13 +133,14 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   if (kept && kept->has_objects()) tools_.notices.push_back(KeptObjectsNotice(table));
   transaction_.Stage(std::move(operations));
   if (existing) KeepPolicies(transaction_, name, &*existing);
-  for (const sql::DeclaredKey& key : statement.keys) StageNewKey(transaction_, name, key);
+  for (const sql::DeclaredKey& key : statement.keys) StageNewKey(tools_, transaction_, name, key);
   return CountRows(files);
 }
 
 uint64_t StatementWriter::Stage(const sql::DropTable& statement) {
   if (statement.if_exists && !ExistsAsWritten(transaction_, statement.table, statement.dialect)) return 0;
-  if (statement.restricts) RequireUnread(transaction_, Require(statement.table));
+  if (!statement.cascade && statement.dialect == sql::Dialect::kPostgres)
+    RequireUnread(transaction_, Require(statement.table), /*only_tied_views=*/!statement.restricts);
   StageDrop(transaction_, Require(statement.table), statement.cascade);
   return 0;
 }
@@ -151,7 +161,7 @@ uint64_t StatementWriter::Stage(const sql::Insert& statement) {
   const auto room = loader_.AwaitRoomForArrays(table.columns, cancel_);
   const auto files =
       Insertion(tools_, transaction_, statement.rows, transaction_.Find(table.name), ClusterKeys(table)).Write(table);
-  transaction_.Stage({Append(table, "INSERT", files)});
+  transaction_.Stage({Inserted(table, files)});
   return CountRows(files);
 }
 
@@ -222,6 +232,7 @@ uint64_t StatementWriter::Stage(const sql::CopyIn& statement) {
     loaded.fingerprints = spool_->fingerprints();
   }
   operations.push_back(Append(*table, "LOAD", loaded.files));
+  CheckNewFiles(tools_, transaction_, *table, operations.back());
   if (changes_record) {
     *operations.back().mutable_append()->mutable_objects() =
         WithDigests(spool_->objects(), loaded.input_names, loaded.fingerprints);
@@ -264,7 +275,10 @@ Operation StatementWriter::AppendRejects(const TableDefinition& table, std::span
   const ScratchPool::Loan dir(tools_.services.spool_folders);
   tools_.notices.push_back(fmt::format("{} bad row{} set aside in \"{}\"", rejects.size(),
                                        rejects.size() > 1 ? "s are" : " is", catalog::DisplayName(table.name)));
-  return Append(table, "LOAD", WriteRejects(rejects, Target(transaction_, table), loader_, dir.path(), cancel_));
+  Operation operation =
+      Append(table, "LOAD", WriteRejects(rejects, Target(transaction_, table), loader_, dir.path(), cancel_));
+  CheckNewFiles(tools_, transaction_, table, operation);
+  return operation;
 }
 
 uint64_t StatementWriter::Stage(const sql::WarehouseChange& statement) {
@@ -362,7 +376,7 @@ void StageHeldRows(Transaction& transaction, load::Loader& loader, const Cancell
   while (!transaction.held_rows().empty()) {
     const sql::RowBuffer& rows = transaction.held_rows().front();
     const auto files = loader.WriteRows(rows.Read(), Target(transaction, rows.table()), cancel);
-    transaction.StageFirstHeld(Append(rows.table(), "INSERT", files));
+    transaction.StageFirstHeld(Inserted(rows.table(), files));
   }
 }
 

@@ -23,13 +23,15 @@ class FragmentWriter {
   std::shared_ptr<OpenFragment> Open(pb::WritePlan plan, std::shared_ptr<OpenFragment> rows,
                                      std::shared_ptr<cache::ReadContext> reads);
 
+  load::Loader& loader();
+  const WorkerWrites& options() const { return options_; }
+
  private:
   class OneTask;
   class Insertion;
 
   // A thread cannot raise its priority again, nor that of those which it starts.
   std::string AtPriorityOfQueries(const std::function<std::string()>& work);
-  load::Loader& loader();
   load::WriteTarget TargetOf(const pb::WritePlan& plan) const;
 
   const WorkerWrites options_;

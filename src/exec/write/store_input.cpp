@@ -37,6 +37,29 @@ load::InputOptions OptionsOf(const pb::StoreInput& input) {
           .is_share = true};
 }
 
+// Fails with the name of an object that has changed since it was listed.
+std::expected<FetchedInput, std::string> Fetch(const pb::StoreInput& input, store::ObjectStore& bucket,
+                                               const std::filesystem::path& dir, const Cancellation& cancel) {
+  std::vector<store::ObjectInfo> objects;
+  FetchedInput fetched{.options = OptionsOf(input)};
+  for (const pb::StoreInput::Object& object : input.objects()) {
+    objects.push_back({object.key(), object.bytes(), object.etag()});
+    fetched.files.push_back({dir / std::to_string(fetched.files.size()), object.name()});
+  }
+  const auto add_file = [next = fetched.files.begin()](const store::ObjectInfo&) mutable {
+    return File::Scratch((next++)->path);
+  };
+  if (const auto changed = load::Download(bucket, objects, add_file, kBytesInFlight, cancel))
+    return std::unexpected(fetched.files[*changed].name);
+  if (fetched.options.format.kind != CopyFormat::Kind::kIceberg) return fetched;
+  load::iceberg::pb::Snapshot snapshot;
+  if (!snapshot.ParseFromString(input.iceberg())) throw Error(sqlstate::kProtocolViolation, "a share is malformed");
+  const auto share = load::iceberg::FetchDeletes(std::move(snapshot), bucket, dir, cancel);
+  if (!share) return std::unexpected(share.error());
+  fetched.options.iceberg = *share;
+  return fetched;
+}
+
 }  // namespace
 
 pb::StoreInput StoreInputOf(const load::InputOptions& options) {
@@ -66,36 +89,26 @@ pb::StoreInput StoreInputOf(const load::InputOptions& options) {
   return input;
 }
 
+FetchedInput FetchForQuery(const pb::StoreInput& input, store::ObjectStore& bucket, const std::filesystem::path& dir,
+                           const Cancellation& cancel) {
+  auto fetched = Fetch(input, bucket, dir, cancel);
+  // The class 58 would be taken for this worker's fault, and others would try the same.
+  if (!fetched) throw Error("55000", "{} changed while the statement was reading it; run that again", fetched.error());
+  return *std::move(fetched);
+}
+
 pb::Written LoadFromStore(const pb::StoreInput& input, store::ObjectStore& bucket,
                           const std::filesystem::path& scratch_dir, load::Loader& loader,
                           const load::WriteTarget& target, const Cancellation& cancel) {
   const ScratchDir dir(scratch_dir);
-  std::vector<store::ObjectInfo> objects;
-  std::vector<load::InputFile> files;
-  for (const pb::StoreInput::Object& object : input.objects()) {
-    objects.push_back({object.key(), object.bytes(), object.etag()});
-    files.push_back({dir.path() / std::to_string(files.size()), object.name()});
-  }
-  const auto add_file = [next = files.begin()](const store::ObjectInfo&) mutable {
-    return File::Scratch((next++)->path);
-  };
+  auto fetched = Fetch(input, bucket, dir.path(), cancel);
   pb::Written written;
   // An error would be taken for this worker's fault, and others would try the same.
-  if (const auto changed = load::Download(bucket, objects, add_file, kBytesInFlight, cancel)) {
-    written.set_changed_object(files[*changed].name);
+  if (!fetched) {
+    written.set_changed_object(fetched.error());
     return written;
   }
-  load::InputOptions options = OptionsOf(input);
-  if (options.format.kind == CopyFormat::Kind::kIceberg) {
-    load::iceberg::pb::Snapshot snapshot;
-    if (!snapshot.ParseFromString(input.iceberg())) throw Error(sqlstate::kProtocolViolation, "a share is malformed");
-    const auto share = load::iceberg::FetchDeletes(std::move(snapshot), bucket, dir.path(), cancel);
-    if (!share) {
-      written.set_changed_object(share.error());
-      return written;
-    }
-    options.iceberg = *share;
-  }
+  auto& [files, options] = *fetched;
   for (const load::InputFile& file : files) written.add_fingerprints(HashBytes(load::Fingerprint(file)));
   const auto notify = [&](std::string notice) { written.add_notices(std::move(notice)); };
   load::Rejects rejects(input.reject_limit());

@@ -157,7 +157,27 @@ std::string DecimalText(std::string_view bytes, uint8_t scale) {
   return text.insert(text.size() - scale, ".");
 }
 
+duckdb::LogicalType TypeOf(const pb::Field& field) {
+  using duckdb::LogicalType;
+  if (field.kind() == pb::Field::LEAF) return embedded::ParseType(field.type());
+  if (field.kind() == pb::Field::LIST) return LogicalType::LIST(TypeOf(field.children(0)));
+  if (field.kind() == pb::Field::MAP) return LogicalType::MAP(TypeOf(field.children(0)), TypeOf(field.children(1)));
+  duckdb::child_list_t<LogicalType> members;
+  for (const pb::Field& member : field.children()) members.emplace_back(member.name(), TypeOf(member));
+  return LogicalType::STRUCT(std::move(members));
+}
+
 }  // namespace
+
+std::vector<catalog::pb::Column> ColumnsOf(const pb::Field& schema) {
+  std::vector<std::string> names;
+  std::vector<duckdb::LogicalType> types;
+  for (const pb::Field& field : schema.children()) {
+    names.push_back(field.name());
+    types.push_back(TypeOf(field));
+  }
+  return embedded::MakeColumns(names, types);
+}
 
 const Json& Member(const Json& object, const char* name) {
   static const Json kNull;

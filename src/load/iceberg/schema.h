@@ -2,7 +2,9 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "catalog/write.pb.h"
 #include "load/iceberg/avro.h"
 #include "load/iceberg/snapshot.pb.h"
 
@@ -13,6 +15,8 @@ namespace varve::load::iceberg {
 std::string NameOfLeafType(const std::string& type);
 // As a struct of its columns. Throws 0A000 for a type that no table can hold, and 22P04 if an ID is used twice.
 pb::Field ParseSchema(const Json& schema);
+// Those of a table that would hold the rows of such a schema.
+std::vector<catalog::pb::Column> ColumnsOf(const pb::Field& schema);
 // The column with this leaf, and no other field in any of its structs. Nothing if the leaf lies in a list or map.
 std::optional<pb::Field> FindPath(const Json& schema, int32_t leaf_id);
 pb::Field LeafOf(const pb::Field& path);

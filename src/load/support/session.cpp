@@ -65,14 +65,17 @@ duckdb::unique_ptr<duckdb::QueryResult> LoadSession::Start(const std::string& qu
 }
 
 void LoadSession::Stream(const std::string& query, const ChunkConsumer& consume) {
+  ChunkSource next = Fetch(query);
+  while (auto chunk = next()) consume(std::move(chunk));
+}
+
+ChunkSource LoadSession::Fetch(const std::string& query) {
   duckdb::ClientConfig::GetConfig(context()).get_result_collector = nullptr;
-  const auto result = Start(query, true);
-  while (auto chunk = result->Fetch()) {
+  return [this, result = Start(query, true)]() -> duckdb::unique_ptr<duckdb::DataChunk> {
+    auto chunk = result->Fetch();
     Check(*result);  // A query that has failed may still give a chunk.
-    if (chunk->size() == 0) break;
-    consume(std::move(chunk));
-  }
-  Check(*result);
+    return chunk && chunk->size() > 0 ? std::move(chunk) : nullptr;
+  };
 }
 
 void LoadSession::Visit(const std::string& query, const ChunkVisitor& visit) {

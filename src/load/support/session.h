@@ -10,6 +10,7 @@
 
 namespace varve::load {
 
+using ChunkSource = std::move_only_function<duckdb::unique_ptr<duckdb::DataChunk>()>;
 using ChunkConsumer = std::function<void(duckdb::unique_ptr<duckdb::DataChunk>)>;
 
 // One load's connection to DuckDB, which canceling the load interrupts. For one thread.
@@ -24,6 +25,8 @@ class LoadSession {
 
   // Gives the query's rows, in order and as flat vectors, to `consume`. Throws varve::Error.
   void Stream(const std::string& query, const ChunkConsumer& consume);
+  // The same for a caller that asks for each chunk. The last is null. It must be gone before the next query.
+  ChunkSource Fetch(const std::string& query);
   // Shows them in no order, on the threads that make them, and so without a copy. `visit` is thread-safe.
   void Visit(const std::string& query, const std::function<void(duckdb::DataChunk&)>& visit);
 

@@ -11,6 +11,8 @@
 #include <duckdb/planner/subquery/branch_subquery_hook.hpp>
 
 #include "base/error.h"
+#include "catalog/access/policies.h"
+#include "embedded/row_check.h"
 #include "sql/bind/changed_rows.h"
 #include "sql/bind/changed_table.h"
 #include "sql/bind/dialect_scope.h"
@@ -18,6 +20,7 @@
 #include "sql/bind/source_columns.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/written_values.h"
+#include "sql/dialect/binding.h"
 #include "sql/dialect/list_of_any.h"
 #include "sql/dialect/numbers/array_places.h"
 #include "sql/dialect/numbers/column_scales.h"
@@ -45,17 +48,39 @@ Plan Project(duckdb::Binder& binder, Expressions columns, Plan input) {
   return projection;
 }
 
+// Unlike a policy, a constraint lets a row pass for which it is NULL.
+catalog::pb::RowRule RuleOfCheck(const catalog::pb::Key& key, const catalog::TableDefinition& table) {
+  catalog::pb::Policy policy;
+  (*policy.mutable_new_rows() = key.check()).set_text(fmt::format("coalesce(({}\n), true)", key.check().text()));
+  catalog::pb::RowRule rule;
+  catalog::AddToRule(rule, policy, table);
+  return rule;
+}
+
 void CheckInsertedRows(duckdb::Binder& binder, Plan& rows, const duckdb::TableCatalogEntry& table) {
   catalog::Snapshot& snapshot = *StatementState::Find(binder.context)->context.snapshot;
   const auto stored = snapshot.FindTable({table.schema.name, table.name}, snapshot.now());
   const catalog::TableDefinition& definition = stored->definition();
-  if (!definition.options.has_row_rule()) return;
-  const catalog::pb::RowRule& rule = definition.options.row_rule();
+  if (!definition.options.has_row_rule() &&
+      std::ranges::none_of(definition.options.keys(), &catalog::pb::Key::has_check))
+    return;
   Expressions columns = ColumnsOf(*rows);
-  auto test = TestOver(binder.context, {rule, catalog::pb::Policy::INSERT, true}, [&](size_t place) {
-    return columns.at(StoredPosition(binder.context, table, ColumnOfRule(rule, place).id()))->Copy();
-  });
-  columns[0] = Checked(binder.context, std::move(columns[0]), std::move(test), table.name);
+  ExpressionPtr first = columns[0]->Copy();
+  const auto test = [&](const catalog::pb::RowRule& rule, bool is_of_check) {
+    return TestOver(binder.context, {rule, catalog::pb::Policy::INSERT, true, is_of_check}, [&](size_t place) {
+      return columns.at(StoredPosition(binder.context, table, ColumnOfRule(rule, place).id()))->Copy();
+    });
+  };
+  if (definition.options.has_row_rule())
+    first = Checked(binder.context, std::move(first), test(definition.options.row_rule(), false), table.name);
+  for (const catalog::pb::Key& key : definition.options.keys()) {
+    if (!key.has_check()) continue;
+    const std::string message =
+        fmt::format("a row of table \"{}\" violates the check constraint \"{}\"", table.name, key.name());
+    first = dialect::BindCall(binder.context, embedded::kConstraintCheckFunction, std::move(first),
+                              test(RuleOfCheck(key, definition), true), dialect::BindConstant(duckdb::Value(message)));
+  }
+  columns[0] = std::move(first);
   rows = Project(binder, std::move(columns), std::move(rows));
 }
 
@@ -192,6 +217,8 @@ void FinishBinding(BoundQuery& query, const duckdb::SQLStatement& statement) {
   stability.NotePlan(*query.plan);
   if (stability.shows_bounds && !RuledTables(query.binder->context).empty())
     throw Error(sqlstate::kNotAllowed, "permission denied: stats and bitstring_agg would show what row policies hide");
+  if (stability.shows_bounds && StatementState::Find(query.binder->context)->borrows)
+    throw Error(sqlstate::kNotAllowed, "permission denied: stats and bitstring_agg would show what a view hides");
   RequireViewsColumns(query);
   dialect::TreatRowsAsRecords(query.binder->context, *query.plan);
   // Even an idle cast declares the scale of a new table's column.

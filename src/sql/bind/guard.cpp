@@ -51,6 +51,10 @@ constexpr auto kAllowedTableFunctions = std::to_array<std::string_view>({
     // Its tables' past.
     "table_changes",
     "varve_changed_files",
+    // Objects of the store, under the grants on locations. These are ours, and not DuckDB's.
+    "iceberg_scan",
+    "read_csv",
+    "read_parquet",
 });
 
 constexpr auto kDeniedScalarFunctions = std::to_array<std::string_view>({

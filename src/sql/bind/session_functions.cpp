@@ -29,6 +29,9 @@ using duckdb::LogicalType;
 using Input = duckdb::FunctionBindExpressionInput;
 using Bound = duckdb::unique_ptr<duckdb::Expression>;
 
+// No session can set it, so current_setting gives current_user under this name.
+constexpr const char* kCurrentUserSetting = "varve.user";
+
 Bound Constant(const std::string& text) { return duckdb::make_uniq<duckdb::BoundConstantExpression>(text); }
 
 // Drivers read PostgreSQL's version number from the start.
@@ -58,6 +61,7 @@ Bound Setting(Input& input) {
   const std::string name = Lowercase(argument(0).ToString());
   const StatementContext& session = StatementState::Find(input.context)->context;
   if (name == kTimeZoneSetting) return Constant(input.context.GetClientProperties().time_zone);
+  if (name == kCurrentUserSetting) return Constant(session.client.user());
   if (const auto found = session.Setting(name)) return Constant(*found);
   // A policy or view reads the settings of those who use it, which its author need not have.
   const bool is_for_later = name.contains('.') && dynamic_cast<SourceRecorder*>(duckdb::ViewScope::Current());
@@ -142,10 +146,11 @@ void ReplaceSessionFunctions(ClientContext& connection) {
   AddFunction(connection, StatementTimeFunction());
   AddFunction(connection, FieldCheckFunction());
   for (const duckdb::ScalarFunction& function : FunctionsOfOldViews()) AddFunction(connection, function);
-  for (const char* name : {"current_role", "current_user", "session_user"}) {
+  for (const std::string name : {"current_role", "current_user", "session_user"}) {
+    const char* setting = name == "session_user" ? "session_authorization" : kCurrentUserSetting;
     auto& macro = *BuiltIn(connection, name).Cast<duckdb::ScalarMacroCatalogEntry>().macros.at(0);
     macro.Cast<duckdb::ScalarMacroFunction>().expression =
-        std::move(duckdb::Parser::ParseExpressionList("current_setting('session_authorization')").at(0));
+        std::move(duckdb::Parser::ParseExpressionList(fmt::format("current_setting('{}')", setting)).at(0));
   }
 }
 

@@ -11,8 +11,11 @@
 
 #include "base/text.h"
 #include "catalog/names.h"
+#include "catalog/tables/functions.h"
 #include "catalog/tables/tags.h"
 #include "embedded/instance.h"
+#include "sql/bind/source_recorder.h"
+#include "sql/bind/sql_functions.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
@@ -38,7 +41,7 @@ constexpr size_t kLeastBytesPerView = 1024;
 void CountUse(const catalog::TableDefinition& view, StatementState& state) {
   state.view_bytes += std::max(view.view_query.size(), kLeastBytesPerView);
   if (state.view_bytes <= kMaxViewBytesPerStatement) return;
-  throw Error(sqlstate::kTooComplex, "the statement uses too many views, counting those that they use");
+  throw Error(sqlstate::kTooComplex, "the statement uses too many views and functions, counting those that they use");
 }
 
 // Also if it is closed or has expired there, which only a look-up that goes on to that schema should be told.
@@ -51,16 +54,33 @@ bool IsOnSearchPath(const std::string& table, catalog::Version version, ClientCo
   return true;
 }
 
+// A reader who is refused one of a view's tables is told what would let her in.
+std::shared_ptr<const catalog::Table> FindWithOwnGrants(catalog::Snapshot& snapshot, const catalog::TableName& name,
+                                                        catalog::Version version) try {
+  return snapshot.FindTable(name, version);
+} catch (const Error& error) {
+  if (error.code() != sqlstate::kNotAllowed || !IsBindingView()) throw;
+  if (CurrentLender()) throw error.Reworded("{}; a view lends its maker's grants only for the present", error.what());
+  throw error.Reworded("{}; a view needs its reader's own grants, unless it is made WITH (security_invoker = false)",
+                       error.what());
+}
+
 class ReadOnlySchema : public duckdb::SchemaCatalogEntry {
  public:
   using SchemaCatalogEntry::SchemaCatalogEntry;
 
   Entry LookupEntry(CatalogTransaction transaction, const duckdb::EntryLookupInfo& lookup) override {
     const CatalogType wanted = lookup.GetCatalogType();
-    if (wanted != CatalogType::TABLE_ENTRY && wanted != CatalogType::TYPE_ENTRY) return nullptr;
+    const bool is_call = wanted == CatalogType::SCALAR_FUNCTION_ENTRY;
+    if (wanted != CatalogType::TABLE_ENTRY && wanted != CatalogType::TYPE_ENTRY && !is_call) return nullptr;
     StatementState* state = StatementState::Find(transaction.GetContext());
     if (state == nullptr) return nullptr;
     if (wanted == CatalogType::TYPE_ENTRY) return FindPivotType(*state, lookup.GetEntryName());
+    if (is_call) {
+      if (!state->context.snapshot || IsBuiltInFunction(transaction.GetContext(), lookup.GetEntryName()))
+        return nullptr;
+      return embedded::FromDuckDb([&] { return FindFunction(*state, lookup.GetEntryName()); });
+    }
     return embedded::FromDuckDb([&] { return FindTable(transaction.GetContext(), *state, lookup); });
   }
 
@@ -98,6 +118,18 @@ class ReadOnlySchema : public duckdb::SchemaCatalogEntry {
   virtual Entry FindTable(ClientContext& connection, StatementState& state, const duckdb::EntryLookupInfo& lookup) = 0;
   virtual void VisitTables(StatementState& state, const Visitor& visit) = 0;
 
+  Entry FindFunction(StatementState& state, const std::string& called) {
+    const auto meant = FunctionMeant(catalog::StoredNameOfFunction({name, called}));
+    const auto found = meant ? state.context.snapshot->FindTable(*meant, state.default_version()) : nullptr;
+    if (!found || found->definition().kind != catalog::pb::FUNCTION) return nullptr;
+    const catalog::TableDefinition& function = found->definition();
+    CountUse(function, state);
+    if (auto* recorder = dynamic_cast<SourceRecorder*>(duckdb::ViewScope::Current())) recorder->NoteCall(function);
+    auto& entry = state.tables[{function.name.schema, Lowercase(function.name.name), state.default_version()}];
+    if (!entry) entry = MakeFunctionEntry(*this, function);
+    return entry.get();
+  }
+
   Entry FindPivotType(StatementState& state, const std::string& type_name) {
     const auto found = state.pivot_types.find(type_name);
     if (found == state.pivot_types.end()) return nullptr;
@@ -122,8 +154,13 @@ class UserSchema : public ReadOnlySchema {
     // At a later snapshot this look-up would be taken for one of the current version.
     if (at && version == snapshot.version()) state.stability.stable = false;
     const catalog::TableName wanted = NameInCatalog({name, lookup.GetEntryName()}, at);
-    const auto table = snapshot.FindTable(wanted, version);
-    if (table) {
+    // Its reader must not slip in a table of her own, nor get one that its maker never named.
+    if (CurrentLender() && !IsRecordedSource({name, lookup.GetEntryName()})) return nullptr;
+    // An earlier version may have what the view has hidden since.
+    const catalog::pb::UserRef* lender = at || state.context.as_of ? nullptr : CurrentLender();
+    const auto table = lender ? snapshot.FindLent(wanted, *lender) : FindWithOwnGrants(snapshot, wanted, version);
+    if (table && catalog::IsTableOrView(table->definition())) {
+      state.borrows |= table->definition().options.is_lent();
       if (table->definition().kind == catalog::pb::VIEW) CountUse(table->definition(), state);
       const auto offset = lookup.GetErrorContext().query_location;
       if (offset.IsValid()) state.schemas_found[{offset.GetIndex(), lookup.GetEntryName()}] = name;
@@ -131,7 +168,7 @@ class UserSchema : public ReadOnlySchema {
                          ? *this
                          : catalog.GetSchema(connection, duckdb::EntryLookupInfo::SchemaLookup(lookup, wanted.schema))
                                .Cast<UserSchema>();
-      return parent.EntryOf(state, table->definition(), version);
+      return parent.EntryOf(state, table->definition(), version, lender);
     }
     // Without AT, the name may also be that of a view in pg_catalog.
     if (!at || IsOnSearchPath(lookup.GetEntryName(), version, connection, snapshot)) return nullptr;
@@ -140,15 +177,19 @@ class UserSchema : public ReadOnlySchema {
 
   void VisitTables(StatementState& state, const Visitor& visit) override {
     for (const catalog::TableDefinition& table : ListObjects(state)) {
-      if (table.kind == catalog::pb::SCHEMA || Lowercase(table.name.schema) != Lowercase(name)) continue;
+      if (!catalog::IsTableOrView(table) || Lowercase(table.name.schema) != Lowercase(name)) continue;
       visit(EntryOf(state, table, state.default_version()));
     }
   }
 
-  CatalogEntry& EntryOf(StatementState& state, const catalog::TableDefinition& table, catalog::Version version) {
-    auto& entry = state.tables[{name, Lowercase(table.name.name), version}];
-    if (!entry)
-      entry = table.kind == catalog::pb::VIEW ? MakeViewEntry(*this, table) : MakeTableEntry(*this, table, version);
+  CatalogEntry& EntryOf(StatementState& state, const catalog::TableDefinition& table, catalog::Version version,
+                        const catalog::pb::UserRef* lender = nullptr) {
+    std::string key = Lowercase(table.name.name);
+    if (lender) key += '\0' + std::to_string(lender->id());
+    auto& entry = state.tables[{name, std::move(key), version}];
+    if (entry) return *entry;
+    entry = table.kind == catalog::pb::VIEW ? MakeViewEntry(*this, table, lender)
+                                            : MakeTableEntry(*this, table, version, lender);
     return *entry;
   }
 };

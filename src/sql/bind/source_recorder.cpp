@@ -3,17 +3,18 @@
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
 #include <duckdb/planner/expression_binder.hpp>
 
+#include "base/text.h"
 #include "embedded/column_type.h"
 #include "embedded/instance.h"
 #include "embedded/zoned_call.h"
 #include "sql/bind/fixed_literals.h"
 #include "sql/bind/named_objects.h"
 #include "sql/bind/source_columns.h"
-#include "sql/bind/stars.h"
 #include "sql/bind/view_sources.h"
 #include "sql/logical/statement_state.h"
 #include "sql/search_path.h"
 #include "sql/statement.h"
+#include "sql/syntax/stars.h"
 
 namespace varve::sql {
 
@@ -80,6 +81,21 @@ void SourceRecorder::BeforeCast(unique_ptr<duckdb::Expression>& literal, const L
     Qualify(*literal, table->definition().name);
     return Note(source);
   }
+}
+
+// A reader's look-up does not tell whether the text names a schema, so the function's name alone must decide.
+void SourceRecorder::NoteCall(const catalog::TableDefinition& function) {
+  for (const catalog::pb::ViewSource& other : found_.sources()) {
+    if (Lowercase(other.name()) == Lowercase(function.name.name) && other.schema() != function.name.schema)
+      throw Error(sqlstate::kNotSupported, "a stored query cannot call {} of two schemas", function.name.name);
+  }
+  catalog::pb::ViewSource source;
+  source.set_schema(function.name.schema);
+  source.set_name(function.name.name);
+  source.set_version(VersionRead(connection_, nullptr));
+  NoteColumn(source, {function.columns.at(0).name(), embedded::ParseType(function.columns.at(0).type())},
+             /*spreads_structs=*/false);
+  Note(source);
 }
 
 void SourceRecorder::Finish() {

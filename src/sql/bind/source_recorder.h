@@ -25,6 +25,7 @@ class SourceRecorder : public duckdb::ViewScope, public duckdb::LiteralScope {
   void BeforeCast(duckdb::unique_ptr<duckdb::Expression>& literal, const duckdb::LogicalType& target,
                   bool tries) override;
   void Note(const catalog::pb::ViewSource& source);
+  void NoteCall(const catalog::TableDefinition& function);
   // Only once all is bound is it known whether the fields of structs matter, since query() may spread them.
   void Finish();
 

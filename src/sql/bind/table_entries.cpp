@@ -43,8 +43,10 @@ class ReadOnlyEntry : public duckdb::TableCatalogEntry {
 class TableEntry : public ReadOnlyEntry {
  public:
   TableEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateTableInfo& info, catalog::TableId id,
-             catalog::Version version)
-      : ReadOnlyEntry(parent, info, kFirstTableOid + id), version_(version) {}
+             catalog::Version version, const catalog::pb::UserRef* lender)
+      : ReadOnlyEntry(parent, info, kFirstTableOid + id),
+        version_(version),
+        lender_(lender ? std::optional(*lender) : std::nullopt) {}
 
   duckdb::virtual_column_map_t GetVirtualColumns() const override { return HiddenColumns(); }
   duckdb::vector<duckdb::column_t> GetRowIdColumns() const override {
@@ -58,8 +60,7 @@ class TableEntry : public ReadOnlyEntry {
   unique_ptr<duckdb::BaseStatistics> GetStatistics(ClientContext& connection, duckdb::column_t index) override {
     if (index >= GetColumns().LogicalColumnCount()) return nullptr;  // A scan may also read hidden columns.
     return embedded::FromDuckDb([&] {
-      const auto table =
-          Unwatched(StatementState::Find(connection)->context.snapshot->FindTable({schema.name, name}, version_));
+      const auto table = Unwatched(FindIn(*StatementState::Find(connection)->context.snapshot));
       const duckdb::LogicalType& type = GetColumn(duckdb::LogicalIndex(index)).Type();
       auto statistics = duckdb::BaseStatistics::CreateUnknown(type).ToUnique();
       if (!embedded::HasOrderKeys(type)) return statistics;
@@ -74,7 +75,7 @@ class TableEntry : public ReadOnlyEntry {
     data->entry = this;
     StatementState& state = *StatementState::Find(connection);
     catalog::Snapshot& snapshot = *state.context.snapshot;
-    data->table = embedded::FromDuckDb([&] { return snapshot.FindTable({schema.name, name}, version_); });
+    data->table = embedded::FromDuckDb([&] { return FindIn(snapshot); });
     VARVE_CHECK(data->table);
     auto& bound = connection.registered_state->GetOrCreate<BoundTables>(BoundTables::kKey)->tables;
     data->slot = bound.size();
@@ -97,7 +98,13 @@ class TableEntry : public ReadOnlyEntry {
   }
 
  private:
+  std::shared_ptr<const catalog::Table> FindIn(catalog::Snapshot& snapshot) const {
+    return lender_ ? snapshot.FindLent({schema.name, name}, *lender_)
+                   : snapshot.FindTable({schema.name, name}, version_);
+  }
+
   catalog::Version version_;
+  std::optional<catalog::pb::UserRef> lender_;
 };
 
 class SystemEntry : public ReadOnlyEntry {
@@ -123,7 +130,7 @@ std::shared_ptr<const catalog::Table> WrittenTable(ClientContext& connection, co
 
 std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry& schema,
                                                      const catalog::TableDefinition& definition,
-                                                     catalog::Version version) {
+                                                     catalog::Version version, const catalog::pb::UserRef* lender) {
   duckdb::CreateTableInfo info(schema, definition.name.name);
   for (const catalog::pb::Column& column : definition.columns) {
     const duckdb::LogicalIndex index(info.columns.LogicalColumnCount());
@@ -132,7 +139,7 @@ std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry&
     if (auto given = embedded::DefaultExpression(column)) described.SetDefaultValue(std::move(given));
     info.columns.AddColumn(std::move(described));
   }
-  return std::make_unique<TableEntry>(schema, info, definition.id, version);
+  return std::make_unique<TableEntry>(schema, info, definition.id, version, lender);
 }
 
 std::vector<size_t> ColumnsKeepingPlaces(ClientContext& connection, const duckdb::TableCatalogEntry& table) {

@@ -14,9 +14,10 @@ namespace varve::sql {
 // Clients carry OIDs from one query on pg_catalog to the next, so they must be stable. DuckDB's own are far lower.
 inline constexpr duckdb::idx_t kFirstTableOid = 1'000'000'000;
 
+// The table is read with the grants of `lender`, unless that is null.
 std::unique_ptr<duckdb::CatalogEntry> MakeTableEntry(duckdb::SchemaCatalogEntry& schema,
                                                      const catalog::TableDefinition& definition,
-                                                     catalog::Version version);
+                                                     catalog::Version version, const catalog::pb::UserRef* lender);
 
 // For the statement's system table number `index`.
 std::unique_ptr<duckdb::CatalogEntry> MakeSystemEntry(duckdb::SchemaCatalogEntry& schema, const SystemTable& table,

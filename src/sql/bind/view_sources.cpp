@@ -1,14 +1,17 @@
 #include "sql/bind/view_sources.h"
 
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_search_path.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/parser/written_values.hpp>
+#include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/earlier_view.hpp>
 #include <duckdb/planner/postgres_names.hpp>
 
 #include <absl/strings/match.h>
 
+#include "catalog/tables/functions.h"
 #include "catalog/tables/old_view_sources.h"
 #include "catalog/tables/view_ties.h"
 #include "embedded/column_type.h"
@@ -17,10 +20,11 @@
 #include "sql/bind/named_objects.h"
 #include "sql/bind/snapshot_schema.h"
 #include "sql/bind/source_columns.h"
-#include "sql/bind/stars.h"
 #include "sql/dialect/old_views.h"
 #include "sql/logical/statement_state.h"
 #include "sql/search_path.h"
+#include "sql/statement.h"
+#include "sql/syntax/stars.h"
 
 namespace varve::sql {
 namespace {
@@ -47,6 +51,8 @@ class SourcesShown : public duckdb::ViewScope,
   // Empty if the search path decides.
   virtual std::string SchemaAt(const std::string& name, catalog::Version at) const = 0;
   virtual bool IsTied(const catalog::TableName& /*written*/) const { return false; }
+
+  const StoredText& stored() const { return stored_; }
 
   std::string SchemaOf(const std::string& name, At at) final {
     const catalog::Version version = VersionRead(connection_, at);
@@ -82,12 +88,14 @@ class RecordedSources : public SourcesShown {
  public:
   RecordedSources(ClientContext& connection, const StoredText& stored, const catalog::pb::TableOptions& options,
                   Dialect dialect)
-      : SourcesShown(connection, stored, dialect) {
+      : SourcesShown(connection, stored, dialect), lender_(options.has_lender() ? &options.lender() : nullptr) {
     keeps_earlier_scopes = !stored.found.has_time_zone();
     for (const auto& [source, tie] : std::views::zip(stored.found.sources(), options.sources())) {
       if (source.is_tied()) ties_[&source] = &tie;
     }
   }
+
+  const catalog::pb::UserRef* lender() const { return lender_; }
 
   bool HasTiedSourceIn(const std::string& schema) const {
     return std::ranges::any_of(ties_, [&](const auto& tie) { return EqualsIgnoreCase(tie.first->schema(), schema); });
@@ -153,6 +161,7 @@ class RecordedSources : public SourcesShown {
     return best;
   }
 
+  const catalog::pb::UserRef* const lender_;
   std::map<const catalog::pb::ViewSource*, const catalog::pb::TableRef*> ties_;
 };
 
@@ -245,6 +254,39 @@ bool IsBindingOldView() { return dynamic_cast<InferredSources*>(duckdb::ViewScop
 catalog::TableName NameInCatalog(const catalog::TableName& written, At at) {
   const auto* view = dynamic_cast<RecordedSources*>(duckdb::ViewScope::Current());
   return view ? view->NameInCatalog(written, at) : written;
+}
+
+const catalog::pb::UserRef* CurrentLender() {
+  const auto* view = dynamic_cast<RecordedSources*>(duckdb::ViewScope::Current());
+  return view ? view->lender() : nullptr;
+}
+
+bool IsRecordedSource(const catalog::TableName& written) {
+  const auto* view = dynamic_cast<RecordedSources*>(duckdb::ViewScope::Current());
+  return view != nullptr && std::ranges::any_of(view->stored().found.sources(), [&](const auto& source) {
+           return catalog::KeyOf({source.schema(), source.name()}) == catalog::KeyOf(written);
+         });
+}
+
+void LetFindFunctions(duckdb::Binder& binder) {
+  const auto* shown = dynamic_cast<SourcesShown*>(duckdb::ViewScope::Current());
+  const auto is_function = [](const auto& source) { return source.name().ends_with(catalog::kEndOfFunctionName); };
+  if (shown != nullptr && std::ranges::any_of(shown->stored().found.sources(), is_function))
+    binder.EntryRetriever().SetSearchPath({{kDatabaseName, catalog::kDefaultSchema}});
+}
+
+std::optional<catalog::TableName> FunctionMeant(const catalog::TableName& stored) {
+  const auto* shown = dynamic_cast<SourcesShown*>(duckdb::ViewScope::Current());
+  if (shown == nullptr) return stored;
+  for (const catalog::pb::ViewSource& source : shown->stored().found.sources()) {
+    if (EqualsIgnoreCase(source.name(), stored.name)) return NameInCatalog({source.schema(), source.name()}, nullptr);
+  }
+  return std::nullopt;
+}
+
+bool IsBindingView() {
+  const auto* shown = dynamic_cast<SourcesShown*>(duckdb::ViewScope::Current());
+  return shown != nullptr && shown->stored().view != 0;
 }
 
 bool IsSchemaOfTiedSource(const std::string& schema) {

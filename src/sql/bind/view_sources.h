@@ -32,6 +32,16 @@ bool IsBindingOldView();
 // What the table that the query being bound calls `written` is called in the catalog. Throws 42P01 if the query is a
 // view's whose table was dropped.
 catalog::TableName NameInCatalog(const catalog::TableName& written, duckdb::optional_ptr<duckdb::BoundAtClause> at);
+// Null unless the query being bound is that of a view which lends its maker's grants.
+const catalog::pb::UserRef* CurrentLender();
+// Whether that query found this table or view when it was stored.
+bool IsRecordedSource(const catalog::TableName& written);
+bool IsBindingView();
+// For a binder of its own that binds a stored text. It asks only schemas on the search path, which may have none.
+void LetFindFunctions(duckdb::Binder& binder);
+// A stored text calls the function that it found when it was stored, whatever its reader's search path. This gives
+// nothing if it found none, and `stored` itself outside such a text.
+std::optional<catalog::TableName> FunctionMeant(const catalog::TableName& stored);
 // Whether the query being bound finds a table through this schema even if the schema is gone.
 bool IsSchemaOfTiedSource(const std::string& schema);
 

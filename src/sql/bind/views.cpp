@@ -10,9 +10,6 @@
 #include <duckdb/planner/expression_binder.hpp>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
 #include "catalog/tables/view_ties.h"
@@ -20,7 +17,6 @@
 #include "embedded/instance.h"
 #include "sql/bind/bound_query.h"
 #include "sql/bind/source_recorder.h"
-#include "sql/bind/stars.h"
 #include "sql/bind/table_entries.h"
 #include "sql/bind/view_sources.h"
 #include "sql/dialect/catalog_spellings.h"
@@ -29,58 +25,30 @@
 #include "sql/dialect/results.h"
 #include "sql/logical/statement_state.h"
 #include "sql/row_rules/ruled_scans.h"
+#include "sql/row_rules/view_edges.h"
 #include "sql/syntax/parsed_query.h"
+#include "sql/syntax/stars.h"
+#include "sql/syntax/stored_view.h"
 #include "sql/syntax/syntax_tree.h"
 #include "sql/syntax/tokens.h"
 
 namespace varve::sql {
 namespace {
 
-// One of these starts a stored query. One without was written by 0.1.0, and is read in that release's dialect.
-constexpr std::string_view kDuckDbMark = "-- dialect 2\n";
-constexpr std::string_view kPostgresMark = "-- dialect postgres 2\n";
-constexpr std::string_view kOldPostgresMark = "-- dialect postgres\n";  // Releases 0.3.0 and 0.4.0 wrote this one.
-// Starts a line before that, with ViewSources in Base64. Releases before 0.2.0 wrote schemas into the query instead.
-constexpr std::string_view kSourcesMark = "-- sources ";
-
 std::string Quoted(const std::string& name) { return duckdb::KeywordHelper::WriteOptionallyQuoted(name); }
 std::string QuotedWithCase(const std::string& name) {
   return duckdb::KeywordHelper::WriteOptionallyQuoted(name, '"', /*allow_caps=*/false);
 }
 
-struct StoredView {
-  explicit StoredView(const catalog::TableDefinition& view) {
-    std::string_view stored = view.view_query;
-    if (catalog::IsTied(view)) stored.remove_prefix(catalog::kTiedMark.size());
-    auto [first_line, rest] =
-        std::pair<std::string_view, std::string_view>(absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
-    if ((rest.starts_with(kDuckDbMark) || rest.starts_with(kPostgresMark) || rest.starts_with(kOldPostgresMark)) &&
-        absl::ConsumePrefix(&first_line, kSourcesMark)) {
-      std::string bytes;
-      if (!absl::Base64Unescape(first_line, &bytes) || !sources.ParseFromString(bytes)) {
-        throw Error(sqlstate::kCorrupt, "a view's definition is damaged");
-      }
-      stored = rest;
-      has_sources = true;
-    }
-    has_old_nulls = has_sources && absl::ConsumePrefix(&stored, kOldPostgresMark);
-    if (has_old_nulls || (has_sources && absl::ConsumePrefix(&stored, kPostgresMark))) dialect = Dialect::kPostgres;
-    has_dialect_mark = dialect == Dialect::kPostgres || absl::ConsumePrefix(&stored, kDuckDbMark);
-    query = stored;
-  }
-
-  catalog::pb::ViewSources sources;
-  bool has_sources = false;
-  bool has_dialect_mark = false;
-  bool has_old_nulls = false;
-  Dialect dialect = Dialect::kDuckDb;
-  std::string query;
-};
-
 class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
  public:
-  ViewEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateViewInfo& info, const catalog::TableDefinition& view)
-      : ViewCatalogEntry(parent.catalog, parent, info), stored_(view), options_(view.options), id_(view.id) {
+  ViewEntry(duckdb::SchemaCatalogEntry& parent, duckdb::CreateViewInfo& info, const catalog::TableDefinition& view,
+            bool has_edge)
+      : ViewCatalogEntry(parent.catalog, parent, info),
+        stored_(view),
+        options_(view.options),
+        id_(view.id),
+        has_edge_(has_edge) {
     oid = kFirstTableOid + view.id;
   }
 
@@ -95,6 +63,7 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
   std::string ToSQL() const override { return fmt::format("CREATE VIEW {} AS {}", Quoted(name), sql); }
 
   duckdb::unique_ptr<duckdb::ViewScope> Enter(duckdb::ClientContext& connection) override {
+    StatementState::Find(connection)->has_view_edges |= has_edge_;
     const StoredText text{stored_.query, stored_.sources, id_};
     if (stored_.has_sources) return ShowSources(connection, text, options_, stored_.dialect);
     GetQuery();
@@ -116,12 +85,14 @@ class ViewEntry : public duckdb::ViewCatalogEntry, public duckdb::ScopedView {
     if (stored_.has_old_nulls) KeepOldNullsBesideTimes(*parsed);
     // These positions are not in the statement's text.
     SyntaxVisitor{.table = [](duckdb::TableRef& table) { table.query_location.SetInvalid(); }}.Visit(*parsed);
+    if (has_edge_) MarkEdge(*parsed);
     return parsed;
   }
 
   const StoredView stored_;
   const catalog::pb::TableOptions options_;
   const catalog::TableId id_;
+  const bool has_edge_;
 };
 
 // The schema that binding found for each table that was plainly named without one, by its offset in the text.
@@ -202,6 +173,8 @@ std::string ShownSource(const catalog::pb::ViewSource& written, const catalog::p
 void CheckMaterializable(duckdb::ClientContext& connection) {
   if (!RuledTables(connection).empty())
     throw Error(sqlstate::kNotAllowed, "permission denied: under row policies, a view cannot be materialized");
+  if (StatementState::Find(connection)->borrows)
+    throw Error(sqlstate::kNotAllowed, "permission denied: with lent grants, a view cannot be materialized");
   const std::string& input = StatementState::Find(connection)->stability.other_input;
   if (input.empty()) return;
   throw Error(sqlstate::kNotSupported,
@@ -251,6 +224,10 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     return result;
   }();
   if (view.is_materialized) CheckMaterializable(connection);
+  if (view.security_invoker == false && StatementState::Find(connection)->stability.computes_sql) {
+    throw Error(sqlstate::kNotSupported,
+                "a view that calls query() or query_table() cannot lend grants; say WITH (security_invoker = true)");
+  }
   if (view.column_names.size() > bound.names.size()) {
     throw Error(sqlstate::kSyntaxError, "more column names are given than the query has columns");
   }
@@ -285,10 +262,7 @@ ViewText DefineView(duckdb::ClientContext& connection, const CreateView& view) {
     column.set_max_characters(length.characters);
     column.set_is_padded(length.is_padded);
   }
-  return {fmt::format("{}{}{}\n{}{}{}{}", is_tied ? catalog::kTiedMark : "", kSourcesMark,
-                      absl::Base64Escape(sources.SerializeAsString()),
-                      query.dialect == Dialect::kPostgres ? kPostgresMark : kDuckDbMark, before, text,
-                      stars.any ? "\n)" : ""),
+  return {StoredQuery(fmt::format("{}{}{}", before, text, stars.any ? "\n)" : ""), query.dialect, sources, is_tied),
           std::move(columns), RetainedWith(sources, *StatementState::Find(connection))};
 }
 
@@ -311,7 +285,8 @@ std::string QueryOfView(const catalog::TableDefinition& view) {
 }
 
 std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& schema,
-                                                    const catalog::TableDefinition& view) {
+                                                    const catalog::TableDefinition& view,
+                                                    const catalog::pb::UserRef* found_by) {
   duckdb::CreateViewInfo info(schema, view.name.name);
   info.sql = QueryOfView(view);
   for (const catalog::pb::Column& column : view.columns) {
@@ -319,7 +294,9 @@ std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& 
     info.types.push_back(embedded::ParseType(column.type()));
   }
   info.aliases = info.names;
-  return std::make_unique<ViewEntry>(schema, info, view);
+  // A maker needs no guard against her own view, and the reader of that meets its edge first.
+  const bool has_edge = view.options.has_lender() && !(found_by && found_by->id() == view.options.lender().id());
+  return std::make_unique<ViewEntry>(schema, info, view, has_edge);
 }
 
 }  // namespace varve::sql

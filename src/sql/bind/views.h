@@ -22,7 +22,9 @@ catalog::pb::TableOptions RetainedWith(const catalog::pb::ViewSources& sources, 
 // As it is shown to users.
 std::string QueryOfView(const catalog::TableDefinition& view);
 
+// `found_by` is the lender of the view that reads this one, or null.
 std::unique_ptr<duckdb::CatalogEntry> MakeViewEntry(duckdb::SchemaCatalogEntry& schema,
-                                                    const catalog::TableDefinition& view);
+                                                    const catalog::TableDefinition& view,
+                                                    const catalog::pb::UserRef* found_by);
 
 }  // namespace varve::sql

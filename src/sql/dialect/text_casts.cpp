@@ -234,6 +234,8 @@ void AddTextCasts(Rules& rules) {
   rules.Add(embedded::FitTextFunction());
   rules.Add(NestedSpacesFunction());
   rules.Add(embedded::RowCheckFunction());
+  rules.Add(embedded::ConstraintCheckFunction());
+  rules.Add(embedded::FenceFunction());
   rules.OnExpression(CutToLength);
   rules.Add(kKeepPadding, ResolveKeptPadding);
   rules.Add(Replacing("||"), ResolveJoinOfBytes);

@@ -25,6 +25,7 @@
 #include "sql/bind/exported_numbers.h"
 #include "sql/bind/signal_calls.h"
 #include "sql/bind/snapshot_schema.h"
+#include "sql/bind/sql_functions.h"
 #include "sql/bind/view_sources.h"
 #include "sql/bind/views.h"
 #include "sql/dialect/binding.h"
@@ -44,6 +45,7 @@
 #include "sql/reuse/reuse.h"
 #include "sql/reuse/signature_cache.h"
 #include "sql/row_rules/ruled_scans.h"
+#include "sql/row_rules/view_edges.h"
 #include "sql/run/constant_subqueries.h"
 #include "sql/run/execution.h"
 #include "sql/run/live_bounds.h"
@@ -402,9 +404,12 @@ std::vector<std::string> Engine::Explain(const sql::Explain& explain, std::span<
     const Duration planning = Now() - began;
     std::vector<std::string> lines = execution->Explain(explain.analyze);
     // The plan follows from the bounds of all rows, and would show them.
-    if (const std::set<std::string> ruled = RuledTables(workspace->connection()); !ruled.empty()) {
+    const std::set<std::string> ruled = RuledTables(workspace->connection());
+    if (!ruled.empty() || workspace->state().borrows) {
       lines.erase(lines.begin(), lines.end() - (explain.analyze ? 1 : 0));
-      lines.insert(lines.begin(), fmt::format("Row policies hide the plan: {}", fmt::join(ruled, ", ")));
+      lines.insert(lines.begin(), ruled.empty()
+                                      ? "A view that lends its maker's grants hides the plan"
+                                      : fmt::format("Row policies hide the plan: {}", fmt::join(ruled, ", ")));
     }
     if (!explain.analyze) return lines;
     const Duration running = Now() - began - planning;
@@ -424,6 +429,7 @@ QueryNeeds Engine::NeedsOf(const Query& query, std::span<const pgtypes::Paramete
     // Or a char(n) would be padded, and no longer a bare column.
     workspace->state().makes_table = workspace->state().feeds_plans = true;
     BoundQuery bound = BindAsDescribed(workspace->connection(), parsed, *TreeOf(parsed), std::move(values), signature);
+    SettleEdges(workspace->connection(), bound.plan);
     InlineConstantSubqueries(*bound.plan);
     return FindNeeds(*bound.binder, std::move(bound.plan));
   });
@@ -434,8 +440,21 @@ ViewText Engine::DefineView(const CreateView& view, StatementContext context) {
   return workspace->Run([&] { return sql::DefineView(workspace->connection(), view); });
 }
 
+ViewText Engine::DefineFunction(const CreateFunction& function, StatementContext context) {
+  context.settings[kDialectSetting] = NameOf(function.dialect);
+  const auto workspace = state_->Open(std::move(context));
+  return workspace->Run([&] { return sql::DefineFunction(workspace->connection(), function); });
+}
+
+void Engine::DefineCheck(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
+                         StatementContext context) {
+  const auto workspace = state_->Open(std::move(context));
+  workspace->Run([&] { sql::DefineCheck(workspace->connection(), condition, table); });
+}
+
 void Engine::DefineCondition(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
                              StatementContext context) {
+  context.objects = nullptr;  // The policy's readers could not read them either.
   const auto workspace = state_->Open(std::move(context));
   workspace->Run([&] { sql::DefineCondition(workspace->connection(), condition, table); });
 }

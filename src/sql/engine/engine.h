@@ -51,9 +51,13 @@ class Engine {
 
   ViewText DefineView(const CreateView& view, StatementContext context);
 
+  ViewText DefineFunction(const CreateFunction& function, StatementContext context);
   // Completes a condition that has only its text and dialect. Throws whatever binding it does.
   void DefineCondition(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
                        StatementContext context);
+  // The same for a CHECK constraint. Throws 0A000 unless its truth follows from the row alone.
+  void DefineCheck(catalog::pb::Policy::Condition& condition, const catalog::TableDefinition& table,
+                   StatementContext context);
   // Only to throw whatever binding its conditions does.
   void BindPolicy(const catalog::pb::Policy& policy, const catalog::TableDefinition& table, StatementContext context);
   // Throws 22023 for a time in the future, but leaves it to the reader of a table to check a version.

@@ -12,6 +12,7 @@
 #include "sql/logical/clock.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/plan_tree.h"
+#include "sql/object_scan.h"
 #include "sql/statement.h"
 
 namespace varve::sql {
@@ -62,6 +63,7 @@ void Stability::NoteLookup(duckdb::CatalogEntry& entry) {
     if (IsClockFunction(entry.name)) clock_functions.insert(entry.name);
   } else if (entry.type == CatalogType::TABLE_FUNCTION_ENTRY) {
     stable &= std::ranges::contains(kStableTableFunctions, entry.name);
+    if (std::ranges::contains(kObjectFunctions, entry.name)) other_input = entry.name + "()";
     computes_sql |= entry.name == "query" || entry.name == "query_table";
   } else if (entry.type == CatalogType::TABLE_ENTRY) {
     if (entry.ParentSchema().name != kSystemSchema) return;

@@ -44,6 +44,8 @@ struct StatementState : duckdb::ClientContextState {
   // It was written from a plan, which compares texts by their bytes. So no column is a char or a varchar to it.
   bool reads_texts_as_stored = false;
   bool evaluates_policies = false;
+  bool has_view_edges = false;  // It has bound a view that lends grants. See row_rules/view_edges.h.
+  bool borrows = false;         // It reads what its user could not read without such a view.
   std::vector<embedded::TextLength> result_lengths;  // Of what was last bound. Empty if no column has one.
   std::vector<int> result_time_places;               // Likewise, and only if it makes a table.
   Stability stability;

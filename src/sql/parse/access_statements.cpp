@@ -40,6 +40,11 @@ ChangeUser ParseAlterDatabase(TokenReader& reader) {
   return statement;
 }
 
+std::string ReadQuoted(TokenReader& reader, std::string_view what) {
+  if (!reader.At(Token::Kind::kString)) throw Error(sqlstate::kSyntaxError, "write the {} in single quotes", what);
+  return reader.Value();
+}
+
 ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = false) {
   ChangeUser statement;
   statement.optional =
@@ -54,8 +59,7 @@ ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = 
   reader.Accept({"with"});
   do {
     if (reader.Accept({"password"}) || reader.Accept({"encrypted", "password"})) {
-      if (!reader.At(Token::Kind::kString)) throw Error(sqlstate::kSyntaxError, "write the password in single quotes");
-      statement.password = reader.Value();
+      statement.password = ReadQuoted(reader, "password");
     } else if (reader.AcceptAnyOf({"admin", "superuser"})) {
       statement.change.set_admin(true);
     } else if (reader.AcceptAnyOf({"noadmin", "nosuperuser"})) {
@@ -64,12 +68,23 @@ ChangeUser ParseUser(TokenReader& reader, UserChange::Verb verb, bool is_role = 
       statement.change.set_can_log_in(false);
     } else if (reader.Accept({"login"})) {
       statement.change.set_can_log_in(true);
+    } else if (reader.Accept({"valid", "until"})) {
+      statement.valid_until = ReadQuoted(reader, "time");
+    } else if (reader.Accept({"sso", "group"})) {
+      statement.change.set_sso_group(reader.Accept({"null"}) ? "" : ReadQuoted(reader, "group"));
+    } else if (reader.Accept({"sso"})) {
+      statement.change.set_sso_subject("");
     } else if (!reader.Accept({"inherit"})) {
-      throw Error(sqlstate::kSyntaxError, "a user takes PASSWORD '...', LOGIN, NOLOGIN, ADMIN or NOADMIN");
+      throw Error(
+          sqlstate::kSyntaxError,
+          "a user takes PASSWORD '...', SSO, SSO GROUP '...', VALID UNTIL '...', LOGIN, NOLOGIN, ADMIN or NOADMIN");
     }
   } while (!reader.AtEnd());
+  if (statement.password && statement.change.has_sso_subject())
+    throw Error(sqlstate::kSyntaxError, "a user has either a PASSWORD or SSO");
   if (verb == UserChange::CREATE && !is_role && !statement.change.has_can_log_in()) {
-    if (!statement.password) throw Error(sqlstate::kSyntaxError, "a user needs a PASSWORD");
+    if (!statement.password && !statement.change.has_sso_subject())
+      throw Error(sqlstate::kSyntaxError, "a user needs a PASSWORD, or SSO");
     statement.change.set_can_log_in(true);
   }
   return statement;

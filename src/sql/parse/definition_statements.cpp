@@ -9,11 +9,13 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "base/units.h"
 #include "catalog/limits.h"
 #include "catalog/tables/definition.h"
 #include "sql/parse/grammar.h"
 #include "sql/parse/keys.h"
 #include "sql/parse/past_spellings.h"
+#include "sql/setting_names.h"
 #include "sql/syntax/parsed_query.h"
 
 namespace varve::sql {
@@ -241,6 +243,15 @@ Analyze ParseRefresh(TokenReader& reader) {
   return refresh;
 }
 
+// A view that lends grants is always a barrier, and the reader of any other may read all its tables' rows.
+void ReadViewOptions(TokenReader& reader, CreateView& view) {
+  for (const auto& [name, value] : ReadEnclosedOptions(reader)) {
+    if (name != kSecurityInvokerSetting && name != "security_barrier") Unsupported("the view option " + name);
+    const bool is_on = ParseSwitch(name, value.value_or(""));
+    if (name == kSecurityInvokerSetting) view.security_invoker = is_on;
+  }
+}
+
 // Reads nothing unless the statement is a CREATE VIEW.
 std::optional<CreateView> ParseCreateView(TokenReader& reader) {
   TokenReader start = reader;
@@ -254,7 +265,7 @@ std::optional<CreateView> ParseCreateView(TokenReader& reader) {
   view.name = ReadTableName(reader);
   if (is_temporary) view.name = TemporaryName(view.name.schema, view.name.name);
   if (reader.At({"("})) view.column_names = ReadEnclosedNames(reader);
-  if (reader.At({"with"})) Unsupported("CREATE VIEW ... WITH");
+  if (reader.Accept({"with"})) ReadViewOptions(reader, view);
   reader.Expect({"as"});
   view.is_materialized = is_materialized;
   view.query = is_materialized ? ParseQueryWithData(reader) : ParseQuery(reader);

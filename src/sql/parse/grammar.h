@@ -16,6 +16,7 @@ std::optional<StatementBody> ParseSessionStatement(TokenReader& reader);
 std::optional<StatementBody> ParseObjectStatement(TokenReader& reader);
 std::optional<Definition> ParseDefinition(TokenReader& reader);
 std::optional<Definition> ParseAccessStatement(TokenReader& reader);
+std::optional<Definition> ParseFunctionStatement(TokenReader& reader);
 std::optional<Definition> ParsePolicyStatement(TokenReader& reader);
 
 // The text that may be shown and kept.
@@ -40,6 +41,9 @@ bool AtRestrict(const TokenReader& reader);
 // Of a table or view that is declared TEMPORARY.
 catalog::TableName TemporaryName(const std::string& schema, std::string name);
 std::string_view TextBetween(const TokenReader& earlier, const TokenReader& later);
+OptionList ReadEnclosedOptions(TokenReader& reader);
+// It is in parentheses, and gets only its text and dialect.
+catalog::pb::Policy::Condition ReadCondition(TokenReader& reader);
 std::vector<std::string> ReadEnclosedNames(TokenReader& reader);
 
 }  // namespace varve::sql

@@ -28,7 +28,15 @@ void ReadReference(TokenReader& reader, DeclaredKey& key) {
 // `column` is empty for a constraint of the table.
 DeclaredKey ReadKey(TokenReader& reader, const std::string& column) {
   DeclaredKey key{.name = reader.Accept({"constraint"}) ? reader.Name() : ""};
-  if (reader.At({"check"})) Unsupported("a CHECK constraint");
+  if (reader.Accept({"check"})) {
+    key.kind = Key::CHECK;
+    key.check = ReadCondition(reader);
+    if (reader.At({"not", "valid"}) || reader.At({"not", "enforced"}))
+      Unsupported("a CHECK that not all rows must pass");
+    reader.Accept({"no", "inherit"});
+    reader.Accept({"enforced"});
+    return key;
+  }
   if (reader.Accept({"unique"})) {
     key.kind = Key::UNIQUE;
   } else if (reader.Accept({"foreign", "key"}) || reader.At({"references"})) {

@@ -42,13 +42,6 @@ OptionList ReadOptions(TokenReader& reader) {
   return options;
 }
 
-OptionList ReadEnclosedOptions(TokenReader& reader) {
-  reader.Expect({"("});
-  OptionList options = ReadOptions(reader);
-  reader.Expect({")"});
-  return options;
-}
-
 catalog::pb::TableOptions::OnCommit ReadCommitAction(TokenReader& reader) {
   if (reader.Accept({"drop"})) return catalog::pb::TableOptions::DROP;
   if (reader.Accept({"delete", "rows"})) return catalog::pb::TableOptions::DELETE_ROWS;
@@ -326,6 +319,13 @@ catalog::TableName ReadTableToRemove(TokenReader& reader) {
   catalog::TableName table = ReadTableName(reader);
   if (reader.At({","})) Unsupported("removing several tables in one statement");
   return table;
+}
+
+OptionList ReadEnclosedOptions(TokenReader& reader) {
+  reader.Expect({"("});
+  OptionList options = ReadOptions(reader);
+  reader.Expect({")"});
+  return options;
 }
 
 std::vector<std::string> ReadEnclosedNames(TokenReader& reader) {

@@ -107,6 +107,7 @@ size_t CheckTreeSize(TokenReader reader) {
 StatementBody ParseBody(TokenReader reader) {
   std::optional<StatementBody> body = ParseSessionStatement(reader);
   if (!body) body = ParsePolicyStatement(reader);
+  if (!body) body = ParseFunctionStatement(reader);
   if (!body) body = ParseDefinition(reader);
   if (!body) body = ParseAccessStatement(reader);
   if (!body) body = ParseObjectStatement(reader);

@@ -9,17 +9,6 @@ namespace {
 using catalog::pb::Policy;
 using Verb = ChangePolicy::Verb;
 
-Policy::Condition ReadCondition(TokenReader& reader) {
-  reader.Expect({"("});
-  const TokenReader start = reader;
-  while (!reader.At({")"})) reader.Skip();
-  Policy::Condition condition;
-  condition.set_text(TextBetween(start, reader));
-  condition.set_is_postgres(reader.dialect() == Dialect::kPostgres);
-  reader.Expect({")"});
-  return condition;
-}
-
 Policy::Command ReadCommand(TokenReader& reader) {
   if (reader.Accept({"select"})) return Policy::SELECT;
   if (reader.Accept({"insert"})) return Policy::INSERT;
@@ -47,10 +36,13 @@ ChangePolicy ParsePolicy(TokenReader& reader, Verb verb) {
     if (reader.Accept({"for"})) change.policy.set_command(ReadCommand(reader));
   }
   if (reader.Accept({"to"})) {
-    do
-      change.roles.push_back(
-          reader.AcceptAnyOf({"current_user", "current_role", "session_user"}) ? "" : reader.FoldedName());
-    while (reader.Accept({","}));
+    do {
+      if (reader.Accept({"session_user"})) {
+        change.is_for_login = true;
+      } else {
+        change.roles.push_back(reader.AcceptAnyOf({"current_user", "current_role"}) ? "" : reader.FoldedName());
+      }
+    } while (reader.Accept({","}));
   }
   if (reader.Accept({"using"})) *change.policy.mutable_old_rows() = ReadCondition(reader);
   if (reader.Accept({"with", "check"})) *change.policy.mutable_new_rows() = ReadCondition(reader);
@@ -72,6 +64,17 @@ std::optional<Definition> ParseRowSecurity(TokenReader& statement) {
 }
 
 }  // namespace
+
+Policy::Condition ReadCondition(TokenReader& reader) {
+  reader.Expect({"("});
+  const TokenReader start = reader;
+  while (!reader.At({")"})) reader.Skip();
+  Policy::Condition condition;
+  condition.set_text(TextBetween(start, reader));
+  condition.set_is_postgres(reader.dialect() == Dialect::kPostgres);
+  reader.Expect({")"});
+  return condition;
+}
 
 std::optional<Definition> ParsePolicyStatement(TokenReader& reader) {
   if (reader.Accept({"create", "policy"})) return {{"CREATE POLICY", ParsePolicy(reader, Verb::kCreate)}};

@@ -16,6 +16,7 @@ std::string ColumnList(const Relation& table, const std::vector<int16_t>& places
 }  // namespace
 
 std::string ConstraintText(const Objects& objects, const Key& key) {
+  if (key.declared->has_check()) return fmt::format("CHECK ({})", key.declared->check().text());
   const std::string columns = ColumnList(objects.relations.at(key.table), key.columns);
   if (key.declared->kind() == catalog::pb::Key::PRIMARY) return "PRIMARY KEY " + columns;
   if (key.declared->kind() != catalog::pb::Key::FOREIGN) return "UNIQUE " + columns;

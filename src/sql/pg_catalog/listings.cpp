@@ -8,6 +8,7 @@
 #include <generator>
 
 #include "base/text.h"
+#include "catalog/tables/functions.h"
 #include "catalog/tables/view_ties.h"
 #include "embedded/column_default.h"
 #include "embedded/column_type.h"
@@ -17,11 +18,14 @@
 #include "pgtypes/open_number.h"
 #include "pgtypes/types.h"
 #include "sql/bind/snapshot_schema.h"
+#include "sql/bind/table_entries.h"
 #include "sql/dialect/text_lengths.h"
 #include "sql/pg_catalog/objects.h"
 #include "sql/pg_catalog/oid_columns.h"
 #include "sql/setting_names.h"
 #include "sql/statement.h"
+#include "sql/syntax/quoted_name.h"
+#include "sql/syntax/stored_view.h"
 
 namespace varve::sql::pg {
 namespace {
@@ -43,14 +47,17 @@ Rows Relations(ClientContext* connection) {
     const catalog::TableDefinition& table = *relation.definition;
     const bool stored = !relation.built_in && table.kind == catalog::pb::TABLE;
     const char* kind = stored ? "r" : table.options.is_materialized() ? "m" : "v";
-    const bool has_index = !std::ranges::all_of(table.options.keys(), &catalog::pb::Key::has_referenced);
+    const bool has_index = std::ranges::any_of(
+        table.options.keys(), [](const auto& key) { return !key.has_referenced() && !key.has_check(); });
     co_yield Row{Number(oid),
                  table.name.name,
                  Number(relation.schema),
                  relation.is_index ? "i" : kind,
                  Number(table.columns.size()),
                  Value::BOOLEAN(has_index),
-                 Value::BOOLEAN(table.options.row_security().is_enabled())};
+                 Value::BOOLEAN(table.options.row_security().is_enabled()),
+                 table.options.has_lender() ? Value(table.options.lender().name()) : Value(),
+                 Number(std::ranges::count_if(table.options.keys(), &catalog::pb::Key::has_check))};
   }
 }
 
@@ -124,8 +131,36 @@ Rows Types(ClientContext*) {
                FunctionStem("numeric"),      Number(pgtypes::oid::kNumeric), "d"};
 }
 
-Rows Functions(ClientContext*) {
-  for (const auto& [oid, name] : TypeFunctions()) co_yield Row{Number(oid), name};
+Value TypeOidOf(const catalog::pb::Column& column) {
+  return Number(pgtypes::OidOf(embedded::ParseType(column.type())));
+}
+
+Rows Functions(ClientContext* connection) {
+  for (const auto& [oid, name] : TypeFunctions()) {
+    Row row{Number(oid), name, Number(11), Value::BOOLEAN(true), "s", name, Value(), Value(), Value()};
+    co_yield std::move(row);
+  }
+  const Objects& objects = Objects::Of(*connection);
+  for (const catalog::TableDefinition& object : ListObjects(objects.state)) {
+    if (object.kind != catalog::pb::FUNCTION) continue;
+    const catalog::pb::Function& function = object.options.function();
+    duckdb::vector<Value> names;
+    duckdb::vector<Value> types;
+    for (const catalog::pb::Column& parameter : function.parameters()) {
+      names.emplace_back(parameter.name());
+      types.push_back(TypeOidOf(parameter));
+    }
+    Row row{Number(static_cast<int64_t>(kFirstTableOid + object.id)),
+            catalog::CalledNameOf(object),
+            Number(objects.FindSchema(QuotedName(object.name.schema)).value_or(0)),
+            Value::BOOLEAN(function.is_strict()),
+            function.volatility(),
+            StoredView(object).query,
+            TypeOidOf(object.columns.at(0)),
+            Value::LIST(LogicalType::VARCHAR, std::move(names)),
+            Value::LIST(LogicalType::BIGINT, std::move(types))};
+    co_yield std::move(row);
+  }
 }
 
 Value Places(const std::vector<int16_t>& places) {
@@ -217,8 +252,10 @@ Rows Roles(ClientContext* connection) {
   const Objects& objects = Objects::Of(*connection);
   const auto users = objects.state.context.snapshot->users();
   for (const auto& [oid, role] : objects.roles) {
+    const int64_t end = role.id == 0 ? 0 : users->Require(role.name).valid_until();
     co_yield Row{Number(oid), role.name, Value::BOOLEAN(objects.RightsOf(oid).is_admin()),
-                 Value::BOOLEAN(role.id == 0 || catalog::CanLogIn(users->Require(role.name)))};
+                 Value::BOOLEAN(role.id == 0 || catalog::CanLogIn(users->Require(role.name))),
+                 end == 0 ? Value() : Value::TIMESTAMPTZ(duckdb::timestamp_tz_t(end))};
   }
 }
 
@@ -286,7 +323,8 @@ const std::vector<Listing>& Listings() {
   static const std::vector<Listing> listings = {
       {"schemas", Schemas, "STRUCT(oid oid, name text)"},
       {"relations", Relations,
-       "STRUCT(oid oid, name text, namespace oid, kind text, width int2, has_index bool, has_rules bool)"},
+       "STRUCT(oid oid, name text, namespace oid, kind text, width int2, has_index bool, has_rules bool, lender text, "
+       "checks int2)"},
       {"columns", Columns,
        "STRUCT(relation oid, name text, number int2, typid oid, modifier int4, not_null bool, "
        "default_sql text)"},
@@ -294,14 +332,16 @@ const std::vector<Listing>& Listings() {
       {"types", Types,
        "STRUCT(oid oid, name text, length int2, category text, element oid, array_type oid, stem text, base oid, "
        "typtype text)"},
-      {"functions", Functions, "STRUCT(oid oid, name text)"},
+      {"functions", Functions,
+       "STRUCT(oid oid, name text, namespace oid, is_strict bool, volatility text, body text, result oid, names "
+       "text[], types oid[])"},
       {"keys", Keys,
        "STRUCT(oid oid, name text, kind text, namespace oid, schema_name text, relation oid, table_name text, places "
        "int2[], referenced oid, referenced_places int2[])"},
       {"policies", Policies,
        "STRUCT(relation oid, name text, command text, permissive bool, roles oid[], old_rows text, new_rows text)"},
       {"grants", Grants, "STRUCT(relation oid, grantor text, grantee text, privileges text[], may_grant bool)"},
-      {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool, can_log_in bool)"},
+      {"roles", Roles, "STRUCT(oid oid, name text, is_admin bool, can_log_in bool, valid_until timestamptz)"},
       {"memberships", Memberships, "STRUCT(roleid oid, member oid)"},
       {"comments", Comments, "STRUCT(objoid oid, classoid oid, objsubid int4, description text)"},
       {"statements", Statements,

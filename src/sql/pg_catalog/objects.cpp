@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "catalog/access/policy_use.h"
 #include "catalog/names.h"
+#include "catalog/tables/functions.h"
 #include "embedded/column_type.h"
 #include "pgtypes/oids.h"
 #include "pgtypes/open_number.h"
@@ -131,7 +132,7 @@ void Objects::AddBuiltIn(duckdb::ClientContext& connection) {
 
 void Objects::AddStored() {
   for (const catalog::TableDefinition& object : ListObjects(state)) {
-    if (object.kind != catalog::pb::SCHEMA) AddRelation(OidOf(object), object, false);
+    if (catalog::IsTableOrView(object)) AddRelation(OidOf(object), object, false);
   }
 }
 
@@ -149,12 +150,12 @@ void Objects::AddKeys() {
         if (key.referenced_columns.empty()) continue;
       }
       const std::string name = fmt::format("{} {}", oid, declared.name());
-      if (!key.columns.empty())
+      if (!key.columns.empty() || declared.has_check())
         AddAtFreeOid(keys, kFirstKeyOid + (duckdb::Hash(name.data(), name.size()) % kKeyOids), key);
     }
   }
   for (const auto& [oid, key] : keys) {
-    if (key.referenced == 0) AddIndex(oid, key);
+    if (key.referenced == 0 && !key.declared->has_check()) AddIndex(oid, key);
   }
 }
 

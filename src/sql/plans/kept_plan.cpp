@@ -60,6 +60,7 @@ std::optional<KeptPlan> KeptPlan::Of(Workspace& workspace, const BoundQuery& que
   kept.uses_ = std::move(uses);
   if (workspace.state().stability.reads_today) kept.today_ = workspace.Today();
   kept.result_lengths_ = workspace.state().result_lengths;
+  kept.borrows_ = workspace.state().borrows;
   kept.bytes_ = kept.reads_.bytes();
   ForEachOperator(*kept.query_.plan, [&](duckdb::LogicalOperator& op) {
     kept.bytes_ += kBytesPerOperator;
@@ -105,6 +106,7 @@ std::optional<BoundQuery> KeptPlan::CopyFor(Workspace& workspace) const {
   });
   state.stability.reads_today |= today_.has_value();
   state.result_lengths = result_lengths_;
+  state.borrows |= borrows_;
   state.tables_read.insert_range(reads_.TablesAt(state.context.snapshot->version()));
   return query;
 }

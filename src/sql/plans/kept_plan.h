@@ -19,6 +19,7 @@ class KeptPlan {
                                     std::vector<OpenUse> uses);
 
   const std::vector<OpenUse>& uses() const { return uses_; }
+  bool borrows() const { return borrows_; }
   size_t bytes() const { return bytes_; }
 
   // A copy with the tables of the workspace's statement, which then counts as having bound it. Empty if the plan does
@@ -40,6 +41,7 @@ class KeptPlan {
   std::vector<Slot> slots_;
   std::optional<int32_t> today_;
   std::vector<embedded::TextLength> result_lengths_;
+  bool borrows_ = false;
   size_t bytes_ = 0;
 };
 

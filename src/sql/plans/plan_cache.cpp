@@ -16,6 +16,7 @@
 #include "sql/plans/filling.h"
 #include "sql/plans/kept_plan.h"
 #include "sql/reuse/reuse_key.h"
+#include "sql/row_rules/view_edges.h"
 #include "sql/run/execution.h"
 #include "sql/savings.h"
 #include "sql/split/small_sides.h"
@@ -120,6 +121,8 @@ class PlanCache::Planner {
     for (const OpenUse& use : entry.plan->uses()) {
       const QueryShape::Condition& condition = shape_.conditions().at(use.number);
       forms.push_back(cache_.forms_.Find(workspace_, settings_, condition, use, request_.parameters));
+      if (forms.back() && entry.plan->borrows() && CanFail(workspace_.connection(), *forms.back()))
+        forms.back() = nullptr;
       if (!forms.back()) closed_.set(use.number);
     }
     if (std::ranges::contains(forms, nullptr)) return std::nullopt;

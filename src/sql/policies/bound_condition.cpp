@@ -1,7 +1,6 @@
 #include "sql/policies/bound_condition.h"
 
 #include <duckdb/parser/expression/list.hpp>
-#include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/postgres_dialect.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
@@ -32,6 +31,7 @@
 #include "sql/logical/column_replacement.h"
 #include "sql/logical/expression_parts.h"
 #include "sql/logical/statement_state.h"
+#include "sql/parse/element_comparisons.h"
 #include "sql/parse/trees.h"
 #include "sql/policies/condition_needs.h"
 #include "sql/row_rules/ruled_scans.h"
@@ -59,42 +59,6 @@ ExpressionPtr AllOf(Expressions terms) {
   auto all = make_uniq<duckdb::BoundConjunctionExpression>(ExpressionType::CONJUNCTION_AND);
   all->children = std::move(terms);
   return all;
-}
-
-// DuckDB runs `x = ANY (array)` as a subquery, which would be a correlated one for an array of the row.
-void CompareWithElements(dialect::Syntax& expression) {
-  using dialect::MakeCall;
-  duckdb::ParsedExpressionIterator::EnumerateChildren(*expression, CompareWithElements);
-  dialect::Syntax* array = dialect::ArrayOfAny(*expression);
-  if (array == nullptr || (*array)->IsScalar() || (*array)->HasSubquery()) return;
-  auto& any = expression->Cast<duckdb::SubqueryExpression>();
-  if (dialect::IsWrittenAsSubquery(any))
-    *array = make_uniq<duckdb::OperatorExpression>(ExpressionType::OPERATOR_COALESCE, std::move(*array),
-                                                   MakeCall("list_value"));
-  // A lambda can hold no subquery, so one gets its value from outside.
-  const std::string sought = "varve sought";
-  dialect::Syntax outside =
-      any.child->HasSubquery() ? std::exchange(any.child, make_uniq<duckdb::ColumnRefExpression>(sought)) : nullptr;
-  const std::string element = "varve element";
-  dialect::Syntax tests =
-      dialect::MakeTransform(std::move(*array), element,
-                             make_uniq<duckdb::ComparisonExpression>(any.comparison_type, std::move(any.child),
-                                                                     make_uniq<duckdb::ColumnRefExpression>(element)));
-  if (outside) {
-    tests = MakeCall("list_extract",
-                     dialect::MakeTransform(MakeCall("list_value", std::move(outside)), sought, std::move(tests)),
-                     dialect::MakeConstant(duckdb::Value::BIGINT(1)));
-  }
-  const auto truth = [](bool value) { return dialect::MakeConstant(duckdb::Value::BOOLEAN(value)); };
-  auto choice = make_uniq<duckdb::CaseExpression>();
-  choice->case_checks.push_back({MakeCall("list_contains", tests->Copy(), truth(true)), truth(true)});
-  choice->case_checks.push_back(
-      {make_uniq<duckdb::ComparisonExpression>(ExpressionType::COMPARE_EQUAL, MakeCall("list_count", tests->Copy()),
-                                               MakeCall("len", tests->Copy())),
-       truth(false)});
-  choice->else_expr = dialect::MakeConstant(duckdb::Value(duckdb::LogicalType::BOOLEAN));
-  choice->SetAlias(expression->GetAlias());
-  expression = std::move(choice);
 }
 
 // Only a condition of PostgreSQL's dialect that was made after 0.3.0 is sure to mean the keyword. Either guess could
@@ -153,6 +117,7 @@ class ConditionBinder {
         binder_(duckdb::Binder::CreateBinder(connection)) {
     Stability& stability = StatementState::Find(connection)->stability;
     binder_->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
+    LetFindFunctions(*binder_);
     auto data = make_uniq<TableScanData>();
     scan_ = &data->scan;
     Types types;
@@ -173,11 +138,10 @@ class ConditionBinder {
   BoundCondition Bind() {
     const auto tree = QueryWith(condition_);
     auto written = tree->Cast<duckdb::SelectStatement>().node->Cast<duckdb::SelectNode>().where_clause->Copy();
-    CompareWithElements(written);
+    CompareWithElements(written, /*also_constants=*/false);
     ExpressionPtr test = RowBinder(*binder_, row_, resolved_).Bind(written);
     if (test->return_type != duckdb::LogicalType::BOOLEAN)
-      throw Error(sqlstate::kTypeMismatch, "a policy's condition must be boolean, not {}",
-                  test->return_type.ToString());
+      throw Error(sqlstate::kTypeMismatch, "a condition must be boolean, not {}", test->return_type.ToString());
     TakeSubqueries(test);
     tests_.push_back(std::move(test));
     return Finish(*tree);
@@ -263,7 +227,7 @@ class ConditionBinder {
     if (subquery == nullptr) {
       const auto* call = dynamic_cast<duckdb::BoundFunctionExpression*>(part.get());
       if (call && call->children.empty() && call->IsVolatile())
-        throw Error(sqlstate::kNotSupported, "a policy cannot call {}()", call->function.name);
+        throw Error(sqlstate::kNotSupported, "a policy or CHECK cannot call {}()", call->function.name);
       return duckdb::ExpressionIterator::EnumerateChildren(*part, [&](ExpressionPtr& child) { TakeSubqueries(child); });
     }
     Expressions terms = subquery->IsCorrelated() ? TakeCorrelation(*subquery) : Expressions();
@@ -390,6 +354,16 @@ void DefineCondition(duckdb::ClientContext& connection, Condition& condition, co
   if (std::ranges::any_of(condition.sources(), catalog::IsTemporary, &catalog::pb::TableRef::schema))
     throw Error("42P16", "a policy cannot read a temporary table");
   condition.set_found(found.SerializeAsString());
+}
+
+void DefineCheck(duckdb::ClientContext& connection, Condition& condition, const catalog::TableDefinition& table) {
+  DefineCondition(connection, condition, table);
+  const Stability& stability = StatementState::Find(connection)->stability;
+  if (condition.sources().empty() && stability.stable && stability.other_input.empty()) return;
+  throw Error(sqlstate::kNotSupported, "a CHECK must follow from its row alone, but this one uses {}",
+              !condition.sources().empty()    ? condition.sources(0).name()
+              : stability.other_input.empty() ? "the clock or the session"
+                                              : stability.other_input);
 }
 
 }  // namespace varve::sql

@@ -38,5 +38,7 @@ void BindPolicy(duckdb::ClientContext& connection, const catalog::pb::Policy& po
                 const catalog::TableDefinition& table);
 void DefineCondition(duckdb::ClientContext& connection, catalog::pb::Policy::Condition& condition,
                      const catalog::TableDefinition& table);
+void DefineCheck(duckdb::ClientContext& connection, catalog::pb::Policy::Condition& condition,
+                 const catalog::TableDefinition& table);
 
 }  // namespace varve::sql

@@ -57,7 +57,8 @@ StatementContext ContextForPolicies(const StatementContext& outer, const std::sh
   StatementContext context = ContextBeside(outer);
   context.snapshot = snapshot;
   context.client = outer.client;
-  context.client.user();  // The key has it.
+  context.client.user();  // The key has both.
+  context.client.login();
   context.settings = outer.settings;
   context.system_tables = SystemTables([all = outer.system_tables, snapshot] {
     std::vector<SystemTable> tables = all();
@@ -138,9 +139,10 @@ std::shared_ptr<const RowTest> RowTests::Find(Workspace& asker, const RowQuestio
   // A plan or result rests on the test itself, and not on the tables that gave it.
   const auto snapshot = Unrecorded(state.context.snapshot);
   const std::string database_zone = catalog::DatabaseZoneOf(*snapshot->users());
-  const std::string key = ReuseKey(state, user + '\0' + database_zone + '\0' + name).digest();
+  const std::string login = ClientFacts(state.context.client).login();
+  const std::string key = ReuseKey(state, user + '\0' + login + '\0' + database_zone + '\0' + name).digest();
   const auto kept = kept_.Find(key);
-  if (!kept || !bound_users_.Find(user)) NoteUser(user, *snapshot, question.rule);
+  if (!question.is_of_check && (!kept || !bound_users_.Find(user))) NoteUser(user, *snapshot, question.rule);
   if (!kept || (kept->today && *kept->today != TodayFor(asker, question, database_zone)) ||
       !kept->reads.HoldAt(*snapshot, std::bind_front(ContentOf, std::ref(asker.connection())))) {
     return test = Make(asker, question, key);

@@ -30,14 +30,16 @@ std::string DigestOf(const catalog::FileCount& count) { return fmt::format("{} {
 
 bool AreAlike(const TableDefinition& a, const TableDefinition& b) {
   return a.id == b.id && a.view_query == b.view_query && catalog::HaveSameSources(a, b) &&
-         std::ranges::equal(a.columns, b.columns, catalog::SameColumn) && catalog::HaveSameRule(a, b);
+         std::ranges::equal(a.columns, b.columns, catalog::SameColumn) && catalog::HaveSameRule(a, b) &&
+         a.options.is_lent() == b.options.is_lent();
 }
 
 // Thousands of plans and results rest on the same few definitions.
 std::shared_ptr<const TableDefinition> Shared(const TableDefinition& definition) {
   static BoundedMap<catalog::TableId, TableDefinition> latest(kSharedDefinitionBytes);
   // Users of different rules would push out each other's.
-  const uint64_t key = definition.id ^ (definition.options.row_rule().ByteSizeLong() << 40);
+  const uint64_t key =
+      definition.id ^ ((2 * definition.options.row_rule().ByteSizeLong() + definition.options.is_lent()) << 40);
   if (auto known = latest.Find(key); known && AreAlike(*known, definition)) return known;
   const auto copy = std::make_shared<const TableDefinition>(definition);
   size_t bytes = sizeof(definition) + definition.view_query.size();
@@ -194,13 +196,24 @@ RecordingSnapshot::RecordingSnapshot(std::shared_ptr<catalog::Snapshot> snapshot
       reads_(std::make_shared<std::optional<TableReads>>(TableReads())) {}
 
 std::shared_ptr<const Table> RecordingSnapshot::FindTable(const catalog::TableName& name, catalog::Version at) {
-  const std::tuple key(name.schema, name.name, at);
+  return Find(name, at, nullptr);
+}
+
+std::shared_ptr<const Table> RecordingSnapshot::FindLent(const catalog::TableName& name,
+                                                         const catalog::pb::UserRef& lender) {
+  return Find(name, now(), &lender);
+}
+
+std::shared_ptr<const Table> RecordingSnapshot::Find(const catalog::TableName& name, catalog::Version at,
+                                                     const catalog::pb::UserRef* lender) {
+  const std::tuple key(name.schema, name.name, at, lender ? std::optional(lender->id()) : std::nullopt);
   if (const auto known = found_.find(key); known != found_.end()) return known->second;
   std::optional<TableReads> reads = std::exchange(*reads_, std::nullopt);  // Stays empty if this throws.
-  std::shared_ptr<const Table> table = snapshot_->FindTable(name, at);
+  std::shared_ptr<const Table> table = lender ? snapshot_->FindLent(name, *lender) : snapshot_->FindTable(name, at);
   if (reads && (!table || table->last_change())) {
     TableReads::Lookup& lookup = reads->lookups_.emplace_back(name);
     if (as_of_ || at != now()) lookup.at = at;
+    if (lender) lookup.lender = std::make_shared<const catalog::pb::UserRef>(*lender);
     if (table) {
       const memory::WorkingFor kept_results(memory::kNobody);
       lookup.definition = Shared(table->definition());
@@ -224,7 +237,9 @@ std::optional<std::vector<std::shared_ptr<const Table>>> TableReads::TablesIn(ca
   }
   std::vector<std::shared_ptr<const Table>> tables;
   for (const Lookup& lookup : lookups_) {
-    const auto& table = tables.emplace_back(snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now())));
+    const auto& table =
+        tables.emplace_back(lookup.lender ? snapshot.FindLent(lookup.name, *lookup.lender)
+                                          : snapshot.FindTable(lookup.name, lookup.at.value_or(snapshot.now())));
     const auto* recording = dynamic_cast<const RecordingSnapshot::RecordingTable*>(table.get());
     if (!(recording ? recording->Confirm(lookup) : lookup.Holds(table, content_of))) return std::nullopt;
   }

@@ -64,6 +64,7 @@ class TableReads {
 
     catalog::TableName name;
     std::optional<catalog::Version> at;                          // Empty for the snapshot's now().
+    std::shared_ptr<const catalog::pb::UserRef> lender;          // Null unless a view lent its maker's grants.
     std::shared_ptr<const catalog::TableDefinition> definition;  // Null if nothing had the name.
     std::map<catalog::ColumnId, catalog::pb::ColumnStats> summaries;
     std::vector<Pruning> prunings;
@@ -93,6 +94,8 @@ class RecordingSnapshot : public catalog::Snapshot {
   catalog::Version version() const override { return snapshot_->version(); }
   catalog::Version now() const override { return snapshot_->now(); }
   std::shared_ptr<const catalog::Table> FindTable(const catalog::TableName& name, catalog::Version at) override;
+  std::shared_ptr<const catalog::Table> FindLent(const catalog::TableName& name,
+                                                 const catalog::pb::UserRef& lender) override;
   catalog::Version VersionAt(Timestamp time) override;
   catalog::Version VersionOfTag(const std::string& name) override;
   // Their sizes only decide where a plan's parts run.
@@ -135,6 +138,8 @@ class RecordingSnapshot : public catalog::Snapshot {
   friend class TableReads;
   class RecordingTable;
 
+  std::shared_ptr<const catalog::Table> Find(const catalog::TableName& name, catalog::Version at,
+                                             const catalog::pb::UserRef* lender);
   catalog::Snapshot& Unrecorded() {
     StopRecording();
     return *snapshot_;
@@ -144,7 +149,10 @@ class RecordingSnapshot : public catalog::Snapshot {
   const bool as_of_;
   const bool& exact_bounds_;
   const std::shared_ptr<std::optional<TableReads>> reads_;  // Shared with its tables.
-  std::map<std::tuple<std::string, std::string, catalog::Version>, std::shared_ptr<const catalog::Table>> found_;
+  // The last part of a key is the ID of the lender.
+  std::map<std::tuple<std::string, std::string, catalog::Version, std::optional<uint64_t>>,
+           std::shared_ptr<const catalog::Table>>
+      found_;
 };
 
 }  // namespace varve::sql

@@ -16,6 +16,7 @@ struct RowQuestion {
   const catalog::pb::RowRule& rule;
   catalog::pb::Policy::Command command = catalog::pb::Policy::SELECT;
   bool is_of_new_rows = false;
+  bool is_of_check = false;  // The rule stands for a CHECK constraint, which binds everyone alike.
 };
 
 // What a rule asks of a row, with the results of its subqueries as constants. It knows a column by its place in the

@@ -24,6 +24,7 @@
 #include "sql/prune/pruning.h"
 #include "sql/prune/shortcuts.h"
 #include "sql/row_rules/ruled_scans.h"
+#include "sql/row_rules/view_edges.h"
 #include "sql/run/constant_subqueries.h"
 #include "sql/run/lateral_unnest.h"
 #include "sql/run/rewrites.h"
@@ -91,6 +92,7 @@ bool IsOptimizerOn(const std::map<std::string, std::string>& settings) {
 
 void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
   query.is_optimized = true;
+  const bool has_fences = SettleEdges(workspace.connection(), query.plan);
   if (!IsOptimizerOn(workspace.state().context.settings)) return;
   UnnestInPlace(query.plan);
   InlineConstantSubqueries(*query.plan);
@@ -104,6 +106,7 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
     return seen.Confirm(later.connection());
   });
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
+  if (has_fences) FinishFences(query.plan);
   CompareWithOpenEnds(workspace.connection(), query.plan);
   MakeJoinsInner(*query.plan);
 }
@@ -140,14 +143,23 @@ Execution::Execution(Workspace& workspace, std::function<BoundQuery()> plan)
     : workspace_(workspace),
       plan_(std::move(plan)),
       options_(WithSettings(workspace.split(), workspace.state().context.settings)) {
-  ChooseFiles();
+  query_ = branches_.Plan(workspace_.state(), plan_);
+  try {
+    ChooseFiles();
+  } catch (...) {
+    Rethrow();
+  }
 }
 
 Execution::~Execution() = default;
 
+void Execution::Rethrow() const {
+  if (workspace_.state().borrows) throw WithoutValues(embedded::CurrentDuckDbError());
+  throw;
+}
+
 // These steps are taken for every run, on a plan that is the run's own.
 void Execution::ChooseFiles() {
-  query_ = branches_.Plan(workspace_.state(), plan_);
   if (!query_.is_optimized) OptimizeQuery(workspace_, query_);
   ApplyRowRules(workspace_.connection(), query_.plan);
   const memory::ShortLived parts_of_plan;
@@ -244,7 +256,7 @@ void Execution::FindNeededSubqueries() {
 }
 
 template <typename Function>
-decltype(auto) Execution::WithRestarts(const Function& function) {
+decltype(auto) Execution::WithRestarts(const Function& function) try {
   for (bool again = false;; again = true) {
     try {
       if (again) {
@@ -252,6 +264,7 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
         attempt_.reset();
         // Scans are numbered as before, so that the exchange knows the fragments that it has already run.
         workspace_.ForgetBinding();
+        query_ = branches_.Plan(workspace_.state(), plan_);
         ChooseFiles();
       }
       if (!attempt_) StartAttempt();
@@ -282,6 +295,8 @@ decltype(auto) Execution::WithRestarts(const Function& function) {
       if (error.code() != kRestartStatement || ++restarts_ > kMaxRestarts) throw;
     }
   }
+} catch (...) {
+  Rethrow();
 }
 
 void Execution::Start() {

@@ -44,6 +44,7 @@ class Execution {
   struct Attempt;
   enum class Numbering : uint8_t { kUnused, kUsed, kGivenUp };  // See NumberCountedValues.
 
+  [[noreturn]] void Rethrow() const;
   void ChooseFiles();
   void Split(Exchange* exchange);
   void StartAttempt();

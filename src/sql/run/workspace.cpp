@@ -13,6 +13,7 @@
 #include "embedded/zoned_call.h"
 #include "sql/aggregates/set_functions.h"
 #include "sql/bind/guard.h"
+#include "sql/bind/object_functions.h"
 #include "sql/bind/session_functions.h"
 #include "sql/bind/snapshot_catalog.h"
 #include "sql/bind/system_scan.h"
@@ -78,6 +79,7 @@ PlanningDatabase::PlanningDatabase(const EngineOptions& options)
   loader.RegisterFunction(embedded::KeySetFunction());
   loader.RegisterFunction(embedded::ZonedCallFunction());
   RegisterTableChanges(loader);
+  RegisterObjectFunctions(loader);
   RegisterOpenConditions(loader);
   RegisterSetFunctions(loader);
   dialect::InstallFunctions(*database_.instance);

@@ -8,6 +8,7 @@
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_filter.h"
 #include "sql/logical/join_sides.h"
+#include "sql/object_scan.h"
 
 namespace varve::sql {
 namespace {
@@ -71,7 +72,7 @@ bool ReadsOnlyWithin(LogicalOperator& op, std::vector<duckdb::idx_t> tables, boo
 }  // namespace
 
 bool InvolvesWorkers(LogicalOperator& plan) {
-  return AsTableScan(plan) || dynamic_cast<LogicalShuffled*>(&plan) ||
+  return AsTableScan(plan) || AsObjectScan(plan) || dynamic_cast<LogicalShuffled*>(&plan) ||
          std::ranges::any_of(plan.children, [](OperatorPtr& child) { return InvolvesWorkers(*child); });
 }
 
@@ -95,7 +96,7 @@ Distribution Placer::Place(OperatorPtr& op) {
 }
 
 Distribution Placer::PlaceOperator(OperatorPtr& op) {
-  if (AsTableScan(*op) || dynamic_cast<LogicalKeyFilter*>(op.get())) return Partitioning();
+  if (AsTableScan(*op) || AsObjectScan(*op) || dynamic_cast<LogicalKeyFilter*>(op.get())) return Partitioning();
   if (auto* leaf = dynamic_cast<LogicalShuffled*>(op.get())) return PartitioningOf(*leaf);
   switch (op->type) {
     using enum LogicalOperatorType;

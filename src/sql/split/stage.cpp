@@ -16,6 +16,9 @@
 #include "sql/fragment/fragment_plan.h"
 #include "sql/kernels/choice.h"
 #include "sql/logical/join_sides.h"
+#include "sql/logical/statement_state.h"
+#include "sql/object_lister.h"
+#include "sql/object_scan.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
 #include "sql/split/leaves.h"
@@ -99,6 +102,7 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   Branch& branch = branches_.emplace_back();
   Fragment fragment;
   TableScanData* driving = AsTableScan(LeftmostLeaf(*plan_));
+  const ObjectScanData* objects = AsObjectScan(LeftmostLeaf(*plan_));
   for (LogicalOperator* op = plan_.get(); !op->children.empty(); op = op->children[0].get()) {
     for (OperatorPtr& side : op->children | std::views::drop(1)) ListFiles(*side);
   }
@@ -114,6 +118,9 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
     const uint64_t files = driving->unlisted ? driving->unlisted->files : fragment.files.size();
     branch.source =
         fmt::format("{} of {} files of {}", files, files + fragment.files_pruned, driving->scan.table_name());
+  } else if (objects) {
+    fragment.files = StatementState::Find(context)->context.objects->Get(objects->listing)->shares;
+    branch.source = fmt::format("{} shares of {}", fragment.files.size(), objects->location);
   } else {
     fragment.single_run = dynamic_cast<LogicalComputed*>(&LeftmostLeaf(*plan_)) != nullptr;
     branch.source = fragment.single_run ? "once" : "by partition";
@@ -155,8 +162,8 @@ void Stage::StartFragment(duckdb::ClientContext& context, Exchange* exchange) {
   encoded.set_routed(routed);
   if (folding_) *encoded.mutable_folding() = *folding_;
   encoded.set_keeps_file_order(driving && driving->table && driving->table->definition().options.has_period());
-  encoded.set_driven_by_partitions(!driving);
-  encoded.set_groups_partitions(!driving && GroupsWithKernels());
+  encoded.set_driven_by_partitions(!driving && !objects);
+  encoded.set_groups_partitions(encoded.driven_by_partitions() && GroupsWithKernels());
   encoded.set_reusable(!routed && fragment.inputs.empty() && !filters_by_keys && AttemptsAgree(*plan_));
   // Its batch may hold only the groups that this query's files chose.
   if (encoded.has_whole_scan() || encoded.has_leader_lists()) encoded.set_reusable(false);
@@ -257,7 +264,7 @@ void Stage::Describe(std::vector<std::string>& lines) const {
                                            : branch.final_counters;
     if (counters) lines.push_back(DescribeCounters(*counters));
   }
-  if (AsTableScan(LeftmostLeaf(*plan_))) {
+  if (AsTableScan(LeftmostLeaf(*plan_)) || AsObjectScan(LeftmostLeaf(*plan_))) {
     lines.push_back(kernels::DescribePath(may_fuse_, *plan_));
   } else if (GroupsWithKernels()) {
     lines.emplace_back("  Path: general, with fused groups");

@@ -50,3 +50,21 @@ refresh materialized view "dbt"."sizes";
 select matviewname as name, schemaname as schema, 'materialized_view' as type from pg_matviews where schemaname ilike 'dbt';
 SELECT * FROM sizes;
 drop materialized view if exists "dbt"."sizes" cascade;
+-- A materialized view has indexes, which dbt looks for before it refreshes it.
+create materialized view "dbt"."sizes" as select size, count(*) as n from source group by 1;
+create unique index if not exists "by_size" on "dbt"."sizes" using btree (size);
+select i.relname, m.amname, ix.indisunique from pg_index ix join pg_class i on i.oid = ix.indexrelid
+  join pg_am m on m.oid = i.relam join pg_class t on t.oid = ix.indrelid where t.relname = 'sizes' and t.relkind in ('r', 'm');
+drop index if exists "dbt"."by_size";
+select indexname from pg_indexes where tablename = 'sizes';
+-- A view keeps its sources from being dropped without CASCADE.
+create view "dbt"."few" as select * from sizes where n < 5;
+-- fails 42809
+create index on "dbt"."few" (size);
+-- fails 2BP01
+drop table source;
+-- fails 2BP01
+drop materialized view sizes;
+drop materialized view sizes cascade;
+-- fails 42P01
+select * from few;

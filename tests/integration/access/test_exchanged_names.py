@@ -125,6 +125,7 @@ def test_a_protected_table_counts_though_its_swap_was_undone(sales, later):
 def test_a_policy_closes_the_past_of_a_name_that_a_view_has_now(sales, then, later):
     past = sales.past()
     sales.run(f"ALTER TABLE sales RENAME TO moved{then}CREATE VIEW sales AS FROM moved")
+    sales.run("SET dialect = duckdb")  # This one drops a table that a view reads.
     sales.run("CREATE TABLE staging AS FROM moved; DROP TABLE moved; ALTER TABLE staging RENAME TO moved")
     assert sales.amounts(past) == [10, 20]
     sales.run(f"ALTER TABLE moved ENABLE ROW LEVEL SECURITY | {later}")

@@ -59,14 +59,7 @@ def test_nodes_with_the_secret_form_a_cluster_and_others_stay_out(hosts):
 
 
 def test_clients_can_verify_the_operators_certificate(hosts):
-    def make_certificate(name):
-        certificate, key = hosts.folder / f"{name}.crt", hosts.folder / f"{name}.key"
-        subject = ["-subj", "/CN=test", "-addext", f"subjectAltName=IP:{hosts.host(20)}"]
-        command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-out", certificate, "-keyout", key]
-        subprocess.run(command + subject, check=True, capture_output=True)
-        return certificate, key
-
-    (certificate, key), (other, other_key) = make_certificate("ours"), make_certificate("other")
+    (certificate, key), (other, other_key) = hosts.make_certificate("ours"), hosts.make_certificate("other")
     flags = {"name": "c", "admin_password_file": hosts.private_file("password", "p"), "tls_cert_file": certificate}
     assert "TLS key" in hosts.refusal("coordinator", "c", tls_key_file=other_key, **flags)
     hosts.start_core(tls_cert_file=certificate, tls_key_file=key)

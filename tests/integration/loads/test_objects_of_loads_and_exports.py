@@ -493,3 +493,26 @@ def test_a_key_that_cannot_be_deleted_holds_up_no_other(lake, make_cluster):
     wait_until(lambda: lake.bucket.list("collected/data/") == [guarded], "the later files to go", 30)
     lake.intercept = lambda request: None
     wait_until(lambda: not lake.bucket.list("collected/data/"), "the sweep to take the first", 60)
+
+
+@pytest.mark.parametrize("columns", ["", ", columns => {'n': 'int'}"], ids=["coordinator", "worker"])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_query_fails_if_an_object_changes_after_its_listing(lake, db, columns, is_deleted):
+    key = f"in-place/{len(columns)}-{is_deleted}.csv"
+    lake.put(key, "n\n1\n")
+
+    def change_first(request):
+        if unquote(request.path) == f"/lake/{key}":
+            lake.bucket.delete(key) if is_deleted else lake.put(key, "n\n2\n")
+
+    lake.intercept = change_first
+    assert sqlstate(db, f"SELECT sum(n) FROM read_csv('s3://lake/{key}'{columns})") == "55000"
+
+
+def test_a_query_sees_no_object_that_arrives_after_its_listing(lake, db):
+    lake.put("arriving/a.csv", "n\n1\n")
+    lake.intercept = lambda request: lake.put("arriving/b.csv", "n\n2\n") if request.path.endswith("/a.csv") else None
+    twice = "SELECT n FROM read_csv('s3://lake/arriving/') UNION ALL SELECT n FROM read_csv('s3://lake/arriving/')"
+    assert db.execute(f"INSERT INTO t {twice}").rowcount == 2
+    lake.intercept = lambda request: None
+    assert len(db.execute(twice).fetchall()) == 4

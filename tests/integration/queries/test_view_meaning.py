@@ -186,7 +186,7 @@ def test_a_with_table_is_not_read_at_a_version(db, kind):
 
 def test_views_that_read_each_other_are_an_error(db):
     db.execute("CREATE VIEW a AS SELECT 1 AS x; CREATE VIEW b AS SELECT x FROM a")
-    db.execute("CREATE VIEW c AS SELECT x, 2 AS y FROM b; DROP VIEW a; ALTER VIEW c RENAME TO a")
+    db.execute("CREATE VIEW c AS SELECT x, 2 AS y FROM b; SET dialect = duckdb; DROP VIEW a; ALTER VIEW c RENAME TO a")
     assert sqlstate(db, "FROM a").startswith("42")
 
 
@@ -241,6 +241,7 @@ def test_a_view_keeps_its_past_as_long_as_its_tables_do(db, change):
     if "retention" in change:
         db.execute("ALTER TABLE orders SET (retention = '1s')")
     then = commit(db, "CREATE VIEW under AS FROM orders; CREATE VIEW v AS SELECT sum(qty) FROM under")
+    db.execute("SET dialect = duckdb")  # This one drops what a view reads.
     db.execute(f"{change}; DROP VIEW under")
     outlive_the_default_retention(db, then)
     assert rows(db, f"v AT (VERSION => {then})") == [(25,)]

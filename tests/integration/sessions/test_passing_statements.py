@@ -112,7 +112,7 @@ def test_old_rows_keep_the_time_at_which_their_column_came(db):
 
 def test_settings_of_hooks(db):
     db.execute("SET ROLE NONE; RESET ROLE; SET work_mem = '64MB'")
-    assert sqlstate(db, "SET ROLE someone") == "0A000"
+    assert sqlstate(db, "SET ROLE someone") == "22023"
     for tenant in "north", "south":
         db.execute(f"SET app.tenant = '{tenant}'")
         assert answer(db, "SELECT current_setting('app.tenant'), a FROM t") == [(tenant, 1)]

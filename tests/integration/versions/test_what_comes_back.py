@@ -50,7 +50,7 @@ def test_a_views_expired_past_does_not_stop_a_restore(db):
 @pytest.mark.parametrize("first", [swap("t", "a", "b"), "ALTER TABLE t RENAME a TO c", "ALTER TABLE t DROP a"])
 def test_an_undrop_gives_a_view_its_columns_of_before_that_transaction(db, first):
     db.execute("CREATE VIEW v AS SELECT a, b FROM t")
-    db.execute(f"{first}; DROP TABLE t")
+    db.execute(f"{first}; SET dialect = duckdb; DROP TABLE t; SET dialect = postgres")
     db.execute("UNDROP TABLE t")
     assert rows(db, "v") == [(1, 2)]
 

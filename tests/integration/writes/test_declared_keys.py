@@ -29,8 +29,8 @@ def test_rows_that_break_keys_are_stored_and_counted(db):
 @pytest.mark.parametrize(
     ("statement", "code"),
     [
-        ("CREATE TABLE t (a INT CHECK (a > 0))", "0A000"),
-        ("ALTER TABLE c ADD CONSTRAINT positive CHECK (n > 0)", "0A000"),
+        ("CREATE TABLE t (a INT CHECK (a > 0) NOT ENFORCED)", "0A000"),
+        ("ALTER TABLE c ADD CONSTRAINT positive CHECK (n > 0) NOT VALID", "0A000"),
         ("CREATE TABLE t (a INT REFERENCES p ON DELETE CASCADE)", "0A000"),
         ("CREATE TABLE t (a INT REFERENCES p ENFORCED)", "0A000"),
         ("INSERT INTO p VALUES (1, 'a') ON CONFLICT DO NOTHING", "0A000"),

@@ -132,6 +132,18 @@ TEST_F(HandshakeTest, TellsBothSidesOfDifferentSecrets) {
   }
 }
 
+TEST_F(HandshakeTest, NeedsOneSharedSecret) {
+  for (const bool encrypt : {false, true}) {
+    for (const char* other : {"old", "new", "new\nold", "newer\nnew"}) {
+      const Terms both = {.secret = "old\nnew", .encrypt_on_loopback = encrypt};
+      for (const auto& [client, server] : {Meet(both, {.secret = other}), Meet({.secret = other}, both)}) {
+        EXPECT_EQ(client + server, "okok") << other;
+      }
+    }
+  }
+  EXPECT_THAT(Meet({.secret = "a\nb"}, {.secret = "c\nd"}).server, HasSubstr("different cluster secrets"));
+}
+
 TEST_F(HandshakeTest, KeepsOutNodesOfTheLastRelease) {
   constexpr uint32_t kOfRelease040 = 5;
   const auto [client, server] = Meet({.secret = "s", .version = kOfRelease040}, {.secret = "s"});

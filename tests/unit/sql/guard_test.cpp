@@ -60,7 +60,7 @@ TEST_F(GuardTest, EveryVolatileFunctionHasBeenJudged) {
             "current_transaction_id currval error gen_random_uuid nextval pg_cancel_backend pg_get_userbyid "
             "pg_table_is_visible pg_table_size pg_terminate_backend quote_ident random set_config setseed stats "
             "to_regclass to_regnamespace to_regproc to_regrole to_regtype uuid uuidv4 uuidv7 varve_as_policy "
-            "varve_column_privilege varve_constraint_text varve_database_privilege varve_format_type "
+            "varve_column_privilege varve_constraint_text varve_database_privilege varve_fence varve_format_type "
             "varve_index_text varve_is_member varve_row_count "
             "varve_schema_privilege varve_split_name varve_table_privilege varve_view_query write_log");
 }

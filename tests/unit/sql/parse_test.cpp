@@ -125,7 +125,7 @@ TEST(Parse, TablesAndWarehouses) {
 
 TEST(Parse, RefusesWhatWouldNotBeHonoured) {
   for (const char* text : {"create table t (a int references u on delete cascade)",
-                           "create table t (a int check (a > 0))",
+                           "create table t (a int check (a > 0) not enforced)",
                            "create table t (a int default random())",
                            "create table t (a int, b as (a + 1))",
                            "create table t (a text collate nocase)",
@@ -139,7 +139,7 @@ TEST(Parse, RefusesWhatWouldNotBeHonoured) {
                            "insert into t values (1) returning *",
                            "explain analyze insert into t values (1)",
                            "alter table t add column c text default now()",
-                           "alter table t add check (a > 0)",
+                           "alter table t add check (a > 0) not valid",
                            "alter table t alter c type text using c || 1",
                            "alter table t alter c set default 1 + 1",
                            "alter table t owner to me",

@@ -123,13 +123,14 @@ CREATE VIEW pg_class AS SELECT oid, name AS relname, namespace AS relnamespace, 
   0::oid AS relfilenode, 0::oid AS reltablespace, 0 AS relpages,
   varve_row_count(oid)::float4 AS reltuples, 0 AS relallvisible, 0::oid AS reltoastrelid, has_index AS relhasindex,
   false AS relisshared, if(namespace = pg_my_temp_schema(), 't', 'p') AS relpersistence,
-  kind AS relkind, width AS relnatts, 0::int2 AS relchecks,
+  kind AS relkind, width AS relnatts, checks AS relchecks,
   false AS relhasrules,
   -- psql looks for foreign keys only in tables with triggers.
   oid IN (SELECT unnest([relation, referenced]) FROM varve_catalog('keys') WHERE referenced > 0) AS relhastriggers,
   false AS relhassubclass, has_rules AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, if(kind = 'r', 'd', 'n') AS relreplident,
-  false AS relispartition, 0::oid AS relrewrite, NULL::text[] AS relacl, NULL::text[] AS reloptions,
+  false AS relispartition, 0::oid AS relrewrite, NULL::text[] AS relacl,
+  CASE WHEN lender IS NOT NULL THEN ['security_invoker=false', 'lender=' || lender] END AS reloptions,
   NULL::text AS relpartbound
   FROM varve_catalog('relations');
 CREATE VIEW pg_type AS SELECT oid, name AS typname, 11::oid AS typnamespace, 10::oid AS typowner, length AS typlen,
@@ -142,15 +143,16 @@ CREATE VIEW pg_type AS SELECT oid, name AS typname, 11::oid AS typnamespace, 10:
   if(length > 0, 'p', 'x') AS typstorage, false AS typnotnull, base AS typbasetype, -1 AS typtypmod, 0 AS typndims,
   0::oid AS typcollation, NULL::text AS typdefaultbin, NULL::text AS typdefault, NULL::text[] AS typacl
   FROM varve_catalog('types');
-CREATE VIEW pg_proc AS SELECT oid, name AS proname, 11::oid AS pronamespace, 10::oid AS proowner, 12::oid AS prolang,
-  'f' AS prokind, false AS prosecdef, true AS proisstrict, false AS proretset, 's' AS provolatile,
-  NULL::int2 AS pronargs, NULL::oid AS prorettype, NULL::oid[] AS proargtypes, NULL::oid[] AS proallargtypes,
-  NULL::text[] AS proargmodes, NULL::text[] AS proargnames, NULL::text AS proargdefaults, name AS prosrc,
-  NULL::text[] AS proconfig, NULL::text[] AS proacl FROM varve_catalog('functions');
+CREATE VIEW pg_proc AS SELECT oid, name AS proname, namespace AS pronamespace, 10::oid AS proowner,
+  if(namespace = 11, 12, 14)::oid AS prolang, 'f' AS prokind, false AS prosecdef, is_strict AS proisstrict,
+  false AS proretset, volatility AS provolatile, len(types)::int2 AS pronargs, result AS prorettype,
+  types AS proargtypes, NULL::oid[] AS proallargtypes, NULL::text[] AS proargmodes, names AS proargnames,
+  NULL::text AS proargdefaults, body AS prosrc, NULL::text[] AS proconfig, NULL::text[] AS proacl
+  FROM varve_catalog('functions');
 CREATE VIEW pg_am AS SELECT 403::oid AS oid, 'btree' AS amname, 'bthandler' AS amhandler, 'i' AS amtype;
 CREATE VIEW pg_constraint AS SELECT oid, name AS conname, namespace AS connamespace, lower(kind[1]) AS contype,
-  false AS condeferrable, false AS condeferred, false AS convalidated, relation AS conrelid, 0::oid AS contypid,
-  if(referenced = 0, oid, coalesce(unique_oid, 0))::oid AS conindid, 0::oid AS conparentid, referenced AS confrelid,
+  false AS condeferrable, false AS condeferred, kind = 'CHECK' AS convalidated, relation AS conrelid, 0::oid AS contypid,
+  if(referenced = 0 AND kind <> 'CHECK', oid, coalesce(unique_oid, 0))::oid AS conindid, 0::oid AS conparentid, referenced AS confrelid,
   if(referenced = 0, ' ', 'a') AS confupdtype, confupdtype AS confdeltype, if(referenced = 0, ' ', 's') AS confmatchtype,
   true AS conislocal, 0::int2 AS coninhcount, true AS connoinherit, places AS conkey, referenced_places AS confkey,
   NULL::text AS conbin FROM varve_constraints();
@@ -159,9 +161,11 @@ CREATE VIEW pg_index AS SELECT oid AS indexrelid, relation AS indrelid, len(plac
   false AS indisexclusion, true AS indimmediate, false AS indisclustered, true AS indisvalid, false AS indcheckxmin,
   true AS indisready, true AS indislive, false AS indisreplident, array_to_string(places, ' ')::int2vector AS indkey,
   rtrim(repeat('0 ', indnatts)) AS indcollation, indcollation AS indclass, indcollation::int2vector AS indoption,
-  NULL::text AS indexprs, NULL::text AS indpred FROM varve_catalog('keys') WHERE referenced = 0;
+  NULL::text AS indexprs, NULL::text AS indpred FROM varve_catalog('keys')
+  WHERE referenced = 0 AND kind <> 'CHECK';
 CREATE VIEW pg_indexes AS SELECT schema_name AS schemaname, table_name AS tablename, name AS indexname,
-  NULL::text AS "tablespace", pg_get_indexdef(oid) AS indexdef FROM varve_catalog('keys') WHERE referenced = 0;
+  NULL::text AS "tablespace", pg_get_indexdef(oid) AS indexdef FROM varve_catalog('keys')
+  WHERE referenced = 0 AND kind <> 'CHECK';
 CREATE VIEW pg_stat_user_tables AS SELECT c.oid AS relid, nspname AS schemaname, relname, NULL::int8 AS seq_scan,
   NULL::int8 AS seq_tup_read, NULL::int8 AS idx_scan, NULL::int8 AS idx_tup_fetch, NULL::int8 AS n_tup_ins,
   NULL::int8 AS n_tup_upd, NULL::int8 AS n_tup_del, varve_row_count(c.oid) AS n_live_tup, 0::int8 AS n_dead_tup,
@@ -185,7 +189,7 @@ CREATE VIEW pg_attribute AS SELECT relation AS attrelid, c.name AS attname, typi
 CREATE VIEW pg_roles AS SELECT name AS rolname, is_admin AS rolsuper, true AS rolinherit, is_admin AS rolcreaterole,
   false AS rolcreatedb, can_log_in AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
   '********' AS rolpassword,
-  NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig, oid
+  valid_until AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig, oid
   FROM varve_catalog('roles');
 CREATE VIEW pg_user AS SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
   rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil,
@@ -299,14 +303,19 @@ CREATE VIEW information_schema.table_privileges AS SELECT grantor, grantee, 'var
 CREATE VIEW information_schema.role_table_grants AS FROM information_schema.table_privileges;
 CREATE VIEW information_schema.table_constraints AS SELECT 'varve' AS constraint_catalog,
   schema_name AS constraint_schema, name AS constraint_name, 'varve' AS table_catalog, schema_name AS table_schema,
-  table_name, if(kind = 'UNIQUE', kind, kind || ' KEY') AS constraint_type, 'NO' AS is_deferrable,
-  'NO' AS initially_deferred, 'NO' AS enforced, if(kind = 'UNIQUE', 'YES', NULL) AS nulls_distinct
+  table_name, if(kind IN ('CHECK', 'UNIQUE'), kind, kind || ' KEY') AS constraint_type, 'NO' AS is_deferrable,
+  'NO' AS initially_deferred, if(kind = 'CHECK', 'YES', 'NO') AS enforced,
+  if(kind = 'UNIQUE', 'YES', NULL) AS nulls_distinct
   FROM varve_catalog('keys') WHERE kind NOT LIKE '%INDEX';
+CREATE VIEW information_schema.check_constraints AS SELECT 'varve' AS constraint_catalog,
+  schema_name AS constraint_schema, name AS constraint_name, pg_get_constraintdef(oid)[7:] AS check_clause
+  FROM varve_catalog('keys') WHERE kind = 'CHECK';
 CREATE VIEW information_schema.key_column_usage AS SELECT 'varve' AS constraint_catalog,
   schema_name AS constraint_schema, k.name AS constraint_name, 'varve' AS table_catalog, schema_name AS table_schema,
   table_name, c.name AS column_name, list_position(places, number) AS ordinal_position,
   list_position(unique_places, referenced_places[ordinal_position]) AS position_in_unique_constraint
-  FROM varve_constraints() k JOIN varve_catalog('columns') c USING (relation) WHERE list_contains(places, number);
+  FROM varve_constraints() k JOIN varve_catalog('columns') c USING (relation)
+  WHERE list_contains(places, number) AND kind <> 'CHECK';
 CREATE VIEW information_schema.referential_constraints AS SELECT 'varve' AS constraint_catalog,
   schema_name AS constraint_schema, name AS constraint_name, 'varve' AS unique_constraint_catalog,
   unique_schema AS unique_constraint_schema, unique_name AS unique_constraint_name, 'NONE' AS match_option,
@@ -321,7 +330,6 @@ CREATE VIEW information_schema.constraint_column_usage AS SELECT 'varve' AS tabl
 
 // Of the kinds of objects that Varve does not have. Each group is some columns and then their type.
 constexpr auto kEmptyTables = std::to_array<std::pair<const char*, const char*>>({
-    {"information_schema.check_constraints", "constraint_catalog constraint_schema constraint_name check_clause text"},
     {"information_schema.domains", "domain_catalog domain_schema domain_name data_type text"},
     {"information_schema.foreign_tables", "foreign_table_catalog foreign_table_schema foreign_table_name text"},
     {"information_schema.parameters",

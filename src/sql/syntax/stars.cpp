@@ -1,4 +1,4 @@
-#include "sql/bind/stars.h"
+#include "sql/syntax/stars.h"
 
 #include <duckdb/parser/expression/function_expression.hpp>
 #include <duckdb/parser/expression/star_expression.hpp>
