@@ -9,6 +9,8 @@ file for each bug, under the number that tests and the known issues use.
 - [One design for the files: groups, states and steps](files-and-states.md)
 - [The benchmark of record, and release 0.4.0 on it](benchmark-of-record.md)
 - [Runs at full size on the way to 0.5.0](full-size-runs.md)
+- [The goals of 0.5.0 beside the figures reached](goals-and-figures.md)
+- [What was kept of the work that followed 0.5.0](what-followed-0.5.0.md)
 
 ## Figures and workloads
 
@@ -35,6 +37,9 @@ file for each bug, under the number that tests and the known issues use.
 - [Two billion retail lines on separate hosts](two-billion-lines.md)
 - [Two billion retail lines, a second time](two-billion-lines-again.md)
 - [Two billion retail lines on defaults](two-billion-on-defaults.md)
+- [Twenty billion retail lines](twenty-billion-lines.md)
+- [Pulling from busy peers](pulling-from-busy-peers.md)
+- [Faults on real hosts](faults-on-real-hosts.md)
 - [Matching thieves on 512 workers](many-workers.md)
 - [Making the catalog hold 8 million files](large-catalog.md)
 
@@ -85,6 +90,7 @@ file for each bug, under the number that tests and the known issues use.
 - [The format of table files](file-format.md)
 - [An encoder of our own for table files](own-parquet-encoder.md)
 - [Changing rows in immutable files](row-changes.md)
+- [Conflicts by rows, where bounds leave doubt](conflicts-by-rows.md)
 - [A change is pruned by its join's keys](keys-of-a-change.md)
 - [Masks](masks.md)
 - [Tags, publishing a clone, and comparing versions](tags-and-publishing.md)
@@ -104,6 +110,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Sampling queries by their work](sampling-by-work.md)
 - [Choosing derived files by one price](choice-by-price.md)
 - [Copies with several keys, and more distinct counts](copies-with-several-keys.md)
+- [Fewer copies, and a choice that rests](choice-at-rest.md)
 - [Sorting in pieces, without rounds](sorting-in-pieces.md)
 - [Settling: from a load to full speed](settling.md)
 - [Building first, and without rounds](building-first.md)
@@ -112,6 +119,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Trying the states](trying-the-states.md)
 - [Small steps: writes that cost what they change](small-steps.md)
 - [Steps at full size](steps-at-full-size.md)
+- [Summaries that catch up](catching-up.md)
 
 ## Planning and reuse
 
@@ -134,6 +142,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Filters carried across a join of two large tables](agreements.md)
 - [UUIDs and texts as keys](uuid-keys.md)
 - [The `tools` portal at full size](tools-at-full-size.md)
+- [The dearest shapes of `tools`](dearest-of-tools.md)
 
 ## Running a query on the workers
 
@@ -154,6 +163,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Where a worker's time goes](cost-of-a-worker.md)
 - [An allocator without one lock, which still counts](allocator.md)
 - [Sets for many groups, and plans that survive their estimates](sets-for-many-groups.md)
+- [The profile of `marketplace` at 200 million lines](profile-of-the-marketplace.md)
 - [A top-N over many groups sends only its leaders](leaders-first.md)
 - [What the portals' ad hoc queries spend, and some analysts' queries](ad-hoc-queries.md)
 - [Rows on the workers: tiny sets, key filters, tables that grow, and huge pages](rows-on-workers.md)
@@ -226,6 +236,7 @@ file for each bug, under the number that tests and the known issues use.
 - [A simulator with finite cores, links, disks and caches](load-simulator.md)
 - [The fault harness](fault-harness.md)
 - [An independent check of the promises](independent-check.md)
+- [Tags, publishing, steps and the history under faults](auditors-under-faults.md)
 - [A review of the fault tests](review-of-the-fault-tests.md)
 - [A fault test began its second fault too early](two-faults-in-a-row.md)
 - [Random queries against plain DuckDB](differential-testing.md)

@@ -41,6 +41,7 @@ SLOW_NAMES = {
     "clients",
     "iceberg",
     "test_answers",
+    "test_audits",
     "test_bench",
     "test_bounded_statements",
     "test_each_object",

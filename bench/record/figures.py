@@ -61,7 +61,8 @@ def of_writes(writes: list[Write]) -> str:
         period = (own[-1].began - own[0].began) / max(len(own) - 1, 1)
         seconds = (period, percentile(times, 0.5), percentile(times, 1))
         rows.append([kind, len(times), len(own) - len(times), *(f"{one:.1f}" for one in seconds)])
-    return costs.markdown(rows)
+    refusals = sorted({f"A {write.kind} was refused: {write.refusal}" for write in writes if write.refusal})
+    return "\n\n".join([costs.markdown(rows), *refusals])
 
 
 @dataclass(frozen=True)

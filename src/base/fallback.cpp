@@ -10,6 +10,9 @@
 namespace varve {
 namespace {
 
+// It exists from the start, since an alert sees no increase in a counter that first appears with 1.
+metrics::Counter fallbacks("unexpected_fallbacks_total", "Times that a bug made a node take a slower path");
+
 bool StartsWithAny(const Error& error, std::initializer_list<std::string_view> starts) {
   return std::ranges::any_of(starts, [&](std::string_view start) { return error.code().starts_with(start); });
 }
@@ -30,7 +33,6 @@ void NoteFallback(std::string_view failed, const Error& error, Expected expected
 }
 
 void NoteUnexpectedFallback(std::string_view cause) {
-  static metrics::Counter fallbacks("unexpected_fallbacks_total", "Times that a bug made a node take a slower path");
   fallbacks.Add();
   spdlog::error("unexpected fallback: {}", cause);
 }

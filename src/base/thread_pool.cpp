@@ -8,10 +8,12 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/thread_priority.h"
 
 namespace varve {
 
-// Asks again for the threads that the system has refused. A pool's own may all be waiting for tasks in its queue.
+// Asks again for the threads that the system has refused. A pool's own may all be waiting for tasks in its queue. It
+// also starts those that a thread of low priority wants, since they would keep that priority for everyone's tasks.
 class ThreadPool::Retrier {
  public:
   static Retrier& Get() {
@@ -30,6 +32,11 @@ class ThreadPool::Retrier {
   void Wake() {
     if (!is_due_.exchange(true)) is_due_.notify_one();
   }
+  void WakeAfterPause() {
+    pauses_ = true;
+    Wake();
+  }
+  static bool IsThisThread() { return is_this_thread_; }
 
  private:
   static constexpr Duration kPause = 20ms;
@@ -38,15 +45,16 @@ class ThreadPool::Retrier {
   Retrier() { std::thread(&Retrier::Run, this).detach(); }
 
   [[noreturn]] void Run() {
+    is_this_thread_ = true;
     while (true) {
       is_due_.wait(false);
-      std::this_thread::sleep_for(kPause);
+      if (pauses_.exchange(false)) std::this_thread::sleep_for(kPause);
       is_due_ = false;
       const std::lock_guard lock(mutex_);
       for (ThreadPool* pool : pools_) {
         const std::lock_guard pool_lock(pool->mutex_);
         for (size_t left = std::min(pool->tasks_.size(), kMostAtOnce); left > 0; --left) pool->CallThread();
-        if (pool->tasks_.size() > kMostAtOnce) Wake();
+        if (pool->tasks_.size() > kMostAtOnce && pool->threads_.size() < pool->max_threads_) WakeAfterPause();
       }
     }
   }
@@ -54,6 +62,8 @@ class ThreadPool::Retrier {
   std::mutex mutex_;
   std::set<ThreadPool*> pools_;
   std::atomic<bool> is_due_ = false;
+  std::atomic<bool> pauses_ = false;
+  static inline thread_local bool is_this_thread_ = false;
 };
 
 ThreadPool::ThreadPool(size_t max_threads, Duration idle_limit, size_t most_young, size_t stack_bytes)
@@ -98,8 +108,12 @@ void ThreadPool::CallThread() {
     thread.called = true;
     ++coming_;
     thread.wake.notify_one();
-  } else if (threads_.size() < max_threads_ && !StartThread()) {
-    Retrier::Get().Wake();
+  } else if (threads_.size() < max_threads_) {
+    if (RunsBehindQueries() && !Retrier::IsThisThread()) {
+      Retrier::Get().Wake();
+    } else if (!StartThread()) {
+      Retrier::Get().WakeAfterPause();
+    }
   }
 }
 

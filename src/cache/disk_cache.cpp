@@ -32,6 +32,8 @@ constexpr uint64_t kSmallEntryBytes = 32 << 10;
 constexpr uint64_t kBytesPerHeadByte = 8;
 // By then the system has written a new file, before which it cannot drop its pages.
 constexpr Duration kSecondCopyKeptFor = 40s;
+// For so long after an entry was read whole, asking the system for its pages would only find them there.
+constexpr Duration kTimeInPageCache = 30s;
 // The room that one query gives back is soon taken by the next, and is not for just any entry.
 constexpr Duration kMemoryScarceFor = 10s;
 constexpr Duration kTooSmallFor = 1min;
@@ -90,6 +92,7 @@ std::optional<Chunk> DiskCache::ReadDisk(std::string_view name, const StoredEntr
   std::optional<BlockReader> reader = folder_.Open(name, *entry, {head, direct_reads_.Await(entry->id, span)});
   if (!reader) return std::nullopt;
   read(*reader);
+  if (span.size() == entry->stored_bytes) entry->read_at = Now();
   return reader->content();
 } catch (const Error& fault) {
   Forget(name, entry, fault);
@@ -175,7 +178,7 @@ DirectReads::Ticket DiskCache::ReadAhead(std::string_view name, Portion portion)
   const bool takes_all = portion.is_whole() || HasEarnedMemory(place);
   const StoredSpan span = SpanToRead(entry, portion, takes_all ? std::nullopt : FindHead(entry));
   if (folder_.IsDirect(*site->extent)) return direct_reads_.Start(entry.id, span, *site);
-  site->extent->Advise(site->InExtent(span), POSIX_FADV_WILLNEED);
+  if (entry.read_at.load() < Now() - kTimeInPageCache) site->extent->Advise(site->InExtent(span), POSIX_FADV_WILLNEED);
   return nullptr;
 } catch (const Error& fault) {
   spdlog::debug("cannot read ahead: {}", fault.what());  // The read meets the same fault.
@@ -356,6 +359,7 @@ void DiskCache::Cool() {
 
 void DiskCache::DropSecondCopies(Instant now) {
   direct_reads_.Tidy();
+  folder_.CloseFiles();
   folder_.WritePutOff(now - kWaitForForm);
   std::vector<std::pair<std::string, StoredEntryPtr>> settled;
   std::vector<Chunk> freed_after_unlocking;

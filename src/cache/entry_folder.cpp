@@ -1,5 +1,9 @@
 #include "cache/entry_folder.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
 #include "base/crypto.h"
 #include "base/error.h"
 #include "base/hash.h"
@@ -83,7 +87,23 @@ void EntryFolder::Remove(StoredEntry& entry) {
 
 Chunk EntryFolder::ReadStored(const std::shared_ptr<const Site>& site, StoredSpan part) const {
   if (!site->extent) return {std::string_view(site->unwritten).substr(part.begin, part.size()), site};
-  return site->extent->Read(site->InExtent(part), IsDirect(*site->extent));
+  const bool is_direct = IsDirect(*site->extent);
+  if (!is_direct) KeepOpen(site->extent->OpenBuffered());
+  return site->extent->Read(site->InExtent(part), is_direct);
+}
+
+void EntryFolder::KeepOpen(std::shared_ptr<const File> file) const {
+  static const size_t kMostOpenFiles = std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 16, 1, 512);
+  const std::lock_guard lock(open_mutex_);
+  if (std::ranges::contains(open_, file)) return;
+  if (open_.size() == kMostOpenFiles) open_.pop_front();
+  open_.push_back(std::move(file));
+}
+
+void EntryFolder::CloseFiles() const {
+  decltype(open_) closed_after_unlocking;
+  const std::lock_guard lock(open_mutex_);
+  open_.swap(closed_after_unlocking);
 }
 
 std::optional<EntryBlocks> EntryFolder::ReadBlocks(std::string_view name, const StoredEntry& entry) const {

@@ -37,7 +37,8 @@ struct StoredEntry {
   const uint64_t content_bytes;
   const uint64_t stored_bytes;
   std::atomic<std::shared_ptr<const Site>> site;  // Null once it is removed.
-  std::atomic<uint64_t> cost_of_reads = 0;        // For DiskCache.
+  std::atomic<uint64_t> cost_of_reads = 0;        // These two are for DiskCache.
+  std::atomic<Instant> read_at = Instant::min();
 };
 using StoredEntryPtr = std::shared_ptr<StoredEntry>;
 
@@ -74,6 +75,9 @@ class EntryFolder {
   // The other extents are read past the page cache.
   void SetShareInPageCache(double share) { share_in_page_cache_ = share; }
   bool IsDirect(const Extent& extent) const { return extent.lot() >= share_in_page_cache_; }
+  // Opening a file costs a fifth of reading an entry, so the next reads find it open. But a file that is deleted keeps
+  // its room until it is closed.
+  void CloseFiles() const;
   // Creates the folder if it is missing, and throws if that fails.
   uint64_t FreeBytes() const;
 
@@ -86,6 +90,7 @@ class EntryFolder {
 
   Chunk ReadStored(const std::shared_ptr<const Site>& site, StoredSpan part) const;
   std::shared_ptr<const Site> Reserve(uint64_t bytes);
+  void KeepOpen(std::shared_ptr<const File> file) const;
 
   const std::filesystem::path dir_;
   const uint64_t scope_hash_;
@@ -96,6 +101,8 @@ class EntryFolder {
 
   std::mutex filling_mutex_;
   std::shared_ptr<Extent> filling_;
+  mutable std::mutex open_mutex_;
+  mutable std::deque<std::shared_ptr<const File>> open_;  // The oldest is first.
   std::mutex waiting_mutex_;
   std::deque<Waiting> waiting_;  // Some may have been removed.
 };

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -162,12 +163,23 @@ std::shared_ptr<const File> Extent::OpenDirect() {
   return file;
 }
 
+bool Extent::HasName(const File& file) {
+  struct stat status{};
+  return fstat(file.descriptor(), &status) == 0 && status.st_nlink > 0;
+}
+
+std::shared_ptr<const File> Extent::OpenBuffered() {
+  const std::lock_guard lock(mutex_);
+  if (std::shared_ptr<const File> open = buffered_.lock(); open && HasName(*open)) return open;
+  auto file = std::make_shared<const File>(path_, O_RDONLY);
+  posix_fadvise(file->descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on.
+  buffered_ = file;
+  return file;
+}
+
 Chunk Extent::Read(StoredSpan span, bool is_direct) {
   std::shared_ptr<const File> file = is_direct ? OpenDirect() : nullptr;
-  if (!file) {
-    file = std::make_shared<const File>(path_, O_RDONLY);
-    posix_fadvise(file->descriptor(), 0, 0, POSIX_FADV_RANDOM);  // Or the system would read on.
-  }
+  if (!file) file = OpenBuffered();
   const uint64_t skipped = span.begin % kDiskBlockBytes;
   const uint64_t wanted = skipped + span.size();
   const BlockBuffer buffer(wanted);
@@ -181,12 +193,12 @@ Chunk Extent::Read(StoredSpan span, bool is_direct) {
   return {{buffer.data + skipped, span.size()}, buffer.owner};
 }
 
-void Extent::Advise(StoredSpan span, int advice) const {
+void Extent::Advise(StoredSpan span, int advice) {
   // The system may cut a larger request for read-ahead short.
   constexpr uint64_t kMostAtOnce = 128 << 10;
-  const File file(path_, O_RDONLY);
+  const std::shared_ptr<const File> file = OpenBuffered();
   for (uint64_t begin = span.begin, end = WholeDiskBlocks(span.end); begin < end; begin += kMostAtOnce) {
-    posix_fadvise(file.descriptor(), static_cast<off_t>(begin), static_cast<off_t>(std::min(kMostAtOnce, end - begin)),
+    posix_fadvise(file->descriptor(), static_cast<off_t>(begin), static_cast<off_t>(std::min(kMostAtOnce, end - begin)),
                   advice);
   }
 }

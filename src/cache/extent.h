@@ -36,6 +36,9 @@ class Extent {
   // cache's.
   static std::vector<Listed> ListAll(const std::filesystem::path& dir, uint64_t seed);
 
+  // The folder may be emptied at any time, and its entries must then be written again.
+  static bool HasName(const File& file);
+
   Extent(std::filesystem::path path, uint64_t room_bytes);
 
   // Empty if it is full, or its file is gone. The caller owes a Release.
@@ -47,11 +50,13 @@ class Extent {
 
   // A random number from 0 up to 1.
   double lot() const { return lot_; }
-  // Reads that overlap in time share the result. It is null if the file system has no reads past the page cache.
+  // All who hold the result of one of these share it. The first is null if the file system has no reads past the page
+  // cache.
   std::shared_ptr<const File> OpenDirect();
+  std::shared_ptr<const File> OpenBuffered();
   // These two throw if the file fails. A direct read passes the page cache by.
   Chunk Read(StoredSpan span, bool is_direct);
-  void Advise(StoredSpan span, int advice) const;
+  void Advise(StoredSpan span, int advice);
   // When nobody reads the entry any more.
   void Release(StoredSpan span) noexcept;
 
@@ -65,6 +70,7 @@ class Extent {
   std::map<uint64_t, uint64_t> lines_;  // Of the unreleased entries, by their offsets. Both ascend together.
   uint64_t next_line_ = 0;
   std::weak_ptr<const File> direct_;
+  std::weak_ptr<const File> buffered_;
 };
 
 }  // namespace varve::cache

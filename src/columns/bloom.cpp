@@ -50,6 +50,11 @@ cache::Chunk MakeBloom(const Column& column) {
   return {{reinterpret_cast<const char*>(blocks->data()), blocks->size() * sizeof(Block)}, blocks};
 }
 
+std::pair<size_t, size_t> BloomBytesOf(int64_t key, size_t bloom_bytes) {
+  const size_t begin = BlockOf(MixBits(key), bloom_bytes / sizeof(Block)) * sizeof(Block);
+  return {begin, begin + sizeof(Block)};
+}
+
 bool MayHaveAny(const cache::Chunk& bloom, std::span<const int64_t> keys) {
   const std::span blocks(reinterpret_cast<const Block*>(bloom.bytes.data()), bloom.bytes.size() / sizeof(Block));
   for (const int64_t key : keys) __builtin_prefetch(&blocks[BlockOf(MixBits(key), blocks.size())]);

@@ -15,5 +15,7 @@ namespace varve::columns {
 bool SuitsBloom(const Column& column);
 cache::Chunk MakeBloom(const Column& column);
 bool MayHaveAny(const cache::Chunk& bloom, std::span<const int64_t> keys);
+// Where the only bytes begin and end that MayHaveAny reads for `key`.
+std::pair<size_t, size_t> BloomBytesOf(int64_t key, size_t bloom_bytes);
 
 }  // namespace varve::columns

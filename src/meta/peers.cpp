@@ -126,6 +126,14 @@ Timestamp Peers::MedianClock(Clocks own) const {
   return std::chrono::abs(own.wall - median) <= kClockAgreement ? own.wall : median;
 }
 
+Duration Peers::LeewayOfSilent(Clocks own) const {
+  const Timestamp highest = ReachedByMajority(peers_, [&](const Peer& peer) {
+    if (&peer == &peers_[self_]) return own.wall;
+    return peer.IsLive(own.now) ? peer.clock + (own.now - *peer.heard) : Timestamp::max();
+  });
+  return highest - Median(own);
+}
+
 bool Peers::KnowTheTime(Clocks own, Instant asked) const {
   if (MedianClock(own) >= own.wall) return true;
   const size_t fresh = std::ranges::count_if(peers_, [&](const Peer& peer) {

@@ -40,6 +40,8 @@ class Peers {
   Timestamp MedianClock(Clocks own) const;
   // The most that this can be, however long the heartbeats were on their way. Those from before `asked` prove nothing.
   Timestamp LatestMedian(Clocks own, Instant asked = Instant::min()) const;
+  // How far the silent replicas could raise MedianClock, whatever their clocks say. Needs HaveMajority.
+  Duration LeewayOfSilent(Clocks own) const;
   // False while the others' clocks may only seem to be behind, because their heartbeats waited through a pause.
   // Heartbeats made after `asked` settle it.
   bool KnowTheTime(Clocks own, Instant asked) const;

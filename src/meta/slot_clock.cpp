@@ -91,6 +91,8 @@ Instant SlotClock::FollowUpDue() const { return has_commits_ ? applied_at_ + kFo
 
 bool SlotClock::KnowsTheTime(Instant asked) const {
   if (!peers_.KnowTheTime(clocks_, asked)) return false;
+  // A new log has no earlier time that could tell a right clock from one that is behind.
+  if (origins_.empty() && peers_.LeewayOfSilent(clocks_) > catalog::kClockTolerance) return false;
   // Late heartbeats look like a step too, so the slot waits until WatchForStep is sure.
   const Timestamp when_asked = last_reading_ + std::max<Duration>(SinceLastReading() - (clocks_.now - asked), 0s);
   return set_back_to_ || peers_.MedianClock(clocks_) + catalog::kClockTolerance >= when_asked;

@@ -21,6 +21,25 @@ void Exclude(RowRange hidden, RowRange unit, ExcludedRows& excluded) {
   if (first < end) excluded.AddRange(first - unit.first, end - unit.first);
 }
 
+// Gives a bit for each of `rows`, which is set if it is of one of those sources. Their numbers are small, and ascend.
+std::vector<uint64_t> FindRowsOf(const auto& numbers, const columns::Column& sources, RowRange rows) {
+  std::vector<uint8_t> is_wanted(*numbers.rbegin() + size_t{2});
+  for (const auto number : numbers) is_wanted[number] = 1;
+  std::vector<uint64_t> words((rows.count() + 63) / 64);
+  std::array<int64_t, kZoneRows> source{};
+  for (uint32_t done = 0; done < rows.count(); done += kZoneRows) {
+    const uint32_t count = std::min(kZoneRows, rows.count() - done);
+    columns::DecodeIntegers(sources, {rows.first + done, count}, source.data());
+    for (uint32_t first = 0; first < count; first += 64) {
+      uint64_t word = 0;
+      for (uint32_t row = std::min(first + 64, count); row-- > first;)
+        word = 2 * word + is_wanted[std::min<uint64_t>(source[row], is_wanted.size() - 1)];
+      words[(done + first) / 64] = word;
+    }
+  }
+  return words;
+}
+
 }  // namespace
 
 void NarrowToPiece(const columns::Unit& unit, UnitPlan& plan) {
@@ -59,7 +78,7 @@ void CopyExclusion::ExcludeDropped(const columns::Unit& unit, RowRange rows, Exc
   if (sources.is_constant()) {
     if (is_dropped(0)) Exclude(rows, rows, excluded);
   } else if (sources.run_ends.empty()) {
-    excluded.AddIf([&](uint32_t row) { return is_dropped(rows.first + row); });
+    excluded.AddWords(FindRowsOf(unit.copy->dropped_sources(), sources, rows));
   } else {
     for (uint32_t first = rows.first, run = sources.RunOf(first); first < rows.end; first = sources.run_ends[run++]) {
       if (is_dropped(run)) Exclude({first, sources.run_ends[run]}, rows, excluded);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <concepts>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -47,13 +46,6 @@ class ExcludedRows {
     if (rows_ % 64 != 0) more.back() &= (uint64_t{1} << rows_ % 64) - 1;
     for (size_t word = 0; word < words_.size(); ++word) more[word] |= words_[word];
     words_ = std::move(more);
-  }
-
-  // Asks for each row in order.
-  void AddIf(std::predicate<uint32_t> auto is_excluded) {
-    for (uint32_t row = 0; row < rows_; ++row) {
-      if (is_excluded(row)) Add(row);
-    }
   }
 
   // A bit for each row. Empty if none is excluded.

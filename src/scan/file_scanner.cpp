@@ -11,6 +11,7 @@
 #include "catalog/files/masked_file.h"
 #include "embedded/instance.h"
 #include "scan/footer_cache.h"
+#include "scan/needles.h"
 #include "scan/region_rows.h"
 #include "scan/reorderer.h"
 #include "scan/residence.h"
@@ -153,6 +154,7 @@ std::vector<uint8_t> FileScanner::FindEmpty(const ScanRequest& request, std::spa
     const std::span<uint8_t> own_flags = std::span(flags).subspan(of_file.data() - units.data());
     FlagEmptyUnits(*request.sealed, *footer, of_file, own_flags);
     FlagUnitsOutsideRegion(*footer, of_file, own_flags);
+    FlagUnitsWithoutNeedles(*request.sealed, *footer, of_file, state_->chunks.cache(), own_flags);
   }
   return flags;
 }

@@ -5,7 +5,10 @@
 #include <duckdb/planner/filter/in_filter.hpp>
 #include <duckdb/planner/filter/optional_filter.hpp>
 
+#include <ranges>
+
 #include "cache/entry_name.h"
+#include "catalog/files/masked_file.h"
 #include "columns/bloom.h"
 
 namespace varve::scan {
@@ -70,12 +73,32 @@ std::vector<int64_t> TextsOf(const duckdb::TableFilter& filter) {
 
 std::string NameOf(const ScanColumn& column, const columns::Unit& unit) {
   const std::array<uint64_t, 2> part = {(uint64_t{unit.row_group} << 32) | column.id, column.type_hash};
-  return cache::EntryName(cache::EntryKind::kBloom, unit.file.id(),
+  return cache::EntryName(cache::EntryKind::kBloom, catalog::DataId(unit.file),
                           {reinterpret_cast<const char*>(&part), sizeof part});
 }
 
 ResidentForms::Key ResidentKey(const ScanColumn& column, const columns::Unit& unit, const ColumnPlan& step) {
   return {unit.row_group, ~step.source->first_leaf, column.type_hash, kAnyOrder};
+}
+
+// Reading the whole filter would push a column out of the memory, so it has to earn its place there as those do.
+bool MayHaveByDisk(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
+                   const ColumnPlan& step) {
+  constexpr size_t kMostNeedlesOnDisk = 4;
+  if (column.needles.size() > kMostNeedlesOnDisk) return true;
+  const memory::WorkingFor shared(memory::kNobody);
+  const std::string name = NameOf(column, unit);
+  // It asks for no portion, since the places follow from the filter's size.
+  const auto bloom = cache.GetPart(name, {0, 0}, [&](cache::BlockReader& blocks) {
+    for (const int64_t key : column.needles) {
+      const auto [begin, end] = columns::BloomBytesOf(key, blocks.content().bytes.size());
+      blocks.Read(begin, end);
+    }
+  });
+  if (!bloom) return true;
+  cache.Touch(name);
+  if (bloom->is_whole) footer.resident->Remember(ResidentKey(column, unit, step), *bloom, Now());
+  return columns::MayHaveAny(*bloom, column.needles);
 }
 
 }  // namespace
@@ -119,6 +142,24 @@ bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const column
     footer.resident->Remember(ResidentKey(column, unit, step), *bloom, now);
   }
   return !bloom || columns::MayHaveAny(*bloom, column.needles);
+}
+
+void FlagUnitsWithoutNeedles(const std::vector<ScanColumn>& columns, const Footer& footer,
+                             std::span<const columns::Unit> units, cache::DiskCache& cache, std::span<uint8_t> flags) {
+  for (const ScanColumn& column : columns) {
+    // A measure is read from another column in a file of cells.
+    if (column.needles.empty() || column.measure != 0 || column.id >= catalog::kLoadedVersionColumn) continue;
+    ColumnPlan step;
+    step.source = footer.schema->Find(column.id);
+    if (step.source == nullptr) continue;
+    for (auto [unit, flag] : std::views::zip(units, flags)) {
+      if (flag != 0 || unit.copy || footer.row_groups.at(unit.row_group).chunks[step.source->first_leaf].has_few_values)
+        continue;
+      const bool may_have = MayHaveNeedles(column, footer, unit, cache, step) &&
+                            (!step.lacks_bloom || MayHaveByDisk(column, footer, unit, cache, step));
+      flag = may_have ? 0 : 1;
+    }
+  }
 }
 
 void CountSearch(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,

@@ -21,6 +21,10 @@ void RecallBloom(const ScanColumn& column, const Footer& footer, const columns::
 // False if the row group surely lacks them. Notes in `step` if it has no Bloom filter in memory.
 bool MayHaveNeedles(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
                     ColumnPlan& step);
+// Flags those of one file's units that surely lack a column's needles. Of a filter that is only on the disk, it reads
+// just what a few needles touch.
+void FlagUnitsWithoutNeedles(const std::vector<ScanColumn>& columns, const Footer& footer,
+                             std::span<const columns::Unit> units, cache::DiskCache& cache, std::span<uint8_t> flags);
 // Of a column that had none. `values` has all rows of the row group.
 void CountSearch(const ScanColumn& column, const Footer& footer, const columns::Unit& unit, cache::DiskCache& cache,
                  const ColumnPlan& step, const columns::Column& values);

@@ -138,9 +138,12 @@ void Warmer::Join(const std::stop_token& stop) {
   neighbours_.SetPredecessors(neighbours_.Await(is_listed, began + schedule::kWaitToBeListed, stop)->serving);
   const auto is_complete = [](const WarehouseView& view) { return view.staying.members().size() >= view.wanted; };
   const auto may_ask = [&](const WarehouseView& view) { return view.serving.members().empty() || is_complete(view); };
-  std::vector<Move> listed = AskPeers(*neighbours_.Await(may_ask, Now() + schedule::kWaitForOthers, stop));
+  const Neighbours::View view = neighbours_.Await(may_ask, Now() + schedule::kWaitForOthers, stop);
+  std::vector<Move> listed = AskPeers(*view);
   DropUnused(listed);
   DropRetired(listed);
+  std::vector<Move> chosen = shelf_.Choose(listed, 1);
+  DropWhatIsNotWorthWaitingFor(chosen, shelf_.disk_bytes(), view->serving.members().size(), view->wanted);
   const auto become_ready = [&](uint64_t pulled_bytes) {
     TellOldOwners(listed);
     hooks_.on_ready(/*fills_cache=*/false);
@@ -149,7 +152,7 @@ void Warmer::Join(const std::stop_token& stop) {
     known_ = neighbours_.Await(is_complete, Now() + schedule::kWaitForAllResumed, stop);
   };
   Reach({.listed = listed,
-         .chosen = shelf_.Choose(listed, 1),
+         .chosen = std::move(chosen),
          .pull = {.stop = stop, .patience = HandoverCall::kNewcomersPatience, .on_warm = hooks_.on_warm},
          .on_pulled = become_ready,
          .wants_noted = [this](const HotFile& part) { return part.joined() || Owns(scan::KeyOf(part)); }});

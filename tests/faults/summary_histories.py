@@ -2,7 +2,8 @@
 
     python -m tests.faults.summary_histories --seconds 600 --seed 1
 
-It ends with 1 if an answer differs, or a step fails for any other cause than a fault.
+Its sessions have a warehouse of their own. One fault takes the workers from `main`, so that summaries miss writes and
+must catch up. It ends with 1 if an answer differs, or a step fails for any other cause than a fault.
 """
 
 import argparse
@@ -17,11 +18,16 @@ from dataclasses import dataclass, field
 
 import psycopg
 
-from tests.integration.derived.test_small_steps import ROWS, lines, queries, random_write, set_up
+from tests.integration.derived.test_small_steps import ROWS, STAR, lines, queries, random_write, set_up
+from tests.support.metrics import count
+from tests.support.summaries import without_upkeep
 from tools.local_cluster import Cluster
 
 # Faults and races end statements with these.
 EXPECTED = ("08", "40", "53", "57", "58")
+OPTIONS = "-c result_reuse=off -c warehouse=other"
+# It changes too many rows for a small step.
+BULK_WRITE = "UPDATE sales SET price = (price + 1) % 9 WHERE shop < 95"
 UNEXPECTED_MISS = re.compile(r"a summary lacks the cell|internal error|without a state of a summary: (?!08|40|5[378])")
 
 
@@ -37,7 +43,7 @@ class History:
         try:
             while not self.done.is_set():
                 try:
-                    with self.cluster.connect(coordinator, options="-c result_reuse=off", connect_timeout=5) as db:
+                    with self.cluster.connect(coordinator, options=OPTIONS, connect_timeout=5) as db:
                         db.execute("SET dialect = duckdb")
                         while not self.done.is_set():
                             action(db, rng)
@@ -51,6 +57,8 @@ class History:
 
     def write(self, db, rng):
         statements = [random_write(rng) for _ in range(rng.choice([1, 1, 1, 1, 3]))]
+        if rng.random() < 0.15:
+            statements = [BULK_WRITE]
         db.execute(f"BEGIN; {'; '.join(statements)}; COMMIT" if statements[1:] else statements[0])
         self.versions.append(int(db.info.parameter_status("varve.version")))
         self.counts["writes"] += 1
@@ -75,12 +83,21 @@ class History:
                     plan = db.execute("EXPLAIN " + query).fetchall()
                     self.counts.update(explained=1, served=any("Served by" in line for (line,) in plan))
 
+    def note_ways(self):
+        """These are lower bounds, since a coordinator that is killed forgets its counts."""
+        for way in ("steps", "halved_steps", "nearby_searches", "witness_searches"):
+            self.counts[way] = max(self.counts[way], int(count(self.cluster, f"summary_{way}")))
+
     def disturb(self, rng):
         names = [node.name for role in ("worker", "coordinator") for node in self.cluster.nodes(role)]
         while not self.done.wait(rng.uniform(5, 20)):
+            self.note_ways()
             name = rng.choice(names)
             self.counts["faults"] += 1
-            if rng.random() < 0.6:
+            if rng.random() < 0.4:
+                with without_upkeep(self.cluster):
+                    self.done.wait(rng.uniform(4, 15))
+            elif rng.random() < 0.6:
                 self.cluster.kill(name)
                 if name.startswith("coordinator"):  # The supervisor starts workers again by itself.
                     self.cluster.start_node(name)
@@ -99,6 +116,15 @@ def main():
         with cluster.connect() as db:
             db.execute("SET dialect = duckdb")
             set_up(db)
+            if options.seed % 2:  # Steps then seek rows by their places.
+                db.execute("UPDATE sales SET shop = 0 WHERE shop IS NULL")
+                db.execute("ALTER TABLE sales SET (cluster_by = 'period(day, 7), shop')")
+                db.execute(
+                    f"CREATE SUMMARY by_day AS SELECT day, shop, count(DISTINCT basket) FROM {STAR} GROUP BY ALL"
+                )
+                db.execute("OPTIMIZE sales")
+            db.execute("CREATE WAREHOUSE other SIZE = 2")
+        cluster.wait_for_workers(2, "other")
         history = History(cluster)
         actions = [history.write] * 2 + [history.compare] * 4 + [history.load]
         jobs = [pool.submit(history.repeat, each, n % 2, f"{options.seed} {n}") for n, each in enumerate(actions)]

@@ -26,6 +26,7 @@ def parse():
     add("--seed", type=int, default=1, help="decides the faults and the clients' choices, not the timing")
     add("--roles", nargs="*", choices=ACTIONS, default=list(ACTIONS), help="whom faults strike")
     add("--lengths", nargs="+", type=float, help="of faults, in seconds and rising; by default they suit --seconds")
+    add("--clients", nargs="+", choices=["general", "audits"], default=["general"], help="see jobs.py and auditors.py")
     add("--rows", type=int, default=1_500_000, help="sales at the start; a bulk load has seven times as many")
     add("--plain", action="store_true", help="without periods or derived files, so workers scan and reorder all rows")
     add("--backups", action="store_true", help="takes one every 30 s, and reads the last one at the end")

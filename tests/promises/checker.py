@@ -8,10 +8,11 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
 from tests.promises import crowd
-from tests.promises.clients import UNDER_FAULTS, UNKNOWN, is_final
+from tests.promises.clients import UNDER_FAULTS, UNKNOWN, is_conflict_of_rows, is_final
 from tests.promises.excuses import RECOVERY_S, Excuses
 from tests.promises.queries import columns_read
 from tests.promises.replay import UNKNOWN_NAME, Replay, brief
+from tests.promises.statements import history_breaches
 from tests.promises.writes import may_conflict
 from tests.support.doubts import may_be_in_doubt
 
@@ -24,7 +25,8 @@ LONGEST_S = 150
 SESSION_S = 30  # From the last write of a temporary table until it is dropped, with slack.
 ORPHANS_LAST_S = 660
 UNSENT = ("COMPACT", "ALTER WAREHOUSE", "RESIZE WAREHOUSE naps FROM 1 TO 0", "RESIZE WAREHOUSE naps FROM 0 TO 1")
-EXCHANGES = ("read", "write", "rollback", "control", "history", "coverage")
+EXCHANGES = ("read", "write", "rollback", "control", "history", "coverage", "comparison", "statements", "erasure")
+EVERY_TABLE = "*"
 
 
 class Running:
@@ -63,6 +65,8 @@ class Checker:
     def breaches(self, processes=1):
         for check in (self.writes, self.versions, self.order, self.snapshots, self.retention, self.errors, self.end):
             yield from check()
+        yield from self.tags()
+        yield from history_breaches(self.of, self.excuses)
         replay = self.replay()
         if processes == 1:
             yield from replay.breaches()
@@ -74,14 +78,18 @@ class Checker:
         committed = {event["write"] for event in self.commits.values()}
         firsts = (attempts[0] for write, attempts in self.attempts.items() if write not in committed)
         newest_sent = Running((event["sent"], version) for version, event in self.commits.items())
-        refusals = []
-        for event in self.of["read"]:
-            if event.get("error") in UNKNOWN_NAME:
-                floor = self.newest_seen.below(event["sent"])
-                refusals.append((event, range(floor, max(floor, newest_sent.below(event["received"])) + 1)))
+
+        def with_versions_met(event):
+            floor = self.newest_seen.below(event["sent"])
+            return event, range(floor, max(floor, newest_sent.below(event["received"])) + 1)
+
+        refusals = [with_versions_met(event) for event in self.of["read"] if event.get("error") in UNKNOWN_NAME]
+        conflicts = [with_versions_met(event) for event in self.of["write"] if is_conflict_of_rows(event)]
+        compared = [event for event in self.of["comparison"] if "error" not in event]
         reads = [event for event in self.answered if event["kind"] == "read"]
         reads += [event for event in self.of["restored read"] if "error" not in event]
-        return Replay(self.commits, [event for event in firsts if "error" not in event], reads, refusals)
+        unchanging = [event for event in firsts if "error" not in event]
+        return Replay(self.commits, unchanging, reads, refusals, compared, conflicts)
 
     def guarded_reads(self):
         list(self.writes())
@@ -176,25 +184,48 @@ class Checker:
         changes = defaultdict(list)
         for version, table, *_ in self.history:
             changes[table].append(version)
-        for event in self.of["read"] + self.of["write"]:
-            if not (as_of := event.get("as_of")):
+        retentions = defaultdict(lambda: RETENTION_S, self.of["set up"][0]["retentions"])
+        for event in self.of["read"] + self.of["write"] + self.of["comparison"]:
+            if not (as_of := event.get("as_of")) or event.get("is_kept"):
                 continue
             if self.is_future(event, CLOCK_ERROR_S):
                 if "error" not in event:
                     yield "future is refused", brief(event)
                 continue
             tables = event.get("tables") or columns_read(event["query"][0])
-            later = (changes[table][(at := bisect.bisect_right(changes[table], as_of)) : at + 1] for table in tables)
-            replaced = min(itertools.chain(*later), default=math.inf)
+            tables = changes.keys() - {None} if EVERY_TABLE in tables else tables
+            places = {table: bisect.bisect_right(changes[table], as_of) for table in tables}
+            replaced = {table: changes[table][at] for table, at in places.items() if at < len(changes[table])}
             if event.get("error") == "72000":
-                earliest = last_sent.below(replaced)
-                if replaced == math.inf or event["received"] < earliest + RETENTION_S:
-                    yield "retention", f"replaced by {replaced} after {earliest}: {brief(event)}"
-            elif "error" not in event and event["kind"] == "read":
-                latest = -first_seen.below(1 - replaced)
-                late = event["sent"] > latest + RETENTION_S + 2 * GC_INTERVAL_S + EXPIRY_SLACK_S
-                if late and not self.excuses.near(latest, event["sent"]):
-                    yield "expiry", f"replaced by {replaced} before {latest}: {brief(event)}"
+                if all(event["received"] < last_sent.below(by) + retentions[table] for table, by in replaced.items()):
+                    yield "retention", f"replaced by {replaced}: {brief(event)}"
+            elif "error" not in event and event["kind"] != "write":
+                for table, by in replaced.items():
+                    latest = -first_seen.below(1 - by)
+                    late = event["sent"] > latest + retentions[table] + 2 * GC_INTERVAL_S + EXPIRY_SLACK_S
+                    if not late or self.excuses.near(latest, event["sent"]):
+                        continue
+                    if places[table] not in (bisect.bisect_right(changes[table], v) for v in self.tagged_for(event)):
+                        yield "expiry", f"replaced by {by} before {latest}: {brief(event)}"
+
+    def tagged_for(self, read):
+        """The versions that a tag may have kept for it."""
+        tagged = {}
+        for version, event in sorted(self.commits.items()):
+            match event["steps"]:
+                case [["create_tag", name, kept]] if event["sent"] < read["received"]:
+                    tagged[name] = kept
+                case [["drop_tag", name]] if version <= self.newest_seen.below(read["sent"]):
+                    tagged.pop(name, None)
+        return tagged.values()
+
+    def tags(self):
+        for event in self.of["read"]:
+            if event.get("is_dropped") and "error" not in event:
+                yield "tags", f"it was dropped: {brief(event)}"
+        for event in self.of["tagged files"]:
+            if event["missing"]:
+                yield "tags", f"the store lacks files: {brief(event)}"
 
     def had_rival(self, write):
         floor = self.newest_seen.below(write["sent"])
@@ -204,10 +235,14 @@ class Checker:
     def is_by_the_manual(self, event):
         """Whether this error needs no disruptive fault. Other checks judge the reasons of refusals."""
         match event["error"]:
+            case "40001" if is_conflict_of_rows(event):
+                return True
+            case "42704":
+                return event.get("is_dropped")
             case "40001":  # A single statement catches up by itself.
                 return (len(event.get("steps", ())) > 1 or event["kind"] == "rollback") and self.had_rival(event)
             case "72000":
-                return event.get("as_of")
+                return event.get("as_of") and not event.get("is_kept")
             case "XX001":
                 return event.get("has_damaged_mask")
             case code if code in crowd.REFUSALS:

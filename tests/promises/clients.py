@@ -43,7 +43,12 @@ def plain_rows(cursor):
 
 def is_final(event):
     """Whether repeating this attempt at a write cannot help."""
-    return event["error"] not in UNDER_FAULTS or (event["error"] == "72000" and event["as_of"])
+    is_expired = event["error"] == "72000" and event["as_of"]
+    return event["error"] not in UNDER_FAULTS or is_expired or is_conflict_of_rows(event)
+
+
+def is_conflict_of_rows(event):
+    return event.get("error") == "40001" and "of the same rows" in event.get("message", "")
 
 
 class Client:
@@ -130,18 +135,23 @@ class Client:
         if micros := context.get("at_us"):
             moment = datetime.fromtimestamp(micros // 10**6, UTC).replace(microsecond=micros % 10**6)
             kind, past = "TIMESTAMP", f"'{moment}'"
-        if past and self.random.random() < 0.5:
-            settings["as_of"] = past
-        elif past:
-            sql = TABLE_AND_ALIAS.sub(rf"\g<0> AT ({kind} => {past})", sql)
+        if past:
+            sql = self.name_past(sql, settings, kind, past, context.get("tag"))
         context |= {"user": self.login.get("user"), "query": query, "sql": sql, "settings": settings}
         with self.recorded(exchange, stay=stay, **context) as event:
             self.run("; ".join(f"SET {name} = {value}" for name, value in settings.items()))
             rows = fetch(sql, event) if fetch else plain_rows(self.run(sql, [constants[n] for n in bound] or None))
             event["rows"] = shortened(sorted(rows) if query[0] == "stream" else rows)
-            if "as_of" in settings:
-                self.run("RESET as_of")
+            for name in settings.keys() & {"as_of", "query_tag"}:
+                self.run(f"RESET {name}")
         return "error" not in event
+
+    def name_past(self, sql, settings, kind, past, _tag):
+        """Gives the SQL for a read of the past, which may also be named in the `settings`."""
+        if self.random.random() < 0.5:
+            settings["as_of"] = past
+            return sql
+        return TABLE_AND_ALIAS.sub(rf"\g<0> AT ({kind} => {past})", sql)
 
     def send_step(self, name, *arguments):
         sql, cursor = writes.sql_of(name, *arguments), self.cursor()

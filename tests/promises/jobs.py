@@ -22,7 +22,9 @@ DASHBOARDS = (
     *("one_brand", "one_segment", "weights", "one_weight", "catalogue", "viewed", "reach"),
 )
 SUMMARISED = ("visits", "assortment", "receipt", "materialized")
-AIMED = ("masked", "unsold")  # Each has a client of its own.
+TILES = ("tile_reach", "tile_skus", "tile_tags")
+STEPPED = ("takings", "daily_takings")
+AIMED = ("masked", "unsold", "mended", *TILES, *STEPPED)  # Each has a client of its own.
 ANALYSES = tuple(shape for shape in QUERIES if shape not in (*DASHBOARDS, *SUMMARISED, "archived", *AIMED))
 LASTING = tuple(shape for shape in QUERIES if shape not in ("bonuses", "bonus_brands", "cloned", *AIMED))
 BULK = "regexp_matches(sql, '^(COPY|INSERT INTO) archive') AND worker_us > 0"
@@ -66,16 +68,24 @@ def coverage(events):
 
 
 def shortfalls(events):
-    needed = {*NEEDED, *(path for event in events for path in event.get("needed", ()))}
+    needed = {path for event in events for path in event.get("needed", ())}
     return [] if any(event.get("plain") for event in events) else sorted(needed - coverage(events).keys())
+
+
+def bulk_sources_sql(rows):
+    yield from model.bulk_exports_sql(rows * BULK_FACTOR)
+    yield f"COPY staged FROM '{model.BULK_FOLDER}/*.parquet'"
+    yield f"COPY staged TO '{model.BULK_FOLDER}/table/' (FORMAT iceberg)"
 
 
 class User(Client):
     """`rows` is the number of sales at the start."""
 
-    def __init__(self, *arguments, rows, **login):
-        super().__init__(*arguments, **login)
-        self.rows = rows
+    paths = PATHS
+
+    def __init__(self, cluster, *arguments, rows, **login):
+        super().__init__(cluster.dsns, *arguments, **login)
+        self.cluster, self.rows = cluster, rows
         self.started, self.first_version = time.time(), self.recorder.newest
         self.loads = itertools.count(1000)
         self.history_read = 0
@@ -84,14 +94,12 @@ class User(Client):
         """Says whether to go on."""
         return not self.recorder.stopping.wait(self.random.expovariate(1 / mean_s))
 
-    def set_up(self, guest_password, is_plain):
+    def set_up(self, guest_password, is_plain, more_sql, **described):
         spread = min(1 + self.rows // 1_000_000, 3)
         for sql in (
             *model.SCHEMA,
             *(() if is_plain else model.LAYOUT),
-            *model.bulk_exports_sql(self.rows * BULK_FACTOR),
-            f"COPY staged FROM '{model.BULK_FOLDER}/*.parquet'",
-            f"COPY staged TO '{model.BULK_FOLDER}/table/' (FORMAT iceberg)",
+            *more_sql,
             *(f"CREATE USER {guest} PASSWORD '{guest_password}'" for guest in grants.GUESTS + policies.TENANTS),
             f"CREATE ROLE {grants.ROLE}",
             *policies.SCHEMA,
@@ -101,7 +109,7 @@ class User(Client):
             "CREATE WAREHOUSE naps SUSPEND_AFTER = '500ms'",
         ):
             self.run(sql)
-        self.recorder.add(kind="set up", version=self.version(), plain=is_plain)
+        self.recorder.add(kind="set up", version=self.version(), plain=is_plain, **described)
         self.write(["insert", 0, self.rows, 0, spread])
         self.write(["open_stores", 0, 190, 6], ["add_customers", 0, 160_000 * spread])
         self.write(["add_products", model.SKUS * 4 // 5], ["replace_view", 0])
@@ -113,6 +121,9 @@ class User(Client):
             *(["set_condition", table, next(iter(choices)), 0] for table, choices in policies.CONDITIONS.items()),
             ["guard", "lines", True],
         )
+
+    def wind_up(self):
+        """It is called once the faults are over and all other clients have stopped."""
 
     def draw_query(self, shapes):
         """Half are repeats of a few texts, and the others have new constants."""
@@ -391,8 +402,8 @@ class User(Client):
     def note_coverage(self):
         """Statements that took the paths which a run aims at, as far as the coordinators remember them."""
         recent = "state = 'finished' AND started_at > now() - INTERVAL 60 SECOND"
-        lists = ", ".join(f"list(query_id) FILTER ({condition})" for condition in PATHS.values())
+        lists = ", ".join(f"list(query_id) FILTER ({condition})" for condition in self.paths.values())
         with self.recorded("coverage") as event:
             found = self.run(f"SELECT {lists} FROM sys.queries WHERE {recent}").fetchone()
-            event["paths"] = {path: ids or [] for path, ids in zip(PATHS, found, strict=True)}
+            event["paths"] = {path: ids or [] for path, ids in zip(self.paths, found, strict=True)}
             event["paths"] |= {path: [name for (name,) in self.run(sql)] for path, sql in LAYOUTS.items()}

@@ -64,6 +64,22 @@ class Table:
     def updated(self, mask, **changes):
         return Table(vars(self) | {name: np.where(mask, new, vars(self)[name]) for name, new in changes.items()})
 
+    def surplus(self, other):
+        """Its rows that `other` lacks, as EXCEPT ALL gives them."""
+        ours, theirs = self.hashes(), np.sort(other.hashes())
+        order = np.argsort(ours)
+        ours = ours[order]
+        earlier_copies = np.arange(len(ours)) - np.searchsorted(ours, ours)
+        their_copies = np.searchsorted(theirs, ours, "right") - np.searchsorted(theirs, ours)
+        return self.where(order[earlier_copies >= their_copies])
+
+    def hashes(self):
+        mixed = np.zeros(len(self), np.uint64)
+        for values in vars(self).values():
+            mixed = (mixed ^ values.astype(np.uint64)) * np.uint64(0x9E3779B97F4A7C15)
+            mixed ^= mixed >> np.uint64(29)
+        return mixed
+
 
 def empty_tables():
     return {name: Table({column: np.zeros(0, np.int64) for column in names}) for name, names in COLUMNS.items()}

@@ -10,7 +10,7 @@ from tests.promises.arrays import Selection, best, by_text, distinct_counts, gro
 from tests.promises.model import COLUMNS, NULL, SKU_STEP, between
 
 DAYS = "s.day BETWEEN {a} AND {b}"
-TABLE_AND_ALIAS = re.compile(rf"\b({'|'.join([*COLUMNS, 'trial', 'marked', 'big_sales', 'id_sums'])}) [a-z]\b")
+TABLE_AND_ALIAS = re.compile(rf"\b({'|'.join([*COLUMNS, 'trial', 'fix', 'marked', 'big_sales', 'id_sums'])}) [a-z]\b")
 LONGEST_RECORDED = 100
 QUERIES = {}
 
@@ -40,7 +40,7 @@ def shortened(rows):
 def expected(tables, shape, a, b, k):
     """The rows, in the order of the query's ORDER BY."""
     facts = tables[
-        next((name for name in ("trial", "lines", "marked", "archive") if name in columns_read(shape)), "sales")
+        next((name for name in ("trial", "fix", "lines", "marked", "archive") if name in columns_read(shape)), "sales")
     ]
     rows = QUERIES[shape][1](Selection(facts, between(facts.day, a, b)), tables, k)
     if isinstance(rows, np.ndarray):
@@ -392,3 +392,57 @@ def materialized(s, t, k):
 )
 def unsold(s, t, k):
     return [(store,) for store in np.setdiff1d(t["shops"].store, s.store[s.store > k])]
+
+
+@query(
+    "SELECT region, count(*), sum(amount), min(amount), max(amount), count(DISTINCT cust)"
+    f" FROM lines s JOIN shops d USING (store) WHERE {DAYS} GROUP BY 1 ORDER BY 1"
+)
+def takings(s, t, k):
+    """Extremes and sets cannot be subtracted from a summary's cells, as sums can."""
+    for region in np.unique(t["shops"].region):
+        r = s.where(np.isin(s.store, t["shops"].store[t["shops"].region == region]))
+        if len(r):
+            customers = len(np.unique(r.cust[r.cust != NULL]))
+            yield f"t{region}", len(r), r.amount.sum(), r.amount.min(), r.amount.max(), customers
+
+
+@query(
+    "SELECT day, count(*), sum(amount) FROM lines s JOIN shops d USING (store)"
+    f" WHERE {DAYS} AND region <> 't' || {{k}} % 6 GROUP BY 1 ORDER BY 1"
+)
+def daily_takings(s, t, k):
+    s = s.where(np.isin(s.store, t["shops"].store[t["shops"].region != k % 6]))
+    return zip(*grouped(s.day, s.amount), strict=True)
+
+
+@query(f"SELECT count(*), sum(amount), sum(id) FROM fix s WHERE {DAYS}")
+def mended(s, t, k):
+    return cloned(s, t, k)
+
+
+NEIGHBOURS = "store BETWEEN {k} AND {k} + 3"
+
+
+@query(f"SELECT count(DISTINCT cust), count(*), sum(amount) FROM sales s WHERE {DAYS} AND {NEIGHBOURS}")
+def tile_reach(s, t, k):
+    """A tile goes to one worker, which sends only the size of its set. In the next, it sends only its top rows."""
+    s = s.where(between(s.store, k, k + 3))
+    return [(len(np.unique(s.cust[s.cust != NULL])), len(s), total(s.amount))]
+
+
+@query(
+    f"SELECT sku // {SKU_STEP}, sum(amount) FROM sales s WHERE {DAYS} AND {NEIGHBOURS}"
+    " GROUP BY sku ORDER BY 2 DESC, 1 LIMIT 10"
+)
+def tile_skus(s, t, k):
+    s = s.where(between(s.store, k, k + 3))
+    sku, _, sums = grouped(s.sku, s.amount)
+    return [(sku[i], sums[i]) for i in best(sums, sku, 10)]
+
+
+@query(f"SELECT tag, count(*), sum(amount) FROM sales s WHERE {DAYS} AND {NEIGHBOURS} GROUP BY 1 ORDER BY 1")
+def tile_tags(s, t, k):
+    """A sorted copy has its columns, and groups of its own."""
+    s = s.where(between(s.store, k, k + 3))
+    return by_text(s.tag, s.amount)

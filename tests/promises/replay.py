@@ -5,7 +5,7 @@ import functools
 import itertools
 from collections import Counter, defaultdict
 
-from tests.promises import grants, model, policies, writes
+from tests.promises import comparisons, grants, model, policies, writes
 from tests.promises.queries import columns_read, expected
 
 UNKNOWN_NAME = ("42000", "42501", "42703", "42P01")
@@ -35,14 +35,18 @@ def can_read(shape, columns):
 
 
 def pasts_needed(steps):
-    return [arguments[0] for name, *arguments in steps if name in ("restore", "clone", "refill_stores")]
+    return [arguments[0] for name, *arguments in steps if name in ("restore", "clone", "refill_stores", "fork")]
 
 
 class Replay:
-    def __init__(self, commits, unchanging, reads, refusals):
-        """`commits` has a write's first attempt by version. A refusal comes with the versions that it may have met."""
+    def __init__(self, commits, unchanging, reads, refusals, compared, conflicts):
+        """`commits` has a write's first attempt by version. A refusal, and a PUBLISH that met a conflict, come with the
+        versions that they may have met."""
         self.commits, self.refusals = commits, refusals
         self.unchanging, self.reads = defaultdict(list), defaultdict(list)
+        self.compared, self.conflicts = defaultdict(list), conflicts
+        for event in compared:
+            self.compared[event.get("newer") or event["version"]].append(event)
         for event in unchanging:
             self.unchanging[event["version"]].append(event)
         for event in reads:
@@ -62,31 +66,39 @@ class Replay:
         )
 
     def states(self):
-        """Each version that matters, its tables, and the counts of rows that its commit changed."""
+        """Each version that matters, the tables before and at it, and the counts of rows that its commit changed."""
         needed = Counter(version for event in self.commits.values() for version in pasts_needed(event["steps"]))
+        needed.update(event["as_of"] for events in self.compared.values() for event in events)
         past = {}
         tables = model.empty_tables() | {"past": past}
-        for version in sorted({*self.reads, *self.unchanging, *self.commits, *needed}):
+        firsts_met = (versions[0] for _, versions in self.conflicts)
+        for version in sorted({*self.reads, *self.unchanging, *self.commits, *self.compared, *needed, *firsts_met}):
             steps = self.commits[version]["steps"] if version in self.commits else []
-            tables, counts = writes.applied(tables, steps)
-            for used in pasts_needed(steps):
+            before, (tables, counts) = tables, writes.applied(tables, steps)
+            if needed[version]:
+                past[version] = tables
+            yield version, before, tables, counts
+            for used in (*pasts_needed(steps), *(event["as_of"] for event in self.compared.get(version, ()))):
                 needed[used] -= 1
                 if not needed[used]:
                     del past[used]
-            if needed[version]:
-                past[version] = tables
-            yield version, tables, counts
 
     def share_of_breaches(self, share, shares):
         return list(self.breaches(share, shares))
 
     def breaches(self, share=0, shares=1):
         columns = Timeline({})
-        for index, (version, tables, counts) in enumerate(self.states()):
+        unexplained = self.conflicts[share::shares]
+        for index, (version, before, tables, counts) in enumerate(self.states()):
+            if any(version in met for _, met in unexplained) and writes.both_have_changed_a_row(tables):
+                unexplained = [(event, met) for event, met in unexplained if version not in met]
             columns.add(version, {name: list(vars(t)) for name, t in tables.items() if isinstance(t, model.Table)})
             if index % shares == share:
                 yield from self.counts(version, tables, counts)
                 yield from self.answers(version, tables, columns.at(version))
+                yield from self.differences(version, before, tables)
+        for event, versions in unexplained:
+            yield "publishing", f"no row was changed on both sides in {versions}: {brief(event)}"
         for event, versions in self.refusals[share::shares]:
             states = ((columns.at(event.get("as_of") or version), self.grants.at(version)) for version in versions)
             is_granted = all(can_read(event["query"][0], grants.visible(*state, event["user"])) for state in states)
@@ -116,6 +128,17 @@ class Replay:
             after, counts = writes.applied(tables, event["steps"])
             if max(counts) > 0 or after.keys() - {"dropped"} != tables.keys() - {"dropped"}:
                 yield "serial writes", f"should have changed {counts} rows: {brief(event)}"
+
+    def differences(self, version, before, tables):
+        event = self.commits.get(version)
+        if event and ["publish"] in event["steps"] and writes.both_have_changed_a_row(before):
+            yield "publishing", f"it should have met a conflict: {brief(event)}"
+        for event in self.compared.get(version, ()):
+            how, table, k = event["comparison"]
+            if event["rows"] != (
+                rows := comparisons.expected(how, tables["past"][event["as_of"]][table], tables[table], k)
+            ):
+                yield "comparisons", f"{event['rows']} in place of {rows}: {brief(event)}"
 
     def answers(self, version, tables, columns):
         shared_answer = functools.cache(functools.partial(expected, tables))

@@ -9,20 +9,22 @@ from dataclasses import dataclass
 from random import Random
 from xml.etree import ElementTree
 
-from tests.promises import crowd
+from tests.promises import auditors, crowd
+from tests.promises.auditors import Auditor
 from tests.promises.backups import read_last_backup, take_backups
 from tests.promises.checker import STALL_S
 from tests.promises.clients import Recorder, plain_rows
 from tests.promises.faults import Faults
 from tests.promises.grants import GUESTS
 from tests.promises.hosts import Hosts
-from tests.promises.jobs import JOBS, LASTING, LEAST_WORKERS, MOST_WORKERS, User, shortfalls
+from tests.promises.jobs import JOBS, LASTING, LEAST_WORKERS, MOST_WORKERS, NEEDED, User, bulk_sources_sql, shortfalls
 from tests.promises.movements import MOVEMENTS, watch_movements
 from tests.promises.policies import TENANTS
 from tests.promises.spoilers import SPOILERS, stored_keys
 from tools.local_cluster import wait_until
 
 OVERTIME_S = 180
+MOST_THREADS = 100  # Each client has one.
 
 
 @dataclass
@@ -65,6 +67,7 @@ def finish(cluster, user):
         served &= user.resize(4, stay=True)
         served &= all(user.read([shape, 0, 9999, 5], stay=True) for shape in LASTING)
         user.recorder.add(kind="recovery", served=served)
+    user.wind_up()
     found = {"leaked": ["the store gave no listing"], "missing": [], "temporary": []}
 
     # Each may be missing, or have been written back just after its collection.
@@ -86,19 +89,36 @@ def finish(cluster, user):
     user.note_coverage()
 
 
+def set_up(first, password, options):
+    more_sql, needed, retentions = [], [], {}
+    if options.overload:
+        first.run(f"CREATE WAREHOUSE {crowd.WAREHOUSE} SIZE = 1")
+    if "general" in options.clients:
+        more_sql += bulk_sources_sql(options.rows)
+        needed += NEEDED
+    if "audits" in options.clients:
+        more_sql += auditors.LAYOUT
+        needed += auditors.NEEDED
+        retentions = auditors.RETENTIONS
+    first.set_up(password, options.plain, more_sql, needed=needed, retentions=retentions)
+
+
 def drive(cluster, recorder, options, inject_faults):
-    def new_user(number, **login):
-        return User(cluster.dsns, recorder, Random(f"{options.seed} {number}"), rows=options.rows, **login)
+    def new_user(number, kind=User, **login):
+        return kind(cluster, recorder, Random(f"{options.seed} {number}"), rows=options.rows, **login)
 
     password = secrets.token_hex(16)
-    threads = len([*JOBS, *GUESTS, *TENANTS, *SPOILERS, watch_for_stalls, crowd.overload])
-    with contextlib.closing(new_user("first")) as first, ThreadPoolExecutor(threads) as pool:
-        if options.overload:
-            first.run(f"CREATE WAREHOUSE {crowd.WAREHOUSE} SIZE = 1")
-        first.set_up(password, options.plain)
-        users = [(new_user(number), job) for number, job in enumerate(JOBS)]
-        users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
-        users += [(new_user(tenant, user=tenant, password=password), "tenant") for tenant in TENANTS]
+    users = []
+    first = new_user("first", Auditor if "audits" in options.clients else User)
+    with contextlib.closing(first), ThreadPoolExecutor(MOST_THREADS) as pool:
+        set_up(first, password, options)
+        if "general" in options.clients:
+            users += [(new_user(number), job) for number, job in enumerate(JOBS)]
+            users += [(new_user(guest, user=guest, password=password), "guest") for guest in GUESTS]
+            users += [(new_user(tenant, user=tenant, password=password), "tenant") for tenant in TENANTS]
+        if "audits" in options.clients:
+            users += [(new_user(f"auditor {number}", Auditor), job) for number, job in enumerate(auditors.JOBS)]
+            users.append((new_user("bound auditor", Auditor, user=TENANTS[0], password=password), "bound_auditor"))
         tasks = [pool.submit(repeat, user, job, options.think) for user, job in users]
         tasks.append(pool.submit(watch_for_stalls, recorder))
         tasks += [pool.submit(spoil, cluster, new_user(name)) for name, spoil in SPOILERS.items()]
@@ -139,7 +159,7 @@ def record_here(path, options, is_isolated):
         watchers[0].result()
         for taking in backups:
             taking.result()
-            with contextlib.closing(User(hosts.dsns, recorder, Random(options.seed), rows=options.rows)) as user:
+            with contextlib.closing(User(hosts, recorder, Random(options.seed), rows=options.rows)) as user:
                 read_last_backup(hosts, user)
     for crash in hosts.crashes():
         recorder.add(kind="crash", what=crash)

@@ -311,8 +311,9 @@ def undrop():
 
 
 @write
-def add_lines(*rows):
-    return f"INSERT INTO lines {new_sales_sql(*rows)}", lambda t: appending("lines", new_sales(*rows))(t)
+def add_lines(first, count, day, spread, table="lines"):
+    rows = first, count, day, spread
+    return f"INSERT INTO {table} {new_sales_sql(*rows)}", lambda t: appending(table, new_sales(*rows))(t)
 
 
 @write
@@ -326,6 +327,52 @@ def open_shops(count):
 def move_shop(store, region):
     sql = f"UPDATE shops SET region = 't{region}' WHERE store = {store}"
     return sql, updating("shops", lambda d: d.store == store, lambda _: {"region": region})
+
+
+@write
+def close_shop(store):
+    return f"DELETE FROM shops WHERE store = {store}", deleting("shops", lambda d: d.store == store)
+
+
+@write
+def reopen_shop(store, region):
+    def apply(t):
+        rows = Table({"store": np.array([store]), "region": np.array([region])})
+        return appending("shops", rows.where(~np.isin(rows.store, t["shops"].store)))(t)
+
+    source = f"(SELECT {store} AS store, 't{region}' AS region) n"
+    return f"MERGE INTO shops d USING {source} ON d.store = n.store WHEN NOT MATCHED THEN INSERT BY NAME", apply
+
+
+@write
+def fork(version, is_named=True):
+    """A clone that names no version gets that of its transaction."""
+    sql = f"CREATE OR REPLACE TABLE fix CLONE lines{f' FOR VERSION AS OF {version}' * is_named}"
+    return sql, lambda t: (dict.fromkeys(["fix", "fix's base"], t["past"][version]["lines"]), UNCOUNTED)
+
+
+def both_have_changed_a_row(t):
+    """No two lines have one ID, so their values tell them apart without _loaded_version."""
+    return len(t["fix's base"].surplus(t["fix"]).surplus(t["lines"])) > 0
+
+
+@write
+def publish():
+    def apply(t):
+        base, fix = t["fix's base"], t["fix"]
+        return {"lines": t["lines"].surplus(base.surplus(fix)).plus(fix.surplus(base))}, UNCOUNTED
+
+    return "ALTER TABLE lines PUBLISH fix", apply
+
+
+@write
+def create_tag(name, version):
+    return f"CREATE TAG {name} AS OF VERSION {version}", lambda _: ({}, UNCOUNTED)
+
+
+@write
+def drop_tag(name):
+    return f"DROP TAG IF EXISTS {name}", lambda _: ({}, UNCOUNTED)
 
 
 @write

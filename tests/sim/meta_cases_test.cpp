@@ -511,6 +511,28 @@ TEST(MetaCase, OneWrongClockRefusesNoTimeAfterARestartThatOneReplicaMisses) {
   EXPECT_EQ(run.first.VersionAt(run.first.Pin().Wait().value(), time).Wait().value(), run.loaded);
 }
 
+TEST(MetaCase, OneSlowClockDoesNotDateANewLogWhileAnotherReplicaIsMissing) {
+  World world(1);
+  Surroundings s(
+      world,
+      {.retention = 1h, .gc_interval = 1s, .lease_timeout = 10s, .read_lease = kReadLease, .sizes = kSmallSizes});
+  const Deployment cluster(s, "", 3, 1);
+  cluster.replicas[0]->wall_clock_error = -1h;
+  Coordinator& coordinator = *cluster.coordinators[0];
+  for (Host* host : cluster.hosts()) {
+    if (host != cluster.replicas[2].get()) host->Start();
+  }
+  const Timestamp before = s.oracle.TrueTime() - 1min;
+  catalog::pb::Write write;
+  testing::AddCreateTable(write, "early");
+  coordinator.Commit(write);
+  world.RunFor(5s);
+  cluster.replicas[2]->Start();
+  world.RunFor(5s);
+  ASSERT_TRUE(coordinator.CreateTableWithFile("later"));
+  EXPECT_EQ(coordinator.VersionAt(coordinator.Pin().Wait().value(), before).Wait().value(), 0);
+}
+
 TEST(MetaCase, OneReplicaCannotShortenRetentionButAMajorityCan) {
   Script run(1, 1h);
   run.cluster.config.retention = 1s;

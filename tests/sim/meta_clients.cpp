@@ -11,6 +11,13 @@ using catalog::Version;
 constexpr int kMaxAttempts = 4;
 const std::array<std::string, 2> kTables = {"sales", "returns"};
 const std::array<std::string, 2> kTags = {"q3", "q4"};
+const std::string kClone = "fix";
+
+void AddRemoval(catalog::pb::Operation& operation, const catalog::LiveFile& live) {
+  auto& removed = *operation.mutable_rewrite()->add_removed();
+  removed.set_id(live.file.id());
+  removed.set_added_version(live.added_version);
+}
 
 }  // namespace
 
@@ -24,6 +31,10 @@ Clients::Clients(Surroundings& surroundings, size_t writers, size_t readers, siz
 void Clients::AddAuditor() {
   users_.emplace_back().Start(KeepTagging());
   for (int i = 0; i < 2; ++i) users_.emplace_back().Start(KeepReadingTags());
+}
+
+void Clients::AddPublishers() {
+  for (int i = 0; i < 3; ++i) users_.emplace_back().Start(KeepPublishing());
 }
 
 void Clients::ConnectTo(const Deployment& deployment) {
@@ -115,9 +126,7 @@ catalog::pb::Write Clients::DrawRepair(Coordinator& coordinator, const Query& qu
   write.set_base_version(now);
   if (table && table->file_count() > 0 && random_.Chance(0.3)) {
     const catalog::LiveFile live = table->Prune({})[random_.Below(table->file_count())];
-    auto& removed = *testing::AddOperation(write, name, table->definition().id).mutable_rewrite()->add_removed();
-    removed.set_id(live.file.id());
-    removed.set_added_version(live.added_version);
+    AddRemoval(testing::AddOperation(write, name, table->definition().id), live);
     return write;
   }
   if (!source) return write;
@@ -185,6 +194,73 @@ meta::Task Clients::ReadTag(Coordinator& coordinator) {
   if (!table || !*table) co_return;
   co_await Dawdle();
   coordinator.Scan(*query, **table, tag->version());
+}
+
+meta::Task Clients::KeepPublishing() {
+  while (!stopping_) {
+    co_await Sleep(s_.world, random_.Between(1ms, 100ms));
+    co_await WorkOnClone(*random_.Among(coordinators_));
+  }
+}
+
+meta::Task Clients::WorkOnClone(Coordinator& coordinator) {
+  const auto query = co_await coordinator.Pin();
+  if (!query || !coordinator.IsRunning(*query)) co_return;
+  const Version now = query->snapshot->version();
+  const auto table = coordinator.Find(*query, kTables[0], now).value_or(nullptr);
+  const auto clone = coordinator.Find(*query, kClone, now).value_or(nullptr);
+  if (!table) co_return;
+  catalog::pb::Write write;
+  std::string gains_file;
+  if (!clone || clone->definition().options.clone_base().is_published() || random_.Chance(0.1)) {
+    if (clone) testing::AddOperation(write, kClone, clone->definition().id).mutable_drop_table();
+    catalog::pb::Operation& operation = testing::AddOperation(write, kClone, 0);
+    operation.set_label(kTables[0]);
+    operation.mutable_clone()->mutable_source()->set_id(table->definition().id);
+    operation.mutable_clone()->set_version(now);
+    operation.mutable_clone()->set_notes_base(true);
+  } else if (random_.Chance(0.5)) {
+    write = Publication(coordinator, *query, *clone);
+    if (!write.operations().empty()) gains_file = kTables[0];
+  } else if (clone->file_count() > 0 && random_.Chance(0.5)) {
+    const catalog::LiveFile live = clone->Prune({})[random_.Below(clone->file_count())];
+    AddRemoval(testing::AddOperation(write, kClone, clone->definition().id), live);
+  } else {
+    gains_file = kClone;
+  }
+  write.set_base_version(now);
+  Files files;
+  bool is_ready = true;
+  if (!gains_file.empty()) {
+    const auto file = co_await coordinator.NewFileId();
+    if (!file) co_return;
+    files.push_back(*file);
+    testing::AddFile(write, gains_file, (gains_file == kClone ? clone : table)->definition().id, *file);
+    is_ready = *co_await coordinator.Upload(*file);
+  }
+  co_await Dawdle();
+  if (is_ready && !write.operations().empty() && coordinator.IsRunning(*query))
+    co_await coordinator.Commit(std::move(write));
+  coordinator.GiveUp(std::move(files));
+}
+
+// A file stands for a row here. The caller adds one for the rows that the clone has gained.
+catalog::pb::Write Clients::Publication(Coordinator& coordinator, const Query& query, const catalog::Table& clone) {
+  const auto& origin = clone.definition().options.clone_base();
+  const auto table = coordinator.Find(query, kTables[0], query.snapshot->version()).value_or(nullptr);
+  const auto base = coordinator.Find(query, kTables[0], origin.version()).value_or(nullptr);
+  if (!table || !base || table->definition().id != origin.table_id()) return {};
+  catalog::pb::Write write;
+  const std::vector<catalog::LiveFile> present = table->Prune({});
+  for (const catalog::FileId file : testing::FilesOf(*base)) {
+    if (std::ranges::contains(testing::FilesOf(clone), file)) continue;
+    const auto live = std::ranges::find(present, file, [](const catalog::LiveFile& each) { return each.file.id(); });
+    if (live == present.end()) return {};
+    AddRemoval(testing::AddOperation(write, kTables[0], origin.table_id()), *live);
+  }
+  testing::AddOperation(write, kClone, clone.definition().id).mutable_mark_published();
+  write.add_reads()->set_table_id(clone.definition().id);
+  return write;
 }
 
 meta::Task Clients::KeepReading() {

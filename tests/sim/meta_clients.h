@@ -16,6 +16,8 @@ class Clients {
 
   // She makes, reads and drops tags.
   void AddAuditor();
+  // They share one clone of a table, which each of them makes anew, changes and publishes.
+  void AddPublishers();
 
   // Each request goes to one of these.
   void ConnectTo(const Deployment& deployment);
@@ -33,6 +35,10 @@ class Clients {
   meta::Task KeepReadingTags();
   meta::Task Tag(Coordinator& coordinator);
   meta::Task ReadTag(Coordinator& coordinator);
+  meta::Task KeepPublishing();
+  meta::Task WorkOnClone(Coordinator& coordinator);
+  // It is empty if the table is not the clone's source any more, or has lost a file that the clone has lost too.
+  static catalog::pb::Write Publication(Coordinator& coordinator, const Query& query, const catalog::Table& clone);
   // Sets `unknown` if the write may or may not have committed.
   meta::Task Write(Coordinator& coordinator, std::string request_id, bool& unknown);
   meta::Task Read(Coordinator& coordinator);

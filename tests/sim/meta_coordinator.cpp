@@ -115,8 +115,8 @@ Future<Version> Coordinator::VersionAt(const Query& query, Timestamp time) {
         return version;
       } catch (const Error& error) {
         const bool is_of_late_commit = std::string_view(error.what()).contains("may have missed the commit");
-        const bool may_be_ambiguous =
-            time <= s_.clocks_behind_until || (is_of_late_commit && s_.oracle.MayBeInDoubt(time));
+        const bool may_be_ambiguous = time <= s_.clocks_behind_until ||
+                                      (is_of_late_commit && s_.oracle.MayBeInDoubt(time, s_.clocks_behind_until));
         if (error.code() != sqlstate::kInvalidParameter || !may_be_ambiguous) throw;
         return std::unexpected(error);
       }

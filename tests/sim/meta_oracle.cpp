@@ -68,9 +68,10 @@ void Oracle::NoteGap(const meta::pb::Slot& slot, Version version_before) {
   if (catalog_.version() != version_before) gaps_after_commits_.emplace_back(catalog_.time(), Timestamp::max());
 }
 
-bool Oracle::MayBeInDoubt(Timestamp time) const {
+bool Oracle::MayBeInDoubt(Timestamp time, Timestamp clocks_behind_until) const {
   return std::ranges::any_of(gaps_after_commits_, [&](const auto& gap) {
     const auto [committed, followed] = gap;
+    if (committed < clocks_behind_until && clocks_behind_until < time && time < followed) return true;
     return committed < time && std::max(time, committed + kLongestPromptShowing) - kMaxTimestampLead < followed;
   });
 }
@@ -98,6 +99,7 @@ void Oracle::Committed(const catalog::pb::Write& write, Version version) {
     if (operation.has_restore()) files = FilesAt(operation.label(), operation.restore().version()).value();
     if (operation.has_clone()) files = FilesAt(operation.label(), operation.clone().version()).value();
     if (operation.has_truncate()) files.clear();
+    if (operation.has_mark_published()) Published(operation.table(), files, write.base_version());
     std::ranges::sort(files);
     if (operation.has_drop_table()) next.tables.erase(operation.table().name());
   }
@@ -114,6 +116,12 @@ void Oracle::Committed(const catalog::pb::Write& write, Version version) {
   for (const catalog::FileId file : TaggedFiles()) {
     if (witnesses_.contains(file)) throw Breach("tag: version {} tags file {}, which was condemned", version, file);
   }
+}
+
+void Oracle::Published(const catalog::pb::TableRef& clone, const Files& files, Version read_at) {
+  if (!published_.insert(clone.id()).second) throw Breach("publish: clone {} was published twice", clone.id());
+  if (files != FilesAt(clone.name(), read_at))
+    throw Breach("publish: a change of clone {} since version {} was left out", clone.id(), read_at);
 }
 
 Files Oracle::TaggedFiles() const {

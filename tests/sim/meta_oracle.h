@@ -49,8 +49,9 @@ class Oracle {
   void Scanned(const std::string& holder, catalog::Version at, const Files& files) const;
   void Resolved(Timestamp time, catalog::Version version) { resolved_times_.emplace_back(time, version); }
 
-  // Whether that time is between a commit and the next slot, and those were too far apart for a prompt commit.
-  bool MayBeInDoubt(Timestamp time) const;
+  // Whether that time is between a commit and the next slot, and those were too far apart for a prompt commit. Clocks
+  // that jumped forward between the two, to be right again, cannot tell that from a pause.
+  bool MayBeInDoubt(Timestamp time, Timestamp clocks_behind_until) const;
 
   bool StoreHoldsOnlyCurrentFiles() const;
   // The checks that need the whole history.
@@ -65,6 +66,7 @@ class Oracle {
 
   void SlotCreated(const std::string& key, const std::string& bytes);
   void Committed(const catalog::pb::Write& write, catalog::Version version);
+  void Published(const catalog::pb::TableRef& clone, const Files& files, catalog::Version read_at);
   void NoteGap(const meta::pb::Slot& slot, catalog::Version version_before);
   void Deleted(const std::string& key) const;
   void NoteCondemned(const std::map<catalog::LeaseId, std::string>& leases_before);
@@ -86,6 +88,7 @@ class Oracle {
   std::map<std::string, catalog::Version> version_of_call_;
   std::map<std::string, catalog::Version> version_of_request_;
   std::set<std::string> refused_calls_;
+  std::set<catalog::TableId> published_;
   std::map<catalog::FileId, catalog::Version> last_version_with_;
   std::map<catalog::LeaseId, std::string> open_leases_;
   // The holders whose leases were open when each file was condemned.

@@ -81,9 +81,9 @@ class Run {
   Clients clients;
 };
 
-void RunWithEveryFault(World& world, size_t repairers, bool has_tags = false) {
+void RunWithEveryFault(World& world, size_t repairers, void (Clients::*add_users)() = nullptr) {
   Run run(world, repairers);
-  if (has_tags) run.clients.AddAuditor();
+  if (add_users) std::invoke(add_users, run.clients);
   const Deployment cluster(run.s, "", world.random.OneOf({1, 3, 3, 3, 3, 3, 3, 5}), 2);
   // Now and then the faults outlast a request's timeout.
   const bool is_long = world.random.Chance(0.1);
@@ -161,7 +161,8 @@ void RunParted(World& world, bool keeps_addresses) {
 
 void RunChaos(World& world) { RunWithEveryFault(world, 0); }
 void RunRepairs(World& world) { RunWithEveryFault(world, 2); }
-void RunTags(World& world) { RunWithEveryFault(world, 2, /*has_tags=*/true); }
+void RunTags(World& world) { RunWithEveryFault(world, 2, &Clients::AddAuditor); }
+void RunPublishing(World& world) { RunWithEveryFault(world, 1, &Clients::AddPublishers); }
 
 void RunOneReplicaDown(World& world) {
   Run run(world);
@@ -289,6 +290,7 @@ namespace {
 const NamedScenario kChaos("meta-chaos", RunChaos);
 const NamedScenario kRepairs("meta-repairs", RunRepairs);
 const NamedScenario kTags("meta-tags", RunTags);
+const NamedScenario kPublishing("meta-publishing", RunPublishing);
 const NamedScenario kOneReplicaDown("meta-one-replica-down", RunOneReplicaDown);
 const NamedScenario kStoreOutages("meta-store-outages", RunStoreOutages);
 const NamedScenario kExpiry("meta-expiry", RunExpiry);

@@ -13,6 +13,8 @@ void RunChaos(World& world);
 void RunRepairs(World& world);
 // It has the same repairs, and tags that are made and dropped as their versions expire.
 void RunTags(World& world);
+// It has repairs too, and a clone that several users change and publish at once.
+void RunPublishing(World& world);
 // Anything happens to one replica of three: no request may fail, and no read be slow.
 void RunOneReplicaDown(World& world);
 // The store comes and goes: no read may fail or be slow, and no lease close.

@@ -26,6 +26,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MetaChaos, ::testing::Range(0, 8));
 
 TEST(MetaScenario, RepairsNameNoCondemnedFile) { ExpectPasses("meta-repairs", 1, 1000); }
 TEST(MetaScenario, TagsKeepJustTheirFiles) { ExpectPasses("meta-tags", 1, 500); }
+TEST(MetaScenario, AClonesChangesArePublishedOnceAndWhole) { ExpectPasses("meta-publishing", 1, 300); }
 TEST(MetaScenario, OneReplicaDownFailsNoRequest) { ExpectPasses("meta-one-replica-down", 1, 300); }
 TEST(MetaScenario, StoreOutagesFailNoRead) { ExpectPasses("meta-store-outages", 1, 200); }
 TEST(MetaScenario, ATakeoverLosesNothing) { ExpectPasses("meta-takeover", 1, 300); }
@@ -117,6 +118,8 @@ const std::vector<Sabotage> kSabotages = {
     {"tags-spare", "tag:", RunTags},
     {"tag-is-retained", "tag:", RunTags},
     {"tag-end-seen", "promise 1", RunTags},
+    {"published-once", "was published twice", RunPublishing},
+    {"reads-unchanged", "was left out", RunPublishing},
     // Time.
     {"age-from-replacement", "promise 4"},
     {"monotonic-rounds", "promise 4"},

@@ -8,9 +8,10 @@ from tests.conftest import reported
 from tests.stored_formats import depot
 from tests.stored_formats.archives import FOLDER, upload
 from tests.support.bucket import Bucket
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 from tests.support.s3 import put_object
 from tests.support.sessions import answer, rows, sqlstate
+from tests.support.summaries import checked
 
 CLUSTER_OPTIONS = {"workers": 1}
 pytestmark = pytest.mark.parametrize("schema", depot.SCHEMAS)
@@ -49,6 +50,21 @@ def test_masked_rows_stay_away_from_tables_summaries_and_copies(opened, schema, 
         assert answer(db, "SELECT sum(id), sum(amount) FROM sales WHERE units = 0") == [(sum(ids), amount_of(ids))]
         declared = f"sys.derived WHERE declared AND table_name = '{schema}.sales' AND name LIKE 'by%'"
         assert rows(db, f"(SELECT name FROM {declared})") == [("by_region",), ("by_units",)]
+
+
+def test_summaries_and_copies_come_to_serve_by_themselves_while_queries_are_answered(opened, schema):
+    """No earlier test here asks for a build, and a summary of those releases has a form that is no longer read."""
+    due = [(f"r{odd}", amount_of(i for i in LIVE if i % 2 == odd)) for odd in range(2)]
+    by_region = "SELECT region, sum(amount) FROM sales JOIN stores USING (store) GROUP BY 1 ORDER BY 1"
+    serving = f"SELECT name FROM sys.derived WHERE table_name = '{schema}.sales' AND serves_now"
+    with connect(opened, schema) as db:
+
+        def has_settled():
+            assert answer(db, by_region) == due
+            return {("by_region",), ("by_units",)} <= set(answer(db, serving))
+
+        wait_until(has_settled, "the new layout")
+        assert checked(db, by_region) == {"by_region"}
 
 
 def test_the_past_keeps_its_rows(opened, schema):

@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from contextlib import contextmanager
 
 
 def explain(db, query):
@@ -20,3 +21,16 @@ def checked(db, query):
     db.execute("RESET derived_files")
     assert answer() == expected, explain(db, query)
     return set(re.findall(r"Served by (\w+)", explain(db, query)))
+
+
+@contextmanager
+def without_upkeep(cluster):
+    """Upkeep runs on `main`, so it stands still while that has no worker. Statements need another warehouse."""
+    names = [node.name for node in cluster.nodes("worker") if node.name.startswith("worker-main-")]
+    for name in names:
+        cluster.stop_node(name)
+    cluster.wait_for_workers(0)
+    yield
+    for name in names:
+        cluster.start_node(name)
+    cluster.wait_for_workers(len(names))

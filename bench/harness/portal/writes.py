@@ -30,6 +30,7 @@ class Write:
     staging: str = ""
     request_id: uuid.UUID = field(default_factory=uuid.uuid4)
     version: int | None = None  # It stays None if the write is refused.
+    refusal: str = ""
     began: float = 0
     acknowledged: float = 0
 
@@ -96,6 +97,7 @@ def writing(
                 except psycopg.Error as error:
                     if not (error.sqlstate or "").startswith(REFUSALS):
                         raise
+                    write.refusal = f"{error.sqlstate} {error}"
                 writes.append(write)
                 number, due = number + 1, max(due + periods_s[kind], time.monotonic())
 

@@ -27,10 +27,9 @@ constexpr Duration kDecayPeriod = 1s;
 constexpr Duration kWarningPeriod = 1s;
 constexpr int kPauseOverCount = 200;
 constexpr int kPauseOverCountWhenShort = 10;
-// Huge pages make each thread's partly used ones resident in full, which only a large node can afford. From 1.2 GB
-// they spared workers 5 to 14% of their CPU, but that is unproven on a host short of memory. See
-// journal/rows-on-workers.md.
-constexpr uint64_t kLeastForHugePages = uint64_t{2} << 30;
+// Huge pages make each thread's partly used ones resident in full, which a small node cannot afford. They spare a
+// worker about a tenth of its CPU. See journal/profile-of-the-marketplace.md.
+constexpr uint64_t kLeastForHugePages = uint64_t{1200} << 20;
 constexpr uint64_t kShareOfHugeHeap = 8;
 // The program needs about a third of this before its first statement.
 constexpr uint64_t kLeastLimit = 192 << 20;

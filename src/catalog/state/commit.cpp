@@ -49,9 +49,10 @@ void CheckReads(const State& state, const pb::Write& write) {
     throw Error(sqlstate::kWriteConflict,
                 "a row policy asked about roles or grants, and some have changed meanwhile; nothing was committed");
   }
+  const Version checked_at = std::max(write.base_version(), write.reads_checked_at());
   for (const pb::Write::Read& read : write.reads()) {
     const TableHistory* table = state.tables.Find(read.table_id());
-    if (table && !table->MayHaveChanged(write.base_version(), ToPredicate(read.rows()), write.rules() > 0)) continue;
+    if (table && !table->MayHaveChanged(checked_at, ToPredicate(read.rows()), write.rules() > 0)) continue;
     const auto current = table ? table->At(state.timeline.version()) : nullptr;
     throw Error(sqlstate::kWriteConflict, "{} after version {}, which this write read; nothing was committed",
                 current ? fmt::format("table \"{}\" changed", current->definition().name.name) : "a table was dropped",

@@ -56,21 +56,22 @@ const std::vector<CopyOrders::Passing>& CopyOrders::PassingOf(const Attribute& k
   return known->second;
 }
 
-std::vector<double> CopyOrders::SharesRead(const Order& order) const {
-  std::vector<double> least(samples_.size(), 1);
+CopyOrders::Readings CopyOrders::ReadingsIn(const Order& order) const {
+  Readings readings(samples_.size());
+  for (const auto& [reading, first] : std::views::zip(readings, PassingOf(order[0])))
+    reading.is_one_piece = first.share < 1 && first.values < 2;
   std::vector<Passing> so_far(samples_.size(), {1, 1});
   for (const Attribute& key : order) {
-    for (const auto& [share, all, own] : std::views::zip(least, so_far, PassingOf(key))) {
+    for (const auto& [reading, all, own] : std::views::zip(readings, so_far, PassingOf(key))) {
       all = {all.share * own.share, all.values * own.values};
-      share = std::min(share, all.share + (kShareOfPiece * (all.values - 1)));
+      reading.share = std::min(reading.share, all.share + (kShareOfPiece * (all.values - 1)));
     }
   }
-  return least;
+  return readings;
 }
 
-std::vector<CopyOrders::Order> CopyOrders::Propose(
-    const std::function<bool(const Attribute&)>& can_sort_by,
-    const std::function<double(std::span<const double>)>& gain_of) const {
+std::vector<CopyOrders::Order> CopyOrders::Propose(const std::function<bool(const Attribute&)>& can_sort_by,
+                                                   const std::function<double(const Readings&)>& gain_of) const {
   std::map<std::string, Attribute> keys;
   for (const Sample& sample : samples_) {
     for (const auto& filter : sample.scan.filters) {
@@ -86,7 +87,7 @@ std::vector<CopyOrders::Order> CopyOrders::Propose(
   };
   std::vector<Proposal> singles;
   for (const Attribute& key : keys | std::views::values | std::views::filter(can_sort_by))
-    singles.emplace_back(Order{key}, gain_of(SharesRead({key})));
+    singles.emplace_back(Order{key}, gain_of(ReadingsIn({key})));
   std::vector<Order> orders(std::from_range, singles | std::views::transform(&Proposal::order));
   std::vector<Proposal> shorter = singles;
   for (size_t length = 2; length <= kMostKeys; ++length) {
@@ -100,7 +101,7 @@ std::vector<CopyOrders::Order> CopyOrders::Propose(
       both.order.push_back(next.order[0]);
       if (start.gain + next.gain <= to_beat || std::ranges::any_of(start.order, is_twin) || !CanBeSearched(both.order))
         continue;
-      both.gain = gain_of(SharesRead(both.order));
+      both.gain = gain_of(ReadingsIn(both.order));
       if (both.gain > to_beat) longer.push_back(std::move(both));
     }
     std::ranges::stable_sort(longer, std::greater(), &Proposal::gain);

@@ -17,14 +17,19 @@ class CopyOrders {
  public:
   using Order = std::vector<sql::pb::Attribute>;
 
+  struct Reading {
+    double share = 1;           // Of the rows that the sample spans.
+    bool is_one_piece = false;  // Of each part. One worker then reads them all.
+  };
+  using Readings = std::vector<Reading>;  // For each sample.
+
   explicit CopyOrders(std::span<const Sample> samples) : samples_(samples) {}
 
-  // For each sample, the share that it reads of the rows that it spans.
-  std::vector<double> SharesRead(const Order& order) const;
+  Readings ReadingsIn(const Order& order) const;
   // Each attribute that is filtered or lies on the way to one, and the longer orders that spare clearly more than their
-  // parts. `gain_of` tells what the samples gain if they read these shares.
+  // parts. `gain_of` tells what the samples gain by these readings.
   std::vector<Order> Propose(const std::function<bool(const sql::pb::Attribute&)>& can_sort_by,
-                             const std::function<double(std::span<const double>)>& gain_of) const;
+                             const std::function<double(const Readings&)>& gain_of) const;
 
  private:
   // What one sample's filters leave of one key.

@@ -149,4 +149,16 @@ bool RowSample::Determines(Key key, Key other) const {
   return true;
 }
 
+double RowSample::ShareAgreeing(Key key, Key other) const {
+  std::vector<uint32_t> found(keys_[key].codes.size(), UINT32_MAX);
+  double pairs = 1;
+  double agreeing = 1;
+  for (const auto [number, other_number] : std::views::zip(keys_[key].of_rows, keys_[other].of_rows)) {
+    const uint32_t earlier = std::exchange(found[number], other_number);
+    pairs += earlier != UINT32_MAX ? 1 : 0;
+    agreeing += earlier == other_number ? 1 : 0;
+  }
+  return agreeing / pairs;
+}
+
 }  // namespace varve::coordinator

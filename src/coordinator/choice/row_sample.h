@@ -36,6 +36,9 @@ class RowSample {
   double GuessCells(std::vector<Key> keys);
   // Whether no two rows of the sample agree in `key` and differ in `other`.
   bool Determines(Key key, Key other) const;
+  // Of the rows that have an earlier one of their class in `key`, the share that agrees with the latest of those in
+  // `other`. It is 1 if there is none.
+  double ShareAgreeing(Key key, Key other) const;
 
  private:
   struct Classes {

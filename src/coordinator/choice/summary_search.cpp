@@ -61,10 +61,12 @@ class Search {
       }
     }
     for (SummaryPick& pick : picks) held_.push_back(Assess(std::move(pick), CostsWithout({})));
+    Thin();
   }
 
+  std::vector<SummaryPick> Held() const { return {std::from_range, held_ | std::views::transform(&Offer::pick)}; }
+
   std::vector<SummaryPick> Run() && {
-    Thin();
     for (const double scarcity : kScarcities) {
       price_of_room_ = scarcity * std::ranges::fold_left(CostsWithout({}), 0.0, std::plus());
       bool has_changed = false;
@@ -76,7 +78,7 @@ class Search {
       Thin();
       if (!has_changed) break;
     }
-    return {std::from_range, held_ | std::views::transform(&Offer::pick)};
+    return Held();
   }
 
  private:
@@ -332,9 +334,9 @@ Burden SummaryMarket::BurdenOf(const Traits& traits, Care care) const {
 
 double SummaryMarket::PriceOf(const SummaryPick& pick) const {
   const double unpaid = pick.is_built ? 0 : pick.definition ? kUnpaidOnceChosen : 1;
-  return unit_of_price *
-         ((pick.burden.upkeep * (kPriceOfUpkeep + unpaid * kPriceOfBuilding)) +
-          (pick.burden.bytes / bytes_for_each_row * (kPriceOfKeepingBytes + unpaid * kPriceOfWritingBytes)));
+  return ((unit_of_price + surcharge_on_upkeep) * pick.burden.upkeep * (kPriceOfUpkeep + unpaid * kPriceOfBuilding)) +
+         (unit_of_price * pick.burden.bytes / bytes_for_each_row *
+          (kPriceOfKeepingBytes + unpaid * kPriceOfWritingBytes));
 }
 
 double SummaryMarket::CostWith(const Demand& demand, const SummaryPick& pick) const {
@@ -346,6 +348,10 @@ double SummaryMarket::CostWith(const Demand& demand, const SummaryPick& pick) co
 
 std::vector<SummaryPick> ImproveSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks) {
   return Search(market, std::move(picks)).Run();
+}
+
+std::vector<SummaryPick> ThinSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks) {
+  return Search(market, std::move(picks)).Held();
 }
 
 }  // namespace varve::coordinator

@@ -60,6 +60,8 @@ class SummaryRules {
   virtual std::vector<Traits> TwinsOf(const Traits& /*keys*/) { return {}; }
   // The keys by which many queries filter, each with the share of those, the commonest first.
   virtual std::vector<std::pair<Traits, double>> UsualFilters() { return {}; }
+  // Of the pairs of rows that agree in an index's column, the share that agrees in the table's sort key too.
+  virtual double ShareLyingTogether(catalog::ColumnId /*sought*/) { return 1; }
   virtual Definition Define(const Traits& traits) = 0;
 };
 
@@ -94,7 +96,8 @@ struct SummaryMarket {
 
   SummaryRules& rules;
   std::span<const Demand> demands;
-  double unit_of_price = 0;  // Prices are shares of this cost.
+  double unit_of_price = 0;        // Prices are shares of this cost.
+  double surcharge_on_upkeep = 0;  // The prices of Burden::upkeep are shares of this too.
   double bytes_for_each_row = 0;
   double room = 0;                                    // As a share of the table's size.
   std::unordered_map<Traits, double> measured_cells;  // By the keys.
@@ -102,5 +105,7 @@ struct SummaryMarket {
 
 // Adds, replaces, merges and drops summaries, so that the demands' costs and the summaries' prices have the least sum.
 std::vector<SummaryPick> ImproveSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks);
+// Only drops those that do not repay their price, or do not fit the room.
+std::vector<SummaryPick> ThinSummaries(const SummaryMarket& market, std::vector<SummaryPick> picks);
 
 }  // namespace varve::coordinator

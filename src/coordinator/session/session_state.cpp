@@ -244,7 +244,8 @@ sql::StatementContext SessionState::Context(const std::shared_ptr<QueryRun>& run
           .derived = settings().Show(sql::kDerivedFilesSetting) == "off"
                          ? nullptr
                          : std::make_shared<sql::DerivedUse>(services_.upkeep, services_.meta.PinDerived(),
-                                                             std::bind_front(&QueryRun::SetServedBy, run))};
+                                                             std::bind_front(&QueryRun::SetServedBy, run),
+                                                             services_.upkeep.step_waits().For(run, warehouse))};
 }
 
 std::map<std::string, std::string> SessionState::StatementSettings() const {

@@ -1,5 +1,6 @@
 #include "coordinator/session/write_runner.h"
 
+#include <map>
 #include <ranges>
 
 #include "coordinator/compaction/optimize.h"
@@ -9,6 +10,7 @@
 #include "coordinator/system/query_tables.h"
 #include "coordinator/upkeep/upkeep.h"
 #include "coordinator/write/early_load.h"
+#include "coordinator/write/read_check.h"
 #include "coordinator/write/writes.h"
 
 namespace varve::coordinator {
@@ -25,6 +27,8 @@ constexpr int kRestartsBeforeHold = 2;
 // One that catches up spares them that for as long as its tries are cheap: so many, in so much time after the first.
 constexpr int kCatchUpsBeforeHold = 20;
 constexpr Duration kCatchingUpBeforeHold = 10s;
+// A transaction has them wait once it has cleared its reads so many times in vain.
+constexpr int kLooksBeforeHold = 5;
 // They wait this long for a try, and a multiple of what the last one took.
 constexpr Duration kLeastHold = 10s;
 constexpr int kHoldFactor = 4;
@@ -124,7 +128,7 @@ std::string WriteRunner::Write(const Call& sent, const std::shared_ptr<CopySpool
       return tag;
     }
     try {
-      Commit(call.run);
+      Commit(call.run, /*catches_up=*/alone);
       return tag;
     } catch (const Error& error) {
       if (!alone || !LostARace(error) || restarts == most_restarts) throw;
@@ -182,13 +186,14 @@ void WriteRunner::HoldTable(const Transaction& work, Duration last_try, const Ca
   hold->BeginTry(kLeastHold + kHoldFactor * last_try, cancel);
 }
 
-void WriteRunner::Commit(const std::shared_ptr<QueryRun>& run) {
+void WriteRunner::Commit(const std::shared_ptr<QueryRun>& run, bool catches_up) {
   RequestGuard& guard = state_.guard();
-  if (guard.BeginCommit()) state_.NoteVersion(guard.is_repeat() ? guard.CommitRepeat() : SendCommit(run), *run);
+  if (guard.BeginCommit())
+    state_.NoteVersion(guard.is_repeat() ? guard.CommitRepeat() : SendCommit(run, catches_up), *run);
   state_.EndTransaction(/*committed=*/true);
 }
 
-catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
+catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run, bool catches_up) {
   Transaction& work = *state_.work();
   RequestGuard& guard = state_.guard();
   const Cancellation& cancel = *run->cancel();
@@ -204,7 +209,7 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
   const auto receipt = guard.Receipt(work.temporary_changes(), state_.transaction().began_at());
   meta::Committed committed;
   try {
-    committed = work.Commit(state_.user().name, receipt, cancel);
+    committed = catches_up ? work.Commit(state_.user().name, receipt, cancel) : CommitPastOtherRows(receipt, run);
   } catch (const Error& error) {
     if (error.code() == sqlstate::kOutcomeUnknown) guard.NoteUnknownOutcome();
     if (error.code() == sqlstate::kInvalidParameter) guard.NoteOvertaken();
@@ -216,6 +221,31 @@ catalog::Version WriteRunner::SendCommit(const std::shared_ptr<QueryRun>& run) {
     MergeAgain(run);
   }
   return committed.version;
+}
+
+// Each look covers only the commits since the last, so it is soon shorter than the gap between two loads.
+meta::Committed WriteRunner::CommitPastOtherRows(const Transaction::Receipt& receipt,
+                                                 const std::shared_ptr<QueryRun>& run) {
+  Transaction& work = *state_.work();
+  const Cancellation& cancel = *run->cancel();
+  std::shared_ptr<catalog::Snapshot> checked;  // Its pin lets the catalog tell what came after that version.
+  std::map<catalog::TableId, TableHolds::Hold> holds;
+  for (int looks = 0;; ++looks) {
+    try {
+      return work.Commit(state_.user().name, receipt, cancel);
+    } catch (const Error& error) {
+      if (error.code() != sqlstate::kWriteConflict || work.sent_reads().empty() || looks == kMostCatchUps) throw;
+      // All writers take them in one order, so none waits for another that waits for her.
+      for (const catalog::TableId table :
+           looks >= kLooksBeforeHold ? work.TablesChanged() : std::set<catalog::TableId>())
+        holds.try_emplace(table, services_.table_holds, table).first->second.BeginTry(kLeastHold, cancel);
+      sql::StatementContext context = state_.Context(run);
+      context.snapshot = state_.Pin(*run, meta::PinScope::kAllTables);
+      context.exchange = WarehouseExchange(services_, context.snapshot, state_.settings(), run);
+      if (!ClearReadsByRows(services_, work, context)) throw;
+      checked = context.snapshot;
+    }
+  }
 }
 
 // A write whose Sync came late is a single statement all the same, and catches up like one.
@@ -278,6 +308,7 @@ uint64_t WriteRunner::DeleteHistory(const sql::DeleteHistory& removal, const Cal
   RefuseInsideTransaction("DELETE FROM sys.query_history");
   sql::StatementContext context = state_.Context(call.run);
   catalog::Rights(context.snapshot->users(), state_.user()).RequireAdmin("delete from the query history");
+  services_.cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kFail);
   const auto statements = services_.engine.Execute(removal.statements, call.parameters, std::move(context));
   return DeleteFromArchive(services_.archive, *statements);
 }

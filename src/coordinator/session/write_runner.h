@@ -31,7 +31,7 @@ class WriteRunner {
   CopyLocations LocationsOfUser(QueryRun& run);
   // Both end the transaction if they succeed. The second is for an implicit one, and may amend its last write's tag
   // if the client has not been sent that.
-  void Commit(const std::shared_ptr<QueryRun>& run);
+  void Commit(const std::shared_ptr<QueryRun>& run) { Commit(run, /*catches_up=*/false); }
   void CommitAtSync(const std::shared_ptr<QueryRun>& run, std::string* unsent_tag);
 
  private:
@@ -41,7 +41,10 @@ class WriteRunner {
   void RefuseIfColumnsChanged(const sql::Statement& statement, const Transaction& work) const;
   RequestGuard::Verdict Admit(const Call& call, const Transaction& work, const CopySpool* spool);
   void HoldTable(const Transaction& work, Duration last_try, const Cancellation& cancel);
-  catalog::Version SendCommit(const std::shared_ptr<QueryRun>& run);
+  // If the caller `catches_up` after a conflict, that is cheaper than a look at the rows which have caused it.
+  void Commit(const std::shared_ptr<QueryRun>& run, bool catches_up);
+  catalog::Version SendCommit(const std::shared_ptr<QueryRun>& run, bool catches_up);
+  meta::Committed CommitPastOtherRows(const Transaction::Receipt& receipt, const std::shared_ptr<QueryRun>& run);
   catalog::Version Merge(const catalog::TableName& table, sql::Exchange& exchange, QueryRun& run);
   void MergeAgain(const std::shared_ptr<QueryRun>& run);
   void RefuseIfReadOnly() const;

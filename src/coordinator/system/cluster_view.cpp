@@ -7,6 +7,7 @@
 #include "base/cancel_scope.h"
 #include "base/take_reply.h"
 #include "schedule/messages.pb.h"
+#include "store/outage.h"
 #include "worker/protocol/services.h"
 
 namespace varve::coordinator {
@@ -79,7 +80,10 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
     return activity;
   }
   if (topic == "query_history") {
-    log_.SaveEnded();
+    if (const std::optional<Error> error = log_.SaveEnded()) {
+      activity.set_unsaved_because(error->what());
+      activity.set_is_store_full(store::IsFull(*error));
+    }
     return activity;
   }
   for (const meta::PinInfo& pin : meta_.Pins()) {
@@ -88,6 +92,16 @@ pb::Activity ClusterView::OwnActivity(const std::string& topic) const {
     record.set_version(pin.version);
   }
   return activity;
+}
+
+void ClusterView::SaveQueryHistory(IfStoreIsFull if_full) {
+  for (const pb::Activity& activity : AskCoordinators("query_history")) {
+    CancelScope::ThrowIfCanceled();
+    if (activity.unsaved_because().empty() || (activity.is_store_full() && if_full == IfStoreIsFull::kGoOn)) continue;
+    if (activity.is_store_full()) throw store::Full(", so it lacks the latest statements of the query history");
+    throw Error(sqlstate::kUnavailable, "sys.query_history would be incomplete: the coordinator {} cannot save: {}",
+                activity.coordinator(), activity.unsaved_because());
+  }
 }
 
 std::vector<std::future<std::string>> ClusterView::CallCoordinators(const std::string& service,

@@ -41,8 +41,9 @@ class ClusterView {
   // Of every coordinator in the roster. Throws 57P03 if one stays there and is silent, or is busy for a minute.
   std::vector<pb::Activity> Queries() { return AskCoordinators("queries"); }
   std::vector<pb::Activity> Pins() { return AskCoordinators("pins"); }
-  // Has each coordinator put its ended statements into the store. It throws as those two do.
-  void SaveQueryHistory() { AskCoordinators("query_history"); }
+  // Has each coordinator put its ended statements into the store. It throws as those two do, and if one cannot.
+  enum class IfStoreIsFull : uint8_t { kGoOn, kFail };
+  void SaveQueryHistory(IfStoreIsFull if_full);
 
  private:
   pb::Activity OwnActivity(const std::string& topic) const;

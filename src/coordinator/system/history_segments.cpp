@@ -1,15 +1,15 @@
 #include "coordinator/system/history_segments.h"
 
-#include <ranges>
-
 #include "base/cancel_scope.h"
 #include "meta/format.h"
 #include "store/outage.h"
+#include "store/replacing_store.h"
 
 namespace varve::coordinator {
 namespace {
 
 constexpr std::string_view kPrefix = "meta/history/";
+constexpr const char* kProbeKey = "meta/history/probe";  // It sorts after all hours.
 constexpr int64_t kLastHour = 99'999'999;
 constexpr size_t kKeysPerPage = 1000;
 // A try fails only if the store does, or if another writer has got on.
@@ -18,9 +18,24 @@ constexpr int kMostTries = 50;
 std::string FolderOf(int64_t hour) { return fmt::format("{}{:08}/", kPrefix, std::clamp<int64_t>(hour, 0, kLastHour)); }
 int64_t HourNumber(Timestamp time) { return time.time_since_epoch() / 1h; }
 
-pb::HistorySegment Decoded(const std::string& key, std::string_view bytes) {
+store::ReplacingStore& Replacing(store::ObjectStore& store) { return dynamic_cast<store::ReplacingStore&>(store); }
+
+std::vector<std::string> KeysBetween(store::ObjectStore& store, const std::string& start, const std::string& end) {
+  std::vector<std::string> keys;
+  for (std::string after = start;; after = keys.back()) {
+    std::vector<store::ObjectInfo> page = store.List(std::string(kPrefix), after, kKeysPerPage);
+    for (store::ObjectInfo& object : page) {
+      if (object.key >= end) return keys;
+      keys.push_back(std::move(object.key));
+    }
+    if (page.size() < kKeysPerPage) return keys;
+  }
+}
+
+pb::HistorySegment Decoded(const std::string& key, const std::optional<std::string>& bytes) {
+  if (!bytes) return {};
   try {
-    const meta::pb::Part part = meta::DecodePart(bytes);
+    const meta::pb::Part part = meta::DecodePart(*bytes);
     if (pb::HistorySegment content; part.blobs_size() == 1 && content.ParseFromString(part.blobs(0))) return content;
   } catch (const Error& error) {
     if (error.code() != sqlstate::kCorrupt) throw;
@@ -33,76 +48,45 @@ pb::HistorySegment Decoded(const std::string& key, std::string_view bytes) {
 Timestamp HistorySegments::HourOf(Timestamp time) { return std::chrono::floor<std::chrono::hours>(time); }
 
 HistorySegments::Segment HistorySegments::NameOf(Timestamp hour, uint64_t process, uint64_t number) {
-  return fmt::format("{}{:016x}-{:06}/", FolderOf(HourNumber(hour)), process, number);
+  return fmt::format("{}{:016x}-{:06}", FolderOf(HourNumber(hour)), process, number);
 }
 
-HistorySegments::Segment HistorySegments::SegmentOf(const std::string& key) {
-  return key.substr(0, key.rfind('/') + 1);
+std::vector<HistorySegments::Segment> HistorySegments::List(Timestamp earliest, Timestamp latest) const {
+  return KeysBetween(*store_, FolderOf(HourNumber(earliest)), FolderOf(HourNumber(latest) + 1));
 }
 
-// A revision is deleted only once its successor exists, which a listing comes to later. So no segment is missed.
-std::vector<std::string> HistorySegments::List(Timestamp earliest, Timestamp latest) const {
-  const std::string end = FolderOf(HourNumber(latest) + 1);
-  std::vector<std::string> keys;
-  for (std::string after = FolderOf(HourNumber(earliest));; after = keys.back()) {
-    std::vector<store::ObjectInfo> page = store_->List(std::string(kPrefix), after, kKeysPerPage);
-    for (store::ObjectInfo& object : page) {
-      if (object.key >= end) return keys;
-      if (!keys.empty() && SegmentOf(keys.back()) == SegmentOf(object.key)) keys.pop_back();
-      keys.push_back(std::move(object.key));
-    }
-    if (page.size() < kKeysPerPage) return keys;
-  }
-}
-
-pb::HistorySegment HistorySegments::Read(const std::string& key) const {
-  const std::optional<std::string> bytes = store_->Get(key);
-  return bytes ? Decoded(key, *bytes) : ReadHighest(SegmentOf(key)).content;
-}
-
-HistorySegments::Highest HistorySegments::ReadHighest(const Segment& segment) const {
-  for (int tries = 0; tries < kMostTries; ++tries) {
-    auto keys = store_->List(segment, "", SIZE_MAX) | std::views::transform(&store::ObjectInfo::key) |
-                std::ranges::to<std::vector>();
-    if (keys.empty()) return {};
-    const std::string key = std::move(keys.back());
-    keys.pop_back();
-    if (const auto bytes = store_->Get(key))
-      return {meta::KeyNumber(segment, key), Decoded(key, *bytes), std::move(keys)};
-  }
-  throw store::Outage(": the query history cannot be read");
+pb::HistorySegment HistorySegments::Read(const Segment& segment) const {
+  return Decoded(segment, store_->Get(segment));
 }
 
 void HistorySegments::Revise(const Segment& segment, const std::function<bool(pb::HistorySegment&)>& edit) const {
+  RequireConditionalWrites();
   for (int tries = 0; tries < kMostTries; ++tries) {
     CancelScope::ThrowIfCanceled();
-    Highest highest = ReadHighest(segment);
-    if (!edit(highest.content)) {
-      if (!highest.lower_keys.empty()) store_->Delete(highest.lower_keys);
+    const store::TaggedObject stored = Replacing(*store_).GetTagged(segment);
+    pb::HistorySegment content = Decoded(segment, stored.bytes);
+    if (!edit(content)) return;
+    const std::string bytes = meta::EncodePart(std::array{catalog::MakeBlob(content.SerializeAsString())});
+    if (stored.bytes ? Replacing(*store_).Replace(segment, bytes, stored.etag)
+                     : store_->Create(segment, bytes) == store::CreateOutcome::kCreated) {
       return;
     }
-    store_->Create(meta::NumberedKey(segment, highest.revision + 1),
-                   meta::EncodePart(std::array{catalog::MakeBlob(highest.content.SerializeAsString())}));
   }
   throw store::Outage(": the query history cannot be written");
 }
 
-void HistorySegments::Sweep(Timestamp oldest_kept) const {
-  const std::string first_kept = FolderOf(HourNumber(oldest_kept));
-  for (std::string previous;;) {
-    const std::vector<store::ObjectInfo> page = store_->List(std::string(kPrefix), previous, kKeysPerPage);
-    std::vector<std::string> garbage;
-    for (const store::ObjectInfo& object : page) {
-      if (object.key < first_kept) {
-        garbage.push_back(object.key);
-      } else if (SegmentOf(previous) == SegmentOf(object.key)) {
-        garbage.push_back(previous);
-      }
-      previous = object.key;
-    }
-    if (!garbage.empty()) store_->Delete(garbage);
-    if (page.size() < kKeysPerPage) return;
+void HistorySegments::RequireConditionalWrites() const {
+  if (honours_conditions_) return;
+  store_->Put(kProbeKey, "probe");
+  if (Replacing(*store_).Replace(kProbeKey, "probe", "\"0\"")) {
+    throw Error(sqlstate::kNotSupported, "the object store ignores If-Match, so it cannot keep a query history");
   }
+  honours_conditions_ = true;
+}
+
+void HistorySegments::Sweep(Timestamp oldest_kept) const {
+  const std::vector<std::string> expired = KeysBetween(*store_, "", FolderOf(HourNumber(oldest_kept)));
+  if (!expired.empty()) store_->Delete(expired);
 }
 
 }  // namespace varve::coordinator

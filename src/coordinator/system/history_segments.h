@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -13,45 +14,40 @@ namespace varve::coordinator {
 
 // The stored records of ended statements. They lie beside the catalog, so that saving them makes no version.
 //
-// A *segment* has some of the statements that one process began in one hour. Its content is that of its highest
-// revision, and each revision is an object that is created once:
+// A *segment* is an object with some of the statements that one process began in one hour:
 //
-//   meta/history/00499883/9f2c41d07be355a1-000007/00...03    hour, process and number, revision
+//   meta/history/00499883/9f2c41d07be355a1-000007    hour, process and number
 //
-// Whoever changes a segment creates the revision after the one that it has read, and then reads again. So two writers
-// lose no change of each other's, and a request that lands late is either a valid next revision or is not the highest.
+// Whoever changes one replaces just the content that it has read, and no content recurs. So two
+// writers lose no change of each other's, and a request that lands late cannot bring back what has been taken out.
 // Thread-safe.
 class HistorySegments {
  public:
-  // This is the start of its objects' keys.
+  // This is its key.
   using Segment = std::string;
 
+  // The store must be a ReplacingStore.
   explicit HistorySegments(std::shared_ptr<store::ObjectStore> store) : store_(std::move(store)) {}
 
   static Timestamp HourOf(Timestamp time);
   static Segment NameOf(Timestamp hour, uint64_t process, uint64_t number);
 
-  // Gives the keys of the highest revisions of all segments that may have statements of those times, oldest first.
-  std::vector<std::string> List(Timestamp earliest, Timestamp latest) const;
-  // Gives the listed revision, or a later one if that is gone. Throws XX001 if it is damaged.
-  pb::HistorySegment Read(const std::string& key) const;
-  static Segment SegmentOf(const std::string& key);
+  // Gives all segments that may have statements of those times, oldest first.
+  std::vector<Segment> List(Timestamp earliest, Timestamp latest) const;
+  // It is empty if the segment is gone. Throws XX001 if it is damaged.
+  pb::HistorySegment Read(const Segment& segment) const;
 
-  // Returns once `edit` has found nothing to change in the segment's content, which it says by returning false.
+  // Returns once the store has what `edit` made of the segment's content. That may be called again, also with its own
+  // result, and returns false if it finds nothing to change.
   void Revise(const Segment& segment, const std::function<bool(pb::HistorySegment&)>& edit) const;
-  // Deletes the revisions that have a successor, and the segments whose statements all began before that time.
+  // Deletes the segments whose statements all began before that time.
   void Sweep(Timestamp oldest_kept) const;
 
  private:
-  struct Highest {
-    uint64_t revision = 0;  // It is 0 if the segment has none.
-    pb::HistorySegment content;
-    std::vector<std::string> lower_keys;
-  };
-
-  Highest ReadHighest(const Segment& segment) const;
+  void RequireConditionalWrites() const;
 
   const std::shared_ptr<store::ObjectStore> store_;
+  mutable std::atomic<bool> honours_conditions_ = false;
 };
 
 }  // namespace varve::coordinator

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/in_parallel.h"
+#include "store/outage.h"
 
 namespace varve::coordinator {
 namespace {
@@ -93,12 +94,12 @@ void QueryArchive::KeepSaving(const std::stop_token& stop) {
   }
 }
 
-void QueryArchive::Save() try {
+std::optional<Error> QueryArchive::Save() try {
   const memory::WorkingFor history(memory::kNobody);
   std::unique_lock lock(save_mutex_, std::defer_lock);
   while (!lock.try_lock_for(kLookForCancel)) CancelScope::ThrowIfCanceled();
   MakeBatches();
-  if (batches_.empty() || !options_.may_write()) return;
+  if (!batches_.empty() && !options_.may_write()) return store::Full(", or is being restored");
   for (; !batches_.empty(); batches_.pop_front()) {
     Batch& batch = batches_.front();
     try {
@@ -114,8 +115,10 @@ void QueryArchive::Save() try {
     const std::lock_guard count(unsaved_mutex_);
     for (const std::string& record : batch.records) unsaved_bytes_ -= record.size();
   }
+  return std::nullopt;
 } catch (...) {
   spdlog::debug("the query history is not saved just now: {}", CurrentError().what());
+  return CurrentError();
 }
 
 void QueryArchive::MakeBatches() {
@@ -168,7 +171,7 @@ void QueryArchive::Delete(const absl::flat_hash_set<std::string>& query_ids, Tim
       content.mutable_records()->erase(deleted.begin(), deleted.end());
       return has_found;
     };
-    segments_.Revise(HistorySegments::SegmentOf(keys[index]), take_out);
+    segments_.Revise(keys[index], take_out);
   });
 }
 

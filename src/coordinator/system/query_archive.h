@@ -7,9 +7,11 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/crypto.h"
+#include "base/error.h"
 #include "base/metrics.h"
 #include "coordinator/system/history_segments.h"
 
@@ -56,8 +58,8 @@ class QueryArchive {
 
   // It does no I/O, and drops the record if too many wait for the store.
   void Add(const pb::QueryRecord& record);
-  // Saves what has been added, unless the store does not take it.
-  void Save();
+  // Saves what has been added. If the store does not take all of it, the result says why.
+  std::optional<Error> Save();
 
   // It may also give statements that began outside those times.
   Reader Read(Timestamp earliest, Timestamp latest) const;

@@ -357,15 +357,15 @@ void QueryLog::RetireEnded() {
   while (ended_.size() > QueryHistory::kKeptQueries) ended_.pop_front();
 }
 
-void QueryLog::SaveEnded() {
-  if (archive_ == nullptr) return;
+std::optional<Error> QueryLog::SaveEnded() {
+  if (archive_ == nullptr) return std::nullopt;
   {
     const memory::WorkingFor history(memory::kNobody);
     const std::lock_guard lock(mutex_);
     AdoptBegun();
     RetireEnded();
   }
-  archive_->Save();
+  return archive_->Save();
 }
 
 // Refusing new statements instead would let stalled clients hold back everyone else.

@@ -187,8 +187,8 @@ class QueryLog {
   // Ends the statements that scan on a warehouse, or wait to.
   void OnWarehouseDropped(const std::string& warehouse);
   void Report(pb::Activity& activity) const;
-  // Has the archive save every statement that has ended.
-  void SaveEnded();
+  // Has the archive save every statement that has ended, and gives the error that kept it from that.
+  std::optional<Error> SaveEnded();
 
  private:
   friend class QueryRun;

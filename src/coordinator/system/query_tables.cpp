@@ -131,7 +131,7 @@ class Archived final : public sql::StoredRows {
   }
 
   Reader Read(Request request) const override {
-    scope_->cluster.SaveQueryHistory();
+    scope_->cluster.SaveQueryHistory(ClusterView::IfStoreIsFull::kGoOn);
     return [viewer = Viewer(*scope_, std::move(request.columns)),
             stored = scope_->archive->Read(request.earliest, request.latest)](size_t most) mutable {
       std::vector<sql::TextRow> rows;

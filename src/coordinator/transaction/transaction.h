@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -111,6 +112,12 @@ class Transaction {
   // The commit brings these states, which were prepared for its present operations at that version. After a Rebase it
   // does so only if its operations are the same again.
   void Bring(std::vector<catalog::pb::DerivedPart> states, catalog::Version prepared_at);
+
+  // What a commit that was refused has said of the rows that it read.
+  const auto& sent_reads() const { return write_.reads(); }
+  // It is known that none of those rows has come or gone up to this version.
+  catalog::Version reads_checked_at() const { return std::max(version(), write_.reads_checked_at()); }
+  void set_reads_checked_at(catalog::Version version) { write_.set_reads_checked_at(version); }
 
   // The version that holds the changes, or the pinned one if there were none and there is no request_id to record.
   meta::Committed Commit(const std::string& user, const Receipt& receipt, const Cancellation& cancel);

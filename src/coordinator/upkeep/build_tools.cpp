@@ -22,6 +22,7 @@ sql::StatementContext ContextOfUpkeep(const Services& services, std::shared_ptr<
 sql::StatementContext BuildTools::Context() const {
   sql::StatementContext context = ContextOfUpkeep(services, snapshot, cancel);
   context.exchange = exchange;
+  context.as_of = as_of;
   return context;
 }
 

@@ -39,7 +39,8 @@ struct BuildTools {
   const std::shared_ptr<sql::Exchange> exchange;  // In the background, on the default warehouse. It can shuffle.
   const std::shared_ptr<Cancellation> cancel;
   meta::Upload& upload;
-  const FileNames::Ticket& ticket;  // For workers that write under `upload`.
+  const FileNames::Ticket& ticket;              // For workers that write under `upload`.
+  const std::optional<catalog::Version> as_of;  // As in Visit.
 };
 
 // Knows what is inside the parts of sorted copies. Thread-safe.

@@ -14,17 +14,20 @@ namespace varve::coordinator {
 namespace {
 
 using Definition = catalog::pb::DerivedDefinition;
+using Reading = CopyOrders::Reading;
 using sql::pb::Attribute;
-// For each sample and the queries that it stands for. The unit is a row that is read and fails a filter.
+// For each sample and the queries that it stands for. The unit is about a nanosecond.
 using Costs = std::valarray<double>;
 
 // Sizes are shares of the table's.
 constexpr double kRoomForSummaries = 0.05;
 constexpr size_t kMostCopies = 8;
-// What a copy must spare for the room that it takes, in units of price for the table's size. The price that fills the
-// budget best is not known, so each of these is tried. A plan with the other leaves more room to summaries.
-constexpr std::array kPricesOfRoom = {0.5, 2.0, 5.0, 12.0};
-constexpr double kPriceOfSummariesRoom = 3;
+constexpr double kAmpleRoomForSummaries = 0.12;
+// A copy must repay the room that it takes. The price that fills the budget best is not known, so it falls step by
+// step. For the table's size it begins at this multiple of the samples' cost, and ends at so many units of price.
+constexpr double kFirstPriceOfRoom = 3;
+constexpr double kFallOfPrice = 1.5;
+constexpr double kLastPriceOfRoom = 0.5;
 // Some queries that summaries seem to serve will miss them, since they ask what no sample did. Copies do not fail so.
 // That share is taken to be this over the root of the number of samples.
 constexpr double kMissesOfOneSample = 5;
@@ -33,19 +36,34 @@ constexpr double kMostMisses = 0.3;
 // Of the rows that a query spans: the cost of opening their files. A summary has fewer.
 constexpr double kShareOfFiles = 0.004;
 constexpr double kShareOfFilesOfCells = 0.002;
+// Rows that are not one piece of each file or part are read by their files' owners, and each of those opens the plan
+// and joins the small tables again.
+constexpr double kCostOfFurtherOwner = 800'000;
+constexpr double kRowsForEachOwner = 2e6;
+constexpr double kMostFurtherOwners = 7;
+// A filter compares a row's value, or else looks its key up among more than the processor's nearer caches hold.
+constexpr double kCostOfComparing = 0.35;
+constexpr double kCostOfLookingUp = 1.1;
+constexpr uint64_t kMostKeysCompared = 4096;
 // A row that passes is joined and aggregated. A cell has more and wider measures.
 constexpr double kCostOfPassing = 3;
 constexpr double kCostOfPassingCell = 5;
 // Its other columns come from memory or the disk with those of so many neighbours, at this cost for each of them. So a
 // filter that passes a few scattered rows in a hundred spares little.
 constexpr double kRowsFetchedTogether = 64;
-constexpr double kCostOfFetching = 2;
+constexpr double kCostOfFetching = 0.8;
 // Cells are read by the row group too, and the latest rows beside them.
 constexpr double kRowsOfSummary = 60'000;
+// If each sought value has one value of the table's sort key.
 constexpr double kShareLeftByIndex = 0.05;
+constexpr double kShareOfFewFiles = 0.1;
 // Prices are shares of what the samples cost at the least, and of this share of what they cost on the table alone. So
 // they grow with the table, as building does, but a few queries that nothing serves do not raise them much.
-constexpr double kShareOfPlainInPrices = 0.006;
+constexpr double kShareOfPlainInPrices = 0.01;
+// Building and upkeep take a share of the cores that grows with the rows for each thread, and the queries then lose
+// that share. At so many rows, a unit of the price of upkeep gains the whole cost of what no layout can spare.
+constexpr double kRowsOfThreadForUnit = 40e6;
+constexpr double kMostUnitsForRows = 2;
 // As Burden::upkeep.
 constexpr double kUpkeepOfCopy = 2.5;
 constexpr double kUpkeepOfCopyingAll = 50;  // For as many bytes as the table has.
@@ -53,6 +71,12 @@ constexpr double kUpkeepOfCopyingAll = 50;  // For as many bytes as the table ha
 // are not built yet, and keeps each choice from beginning them again.
 constexpr double kCostToStartAnew = 0.85;
 constexpr double kCostToChangePlans = 0.96;
+// The best of many changes seems to gain a few hundredths by the samples' chance alone. So a layout that is built
+// changes only to spare this share of the cost, or less in a table that is small enough to make that cheap.
+constexpr double kLeastGainOfChange = 0.04;
+constexpr double kRowsOfThreadForDearChange = 10e6;
+// While there are fewer, a choice knows clearly more than the one before.
+constexpr double kSamplesOfRest = 6000;
 // A copy must make so many samples so much cheaper than the summaries do. So none is built only for their misses.
 constexpr size_t kFewestSamplesServed = 5;
 constexpr double kLeastSpeedUp = 1.5;
@@ -82,22 +106,31 @@ double SharePassing(const sql::ScanNeed& scan, catalog::ColumnId time) {
   return std::ranges::fold_left(shares | std::views::values, 1.0, std::multiplies());
 }
 
+// The filter that passes the fewest rows is applied first, and so to all of them.
+double CostOfTesting(const sql::ScanNeed& scan) {
+  const auto first = std::ranges::min_element(scan.filters, {}, &sql::ScanNeed::Filter::share);
+  const bool looks_up = first != scan.filters.end() && !first->keys.empty() && first->keys[0] > kMostKeysCompared;
+  return looks_up ? kCostOfLookingUp : kCostOfComparing;
+}
+
 class Chooser {
  public:
   Chooser(const Situation& situation, SummaryRules& rules)
       : situation_(situation), rules_(rules), samples_(situation.samples), plain_(samples_.size()) {
     Attribute own_order;
     if (!situation.table.options.cluster_by().empty()) own_order.set_column_id(situation.table.options.cluster_by(0));
-    own_shares_ = orders_.SharesRead({own_order});
+    own_readings_ = orders_.ReadingsIn({own_order});
     std::map<std::string, size_t> numbers;
+    double unavoidable = 0;
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double rows = sample.weight * static_cast<double>(sample.scan.rows);
       const double passing = rows * SharePassing(sample.scan, situation.table.options.period().column_id());
-      const double share = own_shares_[index];
+      const double share = own_readings_[index].share;
       passing_rows_.push_back(passing);
+      costs_of_testing_.push_back(CostOfTesting(sample.scan));
       costs_of_passing_.push_back(passing *
                                   (kCostOfPassing + (sample.summary ? rules.CostOfCounting(*sample.summary) : 0)));
-      plain_[index] = Cost(index, share);
+      plain_[index] = Cost(index, own_readings_[index]);
       Demand& demand = demands_.emplace_back(sample.summary ? rules.WaysFor(sample) : std::vector<Wish>(), 1);
       demand.least_cost = (sample.weight * (kFixedRows + kRowsOfSummary)) + (rows * kShareOfFilesOfCells);
       demand.cost_of_cells = (rows * share) + (passing * kCostOfPassingCell);
@@ -107,7 +140,10 @@ class Chooser {
       kinds_.push_back(numbers.try_emplace({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, numbers.size())
                            .first->second);
       market_.unit_of_price += demand.least_cost + (kShareOfPlainInPrices * plain_[index]);
+      unavoidable += demand.ways.empty() ? Cost(index, {passing / (rows + 1), true}) : demand.least_cost;
     }
+    market_.surcharge_on_upkeep =
+        unavoidable * std::min(situation.rows_for_each_thread / kRowsOfThreadForUnit, kMostUnitsForRows);
     for (const Definitions* some : {&situation.fixed, &situation.chosen}) {
       for (const Definition& held : *some) {
         const auto [density, share] = BuiltOf(held);
@@ -123,12 +159,21 @@ class Chooser {
     columns_.emplace(samples_, [&](catalog::ColumnId id) { return bytes_for_each_guessed_ * GuessedBytesOf(id); });
     fixed_ = PlanOf(situation.fixed);
     with_fixed_ = CostsOf(fixed_);
-    proposed_ = orders_.Propose(situation.can_sort_by, [&](std::span<const double> shares) {
+    const auto orders = orders_.Propose(situation.can_sort_by, [&](const CopyOrders::Readings& readings) {
       double gain = 0;
-      for (const auto& [sample, share] : std::views::enumerate(shares))
-        gain += std::max(0.0, with_fixed_[sample] - Cost(sample, ShareWithCopy(sample, share)));
+      for (const auto& [sample, reading] : std::views::enumerate(readings))
+        gain += std::max(0.0, with_fixed_[sample] - CostWithCopy(sample, reading));
       return gain;
     });
+    for (const auto& [order, halvings] :
+         std::views::cartesian_product(orders, std::views::iota(0U, kMostHalvings + 1))) {
+      if (situation.shares_in_latest[halvings] >= 2 * kEvenShares[halvings]) continue;
+      sql::pb::CopySpec spec;
+      spec.mutable_order()->Assign(order.begin(), order.end());
+      spec.set_halvings(halvings);
+      if (Option all{.costs = CostsWithCopy(spec)}; Gain(all, with_fixed_) > PriceOf(0))
+        proposed_.emplace_back(std::move(spec), std::move(all.costs));
+    }
   }
 
   Choice Choose() const {
@@ -136,22 +181,24 @@ class Chooser {
     std::vector<Option> kept = before.copies;
     Thin(kept, plain_);
     Plan best = Around(kept, before.summaries);
-    const Costs with_summaries = CostsOf({.summaries = best.summaries});
-    std::set<std::vector<catalog::DefinitionId>> tried = {IdsOf(kept)};
-    for (const auto& more :
-         {BestCopies(kept, with_summaries), WithMoreCopies(kept, with_summaries, kPriceOfSummariesRoom)}) {
-      if (!tried.insert(IdsOf(more)).second) continue;
-      if (Plan plan = Around(more, before.summaries); Total(plan) < Total(best)) best = std::move(plan);
+    std::set<std::set<catalog::DefinitionId>> tried = {IdsOf(kept)};
+    const Proposals more = CopiesBeside(kept, best.summaries);
+    for (const std::vector<Option>& copies : {more.best, more.modest}) {
+      if (!tried.insert(IdsOf(copies)).second) continue;
+      if (Plan plan = Around(copies, before.summaries); Total(plan) < Total(best)) best = std::move(plan);
     }
     double built = 0;
     for (const Option& copy : kept)
       built = std::max(built, IndexOf(copy.definition) ? 0 : BuiltOf(copy.definition).share);
-    if (!kept.empty()) {
-      const double to_beat = std::lerp(kCostToChangePlans, kCostToStartAnew, built) * Total(best);
-      Plan anew{BestCopies({}, with_summaries), best.summaries};
+    // The summaries that had all the room to themselves may have hidden what copies can spare.
+    if (!kept.empty() || !best.copies.empty()) {
+      const double to_beat = (kept.empty() ? 1 : std::lerp(kCostToChangePlans, kCostToStartAnew, built)) * Total(best);
+      Plan anew{CopiesBeside({}, best.summaries).best, best.summaries};
       if (Total(anew) < to_beat) anew = Around(anew.copies, before.summaries);
       if (Total(anew) < to_beat) best = std::move(anew);
     }
+    Plan same = Around(kept, before.summaries, ThinSummaries);
+    if (Total(same) < Total(best) + PriceOfChange(Least(CostsOf(same), with_fixed_).sum())) best = std::move(same);
 
     const double present = Least(CostsOf(before, /*as_built=*/true), CostsOf(fixed_, /*as_built=*/true)).sum();
     Choice choice{.gain = 1 - (Least(CostsOf(best), with_fixed_).sum() / present)};
@@ -171,6 +218,7 @@ class Chooser {
       summaries.erase(next);
     }
     choice.unseen = ShareUnseen();
+    choice.bytes_for_each_guessed = bytes_for_each_guessed_;
     Definitions all = choice.definitions;
     all.append_range(situation_.fixed);
     choice.balances = BalancesOf(all);
@@ -188,17 +236,25 @@ class Chooser {
     std::vector<SummaryPick> summaries;
   };
 
-  // If it reads this share of the rows that it spans.
-  double Cost(size_t sample, double share) const {
+  struct Proposals {
+    std::vector<Option> best;
+    std::vector<Option> modest;  // The best of those that leave ample room to summaries.
+  };
+
+  double Cost(size_t sample, Reading reading) const {
     const Sample& one = samples_[sample];
+    const auto [share, is_one_piece] = reading;
+    const double further_owners =
+        is_one_piece ? 0 : std::min(static_cast<double>(one.scan.rows) / kRowsForEachOwner, kMostFurtherOwners);
     const double spanned = one.weight * static_cast<double>(one.scan.rows);
     const double fetched = std::min(spanned * share, kRowsFetchedTogether * passing_rows_[sample]);
-    return (one.weight * kFixedRows) + (spanned * (share + kShareOfFiles)) + (kCostOfFetching * fetched) +
+    return (one.weight * (kFixedRows + (further_owners * kCostOfFurtherOwner))) +
+           (spanned * ((share * costs_of_testing_[sample]) + kShareOfFiles)) + (kCostOfFetching * fetched) +
            costs_of_passing_[sample];
   }
   // UseCopies reads a copy only if that halves the rows.
-  double ShareWithCopy(size_t sample, double share) const {
-    return 2 * share < own_shares_[sample] ? share : own_shares_[sample];
+  double CostWithCopy(size_t sample, Reading reading) const {
+    return 2 * reading.share < own_readings_[sample].share ? Cost(sample, reading) : plain_[sample];
   }
   double SizeOf(double bytes) const { return bytes / situation_.bytes_for_each_row; }
   static double Gain(const Option& option, const Costs& now) { return now.sum() - Least(now, option.costs).sum(); }
@@ -209,6 +265,14 @@ class Chooser {
   }
   double PriceOf(const Option& copy) const {
     return PriceOf(copy.size, copy.upkeep, BuiltOf(copy.definition).share > 0);
+  }
+
+  // What any change must gain, beyond the prices, on a layout that costs this.
+  double PriceOfChange(double cost) const {
+    const auto is_built = [&](const Definition& old) { return BuiltOf(old).share > 0; };
+    if (situation_.chosen.empty() || !std::ranges::all_of(situation_.chosen, is_built)) return 0;
+    return kLeastGainOfChange * cost * std::min(1.0, situation_.rows_for_each_thread / kRowsOfThreadForDearChange) *
+           std::min(1.0, static_cast<double>(samples_.size()) / kSamplesOfRest);
   }
 
   double ShareUnseen() const {
@@ -287,25 +351,26 @@ class Chooser {
 
   // With a copy of all its columns.
   Costs CostsWithCopy(const sql::pb::CopySpec& spec) const {
-    const std::vector<double> shares = orders_.SharesRead({std::from_range, spec.order()});
+    const CopyOrders::Readings readings = orders_.ReadingsIn({std::from_range, spec.order()});
     Costs costs(samples_.size());
     for (const auto& [index, sample] : std::views::enumerate(samples_)) {
       const double covered = sample.shares_in_latest[std::min(spec.halvings(), kMostHalvings)];
-      costs[index] = std::lerp(plain_[index], Cost(index, ShareWithCopy(index, shares[index])), covered);
+      costs[index] = std::lerp(plain_[index], CostWithCopy(index, readings[index]), covered);
     }
     return costs;
   }
 
-  Option OptionOf(const Definition& copy) const {
-    Option option{copy, SizeOfCopy(copy), CostsWithCopy(sql::SpecOfCopy(copy))};
-    for (const auto& [index, sample] : std::views::enumerate(samples_)) {
-      if (!std::ranges::includes(copy.columns(), sample.scan.columns, {}, &catalog::pb::Column::id))
-        option.costs[index] = plain_[index];
+  Option OptionOf(const Definition& copy, const Costs& with_all_columns) const {
+    Option option{copy, SizeOfCopy(copy), with_all_columns};
+    const auto has_columns = columns_->AreAmong(copy.columns() | std::views::transform(&catalog::pb::Column::id) |
+                                                std::ranges::to<std::set>());
+    for (const auto& [index, is_served] : std::views::enumerate(has_columns)) {
+      if (!is_served) option.costs[index] = plain_[index];
     }
     return option;
   }
 
-  static std::vector<catalog::DefinitionId> IdsOf(const std::vector<Option>& options) {
+  static std::set<catalog::DefinitionId> IdsOf(const std::vector<Option>& options) {
     return {std::from_range,
             options | std::views::transform(&Option::definition) | std::views::transform(catalog::IdOf)};
   }
@@ -323,10 +388,13 @@ class Chooser {
     const auto seeks = [&](const auto& filter) {
       return SuitsIndex(filter) && filter.attribute.column_id() == index.column;
     };
+    // It keeps only extremes, and those of a value that lies under several sort keys enclose most of the others.
+    const double left = std::lerp(1, kShareLeftByIndex, rules_.ShareLyingTogether(index.column));
     for (const auto& [number, sample] : std::views::enumerate(samples_)) {
       if (std::ranges::none_of(sample.scan.filters, seeks)) continue;
       // Asking the index is a query of its own.
-      option.costs[number] = std::min(plain_[number], Cost(number, kShareLeftByIndex) + sample.weight * kFixedRows);
+      option.costs[number] =
+          std::min(plain_[number], Cost(number, {left, left < kShareOfFewFiles}) + sample.weight * kFixedRows);
     }
     return option;
   }
@@ -335,7 +403,8 @@ class Chooser {
     Plan plan;
     for (const Definition& definition : definitions) {
       if (const auto* index = IndexOf(definition); index || definition.kind() == Definition::SORTED_COPY) {
-        plan.copies.push_back(index ? OptionOf(*index) : OptionOf(definition));
+        plan.copies.push_back(index ? OptionOf(*index)
+                                    : OptionOf(definition, CostsWithCopy(sql::SpecOfCopy(definition))));
         continue;
       }
       const auto [density, share] = BuiltOf(definition);
@@ -350,7 +419,7 @@ class Chooser {
   Costs CostsOf(const Plan& plan, bool as_built = false) const {
     Costs base = plain_;
     for (size_t sample = 0; as_built && sample < base.size(); ++sample)
-      base[sample] = std::lerp(Cost(sample, 1), plain_[sample], situation_.share_sorted);
+      base[sample] = std::lerp(Cost(sample, {}), plain_[sample], situation_.share_sorted);
     Costs costs = base;
     for (const Option& copy : plan.copies) {
       const double built = as_built ? BuiltOf(copy.definition).share : 1;
@@ -384,12 +453,13 @@ class Chooser {
   }
 
   // The summaries that suit these copies, and those of the copies that they leave a use.
-  Plan Around(std::vector<Option> copies, std::vector<SummaryPick> summaries) const {
+  Plan Around(std::vector<Option> copies, std::vector<SummaryPick> summaries,
+              decltype(ImproveSummaries) search = ImproveSummaries) const {
     const std::vector<Demand> demands = DemandsAt(CostsWith(copies));
     SummaryMarket market = market_;
     market.demands = demands;
-    market.room = RoomBeside(copies);
-    Plan plan{.summaries = ImproveSummaries(market, std::move(summaries))};
+    market.room = std::max(RoomBeside(copies), 0.0);
+    Plan plan{.summaries = search(market, std::move(summaries))};
     Thin(copies, CostsOf(plan));
     plan.copies = std::move(copies);
     return plan;
@@ -406,44 +476,56 @@ class Chooser {
     return room;
   }
 
-  // Adds the copies and indexes that gain the most beside the summaries, while they repay their price and their room.
-  std::vector<Option> WithMoreCopies(std::vector<Option> copies, const Costs& with_summaries,
-                                     double price_of_room) const {
-    price_of_room *= market_.unit_of_price;
-    while (copies.size() < kMostCopies) {
-      const Costs now = CostsWith(copies);
-      const auto gains_of = [&](const Costs& costs) -> Costs {
-        return Expected(now, with_summaries) - Expected(Least(now, costs), with_summaries);
-      };
-      const double room = RoomBeside(copies);
-      std::vector<Option> offers = Copies(gains_of, room - kRoomForSummaries, price_of_room);
-      for (const Situation::Index& index : situation_.indexes) offers.push_back(OptionOf(index));
-      const Costs with_all = Least(now, with_summaries);
-      std::pair<double, const Option*> best;
-      for (const Option& offer : offers) {
-        const size_t served = Costs(now[kLeastSpeedUp * offer.costs < with_all]).size();
-        if (offer.size > room || served < kFewestSamplesServed) continue;
-        const double worth = gains_of(offer.costs).sum() - PriceOf(offer) - (price_of_room * offer.size);
-        if (worth > best.first) best = {worth, &offer};
-      }
-      if (best.second == nullptr) break;
-      copies.push_back(*best.second);
-    }
-    return copies;
-  }
-
-  std::vector<Option> BestCopies(const std::vector<Option>& kept, const Costs& with_summaries) const {
-    std::pair<double, std::vector<Option>> best = {HUGE_VAL, kept};
-    for (const double price_of_room : kPricesOfRoom) {
-      std::vector<Option> copies = WithMoreCopies(kept, with_summaries, price_of_room);
-      if (price_of_room > kPricesOfRoom[0])
-        copies = WithMoreCopies(std::move(copies), with_summaries, kPricesOfRoom[0]);
-      if (copies.size() == kept.size()) break;
-      double total = Expected(CostsWith(copies), with_summaries).sum();
-      for (const Option& copy : copies) total += PriceOf(copy);
-      if (total < best.first) best = {total, std::move(copies)};
+  // The copy or index that gains the most beside the others and the summaries, if it repays its price and its room.
+  std::optional<Option> BestBeside(const std::vector<Option>& others, const Costs& with_summaries,
+                                   double price_of_room) const {
+    const Costs now = CostsWith(others);
+    const Costs expected = Expected(now, with_summaries);
+    const auto gains_of = [&](const Costs& costs) -> Costs {
+      return expected - Expected(Least(now, costs), with_summaries);
+    };
+    const double room = RoomBeside(others);
+    std::vector<Option> offers = Copies(gains_of, room - kRoomForSummaries, price_of_room);
+    for (const Situation::Index& index : situation_.indexes) offers.push_back(OptionOf(index));
+    const Costs with_all = Least(now, with_summaries);
+    std::pair<double, std::optional<Option>> best;
+    for (const Option& offer : offers) {
+      const size_t served = Costs(now[kLeastSpeedUp * offer.costs < with_all]).size();
+      if (offer.size > room || served < kFewestSamplesServed) continue;
+      const double worth = gains_of(offer.costs).sum() - PriceOf(offer) - (price_of_room * offer.size);
+      if (worth > best.first) best = {worth, offer};
     }
     return std::move(best.second);
+  }
+
+  // At each price of room, every new copy is chosen again beside the others. So a copy grows by rows and columns as
+  // room gets cheaper, where adding alone would give the same users a second one.
+  Proposals CopiesBeside(const std::vector<Option>& kept, const std::vector<SummaryPick>& summaries) const {
+    const Costs with_summaries = CostsOf({.summaries = summaries});
+    const auto total_of = [&](const std::vector<Option>& copies) {
+      double total = Expected(CostsWith(copies), with_summaries).sum();
+      for (const Option& copy : copies) total += PriceOf(copy);
+      return total;
+    };
+    Proposals proposals{kept, kept};
+    std::vector<Option> copies = kept;
+    const double last_price = kLastPriceOfRoom * market_.unit_of_price;
+    for (double price = kFallOfPrice * kFirstPriceOfRoom * total_of(kept); price > last_price;) {
+      price = std::max(price / kFallOfPrice, last_price);
+      for (size_t left = copies.size() - kept.size(); left > 0; --left) {
+        copies.erase(copies.begin() + std::ssize(kept));
+        if (auto again = BestBeside(copies, with_summaries, price)) copies.push_back(*std::move(again));
+      }
+      while (copies.size() < kMostCopies) {
+        auto further = BestBeside(copies, with_summaries, price);
+        if (!further) break;
+        copies.push_back(*std::move(further));
+      }
+      if (total_of(copies) >= total_of(proposals.best)) continue;
+      proposals.best = copies;
+      if (RoomBeside(copies) >= kAmpleRoomForSummaries) proposals.modest = copies;
+    }
+    return proposals;
   }
 
   // Drops what the others have made idle, and the least worthy while they are over the budget.
@@ -467,21 +549,16 @@ class Chooser {
   std::vector<Option> Copies(const auto& gains_of, double room, double price_of_room) const {
     const double price = price_of_room + PriceOf(1) - PriceOf(0);
     std::vector<Option> options;
-    for (const auto& [order, halvings] :
-         std::views::cartesian_product(proposed_, std::views::iota(0U, kMostHalvings + 1))) {
-      if (situation_.shares_in_latest[halvings] >= 2 * kEvenShares[halvings]) continue;
-      sql::pb::CopySpec spec;
-      spec.mutable_order()->Assign(order.begin(), order.end());
-      spec.set_halvings(halvings);
-      const Costs gains = gains_of(CostsWithCopy(spec));
-      if (gains.sum() <= PriceOf(0)) continue;
-      const double size_of_byte = SizeOf(situation_.shares_in_latest[halvings]);
-      std::set<catalog::ColumnId> columns =
-          columns_->Best({&gains[0], gains.size()}, price * size_of_byte, (room / size_of_byte) - kBytesOfPosition);
-      if (columns.empty()) continue;
-      columns.insert_range(order | std::views::transform(&Attribute::column_id));
+    for (const auto& [spec, costs] : proposed_) {
+      const Costs gains = gains_of(costs);
+      const double size_of_byte = SizeOf(situation_.shares_in_latest[spec.halvings()]);
+      if (gains.sum() <= PriceOf(0) + (price * size_of_byte * kBytesOfPosition)) continue;
+      const auto keys = spec.order() | std::views::transform(&Attribute::column_id);
+      const std::set<catalog::ColumnId> columns =
+          columns_->Best({std::from_range, keys}, {&gains[0], gains.size()}, price * size_of_byte,
+                         (room / size_of_byte) - kBytesOfPosition);
       options.push_back(OptionOf(
-          catalog::DefineDerived(Definition::SORTED_COPY, situation_.table, columns, spec.SerializeAsString())));
+          catalog::DefineDerived(Definition::SORTED_COPY, situation_.table, columns, spec.SerializeAsString()), costs));
     }
     return options;
   }
@@ -490,12 +567,14 @@ class Chooser {
   SummaryRules& rules_;
   const std::span<const Sample> samples_;
   const CopyOrders orders_{samples_};
-  std::vector<CopyOrders::Order> proposed_;
-  double bytes_for_each_guessed_ = situation_.bytes_for_each_row / GuessedBytesOf(situation_.table.columns);
-  // These six are for each sample.
-  Costs plain_;                     // With the table alone.
-  std::vector<double> own_shares_;  // That the table's order leaves it to read.
+  std::vector<std::pair<sql::pb::CopySpec, Costs>> proposed_;  // The costs are those with all columns.
+  double bytes_for_each_guessed_ = situation_.bytes_for_each_guessed.value_or(situation_.bytes_for_each_row /
+                                                                              GuessedBytesOf(situation_.table.columns));
+  // These seven are for each sample.
+  Costs plain_;                        // With the table alone.
+  CopyOrders::Readings own_readings_;  // In the table's order.
   std::vector<double> passing_rows_;
+  std::vector<double> costs_of_testing_;  // Of one row.
   std::vector<double> costs_of_passing_;
   std::vector<Demand> demands_;  // Without their `cost`.
   std::vector<size_t> kinds_;    // Those with the same ways have the same.
@@ -508,10 +587,7 @@ class Chooser {
 }  // namespace
 
 Choice ChooseDerived(const Situation& situation, SummaryRules& rules) {
-  double room = kBudget * situation.bytes_for_each_row;
-  for (const catalog::DefinitionId id : situation.fixed | std::views::transform(catalog::IdOf))
-    room -= situation.built.contains(id) ? situation.built.at(id).density.bytes : 0;
-  return situation.samples.empty() || room <= 0 ? Choice() : Chooser(situation, rules).Choose();
+  return situation.samples.empty() ? Choice() : Chooser(situation, rules).Choose();
 }
 
 }  // namespace varve::coordinator

@@ -12,7 +12,7 @@
 
 namespace varve::coordinator {
 
-// A table's derived files take at most this share of its size, unless more are declared.
+// A table's derived files are chosen to take at most this share of its size, with those that are declared.
 inline constexpr double kBudget = 0.5;
 
 struct Situation {
@@ -36,8 +36,10 @@ struct Situation {
   std::function<bool(const sql::pb::Attribute&)> can_sort_by;
   std::vector<Index> indexes;                         // The summaries that may serve as such.
   std::map<catalog::ColumnId, double> guessed_bytes;  // Of a value. Only their proportions count.
+  std::optional<double> bytes_for_each_guessed;       // In a copy, as the last choice had it.
   SharesInLatest shares_in_latest = kEvenShares;      // Of the table.
   double share_sorted = 1;                            // By the table's own order.
+  double rows_for_each_thread = 0;                    // Of the workers that build and keep its derived files.
 };
 
 // What one derived file does to the CPU of its table's queries, as estimated. Both are shares of that.
@@ -56,6 +58,8 @@ struct Choice {
   // the traffic is of kinds that no sample shows.
   double unseen = 0;
   Balances balances;  // Also of the fixed ones.
+  // A copy that came out too large would be chosen again once it is gone, unless the next choice knows this.
+  std::optional<double> bytes_for_each_guessed;
 };
 
 // The sorted copies and summaries, besides the fixed ones, that leave the least CPU for the samples' queries, for

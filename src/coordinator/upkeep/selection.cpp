@@ -4,12 +4,17 @@
 
 #include "catalog/derived/state_name.h"
 #include "coordinator/upkeep/indexes.h"
+#include "coordinator/upkeep/table_plan.h"
+#include "coordinator/upkeep/visit.h"
 #include "sql/derived/copy_order.h"
 
 namespace varve::coordinator {
 namespace {
 
 using Definition = catalog::pb::DerivedDefinition;
+
+// A copy of just the last few loads has paid for little, and its small files take twice the bytes for each row.
+constexpr double kLeastShareThatTells = 0.05;
 
 double BytesForEachRow(const catalog::Table& table) {
   uint64_t bytes = 1;
@@ -31,13 +36,14 @@ double GuessBytes(const catalog::Table& table, const catalog::pb::Column& column
   return bytes * std::max(0.1, 1 - nulls);
 }
 
-// A copy takes all files that end at one time or none, so it may have far more than its half or quarter.
+// A copy takes all files that end at one time or none, and keeps them past its edge. So it may have far more than its
+// half or quarter.
 SharesInLatest SharesOfTableInLatest(const catalog::Table& table) {
   SharesInLatest shares{};
   shares.fill(1);
   for (const double age : AgesOfFiles(table) | std::views::values) {
     for (const auto& [halvings, share] : std::views::enumerate(shares))
-      share = age >= std::ldexp(1, -static_cast<int>(halvings)) ? std::min(share, age) : share;
+      share = age >= std::ldexp(kGrowthOfBuiltShare, -static_cast<int>(halvings)) ? std::min(share, age) : share;
   }
   return shares;
 }
@@ -93,16 +99,22 @@ Choice SelectDerived(const BuildTools& tools, const catalog::DerivedFiles& regis
   });
   Situation situation{table, BytesForEachRow(*tools.table), samples, std::move(required)};
   situation.share_sorted = share_sorted;
+  const Visit visit{tools.services, tools.store, tools.snapshot, tools.table, *tools.cancel};
+  situation.rows_for_each_thread = static_cast<double>(tools.table->row_count()) / static_cast<double>(visit.Threads());
   situation.shares_in_latest = SharesOfTableInLatest(*tools.table);
   for (const catalog::pb::Column& column : table.columns)
     situation.guessed_bytes[column.id()] = GuessBytes(*tools.table, column);
   situation.indexes = PossibleIndexes(*tools.table, samples, situation.fixed);
   situation.can_sort_by = [&](const sql::pb::Attribute& key) { return sql::CanSortBy(key, table); };
-  for (const auto& [id, share] : SharesCovered(*tools.table, registry))
-    situation.built[id] = {DensityOf(*registry.sets().at(id)), share};
+  for (const auto& [id, share] : SharesCovered(*tools.table, registry)) {
+    if (share >= kLeastShareThatTells) situation.built[id] = {DensityOf(*registry.sets().at(id)), share};
+  }
   situation.chosen = ChosenFor(table, registry);
   std::erase_if(situation.chosen, [&](const Definition& old) { return retiring.contains(catalog::IdOf(old)); });
-  return ChooseDerived(situation, *RulesOfSummaries(situation, tools, sounding));
+  situation.bytes_for_each_guessed = sounding.bytes_for_each_guessed();
+  Choice choice = ChooseDerived(situation, *RulesOfSummaries(situation, tools, sounding));
+  sounding.bytes_for_each_guessed() = choice.bytes_for_each_guessed;
+  return choice;
 }
 
 std::vector<sql::ScanNeed> TypicalScans(std::span<const Sample> samples) {

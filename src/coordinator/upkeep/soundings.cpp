@@ -84,6 +84,7 @@ void Sounding::Draw(const std::map<std::string, sql::SummaryKey>& keys, const Bu
   Sounding fresh;
   fresh.rows_of_table_ = tools.table->row_count();
   fresh.drawn_ = Now();
+  fresh.bytes_for_each_guessed_ = bytes_for_each_guessed_;
   sql::Integers values;
   const double most_values =
       std::clamp(static_cast<double>(memory::SpareBytes()) / kRoomForEachValue, kFewestDrawnValues, kMostDrawnValues);

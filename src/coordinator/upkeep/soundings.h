@@ -23,6 +23,8 @@ class Sounding {
                                                      std::span<const sql::SummaryKey> likely, const BuildTools& tools);
   // Prepare must have been called.
   RowSample& sample() { return sample_; }
+  // It is that of Choice, and outlasts the rows that were drawn.
+  std::optional<double>& bytes_for_each_guessed() { return bytes_for_each_guessed_; }
 
  private:
   // What a look-up finds.
@@ -41,6 +43,7 @@ class Sounding {
   std::map<std::string, RowSample::Key> keys_;  // By their bytes.
   uint64_t rows_of_table_ = 0;
   Instant drawn_;
+  std::optional<double> bytes_for_each_guessed_;
 };
 
 // The soundings of the tables that were weighed last.

@@ -4,7 +4,6 @@
 
 #include "base/in_parallel.h"
 #include "base/metrics.h"
-#include "base/thread_priority.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/files/table_files.h"
 #include "catalog/find_column.h"
@@ -136,19 +135,32 @@ std::optional<Stepped> TakeStep(const BuildTools& tools, const sql::StepBasis& b
   const sql::pb::Summary& summary = basis.from.summary;
   const catalog::pb::DerivedPart& from = basis.from.state.stored;
   const DividedFiles files(from, folding, step->touched.empty() && step->tail.empty() ? 0 : sql::kCellsOfFile);
-  const sql::Integers places = step->touched.empty() || files.kept.empty()
-                                   ? sql::Integers()
-                                   : target.Fetch(sql::TouchedCells(target, summary, *step, EntriesOf(files.kept)));
+  const auto touched_in = [&](const NewFiles& some) {
+    return step->touched.empty() || some.empty()
+               ? sql::Integers()
+               : target.Fetch(sql::TouchedCells(target, summary, *step, EntriesOf(some)));
+  };
+  const sql::Integers places = touched_in(files.kept);
+  // Any of the files show which share of the cells is touched.
+  const bool are_most_kept = CellsIn(files.kept) >= CellsIn(files.folded);
+  const double touched_share = static_cast<double>(are_most_kept ? places.size() : touched_in(files.folded).size()) /
+                               2 / static_cast<double>(CellsIn(are_most_kept ? files.kept : files.folded) + 1);
   // The new rows are taken to have as many cells each as the old ones.
   const uint64_t new_rows = target.table().row_count() - std::min(target.table().row_count(), from.state().rows());
   const auto new_cells =
       static_cast<uint64_t>(static_cast<double>(CellsIn(from.files())) * static_cast<double>(new_rows) /
                             static_cast<double>(from.state().rows() + 1));
   const uint64_t expected_cells = new_cells + CellsIn(files.folded) + places.size() / 2;
-  const sql::Probe query = sql::NewCells(target, summary, *step, EntriesOf(files.folded));
-  return Stepped(step->facts, Replace(tools, files.kept, places, [&] {
-                   return query.text.empty() ? NewFiles() : WriteCells(tools, summary, query, expected_cells, pace);
-                 }));
+  const std::vector<sql::Probe> queries = sql::NewCells(target, summary, *step, EntriesOf(files.folded), touched_share);
+  static metrics::Counter in_pieces("summary_steps_in_pieces_total", "Steps of summaries that ran as several queries");
+  if (queries.size() > 1) in_pieces.Add();
+  const auto write = [&] {
+    NewFiles written;
+    for (const sql::Probe& query : queries)
+      written.append_range(WriteCells(tools, summary, query, expected_cells / queries.size(), pace));
+    return written;
+  };
+  return Stepped(step->facts, Replace(tools, files.kept, places, write));
 }
 
 // Runs a query of a build, which should hold about so many bytes. If that was too hopeful, it runs again without any
@@ -209,6 +221,10 @@ StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const cat
     const auto basis = sql::StepBasis::Of(target, {summary, start.state}, round_, held);
     if (!basis) return;
     std::optional<Stepped> stepped = TakeSmallStep(tools, *basis, folding, pace_);
+    if (!stepped && start.can_stop && basis->IsMixed()) {
+      made = std::unexpected(Obstacle::kTooFar);
+      return;
+    }
     if (!stepped) stepped = TakeStep(tools, *basis, folding, pace_);
     if (!stepped) return;
     made = StateOf(start.set, *std::move(name), stepped->facts, stepped->files);
@@ -220,7 +236,8 @@ StateMaker::Made StateMaker::Step(const Start& start, Folding folding, const cat
 }
 
 StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& room,
-                                   std::span<const sql::pb::Summary* const> unbuilt) {
+                                   std::span<const sql::pb::Summary* const> unbuilt,
+                                   const std::function<void()>& before_query) {
   static metrics::Counter builds("summary_builds_total", "States of summaries that were made from all rows");
   const sql::pb::Summary& summary = sql::SummaryOf(set);
   std::vector<sql::SummaryAndState> others;
@@ -236,6 +253,7 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
     return RunInTurn(room, bytes, visit_.cancel, [&] {
       if (!visit_.services.meta.PinDerived()->sets().contains(set.id))
         throw Error(sqlstate::kWriteConflict, "the summary was dropped meanwhile");
+      before_query();
       return Run(job);
     });
   };
@@ -280,13 +298,6 @@ StateMaker::Made StateMaker::Build(const catalog::DerivedSet& set, const Room& r
                  cells_ms.load(), facts_ms.load());
   }
   return StateOf(set, *std::move(name), facts, {std::from_range, files | std::views::join});
-}
-
-void ForEachStep(size_t count, size_t width, const std::function<void(size_t)>& step) {
-  InParallel(count, width, [&](size_t index, size_t thread) {
-    if (thread != 0) RunBehindQueries();
-    step(index);
-  });
 }
 
 }  // namespace varve::coordinator

@@ -16,6 +16,7 @@ class StateMaker {
   enum class Obstacle : uint8_t {
     kBlocked,     // A look-up lacks its table or a column, or finds several rows.
     kNeedsBuild,  // No step leads there, and the table is too large to be built in passing.
+    kTooFar,      // One step would cost far more than several that stop at versions in between.
   };
   using Made = std::expected<catalog::pb::DerivedPart, Obstacle>;
 
@@ -23,6 +24,7 @@ class StateMaker {
   struct Start {
     const catalog::DerivedSet& set;
     const catalog::DerivedPart& state;
+    bool can_stop = false;  // The changes since are of several versions. Only then can it be too far.
   };
 
   // All builds that share the `turns` together run so many queries at once, and hold about so much on the workers.
@@ -38,8 +40,10 @@ class StateMaker {
 
   // `held` may be an earlier version of the table that has the state's rows, and that the caller keeps pinned.
   Made Step(const Start& start, Folding folding, const catalog::Table* held = nullptr);
-  // It also finds the facts of the `unbuilt` summaries, which may come next.
-  Made Build(const catalog::DerivedSet& set, const Room& room, std::span<const sql::pb::Summary* const> unbuilt = {});
+  // It also finds the facts of the `unbuilt` summaries, which may come next. `before_query` may throw to end it.
+  Made Build(
+      const catalog::DerivedSet& set, const Room& room, std::span<const sql::pb::Summary* const> unbuilt = {},
+      const std::function<void()>& before_query = [] {});
 
   // Returns the CPU time that all this has taken so far.
   Duration work() const { return Duration(work_.load()); }
@@ -55,9 +59,5 @@ class StateMaker {
   sql::SharedAnswers answers_;
   std::atomic<Duration::rep> work_ = 0;
 };
-
-// Calls `step` for each index below `count`, on up to `width` threads. They are many since steps mostly wait. Yet when
-// they all compute they must not crowd out the coordinator's queries, so only the caller's keeps its priority.
-void ForEachStep(size_t count, size_t width, const std::function<void(size_t)>& step);
 
 }  // namespace varve::coordinator

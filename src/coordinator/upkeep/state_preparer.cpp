@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/fallback.h"
+#include "base/in_parallel.h"
 #include "base/metrics.h"
 #include "catalog/access/all_rights.h"
 #include "catalog/files/table_files.h"
@@ -177,7 +178,11 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
       // The registry may have states of later versions than the writer's own, from which no step leads back.
       const auto find = is_newest ? StateToStepFrom : catalog::ServingState;
       const auto* state = summaries.contains(set->id) ? find(*set, *committed, LookedUpIn(*base)) : nullptr;
-      if (state != nullptr && !planner_.IsDeadEnd(set->id, id, state->stored.id())) starts.emplace_back(*set, *state);
+      if (state == nullptr || planner_.IsDeadEnd(set->id, id, state->stored.id())) continue;
+      // SummaryKeeper is at work on one that lags, and a second long step would only take its cores.
+      const bool lags = state->stored.state().table_id() == id &&
+                        !catalog::Serves(state->stored.state(), *committed, LookedUpIn(*base));
+      if (!lags || !planner_.WasTooSlow(set->id, id, state->stored.id())) starts.emplace_back(*set, *state, lags);
     }
     const Visit visit{.services = services_,
                       .store = store_,
@@ -186,13 +191,14 @@ void StatePreparer::Step(Transaction& work, const Outdated& outdated, const Canc
                       .cancel = cancel,
                       .upload = &work.upload()};
     StateMaker maker(visit, Pace::kHurried, class_maps_, starts);
-    ForEachStep(starts.size(), kMostStepsAtOnce, [&](size_t index) {
+    InParallel(starts.size(), kMostStepsAtOnce, [&](size_t index, size_t) {
       try {
         StateMaker::Made made = maker.Step(starts[index], Folding::kTiny);
         const std::lock_guard lock(mutex);
         bytes += made ? made->ByteSizeLong() : 0;
         if (made && bytes <= kMostBytes) states.push_back(*std::move(made));
       } catch (...) {
+        if (cancel.canceled()) planner_.NoteTooSlow(starts[index].set.id, id, starts[index].state.stored.id());
         NoteMiss(cancel.canceled() ? Error(sqlstate::kCanceled, "it took too long") : CurrentError());
       }
     });

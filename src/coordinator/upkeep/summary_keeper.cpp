@@ -5,6 +5,7 @@
 
 #include "base/fallback.h"
 #include "base/in_parallel.h"
+#include "base/metrics.h"
 #include "catalog/state/state.h"
 #include "coordinator/compaction/compaction.h"
 #include "coordinator/upkeep/table_plan.h"
@@ -22,7 +23,7 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLongestRest = 1s;
 // After a look at the tables it rests for this multiple of its CPU time, since they may be many.
 constexpr int kRestForEachLook = 20;
-constexpr size_t kMostLanes = 8;
+constexpr size_t kMostLanes = 12;
 constexpr size_t kMostStepsAtOnce = 12;
 // Each build has stretches in which it waits for one query, or for the store. With many, the first would serve later.
 constexpr size_t kMostBuildsAtOnce = 4;
@@ -41,15 +42,27 @@ void InBackground(const std::function<void()>& work) {
   }
 }
 
+bool HaveSameOrder(const catalog::Table& one, const catalog::Table& other) {
+  const catalog::pb::TableOptions& first = one.definition().options;
+  const catalog::pb::TableOptions& second = other.definition().options;
+  return std::ranges::equal(first.cluster_by(), second.cluster_by()) &&
+         first.period().SerializeAsString() == second.period().SerializeAsString();
+}
+
 }  // namespace
 
-// One pinned version of a table, with the states that existed before it was pinned. So none of them is of a later one.
+// One pinned version of a table, with the states that existed before it was pinned. So none of them is of a later one,
+// unless the visit is of the past.
 struct SummaryKeeper::Round {
   std::vector<const DerivedSet*> Sets() const { return registry->SetsFor(visit.table->definition(), kSummary); }
 
   const catalog::DerivedPart* StartOf(const DerivedSet& set) const {
-    return StateToStepFrom(set, *visit.table, LookedUpIn(*visit.snapshot));
+    const catalog::DerivedPart* state = StateToStepFrom(set, *visit.table, LookedUp());
+    return state != nullptr && visit.as_of && LatestVersionIn(state->stored.state()) > *visit.as_of ? nullptr : state;
   }
+
+  catalog::Version version() const { return visit.as_of.value_or(visit.snapshot->version()); }
+  catalog::FindLookedUp LookedUp() const { return LookedUpIn(*visit.snapshot, visit.as_of); }
 
   std::vector<StateMaker::Start> Starts() const {
     std::vector<StateMaker::Start> starts;
@@ -153,8 +166,8 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
   if (!table) return;
   const Transition transition = with_.pace.TransitionOf(id);
   const auto gain_of = [&](DefinitionId set) { return transition.gains.contains(set) ? transition.gains.at(set) : 0; };
-  std::set<DefinitionId> to_step;
-  bool is_pressing = false;
+  Summaries to_step;
+  Summaries lagging;
   std::vector<DefinitionId> to_build;
   const RunningBuilds::Keys running = builds_.KeysOf(id);
   catalog::pb::DerivedChange drops;
@@ -165,20 +178,19 @@ void SummaryKeeper::Look(TableId id, const catalog::Catalog& catalog) {
       drops.add_drop_parts(part);
     if (is_paused) continue;
     const Need need = with_.planner.NeedOf(*set, *table, NewestLookedUp(catalog), catalog.version(), Now());
-    if (need == Need::kStepNow || need == Need::kStepSoon) to_step.insert(set->id);
-    is_pressing |= need == Need::kStepNow;
+    const bool is_being_built = running.contains({set->id, BuildFailures::kWholeSet});
+    if (need == Need::kStepSoon) to_step.insert(set->id);
+    if (need == Need::kStepNow && !is_being_built) lagging.insert(set->id);
     const bool may_build = with_.pace.MayBuild(id, set->id, Now()) && !transition.retiring.contains(set->id) &&
                            (!transition.minor.contains(set->id) || with_.pace.HasCredit(Now()));
-    if (need == Need::kBuild && may_build && !running.contains({set->id, BuildFailures::kWholeSet}))
-      to_build.push_back(set->id);
+    if (need == Need::kBuild && may_build && !is_being_built) to_build.push_back(set->id);
   }
+  if (!lagging.empty()) Begin(id, Lane::kCatchingUp, [=, this] { CatchUp(id, lagging); });
   if (!to_step.empty() || drops.drop_parts_size() > 0) {
     Begin(id, Lane::kSteps, [=, this] {
-      // Queries read rows until a pressing step has ended, and could otherwise take all its cores.
-      if (!to_step.empty() && (is_pressing || tail_steps_.MayBegin(services_, id))) {
+      if (!to_step.empty() && tail_steps_.MayBegin(services_, id))
         Step(BeginRound(id, catalog::kDefaultWarehouse, false, stopping_), to_step,
-             is_pressing ? Pace::kHurried : Pace::kAsQueries, is_pressing ? Folding::kTiny : Folding::kUsual);
-      }
+             {Pace::kAsQueries, Folding::kUsual});
       CommitDerived(services_.meta, drops, stopping_);
     });
   }
@@ -206,25 +218,72 @@ void SummaryKeeper::Begin(TableId table, Lane lane, std::function<void()> work) 
 }
 
 SummaryKeeper::Round SummaryKeeper::BeginRound(TableId table, const std::string& warehouse, bool is_complete,
-                                               const Cancellation& cancel) {
+                                               const Cancellation& cancel, std::optional<catalog::Version> as_of) {
   auto registry = services_.meta.PinDerived();
-  Round round{std::move(registry), services_.meta.BeginUpload(), Visit::Of(services_, store_, table, cancel)};
+  Round round{std::move(registry), services_.meta.BeginUpload(), Visit::Of(services_, store_, table, cancel, as_of)};
   round.visit.warehouse = warehouse;
   round.visit.is_complete = is_complete;
   round.visit.upload = round.upload.get();
   return round;
 }
 
-void SummaryKeeper::Step(const Round& round, const std::set<DefinitionId>& summaries, Pace pace, Folding folding) {
+void SummaryKeeper::Step(const Round& round, const Summaries& summaries, const Way& way) {
+  const TooFar too_far = TryToStep(round, summaries, way);
+  if (!too_far.summaries.empty()) StepInHalves(round.visit, too_far, way);
+}
+
+SummaryKeeper::TooFar SummaryKeeper::TryToStep(const Round& round, const Summaries& summaries, const Way& way) {
+  const Visit& visit = round.visit;
   std::vector<StateMaker::Start> starts;
-  for (const StateMaker::Start& start : round.Starts()) {
-    if (summaries.contains(start.set.id)) starts.push_back(start);
+  std::vector<std::vector<catalog::Version>> stops;
+  for (const catalog::Catalog catalog = services_.meta.CopyCatalog(); const StateMaker::Start& start : round.Starts()) {
+    const catalog::pb::StateName& name = start.state.stored.state();
+    const bool is_there = way.folding == Folding::kTiny && catalog::Serves(name, *visit.table, round.LookedUp());
+    if (!summaries.contains(start.set.id) || is_there) continue;
+    const bool is_own = name.table_id() == visit.table->definition().id;
+    auto& own = stops.emplace_back(StopsOnTheWay(name, catalog, round.version()));
+    std::erase_if(own, [&](catalog::Version stop) { return stop <= way.passed || !is_own; });
+    starts.emplace_back(start.set, start.state, !own.empty());
   }
-  StateMaker maker(round.visit, pace, with_.class_maps, starts);
-  ForEachStep(starts.size(), kMostStepsAtOnce, [&](size_t index) {
+  std::mutex mutex;
+  TooFar too_far;
+  StateMaker maker(visit, way.pace, with_.class_maps, starts);
+  InParallel(starts.size(), kMostStepsAtOnce, [&](size_t index, size_t) {
     const StateMaker::Start& start = starts[index];
-    Attempt(round, start.set, start.state.stored.id(), [&] { return maker.Step(start, folding); });
+    Attempt(round, start.set, start.state.stored.id(), [&] {
+      StateMaker::Made made = maker.Step(start, way.folding, way.held);
+      if (!made && made.error() == StateMaker::Obstacle::kTooFar) {
+        const std::lock_guard lock(mutex);
+        too_far.summaries.insert(start.set.id);
+        too_far.stops.insert_range(stops[index]);
+      }
+      return made;
+    });
   });
+  return too_far;
+}
+
+void SummaryKeeper::StepInHalves(const Visit& visit, const TooFar& too_far, const Way& way) {
+  static metrics::Counter halved("summary_halved_steps_total", "Steps of summaries that went halfway first");
+  halved.Add(too_far.summaries.size());
+  const auto round_at = [&](std::optional<catalog::Version> as_of) {
+    return BeginRound(visit.table->definition().id, visit.warehouse, visit.is_complete, visit.cancel, as_of);
+  };
+  const catalog::Version halfway = *std::next(too_far.stops.begin(), std::ssize(too_far.stops) / 2);
+  Step(round_at(halfway), too_far.summaries, {way.pace, Folding::kTiny, way.held, way.passed});
+  Step(round_at(visit.as_of), too_far.summaries, {way.pace, way.folding, way.held, halfway});
+}
+
+void SummaryKeeper::CatchUp(TableId table, const Summaries& lagging) {
+  const auto round = std::make_shared<const Round>(BeginRound(table, catalog::kDefaultWarehouse, false, stopping_));
+  // Queries read rows until these steps have ended. Going before those would hold up the served ones too.
+  const Way way{.pace = Pace::kHurried};
+  const TooFar too_far = TryToStep(*round, lagging, way);
+  RunningBuilds::Keys keys;
+  for (const DefinitionId set : too_far.summaries) keys.emplace(set, BuildFailures::kWholeSet);
+  if (!keys.empty())
+    builds_.Begin(table, std::move(keys),
+                  [=, this] { InBackground([&] { StepInHalves(round->visit, too_far, way); }); });
 }
 
 void SummaryKeeper::BeginBuilds(TableId table, std::vector<DefinitionId> wanted, bool are_minor) {
@@ -243,7 +302,9 @@ void SummaryKeeper::BeginBuilds(TableId table, std::vector<DefinitionId> wanted,
       sets.push_back(*set);
   }
   const catalog::Table& rows = *round.visit.table;
-  if (with_.pace.DoSummariesAwaitSort(table, rows.row_count(), round.visit.Threads(), Now()) && IsBeingSorted(rows)) {
+  const bool is_in_long_sort =
+      UpkeepPlanner::IsLongSort(rows.row_count(), round.visit.Threads()) && IsBeingSorted(rows);
+  if (with_.pace.DoSummariesAwaitSort(table, is_in_long_sort ? SortingLeft(rows) : 0, Now())) {
     std::erase_if(sets, [&](const DerivedSet* set) { return !round.IsDeclared(*set); });
     // Asking reads the entries of all files.
     std::unique_lock lock(mutex_);
@@ -261,23 +322,24 @@ void SummaryKeeper::BeginBuilds(TableId table, std::vector<DefinitionId> wanted,
 
 void SummaryKeeper::Build(Builds& builds, const DerivedSet& set) {
   const Instant began = Now();
-  if (Attempt(builds.round, set, 0, [&] { return builds.maker.Build(set, builds.room, builds.unbuilt); })) {
+  const Visit& visit = builds.round.visit;
+  // The table's order may be chosen later than its first summaries.
+  const auto yield_to_sort = [&] {
+    if (visit.is_complete || builds.round.IsDeclared(set)) return;
+    const auto newest = NewestOf(services_.meta.CopyCatalog(), builds.table());
+    if (newest && !HaveSameOrder(*newest, *visit.table) &&
+        UpkeepPlanner::IsLongSort(newest->row_count(), visit.Threads()))
+      throw Error(sqlstate::kWriteConflict, "the table is being sorted first");
+  };
+  const auto build = [&] { return builds.maker.Build(set, builds.room, builds.unbuilt, yield_to_sort); };
+  if (Attempt(builds.round, set, 0, build)) {
     with_.pace.NoteBuild(builds.table(), set.id, began, Now());
-    CatchUp(builds.round, set, builds.pace);
+    // A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
+    // Steps that gave way to queries might never overtake the writes.
+    Step(BeginRound(builds.table(), visit.warehouse, visit.is_complete, visit.cancel), {set.id},
+         {.pace = std::max(builds.pace, Pace::kHurried), .held = visit.table.get()});
   }
   if (builds.are_minor) with_.pace.Charge(began, builds.maker.work(), builds.round.visit.Threads());
-}
-
-// A build can outlast the retention of the changes that came meanwhile. Only its own pin can then lead past them.
-void SummaryKeeper::CatchUp(const Round& round, const DerivedSet& set, Pace pace) {
-  const Visit& visit = round.visit;
-  const Round next = BeginRound(visit.table->definition().id, visit.warehouse, visit.is_complete, visit.cancel);
-  for (const StateMaker::Start& start : next.Starts()) {
-    if (start.set.id != set.id || catalog::HasRowsOf(start.state.stored.state(), *next.visit.table)) continue;
-    StateMaker stepper(next.visit, pace, with_.class_maps, std::span(&start, 1));
-    Attempt(next, start.set, start.state.stored.id(),
-            [&] { return stepper.Step(start, Folding::kTiny, visit.table.get()); });
-  }
 }
 
 bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::PartId from,
@@ -292,6 +354,8 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
       *change.add_add_parts() = *std::move(made);
       CommitDerived(services_.meta, std::move(change), visit.cancel);
       with_.planner.NoteStepped(set.id, table);
+    } else if (visit.as_of || made.error() == StateMaker::Obstacle::kTooFar) {
+      return false;  // A further step follows, which may pass what has stopped this one.
     } else if (made.error() == StateMaker::Obstacle::kBlocked) {
       with_.planner.NoteBlocked(set.id, table, visit.snapshot->version(), Now());
     } else {
@@ -302,6 +366,11 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
   } catch (...) {
     const Error error = CurrentError();
     with_.damage.Note(error);
+    if (visit.as_of) {
+      visit.cancel.ThrowIfCanceled();
+      NoteFallback("a summary's step to an earlier version", error, Expected::kFaultsAndRefusals);
+      return false;
+    }
     // A step reads old cells and earlier versions too. Those may be lost, or not suit the summary, though the present
     // rows do. So only the build that follows can fail an OPTIMIZE.
     const bool is_dead_end =
@@ -313,7 +382,8 @@ bool SummaryKeeper::Attempt(const Round& round, const DerivedSet& set, catalog::
 }
 
 void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const Cancellation& cancel) {
-  const std::array lanes = {std::pair(table, Lane::kSteps), std::pair(table, Lane::kBuilds)};
+  const std::array lanes = {std::pair(table, Lane::kCatchingUp), std::pair(table, Lane::kSteps),
+                            std::pair(table, Lane::kBuilds)};
   std::vector<std::pair<TableId, Lane>> held;
   const absl::Cleanup release = [&] {
     const std::lock_guard lock(mutex_);
@@ -332,11 +402,11 @@ void SummaryKeeper::Complete(TableId table, const std::string& warehouse, const 
 
   const auto next_round = [&] { return BeginRound(table, warehouse, true, cancel); };
   const auto step_if = [&](const Round& round, const auto& is_due) {
-    std::set<DefinitionId> due;
+    Summaries due;
     for (const StateMaker::Start& start : round.Starts()) {
       if (is_due(start)) due.insert(start.set.id);
     }
-    Step(round, due, Pace::kAsQueries, Folding::kAllMasks);
+    Step(round, due, {Pace::kAsQueries, Folding::kAllMasks});
     return !due.empty();
   };
 

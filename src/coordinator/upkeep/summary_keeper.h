@@ -16,8 +16,9 @@
 namespace varve::coordinator {
 
 // Keeps the summaries of this coordinator's tables at the newest version, by carrying out what SummaryPlanner says they
-// need. Each table has a lane for its steps, and one that begins its builds, of which several run at once. A state is
-// true whoever commits it and when, so two coordinators that work on one table only waste work. Thread-safe.
+// need. Each table has a lane for the summaries that lag, one for the steps of the others, and one that begins its
+// builds, of which several run at once. A state is true whoever commits it and when, so two coordinators that work on
+// one table only waste work. Thread-safe.
 class SummaryKeeper {
  public:
   struct Colleagues {
@@ -43,23 +44,43 @@ class SummaryKeeper {
  private:
   static constexpr size_t kMostBuilds = 12;  // Of all tables together.
 
-  enum class Lane : uint8_t { kSteps, kBuilds };
+  enum class Lane : uint8_t { kCatchingUp, kSteps, kBuilds };
   using Need = SummaryPlanner::Need;
   struct Round;
   struct Builds;
+  using Summaries = std::set<catalog::DefinitionId>;
+
+  // How summaries are led to a version.
+  struct Way {
+    Pace pace = Pace::kHurried;
+    Folding folding = Folding::kTiny;
+    const catalog::Table* held = nullptr;  // See StateMaker::Step.
+    catalog::Version passed = 0;           // No step stops at a version up to this one.
+  };
+
+  struct TooFar {
+    Summaries summaries;
+    std::set<catalog::Version> stops;  // Each of the summaries has one.
+  };
 
   void Watch(const std::stop_token& stop);
   void Look(catalog::TableId table, const catalog::Catalog& catalog);
   // Runs `work` in the background, unless the lane is taken.
   void Begin(catalog::TableId table, Lane lane, std::function<void()> work);
-  Round BeginRound(catalog::TableId table, const std::string& warehouse, bool is_complete, const Cancellation& cancel);
-  void Step(const Round& round, const std::set<catalog::DefinitionId>& summaries, Pace pace, Folding folding);
+  Round BeginRound(catalog::TableId table, const std::string& warehouse, bool is_complete, const Cancellation& cancel,
+                   std::optional<catalog::Version> as_of = {});
+  // Leads the summaries to the round's version.
+  void Step(const Round& round, const Summaries& summaries, const Way& way);
+  // The same in one step each. It returns those for which that is too far.
+  TooFar TryToStep(const Round& round, const Summaries& summaries, const Way& way);
+  // Leads them to the version halfway, and then to the visit's. That is the newest again, unless it is of the past.
+  void StepInHalves(const Visit& visit, const TooFar& too_far, const Way& way);
+  // Those that need many steps go on among the builds, so that others do not wait for them.
+  void CatchUp(catalog::TableId table, const Summaries& lagging);
   // Begins those of the builds that are still needed, in this order, as places become free and until its round has
   // aged.
   void BeginBuilds(catalog::TableId table, std::vector<catalog::DefinitionId> wanted, bool are_minor);
   void Build(Builds& builds, const catalog::DerivedSet& set);
-  // Leads a new state past the changes that have come since its round began.
-  void CatchUp(const Round& round, const catalog::DerivedSet& set, Pace pace);
   // Calls `make`, and commits the state or notes why there is none. Returns whether it has committed one.
   bool Attempt(const Round& round, const catalog::DerivedSet& set, catalog::PartId from,
                const std::function<StateMaker::Made()>& make);

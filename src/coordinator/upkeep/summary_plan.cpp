@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/files/masked_file.h"
+#include "catalog/files/table_files.h"
 #include "catalog/state/state.h"
 #include "coordinator/upkeep/table_plan.h"
 #include "sql/summary/regions.h"
@@ -46,6 +47,16 @@ bool ServesRetainedVersion(const catalog::pb::StateName& state, const catalog::C
   return table && table->files().rows_revised <= state.as_of();
 }
 
+// Another table has its name now. It lost that by a drop or a rename, so only its earlier versions can have had it.
+bool HadNameInRetainedVersion(const catalog::pb::StateName::LookedUp& name, const catalog::Catalog& catalog) {
+  const catalog::TableHistory* history = catalog.state().tables.Find(name.table_id());
+  if (history == nullptr) return false;
+  const catalog::Version oldest = std::max(name.version(), history->horizon());
+  const auto table = oldest < history->dropped() ? history->At(oldest) : nullptr;
+  if (!table || !catalog::IsNamedBy(name, *table)) return false;
+  return history->dropped() != catalog::kNever || !history->VersionsIn(oldest, catalog.version()).empty();
+}
+
 // Whether some retained version is too early for the later of two states of one table, but may suit the earlier.
 bool HasOwnPast(const catalog::pb::StateName& earlier, const catalog::pb::StateName& later,
                 const catalog::Catalog& catalog) {
@@ -55,6 +66,7 @@ bool HasOwnPast(const catalog::pb::StateName& earlier, const catalog::pb::StateN
   };
   const auto of_look_up = [&](const auto& names) {
     const auto& [before, after] = names;
+    if (before.table_id() != after.table_id()) return HadNameInRetainedVersion(before, catalog);
     return keeps_past(after.table_id(), before.version(), after.version());
   };
   return keeps_past(later.table_id(), earlier.as_of(), later.as_of()) ||
@@ -164,6 +176,34 @@ std::vector<catalog::PartId> StatesToDrop(const DerivedSet& set, catalog::TableI
   return drops;
 }
 
+catalog::Version LatestVersionIn(const catalog::pb::StateName& state) {
+  catalog::Version latest = std::max(state.as_of(), state.through());
+  for (const auto& name : state.looked_up()) latest = std::max(latest, name.version());
+  return latest;
+}
+
+std::vector<catalog::Version> StopsOnTheWay(const catalog::pb::StateName& state, const catalog::Catalog& catalog,
+                                            catalog::Version end) {
+  std::set<catalog::Version> changes;
+  catalog::Version earliest = LatestVersionIn(state);
+  const auto add = [&](catalog::TableId id, const auto& last_change_of) {
+    const catalog::TableHistory* history = catalog.state().tables.Find(id);
+    auto table = history ? history->At(end) : nullptr;
+    if (!table) return false;
+    // The summary need not suit earlier columns.
+    earliest = std::max({earliest, history->horizon(), table->definition().columns_changed});
+    while (table && last_change_of(*table) > earliest)
+      table = history->At(*changes.insert(last_change_of(*table)).first - 1);
+    return true;
+  };
+  const auto add_look_up = [&](const auto& name) { return add(name.table_id(), catalog::ContentVersion); };
+  if (!add(state.table_id(), [](const catalog::Table& table) { return table.files().rows_revised; }) ||
+      !std::ranges::all_of(state.looked_up(), add_look_up) || changes.empty())
+    return {};
+  changes.erase(std::prev(changes.end()));
+  return {changes.upper_bound(earliest), changes.end()};
+}
+
 catalog::FindLookedUp NewestLookedUp(const catalog::Catalog& catalog) {
   return [&catalog](const catalog::pb::StateName::LookedUp& name) {
     const catalog::TableHistory* holder =
@@ -172,9 +212,9 @@ catalog::FindLookedUp NewestLookedUp(const catalog::Catalog& catalog) {
   };
 }
 
-catalog::FindLookedUp LookedUpIn(catalog::Snapshot& snapshot) {
-  return [&snapshot](const catalog::pb::StateName::LookedUp& name) {
-    return snapshot.FindTable({name.schema(), name.name()}, snapshot.now());
+catalog::FindLookedUp LookedUpIn(catalog::Snapshot& snapshot, std::optional<catalog::Version> as_of) {
+  return [&snapshot, as_of](const catalog::pb::StateName::LookedUp& name) {
+    return snapshot.FindTable({name.schema(), name.name()}, as_of.value_or(snapshot.now()));
   };
 }
 
@@ -233,6 +273,16 @@ void SummaryPlanner::NoteDeadEnd(catalog::DefinitionId summary, catalog::TableId
 bool SummaryPlanner::IsDeadEnd(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state) {
   const std::lock_guard lock(mutex_);
   return notes_[{summary, table}].dead_end == state;
+}
+
+void SummaryPlanner::NoteTooSlow(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state) {
+  const std::lock_guard lock(mutex_);
+  notes_[{summary, table}].too_slow = state;
+}
+
+bool SummaryPlanner::WasTooSlow(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state) {
+  const std::lock_guard lock(mutex_);
+  return notes_[{summary, table}].too_slow == state;
 }
 
 void SummaryPlanner::NoteBlocked(catalog::DefinitionId summary, catalog::TableId table, catalog::Version version,

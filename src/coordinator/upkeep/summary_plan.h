@@ -38,11 +38,19 @@ const catalog::DerivedPart* StateToStepFrom(const catalog::DerivedSet& set, cons
 std::vector<catalog::PartId> StatesToDrop(const catalog::DerivedSet& set, catalog::TableId table,
                                           const catalog::Catalog& catalog, bool is_failing);
 
+// Returns the latest version that the state names. No step leads from it to an earlier one.
+catalog::Version LatestVersionIn(const catalog::pb::StateName& state);
+// Returns the versions at which a step from the state to version `end` could stop, ascending. These are the changes in
+// between that end a state's service, without the last one and those that have left retention.
+std::vector<catalog::Version> StopsOnTheWay(const catalog::pb::StateName& state, const catalog::Catalog& catalog,
+                                            catalog::Version end);
+
 // Finds looked-up tables at the catalog's newest version. The catalog must outlive the result.
 catalog::FindLookedUp NewestLookedUp(const catalog::Catalog& catalog);
 
-// The same for what the snapshot has now, with any uncommitted changes. The snapshot must outlive the result.
-catalog::FindLookedUp LookedUpIn(catalog::Snapshot& snapshot);
+// The same for what the snapshot has now, with any uncommitted changes, or else had at `as_of`. The snapshot must
+// outlive the result.
+catalog::FindLookedUp LookedUpIn(catalog::Snapshot& snapshot, std::optional<catalog::Version> as_of = {});
 
 // Returns at least the rows of the state's tail, and 0 only if it has none. The table must have the state's rows.
 uint64_t RowsOfTail(const catalog::DerivedPart& state, const catalog::Table& table);
@@ -73,6 +81,9 @@ class SummaryPlanner {
   // No step leads from that state to the table's rows.
   void NoteDeadEnd(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state);
   bool IsDeadEnd(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state);
+  // A writer could not wait for the step from that state, and any later one would have still further to go.
+  void NoteTooSlow(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state);
+  bool WasTooSlow(catalog::DefinitionId summary, catalog::TableId table, catalog::PartId state);
   // At that version of the database, the summary's look-ups cannot be made.
   void NoteBlocked(catalog::DefinitionId summary, catalog::TableId table, catalog::Version version, Instant now);
   // Whether that has happened since the table last got a state.
@@ -84,6 +95,7 @@ class SummaryPlanner {
   struct Notes {
     std::optional<Instant> tail_since;
     catalog::PartId dead_end = 0;
+    catalog::PartId too_slow = 0;
     std::optional<catalog::Version> blocked_at;
     Instant blocked_until;
   };

@@ -186,7 +186,14 @@ class SoundedRules : public SummaryRules {
         if (measure.kind() == Measure::DISTINCT_SET) sets_.emplace_back(number, measure.column_ids(0));
       }
     }
-    in_sample_ = sounding.Prepare(keys, LikelyKeys(situation), tools);
+    std::vector<sql::SummaryKey> all = keys;
+    for (const Situation::Index& index : situation.indexes)
+      all.append_range(std::array{WholeKey(index.column), WholeKey(table_.options.cluster_by(0))});
+    in_sample_ = sounding.Prepare(all, LikelyKeys(situation), tools);
+    const auto pairs = in_sample_ | std::views::drop(keys.size()) | std::views::chunk(2);
+    for (const auto& [index, pair] : std::views::zip(situation.indexes, pairs))
+      lying_together_[index.column] = sample_.ShareAgreeing(pair[0].value(), pair[1].value());
+    in_sample_.resize(keys.size());
     first_twins_.resize(keys.size());
     determined_.resize(keys.size() * keys.size());
     FindUsualFilters(situation.samples);
@@ -283,6 +290,8 @@ class SoundedRules : public SummaryRules {
   }
 
   std::vector<std::pair<Traits, double>> UsualFilters() override { return usual_filters_; }
+
+  double ShareLyingTogether(catalog::ColumnId sought) override { return lying_together_.at(sought); }
 
   Definition Define(const Traits& traits) override {
     Summary all;
@@ -441,6 +450,7 @@ class SoundedRules : public SummaryRules {
   std::vector<std::pair<size_t, catalog::ColumnId>> sets_;
   std::map<catalog::ColumnId, Traits> of_column_;
   std::vector<std::pair<Traits, double>> usual_filters_;
+  std::map<catalog::ColumnId, double> lying_together_;
   std::vector<std::optional<bool>> determined_;             // For each pair of keys.
   std::vector<size_t> first_twins_;                         // For each key, as far as that has been sought.
   std::array<std::unordered_map<Traits, Cells>, 2> cells_;  // By Care.

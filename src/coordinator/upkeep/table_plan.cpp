@@ -15,8 +15,6 @@ using catalog::pb::DataFile;
 
 // With so much of a table unserved, its queries cost more than building does.
 constexpr double kUrgentShare = 0.02;
-// A copy of the latest rows keeps a file for this much longer, so that one at its edge does not come and go.
-constexpr double kGrowthOfBuiltShare = 1.1;
 
 // Returns the data files of every version that is kept of these tables.
 absl::flat_hash_set<catalog::FileId> KeptDataFiles(const catalog::Catalog& catalog,

@@ -12,6 +12,9 @@
 
 namespace varve::coordinator {
 
+// A copy of the latest rows keeps a file for this much longer, so that one at its edge does not come and go.
+inline constexpr double kGrowthOfBuiltShare = 1.1;
+
 // One part to build, with all that decides when.
 struct BuildTask {
   BuildFailures::Job key() const { return {job.set->id, job.sources.front().id()}; }

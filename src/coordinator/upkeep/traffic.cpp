@@ -7,6 +7,7 @@
 #include "base/cancel_scope.h"
 #include "base/fallback.h"
 #include "catalog/access/rights.h"
+#include "catalog/files/masked_file.h"
 #include "catalog/names.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
@@ -54,16 +55,23 @@ uint64_t RowsSpanned(const catalog::Table& table, const sql::ScanNeed& scan, uin
   return static_cast<uint64_t>(std::min(rows, static_cast<double>(listed) / std::max(left, share)));
 }
 
-// `ages` is kept from one sample to the next, since finding them reads the statistics of all files.
+// `known` is kept from one sample to the next, since finding the ages reads the statistics of all files.
 void NoteAges(const catalog::Table& table, const std::vector<catalog::FileId>& files,
-              std::map<catalog::FileId, double>& ages, Sample& sample) {
-  const auto is_known = [&](catalog::FileId file) { return ages.contains(file); };
-  if (!std::ranges::all_of(files, is_known)) ages = AgesOfFiles(table);
-  const auto known = static_cast<double>(std::ranges::count_if(files, is_known));
-  for (int halvings = 0; known > 0 && halvings <= static_cast<int>(kMostHalvings); ++halvings) {
-    const auto is_late = [&](catalog::FileId file) { return is_known(file) && ages[file] < std::ldexp(1, -halvings); };
-    sample.shares_in_latest[halvings] = static_cast<double>(std::ranges::count_if(files, is_late)) / known;
+              std::map<catalog::FileId, std::pair<double, uint64_t>>& known, Sample& sample) {
+  const auto is_known = [&](catalog::FileId file) { return known.contains(file); };
+  if (!std::ranges::all_of(files, is_known)) {
+    known.clear();
+    for (const auto ages = AgesOfFiles(table); const catalog::LiveFile& live : table.Prune({}))
+      known[catalog::DataId(live.file)] = {ages.at(catalog::DataId(live.file)), live.file.row_count()};
   }
+  // Most files of a table that is being loaded are small and late, so they count by their rows.
+  SharesInLatest rows{};
+  for (const catalog::FileId file : files | std::views::filter(is_known)) {
+    for (const auto [age, own] = known[file]; const auto& [halvings, sum] : std::views::enumerate(rows))
+      sum += age < std::ldexp(1, -static_cast<int>(halvings)) ? static_cast<double>(own) : 0;
+  }
+  if (rows[0] > 0)
+    std::ranges::transform(rows, sample.shares_in_latest.begin(), [&](double sum) { return sum / rows[0]; });
 }
 
 void Attempt(std::string_view what, const auto& step) {
@@ -146,7 +154,7 @@ int Traffic::Study(Offered offered, const std::shared_ptr<Cancellation>& cancel)
     Sample& sample = seen.unpooled.emplace_back(scan);
     const sql::Listing& listing = offered.listed.at(table->definition().id);
     sample.scan.rows = RowsSpanned(*table, scan, std::min(scan.rows, listing.most_rows));
-    NoteAges(*table, listing.files, seen.ages_of_files, sample);
+    NoteAges(*table, listing.files, seen.ages_and_rows_of_files, sample);
     sample.weight = offered.spending.runs;
     const auto summary = std::ranges::find_if(needs.definitions, [&](const auto& each) {
       return each.need.kind() == catalog::pb::DerivedDefinition::SUMMARY &&

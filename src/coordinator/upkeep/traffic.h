@@ -53,7 +53,7 @@ class Traffic {
   // The lock guards only the last four fields. The others are its own thread's.
   struct OfTable {
     std::vector<Sample> unpooled;
-    std::map<catalog::FileId, double> ages_of_files;
+    std::map<catalog::FileId, std::pair<double, uint64_t>> ages_and_rows_of_files;
     Instant first_sampled = Now();
     Instant next_pooling;
     bool is_new = true;

@@ -5,6 +5,7 @@
 
 #include "base/fallback.h"
 #include "base/in_parallel.h"
+#include "base/memory/tally.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/state/state.h"
 #include "coordinator/services/own_tables.h"
@@ -81,6 +82,10 @@ void Attempt(const std::function<void()>& step) {
 
 Upkeep::Upkeep(const Services& services, std::shared_ptr<store::ObjectStore> store)
     : services_(services), store_(std::move(store)) {}
+
+// A look-up in a table of three million rows has a map of 48 MB for each version, and a step that lacks one reads it
+// all. The maps yield when memory is short.
+size_t Upkeep::BytesOfClassMaps() { return std::max<size_t>(256 << 20, memory::totals.limit / 4); }
 
 void Upkeep::Start() {
   traffic_.Start();

@@ -13,6 +13,7 @@
 #include "coordinator/upkeep/errands.h"
 #include "coordinator/upkeep/running_builds.h"
 #include "coordinator/upkeep/state_preparer.h"
+#include "coordinator/upkeep/step_waits.h"
 #include "coordinator/upkeep/summary_keeper.h"
 #include "coordinator/upkeep/table_plan.h"
 #include "sql/derived/derived_use.h"
@@ -35,6 +36,7 @@ class Upkeep : public sql::DerivedHost {
   void Serve(net::Server& server) const { failures_.Serve(server); }
   Traffic& traffic() { return traffic_; }
   StatePreparer& preparer() { return preparer_; }
+  StepWaits& step_waits() { return step_waits_; }
 
   Hurry HurryOf(catalog::TableId table) const { return planner_.HurryOf(table, Now()); }
 
@@ -52,7 +54,7 @@ class Upkeep : public sql::DerivedHost {
  private:
   using Outcome = UpkeepPlanner::Outcome;
 
-  static constexpr size_t kBytesOfClassMaps = 256 << 20;
+  static size_t BytesOfClassMaps();
 
   void Work(const std::stop_token& stop);
   // Choices have a thread of their own, since building a part of a copy can take a minute.
@@ -81,9 +83,10 @@ class Upkeep : public sql::DerivedHost {
   BuildFailures failures_;
   OverloadPause minor_copies_;
   SummaryPlanner summary_planner_;
-  sql::ClassMaps class_maps_{kBytesOfClassMaps};
+  sql::ClassMaps class_maps_{BytesOfClassMaps()};
   SummaryKeeper summaries_{services_, *store_, {summary_planner_, planner_, failures_, damage_, class_maps_}};
   StatePreparer preparer_{services_, *store_, summary_planner_, class_maps_};
+  StepWaits step_waits_{services_};
   Errands errands_{services_, *store_};
 
   std::mutex mutex_;  // It guards `tended_`.

@@ -41,6 +41,7 @@ constexpr double kCoveredEnough = 0.95;
 constexpr Duration kLongestRetirement = 10min;
 // These take a thread over a minute. Beside a shorter sort, summaries fill the time that it leaves.
 constexpr uint64_t kRowsOfLongSortForEachThread = 40'000'000;
+constexpr Duration kLongestStallOfSort = 5min;
 
 constexpr Duration kLongBuild = 1min;
 constexpr int kLongestPauseForEachBuild = 7;
@@ -81,6 +82,7 @@ void UpkeepPlanner::KeepVisitsOf(const std::vector<TableId>& tables) {
   const std::set kept(std::from_range, tables);
   const std::lock_guard lock(mutex_);
   std::erase_if(visits_, [&](const auto& visit) { return !kept.contains(visit.first); });
+  std::erase_if(long_sorts_, [&](const auto& sort) { return !kept.contains(sort.first); });
 }
 
 UpkeepPlanner::Allowance UpkeepPlanner::AllowanceFor(TableId table, bool is_complete, bool is_urgent, size_t threads,
@@ -109,8 +111,17 @@ void UpkeepPlanner::Charge(Instant began, Duration work, size_t threads) {
   paid_until_ = std::max(paid_until_, began - kMostCredit) + std::chrono::duration_cast<Duration>(work / cores);
 }
 
-bool UpkeepPlanner::DoSummariesAwaitSort(TableId table, uint64_t rows, size_t threads, Instant now) const {
-  return rows > kRowsOfLongSortForEachThread * threads && IsHurried(table, now);
+bool UpkeepPlanner::IsLongSort(uint64_t rows, size_t threads) { return rows > kRowsOfLongSortForEachThread * threads; }
+
+bool UpkeepPlanner::DoSummariesAwaitSort(TableId table, uint64_t sorting_left, Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (sorting_left == 0) {
+    long_sorts_.erase(table);
+    return false;
+  }
+  Sort& sort = long_sorts_.try_emplace(table, sorting_left, now).first->second;
+  if (sorting_left < std::exchange(sort.left, sorting_left)) sort.advanced = now;
+  return now < sort.advanced + kLongestStallOfSort;
 }
 
 void UpkeepPlanner::NoteBuild(TableId table, DefinitionId summary, Instant began, Instant ended) {

@@ -80,9 +80,11 @@ class UpkeepPlanner {
   bool HasCredit(Instant now) const;
   void Charge(Instant began, Duration work, size_t threads);
 
-  // Whether the table's chosen summaries should be built only after its sort. A long build would keep all the files
-  // that the sort replaces meanwhile.
-  bool DoSummariesAwaitSort(catalog::TableId table, uint64_t rows, size_t threads, Instant now) const;
+  // Whether a sort of so many rows is long. A build beside it would keep all the files that it replaces meanwhile.
+  static bool IsLongSort(uint64_t rows, size_t threads);
+  // Whether the table's chosen summaries should still wait for its long sort. They do while that advances.
+  // `sorting_left` is as SortingLeft gives it, or 0 if the table is not being sorted.
+  bool DoSummariesAwaitSort(catalog::TableId table, uint64_t sorting_left, Instant now);
   // A summary whose steps keep failing is built again and again. So long builds that follow each other closely get
   // growing pauses.
   void NoteBuild(catalog::TableId table, catalog::DefinitionId summary, Instant began, Instant ended);
@@ -122,10 +124,16 @@ class UpkeepPlanner {
     int pause = 0;  // As a multiple of that time.
   };
 
+  struct Sort {
+    uint64_t left = 0;
+    Instant advanced;
+  };
+
   mutable std::mutex mutex_;  // It guards all that follows.
   std::map<catalog::TableId, LastVisit> visits_;
   std::map<catalog::TableId, Transition> transitions_;
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, LongBuild> long_builds_;
+  std::map<catalog::TableId, Sort> long_sorts_;
   Instant paid_until_;
 };
 

@@ -22,12 +22,17 @@ uint64_t SumOfWorkers(const Visit& visit, auto figure) {
 
 }  // namespace
 
-Visit Visit::Of(const Services& services, store::ObjectStore& store, catalog::TableId table,
-                const Cancellation& cancel) {
+Visit Visit::Of(const Services& services, store::ObjectStore& store, catalog::TableId table, const Cancellation& cancel,
+                std::optional<catalog::Version> as_of) {
   const auto snapshot = services.meta.Pin(kUpkeepName, meta::PinScope::kTablesRead, cancel);
-  auto found = snapshot->FindTableById(table, snapshot->version());
+  auto found = snapshot->FindTableById(table, as_of.value_or(snapshot->version()));
   if (!found) throw Error(sqlstate::kUndefinedTable, "the table has been dropped");
-  return {services, store, snapshot, std::move(found), cancel};
+  return {.services = services,
+          .store = store,
+          .snapshot = snapshot,
+          .table = std::move(found),
+          .cancel = cancel,
+          .as_of = as_of};
 }
 
 Duration Visit::WithTools(Pace pace, const std::function<void(const BuildTools&)>& use) const {
@@ -43,7 +48,7 @@ Duration Visit::WithTools(Pace pace, const std::function<void(const BuildTools&)
   // As a statement does, a job gets 53200 before it takes the node past its limit.
   memory::Account(run->cancel()).Charging([&] {
     use({services, store, snapshot, table, UnadmittedExchange(services, snapshot, warehouse, run, pace), run->cancel(),
-         names, ticket});
+         names, ticket, as_of});
   });
   static metrics::Counter spent("upkeep_cpu_microseconds_total",
                                 "What choosing and building derived files took of the workers and upkeep's threads.");

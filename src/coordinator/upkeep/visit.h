@@ -15,9 +15,9 @@ inline constexpr const char* kUpkeepName = "upkeep";
 
 // One stretch of upkeep's work on one pinned version of a table.
 struct Visit {
-  // Pins the newest version. Throws 42P01 if that lacks the table.
+  // Pins the newest version, or else `as_of`. Throws 42P01 if that lacks the table.
   static Visit Of(const Services& services, store::ObjectStore& store, catalog::TableId table,
-                  const Cancellation& cancel);
+                  const Cancellation& cancel, std::optional<catalog::Version> as_of = {});
 
   // Calls `use` as one job, with a memory account of its own. Returns the CPU time that it took here and
   // on the workers.
@@ -37,6 +37,8 @@ struct Visit {
   bool is_complete = false;
   // If this is set, all its jobs name their files under it, and the files can be committed after a job has ended.
   meta::Upload* upload = nullptr;
+  // If this is set, `table` and all queries are of that earlier version.
+  std::optional<catalog::Version> as_of;
 };
 
 // Keeps the error of a job with its set, so that the others go on. `source` is the job's first, or null. Throws only if

@@ -78,6 +78,7 @@ class Publication {
                   table_.name.name, clone_.name.name);
     }
     const bool takes_columns = !HaveSameColumns(base, clone_);
+    ambiguous_by_ = ColumnThatToldRowsApart(base, takes_columns ? clone_ : table_);
     if (takes_columns) StageColumns();
     StageObjects();
     StageRows(steps);
@@ -140,6 +141,17 @@ class Publication {
     }
     steps.emplace_back(start, Past(clone_, now));
     return steps;
+  }
+
+  // Rows that differed only in a dropped column are now equal. If both sides have taken one of those, nothing shows
+  // whether it was the same. This gives such a column, if the table has had more than loads since the clone was made.
+  std::optional<std::string> ColumnThatToldRowsApart(const TableDefinition& base, const TableDefinition& result) const {
+    const TablePtr table = transaction_.Find(table_.name);
+    if (table->files().committed && table->files().rows_revised <= origin().version()) return std::nullopt;
+    for (const Column& column : base.columns) {
+      if (!FindColumn(result, column.id())) return column.name();
+    }
+    return std::nullopt;
   }
 
   // A column becomes NOT NULL only once the rows have followed.
@@ -212,6 +224,13 @@ class Publication {
   void StageRemoval(const sql::RowBalance& balance, uint64_t table_rows) {
     auto removal = balance.Removal(tools_.services.engine, tools_.new_context());
     if (!removal) return;
+    if (ambiguous_by_) {
+      throw Error(
+          sqlstate::kWriteConflict,
+          "both \"{}\" and its clone \"{}\" have changed or deleted rows, and without the dropped column \"{}\" "
+          "nothing shows whether they are the same; nothing was published",
+          table_.name.name, clone_.name.name, *ambiguous_by_);
+    }
     removal->verb = kLabel;
     WriteTools tools = tools_;
     tools.new_context = [&] {
@@ -229,6 +248,7 @@ class Publication {
   const WriteTools& tools_;
   const TableDefinition table_;  // Both are as the statement found them.
   const TableDefinition clone_;
+  std::optional<std::string> ambiguous_by_;
 };
 
 }  // namespace

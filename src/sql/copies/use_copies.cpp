@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/block_hash.h"
 #include "base/bounded_map.h"
 #include "catalog/files/masked_file.h"
 #include "catalog/files/scan_entry.h"
@@ -34,9 +35,8 @@ constexpr double kCostOfRowGroup = 4096;
 constexpr double kLeastGain = 2;
 // Of the table's sort key, for a condition whose values cannot be counted.
 constexpr double kGuessedShare = 0.1;
-// Of key sets that were found to touch too many classes.
-constexpr size_t kMostWideSets = 4096;
-constexpr size_t kRangesWorthRemembering = 256;
+constexpr size_t kMostBytesOfConditions = 16 << 20;
+constexpr size_t kRangesWorthRemembering = 32;
 constexpr size_t kMostRangesOfFewClasses = 1024;
 constexpr double kWidestGatheredShare = 0.25;
 
@@ -47,17 +47,9 @@ bool Restricts(const Predicate& condition, catalog::ColumnId column) {
   return condition.column == column && condition.kind != Predicate::Kind::kIsNotNull;
 }
 
-Predicate ConditionOnClasses(const KeyClasses& mapping, uint64_t mapping_name, const embedded::IntegerSet& keys) {
-  // To mistake another set for one of these only forgoes the copy, so a rough name will do.
-  static auto& too_wide = *new BoundedMap<uint64_t, bool>(kMostWideSets);
-  const auto& ranges = keys.ranges;
-  const bool is_large = ranges.size() > kRangesWorthRemembering;
-  const uint64_t name =
-      is_large ? absl::HashOf(mapping_name, ranges.size(), ranges[ranges.size() / 2].low, ranges.back().low) : 0;
-  if (is_large && too_wide.Find(name)) return {};
+Predicate FindConditionOnClasses(const KeyClasses& mapping, const embedded::IntegerSet& keys) {
   const auto as_pair = [](const auto& range) { return std::pair(range.low, range.high); };
-  const auto touched = mapping.TouchedBy(std::ranges::to<std::vector>(ranges | std::views::transform(as_pair)));
-  if (is_large && !touched) too_wide.Insert(name, std::make_shared<bool>(), 1);
+  const auto touched = mapping.TouchedBy(std::ranges::to<std::vector>(keys.ranges | std::views::transform(as_pair)));
   if (!touched) return {};
   Predicate any{.kind = Predicate::Kind::kOr};
   const auto bound = [](int32_t number) { return Predicate::Bound{embedded::OrderKey(duckdb::Value::BIGINT(number))}; };
@@ -70,6 +62,20 @@ Predicate ConditionOnClasses(const KeyClasses& mapping, uint64_t mapping_name, c
   if (touched->has_classless || keys.has_null)
     any.children.push_back({.kind = Predicate::Kind::kIsNull, .column = kFirstClassColumn});
   return any;
+}
+
+// Each key misses the processor's cache in the mapping, and a dashboard asks for the same keys again and again.
+Predicate ConditionOnClasses(const KeyClasses& mapping, uint64_t mapping_name, const embedded::IntegerSet& keys) {
+  static auto& kept = *new BoundedMap<std::string, Predicate>(kMostBytesOfConditions);
+  if (keys.ranges.size() <= kRangesWorthRemembering) return FindConditionOnClasses(mapping, keys);
+  const std::span ranges(keys.ranges);
+  const std::string name = fmt::format("{} {} {} {}", mapping_name, keys.has_null, ranges.size(),
+                                       HashBlock({reinterpret_cast<const char*>(ranges.data()), ranges.size_bytes()}));
+  if (const auto known = kept.Find(name)) return *known;
+  Predicate condition = FindConditionOnClasses(mapping, keys);
+  const memory::WorkingFor shared(memory::kNobody);
+  kept.Insert(name, std::make_shared<Predicate>(condition), (condition.children.size() + 2) * sizeof(Predicate));
+  return condition;
 }
 
 // What one part would read in place of some of the scan's files.

@@ -13,9 +13,16 @@ using catalog::pb::DerivedDefinition;
 std::vector<const catalog::DerivedSet*> DerivedUse::SetsFor(const catalog::TableDefinition& table,
                                                             DerivedDefinition::Kind kind) const {
   if (has_given_up_) return {};
-  auto sets = files_->SetsFor(table, kind);
+  auto sets = files_.back()->SetsFor(table, kind);
   was_offered_ |= !sets.empty();
   return sets;
+}
+
+bool DerivedUse::CatchUp(const Lag& lag) {
+  auto newer = await_step_ ? await_step_(lag) : nullptr;
+  if (!newer) return false;
+  files_.push_back(std::move(newer));
+  return true;
 }
 
 void DerivedUse::NoteListed(const catalog::Table& table,

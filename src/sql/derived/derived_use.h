@@ -53,19 +53,31 @@ class DerivedHost {
   virtual std::vector<DerivedState> List(const catalog::Table& table) = 0;
 };
 
+// A statement would read about so many rows of the table, because each of these summaries lags behind its version.
+struct Lag {
+  catalog::TableId table = 0;
+  std::vector<catalog::DefinitionId> summaries;
+  double rows = 0;
+  std::function<bool(const catalog::DerivedSet&)> serves;  // It tells whether the set has a state for the statement.
+};
+// May wait for a step. Returns newer files if one of the summaries serves now, and otherwise null.
+using AwaitStep = std::function<std::shared_ptr<const catalog::DerivedFiles>(const Lag&)>;
+
 // One statement's use of sorted copies and summaries. It keeps their files from collection, so nothing that outlives
 // the statement may hold it, nor a file that it gave. For one thread at a time.
 class DerivedUse {
  public:
   // `show` gets the text for sys.queries whenever that changes.
   DerivedUse(DerivedHost& host, std::shared_ptr<const catalog::DerivedFiles> files,
-             std::function<void(std::string)> show)
-      : host_(host), files_(std::move(files)), show_(std::move(show)) {}
+             std::function<void(std::string)> show, AwaitStep await_step = {})
+      : host_(host), files_{std::move(files)}, show_(std::move(show)), await_step_(std::move(await_step)) {}
 
   DerivedHost& host() const { return host_; }
   // None once the statement has given them up.
   std::vector<const catalog::DerivedSet*> SetsFor(const catalog::TableDefinition& table,
                                                   catalog::pb::DerivedDefinition::Kind kind) const;
+  // Returns whether SetsFor now gives a set that serves. Those that it gave earlier stay valid.
+  bool CatchUp(const Lag& lag);
 
   // Pruning has left a scan these of the table's files.
   void NoteListed(const catalog::Table& table, const google::protobuf::RepeatedPtrField<catalog::pb::DataFile>& files);
@@ -96,8 +108,9 @@ class DerivedUse {
   Note& NoteOf(const catalog::TableDefinition& table, const catalog::DerivedSet& set);
 
   DerivedHost& host_;
-  const std::shared_ptr<const catalog::DerivedFiles> files_;
+  std::vector<std::shared_ptr<const catalog::DerivedFiles>> files_;  // The last is the newest.
   const std::function<void(std::string)> show_;
+  const AwaitStep await_step_;
   std::map<std::pair<catalog::TableId, catalog::DefinitionId>, Note> notes_;
   std::map<catalog::pb::DerivedDefinition::Kind, std::string> first_reasons_;
   std::map<catalog::TableId, Listing> listed_;

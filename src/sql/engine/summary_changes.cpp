@@ -35,7 +35,7 @@ std::optional<Difference> OfEachChange(const SummaryTarget& target, const StateN
   if (target.definition().id != state.table_id()) return std::nullopt;
   catalog::Snapshot& snapshot = target.snapshot();
   Difference difference;
-  TablePtr table = TableAt(snapshot, state.table_id(), snapshot.version());
+  TablePtr table = TableAt(snapshot, state.table_id(), target.version());
   if (table && !target.table().files().committed) difference.Add(*table, target.table());
   for (size_t changes = 0; table && table->files().rows_revised > state.as_of() && changes < kMostChanges; ++changes) {
     const catalog::Version change = table->files().rows_revised;
@@ -50,7 +50,7 @@ std::optional<Difference> OfTwoVersions(const SummaryTarget& target, const State
                                         const catalog::Table* held) {
   catalog::Snapshot& snapshot = target.snapshot();
   TablePtr found;
-  for (const catalog::Version at : {snapshot.version(), state.as_of()}) {
+  for (const catalog::Version at : {target.version(), state.as_of()}) {
     if (held != nullptr && catalog::HasRowsOf(state, *held)) break;
     found = TableAt(snapshot, state.table_id(), at);
     held = found.get();

@@ -8,13 +8,15 @@ namespace varve::sql {
 //
 // Beside the summary's own columns and those of CellIds, each of those rows has these two:
 //   is_after   Whether it counts as the target has it, or else as the state had it.
-//   role       kMeasuredRole, or the ID of a column for whose distinct count or set alone it is there.
+//   role       kMeasuredRole, kWitnessRole, or the ID of a column for whose distinct count or set alone it is there.
 //              A count needs all rows of each value on both sides. A set needs those of its lost values as they are
 //              now.
 class Netting {
  public:
   // The row is lost or gained. It counts for all measures but distinct counts.
   static constexpr int kMeasuredRole = 0;
+  // The row only shows that its cell is not empty now, and which members that may store.
+  static constexpr int kWitnessRole = -1;
 
   // The references must outlive this.
   Netting(const SummaryTarget& target, const pb::Summary& summary, const CellIds& ids)

@@ -23,6 +23,10 @@ constexpr size_t kMostRowsOfValues = 1 << 17;
 constexpr size_t kMostCells = 1 << 17;
 // Cells that only pass the condition are dropped as they come, which is still far cheaper than a large step.
 constexpr size_t kMostSievedCells = 1 << 23;
+// Fetching rows until they prove too many can read much of the table.
+constexpr double kHopelessMovedRows = 8 * kMostRows;
+// A witness for a cell is sought beside at most so many of its lost rows.
+constexpr size_t kPlacesOfCell = 2;
 
 // Lists the columns, each after a comma.
 std::string ListOf(const Columns& columns) {
@@ -82,6 +86,7 @@ bool SmallStep::FetchRows() {
     });
   };
   if (std::ranges::any_of(own, keeps_places) || std::ranges::any_of(basis_.look_ups, has_infinite_member)) return false;
+  if (basis_.EstimateMovedRows() > kHopelessMovedRows) return false;
 
   if (!basis_.tail.empty()) {
     tail_ = read_.emplace_back(target_.Share(RowsWhere(basis_.tail, basis_.ColumnsOfRound()), kMostRows));
@@ -96,8 +101,9 @@ bool SmallStep::FetchRows() {
   }
   if (!basis_.moved.empty()) {
     // This takes the tail's rows too, since a sorted copy does not know when its rows were loaded.
-    moved_ = read_.emplace_back(
-        target_.ShareSought(RowsWhere(basis_.moved, basis_.ColumnsOfRound(&StepBasis::HasMoved)), kMostRows));
+    Columns columns = basis_.ColumnsOfRound(&StepBasis::HasMoved);
+    if (places_) columns.insert({places_->time(), places_->key()});
+    moved_ = read_.emplace_back(target_.ShareSought(RowsWhere(basis_.moved, columns), kMostRows));
     if (!moved_) return false;
     AddMovedRows(own);
   }
@@ -151,14 +157,53 @@ Held SmallStep::ShareRowsOfValues(const Probe& values, ColumnId column, const Co
   return target_.Share(query, kMostRowsOfValues);
 }
 
+// A member's baskets are of all times, so seeking them by their numbers would read that column of the whole table.
+Held SmallStep::ShareRowsForCount(const Measure& count, std::vector<Held> measured) const {
+  static metrics::Counter nearby("summary_nearby_searches_total", "Searches of small steps that read only some places");
+  const ColumnId counted = count.column_ids(0);
+  const Columns columns = With(basis_.KeysOfRound(Having(count)), counted);
+  const auto seek = [&](const std::vector<Held>& sources) {
+    Texts values;
+    for (const Held& rows : sources) values.push_back(fmt::format("SELECT {} FROM {}", ValueOf(counted), rows->Text()));
+    return ShareRowsOfValues({.text = fmt::to_string(fmt::join(values, " UNION ALL ")), .held = sources}, counted,
+                             columns, "true");
+  };
+  if (!moved_ || !places_ || !basis_.Determines(counted, places_->time()) ||
+      !basis_.Determines(counted, places_->key()))
+    return seek(measured);
+
+  // The facts say nothing of a value that a load or a change has touched.
+  std::erase(measured, moved_);
+  const Held touched = measured.empty() ? nullptr : seek(measured);
+  if (!measured.empty() && !touched) return nullptr;
+  Probe others{.text = fmt::format("SELECT * FROM {} WHERE {} IS NOT NULL", moved_->Text(), ValueOf(counted)),
+               .held = {moved_}};
+  if (touched) {
+    others.text += fmt::format(" AND {0} NOT IN (SELECT {0} FROM {1})", ValueOf(counted),
+                               others.held.emplace_back(touched)->Text());
+  }
+  std::optional<Probe> query = places_->RowsAround(others, columns);
+  measured.push_back(moved_);
+  if (!query) return seek(measured);
+  nearby.Add();
+  const Held values = query->held.emplace_back(
+      target_.Share({.text = fmt::format("SELECT DISTINCT {} FROM ({}) AS facts", ValueOf(counted), others.text),
+                     .held = others.held},
+                    kMostRows));
+  if (!values) return nullptr;
+  query->text = fmt::format("SELECT false AS is_new{} FROM {} WHERE {} IN (SELECT * FROM {})", ListOf(columns),
+                            query->text, ValueOf(counted), values->Text());
+  Held around = target_.Share(*query, kMostRowsOfValues);
+  if (!around || !touched) return around;
+  return target_.Share(
+      {.text = fmt::format("SELECT * FROM {} UNION ALL SELECT * FROM {}", touched->Text(), around->Text()),
+       .held = {touched, around}},
+      2 * kMostRowsOfValues);
+}
+
 bool SmallStep::AddRowsForCount(const Measure& count, const std::vector<Held>& measured) {
   const ColumnId counted = count.column_ids(0);
-  const auto values = measured | std::views::transform([&](const Held& rows) {
-                        return fmt::format("SELECT {} FROM {}", ValueOf(counted), rows->Text());
-                      });
-  const Held rows =
-      read_.emplace_back(ShareRowsOfValues({.text = fmt::to_string(fmt::join(values, " UNION ALL ")), .held = measured},
-                                           counted, basis_.KeysOfRound(Having(count)), "true"));
+  const Held rows = read_.emplace_back(ShareRowsForCount(count, measured));
   if (!rows) return false;
   SpreadSearch search(target_, counted, facts_.enclosing_id());
   search.SearchIn(basis_.OpenSpreadTexts(counted), rows);
@@ -245,9 +290,50 @@ Probe SmallStep::InLayout(Probe cells, const std::string& condition) const {
   return cells;
 }
 
-std::optional<Probe> SmallStep::WithoutDoubts(const Probe& netted, const SomeCells& touched) const {
+Probe SmallStep::RowsInDoubt(const Held& netted) const {
+  Probe all{FactsText(target_.definition())};
+  const SummaryKey* time = places_ ? FindKey(summary_.keys(), places_->time()) : nullptr;
+  const SummaryKey* key = places_ ? FindKey(summary_.keys(), places_->key()) : nullptr;
+  if (time == nullptr || key == nullptr) return all;
+  TouchingRows touching(target_, summary_);
+  touching.Add({.text = fmt::format("SELECT * FROM {} WHERE is_in_doubt", netted->Text()), .held = {netted}},
+               KeysOf(summary_));
+  return places_->RowsAround(TouchedPairs(target_, touching, basis_.look_ups, *time, *key), ColumnsOf(summary_))
+      .value_or(all);
+}
+
+// Most doubts of a move are only whether the cell has another row. One mostly lies beside the row that it has lost.
+Held SmallStep::WithWitnesses(const Held& netted) const {
+  static metrics::Counter searches("summary_witness_searches_total", "Small steps that sought rows of cells in doubt");
+  if (!moved_ || !places_ || summary_.keys().empty()) return nullptr;
+  // Such a cell has hardly any other rows than those, and is as soon computed again.
+  if (const SummaryKey* key = FindKey(summary_.keys(), places_->key()); key != nullptr && key->is_whole())
+    return nullptr;
+  const SomeCells in_doubt = CellsOf(netted, "is_in_doubt");
+  if (in_doubt.ids.empty()) return nullptr;
+  const Held lost =
+      ids_.Hold({.text = "SELECT *, false AS is_after, false AS is_needed FROM " + moved_->Text(), .held = {moved_}},
+                &in_doubt.ids, {});
+  const std::string some = fmt::format("SELECT * FROM {} QUALIFY row_number() OVER (PARTITION BY cell_id) <= {}",
+                                       lost->Text(), kPlacesOfCell);
+  std::optional<Probe> query = places_->RowsAround({.text = some, .held = {lost}}, KeysOf(summary_));
+  if (!query) return nullptr;
+  searches.Add();
+  pb::Summary keys = summary_;
+  keys.clear_measures();
+  query->text =
+      fmt::format("SELECT *, {}, false AS is_needed FROM ({}) AS facts({})", RoleText("true", Netting::kWitnessRole),
+                  CellsQuery(keys, target_.definition(), in_doubt.condition, query->text),
+                  NamesOf(LayoutOfCells(keys, target_.definition()).columns));
+  const Held witnesses = ids_.Hold(*query, &in_doubt.ids, {});
+  return target_.Hold(
+      {.text = fmt::format("SELECT * FROM {} UNION ALL BY NAME SELECT * FROM {}", rows_->Text(), witnesses->Text()),
+       .held = {rows_, witnesses}},
+      {});
+}
+
+std::optional<Probe> SmallStep::WithoutDoubts(const Held& cells, const SomeCells& touched) const {
   static metrics::Counter doubts("summary_doubts_total", "Small steps that computed some cells again from their rows");
-  const Held cells = target_.Hold(netted, {});
   const Probe all{.text = "SELECT * FROM " + cells->Text(), .held = {cells}};
   const SomeCells in_doubt = CellsOf(cells, "is_in_doubt");
   if (in_doubt.ids.empty()) return InLayout(all, "true");
@@ -258,10 +344,11 @@ std::optional<Probe> SmallStep::WithoutDoubts(const Probe& netted, const SomeCel
   doubts.Add();
   // Only the touched cells have had all their pieces taken out.
   const std::string again = fmt::format("({} AND {})", touched.condition, in_doubt.condition);
-  const Held anew = ids_.Hold({fmt::format("SELECT *, true AS is_after, false AS is_needed FROM ({}) AS facts({})",
-                                           CellsQuery(summary_, target_.definition(), again),
-                                           NamesOf(LayoutOfCells(summary_, target_.definition()).columns))},
-                              &in_doubt.ids, {});
+  Probe grouped = RowsInDoubt(cells);
+  grouped.text = fmt::format("SELECT *, true AS is_after, false AS is_needed FROM ({}) AS facts({})",
+                             CellsQuery(summary_, target_.definition(), again, grouped.text),
+                             NamesOf(LayoutOfCells(summary_, target_.definition()).columns));
+  const Held anew = ids_.Hold(grouped, &in_doubt.ids, {});
   Probe query = InLayout(all, "NOT is_in_doubt");
   query.text += " UNION ALL " + InLayout({"SELECT * FROM " + anew->Text()}, "true").text;
   query.held.push_back(anew);
@@ -288,7 +375,13 @@ std::optional<SmallStep::Cells> SmallStep::FindCells(const std::vector<DataFile>
                                     .held = {old}});
   }
   const Probe netted = netting_.Net(rows_, old);
-  std::optional<Probe> query = touched.ids.empty() ? InLayout(netted, "true") : WithoutDoubts(netted, touched);
+  if (touched.ids.empty()) {
+    cells.query = InLayout(netted, "true");
+    return cells;
+  }
+  Held held = target_.Hold(netted, {});
+  if (const Held rows = WithWitnesses(held)) held = target_.Hold(netting_.Net(rows, old), {});
+  std::optional<Probe> query = WithoutDoubts(held, touched);
   if (!query) return std::nullopt;
   cells.query = *std::move(query);
   return cells;

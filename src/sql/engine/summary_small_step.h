@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/engine/summary_netting.h"
+#include "sql/engine/summary_places.h"
 #include "sql/engine/summary_step.h"
 
 namespace varve::sql {
@@ -37,10 +38,12 @@ class SmallStep {
   };
 
   Probe RowsWhere(const std::string& condition, const Columns& columns) const;
-  // Returns the rows that meet the condition and have one of the query's values, with `is_new` for those of the tail.
-  // It is null if they are too many.
+  // Returns the rows that meet the condition and have one of the query's values, with `is_new` for those of
+  // the tail. It is null if they are too many.
   Held ShareRowsOfValues(const Probe& values, catalog::ColumnId column, const Columns& keys,
                          const std::string& condition) const;
+  // Returns all rows with the counted values of the `measured` ones, in the same way.
+  Held ShareRowsForCount(const Measure& count, std::vector<Held> measured) const;
   // Returns a condition that encloses the cells of the query's rows. It is empty if there are none.
   std::string Enclosing(const Probe& rows) const;
   bool AddRowsForCount(const Measure& count, const std::vector<Held>& measured);
@@ -51,7 +54,11 @@ class SmallStep {
   SomeCells CellsOf(const Held& rows, const char* condition) const;
   Held FetchCells(const SomeCells& touched, const std::vector<catalog::pb::DataFile>& kept,
                   const std::vector<catalog::pb::DataFile>& folded) const;
-  std::optional<Probe> WithoutDoubts(const Probe& netted, const SomeCells& touched) const;
+  // Returns what may follow FROM to read all rows of the netted cells that are in doubt, among others.
+  Probe RowsInDoubt(const Held& netted) const;
+  // Returns `rows_` with witnesses for some of the netted cells that are in doubt, or null if it seeks none.
+  Held WithWitnesses(const Held& netted) const;
+  std::optional<Probe> WithoutDoubts(const Held& cells, const SomeCells& touched) const;
   Probe InLayout(Probe cells, const std::string& condition) const;
 
   const StepBasis& basis_;
@@ -59,6 +66,7 @@ class SmallStep {
   const pb::Summary& summary_ = basis_.from.summary;
   const CellIds ids_{target_, summary_, basis_.look_ups};
   Netting netting_{target_, summary_, ids_};
+  const std::optional<Places> places_ = Places::Of(target_);
   pb::SummaryFacts facts_;
   Held tail_;
   Held changed_;

@@ -19,6 +19,9 @@ constexpr int64_t kFewestForEverywhere = 1000;
 constexpr int64_t kValuesForEachThatSpans = 16;
 
 constexpr uint64_t kRowsOfSlice = 1 << 23;
+// Each is a query on all workers, and reads whole files that may span many. So slices grow with their table, to half
+// the size of a build's pieces.
+constexpr uint64_t kMostSlices = 128;
 // Each slice of hashes reads the whole column, so those are fewer and larger.
 constexpr uint64_t kRowsOfHashedSlice = 1 << 25;
 constexpr uint64_t kMostHashedSlices = 16;
@@ -44,7 +47,7 @@ double LengthOf(const IntegerSet& set) {
 std::vector<std::string> SpreadSearch::Slices() const {
   const uint64_t rows = target_.table().row_count();
   if (IsIntegerOrDate(target_.TypeOf(counted_)))
-    return RangesOfColumn(target_.table(), counted_, rows / kRowsOfSlice + 1);
+    return RangesOfColumn(target_.table(), counted_, std::min(rows / kRowsOfSlice + 1, kMostSlices));
   const uint64_t count = std::min(rows / kRowsOfHashedSlice + 1, kMostHashedSlices);
   Texts slices;
   for (uint64_t slice = 0; slice < count; ++slice)

@@ -16,13 +16,16 @@ namespace {
 using catalog::ColumnId;
 using Texts = std::vector<std::string>;
 
+// One query of a step reads at most about as many rows as so many pieces of a build do.
+constexpr double kMostPiecesOfWork = 2;
+
 // Returns false if the moved members cannot be told.
 bool AddLookUps(StepBasis& basis) {
   Texts moved_rows;
   for (const SummaryKey& key : basis.from.summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
       const auto before = basis.target.ClassesOf(key, look_up, basis.name());
-      const auto after = basis.target.ClassesNow(key, look_up);
+      const auto after = basis.target.ClassesNow(key, look_up, &basis.name());
       if (!before || !after) return false;
       const ColumnId column = key.column_id();
       const auto& moved =
@@ -117,6 +120,23 @@ std::optional<StepBasis> StepBasis::Of(const SummaryTarget& target, const Summar
   return basis;
 }
 
+bool StepBasis::IsMixed() const {
+  Columns with_moves;
+  for (const LookUpChange& look_up : look_ups) {
+    if (!look_up.change->moved().empty()) with_moves.insert(look_up.column);
+  }
+  return with_moves.size() + (changed.text.empty() ? 0 : 1) > 1;
+}
+
+double StepBasis::EstimateMovedRows() const {
+  double share = 0;
+  for (const LookUpChange& look_up : look_ups) {
+    share = std::max(share, static_cast<double>(look_up.change->moved().size()) /
+                                static_cast<double>(look_up.after->entries.size() + 1));
+  }
+  return share * static_cast<double>(target.table().row_count());
+}
+
 bool StepBasis::HasMoved(const SummaryAndState& other) const {
   const catalog::pb::StateName& earlier = other.state.stored.state();
   for (const SummaryKey& key : other.summary.keys()) {
@@ -132,6 +152,19 @@ bool StepBasis::HasMoved(const SummaryAndState& other) const {
 Columns StepBasis::ColumnsOfRound(const Among& among) const { return Gather(*this, among, ColumnsOf); }
 
 Columns StepBasis::KeysOfRound(const Among& among) const { return Gather(*this, among, KeysOf); }
+
+bool StepBasis::Determines(ColumnId counted, ColumnId column) const {
+  const auto rows_of = [](const catalog::pb::StateName& one) {
+    return std::tuple(one.table_id(), one.as_of(), one.through());
+  };
+  return std::ranges::any_of(round, [&](const SummaryAndState& other) {
+    const SummaryKey* key = FindKey(other.summary.keys(), column);
+    return key != nullptr && (!key->look_ups().empty() || KeepsDaysApart(*key)) &&
+           rows_of(other.state.stored.state()) == rows_of(name()) &&
+           std::ranges::contains(CountedColumns(other.summary), counted) &&
+           SpreadOf(FactsOf(other.state), counted, column).ranges.empty();
+  });
+}
 
 std::set<std::string> StepBasis::OpenSpreadTexts(ColumnId counted) const {
   std::set<std::string> texts;
@@ -156,13 +189,21 @@ Probe TouchedCells(const SummaryTarget& target, const pb::Summary& summary, cons
           {ProbeInput(files, columns)}};
 }
 
-Probe NewCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
-               const std::vector<catalog::pb::DataFile>& folded) {
+std::vector<Probe> NewCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
+                            const std::vector<catalog::pb::DataFile>& folded, double touched_share) {
   const catalog::TableDefinition& table = target.definition();
   const std::string is_untouched = step.touched.empty() ? "true" : step.touched + " IS NOT true";
+  std::vector<Probe> queries;
   Probe query;
   Texts pieces;
-  if (!step.touched.empty()) pieces.push_back(CellsQuery(summary, table, step.touched));
+  const double work = touched_share * static_cast<double>(PiecesOfBuild(target.table(), summary).size());
+  if (work > kMostPiecesOfWork) {
+    const auto joined = static_cast<size_t>(kMostPiecesOfWork / touched_share);
+    for (const std::string& range : PiecesOfBuild(target.table(), summary, joined))
+      queries.emplace_back(CellsQuery(summary, table, fmt::format("{} AND {}", range, step.touched)));
+  } else if (!step.touched.empty()) {
+    pieces.push_back(CellsQuery(summary, table, step.touched));
+  }
   if (!step.tail.empty()) pieces.push_back(CellsQuery(summary, table, step.tail + " AND " + is_untouched));
   if (!folded.empty()) {
     const std::vector<catalog::pb::Column> columns = LayoutOfCells(summary, table).columns;
@@ -171,7 +212,8 @@ Probe NewCells(const SummaryTarget& target, const pb::Summary& summary, const Su
   }
   query.text = fmt::to_string(fmt::join(pieces, " UNION ALL "));
   if (!folded.empty()) query.text = MergedCellsQuery(summary, table, query.text);
-  return query;
+  if (!pieces.empty()) queries.push_back(std::move(query));
+  return queries;
 }
 
 }  // namespace varve::sql

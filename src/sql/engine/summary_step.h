@@ -40,12 +40,19 @@ struct StepBasis {
                                      std::span<const SummaryAndState> round, const catalog::Table* held);
 
   const catalog::pb::StateName& name() const { return from.state.stored.state(); }
+  // Whether it has more than one kind of change, where the changed rows are one kind and each key's moves another. A
+  // SummaryStep would then touch far more cells than one for each kind, since a single condition must enclose them all.
+  bool IsMixed() const;
+  // Returns about how many rows the moved members have, if they are of the usual size.
+  double EstimateMovedRows() const;
   // Whether members of one of that summary's look-ups have moved since its state.
   bool HasMoved(const SummaryAndState& other) const;
 
   // Summaries share a query if they ask it alike. So each asks for what all the round's need, or those `among` them.
   Columns ColumnsOfRound(const Among& among = {}) const;
   Columns KeysOfRound(const Among& among = {}) const;
+  // Whether the facts prove that the state's rows with one value of `counted` all have the same CodeOfKey in `column`.
+  bool Determines(catalog::ColumnId counted, catalog::ColumnId column) const;
   // Returns the SpreadText of each key that the values of `counted` are not known to span everywhere.
   std::set<std::string> OpenSpreadTexts(catalog::ColumnId counted) const;
 
@@ -82,9 +89,9 @@ std::optional<SummaryStep> FindStep(const StepBasis& basis);
 // Gives the data file's ID and the position of each touched cell of those files.
 Probe TouchedCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
                    const std::vector<catalog::pb::DataFile>& files);
-// Gives the step's new cells, merged with the untouched cells of the `folded` files. Its text is empty if there are
-// none.
-Probe NewCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
-               const std::vector<catalog::pb::DataFile>& folded);
+// These queries give the step's new cells, and the untouched cells of the `folded` files. They are several if the
+// `touched_share` of all cells is large, so that none holds much more than a piece of a build does.
+std::vector<Probe> NewCells(const SummaryTarget& target, const pb::Summary& summary, const SummaryStep& step,
+                            const std::vector<catalog::pb::DataFile>& folded, double touched_share);
 
 }  // namespace varve::sql

@@ -150,7 +150,7 @@ Held SummaryTarget::ShareSought(const Probe& query, size_t most) const {
 }
 
 std::shared_ptr<const catalog::Table> SummaryTarget::FindNow(const SummaryLookUp& look_up) const {
-  return snapshot().FindTable({look_up.schema(), look_up.table()}, snapshot().now());
+  return snapshot().FindTable({look_up.schema(), look_up.table()}, context_.as_of.value_or(snapshot().now()));
 }
 
 void SummaryTarget::AddNames(const SummaryLookUp& look_up, StateName& state) const {
@@ -169,7 +169,7 @@ std::optional<StateName> SummaryTarget::NameFor(const pb::Summary& summary, cons
   StateName state;
   state.set_table_id(definition().id);
   state.set_as_of(files.committed ? files.rows_written : catalog::kStaged);
-  state.set_through(files.committed ? files.rows_written : snapshot().version());
+  state.set_through(files.committed ? files.rows_written : version());
   state.set_rows(table_.row_count());
   for (const SummaryKey& key : summary.keys()) {
     for (const SummaryLookUp& look_up : key.look_ups()) {
@@ -195,7 +195,7 @@ std::shared_ptr<const catalog::Table> SummaryTarget::FindEarlier(const StateName
   };
   if (auto named = unless_expired([&] { return snapshot().FindTableById(name.table_id(), name.version()); }))
     return named;
-  catalog::Version at = snapshot().version();
+  catalog::Version at = version();
   for (int looks = 0; looks < kMostVersions && at >= name.version(); ++looks) {
     auto table = unless_expired([&] { return snapshot().FindTable({name.schema(), name.name()}, at); });
     if (!table || catalog::IsNamedBy(name, *table)) return table;

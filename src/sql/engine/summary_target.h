@@ -43,7 +43,8 @@ class SharedAnswers {
 };
 
 // The rows that a summary's next state is to stand for: one table and those that it looks up, as a snapshot has them
-// now. They may have uncommitted changes. This runs upkeep's queries over them. For one thread.
+// now or had them at the context's `as_of`. They may have uncommitted changes. This runs upkeep's queries over them.
+// For one thread.
 class SummaryTarget {
  public:
   // These bound the rows of a query. With either, their bytes are bounded too.
@@ -66,6 +67,8 @@ class SummaryTarget {
   const catalog::Table& table() const { return table_; }
   const catalog::TableDefinition& definition() const { return table_.definition(); }
   catalog::Snapshot& snapshot() const { return *context_.snapshot; }
+  // Returns the committed version of the rows, on top of which any uncommitted changes lie.
+  catalog::Version version() const { return context_.as_of.value_or(snapshot().version()); }
   duckdb::LogicalType TypeOf(catalog::ColumnId column) const;
 
   // The query's columns must all be BIGINTs without NULLs.

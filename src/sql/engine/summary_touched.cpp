@@ -23,9 +23,6 @@ constexpr double kSmallestBox = 64;
 // This lets a row have each day of its week.
 constexpr size_t kMostSievingPairsOfRow = 8;
 
-// Whether no class of that key of timestamps has times of two days.
-bool KeepsDaysApart(const SummaryKey& key) { return key.is_whole() || (key.grain() != 0 && key.grain() < kSignGrain); }
-
 // A key whose classes the step leaves as they are, and whose touched ones can be listed.
 struct Axis {
   // Gives a list of the values that have these codes, to unnest.
@@ -52,15 +49,19 @@ struct Pairing {
   double box() const { return static_cast<double>(first->member_count) * static_cast<double>(second->member_count); }
   double share() const { return static_cast<double>(size) / box(); }
 
-  std::string Text() const {
-    Integers firsts;
-    Integers seconds;
+  Integers PairsOfMembers() const {
+    Integers pairs;
     for (const auto& [one, other] : classes) {
-      for (const auto [a, b] : std::views::cartesian_product(first->members.at(one), second->members.at(other))) {
-        firsts.push_back(a);
-        seconds.push_back(b);
-      }
+      for (const auto [a, b] : std::views::cartesian_product(first->members.at(one), second->members.at(other)))
+        pairs.insert(pairs.end(), {a, b});
     }
+    return pairs;
+  }
+
+  std::string Text() const {
+    const Integers pairs = PairsOfMembers();
+    const Integers firsts(std::from_range, pairs | std::views::stride(2));
+    const Integers seconds(std::from_range, pairs | std::views::drop(1) | std::views::stride(2));
     return fmt::format("({}, {}) IN (SELECT {}, {})", first->value, second->value, first->ValuesText(firsts),
                        second->ValuesText(seconds));
   }
@@ -114,6 +115,14 @@ class Tests {
       }
     }
     if (best) texts_.push_back(best->Text());
+  }
+
+  Integers PairsOf(const SummaryKey& first, const SummaryKey& second) const {
+    const std::optional<Axis> one = AxisOf(first);
+    const std::optional<Axis> other = AxisOf(second);
+    if (!one || !other) return {};
+    const Pairing pairing(*one, *other);
+    return pairing.size <= kMostListedValues ? pairing.PairsOfMembers() : Integers();
   }
 
   const std::vector<std::string>& texts() const { return texts_; }
@@ -190,6 +199,8 @@ class Tests {
 
 }  // namespace
 
+bool KeepsDaysApart(const SummaryKey& key) { return key.is_whole() || (key.grain() != 0 && key.grain() < kSignGrain); }
+
 std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Summary& summary,
                                        const TouchingRows& touching, const std::deque<LookUpChange>& look_ups,
                                        TouchedFor purpose) {
@@ -198,6 +209,11 @@ std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Su
   tests.AddOfBestPair(summary.keys());
   if (tests.texts().empty()) return std::nullopt;
   return fmt::format("({})", fmt::join(tests.texts(), " AND "));
+}
+
+Integers TouchedPairs(const SummaryTarget& target, const TouchingRows& touching,
+                      const std::deque<LookUpChange>& look_ups, const SummaryKey& first, const SummaryKey& second) {
+  return Tests(target, touching, look_ups, TouchedFor::kWholeCells).PairsOf(first, second);
 }
 
 }  // namespace varve::sql

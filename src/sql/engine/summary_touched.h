@@ -15,6 +15,9 @@ struct LookUpChange {
   std::shared_ptr<const ClassChange> change;
 };
 
+// Whether the key is whole, or no class of its timestamps has times of two days.
+bool KeepsDaysApart(const SummaryKey& key);
+
 // What the condition for touched cells is wanted for.
 enum class TouchedFor : uint8_t {
   kSieving,     // Its cells are only sieved, so a long list of pairs would cost more than it spares.
@@ -29,5 +32,10 @@ enum class TouchedFor : uint8_t {
 std::optional<std::string> TouchedText(const SummaryTarget& target, const pb::Summary& summary,
                                        const TouchingRows& touching, const std::deque<LookUpChange>& look_ups,
                                        TouchedFor purpose);
+
+// Returns each pair of codes that rows of the touched cells can have in the columns of those two keys, one after the
+// other. It is empty if they cannot be listed.
+Integers TouchedPairs(const SummaryTarget& target, const TouchingRows& touching,
+                      const std::deque<LookUpChange>& look_ups, const SummaryKey& first, const SummaryKey& second);
 
 }  // namespace varve::sql

@@ -27,14 +27,16 @@ Columns ColumnsOf(const pb::Summary& summary) {
 
 std::string ValueOf(ColumnId column) { return "facts." + TextOfColumn(column); }
 
+std::string CodeOfKey(const SummaryTarget& target, ColumnId column) {
+  const duckdb::LogicalType type = target.TypeOf(column);
+  return IsTimestamp(type) ? IntegerText(ValueOf(column) + "::DATE", duckdb::LogicalType::DATE)
+                           : CodeText(ValueOf(column), type);
+}
+
 // The first is a constant, so that a summary without keys also learns whether there are rows.
 std::vector<std::string> TouchingRows::CodeTexts(const Columns& keys) const {
   std::vector<std::string> texts = {"0::BIGINT"};
-  for (const ColumnId column : keys) {
-    const duckdb::LogicalType type = target_.TypeOf(column);
-    texts.push_back(IsTimestamp(type) ? IntegerText(ValueOf(column) + "::DATE", duckdb::LogicalType::DATE)
-                                      : CodeText(ValueOf(column), type));
-  }
+  for (const ColumnId column : keys) texts.push_back(CodeOfKey(target_, column));
   return texts;
 }
 

@@ -12,8 +12,7 @@ inline constexpr size_t kMostListedValues = 1 << 17;
 
 using Columns = std::set<catalog::ColumnId>;
 
-// The rows that touch cells of one summary in a step, by the codes of their keys' columns. A timestamp's code is its
-// day, and any other's is its CodeText.
+// The rows that touch cells of one summary in a step, by the CodeOfKey of their keys' columns.
 //
 // Each call names columns that include the summary's own. Summaries that name the same share one query.
 class TouchingRows {
@@ -44,6 +43,8 @@ class TouchingRows {
 // Returns the columns that the summary's keys and measures read.
 Columns ColumnsOf(const pb::Summary& summary);
 Columns KeysOf(const pb::Summary& summary);
+// Gives the day of a timestamp in `facts`, or the CodeText of any other column.
+std::string CodeOfKey(const SummaryTarget& target, catalog::ColumnId column);
 // Gives the column's value in `facts`.
 std::string ValueOf(catalog::ColumnId column);
 

@@ -14,6 +14,7 @@
 #include "sql/estimates/key_filter.h"
 #include "sql/estimates/key_sources.h"
 #include "sql/logical/join_sides.h"
+#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -58,13 +59,17 @@ struct Spread {
 
 // Where files overlap, the catalog counts the values of its richest one. The rarer they repeat there, the more nearly
 // they go on growing in step with the rows.
-double InAllFiles(double values, const TableScanData& data) {
+double InSoManyRows(double values, uint64_t largest_file, uint64_t rows) {
   constexpr double kLeastGrowingShare = 0.25;
-  double largest = 1;
-  for (const auto& file : data.scan.files()) largest = std::max(largest, static_cast<double>(file.row_count()));
-  const double share = values / largest;
+  const double share = values / static_cast<double>(largest_file);
   if (share < kLeastGrowingShare || share > 1) return values;
-  return values * std::pow(static_cast<double>(RowsInFiles(data)) / largest, share);
+  return values * std::pow(static_cast<double>(rows) / static_cast<double>(largest_file), share);
+}
+
+uint64_t RowsOfLargestFile(const TableScanData& data) {
+  uint64_t largest = 1;
+  for (const auto& file : data.scan.files()) largest = std::max(largest, file.row_count());
+  return largest;
 }
 
 // It heeds only comparisons with constants, since a set of keys can be long and may not be enforced.
@@ -229,7 +234,7 @@ class Estimator {
     double values = statistics ? static_cast<double>(statistics->GetDistinctCount()) : 0;
     if (values == 0) values = data.table ? static_cast<double>(data.table->row_count()) : RowsOf(get);
     const auto possible = static_cast<double>(CountPossibleValues(statistics.get()).value_or(UINT64_MAX));
-    values = std::max(values, std::min(InAllFiles(values, data), possible));
+    values = std::max(values, std::min(InSoManyRows(values, RowsOfLargestFile(data), RowsInFiles(data)), possible));
     const bool is_unique = data.table && values >= kUniqueShare * static_cast<double>(data.table->row_count());
     return {.values = std::min(values, CountValuesLeft(get, index)),
             .in_table = values,
@@ -338,6 +343,26 @@ double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& 
     if (possible) spread.values = std::min(spread.values, static_cast<double>(*possible));
   }
   return std::min(Estimator::Combine(std::move(spreads)), RowsOf(*aggregate.children[0]));
+}
+
+uint64_t EstimateValuesInTable(duckdb::LogicalGet& scan, ColumnBinding column) {
+  const TableScanData& data = *AsTableScan(scan);
+  const duckdb::ColumnIndex& index = scan.GetColumnIds()[column.column_index];
+  if (!data.table || index.IsVirtualColumn()) return 0;
+  const catalog::ColumnId id = data.scan.columns(static_cast<int>(index.GetPrimaryIndex())).id();
+  const auto table = Unwatched(data.table);
+  const uint64_t counted = table->Summarize(id).distinct_count();
+  // The scan may list only small files, so some of the table's first ones show how large a full one is.
+  constexpr uint64_t kFilesTried = 8;
+  constexpr uint64_t kMostRowsOfFile = 8'000'000;
+  uint64_t largest = RowsOfLargestFile(data);
+  for (const catalog::LiveFile& live :
+       table->PruneTo({}, catalog::Match::kSome, kFilesTried * std::min(counted, kMostRowsOfFile)))
+    largest = std::max(largest, live.file.row_count());
+  // The count may be of a larger file that has since been sorted. Its values are taken to have come twice each.
+  if (counted > largest) largest = 2 * counted;
+  const double values = InSoManyRows(static_cast<double>(counted), largest, table->row_count());
+  return std::max(counted, static_cast<uint64_t>(values));
 }
 
 double EstimateMatchingShare(duckdb::ClientContext& context, LogicalOperator& scan, const Expression& column,

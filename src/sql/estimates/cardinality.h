@@ -1,6 +1,7 @@
 #pragma once
 
 #include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
 
 #include <cstdint>
 
@@ -16,6 +17,9 @@ void PrepareEstimates(duckdb::ClientContext& context, duckdb::LogicalOperator& p
 // How many combinations `keys` take over the rows of `input`.
 double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalOperator& input, const Keys& keys);
 double EstimateGroups(duckdb::ClientContext& context, duckdb::LogicalAggregate& aggregate);
+
+// How many values a column has in its whole table, whichever files the scan reads. It is 0 if nothing is known.
+uint64_t EstimateValuesInTable(duckdb::LogicalGet& scan, duckdb::ColumnBinding column);
 
 // The share of the rows of `scan` whose `column` is among the values of `key` in `rows`.
 double EstimateMatchingShare(duckdb::ClientContext& context, duckdb::LogicalOperator& scan,

@@ -170,6 +170,17 @@ class Carrier {
     }
   }
 
+  // Whether the target's own filter of `counterpart` has all that could be carried.
+  bool IsCarriedAlready(duckdb::idx_t position, const Column& counterpart) const {
+    const auto& columns = AsTableScan(*join_.target)->scan.columns();
+    const duckdb::idx_t place = std::ranges::find(columns, counterpart.id(), &Column::id) - columns.begin();
+    if (!join_.target->table_filters.filters.contains(place)) return false;
+    const std::vector<FilterPtr*> own = PartsOf(join_.target->table_filters.filters.at(place));
+    return std::ranges::all_of(CarriedParts(*join_.source, position), [&](FilterPtr* part) {
+      return std::ranges::any_of(own, [&](FilterPtr* same) { return WithoutOption(**same).Equals(**part); });
+    });
+  }
+
   // The source's filter must have been required. Returns whether it has given the target a list of values.
   bool Carry(duckdb::idx_t position, const Column& counterpart, const Agreement& agreement) const {
     const duckdb::LogicalType type = join_.source->returned_types[position];
@@ -249,6 +260,8 @@ bool CarryOver(duckdb::ClientContext& connection, Probes& probes, catalog::Snaps
     const Column* counterpart = CarriedParts(*join.source, position).empty() ? nullptr : CounterpartOf(join, position);
     if (counterpart == nullptr) continue;
     Carrier(join).Require(position, *counterpart);
+    // A proof could then spare nothing, as when a subquery has the window of its outer query.
+    if (Carrier(join).IsCarriedAlready(position, *counterpart)) continue;
     positions.push_back(position);
     pairs.push_back({ColumnOf(*join.source, position), *counterpart});
   }

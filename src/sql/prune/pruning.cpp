@@ -412,6 +412,20 @@ void List(TableScanData& data, std::vector<catalog::LiveFile> files) {
   for (catalog::LiveFile& live : files) *data.scan.add_files() = std::move(live.file);
 }
 
+// Workers index a joined table once for each set of its files. So it keeps the few rows that its last writes have left
+// in files of their own, or each filter would have it indexed anew.
+std::vector<catalog::LiveFile> FilesToRead(const TableScanData& data, bool is_joined) {
+  constexpr uint64_t kRowsPerSparedRow = 8;
+  constexpr uint64_t kMostFiles = 256;
+  std::vector<catalog::LiveFile> files = data.table->Prune(data.conditions.value());
+  const uint64_t all_files = data.table->file_count();
+  if (!is_joined || data.visible || files.size() == all_files || all_files > kMostFiles) return files;
+  uint64_t rows = 0;
+  for (const catalog::LiveFile& live : files) rows += live.file.row_count();
+  const bool spares_little = (data.table->row_count() - rows) * kRowsPerSparedRow < data.table->row_count();
+  return spares_little ? data.table->Prune(AllOf({})) : files;
+}
+
 struct Pruner {
   // The files that `conditions` leave, and those that may mix open and hidden rows.
   std::vector<catalog::LiveFile> WithMixedFiles(const TableScanData& data, Predicate conditions,
@@ -483,11 +497,16 @@ void NoteVisibleRows(duckdb::ClientContext& connection, duckdb::LogicalGet& scan
 }
 
 void ListFiles(duckdb::LogicalOperator& plan, uint64_t most) {
+  uint64_t most_rows = 0;
+  ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
+    if (const TableScanData* data = AsTableScan(op); data != nullptr && data->table)
+      most_rows = std::max(most_rows, data->table->row_count());
+  });
   ForEachOperator(plan, [&](duckdb::LogicalOperator& op) {
     TableScanData* data = AsTableScan(op);
     if (data == nullptr || !data->unlisted) return;
     if (data->unlisted->files > most) data->unlisted = Unwatched(data->table)->Count(data->conditions.value());
-    if (data->unlisted->files <= most) List(*data, data->table->Prune(data->conditions.value()));
+    if (data->unlisted->files <= most) List(*data, FilesToRead(*data, data->table->row_count() < most_rows));
     NoteFiles(op.Cast<duckdb::LogicalGet>(), *data);
   });
 }

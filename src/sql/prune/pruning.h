@@ -28,7 +28,8 @@ void NoteVisibleRows(duckdb::ClientContext& connection, duckdb::LogicalGet& scan
 
 // The rest is for scans that PruneScans has seen.
 
-// Lists the files of each scan that has at most `most`. The others get their true counts.
+// Lists the files of each scan that has at most `most`. The others get their true counts. A table that is joined to a
+// larger one gets all its files if pruning would spare few of its rows.
 void ListFiles(duckdb::LogicalOperator& plan, uint64_t most = UINT64_MAX);
 
 // The ID of `column`, if the scan can be pruned further by it.

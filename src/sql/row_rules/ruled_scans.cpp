@@ -154,8 +154,9 @@ void ApplyRule(duckdb::ClientContext& connection, OperatorPtr& op) {
 bool MayFail(const duckdb::Expression& term) {
   return HasPart(term, [](const duckdb::Expression& part) {
     const duckdb::ExpressionClass kind = part.GetExpressionClass();
+    // The optimiser has folded each constant that it could. Another fails for the rows that take its branch.
     return (kind == duckdb::ExpressionClass::BOUND_FUNCTION || kind == duckdb::ExpressionClass::BOUND_CAST) &&
-           !embedded::KeySetOf(part) && duckdb::MayFailOnSomeRows(part);
+           !embedded::KeySetOf(part) && (part.IsScalar() || duckdb::MayFailOnSomeRows(part));
   });
 }
 

@@ -1,5 +1,9 @@
 #include "sql/split/look_ups.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "sql/estimates/cardinality.h"
 #include "sql/estimates/estimates.h"
 #include "sql/estimates/key_sources.h"
 #include "sql/kernels/choice.h"
@@ -31,8 +35,35 @@ constexpr double kCostOfFarPartner = 30;
 // A table that is filtered first can sieve and order the rows, which estimates do not show.
 constexpr double kLeastCostWorthSparing = 50e6;
 constexpr double kLeastWaitingThreads = 8;
+// A smaller table is indexed again in about the time of a stage.
+constexpr uint64_t kLeastRowsOfFacts = 250'000;
+// A file with less than such a part of its table's rows is taken for one of many loads.
+constexpr uint64_t kLoadsPerTable = 100;
+constexpr uint64_t kLeastKeysPerRow = 2;
 
 uint64_t RowsInTable(const TableScanData& data) { return data.table ? data.table->row_count() : RowsInFiles(data); }
+
+// Whether the side is a window of time in a table of facts with a feed, as a week's refunds are beside all orders. Each
+// load would outdate every worker's index of it, and what their row groups have found there. Unlike a dimension, it
+// lacks most of the other side's keys.
+bool IsWindowOfFedFacts(LogicalOperator& join, size_t side, duckdb::LogicalGet& scan) {
+  const TableScanData& data = *AsTableScan(scan);
+  const uint64_t rows = RowsInFiles(data);
+  const auto is_time = [&](duckdb::idx_t column) {
+    return !duckdb::IsVirtualColumn(column) && scan.returned_types[column].IsTemporal();
+  };
+  if (rows < kLeastRowsOfFacts || data.scan.files().empty() ||
+      data.scan.files().rbegin()->row_count() * kLoadsPerTable > rows ||
+      std::ranges::none_of(scan.table_filters.filters | std::views::keys, is_time))
+    return false;
+  const auto has_other_keys = [&](const KeySource& source) {
+    return EstimateValuesInTable(*source.scan, source.column) > kLeastKeysPerRow * RowsInTable(data);
+  };
+  const Keys keys = FindJoinKeys(join)[1 - side];
+  return !keys.empty() && std::ranges::all_of(keys, [&](const duckdb::Expression* key) {
+    return std::ranges::any_of(FindKeySources(join.children[1 - side], *key), has_other_keys);
+  });
+}
 
 class TableEstimate {
  public:
@@ -135,6 +166,7 @@ bool IsCheapAsItStands(duckdb::ClientContext& context, LogicalOperator& join, si
       scanned = static_cast<double>(RowsInFiles(data));
       continue;
     }
+    if (is_own && first == nullptr && IsWindowOfFedFacts(join, side, *relation.scan)) return false;
     const TableEstimate table(context, relation);
     bytes += table.Bytes();
     cost += is_own ? table.Cost() : 0;

@@ -22,7 +22,6 @@
 #include "sql/prune/pruning.h"
 #include "sql/split/placer.h"
 #include "sql/split/small_sides.h"
-#include "sql/watched_table.h"
 
 namespace varve::sql {
 namespace {
@@ -60,9 +59,7 @@ bool SuitsNeedles(duckdb::LogicalGet& scan, ColumnBinding column, uint64_t keys)
   if (keys > kMaxRowsOfNeedles || RowsInFiles(data) < kLeastRowsForNeedles || index.IsVirtualColumn() ||
       (type != duckdb::LogicalType::UUID && type != duckdb::LogicalType::VARCHAR) || !kernels::EqualsByBytes(type))
     return false;
-  const catalog::ColumnId id = data.scan.columns(static_cast<int>(index.GetPrimaryIndex())).id();
-  return !data.table ||
-         Unwatched(data.table)->Summarize(id).distinct_count() * kMostRowsPerValue >= data.table->row_count();
+  return !data.table || EstimateValuesInTable(scan, column) * kMostRowsPerValue >= data.table->row_count();
 }
 
 void AddNeedles(duckdb::LogicalGet& scan, ColumnBinding column, const duckdb::ColumnDataCollection& keys) {

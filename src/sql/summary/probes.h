@@ -49,6 +49,8 @@ class Probes {
   void Leave(catalog::TableId table, Errand errand) const { leave_(table, std::move(errand)); }
 
   void RaisePatience(Duration patience) { patience_ = std::max(patience_, patience); }
+  // The statement has spent this time on something else.
+  void AddPatience(Duration time) { patience_ += time; }
 
   // Whether the look-up finds at most one row for each value. False if `find` gives null, or a table lacks a column.
   // `with_columns`, rows may share a key if they differ in the columns that it reads.

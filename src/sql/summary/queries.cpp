@@ -110,9 +110,9 @@ catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog
   return layout;
 }
 
-std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
-                       const std::string& condition) {
-  return GroupedByKeys(summary, table, {TableByName, FactsText(table)}, condition, CallOf);
+std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table, const std::string& condition,
+                       const std::string& facts) {
+  return GroupedByKeys(summary, table, {TableByName, facts.empty() ? FactsText(table) : facts}, condition, CallOf);
 }
 
 std::string MergedCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,

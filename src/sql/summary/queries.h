@@ -18,8 +18,9 @@ std::string CallOf(const Measure& measure);
 // The columns and order of a summary's files.
 catalog::TableDefinition LayoutOfCells(const pb::Summary& summary, const catalog::TableDefinition& table);
 // Gives those columns, for the rows that meet the condition. Each look-up must find at most one row.
+// `facts` may give what follows FROM in place of the whole table.
 std::string CellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,
-                       const std::string& condition = "true");
+                       const std::string& condition = "true", const std::string& facts = "");
 // Gives those columns too, with one cell for each class that the cells of `pieces` have. That is a query of such
 // columns.
 std::string MergedCellsQuery(const pb::Summary& summary, const catalog::TableDefinition& table,

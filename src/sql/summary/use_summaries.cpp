@@ -80,6 +80,12 @@ class Chooser {
   // Takes the summary that costs least, of those that cost less than this share of the rows.
   std::optional<uint64_t> Swap(double share) {
     probes_.RaisePatience(std::chrono::microseconds(rows_ / kRowsForEachMicrosecond));
+    const std::optional<uint64_t> members = SwapAtOnce(share);
+    return !members && AwaitStep(share) ? SwapAtOnce(share) : members;
+  }
+
+ private:
+  std::optional<uint64_t> SwapAtOnce(double share) {
     const std::vector<Offer> offers = Offers();
     const Offer* best = nullptr;
     Reading cheapest{.cost = share * static_cast<double>(rows_)};
@@ -102,15 +108,36 @@ class Chooser {
     return best->members;
   }
 
- private:
+  // Returns whether a summary that lagged, and that is small enough to be taken, has caught up.
+  bool AwaitStep(double share) {
+    Lag lag{.table = table_->definition().id, .rows = derived_.work()};
+    for (const auto& [summary, latest] : lagging_) {
+      double cells = 0;
+      for (const DataFile* file : CellFilesOf(*latest, data_.conditions.value()))
+        cells += static_cast<double>(file->row_count());
+      if (cells < share * static_cast<double>(rows_)) lag.summaries.push_back(summary);
+    }
+    if (lag.summaries.empty()) return false;
+    lag.serves = [this](const DerivedSet& set) { return ServingState(set) != nullptr; };
+    const Instant began = Now();
+    const bool has_caught_up = derived_.CatchUp(lag);
+    probes_.AddPatience(Now() - began);
+    return has_caught_up;
+  }
+
+  const DerivedPart* ServingState(const DerivedSet& set) const {
+    return catalog::ServingState(set, *table_,
+                                 [&](const auto& named) { return FindLookedUp(named.schema(), named.name()); });
+  }
+
   std::vector<Offer> Offers() {
     std::vector<Offer> offers;
     for (const DerivedSet* set : derived_.SetsFor(table_->definition(), catalog::pb::DerivedDefinition::SUMMARY)) {
       if (!Covers(SummaryOf(*set), needs_.summary()) || !CanRead(SummaryOf(*set))) continue;
       derived_.host().NoteWanted(set->id);
-      const DerivedPart* state = catalog::ServingState(
-          *set, *table_, [&](const auto& named) { return FindLookedUp(named.schema(), named.name()); });
+      const DerivedPart* state = ServingState(*set);
       if (state == nullptr) {
+        if (const DerivedPart* latest = catalog::LatestState(*set, table_->definition().id)) lagging_[set->id] = latest;
         derived_.NoteUnused(table_->definition(), *set, WhyNoStateServes(*set));
         continue;
       }
@@ -319,6 +346,7 @@ class Chooser {
   pb::SummaryNeeds needs_;
   std::map<catalog::ColumnId, std::optional<std::vector<int64_t>>> cuts_;  // These are in timestamp columns.
   std::optional<bool> joins_repeat_nothing_;
+  std::map<catalog::DefinitionId, const DerivedPart*> lagging_;  // These do not serve, and have this latest state.
 };
 
 }  // namespace

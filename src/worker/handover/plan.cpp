@@ -71,6 +71,14 @@ std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room) {
   return chosen;
 }
 
+void DropWhatIsNotWorthWaitingFor(std::vector<Move>& moves, uint64_t held_bytes, size_t serving, size_t wanted) {
+  constexpr uint64_t kLittleDivisor = 4;
+  uint64_t lacking_bytes = 0;
+  for (const Move& move : moves) lacking_bytes += DiskBytesOf(move.entry);
+  if (2 * serving >= wanted || lacking_bytes > held_bytes / kLittleDivisor) return;
+  std::erase_if(moves, [](const Move& move) { return !move.entry.joined(); });
+}
+
 void GroupByFile(std::vector<Move>& moves) {
   const auto file_of = [](const Move& move) { return KeyOf(move.entry); };
   absl::flat_hash_map<catalog::FileId, size_t> places;
@@ -91,14 +99,26 @@ std::vector<placement::Key> KeyProgress::NoteMade(const pb::Entries& entries) {
   return warm;
 }
 
-MoveQueue::MoveQueue(std::vector<Move> moves) {
-  for (size_t place = 0; Move& move : moves) by_peer_[move.peer].emplace_back(place++, std::move(move.entry));
+MoveQueue::MoveQueue(std::vector<Move> moves, size_t fewest_under_way) : own_link_(fewest_under_way, kLateOfBusyPeers) {
+  for (size_t place = 0; Move& move : moves) {
+    by_peer_[move.peer].emplace_back(place++, std::move(move.entry));
+    peers_links_.try_emplace(move.peer, fewest_under_way, 0);
+  }
 }
 
 std::optional<MoveQueue::Batch> MoveQueue::Next() {
-  if (by_peer_.empty()) return std::nullopt;
-  const auto first = std::ranges::min_element(by_peer_, {}, [](const auto& peer) { return peer.second.front().first; });
+  const auto has_room = [&](const auto& peer) {
+    return peer.first == Move::kOwnDisk || (own_link_.HasRoom() && peers_links_.at(peer.first).HasRoom());
+  };
+  auto with_room = by_peer_ | std::views::filter(has_room);
+  const auto place = [](const auto& peer) { return peer.second.front().first; };
+  const auto first = std::ranges::min_element(with_room, {}, place).base();
+  if (first == by_peer_.end()) return std::nullopt;
   Batch batch{first->first};
+  if (batch.peer != Move::kOwnDisk) {
+    own_link_.Sent();
+    peers_links_.at(batch.peer).Sent();
+  }
   auto& waiting = first->second;
   for (; batch.bytes < kBatchBytes && !waiting.empty(); waiting.pop_front()) {
     batch.bytes += DiskBytesOf(waiting.front().second);
@@ -106,6 +126,11 @@ std::optional<MoveQueue::Batch> MoveQueue::Next() {
   }
   if (waiting.empty()) by_peer_.erase(first);
   return batch;
+}
+
+void MoveQueue::Answered(const std::string& peer, Duration after) {
+  peers_links_.at(peer).Answered(after);
+  own_link_.Answered(after);
 }
 
 }  // namespace varve::worker

@@ -97,6 +97,10 @@ class StandbyRoom {
 // The hottest moves that fit, hottest first, and one for each name.
 std::vector<Move> ChooseMoves(std::vector<Move> candidates, Room room);
 
+// When most of a warehouse starts at once, the first to be ready own every key, and are too busy to give anything. So
+// a starter that lacks little beside the `held_bytes` on its own disk then takes only joined tables.
+void DropWhatIsNotWorthWaitingFor(std::vector<Move>& moves, uint64_t held_bytes, size_t serving, size_t wanted);
+
 // Brings each file's moves together, behind those of joined tables, so that whole files become warm early. The moves
 // must be hottest first, and so will the files be.
 void GroupByFile(std::vector<Move>& moves);
@@ -113,7 +117,38 @@ class KeyProgress {
   std::map<placement::Key, size_t> moves_left_;
 };
 
-// Deals moves out in batches of about kBatchBytes on the disk, each for the peer with the earliest move left.
+// How many batches may be on their way over one link. It takes what the link has to spare: more for each that comes
+// back quickly, and less once more than `excused` in a row are late. But the `fewest` are always allowed, so however
+// busy the link is, a transfer gets a share of it.
+class TransferWindow {
+ public:
+  static constexpr size_t kMostBatches = schedule::kLargestTransferWindow / kBatchBytes;
+
+  TransferWindow(size_t fewest, size_t excused) : fewest_(kSteps * fewest), excused_(excused), limit_(fewest_) {}
+
+  bool HasRoom() const { return under_way_ < limit_ / kSteps; }
+  void Sent() { ++under_way_; }
+  void Answered(Duration after) {
+    --under_way_;
+    late_in_a_row_ = after < schedule::kTransferDelay ? 0 : late_in_a_row_ + 1;
+    if (late_in_a_row_ == 0) limit_ = std::min(limit_ + 1, kSteps * kMostBatches);
+    if (late_in_a_row_ > excused_) limit_ = std::max(limit_ - 1, fewest_);
+  }
+
+ private:
+  // The limit moves by so many steps for each batch, and is counted in them.
+  static constexpr size_t kSteps = 2;
+
+  size_t fewest_;
+  size_t excused_;
+  size_t limit_;
+  size_t under_way_ = 0;
+  size_t late_in_a_row_ = 0;
+};
+
+// Deals moves out in batches of about kBatchBytes on the disk, each for the peer with the earliest move left among
+// those whose links have room. A late answer may have waited at either end, so each peer has a window, and so has the
+// worker's own link. A queue on that one would delay every answer, so a few late ones say nothing about it.
 class MoveQueue {
  public:
   struct Batch {
@@ -122,31 +157,21 @@ class MoveQueue {
     uint64_t bytes = 0;
   };
 
-  explicit MoveQueue(std::vector<Move> moves);
+  MoveQueue(std::vector<Move> moves, size_t fewest_under_way);
 
+  bool empty() const { return by_peer_.empty(); }
+  // If it gives none though moves are left, ask again after the next answer.
   std::optional<Batch> Next();
+  // Call it for every batch of a peer, also if that has failed.
+  void Answered(const std::string& peer, Duration after);
   void GiveUp(const std::string& peer) { by_peer_.erase(peer); }
 
  private:
+  static constexpr size_t kLateOfBusyPeers = 7;
+
   std::map<std::string, std::deque<std::pair<size_t, pb::Entry>>> by_peer_;  // With their places in the order.
-};
-
-// How many bytes a transfer may have on their way. It takes what the link has to spare: more while batches come back
-// quickly, and less once they queue behind each other or behind anything else. But one batch is always under way,
-// so however busy the link is, a transfer gets a share of it.
-class TransferWindow {
- public:
-  bool HasRoom() const { return under_way_ < limit_; }
-  void Sent(uint64_t bytes) { under_way_ += bytes; }
-  void Answered(uint64_t bytes, Duration after) {
-    under_way_ -= bytes;
-    limit_ = after < schedule::kTransferDelay ? limit_ + bytes / 2 : limit_ - std::min(limit_, bytes / 2);
-    limit_ = std::clamp<uint64_t>(limit_, 1, schedule::kLargestTransferWindow);
-  }
-
- private:
-  uint64_t under_way_ = 0;
-  uint64_t limit_ = 1;
+  std::map<std::string, TransferWindow> peers_links_;
+  TransferWindow own_link_;
 };
 
 }  // namespace varve::worker

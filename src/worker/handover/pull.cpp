@@ -1,73 +1,72 @@
 #include "worker/handover/pull.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <condition_variable>
 #include <future>
+#include <semaphore>
+#include <set>
 #include <thread>
 
 namespace varve::worker {
 namespace {
 
-// What the threads of one pull share.
+// What the lanes of one pull share. A lane is a thread with one batch at a time, so a slow peer holds up no other's
+// answer, and no answer's time includes that of storing another.
 class Transfer {
  public:
-  Transfer(Shelf& shelf, net::Caller& caller, std::vector<Move> moves, const PullOptions& options)
-      : shelf_(shelf), caller_(caller), options_(options), progress_(moves), moves_(std::move(moves)) {}
+  Transfer(Shelf& shelf, net::Caller& caller, std::vector<Move> moves, const PullOptions& options, size_t threads)
+      : shelf_(shelf),
+        caller_(caller),
+        options_(options),
+        cores_(static_cast<ptrdiff_t>(threads)),
+        progress_(moves),
+        moves_(std::move(moves), threads) {}
 
-  void Work() {
-    std::deque<UnderWay> under_way;
-    TransferWindow window;
-    while (Now() < options_.deadline && !options_.stop.stop_requested()) {
-      // Replies that lay waiting through a rest would pass for a slow link.
-      const bool may_send = window.HasRoom() && (under_way.empty() || Now() >= rest_until_);
-      if (std::optional<MoveQueue::Batch> batch = may_send ? Next() : std::nullopt) {
-        if (batch->peer == Move::kOwnDisk) {
-          Keep(batch->entries, batch->entries);
-          continue;
-        }
-        window.Sent(batch->bytes);
-        under_way.push_back(Ask(*std::move(batch)));
-        continue;
-      }
-      if (under_way.empty()) return;
-      Receive(under_way.front(), window);
-      under_way.pop_front();
+  void RunLane() {
+    while (const std::optional<MoveQueue::Batch> batch = Next()) {
+      std::optional<pb::Entries> come = batch->peer == Move::kOwnDisk ? batch->entries : Fetch(*batch);
+      if (come) Keep(batch->entries, *std::move(come));
     }
   }
 
   uint64_t pulled_bytes() const { return pulled_bytes_; }
 
  private:
-  struct UnderWay {
-    MoveQueue::Batch batch;
-    HandoverCall call;
-    Instant sent = Now();
-  };
-
+  // A lane waits only while another has a call under way, and each call ends within its patience.
   std::optional<MoveQueue::Batch> Next() {
-    const std::lock_guard lock(mutex_);
-    return moves_.Next();
+    std::unique_lock lock(mutex_);
+    const absl::Cleanup wake_another = [this] { changed_.notify_one(); };
+    for (; !moves_.empty() && Now() < options_.deadline && !options_.stop.stop_requested(); changed_.wait(lock)) {
+      if (std::optional<MoveQueue::Batch> batch = moves_.Next()) return batch;
+    }
+    return std::nullopt;
   }
 
-  UnderWay Ask(MoveQueue::Batch batch) {
+  std::optional<pb::Entries> Fetch(const MoveQueue::Batch& batch) {
     if (options_.are_standbys) {
       std::this_thread::sleep_until(rest_until_);
       rest_until_ = Now() + Duration(1s) * batch.bytes / (options_.threads * kStandbyBytesPerThreadSecond);
     }
+    const Instant sent = Now();
+    std::optional<Duration> source_was_busy;
+    const absl::Cleanup make_room = [&] {
+      const std::lock_guard lock(mutex_);
+      moves_.Answered(batch.peer, Now() - sent - source_was_busy.value_or(0s));
+      if (!source_was_busy) moves_.GiveUp(batch.peer);
+      changed_.notify_one();
+    };
     pb::HandoverRequest request;
     *request.mutable_pull() = batch.entries;
-    HandoverCall call(caller_, batch.peer, request, options_.patience);
-    return {std::move(batch), std::move(call)};
-  }
-
-  void Receive(UnderWay& asked, TransferWindow& window) {
-    std::optional<pb::Entries> reply = asked.call.Await();
-    window.Answered(asked.batch.bytes, Now() - asked.sent - Duration(reply ? reply->busy_us() : 0));
-    if (reply) return Keep(asked.batch.entries, *std::move(reply));
-    const std::lock_guard lock(mutex_);
-    moves_.GiveUp(asked.batch.peer);
+    std::optional<pb::Entries> reply = HandoverCall(caller_, batch.peer, request, options_.patience).Await();
+    if (reply) source_was_busy = Duration(reply->busy_us());
+    return reply;
   }
 
   // What its holder no longer had counts as made too.
   void Keep(const pb::Entries& asked, pb::Entries come) {
+    cores_.acquire();
+    const absl::Cleanup release = [this] { cores_.release(); };
     for (const pb::Entry& entry : come.entries()) pulled_bytes_ += entry.blocks().size();
     shelf_.PutIn(std::move(come), options_.are_standbys);
     if (!options_.on_warm) return;
@@ -80,23 +79,36 @@ class Transfer {
   Shelf& shelf_;
   net::Caller& caller_;
   const PullOptions& options_;
+  std::counting_semaphore<> cores_;
   std::atomic<uint64_t> pulled_bytes_ = 0;
-  Instant rest_until_;  // Only standbys rest, and they have one thread.
+  Instant rest_until_;  // Only standbys rest, and they have one lane.
   std::mutex mutex_;
+  std::condition_variable changed_;
   KeyProgress progress_;
   MoveQueue moves_;
 };
+
+size_t LanesFor(std::span<const Move> moves) {
+  std::set<std::string_view> peers;
+  uint64_t bytes = 0;
+  for (const Move& move : moves) {
+    peers.insert(move.peer);
+    bytes += DiskBytesOf(move.entry);
+  }
+  return std::min(peers.size() + bytes / kBatchBytes, TransferWindow::kMostBatches);
+}
 
 }  // namespace
 
 uint64_t Pull(Shelf& shelf, net::Caller& caller, std::vector<Move> moves, const PullOptions& options) {
   if (moves.empty()) return 0;
-  Transfer transfer(shelf, caller, std::move(moves), options);
-  const size_t threads = options.are_standbys ? 1 : std::clamp(options.threads, kFewestPullThreads, kMostPullThreads);
+  const size_t lanes = options.are_standbys ? 1 : LanesFor(moves);
+  const size_t threads = std::clamp(options.threads, kFewestPullThreads, kMostPullThreads);
+  Transfer transfer(shelf, caller, std::move(moves), options, threads);
   // If the system refuses a thread, std::async leaves its work to this one.
-  std::vector<std::future<void>> helpers(threads - 1);
-  for (std::future<void>& helper : helpers) helper = std::async(&Transfer::Work, &transfer);
-  transfer.Work();
+  std::vector<std::future<void>> helpers(lanes - 1);
+  for (std::future<void>& helper : helpers) helper = std::async(&Transfer::RunLane, &transfer);
+  transfer.RunLane();
   for (std::future<void>& helper : helpers) helper.get();
   return transfer.pulled_bytes();
 }

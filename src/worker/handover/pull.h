@@ -8,7 +8,7 @@
 
 namespace varve::worker {
 
-// One thread takes in about 500 MB/s. With two, one batch is on its way while another is written.
+// So many batches are always under way, and no more are stored at once. One thread stores about 500 MB/s.
 inline constexpr size_t kFewestPullThreads = 2;
 inline constexpr size_t kMostPullThreads = 8;
 // About a twentieth of a core at either end.

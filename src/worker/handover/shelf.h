@@ -56,6 +56,7 @@ class Shelf {
   // have not been used since its last call.
   FileSet TakeIdleFiles();
   void Retire(const FileSet& files);
+  uint64_t disk_bytes() const { return cache_.disk_bytes(); }
   bool Has(const pb::Entry& entry) const { return cache_.ContainsOnDisk(entry.name()); }
   bool Wants(const pb::Entry& entry) const;
   // Keeps those that come with blocks or content. All get their heat, and those in use go into memory. A standby gets

@@ -43,6 +43,16 @@ def test_hidden_values_change_neither_outcomes_nor_the_files_that_are_read(sales
     assert observed[1] == observed[2]
 
 
+@pytest.mark.parametrize(
+    "condition",
+    ["CASE WHEN n > 5000 THEN 'x'::int = 1 ELSE true END", "coalesce(nullif(n, 9000), ('x' || 'y')::int) = 1"],
+)
+def test_a_constant_that_fails_is_not_reached_by_a_hidden_row(sales, condition):
+    sales.run(f"{ROWS.format(9000)}; ALTER TABLE sales ENABLE ROW LEVEL SECURITY")
+    sales.run("CREATE POLICY own ON sales USING (md5(note) || md5(id::text) LIKE md5('1') || '%')")
+    assert outcome(sales.ann, f"SELECT count(*) FROM sales WHERE {condition}") == [2000]
+
+
 def test_her_own_conditions_prune_the_files_that_hide_nothing(sales):
     sales.run(f"{ROWS.format(9000)}; ALTER TABLE sales ENABLE ROW LEVEL SECURITY")
     sales.run("CREATE POLICY own ON sales USING (id < 2750)")

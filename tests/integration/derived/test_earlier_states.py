@@ -1,7 +1,6 @@
 """An earlier state of a summary stays while it serves a retained version, and its files are collected afterwards."""
 
 import contextlib
-import time
 
 import pytest
 
@@ -20,7 +19,15 @@ CHANGES = {
     "move": "UPDATE shops SET region = 0 WHERE shop = 3",
     "swap": """BEGIN; ALTER TABLE shops RENAME TO old_shops;
         CREATE TABLE shops AS SELECT shop, shop % 3 AS region FROM old_shops; COMMIT""",
+    "rebuild": "CREATE OR REPLACE TABLE shops AS SELECT shop, shop % 3 AS region FROM shops",
 }
+
+
+def await_upkeep(db):
+    """The round that builds a second summary of the table also drops the states that it takes for useless."""
+    db.execute("CREATE SUMMARY witness AS SELECT max(amount) FROM sales GROUP BY amount > 0")
+    wait_until(lambda: db.execute("FROM sys.derived WHERE name = 'witness' AND serves_now").fetchall(), "upkeep")
+    db.execute("DROP SUMMARY witness")
 
 
 @pytest.mark.parametrize("change", CHANGES)
@@ -41,13 +48,15 @@ def test_an_earlier_state_goes_once_no_retained_version_needs_it(make_cluster, c
         def live():
             return {key for (key,) in db.execute(LIVE)}
 
-        time.sleep(2)  # Upkeep would drop the earlier state by then, if it were going to.
+        await_upkeep(db)
         db.execute(f"SET as_of = '{before}'")
         assert checked(db, QUERY) == {"by_region"}
         db.execute("RESET as_of")
 
         for (table,) in db.execute("SELECT table_name FROM sys.tables").fetchall():
             db.execute(f"ALTER TABLE {table} SET (retention = '1s')")
+        if change == "rebuild":  # The replaced table keeps the retention that it had.
+            db.execute("VACUUM shops RETAIN 0 HOURS")
         wait_until(lambda: stored() == live(), "the store to hold only live files", 30)
         assert checked(db, QUERY) == {"by_region"}
 

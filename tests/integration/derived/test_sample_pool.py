@@ -92,6 +92,8 @@ def test_samples_leave_a_full_stores_last_room_to_the_log(make_cluster):
         db = with_table(cluster)
         quota.fill()
         wait_until(lambda: code_of_a_write() == "53100", "a full store")
+        # The log may not know yet. Only a write that is already under way at the release cannot stand back.
+        wait_until(lambda: "database/meta/reserve" not in lake.bucket.list("database/meta/reserve"), "the release")
         wait_until(lambda: db.execute(BY_SHOP) and len(reads) > 1, "two tries to pool")
         assert lake.bucket.list("database/meta/samples/") == []
         quota.limit = float("inf")

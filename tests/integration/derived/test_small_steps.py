@@ -154,3 +154,34 @@ def test_a_move_reads_only_the_changed_members_and_finds_their_rows_in_a_copy(ma
             served = set().union(*(checked(db, query) for query in queries(rng)))
             assert "baskets" in served
         assert count(cluster, "summary_revised_classes") >= 6
+
+
+@pytest.mark.parametrize("time", ["day", "sold_at"])
+def test_a_move_seeks_baskets_and_witnesses_beside_its_rows(make_cluster, time):
+    """That holds only while each basket has one day and shop, and the later writes end that."""
+    cluster, rng = make_cluster(workers=2, dialect="duckdb"), random.Random(0)
+    by_time = f"SELECT {time}, shop, aisle, count(DISTINCT basket) FROM {STAR} GROUP BY ALL"
+    with cluster.connect(options="-c result_reuse=off") as db:
+        set_up(db)
+        db.execute("UPDATE sales SET shop = 0 WHERE shop IS NULL")
+        db.execute(f"ALTER TABLE sales SET (cluster_by = 'period({time}, 7), shop')")
+        db.execute(f"CREATE SUMMARY by_time AS {by_time}")
+        db.execute("OPTIMIZE sales")
+        spoilers = ["shop = (shop + 70) % 150", "day = day + 30, sold_at = sold_at + INTERVAL 30 DAYS", "shop = NULL"]
+        for item in range(12):
+            others = f"basket IN (SELECT basket FROM sales WHERE item = {item} AND line % 3 = 0) AND item <> {item}"
+            with db.transaction():
+                db.execute(f"UPDATE items SET aisle = (aisle + 5) % 12 WHERE item = {item}")
+                if item % 3 == 1:
+                    db.execute(f"DELETE FROM sales WHERE {others} AND line % 2 = 0")
+                    db.execute(f"INSERT INTO sales FROM sales WHERE {others}")
+            for query in [*queries(rng), f"SELECT count(*), sum(hash(c)) FROM ({by_time}) c"]:
+                checked(db, query)
+            if item >= 8 and spoilers:
+                db.execute(f"UPDATE sales SET {spoilers.pop(0)} WHERE item % 12 = 11 AND item > 20")
+        for _ in range(8):
+            db.execute(random_write(rng))
+            for query in queries(rng):
+                checked(db, query)
+        assert count(cluster, "summary_nearby_searches") > 0
+        assert count(cluster, "summary_witness_searches") > 0

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from tests.support.metrics import count
 from tools.local_cluster import wait_until
 
 CLUSTER_OPTIONS = {"workers": 2}
@@ -83,6 +84,16 @@ def test_a_join_that_is_run_often_gets_its_filters_carried(session):
     for table in ("orders", "lines", "refunds"):
         session.execute(f"INSERT INTO {table} {rows_of(table, ORDERS, ORDERS + 400)}")
     assert all(is_carried(session, query) for query in QUERIES)
+
+
+def test_no_proof_is_made_for_a_filter_that_both_sides_have(cluster, session):
+    window = "paid_at >= '2026-01-10' AND paid_at < '2026-04-01'"
+    query = f"""SELECT count(*) FROM refunds WHERE {window}
+        AND id IN (SELECT id FROM refunds WHERE {window} AND extract(minute FROM paid_at) < 5)"""
+    before = count(cluster, "agreement_probes")
+    repeat(session, query)
+    assert not is_carried(session, query)
+    assert count(cluster, "agreement_probes") == before
 
 
 ORDER_OF_SHOP = "md5('order' || 90007)::uuid"  # It was placed on the first of February.

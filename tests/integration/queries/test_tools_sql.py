@@ -184,3 +184,20 @@ def test_a_symmetric_sum_counts_each_key_once(both, key, query):
 def test_a_symmetric_sum_whose_hashes_do_not_cancel_is_refused(both, value, key):
     with pytest.raises(psycopg.errors.NumericValueOutOfRange, match="primary key"):
         both[0].execute(f"SELECT {symmetric_sum(value, key)} FROM orders")
+
+
+@pytest.mark.parametrize("test", ["IS DISTINCT FROM", "IS NOT DISTINCT FROM"])
+@pytest.mark.parametrize(
+    ("table", "one", "other"),
+    [
+        ("sales", "shop", "quantity"),
+        ("sales", "shop", "nullif(quantity, 0)"),
+        ("sales", "line % 11", "quantity"),
+        ("sales", "nullif(shop, quantity)", "shop"),
+        ("sales", "quantity > 4", "shop > 4"),
+        ("odd_sales", "sold_at", "CASE WHEN line % 3 > 0 THEN timestamptz 'infinity' END"),
+        ("orders", "tip", "nullif(shop - 1, 2)::numeric(9, 2)"),
+    ],
+)
+def test_nulls_are_not_distinct(both, table, one, other, test):
+    compare(both, f"SELECT ({one}) {test} ({other}), count(*), sum(shop) FROM {table} GROUP BY 1")

@@ -1,10 +1,13 @@
 """sys.query_history: what it keeps, who sees it, and deleting from it."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from tests.support.cluster import wait_until
+from tests.support.intercepted_lake import InterceptedLake, failure
 from tests.support.metrics import count
 from tests.support.sessions import answer, sqlstate, version
 
@@ -122,3 +125,48 @@ def test_it_outlives_the_coordinators_folder_and_a_crash(make_cluster):
     cluster.start_node("coordinator-0")
     assert cluster.sql(TAGGED.format("sql", "lasting")) == [("SELECT 'stopped'",), ("SELECT 'crashed'",)]
     assert cluster.sql("SELECT count(*) FROM sys.queries WHERE sql = 'SELECT ''stopped'''") == [(0,)]
+
+
+@pytest.mark.parametrize(
+    ("refusal", "of_deletion"), [((403, "AccessDenied"), "57P03"), ((507, "QuotaExceeded"), "53100")]
+)
+def test_a_deletion_fails_while_a_coordinator_cannot_save(cluster, make_cluster, refusal, of_deletion):
+    deletion = "DELETE FROM sys.query_history WHERE query_tag = 'waiting'"
+    with contextlib.closing(InterceptedLake(cluster)) as lake:
+        options = {"store": f"s3://lake/{of_deletion}", "query_history": None, "workers": 1, "coordinators": 2}
+        refused = make_cluster(**lake.cluster_options() | options)
+        lake.intercept = lambda sent: failure(*refusal) if sent.method == "PUT" and "/history/" in sent.path else None
+        run_tagged(refused, "waiting", ["SELECT 'quoted'"], coordinator=1)
+        with refused.connect() as connection:
+            assert sqlstate(connection, deletion) == of_deletion
+            if of_deletion == "53100":
+                assert answer(connection, TAGGED.format("sql", "waiting")) == []
+            else:
+                assert sqlstate(connection, "FROM sys.query_history") == "57P03"
+            lake.intercept = lambda _: None
+            assert connection.execute(deletion).rowcount == 1
+        refused.down()
+
+
+class StillThereError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillThereError, reason="a known issue: nobody can know of its statements")
+def test_a_deletion_takes_the_unsaved_statements_of_a_coordinator_that_has_dropped_out(make_cluster):
+    cluster = make_cluster(query_history=None, workers=1, coordinators=2)
+
+    def deletion():
+        with contextlib.suppress(psycopg.errors.CannotConnectNow), cluster.connect() as connection:
+            return connection.execute("DELETE FROM sys.query_history WHERE query_tag = 'unsaved'").statusmessage
+
+    def is_missed():
+        run_tagged(cluster, "unsaved", ["SELECT 'quoted'"], coordinator=1)
+        cluster.pause("coordinator-1")
+        deleted = wait_until(deletion, "its dropping out")
+        cluster.resume("coordinator-1")
+        return deleted == "DELETE 0"
+
+    wait_until(is_missed, "a pause that comes before the save")
+    if cluster.sql(TAGGED.format("sql", "unsaved"), coordinator=1):
+        raise StillThereError

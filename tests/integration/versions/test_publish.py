@@ -117,6 +117,16 @@ def test_histories(db, steps, expected, masks):
         assert rows(db, "sales") == expected
 
 
+@pytest.mark.parametrize("dropper", ["sales", "fix"])
+@pytest.mark.parametrize("begin", ["", "BEGIN; "])
+def test_a_dropped_column_lets_it_take_no_other_row_for_one_that_both_have_deleted(db, dropper, begin):
+    play(db, "INSERT INTO sales VALUES (5, 1), (5, 2) | CREATE OR REPLACE TABLE fix CLONE sales")
+    play(db, "DELETE FROM fix WHERE amount = 1")
+    steps = ["DELETE FROM sales WHERE amount = 1", f"ALTER TABLE {dropper} DROP amount"]
+    play(db, " | ".join([steps[1], begin + steps[0]] if dropper == "fix" else [begin + steps[0], steps[1]]))
+    assert sqlstate(db, PUBLISH) == "40001"
+
+
 def test_values_that_look_alike_arrive_as_they_are(db):
     db.execute("SET dialect = postgres")
     db.execute("CREATE TABLE odd (id int, n numeric, f float8, i interval, c char(4), j jsonb, a text[])")

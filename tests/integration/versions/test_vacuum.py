@@ -3,6 +3,8 @@
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
+from urllib.error import HTTPError
 
 import psycopg
 import pytest
@@ -17,6 +19,7 @@ CREATE = """CREATE TABLE customers WITH (retention = '2555d', auto_compact = fal
 ERASE = "VACUUM customers RETAIN 0 HOURS"
 SWAP = """CREATE TABLE staged AS SELECT * FROM customers; ALTER TABLE customers RENAME TO spare;
     ALTER TABLE staged RENAME TO customers"""
+MOST_SLOTS_TO_A_CHECKPOINT = 4096  # docs/erasing.md promises this.
 numbers = itertools.count()
 
 
@@ -327,24 +330,36 @@ def test_refusals_expire_nothing(connect, db, statement, code):
     assert read(db, first) == [(7,)]
 
 
+def findings(store, prefix):
+    """Whether each object has the erased value, or None if it was deleted since the listing."""
+    for key in store.list(prefix):
+        try:
+            yield b"zz-erased-zz" in store.request("GET", key)
+        except HTTPError as error:
+            if error.code != HTTPStatus.NOT_FOUND:
+                raise
+            yield None
+
+
 def test_the_expiry_outlasts_a_restart_and_the_value_leaves_the_store(make_cluster):
     cluster = make_cluster(workers=1, gc_interval="200ms")
     store = Bucket(cluster, "varve")
     with cluster.connect() as db:
         first = commit(db, f"{CREATE}; INSERT INTO customers VALUES (101, 'zz-erased-zz')")
+        assert any(findings(store, "db/data/"))
         db.execute("CREATE TABLE ticks (a int)")
         db.execute("DELETE FROM customers WHERE id = 101")
         db.execute(ERASE)
-
-        def is_gone():
-            for _ in range(100):
+        wait_until(lambda: not any(findings(store, "db/data/")), "the collection")
+        for _ in range(MOST_SLOTS_TO_A_CHECKPOINT // 128):
+            for _ in range(128):
                 db.execute("COMMENT ON TABLE ticks IS 'a checkpoint follows enough commits'")
-            try:
-                return not any(b"zz-erased-zz" in content for content in store.contents("").values())
-            except OSError:  # An object was deleted since the listing.
-                return False
-
-        wait_until(is_gone, "the value to leave the log and the checkpoints", 60)
+            # Collections fill the log too, so it may be truncated during every search. What a deleted object held can
+            # only have moved to a newer checkpoint, so the parts are listed again, and each of those must be read.
+            if not any(findings(store, "")) and set(findings(store, "db/meta/parts/")) == {False}:
+                break
+        else:
+            pytest.fail("the value stays in the log or the checkpoints")
     cluster.down()
     with cluster.up().connect() as db:
         assert read(db, first) == "72000"

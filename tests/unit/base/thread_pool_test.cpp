@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <latch>
 
+#include "base/thread_priority.h"
 #include "support/eventually.h"
 
 namespace varve {
@@ -22,6 +23,24 @@ TEST(ThreadPool, EndsIdleThreadsAndStartsThemAgain) {
     running.arrive_and_wait();
     EXPECT_TRUE(test::Eventually([&] { return CountThreads() <= before; }));
   }
+}
+
+TEST(ThreadPool, NoThreadInheritsALowPriority) {
+  constexpr int kThreads = 40;
+  std::latch all_running(kThreads + 1);
+  std::atomic<int> behind = 0;
+  ThreadPool pool(kThreads);
+  std::jthread([&] {
+    RunBehindQueries();
+    for (int i = 0; i < kThreads; ++i) {
+      pool.Submit([&] {
+        behind += RunsBehindQueries() ? 1 : 0;
+        all_running.arrive_and_wait();
+      });
+    }
+  }).join();
+  all_running.arrive_and_wait();
+  EXPECT_EQ(behind, 0);
 }
 
 TEST(ThreadPool, PacedTasksThatWaitForEachOtherAllBegin) {

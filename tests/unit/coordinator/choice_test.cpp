@@ -35,6 +35,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
     return {cells, 10 * cells};
   }
   std::vector<std::pair<Traits, double>> UsualFilters() override { return usual_filters; }
+  double ShareLyingTogether(catalog::ColumnId) override { return lying_together; }
   Definition Define(const Traits& traits) override {
     return Summary(
         {std::from_range, std::views::iota('a', '{') | std::views::filter([&](char key) { return traits[key]; })});
@@ -65,6 +66,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
     situation.samples = samples;
     const Choice choice = ChooseDerived(situation, *this);
     situation.chosen = choice.definitions;
+    situation.bytes_for_each_guessed = choice.bytes_for_each_guessed;
     gain = choice.gain;
     Names names;
     for (const Definition& each : situation.chosen) {
@@ -89,6 +91,7 @@ class ChoiceTest : public ::testing::Test, public SummaryRules {
   std::vector<Sample> samples;
   Situation situation{table, 100};
   double gain = 0;
+  double lying_together = 1;
   std::vector<std::pair<Traits, double>> usual_filters;
 };
 
@@ -215,10 +218,62 @@ TEST_F(ChoiceTest, LookUpsOfWideRowsHaveAnIndexWhileTheyMatter) {
   Filter(1000, 8, {8}, 1);
   Filter(50, 7, {std::from_range, std::views::iota(1U, 21U)}, 1e-7);
   EXPECT_EQ(Choose(), Names{"i"});
-  samples.resize(1005);
+  samples.resize(1010);
   EXPECT_EQ(Choose(), Names{"i"});
   samples.resize(1001);
   EXPECT_EQ(Choose(), Names{});
+}
+
+TEST_F(ChoiceTest, AValueThatLiesUnderManySortKeysHasNoIndex) {
+  situation.indexes = {{7, Summary("i"), {0.2, 1}}};
+  Filter(50, 7, {std::from_range, std::views::iota(1U, 21U)}, 1e-7);
+  lying_together = 0.003;
+  EXPECT_EQ(Choose(), Names{});
+}
+
+TEST_F(ChoiceTest, ACopyGrowsWhereASecondOneWouldRepeatIt) {
+  Filter(100, 1, {1, 2, 3, 4, 5, 6, 7, 8});
+  Filter(100, 2, {1, 2, 3, 4, 5, 6, 7, 8});
+  for (Sample& sample : samples) sample.shares_in_latest = {1, 0.95, 0.8, 0.6};
+  EXPECT_EQ(Choose(), (Names{"[1, 2, 3, 4, 5, 6, 7, 8] by 1/", "[1, 2, 3, 4, 5, 6, 7, 8] by 2/"}));
+}
+
+TEST_F(ChoiceTest, ACopyOfFewSamplesHasTheColumnsOfOtherUsersTiles) {
+  table.options.add_cluster_by(1);
+  Filter(200, 1, {1, 3});
+  Filter(200, 1, {1, 4});
+  Filter(20, 2, {2, 3});
+  EXPECT_EQ(Choose(), Names{"[2, 3, 4] by 2"});
+}
+
+TEST_F(ChoiceTest, ASummaryMustSpareMoreWhereEachThreadHasManyRows) {
+  Filter(1000, 8, {8}, 1);
+  Group(40, "ab");
+  situation.rows_for_each_thread = 200e6;
+  EXPECT_EQ(Choose(), Names{});
+  situation.rows_for_each_thread = 1e6;
+  EXPECT_EQ(Choose(), Names{"ab"});
+}
+
+TEST_F(ChoiceTest, TheBuiltLayoutOfALargeTableRestsUntilMuchCanBeGained) {
+  situation.rows_for_each_thread = 10e6;
+  Filter(3000, 8, {8}, 1);
+  Group(3000, "abcd");
+  EXPECT_EQ(Choose(), Names{"abcd"});
+  Group(150, "wxyz");
+  EXPECT_EQ(Choose(), Names{"abcd"});
+  Group(300, "wxyz");
+  EXPECT_EQ(Choose(), (Names{"abcd", "wxyz"}));
+}
+
+TEST_F(ChoiceTest, ACopyThatCameOutFarTooLargeIsNotChosenAgain) {
+  Filter(100, 1, {1, 2, 3, 4, 5, 6});
+  ASSERT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 1"});
+  situation.built[catalog::IdOf(situation.chosen[0])].density.bytes = 70;
+  EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 1/"});
+  situation.built.clear();
+  situation.chosen.clear();
+  EXPECT_EQ(Choose(), Names{"[1, 2, 3, 4, 5, 6] by 1/"});
 }
 
 // A lot of four million rows with 20 days, 50,000 skewed items of 500 sellers, and a flag that few rows have.
@@ -255,6 +310,8 @@ TEST(RowSampleTest, ItTellsTheCellsOfKeysThatDependOnEachOther) {
   EXPECT_TRUE(sample.Determines(item, seller));
   EXPECT_FALSE(sample.Determines(seller, item));
   EXPECT_FALSE(sample.Determines(item, flag));
+  EXPECT_EQ(sample.ShareAgreeing(item, seller), 1);
+  EXPECT_LT(sample.ShareAgreeing(seller, item), 0.5);
 }
 
 // The sample is a thousandth of a lot with a million skewed items, each of which is sold on each of four days.

@@ -4,24 +4,40 @@
 
 #include <set>
 
+#include "store/outage.h"
+#include "store/replacing_store.h"
 #include "support/error_code.h"
 #include "support/memory_store.h"
 
 namespace varve::coordinator {
 namespace {
 
-// It can hold a creation back, as a store does whose reply is lost, and let it land at any later time.
-class LateStore : public testing::MemoryStore {
+// It can hold a write back, as a paused writer or a slow link does, and let it land at any later time.
+class LateStore : public testing::MemoryStore, public store::ReplacingStore {
  public:
   store::CreateOutcome Create(const std::string& key, std::string_view bytes) override {
     if (!std::exchange(holds_next, false)) return MemoryStore::Create(key, bytes);
-    held = {key, std::string(bytes)};
+    held.emplace_back([=, this, bytes = std::string(bytes)] { MemoryStore::Create(key, bytes); });
     return store::CreateOutcome::kUnsure;
   }
-  void LandHeld() { MemoryStore::Create(held.first, held.second); }
+
+  // An object's bytes are its ETag.
+  store::TaggedObject GetTagged(const std::string& key) override { return {Get(key), Get(key).value_or("")}; }
+
+  bool Replace(const std::string& key, std::string_view bytes, const std::string& etag) override {
+    const auto replace = [=, this, bytes = std::string(bytes)] {
+      const bool matches = ignores_conditions || Get(key) == etag;
+      if (matches) Put(key, bytes);
+      return matches;
+    };
+    if (key.ends_with("probe") || !std::exchange(holds_next, false)) return replace();
+    held.emplace_back(replace);
+    return false;
+  }
 
   bool holds_next = false;
-  std::pair<std::string, std::string> held;
+  bool ignores_conditions = false;
+  std::vector<std::function<void()>> held;
 };
 
 class QueryArchiveTest : public ::testing::Test {
@@ -46,7 +62,7 @@ class QueryArchiveTest : public ::testing::Test {
     return ids;
   }
 
-  std::vector<store::ObjectInfo> Objects() { return store_->List("", "", SIZE_MAX); }
+  std::vector<store::ObjectInfo> Objects() { return store_->List("meta/history/0", "", SIZE_MAX); }
 
   const Timestamp now_ = WallNow();
   const std::shared_ptr<LateStore> store_ = std::make_shared<LateStore>();
@@ -75,21 +91,33 @@ TEST_F(QueryArchiveTest, ReadsOnlyTheHoursAskedForAndRetained) {
   EXPECT_EQ(Objects().size(), 2);
 }
 
-TEST_F(QueryArchiveTest, ALateWriteBringsNothingBackAndIsSwept) {
-  Add("erased");
+TEST_F(QueryArchiveTest, ALateWriteBringsNothingBackIntoTheStore) {
+  for (const char* id : {"erased", "erased first", "kept"}) {
+    Add(id);
+    store_->holds_next = true;
+    archive_.Save();
+  }
   store_->holds_next = true;
-  archive_.Save();
+  archive_.Delete({"erased first"}, now_, now_);
   archive_.Delete({"erased"}, now_, now_);
   Add("later");
   archive_.Save();
-  store_->LandHeld();
-  EXPECT_EQ(Read(), Ids{"later"});
-  HistorySegments(store_).Sweep(now_ - 1h);
-  EXPECT_EQ(Objects().size(), 1);
-  EXPECT_EQ(Read(), Ids{"later"});
+  ASSERT_EQ(store_->held.size(), 4);
+  for (const auto& land : store_->held) {
+    land();
+    EXPECT_EQ(Read(), (Ids{"kept", "later"}));
+    EXPECT_EQ(Objects().size(), 1);
+  }
 }
 
-TEST_F(QueryArchiveTest, AReaderFollowsARevisionThatWasReplaced) {
+TEST_F(QueryArchiveTest, AStoreThatIgnoresConditionsGetsNoStatement) {
+  store_->ignores_conditions = true;
+  Add("a");
+  EXPECT_EQ(archive_.Save().value().code(), sqlstate::kNotSupported);
+  EXPECT_TRUE(Objects().empty());
+}
+
+TEST_F(QueryArchiveTest, AReaderGetsASegmentThatHasGrownSinceItsListing) {
   Add("a");
   archive_.Save();
   QueryArchive::Reader reader = archive_.Read(now_, now_);
@@ -101,10 +129,10 @@ TEST_F(QueryArchiveTest, AReaderFollowsARevisionThatWasReplaced) {
 TEST_F(QueryArchiveTest, HoldsABoundedBacklogForAFullStore) {
   may_write_ = false;
   for (int i = 0; i < 100; ++i) Add(std::to_string(i), 0s, 1 << 20);
-  archive_.Save();
+  EXPECT_TRUE(store::IsFull(archive_.Save().value()));
   EXPECT_TRUE(Objects().empty());
   may_write_ = true;
-  archive_.Save();
+  EXPECT_FALSE(archive_.Save());
   EXPECT_EQ(Read().size(), 24);
   Add("again");
   archive_.Save();

@@ -62,12 +62,15 @@ TEST(UpkeepPlanner, UpkeepGoesFirstOnlyWhileQueriesWantMostCoresAndMuchIsToBeGai
   EXPECT_EQ(planner.HurryOf(kTable, kStart + 10min), Hurry::kNone);
 }
 
-TEST(UpkeepPlanner, SummariesAwaitOnlyALongSortThatHurries) {
+TEST(UpkeepPlanner, SummariesAwaitOnlyALongSortThatAdvances) {
+  EXPECT_TRUE(UpkeepPlanner::IsLongSort(20'000'000'000, 256));
+  EXPECT_FALSE(UpkeepPlanner::IsLongSort(200'000'000, 12));
   UpkeepPlanner planner;
-  planner.ConsiderHurry(kTable, 0.9, 1, 0, kStart);
-  EXPECT_TRUE(planner.DoSummariesAwaitSort(kTable, 20'000'000'000, 256, kStart));
-  EXPECT_FALSE(planner.DoSummariesAwaitSort(kTable, 200'000'000, 12, kStart));
-  EXPECT_FALSE(planner.DoSummariesAwaitSort(kTable, 20'000'000'000, 256, kStart + 10min));
+  EXPECT_TRUE(planner.DoSummariesAwaitSort(kTable, 1000, kStart));
+  EXPECT_TRUE(planner.DoSummariesAwaitSort(kTable, 900, kStart + 10min));
+  EXPECT_FALSE(planner.DoSummariesAwaitSort(kTable, 901, kStart + 20min));
+  EXPECT_TRUE(planner.DoSummariesAwaitSort(kTable, 800, kStart + 21min));
+  EXPECT_FALSE(planner.DoSummariesAwaitSort(kTable, 0, kStart + 22min));
 }
 
 TEST(UpkeepPlanner, LongBuildsOfOneSummaryGetGrowingPausesWhileTheyFollowEachOther) {

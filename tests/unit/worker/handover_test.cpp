@@ -50,9 +50,21 @@ TEST(HandoverPlan, GiversTogetherReplaceAtMostHalfOfAFullCache) {
   EXPECT_EQ(room.for_cold, 0);
 }
 
+TEST(HandoverPlan, AWorkerWithItsDiskDoesNotWaitForTheFewThatStartedFirst) {
+  const auto kept = [](uint64_t held_bytes, size_t serving) {
+    std::vector moves = {MoveOf("a", "joined", 10, 2, true), MoveOf("a", "hot", 90, 9)};
+    DropWhatIsNotWorthWaitingFor(moves, held_bytes, serving, /*wanted=*/96);
+    return NamesOf(moves);
+  };
+  EXPECT_EQ(kept(10'000, 10), Names{"a:joined"});
+  EXPECT_EQ(kept(10'000, 95), (Names{"a:joined", "a:hot"}));
+  EXPECT_EQ(kept(100, 10), (Names{"a:joined", "a:hot"}));
+}
+
 TEST(HandoverPlan, BatchesFollowTheHeatAcrossPeers) {
   MoveQueue queue({MoveOf("b", "1", kBatchBytes, 9), MoveOf("a", "2", 1, 8), MoveOf("c", "3", kBatchBytes, 7),
-                   MoveOf("b", "4", 1, 6), MoveOf("c", "5", 1, 5), MoveOf("a", "6", 1, 4)});
+                   MoveOf("b", "4", 1, 6), MoveOf("c", "5", 1, 5), MoveOf("a", "6", 1, 4)},
+                  8);
   Names batches;
   while (const auto batch = queue.Next()) {
     batches.emplace_back();
@@ -72,18 +84,58 @@ TEST(HandoverPlan, WholeFilesComeOneAfterAnother) {
   EXPECT_TRUE(std::ranges::is_sorted(moves, {}, &Move::peer));
 }
 
-TEST(HandoverPlan, TheWindowFillsALinkWithoutQueueingOnIt) {
-  for (const uint64_t bytes_per_ms : {40'000, 400'000}) {
-    TransferWindow window;
-    uint64_t under_way = 0;
-    for (int batch = 0; batch < 1000; ++batch) {
-      for (; window.HasRoom(); under_way += kBatchBytes) window.Sent(kBatchBytes);
-      window.Answered(kBatchBytes, 10ms + 1ms * (under_way / bytes_per_ms));
-      under_way -= kBatchBytes;
-    }
-    EXPECT_GT(under_way, 10 * bytes_per_ms);
-    EXPECT_LT(under_way, 45 * bytes_per_ms);
+// It deals out all that has room, and then answers the oldest batch, a thousand times. `delay` is given that batch's
+// peer, and the batches under way from each peer. It gives those as they were at the end.
+using UnderWay = std::map<std::string, int64_t>;
+UnderWay SteadyTransfer(const Names& peers, const std::function<Duration(const std::string&, const UnderWay&)>& delay) {
+  constexpr int kAnswers = 1000;
+  std::vector<Move> moves;
+  for (const std::string& peer : peers) moves.insert(moves.end(), 2 * kAnswers, MoveOf(peer, "", kBatchBytes, 9));
+  MoveQueue queue(std::move(moves), 2);
+  std::deque<std::string> asked;
+  UnderWay under_way;
+  for (int answers = 0;; ++answers) {
+    while (const auto batch = queue.Next()) ++under_way[asked.emplace_back(batch->peer)];
+    if (answers == kAnswers) return under_way;
+    queue.Answered(asked.front(), delay(asked.front(), under_way));
+    --under_way[asked.front()];
+    asked.pop_front();
   }
+}
+
+int64_t BytesOf(const UnderWay& under_way) {
+  return std::ranges::fold_left(under_way | std::views::values, 0L, std::plus()) * int64_t{kBatchBytes};
+}
+
+TEST(HandoverPlan, TheWindowFillsALinkWithoutQueueingOnIt) {
+  for (const Names& peers : {Names{"a"}, Names{"a", "b", "c", "d", "e", "f", "g", "h"}}) {
+    for (const int64_t bytes_per_ms : {40'000, 400'000}) {
+      const auto delay = [&](auto&, const UnderWay& all) { return 10ms + 1ms * (BytesOf(all) / bytes_per_ms); };
+      const int64_t bytes = BytesOf(SteadyTransfer(peers, delay));
+      EXPECT_GT(bytes, 10 * bytes_per_ms);
+      EXPECT_LT(bytes, 45 * bytes_per_ms);
+    }
+  }
+}
+
+TEST(HandoverPlan, BusyPeersAreAskedSideBySideAndEachForLittle) {
+  int answers = 0;
+  const auto mostly_late = [&](auto&, auto&) { return ++answers % 5 == 0 ? 20ms : 60ms; };
+  EXPECT_EQ(SteadyTransfer({"a"}, mostly_late).at("a"), 2);
+  const UnderWay under_way = SteadyTransfer({"a", "b", "c", "d"}, mostly_late);
+  ASSERT_EQ(under_way.size(), 4);
+  for (const auto& [peer, batches] : under_way) EXPECT_EQ(batches, 2) << peer;
+}
+
+TEST(HandoverPlan, TheOwnDiskWaitsForNoLink) {
+  const Move far = MoveOf("a", "far", kBatchBytes, 9);
+  MoveQueue queue({far, far, MoveOf(std::string(Move::kOwnDisk), "near", 1, 1)}, 1);
+  EXPECT_EQ(queue.Next()->peer, "a");
+  EXPECT_EQ(queue.Next()->peer, Move::kOwnDisk);
+  EXPECT_FALSE(queue.Next());
+  queue.Answered("a", 1s);
+  EXPECT_EQ(queue.Next()->peer, "a");
+  EXPECT_TRUE(queue.empty());
 }
 
 TEST(HandoverPlan, AFullCacheTakesTheHottestStandbys) {

@@ -35,6 +35,8 @@ class Kept {
     return counted;
   }
 
+  void Drop(const std::string& name) { things_.Insert(name, nullptr, 2 * name.size() + kBytesPerEntry); }
+
   // Calls `make` if it is absent, unless another thread is making it. That is the calling statement's work, and ends
   // with it.
   template <typename Make>

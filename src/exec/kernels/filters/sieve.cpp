@@ -29,16 +29,41 @@ constexpr size_t kMaxAlternatives = 12;
 // Printing a side's key costs about as much as this spares a scanned row, and a scan has several units.
 constexpr size_t kPrintedKeysPerRow = 8;
 
+// Filling a screen costs about as much as it spares so many rows.
+constexpr size_t kLeastScreenedRows = 1 << 13;
+
 // These are roughly cycles for 64 rows or codes.
 constexpr double kCostOfTrying = 2000;
 constexpr double kCostOfComparingText = 400;
 constexpr double kCostOfWideValues = 200;
+constexpr double kCostOfScreening = 35;
 
 double CostOf(const Column& column, const CodeChoice& choice) {
   if (!choice.test || column.width == 0 || !column.run_ends.empty()) return 1;
   if (choice.test->is_range() || column.width == 1) return 4.0 * column.width;
   if (choice.test->flags != nullptr) return 50;
   return simd::PrefersFlags(column.width, *choice.test) ? 120 : 6.0 * column.width;
+}
+
+// Null if there are too many.
+std::unique_ptr<simd::Screen> ScreenOf(const IntegerBits& values) {
+  if (simd::CountBits(values.bits.data(), values.bits.size()) > simd::Screen::kMostValues) return nullptr;
+  auto screen = std::make_unique<simd::Screen>();
+  for (const auto [word, all] : std::views::enumerate(values.bits)) {
+    for (uint64_t bits = all; bits != 0; bits &= bits - 1) {
+      const uint64_t bit = word * 64 + std::countr_zero(bits);
+      screen->Add(static_cast<int64_t>(static_cast<uint64_t>(values.low) + bit - values.first_bit));
+    }
+  }
+  return screen;
+}
+
+// Otherwise its zones turn most rows away unread.
+bool IsScattered(const Column& column, const simd::CodeTest& test) {
+  const auto overlaps = [&](const columns::Zone& zone) {
+    return zone.min_code <= test.high && zone.max_code >= test.low;
+  };
+  return column.zones.empty() || (overlaps(column.zones.front()) && overlaps(column.zones.back()));
 }
 
 // The operands of an AND or OR, or else itself. An IN list is an OR.
@@ -158,6 +183,19 @@ bool Sieve::KeepCountingKeys(RowMask& mask) const {
     return static_cast<uint64_t>(std::clamp<columns::Int128>(key - table->index->first_key(), 0, table->rows));
   };
   mask.KeepBetween(row_of(values_->low), row_of(columns::Int128{values_->high} + 1));
+  return true;
+}
+
+bool Sieve::KeepScreened(const Column& column, size_t rows, const simd::CodeTest& test, RowMask& mask) {
+  if (test.is_range() || inverts_ || null_passes_ || !column.run_ends.empty() ||
+      (column.width != 2 && column.width != 4))
+    return false;
+  if (!simd::PrefersFlags(column.width, test) || !IsScattered(column, test)) return false;
+  if (!screen_ && rows >= kLeastScreenedRows) screen_ = simd::Screen::IsUseful() ? ScreenOf(*values_) : nullptr;
+  if (!screen_ || !*screen_) return false;
+  mask.KeepScreened(column, **screen_);
+  mask.Keep(column, {test});
+  cost_ = kCostOfScreening;
   return true;
 }
 
@@ -367,6 +405,7 @@ bool Sieve::KeepByColumn(RowMask& mask, size_t rows) {
   }
   std::optional<CodeChoice> choice;
   if (values_ != nullptr && column.encoding == Encoding::kOffsets) choice = ChooseValues(*values_, column);
+  if (choice && choice->test && KeepScreened(column, rows, *choice->test, mask)) return true;
   if (choice && choice->test) AddFlags(column, rows, *choice->test);
   if (search_ && column.encoding == Encoding::kDictionary) {
     search_->Mark(column.strings, code_bits_);

@@ -54,7 +54,8 @@ class Sieve {
   void KeepByPrints(RowMask& mask, size_t rows);
   // For a key filter whose side has nothing but prints. The step is then done with.
   bool KeepByPrintsAlone(RowMask& mask);
-  // Speeds up a test that was made from `values_`.
+  // These two speed up a test that was made from `values_`. The first says whether it could.
+  bool KeepScreened(const columns::Column& column, size_t rows, const simd::CodeTest& test, RowMask& mask);
   void AddFlags(const columns::Column& column, size_t rows, simd::CodeTest& test);
   // The entries of a dictionary that have a partner, if their rows in the joined table are known.
   std::optional<CodeChoice> ChooseEntries(const columns::Column& column, size_t rows);
@@ -81,7 +82,8 @@ class Sieve {
   bool null_passes_ = false;
   bool inverts_ = false;
   RowMask matching_, undecided_;
-  std::vector<uint8_t> flags_;  // For the values from `first_flag_` to `last_flag_`.
+  std::optional<std::unique_ptr<simd::Screen>> screen_;  // It is null if `values_` are too many for one.
+  std::vector<uint8_t> flags_;                           // For the values from `first_flag_` to `last_flag_`.
   int64_t first_flag_ = 0;
   int64_t last_flag_ = 0;
   std::vector<uint8_t> entry_flags_;

@@ -136,7 +136,10 @@ class Dimensions::Loading {
  public:
   Loading(Dimensions& owner, duckdb::ClientContext& context, const Relation& relation,
           std::shared_ptr<cache::ReadContext> reads)
-      : owner_(owner), context_(context), relation_(relation), reads_(std::move(reads)) {}
+      : owner_(owner), context_(context), relation_(relation), reads_(std::move(reads)) {
+    for (const std::string& name : owner.versions_.NoteUse(ScanOf(relation).scan.table_id(), source_.files, Now()))
+      owner.tables_.Drop(name);
+  }
 
   const Names& names() const { return names_; }
 
@@ -165,7 +168,11 @@ class Dimensions::Loading {
   template <typename Make, typename Part = std::invoke_result_t<Make>>
   std::shared_ptr<const Part> Get(const std::string& name, const Make& make) {
     if (!source_.parts.empty()) return std::static_pointer_cast<const Part>(source_.parts.at(name));
-    return owner_.tables_.Get(name, reads_->cancel, make);
+    return owner_.tables_.Get(name, reads_->cancel, [&] {
+      Part part = make();
+      owner_.versions_.NotePart(ScanOf(relation_).scan.table_id(), source_.files, name, Now());
+      return part;
+    });
   }
 
   const std::shared_ptr<const WholeColumn>& IntegerKey() {

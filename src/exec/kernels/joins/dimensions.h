@@ -6,6 +6,7 @@
 
 #include "exec/kernels/batches/kept.h"
 #include "exec/kernels/joins/join_side.h"
+#include "exec/kernels/joins/kept_versions.h"
 #include "scan/file_scanner.h"
 
 namespace varve::exec::kernels {
@@ -34,6 +35,7 @@ class Dimensions {
   scan::FileScanner& scanner_;
   Kept tables_;
   Kept derived_;
+  KeptVersions versions_;
 };
 
 }  // namespace varve::exec::kernels

@@ -7,6 +7,7 @@
 
 #include "columns/column.h"
 #include "columns/part.h"
+#include "exec/kernels/simd/screen.h"
 #include "exec/kernels/simd/simd.h"
 
 namespace varve::exec::kernels {
@@ -49,6 +50,10 @@ class RowMask {
   // zones or runs, then rows.
   void Keep(const columns::Column& column, const CodeChoice& choice, const ValueIndex* index = nullptr);
   void KeepReals(const columns::Column& column, const simd::RealRange& range);
+  // For a column of offsets whose step is 1, without runs. It keeps some rows that the screen lacks, too.
+  void KeepScreened(const columns::Column& column, const simd::Screen& screen) {
+    screen.Keep({column.data, column.width}, column.base, words_.data(), column.rows);
+  }
   void KeepValid(const columns::Column& column);
   // Keeps the rows from `begin` up to `end`.
   void KeepBetween(uint64_t begin, uint64_t end);

@@ -312,8 +312,11 @@ size_t ListBits(const uint64_t* mask, size_t& word, size_t words, int64_t* out, 
 size_t ListFlags(const int64_t* flags, int64_t wanted, size_t count, int64_t* out) {
   size_t listed = 0;
   for (size_t i = 0; i < count; i += kLanes) {
-    const auto chosen = hn::Eq(hn::LoadU(kWide, flags + i), hn::Set(kWide, wanted));
-    listed += hn::CompressStore(hn::Iota(kWide, i), hn::And(chosen, hn::FirstN(kWide, count - i)), kWide, out + listed);
+    const auto is_wanted = hn::Eq(hn::LoadU(kWide, flags + i), hn::Set(kWide, wanted));
+    const auto chosen = hn::And(is_wanted, hn::FirstN(kWide, count - i));
+    // CompressStore would be one instruction, but AMD's Zen 4 takes ten times as long for that.
+    hn::StoreU(hn::Compress(hn::Iota(kWide, i), chosen), kWide, out + listed);
+    listed += hn::CountTrue(kWide, chosen);
   }
   return listed;
 }

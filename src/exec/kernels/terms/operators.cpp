@@ -102,6 +102,36 @@ class Binary : public Term {
   const bool on_reals_;
 };
 
+// IS DISTINCT FROM and its negation, for values that compare as integers.
+class Distinction : public Term {
+ public:
+  Distinction(Terms& terms, const duckdb::BoundComparisonExpression& comparison)
+      : Term(terms, comparison),
+        operation_(comparison.type == ExpressionType::COMPARE_DISTINCT_FROM ? Operation::kUnequal : Operation::kEqual),
+        left_(terms.Get(*comparison.left)),
+        right_(terms.Get(*comparison.right)) {}
+
+ private:
+  std::optional<Integers> ComputeIntegers(const Batch& batch) override {
+    const Integers* a = left_.AsIntegers(batch);
+    const Integers* b = right_.AsIntegers(batch);
+    if (a == nullptr || b == nullptr) return std::nullopt;
+    int64_t* out = room_.values.get();
+    simd::Apply(operation_, a->values, b->values, batch.size, out);
+    if (const int64_t* has_null = Either(a->nulls, b->nulls, batch.size, room_.nulls)) {
+      const auto or_none = [](const int64_t* nulls) { return nulls != nullptr ? nulls : Repeated<0>(); };
+      simd::Apply(operation_, or_none(a->nulls), or_none(b->nulls), batch.size, by_nulls_.get());
+      simd::Choose(has_null, by_nulls_.get(), out, batch.size, out);
+    }
+    return Integers{out, nullptr, 0, 1};
+  }
+
+  const Operation operation_;
+  Term& left_;
+  Term& right_;
+  Buffer by_nulls_;
+};
+
 // AND and OR. A row is NULL if an operand is and no other decides it.
 class Logic : public Term {
  public:
@@ -318,6 +348,12 @@ bool AreComparable(const Expression& a, const Expression& b) {
 }
 
 std::unique_ptr<Term> NewComparison(Terms& terms, const duckdb::BoundComparisonExpression& comparison) {
+  if (comparison.type == ExpressionType::COMPARE_DISTINCT_FROM ||
+      comparison.type == ExpressionType::COMPARE_NOT_DISTINCT_FROM) {
+    const bool has_kernel =
+        AreComparable(*comparison.left, *comparison.right) && ComparesAsInteger(comparison.left->return_type);
+    return has_kernel ? std::make_unique<Distinction>(terms, comparison) : nullptr;
+  }
   const std::optional<Comparison> how = ComparisonOf(comparison.GetExpressionType());
   if (!how || !AreComparable(*comparison.left, *comparison.right)) return nullptr;
   return std::make_unique<Binary>(terms, comparison, how->operation, how->swaps ? *comparison.right : *comparison.left,
