@@ -8,8 +8,9 @@
 namespace varve::catalog {
 
 // Each logged write names the rules that judged it, so that a later release replays it alike. Release 0.1.0 logged 0,
-// releases 0.2.0 and 0.3.0 logged 3, and 0.4.0 logged 6. Only builds between the releases logged 1, 2, 4 or 5.
-inline constexpr uint32_t kRules = 7;
+// releases 0.2.0 and 0.3.0 logged 3, 0.4.0 logged 6, and 0.5.0 logged 7. Only builds between the releases logged the
+// others.
+inline constexpr uint32_t kRules = 8;
 
 // Each changed definition is kept whole while its version is.
 inline constexpr uint64_t kMaxDefinitionBytes = uint64_t{512} << 20;

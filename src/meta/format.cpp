@@ -15,7 +15,7 @@ namespace {
 
 // Raise it once in each release that stores a new field or rule. Earlier formats differ only in lacking some, so an
 // absent field must mean what those releases did.
-constexpr uint8_t kFormatVersion = 5;
+constexpr uint8_t kFormatVersion = 6;
 // Seals and markers are compared by their bytes, and have not changed.
 constexpr uint8_t kFormatOfSeals = 2;
 constexpr size_t kHeaderBytes = 1 + sizeof(uint64_t);

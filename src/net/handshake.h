@@ -9,7 +9,7 @@
 namespace varve::net {
 
 // Raise it with any change to the messages between nodes that an older node would misread.
-inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 7;
 inline constexpr size_t kMaxServiceNameBytes = 64;
 
 struct Terms {
