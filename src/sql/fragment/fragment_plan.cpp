@@ -15,11 +15,13 @@
 #include <list>
 
 #include "base/error.h"
+#include "base/require.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/estimates/key_filter.h"
 #include "sql/fragment/narrowed_scan.h"
 #include "sql/kernels/choice.h"
+#include "sql/logical/conclusions.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/logical/statement_state.h"
 #include "sql/wire/batch.h"
@@ -44,17 +46,6 @@ std::string Setting(const ClientContext& context, const std::string& name) {
   duckdb::Value value;
   VARVE_CHECK(context.TryGetCurrentSetting(name, value));
   return value.ToString();
-}
-
-duckdb::vector<duckdb::unique_ptr<BaseStatistics>>* StatisticsOf(LogicalOperator& op) {
-  switch (op.type) {
-    case LogicalOperatorType::LOGICAL_COMPARISON_JOIN:
-      return &op.Cast<duckdb::LogicalComparisonJoin>().join_stats;
-    case LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY:
-      return &op.Cast<duckdb::LogicalAggregate>().group_stats;
-    default:
-      return nullptr;
-  }
 }
 
 std::string EncodeStatistics(const BaseStatistics* statistics) {
@@ -155,7 +146,7 @@ struct NoteReader {
   void Apply(OperatorPtr& op) {
     const pb::OperatorNote& note = plan.notes().at(next++);
     op->SetEstimatedCardinality(note.estimated_rows());
-    if (auto* statistics = StatisticsOf(*op)) {
+    if (auto* statistics = KeyStatisticsOf(*op)) {
       for (const std::string& bytes : note.statistics()) statistics->push_back(DecodeStatistics(bytes));
     }
     for (const pb::AggregateMerge& merge : note.merges()) {
@@ -194,11 +185,15 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
   ForEachOperator(root, [&](LogicalOperator& op) {
     pb::OperatorNote& note = *plan.add_notes();
     note.set_estimated_rows(op.estimated_cardinality);
-    if (const auto* statistics = StatisticsOf(op)) {
+    if (const auto* statistics = KeyStatisticsOf(op)) {
       for (const auto& column : *statistics) note.add_statistics(EncodeStatistics(column.get()));
     }
     note.set_key_filter(dynamic_cast<LogicalKeyFilter*>(&op) != nullptr);
-    if (op.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) NoteHalves(op, note, plan);
+    if (op.type != LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
+    // DuckDB would take a group that a rewrite has added for one without NULLs.
+    const auto& aggregate = op.Cast<duckdb::LogicalAggregate>();
+    VARVE_REQUIRE(aggregate.group_stats.empty() || aggregate.group_stats.size() == aggregate.groups.size());
+    NoteHalves(op, note, plan);
   });
   return plan;
 }

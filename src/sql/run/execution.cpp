@@ -16,6 +16,7 @@
 #include "sql/keys/open_ends.h"
 #include "sql/keys/outer_joins.h"
 #include "sql/keys/scattered_keys.h"
+#include "sql/logical/conclusions.h"
 #include "sql/logical/fallible_calls.h"
 #include "sql/partners/carry_filters.h"
 #include "sql/partners/numbered_values.h"
@@ -104,6 +105,7 @@ void OptimizeQuery(Workspace& workspace, BoundQuery& query) {
     return seen.Confirm(later.connection());
   });
   query.plan = duckdb::Optimizer(*query.binder, workspace.connection()).Optimize(std::move(query.plan));
+  KeepOnlyKeyStatistics(*query.plan);
   CompareWithOpenEnds(workspace.connection(), query.plan);
   MakeJoinsInner(*query.plan);
 }

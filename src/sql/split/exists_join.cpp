@@ -113,7 +113,6 @@ bool JoinExistsDirectly(duckdb::ClientContext& context, LogicalComparisonJoin& c
   }
   correlated.children[1 - outer] = OperatorPtr(std::move(inner.children[1 - outer]));
   (outer == 0 ? correlated.right_projection_map : correlated.left_projection_map).clear();
-  correlated.join_stats.clear();
   return true;
 }
 

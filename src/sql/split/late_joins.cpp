@@ -251,7 +251,7 @@ double LateJoins::EstimateRoutes() const {
 // The new groups are those that no join supplies, and then the keys of each join.
 void LateJoins::Postpone() {
   own_groups_ = std::exchange(aggregate_.groups, {});
-  own_statistics_ = std::exchange(aggregate_.group_stats, {});
+  own_statistics_ = TakeKeyStatistics(aggregate_);
   own_sets_ = std::exchange(aggregate_.grouping_sets, {});
   for (const ExpressionPtr& group : own_groups_) {
     if (IsSupplied(*group)) continue;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/logical/conclusions.h"
 #include "sql/logical/partitioning.h"
 
 namespace varve::sql {
@@ -61,7 +62,7 @@ class LateJoins {
   double growth_ = 1;
 
   Expressions own_groups_;
-  duckdb::vector<duckdb::unique_ptr<duckdb::BaseStatistics>> own_statistics_;
+  KeyStatistics own_statistics_;
   duckdb::vector<duckdb::GroupingSet> own_sets_;
   std::vector<size_t> routing_;
 };

@@ -14,6 +14,7 @@
 #include "sql/estimates/skimmed_scan.h"
 #include "sql/fragment/own_keys.h"
 #include "sql/fragment/whole_scan.h"
+#include "sql/logical/conclusions.h"
 #include "sql/logical/statement_state.h"
 #include "sql/prune/placement_groups.h"
 #include "sql/prune/pruning.h"
@@ -456,7 +457,7 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
   partial.groupings_index = binder_.GenerateTableIndex();
   partial.grouping_functions = merge.grouping_functions;
   std::ranges::copy(std::views::iota(size_t{0}, groups), std::back_inserter(partial.grouping_functions.emplace_back()));
-  partial.group_stats.clear();
+  TakeKeyStatistics(partial);
   Expressions marks = ColumnsOf(partial);
   marks.erase(marks.begin(), marks.end() - std::ssize(partial.grouping_functions));
 
@@ -475,7 +476,7 @@ Distribution Placer::SpreadGroupingSets(OperatorPtr& op) {
   for (ExpressionPtr& mark : marks) merge.groups.push_back(std::move(mark));
   merge.grouping_sets.clear();
   merge.grouping_functions.clear();
-  merge.group_stats.clear();
+  TakeKeyStatistics(merge);
   merge.SetEstimatedCardinality(child->estimated_cardinality);
   return Rebind(op, AfterGrouping(spread, merge), positions, std::move(bindings));
 }

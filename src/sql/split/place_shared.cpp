@@ -3,6 +3,7 @@
 
 #include "sql/aggregates/mobility.h"
 #include "sql/estimates/cardinality.h"
+#include "sql/logical/conclusions.h"
 #include "sql/logical/join_sides.h"
 #include "sql/split/exists_join.h"
 #include "sql/split/placer.h"
@@ -69,6 +70,7 @@ Distribution Placer::PlaceCorrelatedJoin(duckdb::LogicalComparisonJoin& join) {
   if (!IsSelfContained(join)) return PlaceOnCoordinator(join);
   if (JoinExistsDirectly(context_, join)) {
     MakePlain(join);
+    TakeKeyStatistics(join);
     return PlaceJoin(join);
   }
   const bool scans_again = IsCheaperToScanAgain(*rows) && IsRepeatable(context_, *rows);
