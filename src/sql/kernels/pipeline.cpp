@@ -329,7 +329,8 @@ class Analysis {
       throw Unsupported{"a join has no exact key"};
     if (type != JoinType::LEFT) AddMatch(side.relation, rows);
     if (type == JoinType::SEMI || type == JoinType::ANTI) return rows;
-    rows.steps.push_back({.kind = Step::Kind::kExpand, .relation = side.relation});
+    rows.steps.push_back(
+        {.kind = relation.band_value ? Step::Kind::kBands : Step::Kind::kExpand, .relation = side.relation});
     std::ranges::move(side.steps, std::back_inserter(rows.steps));
     for (const duckdb::JoinCondition* other : others) {
       ExpressionPtr test = duckdb::make_uniq<duckdb::BoundComparisonExpression>(
@@ -418,8 +419,8 @@ class Analysis {
                  return IsColumnOf(*column.second, side.relation);
                });
       } else if (type != JoinType::INNER) {
-        fits =
-            fits && std::ranges::all_of(side.steps, [](const Step& step) { return step.kind == Step::Kind::kExpand; });
+        // These steps will not run, since the join asks only whether a key exists.
+        fits = fits && std::ranges::none_of(side.steps, &Step::may_drop_rows);
       }
       if (fits) return side;
     } catch (const Unsupported&) {  // NOLINT(bugprone-empty-catch): DuckDB computes the side instead.
@@ -437,7 +438,8 @@ class Analysis {
     return EarliestEqual(owner.probe_keys[key - owner.key_columns.begin()]->Copy(), first);
   }
 
-  // Moves the steps that depend on nothing but a row of the side's table to that table.
+  // Moves the steps that depend on nothing but a row of the side's table to that table. A match without keys is one:
+  // it tests only that its relation has rows, and later steps apply that join's conditions.
   void TakeOwnSteps(Rows& side) {
     const auto is_own = [&](const ExpressionPtr& expression) {
       return std::ranges::all_of(SlotsOf(*expression), [&](Slot slot) { return slot.relation == side.relation; });

@@ -42,8 +42,12 @@ struct Step {
   enum class Kind : uint8_t {
     kFilter,
     kMatch,   // Keeps the rows that have a partner in `relation` or, for an anti join, those that have none.
-    kExpand,  // Repeats a row for each further partner. Nothing to do if the keys turn out to be unique.
+    kExpand,  // Repeats a row for each further partner, and drops none. Nothing to do if the keys are unique.
+    kBands,   // Gives a row once for each range that it lies in. An inner join drops it if there is none.
   };
+
+  bool may_repeat_rows() const { return kind == Kind::kExpand || kind == Kind::kBands; }
+  bool may_drop_rows() const { return kind != Kind::kExpand; }
 
   Kind kind = Kind::kFilter;
   uint32_t relation = 0;

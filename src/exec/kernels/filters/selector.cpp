@@ -28,7 +28,7 @@ Selector::Selector(Terms& terms, const Cancellation& cancel) : terms_(terms), ca
   for (const Step& step : scan.pipeline.relations[scan.relation].steps) {
     if (step.kind == Step::Kind::kExpand && scan.sides[step.relation]->is_unique()) continue;
     steps_.push_back(&step);
-    repeats_rows_ |= step.kind == Step::Kind::kExpand;
+    repeats_rows_ |= step.may_repeat_rows();
     if (std::unique_ptr<Sieve> sieve = Sieve::For(scan, step)) sieves_.push_back(std::move(sieve));
   }
   pairings_.resize(steps_.size());
@@ -107,6 +107,7 @@ void Selector::Finish(const Consume& consume) {
 void Selector::RunSteps(size_t first, Batch& batch, const Consume& consume) {
   for (size_t step = first; step < left_.size(); ++step) {
     if (left_[step]->kind == Step::Kind::kExpand) return Expand(step, batch, consume);
+    if (left_[step]->kind == Step::Kind::kBands) return ExpandByBands(step, batch, consume);
     const size_t count = ListPassing(terms_, *left_[step], batch, positions_.get());
     if (count == 0) return;
     batch.matched |= MatchedBy(terms_.scan().pipeline, *left_[step]);
@@ -168,7 +169,6 @@ void Selector::Expand(size_t step, const Batch& batch, const Consume& consume) {
   const uint32_t relation = left_[step]->relation;
   const JoinSide& side = *terms_.scan().sides[relation];
   const duckdb::Expression* test = terms_.scan().pipeline.relations[relation].pair_test.get();
-  if (side.bands()) return ExpandByBands(step, batch, consume);
   auto& [round, copy, origins, chosen, next, ends] = pairings_[step];
   const Integers& first = terms_.RowsOf(relation, batch);
   round.Take(batch, nullptr, batch.size);
