@@ -77,6 +77,16 @@ LogicalOperator& UnderProjections(LogicalOperator& op) {
   return child.type == LogicalOperatorType::LOGICAL_PROJECTION ? UnderProjections(child) : child;
 }
 
+// Whether rows that agree in the final `groups` agree in the condition's left side. The side's own key would unite all
+// the rows that a left join finds no partner for.
+bool IsRoutingKey(const Expressions& groups, const LogicalComparisonJoin& join,
+                  const duckdb::JoinCondition& condition) {
+  return std::ranges::any_of(groups, [&](const ExpressionPtr& group) {
+    return group->Equals(*condition.left) ||
+           (join.join_type == JoinType::INNER && IsEquality(condition) && group->Equals(*condition.right));
+  });
+}
+
 // A projection would hide the joins' keys from the aggregate.
 void InlineProjections(duckdb::LogicalAggregate& aggregate) {
   constexpr int kMostProjections = 3;
@@ -218,7 +228,7 @@ void LateJoins::Consider(OperatorPtr& op, const Bindings& needed, double most_gr
   Keys routing;
   for (const duckdb::JoinCondition& condition : join.conditions) {
     keys.push_back(condition.right.get());
-    if (IsRoutingKey(join, condition)) routing.push_back(condition.right.get());
+    if (IsRoutingKey(aggregate_.groups, join, condition)) routing.push_back(condition.right.get());
   }
   supplied.append_range(routing);
   duckdb::ClientContext& context = binder_.context;
@@ -230,14 +240,6 @@ void LateJoins::Consider(OperatorPtr& op, const Bindings& needed, double most_gr
 
 bool LateJoins::IsSupplied(const duckdb::Expression& group) const {
   return std::ranges::any_of(joins_, [&](const Join& join) { return Reads(group, join.columns); });
-}
-
-// The side's own key would unite all the rows that a left join finds no partner for.
-bool LateJoins::IsRoutingKey(const LogicalComparisonJoin& join, const duckdb::JoinCondition& condition) const {
-  return std::ranges::any_of(own_groups_.empty() ? aggregate_.groups : own_groups_, [&](const ExpressionPtr& group) {
-    return group->Equals(*condition.left) ||
-           (join.join_type == JoinType::INNER && IsEquality(condition) && group->Equals(*condition.right));
-  });
 }
 
 double LateJoins::EstimateRoutes() const {
@@ -265,7 +267,7 @@ void LateJoins::Postpone() {
     late.taken = std::move(*late.place);
     auto& join = late.taken->Cast<LogicalComparisonJoin>();
     for (const duckdb::JoinCondition& condition : join.conditions) {
-      if (IsRoutingKey(join, condition)) routing_.push_back(aggregate_.groups.size());
+      if (IsRoutingKey(own_groups_, join, condition)) routing_.push_back(aggregate_.groups.size());
       aggregate_.groups.push_back(condition.left->Copy());
     }
     OperatorPtr rows = std::move(join.children[0]);

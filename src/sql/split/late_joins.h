@@ -54,7 +54,6 @@ class LateJoins {
   std::optional<Keys> GroupsSuppliedBy(const Bindings& columns) const;
   void Consider(OperatorPtr& op, const Bindings& needed, double most_growth);
   bool IsSupplied(const duckdb::Expression& group) const;
-  bool IsRoutingKey(const duckdb::LogicalComparisonJoin& join, const duckdb::JoinCondition& condition) const;
 
   duckdb::Binder& binder_;
   duckdb::LogicalAggregate& aggregate_;

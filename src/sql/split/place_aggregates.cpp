@@ -5,6 +5,7 @@
 #include <bit>
 #include <ranges>
 
+#include "base/require.h"
 #include "sql/aggregates/distinct_count.h"
 #include "sql/aggregates/mobility.h"
 #include "sql/aggregates/partial_aggregate.h"
@@ -420,12 +421,15 @@ bool Placer::SpreadSets(LogicalAggregate& aggregate, double groups, const std::o
   aggregate.SetEstimatedCardinality(own_rows << bits);
   Keys routes = late ? late->RoutingKeys() : WithoutVolatile(KeysOf(aggregate.groups));
   if (late) routes.push_back(aggregate.groups.back().get());
-  Partition(child, {}, routes);
+  const Partitioning spread = Partition(child, {}, routes);
   if (late) {
     ExpressionPtr part_column = std::move(aggregate.groups.back());
     late->Restore();
     aggregate.groups.push_back(std::move(part_column));
   }
+  // A count is about to replace each part of a set, so all pieces of that part must be in one partition.
+  const bool are_parts_whole = spread.FindIn(KeysOf(aggregate.groups)).has_value();
+  VARVE_REQUIRE(are_parts_whole);
   AddEarlierMerge(binder_, aggregate);
   aggregate.groups.pop_back();
   aggregate.SetEstimatedCardinality(own_rows);
