@@ -100,15 +100,12 @@ dialect::Syntax* LoneValueOf(duckdb::ParsedExpression& expression) {
 
 // Puts x in the place of each `(SELECT x)`, which is how tools write relative dates. False if a part may mean something
 // else in its query: a name that could be a column's, or a subquery of no time, whose literal would have another type.
-// A column takes the place of now(), so that nothing which is bound can rest on its value.
-bool MakeSelfContained(dialect::Syntax& part, duckdb::ConstantBinder& binder) {
-  if (IsNow(*part)) {
-    part = duckdb::make_uniq<duckdb::BoundExpression>(
-        duckdb::make_uniq<duckdb::BoundColumnRefExpression>(duckdb::LogicalType::TIMESTAMP_TZ, kClock));
-  }
+// `clock` takes the place of now().
+bool MakeSelfContained(dialect::Syntax& part, duckdb::ConstantBinder& binder, const Expression& clock) {
+  if (IsNow(*part)) part = duckdb::make_uniq<duckdb::BoundExpression>(clock.Copy());
   if (part->GetExpressionClass() == duckdb::ExpressionClass::COLUMN_REF) return false;
   if (dialect::Syntax* value = LoneValueOf(*part)) {
-    if (!MakeSelfContained(*value, binder)) return false;
+    if (!MakeSelfContained(*value, binder, clock)) return false;
     ExpressionPtr bound = binder.Bind(*value);
     if (!bound->return_type.IsTemporal()) return false;
     part = duckdb::make_uniq<duckdb::BoundExpression>(std::move(bound));
@@ -117,12 +114,12 @@ bool MakeSelfContained(dialect::Syntax& part, duckdb::ConstantBinder& binder) {
   if (part->GetExpressionClass() == duckdb::ExpressionClass::BOUND_EXPRESSION) return true;
   bool fits = true;
   duckdb::ParsedExpressionIterator::EnumerateChildren(
-      *part, [&](dialect::Syntax& child) { fits = fits && MakeSelfContained(child, binder); });
+      *part, [&](dialect::Syntax& child) { fits = fits && MakeSelfContained(child, binder, clock); });
   return fits;
 }
 
 ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condition, const OpenUse& use,
-                       ParameterValues parameters) {
+                       ParameterValues parameters, const Expression& clock) {
   duckdb::ClientContext& connection = workspace.connection();
   const auto scope = DialectScope(connection);
   const auto tree = ParseTree("SELECT x " + condition.text,
@@ -144,7 +141,7 @@ ExpressionPtr BindForm(Workspace& workspace, const QueryShape::Condition& condit
   Stability& stability = workspace.state().stability;
   binder->SetCatalogLookupCallback([&stability](duckdb::CatalogEntry& entry) { stability.NoteLookup(entry); });
   duckdb::ConstantBinder constants(*binder, connection, "WHERE");
-  if (!MakeSelfContained(term, constants)) return nullptr;
+  if (!MakeSelfContained(term, constants, clock)) return nullptr;
   ExpressionPtr bound = constants.Bind(term);
   stability.NoteExpression(*bound);
   return bound;
@@ -170,17 +167,17 @@ ExpressionPtr Simplify(duckdb::ClientContext& connection, ExpressionPtr bound, b
   return !form->IsFoldable() && IsPlain(*form) && (!is_equality || PassesOneValue(*form)) ? std::move(form) : nullptr;
 }
 
+ExpressionPtr TimeOf(Workspace& workspace) {
+  const duckdb::timestamp_tz_t now(duckdb::MetaTransaction::Get(workspace.connection()).start_timestamp);
+  return duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::TIMESTAMPTZ(now));
+}
+
 // The form with the statement's own time.
 ExpressionPtr SetClock(Workspace& workspace, const Expression& bound) {
-  Stability& stability = workspace.state().stability;
-  stability.stable = false;
-  stability.other_input = "now()";
-  const duckdb::timestamp_tz_t now(duckdb::MetaTransaction::Get(workspace.connection()).start_timestamp);
   ExpressionPtr form = bound.Copy();
   duckdb::ExpressionIterator::VisitExpressionMutable<duckdb::BoundColumnRefExpression>(
       form, [&](duckdb::BoundColumnRefExpression& column, ExpressionPtr& place) {
-        if (column.binding == kClock)
-          place = duckdb::make_uniq<duckdb::BoundConstantExpression>(duckdb::Value::TIMESTAMPTZ(now));
+        if (column.binding == kClock) place = TimeOf(workspace);
       });
   FoldConstants(workspace.connection(), form);
   return form;
@@ -214,6 +211,8 @@ ConditionForm ConditionForms::Find(Workspace& workspace, const ReuseKey& setting
     if (!known) known = Make(workspace, settings, key, condition, use, parameters);
     workspace.state().stability.reads_today |= known->today.has_value();
     if (!known->lacks_clock) return known->form;
+    workspace.state().stability.stable = false;
+    workspace.state().stability.other_input = "now()";
     return ConditionForm(
         Simplify(workspace.connection(), SetClock(workspace, *known->form), IsEquality(condition, use)).release());
   } catch (const std::exception&) {
@@ -229,13 +228,23 @@ std::shared_ptr<const ConditionForms::Known> ConditionForms::Make(Workspace& wor
                                                                   const ParameterValues& parameters) {
   Stability& stability = workspace.state().stability;
   const OwnInputs own(stability);
-  ExpressionPtr form = BindForm(workspace, condition, use, parameters);
-  const bool lacks_clock = form && std::ranges::contains(ColumnsUsedBy(*form), kClock);
-  if (lacks_clock) {
+  const auto simplify = [&](ExpressionPtr bound) {
+    return bound ? Simplify(workspace.connection(), std::move(bound), IsEquality(condition, use)) : nullptr;
+  };
+  // A column stands for now(), so that nothing which is bound can rest on its value.
+  ExpressionPtr form = BindForm(workspace, condition, use, parameters,
+                                duckdb::BoundColumnRefExpression(duckdb::LogicalType::TIMESTAMP_TZ, kClock));
+  if (form && std::ranges::contains(ColumnsUsedBy(*form), kClock)) {
+    // Some rules of binding treat a column unlike a value, so the form must give what the value itself does.
     FoldConstants(workspace.connection(), form);
-  } else if (form) {
-    form = Simplify(workspace.connection(), std::move(form), IsEquality(condition, use));
+    ExpressionPtr of_value = BindForm(workspace, condition, use, parameters, *TimeOf(workspace));
+    if (of_value) FoldConstants(workspace.connection(), of_value);
+    of_value = simplify(std::move(of_value));
+    if (!of_value || !Expression::Equals(of_value, simplify(SetClock(workspace, *form)))) form = nullptr;
+  } else {
+    form = simplify(std::move(form));
   }
+  const bool lacks_clock = form && std::ranges::contains(ColumnsUsedBy(*form), kClock);
   workspace.ThrowIfCanceled();
   if (!settings.CoversAllInputs()) return std::make_shared<Known>(ConditionForm(form.release()), lacks_clock);
   const std::optional<int32_t> today = stability.reads_today ? std::optional(workspace.Today()) : std::nullopt;
