@@ -15,7 +15,7 @@
 #include <list>
 
 #include "base/error.h"
-#include "base/require.h"
+#include "base/fallback.h"
 #include "sql/aggregates/aggregate_export.h"
 #include "sql/aggregates/partial_aggregate.h"
 #include "sql/estimates/key_filter.h"
@@ -190,10 +190,12 @@ pb::FragmentPlan EncodePlan(ClientContext& context, LogicalOperator& root) {
     }
     note.set_key_filter(dynamic_cast<LogicalKeyFilter*>(&op) != nullptr);
     if (op.type != LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
-    // DuckDB would take a group that a rewrite has added for one without NULLs.
-    const auto& aggregate = op.Cast<duckdb::LogicalAggregate>();
-    VARVE_REQUIRE(aggregate.group_stats.empty() || aggregate.group_stats.size() == aggregate.groups.size());
     NoteHalves(op, note, plan);
+    // DuckDB would take a group that a rewrite has added for one without NULLs.
+    const auto groups = std::ssize(op.Cast<duckdb::LogicalAggregate>().groups);
+    if (note.statistics().empty() || note.statistics_size() == groups) return;
+    NoteUnexpectedFallback("a rewrite has changed an aggregate's groups and kept their statistics");
+    note.clear_statistics();
   });
   return plan;
 }

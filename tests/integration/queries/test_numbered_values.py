@@ -98,3 +98,17 @@ def test_positions_that_were_kept_for_parts_of_row_groups_serve_other_windows_an
             first = rng.randrange(250_000)
             query = f"SELECT count(DISTINCT buyer_id) FROM sales WHERE i BETWEEN {first} AND {first + 45_000}"
             assert counted_by_position(cluster, db, query)
+
+
+def test_unlisted_values_are_counted_once_where_no_column_has_a_null(cluster):
+    """Bug 7004. Beside mode(), DuckDB's own operator counts the positions."""
+    with cluster.connect() as db:
+        create(db, "uuid")
+        db.execute("CREATE OR REPLACE TABLE sales AS SELECT *, 0 AS tax FROM sales WHERE buyer_id IS NOT NULL")
+        mode = "mode() WITHIN GROUP (ORDER BY tax)"
+        assert db.execute(f"SELECT count(DISTINCT buyer_id), {mode} FROM sales").fetchall() == [(29_999, 0)]
+        for query in (
+            f"SELECT shop, count(DISTINCT buyer_id), {mode} FROM sales GROUP BY 1",
+            f"SELECT count(DISTINCT buyer_id) FILTER (WHERE total > 5), {mode} FROM sales GROUP BY ROLLUP (shop)",
+        ):
+            assert counted_by_position(cluster, db, query)

@@ -256,3 +256,17 @@ def test_an_inner_join_of_just_two_large_tables_keeps_its_plan(cluster):
         before = count(cluster, "plans_reused")
         assert value(session, query.format(100)) == 0
         assert count(cluster, "plans_reused") > before
+
+
+@pytest.mark.parametrize("clock", ["now()", "date_trunc('day', now())", "current_timestamp", "(SELECT now())"])
+def test_the_clock_gives_its_type_to_the_quoted_times_of_its_list(session, clock):
+    """Bug 7007."""
+    session.execute("SET dialect = postgres; CREATE TABLE readings (id int, taken_at timestamp, day date)")
+    session.execute("INSERT INTO readings VALUES (8, '2026-03-01 08:00', '2026-03-01'), (10, '2026-03-01 10:00', NULL)")
+    for condition, expected in [
+        (f"taken_at IN ('2026-03-01 10:00+02', {clock})", [(8,)]),
+        (f"taken_at IN ('2026-03-01 12:00+02', {clock})", [(10,)]),
+        (f"NOT (taken_at IN ('2026-03-01 10:00+02', {clock}))", [(10,)]),
+        (f"day IN ('2026-03-01 00:30', {clock})", []),
+    ]:
+        assert session.execute(f"SELECT id FROM readings WHERE {condition}").fetchall() == expected, condition
