@@ -1,4 +1,4 @@
-"""The databases that releases 0.3.0 and 0.4.0 stored, as depot.py saved them, give the answers that they should."""
+"""The databases that releases 0.3.0 to 0.5.0 stored, as depot.py saved them, give the answers that they should."""
 
 from decimal import Decimal
 
@@ -18,7 +18,7 @@ pytestmark = pytest.mark.parametrize("schema", depot.SCHEMAS)
 LIVE = [i for i in range(4000) if i % 100 != 7 and i not in (200, 300)]
 
 
-@pytest.fixture(scope="module", params=["6e2826f6", "24e0f495"])
+@pytest.fixture(scope="module", params=["6e2826f6", "24e0f495", "60fdef5b"])
 def opened(cluster, request):
     bucket = Bucket(cluster, "stored")
     upload(bucket, request.param, FOLDER / "samples" / f"depot-{request.param}.tar.xz")

@@ -38,7 +38,7 @@ def test_a_stored_database_opens_whole(cluster, make_cluster, archive):
 
 
 @pytest.mark.parametrize("schema", ["checkpointed", "logged"])
-@pytest.mark.parametrize("name", ["format-1-more-fields", "format-4"])
+@pytest.mark.parametrize("name", ["format-1-more-fields", "format-4", "format-5"])
 def test_later_kinds_of_change_open_whole(cluster, make_cluster, name, schema):
     bucket, prefix = Bucket(cluster, "stored"), f"{name}-{schema}"
     upload(bucket, prefix, FOLDER / f"{name}.tar.xz")
@@ -87,7 +87,7 @@ def test_what_this_build_logs_is_of_a_format_that_earlier_releases_refuse(cluste
     bucket = Bucket(cluster, "stored")
     upload(bucket, "written", ARCHIVES[0])
     make_cluster(workers=1, take_over=True, **bucket.cluster_options("written"))
-    assert bucket.request("GET", bucket.list("written/meta/log/")[-1])[0] > 4
+    assert bucket.request("GET", bucket.list("written/meta/log/")[-1])[0] > 5
 
 
 def test_deltas_of_33_bits_are_read_rightly(cluster, make_cluster):
