@@ -63,7 +63,7 @@ PATHS = """SELECT count(*) FILTER (files_total >= {files} AND files_reissued > 0
 class Run:
     def __init__(self, cluster, recorder, files):
         self.cluster, self.recorder, self.files = cluster, recorder, files
-        self.jobs = itertools.count(FIRST_JOB)
+        self.jobs, self.merges = itertools.count(FIRST_JOB), itertools.count(1)
         self.erasures, self.masks, self.dated_versions = itertools.count(), set(), []
         self.stored, self.exports = 0, enumerate(itertools.cycle(EXPORTS))
         self.committing = {coordinator: threading.Event() for coordinator in STRUCK}
@@ -81,7 +81,7 @@ class Run:
         for sql in (*DATED, RANKED, "OPTIMIZE ranked", FED):
             self.cluster.sql(sql)
         self.erase(Random(0))
-        self.store_object(Random(0))
+        wait_until(lambda: self.store_object(Random(0)) or self.stored, "the store to take the first object")
         self.feed(Random(0), SPARED)
 
     def exchange(self, kind, coordinator, talk, **event):
@@ -150,12 +150,17 @@ class Run:
             self.read_slice(draw, condition)
 
     def merge(self, draw):
+        """An update whose outcome is unknown is repeated, so that the last try tells the checker of it."""
+        request, k, deadline = -next(self.merges), draw.randrange(FLIPS), time.time() + GIVE_UP_S
+
         def talk(db, event):
-            db.execute(f"SET masks = always; UPDATE ranked SET rank = 996 - rank WHERE n % {FLIPS} = {event['k']}")
+            db.execute(f"SET request_id = '{request}'; SET masks = always")
+            db.execute(f"UPDATE ranked SET rank = 996 - rank WHERE n % {FLIPS} = {k}")
             db.execute("OPTIMIZE ranked")
             event["answer"] = plain_rows(db.execute("SELECT count(*), count(DISTINCT n), sum(n * rank) FROM ranked"))[0]
 
-        self.exchange("merge", SPARED, talk, k=draw.randrange(FLIPS))
+        while "error" in self.exchange("merge", SPARED, talk, k=k) and time.time() < deadline:
+            pass
 
     def store_object(self, _):
         content = pa.compress(object_text(self.stored).encode(), "zstd", asbytes=True)
@@ -301,7 +306,7 @@ class Run:
     def ending(self):
         named = self.cluster.sql("SELECT DISTINCT request_id::int, version FROM sys.history WHERE request_id <> ''")
         end = {"commits": [row for row in named if row[0] >= FIRST_JOB], "wide": self.files * FILE_ROWS}
-        end |= {"erasures": [row for row in named if row[0] < FIRST_JOB], "ledger": LEDGER_ROWS}
+        end |= {"erasures": [row for row in named if 0 <= row[0] < FIRST_JOB], "ledger": LEDGER_ROWS}
         with self.cluster.connect(SPARED, row_factory=psycopg.rows.dict_row) as db:
             paths = db.execute(PATHS.format(files=self.files)).fetchone()
         paths["wide merges"] = metrics(self.cluster.node(f"coordinator-{SPARED}")).get("varve_wide_merges_total", 0)

@@ -27,7 +27,8 @@ def broken(events):
 
 def test_aimed_faults_break_no_promise(records):
     checker = Checker(records[0])
-    assert list(checker.breaches()) == []
+    breaches = list(checker.breaches())
+    assert not breaches, f"{len(breaches)} breaches. The first: {breaches[0]}"
     assert checker.coverage().keys() >= {"scan ok", "text ok", "try ok", "try 22023", "kill coordinator"}
     assert [path for path in NEEDED if not checker.coverage()[path]] == []
     assert any(fault["node"].startswith("worker") for fault in checker.of["fault"])
