@@ -49,7 +49,6 @@ class Reporter {
     for (const TableId id : erasure_.tables) AddExpiry(id);
     if (erasure_.live == 0 && before_.state().tables.HolderOf(erasure_.name, before_.version()))
       Remains("view", OwnName(), "a view has the name today, and the tables that it reads are not touched");
-    AddDroppedColumns();
     for (const auto& [id, table] : after_.state().tables.all()) AddIfRelated(id, table);
     AddTags();
     AddMappings();
@@ -83,6 +82,10 @@ class Reporter {
     if (outcome_.masked_files > 0)
       Did("rewrite", "rewritten", "masked files", OwnName(),
           fmt::format("{} with deleted rows", outcome_.masked_files));
+    if (outcome_.files_of_dropped_columns > 0) {
+      Did("rewrite", "rewritten", "dropped columns", OwnName(),
+          fmt::format("{} of its files, which may have their values", outcome_.files_of_dropped_columns));
+    }
     if (outcome_.derived_parts > 0) {
       Did("rewrite", "rewritten", "derived files", OwnName(),
           fmt::format("{} of the parts of its sorted copies and summaries", outcome_.derived_parts));
@@ -104,17 +107,6 @@ class Reporter {
     const bool keeps_past =
         is_live ? !earlier.VersionsIn(later.horizon(), before_.version()).empty() : later.horizon() < later.dropped();
     if (keeps_past) Remains(kind, name, fmt::format("RETAIN keeps its versions from {} on", later.horizon()));
-  }
-
-  // A file does not tell the catalog which columns it has. Nor does its age, since the commit that drops a column may
-  // also add files that have it. So every file counts, until a rebuild gives the table new columns.
-  void AddDroppedColumns() {
-    const TableHistory* history = after_.state().tables.Find(erasure_.live);
-    const auto table = history ? history->At(after_.version()) : nullptr;
-    if (!table || table->definition().last_column_id <= table->definition().columns.size()) return;
-    if (table->files().file_count == 0) return;
-    Remains("dropped columns", OwnName(),
-            "its files may keep their values; rebuild it with CREATE OR REPLACE TABLE ... AS SELECT");
   }
 
   // Gives the reason why another table may have the rows, if there is one.

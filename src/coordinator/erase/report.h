@@ -19,6 +19,7 @@ struct ErasureOutcome {
   bool is_dry_run = false;
   catalog::Version through = 0;  // See pb::Expiry.
   size_t masked_files = 0;
+  size_t files_of_dropped_columns = 0;  // These have no mask.
   size_t derived_parts = 0;
   std::optional<std::vector<pb::Activity>> pins;  // It is empty if some coordinator did not answer.
 };

@@ -20,6 +20,14 @@ constexpr int kMostRounds = 32;
 constexpr int kRewritesBeforeHold = 2;
 constexpr Duration kHold = 30s;
 
+// A file does not tell the catalog which columns it has, but one that was committed after the table got its present
+// columns has no others. This gives the last birth of a file that may have a dropped column, or 0 if there is none.
+Version LastBirthWithDroppedColumns(const Catalog& catalog, catalog::TableId id) {
+  const auto table = LastDefinitionOfTable(catalog, id);
+  if (!table || table->last_column_id <= table->columns.size()) return 0;
+  return std::max({table->columns_changed, table->epoch, catalog.state().tables.Find(id)->created()});
+}
+
 class Vacuum {
  public:
   Vacuum(const VacuumTools& tools, const sql::Vacuum& statement, std::span<const catalog::TableName> candidates)
@@ -27,10 +35,8 @@ class Vacuum {
 
   std::pair<ReportRows, Version> Run() && {
     if (statement_.is_dry_run) {
-      DataFiles outgoing;
-      for (const catalog::LiveFile& live : FilesToRewrite(*Pin())) outgoing.insert(catalog::DataId(live.file));
-      outcome_.masked_files = outgoing.size();
-      outcome_.derived_parts = StaleParts(before_, erasure_, MaskedCells::kAreStale, outgoing).size();
+      for (const catalog::LiveFile& live : FilesToRewrite(*Pin())) CountRewrite(live.file);
+      outcome_.derived_parts = StaleParts(before_, erasure_, MaskedCells::kAreStale, rewritten_).size();
       outcome_.through = LastToExpire(before_.version());
     } else {
       const auto listed = services_.optimized_tables.Add(erasure_.live);
@@ -70,17 +76,19 @@ class Vacuum {
                 catalog::DisplayName(erasure_.name));
   }
 
-  // A file that has been seen without a mask, or was written here, has no row that was deleted before the statement.
-  // Any other may, even a new one: a compaction that catches up with a DELETE masks the row in its output.
+  // A file that has been seen without a mask or a dropped column, or was written here, has nothing that was deleted
+  // before the statement. Any other may, even a new one: a compaction that catches up with a DELETE masks the row in
+  // its output.
   bool IsClean(catalog::FileId data_file) const {
-    return seen_unmasked_.contains(data_file) || written_.contains(data_file);
+    return seen_clean_.contains(data_file) || written_.contains(data_file);
   }
 
   std::vector<catalog::LiveFile> FilesToRewrite(catalog::Snapshot& snapshot) {
     const auto table = LiveTable(snapshot);
     std::vector<catalog::LiveFile> files = table ? table->Prune({}) : std::vector<catalog::LiveFile>();
     for (const catalog::LiveFile& live : files) {
-      if (!live.file.has_mask()) seen_unmasked_.insert(live.file.id());
+      if (!live.file.has_mask() && live.file.birth_version() > last_birth_with_dropped_)
+        seen_clean_.insert(live.file.id());
     }
     std::erase_if(files, [&](const catalog::LiveFile& live) { return IsClean(catalog::DataId(live.file)); });
     return files;
@@ -90,9 +98,15 @@ class Vacuum {
   bool HasRelapsedSince(Version clean, catalog::Snapshot& snapshot) const {
     const auto table = LiveTable(snapshot);
     const auto is_relapse = [&](const catalog::IndexedFile& file) {
-      return file.added > clean && file.mask.data_id != 0 && !IsClean(file.data_id());
+      const bool may_have_any = file.mask.data_id != 0 || file.born <= last_birth_with_dropped_;
+      return file.added > clean && may_have_any && !IsClean(file.data_id());
     };
     return table && std::ranges::any_of(table->files().index.Changed(clean, snapshot.version()), is_relapse);
+  }
+
+  void CountRewrite(const catalog::pb::DataFile& file) {
+    if (rewritten_.insert(catalog::DataId(file)).second)
+      ++(file.has_mask() ? outcome_.masked_files : outcome_.files_of_dropped_columns);
   }
 
   void Rewrite(const std::shared_ptr<catalog::Snapshot>& snapshot, std::vector<catalog::LiveFile> files) {
@@ -100,10 +114,9 @@ class Vacuum {
     Merges merges({services_, cancel_, Effort::kComplete, tools_.user.name}, tools_.exchange);
     merges.SetLimits(RewritesAtOnce(services_, tools_.warehouse), 1);
     for (catalog::LiveFile& live : files) {
-      rewritten_.insert(catalog::DataId(live.file));
+      CountRewrite(live.file);
       merges.Add(snapshot, table->definition(), {{std::move(live)}, RewritePlan(table->definition(), /*sorted=*/true)});
     }
-    outcome_.masked_files = rewritten_.size();
     while (!merges.is_idle()) {
       for (const Merges::Ended& ended : merges.Await()) {
         if (ended.error) std::rethrow_exception(ended.error);
@@ -180,8 +193,9 @@ class Vacuum {
   const catalog::Rights rights_{before_.users(), tools_.user};
   const Erasure erasure_;
   const std::vector<catalog::TableId> expiring_ = TablesToExpire(before_, erasure_, rights_);
+  const Version last_birth_with_dropped_ = LastBirthWithDroppedColumns(before_, erasure_.live);
   DataFiles written_;
-  DataFiles seen_unmasked_;
+  DataFiles seen_clean_;
   DataFiles rewritten_;
   ErasureOutcome outcome_{.is_dry_run = statement_.is_dry_run};
 };

@@ -22,7 +22,8 @@ struct VacuumTools {
 // the table's name may mean. The caller must hold no snapshot, whose pin would keep the old files.
 //
 // It makes several commits, and may be run again after any error. Once it has succeeded with RETAIN 0, no version of
-// those tables that a new statement can read has a file with a row that was deleted before it began.
+// those tables that a new statement can read has a file with a row that was deleted, or a column that was dropped,
+// before it began.
 std::pair<ReportRows, catalog::Version> RunVacuum(const VacuumTools& tools, const sql::Vacuum& statement,
                                                   std::span<const catalog::TableName> candidates);
 

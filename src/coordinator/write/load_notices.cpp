@@ -19,6 +19,23 @@ std::string KeptObjectsNotice(const catalog::TableDefinition& table) {
       catalog::DisplayName(table.name));
 }
 
+std::string EndedByReplacementNotice(const catalog::TableDefinition& replaced) {
+  std::vector<std::string> ended;
+  for (const catalog::pb::Column& column : replaced.columns) {
+    if (column.has_default_value() || !column.default_expression().empty())
+      ended.push_back(fmt::format("the default of \"{}\"", column.name()));
+    if (column.not_null()) ended.push_back(fmt::format("NOT NULL on \"{}\"", column.name()));
+  }
+  for (const auto& key : replaced.options.keys()) ended.push_back(fmt::format("the key \"{}\"", key.name()));
+  for (const auto& declared : replaced.options.derived()) {
+    const bool is_summary = declared.definition().kind() == catalog::pb::DerivedDefinition::SUMMARY;
+    ended.push_back(fmt::format("the {} \"{}\"", is_summary ? "summary" : "sorted copy", declared.name()));
+  }
+  if (ended.empty()) return "";
+  return fmt::format("replacing table \"{}\" ends {}; declare again what you still need, before the next load",
+                     catalog::DisplayName(replaced.name), fmt::join(ended, ", "));
+}
+
 void NoticeRepeats(std::span<const std::string> names, std::span<const uint64_t> fingerprints,
                    const LoadHistory& history, const load::Notify& notify) {
   constexpr size_t kMostNamed = 10;

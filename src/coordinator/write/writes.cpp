@@ -122,6 +122,8 @@ uint64_t StatementWriter::Stage(const sql::CreateTable& statement) {
   if (keeps_objects) operations.back().mutable_append()->mutable_objects();
   const auto kept = keeps_objects && files.empty() ? transaction_.snapshot()->ObjectsOf(*existing) : nullptr;
   if (kept && kept->has_objects()) tools_.notices.push_back(KeptObjectsNotice(table));
+  if (std::string ended = existing && statement.as ? EndedByReplacementNotice(*existing) : ""; !ended.empty())
+    tools_.notices.push_back(std::move(ended));
   transaction_.Stage(std::move(operations));
   if (existing) KeepPolicies(transaction_, name, &*existing);
   for (const sql::DeclaredKey& key : statement.keys) StageNewKey(transaction_, name, key);

@@ -280,12 +280,30 @@ def test_derived_files_are_built_again(cluster, db, schema):
         f"{CREATE} | TRUNCATE customers; INSERT INTO customers VALUES (7, 'c7'); ALTER TABLE customers DROP email",
     ],
 )
-def test_dropped_columns_are_listed_until_a_rebuild(db, history):
+def test_it_rewrites_the_files_that_may_have_dropped_columns(db, schema, history):
     for transaction in history.split(" | "):
         db.execute(transaction)
-    assert remaining(answer(db, ERASE)) == {("dropped columns", "customers")}
-    db.execute("CREATE OR REPLACE TABLE customers AS SELECT * FROM customers")
-    assert remaining(answer(db, ERASE)) == set()
+    listed = f"SELECT file_id FROM sys.files WHERE table_name = '{schema}.customers'"
+    files, content = set(answer(db, listed)), answer(db, "SELECT *, _loaded_version FROM customers ORDER BY id")
+    assert ("would rewrite", "dropped columns") in [row[:2] for row in answer(db, f"{ERASE} DRY RUN")]
+    report = answer(db, ERASE)
+    assert ("rewritten", "dropped columns") in [row[:2] for row in report]
+    assert remaining(report) == set()
+    assert files
+    assert not files & set(answer(db, listed))
+    assert answer(db, "SELECT *, _loaded_version FROM customers ORDER BY id") == content
+    assert "dropped columns" not in [row[1] for row in answer(db, ERASE)]
+
+
+def test_a_rebuild_gives_a_notice_of_what_it_ends(db):
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute("CREATE TABLE t (id INT NOT NULL, is_voided BOOLEAN DEFAULT false); INSERT INTO t VALUES (1, true)")
+    db.execute("CREATE SUMMARY counts AS SELECT is_voided, count(*) FROM t GROUP BY ALL")
+    for _ in range(2):
+        db.execute("CREATE OR REPLACE TABLE t AS FROM t")
+    [notice] = notices
+    assert 'ends NOT NULL on "id", the default of "is_voided", the summary "counts";' in notice
 
 
 def test_it_needs_admin_on_each_table(connect, db, schema):
