@@ -11,6 +11,7 @@ file for each bug, under the number that tests and the known issues use.
 - [Runs at full size on the way to 0.5.0](full-size-runs.md)
 - [The goals of 0.5.0 beside the figures reached](goals-and-figures.md)
 - [What was kept of the work that followed 0.5.0](what-followed-0.5.0.md)
+- [A CI that fails only for bugs](steady-ci.md)
 
 ## Figures and workloads
 

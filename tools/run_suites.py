@@ -1,16 +1,17 @@
 """Usage: run_suites.py DEPS JOBS PATH...
 
-Runs the Python tests under the paths. Each file is a suite with a pytest of its own, and three lanes share them:
+Runs the Python tests under the paths. Each file is a suite with a pytest of its own.
 
-- The main lane runs one suite for every four jobs, on all cores. It takes the fault tests first, which no other lane
-  may run, so they always have as many neighbours and the same cores.
-- The side lane runs as many again, but only on the upper half of the cores. A machine with under 8 jobs has none.
-- A test that only waits has a lane to itself.
+Nodes size their pools by the cores that they see, so each suite sees eight, or all of a smaller machine's. Every four
+jobs make a lane on such a set of cores. A lane runs the fault tests first, one at a time, and then two other suites at
+a time if there are at least eight jobs. A test that only waits runs beside them all.
 
-Each lane takes the longest suite first, by the times of earlier runs, which DEPS keeps. Failures are printed last.
+Each takes the longest suite first, by the times of earlier runs, which DEPS keeps. Failures are printed last, with any
+time for which the machine stood still.
 """
 
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -18,21 +19,24 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
-from threading import Lock
+from threading import Event, Lock, Thread
 from xml.etree import ElementTree
 
 WAITING = "tests/integration/failures/test_absent_coordinator.py"
-FAULT_FOLDERS = (
+FAULT_PATHS = (
     "tests/faults/",
     "tests/promises/",
     "tests/integration/failures/",
     "tests/integration/limits/",
     "tests/integration/store/",
+    "tests/integration/writes/test_random_writes.py",
 )
 # Each of these folders is one suite, since its files share a cluster. It runs in the environment of its name in DEPS.
 CLIENT_FOLDERS = ("tests/clients", "tests/iceberg")
@@ -55,27 +59,23 @@ SLOW_NAMES = {
     "test_single_faults",
 }
 MOST_LINES_OF_FAILURE = 150
+MOST_CHARACTERS_OF_ERROR = 1500
+JOBS_OF_LANE, CORES_OF_SUITE = 4, 8
+STALL_S = 1
 
 
 @dataclass
 class Outcome:
     suite: str
+    start: float
     seconds: float
     is_failure: bool
     output: str
     counts: Counter[str] = field(default_factory=Counter)  # Of the tests that "passed", "failed" and were "skipped".
 
 
-@dataclass
-class Lane:
-    name: str
-    width: int
-    cores: list[int]
-    takes: Callable[[str], bool]
-
-
 def is_fault_test(suite: str) -> bool:
-    return suite.startswith(FAULT_FOLDERS)
+    return suite.startswith(FAULT_PATHS)
 
 
 def find_suites(paths: list[str]) -> set[str]:
@@ -90,13 +90,27 @@ def in_order(suites: set[str], seconds: dict[str, float]) -> list[str]:
     return sorted(suites, key=lambda suite: (not is_fault_test(suite), -expected_seconds(suite), suite))
 
 
-def plan_lanes(jobs: int, cores: list[int]) -> list[Lane]:
-    width = (jobs + 3) // 4
-    return [
-        Lane("waiting", 1, cores, lambda suite: suite == WAITING),
-        Lane("main", width, cores, lambda suite: suite != WAITING),
-        Lane("side", width if jobs >= 8 else 0, cores[len(cores) // 2 :], lambda suite: not is_fault_test(suite)),
-    ]
+def plan_lanes(jobs: int, cores: list[int]) -> list[list[int]]:
+    """Gives each lane's cores."""
+    sets = [cores[first:][:CORES_OF_SUITE] for first in range(0, len(cores) - CORES_OF_SUITE + 1, CORES_OF_SUITE)]
+    return list(islice(cycle(sets or [cores]), math.ceil(jobs / JOBS_OF_LANE)))
+
+
+@contextmanager
+def noting_stalls() -> Iterator[list[tuple[float, float]]]:
+    """Gives the start and length of each time for which this process could not run."""
+    stalls, done = [], Event()
+
+    def watch() -> None:
+        while (start := time.monotonic()) and not done.wait(0.1):
+            if (length := time.monotonic() - start) > STALL_S:
+                stalls.append((start, length))
+
+    Thread(target=watch).start()
+    try:
+        yield stalls
+    finally:
+        done.set()
 
 
 def count_tests(report: Path) -> Counter[str]:
@@ -114,11 +128,12 @@ def run_suite(suite: str, cores: list[int], deps: Path) -> Outcome:
     report, log = folder / "report.xml", folder / "output.log"
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), str(python), "-m", "pytest", suite]
     command += ["-p", "no:cacheprovider", "-rfEs", f"--basetemp={folder}/tmp", f"--junitxml={report}"]
+    command += ["-o", "verbosity_assertions=2"]  # Or pytest would cut the one breach that explains a failure.
     start = time.monotonic()
     # A pipe would keep us waiting for any node that has outlived its test.
     with log.open("w") as output:
         status = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output).returncode
-    outcome = Outcome(suite, time.monotonic() - start, status != 0, log.read_text(errors="replace"))
+    outcome = Outcome(suite, start, time.monotonic() - start, status != 0, log.read_text(errors="replace"))
     if report.exists():
         outcome.counts = count_tests(report)
     if outcome.is_failure:
@@ -129,33 +144,40 @@ def run_suite(suite: str, cores: list[int], deps: Path) -> Outcome:
     return outcome
 
 
-def run_lanes(suites: list[str], lanes: list[Lane], run: Callable[[str, list[int]], Outcome]) -> list[Outcome]:
+def run_lanes(suites: list[str], lanes: list[list[int]], run: Callable[[str, list[int]], Outcome]) -> list[Outcome]:
     waiting, outcomes, lock, start = list(suites), [], Lock(), time.monotonic()
 
-    def take(lane: Lane) -> str | None:
+    def take(takes: Callable[[str], bool]) -> str | None:
         with lock:
-            if suite := next(filter(lane.takes, waiting), None):
+            if suite := next(filter(takes, waiting), None):
                 waiting.remove(suite)
             return suite
 
-    def work(lane: Lane) -> None:
-        while suite := take(lane):
-            outcomes.append(outcome := run(suite, lane.cores))
+    def work(cores: list[int], takes: Callable[[str], bool]) -> None:
+        while suite := take(takes):
+            outcomes.append(outcome := run(suite, cores))
             times = f"in {outcome.seconds:4.0f} s, until {time.monotonic() - start:4.0f} s"
             with lock:
-                print(f"{'FAILED' if outcome.is_failure else 'ok':6} {times}, {lane.name:7} {suite}", flush=True)
+                print(f"{'FAILED' if outcome.is_failure else 'ok':6} {times}, core {cores[0]:2} {suite}", flush=True)
 
-    places = [lane for lane in lanes for _ in range(lane.width)]
-    with ThreadPoolExecutor(len(places)) as pool:
+    def run_lane(cores: list[int]) -> None:
+        work(cores, lambda suite: is_fault_test(suite) and suite != WAITING)
+        others = [pool.submit(work, cores, WAITING.__ne__) for _ in range(min(2, len(lanes)))]
+        for other in others:
+            other.result()
+
+    with ThreadPoolExecutor(3 * len(lanes) + 1) as pool:
         try:
-            list(pool.map(work, places))
+            tasks = [pool.submit(work, lanes[0], WAITING.__eq__), *(pool.submit(run_lane, cores) for cores in lanes)]
+            for task in tasks:
+                task.result()
         finally:
             with lock:
                 waiting.clear()  # So that Ctrl-C starts no further suite.
     return outcomes
 
 
-def report(outcomes: list[Outcome]) -> None:
+def report(outcomes: list[Outcome], stalls: list[tuple[float, float]]) -> None:
     print(f"\nThe suites took {sum(outcome.seconds for outcome in outcomes):.0f} s in all. The longest:")
     for outcome in sorted(outcomes, key=lambda outcome: -outcome.seconds)[:15]:
         print(f"{outcome.seconds:6.0f} s {outcome.suite}")
@@ -175,7 +197,13 @@ def report(outcomes: list[Outcome]) -> None:
     print()
     for outcome in failures:
         named = [line for line in outcome.output.splitlines() if line.startswith(("FAILED ", "ERROR "))]
-        print(*named[:10] or [f"FAILED {outcome.suite}"], sep="\n")
+        for line in named[:10] or [f"FAILED {outcome.suite}"]:
+            print(line[:MOST_CHARACTERS_OF_ERROR])
+        if first := next((line for line in outcome.output.splitlines() if line.startswith("E ")), None):
+            print(f"FAILED {outcome.suite} first with: {first[1:].strip()[:MOST_CHARACTERS_OF_ERROR]}")
+        for start, length in stalls:
+            if outcome.start - length < start < outcome.start + outcome.seconds:
+                print(f"FAILED {outcome.suite} beside a stall of {length:.1f} s, {start - outcome.start:.0f} s in")
     counts = sum((outcome.counts for outcome in outcomes), Counter[str]())
     print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
 
@@ -184,12 +212,13 @@ def main(deps: Path, jobs: int, paths: list[str]) -> bool:
     times = deps / "suite-seconds.json"
     seconds = json.loads(times.read_text()) if times.exists() else {}
     lanes = plan_lanes(jobs, sorted(os.sched_getaffinity(0)))
-    outcomes = run_lanes(in_order(find_suites(paths), seconds), lanes, partial(run_suite, deps=deps))
+    with noting_stalls() as stalls:
+        outcomes = run_lanes(in_order(find_suites(paths), seconds), lanes, partial(run_suite, deps=deps))
     seconds |= {outcome.suite: round(outcome.seconds, 1) for outcome in outcomes if not outcome.is_failure}
     fresh = times.with_suffix(f".{os.getpid()}")
     fresh.write_text(json.dumps(seconds, indent=1, sort_keys=True))
     fresh.replace(times)
-    report(outcomes)
+    report(outcomes, stalls)
     return bool(outcomes) and not any(outcome.is_failure for outcome in outcomes)
 
 

@@ -33,6 +33,9 @@ finish() {
     tail -n +2 "$log" | tail -n 200
   done
   grep FAILED "$logs/stages"
+  # Some runners keep only the end of the output, so each failed test and its first error come last.
+  find "$logs" -name '*.log' -exec grep -hE '^(FAILED|ERROR) tests/|\((Failed|Timeout|SEGFAULT|Subprocess aborted)\)|: error: ' {} + |
+    cut -c -1600 | tail -n 60
   exit $status
 }
 
